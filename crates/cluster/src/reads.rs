@@ -7,7 +7,7 @@ use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
 use crate::leader::{Bucket, Inheritance, Tag, Weights, answer_of, load_of, memory_in, weight};
-use crate::message::{Answer, Assignment, Feed, Need, Supply, Turn};
+use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
 
 const BUCKETS: usize = 4096;
 /// How many steps are looked through for one feed.
@@ -155,7 +155,14 @@ fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> R
         }
     }
     let stored = ledger.progress().borrow().stored;
-    Ok(Feed { after, through, stored, floor: Position(0), turn: Turn::ALWAYS, steps: steps.into() })
+    Ok(Feed {
+        after,
+        through,
+        stored,
+        floor: Position(0),
+        share: Share::Nothing,
+        steps: steps.into(),
+    })
 }
 
 /// For [`Output::LookUp`](crate::Output::LookUp).

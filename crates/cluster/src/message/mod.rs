@@ -21,6 +21,6 @@ pub use status::{
 pub use supply::{Need, SUPPLY_SERVICE, Supply};
 pub use trial::{EditFile, Trial, Tried};
 pub use verifier::{
-    Assignment, Feed, FromReplica, FromVerifier, Judged, Question, Report, Response, ToReplica,
-    ToVerifier, Turn, Usage, VERIFIER_SERVICE,
+    Assignment, Feed, FromReplica, FromVerifier, Judged, Question, Report, Response, Share,
+    ToReplica, ToVerifier, Usage, VERIFIER_SERVICE,
 };

@@ -58,23 +58,17 @@ pub enum ToReplica {
         at: Position,
         question: Question,
     },
+    /// Judge those of these steps that were left. They are in order.
+    GoBack(Vec<Position>),
 }
 
-/// One of several shares of the positions.
+/// Which of a feed's steps a replica is to judge. It applies them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Turn {
-    pub place: usize,
-    pub among: usize,
-}
-
-impl Turn {
-    pub const ALWAYS: Turn = Turn { place: 0, among: 1 };
-    pub const NEVER: Turn = Turn { place: 1, among: 1 };
-
-    pub fn takes(self, position: Position) -> bool {
-        // Scrambled, so that traffic with a period isn't all one replica's.
-        (position.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 40) as usize % self.among == self.place
-    }
+pub enum Share {
+    /// Even those that it has been given before, and has left.
+    All,
+    Quick,
+    Nothing,
 }
 
 /// Every committed step in `(after, through]` that touches the shard, and perhaps earlier ones.
@@ -86,8 +80,7 @@ pub struct Feed {
     pub stored: Position,
     /// No step before this will be taken back for a late report.
     pub floor: Position,
-    /// The slow steps that are this replica's to judge, including any that it has left so far.
-    pub turn: Turn,
+    pub share: Share,
     /// Each a `Placed` in postcard, back to back, so that the leader encodes a step only once.
     pub steps: Bytes,
 }
@@ -126,9 +119,9 @@ pub struct Usage {
     pub middle: Option<Key>,
     /// The share of one core.
     pub load: f32,
-    /// Cuts that would share the recent work out better: one that halves it, or two around a hot
-    /// prefix. Empty if no cut would help.
-    pub load_cuts: Vec<Key>,
+    /// Prefixes in key order that each stand for an equal share of the recent narrow steps. Empty
+    /// if there were few.
+    pub spread: Vec<KeyRange>,
 }
 
 /// Something that one replica of each shard is asked, all at the same position.

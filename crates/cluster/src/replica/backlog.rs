@@ -6,8 +6,6 @@ use std::sync::Arc;
 use hopcheck_engine::Engine;
 use hopcheck_model::{Judgement, Position, Step};
 
-use crate::message::Turn;
-
 struct Applied {
     position: Position,
     step: Arc<Step>,
@@ -36,21 +34,29 @@ impl Backlog {
         self.left.range(self.left.partition_point(|&left| left <= position)..).copied().collect()
     }
 
+    pub fn has_left_after(&self, position: Position) -> bool {
+        self.left.back().is_some_and(|&last| last > position)
+    }
+
     pub fn forget_through(&mut self, stored: Position) {
         while self.left.pop_front_if(|left| *left <= stored).is_some() {}
         let first = self.left.front().copied().unwrap_or(Position(u64::MAX));
         while self.steps.pop_front_if(|applied| applied.position < first).is_some() {}
     }
 
-    /// Takes the steps back and applies them again, this time judging those left that `turn` takes.
-    pub fn judge(&mut self, engine: &mut Engine, turn: Turn) -> Vec<(Position, Judgement)> {
-        let Some(&first) = self.left.iter().find(|&&left| turn.takes(left)) else {
+    /// Takes steps back and applies them again, this time judging those left that are wanted.
+    pub fn judge(
+        &mut self,
+        engine: &mut Engine,
+        is_wanted: impl Fn(Position) -> bool,
+    ) -> Vec<(Position, Judgement)> {
+        let Some(&first) = self.left.iter().find(|&&left| is_wanted(left)) else {
             return Vec::new();
         };
         let start = self.steps.partition_point(|applied| applied.position < first);
         self.steps.range(start..).rev().for_each(|applied| engine.apply(&applied.undo));
         let again = |applied: &mut Applied| {
-            if applied.is_left && turn.takes(applied.position) {
+            if applied.is_left && is_wanted(applied.position) {
                 applied.is_left = false;
                 return Some((applied.position, engine.judge(&applied.step)));
             }
@@ -58,7 +64,7 @@ impl Backlog {
             None
         };
         let judged = self.steps.range_mut(start..).filter_map(again).collect();
-        self.left.retain(|&left| !turn.takes(left));
+        self.left.retain(|&left| !is_wanted(left));
         self.forget_through(Position(0));
         judged
     }

@@ -1,10 +1,11 @@
 //! Finds where in its range a busy replica's work lies.
 
-use hopcheck_model::{Footprint, Key, KeyRange};
+use hopcheck_model::{Footprint, KeyRange};
 
 const SAMPLES: usize = 512;
 /// With fewer narrow steps than this between two reports, they aren't what keeps a replica busy.
 const ENOUGH: usize = 128;
+const SHARES: usize = 24;
 
 /// An even sample of the prefixes changed lately.
 #[derive(Default)]
@@ -36,18 +37,13 @@ impl Heat {
         }
     }
 
-    /// The cuts around a prefix that has half the steps, since no cut can share that out and it
-    /// should slow nothing else. Otherwise the cut that halves them.
-    pub fn take_cuts(&mut self) -> Vec<Key> {
+    /// Prefixes in key order that each stand for an equal share of the steps, if there were enough.
+    pub fn take_spread(&mut self) -> Vec<KeyRange> {
         let mut samples = std::mem::take(self).samples;
         if samples.len() < ENOUGH {
             return Vec::new();
         }
         samples.sort_unstable();
-        let median = samples[samples.len() / 2];
-        if 2 * samples.iter().filter(|&&sample| sample == median).count() >= samples.len() {
-            return [Some(median.first), median.last.next()].into_iter().flatten().collect();
-        }
-        vec![median.first]
+        (0..SHARES).map(|share| samples[(2 * share + 1) * samples.len() / (2 * SHARES)]).collect()
     }
 }

@@ -3,7 +3,7 @@
 //! A replica is built from the tables at a position whose verdicts are all stored, and judges every
 //! later step that isn't stored yet. It keeps those answers until they are. So any one replica,
 //! however it came to be, can tell a new leader all that it needs to know about the shard. That
-//! holds when replicas take turns too, since it can go back for the steps that it left.
+//! holds when replicas share the work too, since it can go back for the steps that it left.
 
 mod backlog;
 mod heat;
@@ -21,10 +21,7 @@ use self::backlog::Backlog;
 use self::heat::Heat;
 pub use self::mirror::Lack;
 use crate::leader::weight;
-use crate::message::{Feed, FromReplica, Judged, Question, Response, Turn, Usage};
-
-/// In a long feed, answers go out after this many steps, so that the first don't wait for the last.
-const STEPS_PER_ANSWER: usize = 256;
+use crate::message::{Feed, FromReplica, Judged, Question, Response, Share, Usage};
 
 pub struct Replica {
     engine: Engine,
@@ -35,7 +32,6 @@ pub struct Replica {
     stored: Position,
     /// The answers after `stored` that aren't plainly safe.
     exceptions: VecDeque<(Position, Judgement)>,
-    turn: Turn,
     backlog: Backlog,
     /// How far the leader has been told.
     told: Position,
@@ -56,7 +52,6 @@ impl Replica {
             through: position,
             stored: position,
             exceptions: VecDeque::new(),
-            turn: Turn::ALWAYS,
             backlog: Backlog::default(),
             told: position,
             lack: None,
@@ -86,10 +81,10 @@ impl Replica {
         self.history.trim(feed.floor);
         while self.exceptions.pop_front_if(|(position, _)| *position <= self.stored).is_some() {}
         self.backlog.forget_through(self.stored);
-        if std::mem::replace(&mut self.turn, feed.turn) != feed.turn {
-            self.judge_backlog(feed.turn, &mut send);
+        if feed.share == Share::All && self.backlog.has_left_after(feed.after) {
+            self.judge_backlog(|left| feed.after < left && left <= feed.through, &mut send);
         }
-        let (mut rest, mut untold) = (&feed.steps[..], 0);
+        let (mut rest, mut has_untold) = (&feed.steps[..], false);
         while !rest.is_empty() {
             let placed: Placed;
             (placed, rest) = postcard::take_from_bytes(rest).expect("a feed holds whole steps");
@@ -98,26 +93,34 @@ impl Replica {
             }
             if self.stops_before(placed.position, &placed.step) {
                 // Steps can't be taken back past the point at which new tables come in.
-                self.judge_backlog(Turn::ALWAYS, &mut send);
+                self.judge_backlog(|_| true, &mut send);
                 return send(FromReplica::Judged(self.untold()));
             }
             let footprint = placed.step.footprint();
             // Only changes to tables are ever taken back.
             let is_final = !placed.step.edits.is_empty() || placed.step.intents.is_some();
-            let is_own = is_final || self.turn.takes(placed.position);
-            if untold >= STEPS_PER_ANSWER || (untold > 0 && is_own && may_be_slow(&footprint)) {
+            let share = match feed.share {
+                _ if is_final => Share::All,
+                // What a judged step leaves in the history saves reviews much work.
+                Share::Nothing if placed.stamp.is_some() => Share::Quick,
+                share => share,
+            };
+            if has_untold && share == Share::All && may_be_slow(&footprint) {
                 send(FromReplica::Judged(self.untold()));
-                untold = 0;
             }
             self.heat.note(&footprint);
             if is_final {
-                self.judge_backlog(Turn::ALWAYS, &mut send);
+                self.judge_backlog(|_| true, &mut send);
             }
-            self.take_step(&placed, is_own);
-            untold += 1;
+            self.take_step(&placed, share);
+            has_untold = true;
         }
         self.through = self.through.max(feed.through);
         send(FromReplica::Judged(self.untold()));
+    }
+
+    pub fn go_back(&mut self, positions: &[Position], mut send: impl FnMut(FromReplica)) {
+        self.judge_backlog(|left| positions.binary_search(&left).is_ok(), &mut send);
     }
 
     pub fn handle_question(&mut self, id: u64, at: Position, question: &Question) -> FromReplica {
@@ -149,22 +152,27 @@ impl Replica {
         if size.abs_diff(self.middle.1) > self.middle.1 / 4 {
             self.middle = (self.engine.split_keys(2).first().copied(), size);
         }
-        let load_cuts = self.heat.take_cuts();
-        FromReplica::Usage(Usage { rules, classes, middle: self.middle.0, load, load_cuts })
+        let spread = self.heat.take_spread();
+        FromReplica::Usage(Usage { rules, classes, middle: self.middle.0, load, spread })
     }
 
-    fn take_step(&mut self, placed: &Placed, is_own: bool) {
+    fn take_step(&mut self, placed: &Placed, share: Share) {
         let Placed { position, ref step, stamp } = *placed;
         let judgement = if position <= self.stored {
             self.history.apply(&mut self.engine, position, step, stamp);
             None
-        } else if is_own && self.backlog.is_empty() {
+        } else if share == Share::All && self.backlog.is_empty() {
             Some(self.history.judge(&mut self.engine, position, step, stamp))
         } else {
             let undo = self.engine.inverse(step);
-            let judgement = match is_own {
-                true => Some(self.history.judge(&mut self.engine, position, step, stamp)),
-                false => self.history.judge_if_quick(&mut self.engine, position, step, stamp),
+            let (history, engine) = (&mut self.history, &mut self.engine);
+            let judgement = match share {
+                Share::All => Some(history.judge(engine, position, step, stamp)),
+                Share::Quick => history.judge_if_quick(engine, position, step, stamp),
+                Share::Nothing => {
+                    history.apply(engine, position, step, stamp);
+                    None
+                }
             };
             self.backlog.push(position, step, undo, judgement.is_none());
             judgement
@@ -173,8 +181,12 @@ impl Replica {
         self.through = position;
     }
 
-    fn judge_backlog(&mut self, turn: Turn, send: &mut impl FnMut(FromReplica)) {
-        let judged = self.backlog.judge(&mut self.engine, turn);
+    fn judge_backlog(
+        &mut self,
+        is_wanted: impl Fn(Position) -> bool,
+        send: &mut impl FnMut(FromReplica),
+    ) {
+        let judged = self.backlog.judge(&mut self.engine, is_wanted);
         let Some(&(first, _)) = judged.first() else { return };
         self.exceptions.extend(judged.into_iter().filter(|(_, it)| is_exception(it)));
         self.exceptions.make_contiguous().sort_by_key(|(position, _)| *position);

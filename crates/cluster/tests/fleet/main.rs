@@ -76,7 +76,8 @@ fn steps_left_to_a_replica_are_judged_whatever_becomes_of_it() {
             world.sent[first..].iter().map(|(_, answers)| !answers.is_empty()).collect()
         };
         world.run_until("some are answered", |world| answered(world).contains(&true));
-        let overtaken = answered(&world).windows(2).filter(|it| it == &[false, true]).count();
+        let from_last_answered = answered(&world).into_iter().rev().skip_while(|&it| !it);
+        let overtaken = from_last_answered.filter(|&it| !it).count();
         assert!(overtaken > 10, "only {overtaken} slow steps were overtaken");
         upset(&mut world, &partner);
         // Well under the time in which a replica is rebuilt or given up on.
@@ -150,6 +151,49 @@ fn a_hot_prefix_gets_a_shard_of_its_own_until_it_cools() {
     }
     world.verifiers.values_mut().for_each(|verifier| verifier.load = 0.0);
     stream_until(&mut world, &mut ring, "merged", |it| it.redundant && it.shards.len() == 1);
+}
+
+#[test]
+fn a_hot_prefix_gets_more_replicas_until_it_cools() {
+    let (mut world, mut ring) = start(11, &THREE, Some(1));
+    let most_replicas = |status: &Status| {
+        let serving = status.shards.iter().filter(|shard| shard.state == "serving");
+        serving.map(|shard| shard.replicas.iter().filter(|it| it.caught_up).count()).max()
+    };
+    let settled_on_three = |world: &mut World, ring: &mut Ring| {
+        (0..500).all(|_| {
+            (0..5).for_each(|_| world.submit(ring.change_of(40)));
+            world.tick();
+            most_replicas(&world.leader.status()) == Some(3)
+        })
+    };
+    world.verifiers.values_mut().for_each(|verifier| verifier.load_per_step = 0.008);
+    let is_widened = (0..3000).any(|_| settled_on_three(&mut world, &mut ring));
+    assert!(is_widened, "{:#?}", world.leader.status());
+    world.verifiers.values_mut().for_each(|verifier| verifier.load_per_step = 0.0);
+    let is_back = |status: &Status| status.shards.iter().all(|shard| shard.replicas.len() == 2);
+    stream_until(&mut world, &mut ring, "back to two", is_back);
+}
+
+#[test]
+fn replicas_share_a_burst_and_a_slow_one_gets_little_of_a_stream() {
+    let (mut world, mut ring) = start(12, &THREE[..2], Some(1));
+    let take_judged = |world: &mut World| {
+        ["a", "b"].map(|name| std::mem::take(&mut world.verifiers.get_mut(name).unwrap().judged))
+    };
+    (0..2000).for_each(|_| world.submit(ring.change()));
+    ring.check(&mut world);
+    let [a, b] = take_judged(&mut world);
+    assert!(a + b == 2000 && a.min(b) > 800, "{a} and {b}");
+
+    world.verifiers.get_mut("a").unwrap().is_slow = true;
+    for _ in 0..200 {
+        (0..20).for_each(|_| world.submit(ring.change()));
+        world.tick();
+    }
+    ring.check(&mut world);
+    let [a, b] = take_judged(&mut world);
+    assert!(b > 3600, "{a} and {b}");
 }
 
 #[test]

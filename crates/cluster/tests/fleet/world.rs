@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hopcheck_cluster::message::*;
 use hopcheck_cluster::{Leader, LinkId, Output, Replica, Settings, ShardId, reads};
 use hopcheck_engine::Engine;
-use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Rules};
+use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
 use hopcheck_log::Machine;
 use hopcheck_model::{Change, Name, Network};
 use rand::{Rng, SeedableRng};
@@ -20,6 +20,11 @@ pub struct Verifier {
     pub paused: bool,
     /// The load that each of its replicas claims.
     pub load: f32,
+    /// What it adds to that for each step that the replica has judged since it last said.
+    pub load_per_step: f32,
+    /// How many steps its replicas have been told to judge in full.
+    pub judged: usize,
+    judged_lately: BTreeMap<ShardId, usize>,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
     link: LinkId,
@@ -97,6 +102,9 @@ impl World {
         let verifier = Verifier {
             paused: false,
             load: 0.0,
+            load_per_step: 0.0,
+            judged: 0,
+            judged_lately: BTreeMap::new(),
             is_slow: false,
             link: GATEWAY,
             machine: machine.into(),
@@ -234,7 +242,10 @@ impl Verifier {
         for (&shard, (assignment, replica)) in &mut self.replicas {
             let mut send = |message| self.outbox.push_back(FromVerifier::Replica(shard, message));
             match replica {
-                Some(replica) if now_us.is_multiple_of(500_000) => send(replica.usage(self.load)),
+                Some(replica) if now_us.is_multiple_of(500_000) => {
+                    let judged = self.judged_lately.remove(&shard).unwrap_or(0);
+                    send(replica.usage(self.load + self.load_per_step * judged as f32));
+                }
                 None if rng.random_bool(0.05) => {
                     *replica = build(ledger, *assignment);
                     replica.iter_mut().for_each(|replica| send(replica.follow()));
@@ -258,8 +269,14 @@ impl Verifier {
         let Some((assignment, Some(replica))) = self.replicas.get_mut(&shard) else { return };
         let mut send = |message| self.outbox.push_back(FromVerifier::Replica(shard, message));
         match message {
-            ToReplica::Feed(feed) => replica.handle_feed(&feed, send),
+            ToReplica::Feed(feed) => {
+                let judged = if feed.share == Share::All { steps_in(&feed.steps) } else { 0 };
+                self.judged += judged;
+                *self.judged_lately.entry(shard).or_default() += judged;
+                replica.handle_feed(&feed, send);
+            }
             ToReplica::Ask { id, at, question } => send(replica.handle_question(id, at, &question)),
+            ToReplica::GoBack(positions) => replica.go_back(&positions, send),
             ToReplica::Behind => {
                 let need = Need::Steps(*assignment, replica.through(), Default::default());
                 let take = |supply| {
@@ -273,6 +290,10 @@ impl Verifier {
             }
         }
     }
+}
+
+fn steps_in(encoded: &[u8]) -> usize {
+    postcard::take_from_bytes::<Placed>(encoded).map_or(0, |(_, rest)| 1 + steps_in(rest))
 }
 
 fn build(ledger: &Ledger, assignment: Assignment) -> Option<Replica> {

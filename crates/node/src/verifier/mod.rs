@@ -16,7 +16,7 @@ use hopcheck_cluster::ShardId;
 use hopcheck_cluster::message::{Assignment, FromVerifier, Report, ToVerifier, VERIFIER_SERVICE};
 use hopcheck_net::{Config, Node, Role, Transport};
 use hopcheck_uplink::{Event, Uplink};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{MissedTickBehavior, interval};
 
 use self::fetch::Fetcher;
@@ -25,7 +25,7 @@ pub use self::retire::retire;
 use self::worker::{Order, Worker};
 use crate::process::{memory_bytes, stop_signal};
 
-/// Often, because a replica's partner takes over its slow steps when these stop.
+/// Often, because a replica's partner takes over its work when these stop.
 const REPORT: Duration = Duration::from_millis(15);
 /// Each replica copies the network and the filters, so more of them by default would cost memory.
 const DEFAULT_MOST_THREADS: usize = 10;
@@ -39,14 +39,16 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
     let _port = transport.listen(own).await?;
     let uplink = Uplink::open(transport.clone(), &config, VERIFIER_SERVICE);
     let vitals = Arc::new(Vitals { directory: uplink.directory(), replicas: 0.into() });
+    let threads = own.threads.unwrap_or_else(|| default_threads(&config, own));
     let verifier = Verifier {
         report: Report {
             address: own.address.clone(),
             machine: machine(own).into(),
-            threads: own.threads.unwrap_or_else(|| default_threads(&config, own)),
+            threads,
             memory_bytes: 0,
         },
         fetcher: Fetcher::new(transport.clone(), uplink.directory()),
+        builders: Semaphore::new(threads.div_ceil(3).max(1)).into(),
         leader: None,
         workers: BTreeMap::new(),
         vitals: vitals.clone(),
@@ -61,6 +63,8 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
 struct Verifier {
     report: Report,
     fetcher: Fetcher,
+    /// Bounds the replicas being built while others are at work.
+    builders: Arc<Semaphore>,
     leader: Option<mpsc::Sender<FromVerifier>>,
     workers: BTreeMap<ShardId, Worker>,
     vitals: Arc<Vitals>,
@@ -102,9 +106,11 @@ impl Verifier {
 
     fn assign(&mut self, wanted: &[Assignment]) -> std::io::Result<()> {
         self.workers.retain(|_, worker| wanted.contains(&worker.assignment));
+        // With no replica to get in the way of, all are built at once.
+        let builders = Some(self.builders.clone()).filter(|_| !self.workers.is_empty());
         for &assignment in wanted {
             if !self.workers.contains_key(&assignment.shard) {
-                let worker = Worker::start(assignment, self.fetcher.clone())?;
+                let worker = Worker::start(assignment, self.fetcher.clone(), builders.clone())?;
                 self.leader.iter().for_each(|leader| worker.send(Order::Follow(leader.clone())));
                 self.workers.insert(assignment.shard, worker);
             }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use hopcheck_cluster::message::{Assignment, FromReplica, FromVerifier, ToReplica};
 use hopcheck_cluster::{Replica, ShardId};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::fetch::{CaughtUp, Fetcher};
@@ -29,11 +30,16 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn start(assignment: Assignment, fetcher: Fetcher) -> std::io::Result<Self> {
+    /// The replica is built once one of `builders` is free, if there are any.
+    pub fn start(
+        assignment: Assignment,
+        fetcher: Fetcher,
+        builders: Option<Arc<Semaphore>>,
+    ) -> std::io::Result<Self> {
         let (orders, queued) = mpsc::unbounded_channel();
         let dropped = Arc::<AtomicBool>::default();
         let fetcher = fetcher.until(dropped.clone());
-        let task = async move { _ = run(assignment, fetcher, queued).await };
+        let task = async move { _ = run(assignment, fetcher, builders, queued).await };
         spawn_thread(format!("shard-{}", assignment.shard.0), 64 << 20, task)?;
         Ok(Self { assignment, orders, dropped })
     }
@@ -74,10 +80,13 @@ impl Upstream {
 async fn run(
     assignment: Assignment,
     mut fetcher: Fetcher,
+    builders: Option<Arc<Semaphore>>,
     mut orders: mpsc::UnboundedReceiver<Order>,
 ) -> Option<()> {
     let mut upstream = Upstream { shard: assignment.shard, leader: None, must_follow: true };
+    let builder = OptionFuture::from(builders.map(Semaphore::acquire_owned)).await;
     let mut replica = fetcher.build(assignment).await?;
+    drop(builder);
     let mut meter = Meter::start();
     let mut usage_due = std::pin::pin!(sleep(USAGE));
     loop {
@@ -107,6 +116,9 @@ async fn run(
                 upstream.send(replica.handle_question(id, at, &question));
                 // One audit is no reason to split a shard.
                 meter.used += thread_time() - before;
+            }
+            Some(Order::Message(ToReplica::GoBack(positions))) => {
+                replica.go_back(&positions, |answer| upstream.send(answer));
             }
             Some(Order::Message(ToReplica::Behind)) => {
                 if fetcher.catch_up(assignment, &mut replica).await? == CaughtUp::TooFarBehind {

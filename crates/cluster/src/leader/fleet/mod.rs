@@ -4,7 +4,10 @@
 //! when it is routed. So `safe` is said only once answers cover the step's whole footprint,
 //! however the shards are moved or cut afterwards.
 
-mod pace;
+mod chunks;
+mod cool;
+mod cursor;
+mod deal;
 mod place;
 mod questions;
 mod reshape;
@@ -25,7 +28,7 @@ pub use self::reshape::{Bucket, weight};
 use self::reviews::Reviews;
 use self::routes::Routes;
 pub use self::shard::Marks;
-use self::shard::{Cursor, Duty, Replica, Shard};
+use self::shard::{Duty, Replica, Shard};
 use super::{LinkId, Outbox, Output, Settings};
 use crate::ShardId;
 use crate::map::{MappedShard, ShardMap};
@@ -155,7 +158,7 @@ impl Fleet {
 
     /// Ends a batch. Its steps are fed once `marks.committed` reaches its end.
     pub fn seal(&mut self) {
-        self.shards.iter_mut().for_each(|shard| shard.seal(self.routed));
+        self.shards.iter_mut().for_each(|shard| shard.chunks.seal(self.routed));
     }
 
     /// `answer` gets each shard's first answer for a position. `None` is safe.
@@ -173,17 +176,20 @@ impl Fleet {
             FromVerifier::Replica(id, message) => (id, message),
         };
         let Some(shard) = self.shards.iter_mut().find(|shard| shard.id == id) else { return };
-        let Some(replica) = shard.replica_mut(name) else { return };
+        let Some(place) = shard.replicas.iter().position(|it| it.verifier == *name) else { return };
+        let replica = &mut shard.replicas[place];
         match message {
             FromReplica::Follow(judged) => {
-                replica.cursor = Some(Cursor::new(link, judged.through));
                 replica.built_us.get_or_insert(self.now_us);
+                shard.replicas[place].cursor = Some(shard.new_cursor(link, judged.through));
                 shard.take_answers(judged, answer);
                 self.questions.forget_link(link, id);
                 self.reviews.forget_link(link, id);
             }
             FromReplica::Judged(judged) => {
-                replica.cursor.iter_mut().for_each(|it| it.note_answered(judged.through));
+                if let Some(cursor) = &mut replica.cursor {
+                    cursor.note_answered(judged.through, self.now_us);
+                }
                 shard.take_answers(judged, answer);
             }
             FromReplica::Usage(usage) => {
@@ -220,7 +226,7 @@ impl Fleet {
         for replica in self.shards.iter_mut().filter_map(|shard| shard.replica_mut(&name)) {
             (replica.cursor, replica.built_us) = (None, None);
         }
-        self.set_turns();
+        self.idle_feed_us = 0;
     }
 
     pub fn handle_time(&mut self, now_us: u64) {
@@ -234,7 +240,7 @@ impl Fleet {
         if self.now_us >= self.upkeep_us {
             self.upkeep_us = self.now_us + UPKEEP_US;
             self.answered = [self.answered[1], answered];
-            self.shards.iter_mut().for_each(|shard| shard.trim(self.marks.stored));
+            self.shards.iter_mut().for_each(|shard| shard.chunks.trim(self.marks.stored));
             self.reshape();
             self.place();
             self.assign(outbox);
@@ -243,11 +249,13 @@ impl Fleet {
         let even_if_idle = self.now_us >= self.idle_feed_us;
         if even_if_idle {
             self.idle_feed_us = self.now_us + IDLE_FEED_US;
-            self.set_turns();
+            self.check_judges(outbox);
             self.restart_stuck_questions();
         }
         self.start_questions();
-        self.shards.iter_mut().for_each(|shard| shard.feed(self.marks, even_if_idle, outbox));
+        for shard in &mut self.shards {
+            shard.feed(self.marks, self.now_us, even_if_idle, outbox);
+        }
         changed_map
     }
 

@@ -20,6 +20,11 @@ const WORTHWHILE: f32 = 0.25;
 
 /// A busy core costs as much as the memory of this many average shards.
 const LOAD_COST: f32 = 6.0;
+/// A verifier whose threads are less busy than this gains nothing by shedding load.
+const BUSY_LOAD: f32 = 0.5;
+/// Replicas pass work to their partners, so the more verifiers one is paired with, the further a
+/// burst spreads. A second pairing with the same one costs this share of an average shard.
+const PAIRING_COST: f32 = 0.5;
 
 impl Fleet {
     /// Starts to empty a verifier. Refused if the others couldn't keep every replica.
@@ -61,8 +66,13 @@ impl Fleet {
     /// Whether the shard has all the replicas that it can have, at work, and no others.
     pub(super) fn is_settled(&self, shard: &Shard) -> bool {
         let mut present = shard.replicas.iter().filter(|it| !self.is_lost(&it.verifier));
-        self.can_do_with(shard, self.replicas.min(self.usable().count()))
+        self.can_do_with(shard, self.copies(shard).min(self.usable().count()))
             && present.all(|replica| self.is_keeper(replica))
+    }
+
+    /// How many replicas the shard is to have.
+    fn copies(&self, shard: &Shard) -> usize {
+        (self.replicas + shard.extra).min(self.usable().count()).max(self.replicas)
     }
 
     /// Whether the shard has this many replicas to keep, one of them caught up.
@@ -120,13 +130,14 @@ impl Fleet {
 
     fn drop_spares(&mut self, index: usize) {
         let shard = &self.shards[index];
-        if shard.replicas.len() <= self.replicas || !self.can_do_with(shard, self.replicas) {
+        let copies = self.copies(shard);
+        if shard.replicas.len() <= copies || !self.can_do_with(shard, copies) {
             return;
         }
         let mut replicas = std::mem::take(&mut self.shards[index].replicas);
         replicas.retain(|replica| self.is_keeper(replica));
         // A lost verifier may have come back meanwhile. The newest replicas were placed knowing more.
-        while replicas.len() > self.replicas {
+        while replicas.len() > copies {
             replicas.remove(replicas.iter().position(|it| !self.has_caught_up(it)).unwrap_or(0));
         }
         self.shards[index].replicas = replicas;
@@ -134,13 +145,16 @@ impl Fleet {
     }
 
     fn replenish(&mut self, index: usize) {
-        while self.shards[index].replicas.iter().filter(|it| self.stays(it)).count() < self.replicas
-        {
-            let burdens = self.burdens();
+        let copies = self.copies(&self.shards[index]);
+        while self.shards[index].replicas.iter().filter(|it| self.stays(it)).count() < copies {
+            let burdens = self.burdens(&self.costs(LOAD_COST));
             let shard = &self.shards[index];
             let taken = self.machines(shard, None);
-            let rank =
-                |name: &&Name| (taken.contains(self.machine(name)), burdens[*name].to_bits());
+            let rank = |name: &&Name| {
+                let pairing = f32::from(self.is_paired(shard, name)) * PAIRING_COST;
+                let burden = burdens[*name] + pairing / self.threads(name) as f32;
+                (taken.contains(self.machine(name)), burden.to_bits())
+            };
             let best = self.usable().filter(|name| !runs(shard, name)).min_by_key(rank).cloned();
             let replicas = &mut self.shards[index].replicas;
             match (best, replicas.iter_mut().find(|replica| replica.leaving)) {
@@ -151,6 +165,12 @@ impl Fleet {
             }
             self.moved_us = self.now_us;
         }
+    }
+
+    /// Whether the verifier already has a shard in common with one that runs this shard.
+    fn is_paired(&self, shard: &Shard, verifier: &Name) -> bool {
+        let own = self.shards.iter().filter(|other| runs(other, verifier));
+        own.flat_map(|other| &other.replicas).any(|partner| runs(shard, &partner.verifier))
     }
 
     /// Starts moves, at most one to each verifier, so that none has to build much at once.
@@ -166,7 +186,14 @@ impl Fleet {
     }
 
     fn best_move(&self, free: &BTreeSet<Name>) -> Option<(usize, Name, Name)> {
-        let (burdens, costs) = (self.burdens(), self.costs());
+        let (costs, sizes) = (self.costs(LOAD_COST), self.costs(0.0));
+        let (burdens, fullness) = (self.burdens(&costs), self.burdens(&sizes));
+        // Load follows the replicas that are free, and threads follow a machine's free cores.
+        let is_busy = |name: &Name| {
+            let own =
+                self.shards.iter().flat_map(|it| &it.replicas).filter(|it| it.verifier == *name);
+            own.map(|replica| replica.load).sum::<f32>() > BUSY_LOAD * self.threads(name) as f32
+        };
         let mut best = (0.0, None);
         for (index, shard) in self.shards.iter().enumerate() {
             if !shard.replicas.iter().all(|replica| self.stays(replica)) {
@@ -175,12 +202,19 @@ impl Fleet {
             for from in shard.replicas.iter().map(|replica| &replica.verifier) {
                 let taken = self.machines(shard, Some(from));
                 let shares = |name| taken.contains(self.machine(name));
+                let is_busy = is_busy(from);
                 for to in free.iter().filter(|name| !runs(shard, name)) {
-                    let added = costs[index] / self.threads(to) as f32;
+                    let gain = |burdens: &BTreeMap<Name, f32>, cost: f32| {
+                        let added = cost / self.threads(to) as f32;
+                        burdens[from] - burdens[to] - added * (1.0 + WORTHWHILE)
+                    };
+                    let is_needed = is_busy && self.machine(from) != self.machine(to)
+                        || gain(&fullness, sizes[index]) > 0.0;
                     let gain = match (shares(from), shares(to)) {
                         (true, false) => 1000.0 - burdens[to],
                         (false, true) => continue,
-                        _ => burdens[from] - burdens[to] - added * (1.0 + WORTHWHILE),
+                        _ if is_needed => gain(&burdens, costs[index]),
+                        _ => continue,
                     };
                     if gain > best.0 {
                         best = (gain, Some((index, from.clone(), to.clone())));
@@ -193,22 +227,20 @@ impl Fleet {
 
     /// What a replica of each shard asks of a verifier: its share of the memory, counted so that
     /// an average shard has 1, and the cores that it keeps busy.
-    fn costs(&self) -> Vec<f32> {
+    fn costs(&self, load_cost: f32) -> Vec<f32> {
         let total: u64 = self.shards.iter().map(|shard| shard.weight + 1).sum();
         let share = |shard: &Shard| (shard.weight + 1) as f32 / total as f32;
         self.shards
             .iter()
-            .map(|it| share(it) * self.shards.len() as f32 + LOAD_COST * it.load())
+            .map(|it| share(it) * self.shards.len() as f32 + load_cost * it.load())
             .collect()
     }
 
     /// The cost of each verifier's replicas, for each of its threads.
-    fn burdens(&self) -> BTreeMap<Name, f32> {
+    fn burdens(&self, costs: &[f32]) -> BTreeMap<Name, f32> {
         let mut burdens: BTreeMap<_, _> =
             self.verifiers.keys().map(|it| (it.clone(), 0.0)).collect();
-        for (shard, cost) in
-            self.shards.iter().zip(self.costs()).filter(|(it, _)| !self.is_going(it))
-        {
+        for (shard, cost) in self.shards.iter().zip(costs).filter(|(it, _)| !self.is_going(it)) {
             for replica in shard.replicas.iter().filter(|replica| !replica.leaving) {
                 let name = &replica.verifier;
                 *burdens.entry(name.clone()).or_default() += cost / self.threads(name) as f32;

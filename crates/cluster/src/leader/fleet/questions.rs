@@ -158,9 +158,8 @@ impl Fleet {
             }
             let put = |&(index, place): &(usize, usize)| {
                 let shard = &mut self.shards[index];
-                let thorough =
-                    shard.taker(wire_id).filter(|&taker| asked.contains(&(index, taker)));
-                let thorough = thorough.filter(|_| is_urgent);
+                let thorough = shard.freest(wire_id, self.now_us, |cursor| cursor.is_well);
+                let thorough = thorough.filter(|&it| is_urgent && asked.contains(&(index, it)));
                 let own = match &question {
                     Question::Try(trial) if thorough.is_some_and(|taker| taker != place) => {
                         Question::TryIfQuick(trial.clone())

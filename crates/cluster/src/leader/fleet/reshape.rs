@@ -7,19 +7,13 @@
 use hopcheck_model::{Key, KeyRange};
 
 use super::Fleet;
+use super::cool::KEEP_US;
 use super::shard::{Duty, Shard};
 
 /// A shard lighter than this isn't worth the copy of the network and filters that each one keeps.
 const LEAST_WEIGHT: u64 = 100_000;
-/// The share of a core past which a shard is split.
-const HOT_LOAD: f32 = 0.6;
-/// It must also be this much busier than the average thread. Otherwise there is no idle thread to
-/// give its work to, and building the halves would only take cores from a cluster that is short.
-const UNEVEN: f32 = 1.4;
 /// Neighbours may be merged if they need less than this share of a core together.
 const COLD_LOAD: f32 = 0.15;
-/// A shard that was cut off for its load keeps its place this long, in case the load returns.
-const KEEP_US: u64 = 60_000_000;
 
 /// The keys from `first` up to the next bucket's, and their [`weight`].
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +50,7 @@ impl Fleet {
         self.drop_retired();
         self.take_over();
         if self.is_calm() {
+            self.set_extra_replicas();
             let mut ranges = self.splits();
             if ranges.is_empty() {
                 ranges = self.merges();
@@ -76,16 +71,6 @@ impl Fleet {
     fn busy_shards(&self) -> usize {
         let threads: usize = self.usable().map(|name| self.threads(name)).sum();
         threads / self.replicas.min(self.usable().count()).max(1)
-    }
-
-    fn peak_load(&self) -> f32 {
-        self.shards.iter().map(Shard::load).fold(0.0, f32::max)
-    }
-
-    fn load_per_thread(&self) -> f32 {
-        let threads: usize = self.usable().map(|name| self.threads(name)).sum();
-        let replicas = self.shards.iter().flat_map(|shard| &shard.replicas);
-        replicas.map(|replica| replica.load).sum::<f32>() / threads.max(1) as f32
     }
 
     fn cut_base(&mut self, buckets: &[Bucket]) {
@@ -110,12 +95,15 @@ impl Fleet {
         if ranges.is_empty() {
             return;
         }
-        for (range, weight) in ranges {
+        for &(range, weight) in &ranges {
             let mut shard = Shard::new(self.next_id(), range, duty, self.routed, self.now_us);
             shard.weight = weight;
             let mut old =
                 self.shards.iter().filter(|it| it.duty == Duty::Serving && it.range.covers(&range));
-            shard.expected_load = old.next().map_or(0.0, |old| old.load() / 2.0);
+            shard.expected_load = old.next().map_or(0.0, |old| {
+                let parts = ranges.iter().filter(|(part, _)| old.range.covers(part)).count();
+                old.total_load() / (parts * self.replicas) as f32
+            });
             self.shards.push(shard);
         }
         self.moved_us = self.now_us;
@@ -127,11 +115,7 @@ impl Fleet {
         let wanted = self.wanted_shards(total);
         let fair = total / wanted as u64;
         let most = 2 * wanted.max(self.fixed_shards.unwrap_or(self.busy_shards())) + 1;
-        // One shard at its limit holds the others' load down, so all that are uneven go with it.
-        let uneven_load = self.load_per_thread() * UNEVEN;
-        let peak_load = self.peak_load();
-        let hot_load =
-            if peak_load > HOT_LOAD { uneven_load.max(peak_load * 0.7) } else { HOT_LOAD };
+        let hot_load = self.hot_load();
         let (mut count, mut ranges) = (self.shards.len(), Vec::new());
         let mut neediest_first: Vec<&Shard> = self.shards.iter().collect();
         let need =
@@ -140,16 +124,13 @@ impl Fleet {
         for shard in neediest_first {
             let Some(usage) = shard.usage() else { continue };
             let is_heavy = shard.weight > (2 * fair).max(2 * LEAST_WEIGHT);
-            let cuts = match shard.load() > hot_load {
-                true if !usage.load_cuts.is_empty() => usage.load_cuts.as_slice(),
+            let parts = match shard.load() > hot_load {
+                true => self.cool_parts(shard),
                 _ if is_heavy || (count < wanted && shard.weight >= fair) => {
-                    usage.middle.as_slice()
+                    shard.parts(usage.middle)
                 }
                 _ => continue,
             };
-            let pieces = KeyRange::cut_at(cuts.iter().copied());
-            let parts: Vec<_> =
-                pieces.iter().filter_map(|it| it.intersection(&shard.range)).collect();
             if parts.len() > 1 && count + parts.len() - 1 <= most {
                 count += parts.len() - 1;
                 ranges.extend(parts.iter().map(|&part| (part, shard.weight / parts.len() as u64)));

@@ -123,7 +123,7 @@ impl Fleet {
             asked.push((replica.verifier.clone(), cursor.link));
         }
         if !chosen.is_empty() {
-            shard.feed(self.marks, false, outbox);
+            shard.feed(self.marks, self.now_us, false, outbox);
         }
     }
 }

@@ -1,0 +1,109 @@
+//! A shard's recent steps, encoded, in the pieces that are dealt to its replicas.
+
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+
+use bytes::Bytes;
+use hopcheck_model::Position;
+
+use super::cursor::CursorId;
+
+/// Small, so that a burst on one shard is shared out evenly.
+const MOST_STEPS: usize = 64;
+/// How much is kept past its verdicts being stored, for replicas that lag.
+const KEPT_BYTES: usize = 8 << 20;
+const KEPT_CHUNKS: usize = 8192;
+
+/// The shard's steps in `(after, through]`, which are all of one batch.
+pub struct Chunk {
+    pub after: Position,
+    pub through: Position,
+    pub steps: Bytes,
+    pub count: usize,
+    /// The replica that has been told, or will be, to judge all of it.
+    pub judge: Option<CursorId>,
+    /// Whether another has been told to judge what is quick.
+    pub is_hedged: bool,
+}
+
+pub struct Chunks {
+    sealed: VecDeque<Chunk>,
+    bytes: usize,
+    /// Every step after this position is here.
+    kept_after: Position,
+    open: Vec<u8>,
+    open_count: usize,
+}
+
+impl Chunks {
+    pub fn after(kept_after: Position) -> Self {
+        Self { sealed: VecDeque::new(), bytes: 0, kept_after, open: Vec::new(), open_count: 0 }
+    }
+
+    pub fn kept_after(&self) -> Position {
+        self.kept_after
+    }
+
+    pub fn add(&mut self, position: Position, encoded: &[u8]) {
+        self.open.extend_from_slice(encoded);
+        self.open_count += 1;
+        if self.open_count == MOST_STEPS {
+            self.seal(position);
+        }
+    }
+
+    /// Ends the open chunk. No later step is at or before `through`.
+    pub fn seal(&mut self, through: Position) {
+        if self.open_count == 0 {
+            return;
+        }
+        self.bytes += self.open.len();
+        self.sealed.push_back(Chunk {
+            after: self.sealed.back().map_or(self.kept_after, |last| last.through),
+            through,
+            steps: Bytes::copy_from_slice(&self.open),
+            count: std::mem::take(&mut self.open_count),
+            judge: None,
+            is_hedged: false,
+        });
+        self.open.clear();
+        self.open.shrink_to(KEPT_BYTES / 8);
+    }
+
+    pub fn trim(&mut self, stored: Position) {
+        while (self.bytes > KEPT_BYTES || self.sealed.len() > KEPT_CHUNKS)
+            && let Some(chunk) = self.sealed.pop_front_if(|chunk| chunk.through <= stored)
+        {
+            self.bytes -= chunk.steps.len();
+            self.kept_after = chunk.through;
+        }
+    }
+
+    /// The index of the first chunk that ends after a position. It is nearly always among the last.
+    pub fn first_after(&self, position: Position) -> usize {
+        const NEAR: usize = 4;
+        let is_later = |chunk: &&Chunk| chunk.through > position;
+        match self.sealed.iter().rev().take(NEAR).take_while(is_later).count() {
+            NEAR => self.sealed.partition_point(|chunk| chunk.through <= position),
+            later => self.sealed.len() - later,
+        }
+    }
+
+    pub fn get(&self, index: usize) -> Option<&Chunk> {
+        self.sealed.get(index)
+    }
+}
+
+impl Index<usize> for Chunks {
+    type Output = Chunk;
+
+    fn index(&self, index: usize) -> &Chunk {
+        &self.sealed[index]
+    }
+}
+
+impl IndexMut<usize> for Chunks {
+    fn index_mut(&mut self, index: usize) -> &mut Chunk {
+        &mut self.sealed[index]
+    }
+}

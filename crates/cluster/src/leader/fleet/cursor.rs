@@ -1,0 +1,114 @@
+//! How far one replica has got in its shard's feed, and how much it has yet to do.
+
+use std::collections::VecDeque;
+
+use hopcheck_model::Position;
+
+use crate::leader::LinkId;
+use crate::message::{Feed, Question, Share};
+
+/// What a replica may have been sent and not yet have answered. It bounds the verifier's queues,
+/// and keeps a slow replica from blocking the link that it shares with others.
+const UNANSWERED_BYTES: usize = 2 << 20;
+const UNANSWERED_FEEDS: usize = 256;
+/// Rough costs of a step. They only rank replicas, and one that is slower builds up more debt.
+const JUDGE_US: u64 = 20;
+const APPLY_US: u64 = 4;
+
+/// Tells a cursor from every other that its shard has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CursorId(pub u64);
+
+pub struct Cursor {
+    pub id: CursorId,
+    pub link: LinkId,
+    pub answered: Position,
+    pub sent: Position,
+    /// Whether it can be relied on to judge what it is given.
+    pub is_well: bool,
+    /// Each goes out right after the steps through its position.
+    pub questions: VecDeque<(u64, Position, Question)>,
+    unanswered: VecDeque<(Position, Burden)>,
+    burden: Burden,
+    /// When it last answered, or was last given something after having nothing.
+    progress_us: u64,
+    /// A place that the foremost replica had reached, and since when this one has been after it.
+    chasing: (Position, u64),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Burden {
+    bytes: usize,
+    steps: usize,
+    work_us: u64,
+}
+
+impl Cursor {
+    pub fn new(id: CursorId, link: LinkId, through: Position) -> Self {
+        Self {
+            id,
+            link,
+            answered: through,
+            sent: through,
+            is_well: true,
+            questions: VecDeque::new(),
+            unanswered: VecDeque::new(),
+            burden: Burden::default(),
+            progress_us: 0,
+            chasing: (Position(0), 0),
+        }
+    }
+
+    pub fn note_sent(&mut self, feed: &Feed, steps: usize, now_us: u64) {
+        let step_us = if feed.share == Share::Nothing { APPLY_US } else { JUDGE_US };
+        let burden = Burden { bytes: feed.steps.len(), steps, work_us: steps as u64 * step_us };
+        if self.unanswered.is_empty() {
+            self.progress_us = now_us;
+        }
+        self.unanswered.push_back((feed.through, burden));
+        self.burden.bytes += burden.bytes;
+        self.burden.steps += burden.steps;
+        self.burden.work_us += burden.work_us;
+        self.sent = feed.through;
+    }
+
+    pub fn note_answered(&mut self, through: Position, now_us: u64) {
+        self.answered = self.answered.max(through);
+        self.progress_us = now_us;
+        while let Some((_, burden)) = self.unanswered.pop_front_if(|(end, _)| *end <= through) {
+            self.burden.bytes -= burden.bytes;
+            self.burden.steps -= burden.steps;
+            self.burden.work_us -= burden.work_us;
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.burden.bytes < UNANSWERED_BYTES && self.unanswered.len() < UNANSWERED_FEEDS
+    }
+
+    pub fn unanswered_steps(&self) -> usize {
+        self.burden.steps
+    }
+
+    /// For how long it has had something to answer, and hasn't.
+    pub fn stalled_us(&self, now_us: u64) -> u64 {
+        if self.unanswered.is_empty() { 0 } else { now_us.saturating_sub(self.progress_us) }
+    }
+
+    /// A guess at how long it needs for what it has. A step that has been slow so far is expected
+    /// to take as long again.
+    pub fn debt_us(&self, now_us: u64) -> u64 {
+        self.burden.work_us + self.stalled_us(now_us)
+    }
+
+    /// Call this every few milliseconds, with how far the shard's foremost replica has answered.
+    pub fn chase(&mut self, foremost: Position, now_us: u64) {
+        if self.answered >= self.chasing.0 {
+            self.chasing = (foremost, now_us);
+        }
+    }
+
+    pub fn chasing_since_us(&self) -> u64 {
+        self.chasing.1
+    }
+}
