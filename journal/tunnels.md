@@ -32,6 +32,21 @@ tunnel over it keeps its ends. One second of the `overlay` wave at scale 0.05, e
 | `larkspur`, for comparison | 14,005 |
 
 At full size the same job didn't end in its 130 s under that load, for either workload, so there is no figure from it.
+
+Timing each sort of step then showed that a tenant's route cost ten times any other, all in the exact core: it built sets
+for the lists at both racks, although a packet with one path can't be inconsistent whatever they deny. A class in which
+every switch upstream of the change has one sound path is now cleared with no sets. Five seconds of the wave at scale 0.2,
+in thread time on a busy machine:
+
+| version | a safe tenant route, median | all 24,896 of them |
+|---|---|---|
+| The exact core (three seconds, scaled) | 586 µs | 12.6 s |
+| One path, unless a switch has any filter that redirects | 334 µs | 7.4 s |
+| One path, unless such a filter meets the class | 43 µs | 1.3 s |
+
+The first try cleared only 15% of them, because most busy racks have a redirect for some other prefix. A route with
+several tunnel ends still goes to the core.
+
 Classes under a rewrite don't join families. That is the next thing to build: it is why a default route into a tunnel is slow.
 
 ## Across shards

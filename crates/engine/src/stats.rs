@@ -106,6 +106,8 @@ denied_inside_the_fence,
     glaring_fault,
     /// A class with rewrites was judged for a change to its own packets' states.
     overlay_class,
+    /// A class with rewrites had one sound path from each switch upstream of the change.
+    single_file,
     /// Among many classes with rewrites, only those that a changed switch handles were judged.
     overlay_by_switch,
     /// A class was judged for a change that its packets meet after a rewrite.

@@ -2,11 +2,14 @@
 
 use std::ops::ControlFlow::{self, Continue};
 
-use hopcheck_model::{Header, Violation};
+use hopcheck_model::{Header, SwitchId, Violation};
 
-use super::{Area, Comparison, Judge, clip, own_changed_switches};
-use crate::overlay::{Underlay, direct_areas, rewriters, riders};
-use crate::walk::{Finding, Tracer};
+use super::{Area, Comparison, Judge, changed_switches, clip, own_changed_switches};
+use crate::overlay::{Underlay, direct_areas, goes_in_single_file, rewriters, riders};
+use crate::walk::{Class, Finding, Tracer};
+
+/// What it costs, in visits, to follow a tunnel to its ends.
+const TUNNEL_VISITS: usize = 100;
 
 impl Judge<'_> {
     /// Whether the second pass looks at every class of the area that the step touches.
@@ -30,7 +33,7 @@ impl Judge<'_> {
                 direct_areas(plane, self.walker, area).iter().flat_map(|it| it.classes(plane))
             {
                 self.walker.hits.overlay_class += 1;
-                self.class_at(&class, &own_changed_switches(&class), [true; 3])?;
+                self.rewritten_class(&class, &own_changed_switches(&class), [true; 3])?;
             }
         }
         let mut underlay = Underlay::default();
@@ -44,11 +47,27 @@ impl Judge<'_> {
                     |ingress: &Vec<_>| rewriters(&class).iter().any(|it| ingress.contains(it));
                 if harm.ingress.as_ref().is_none_or(may_pass) {
                     self.walker.hits.rider_class += 1;
-                    self.class(&class, harm.kinds)?;
+                    self.rewritten_class(&class, &changed_switches(&class), harm.kinds)?;
                 }
             }
         }
         Continue(())
+    }
+
+    fn rewritten_class(
+        &mut self,
+        class: &Class,
+        changed: &[SwitchId],
+        kinds: [bool; 3],
+    ) -> ControlFlow<()> {
+        self.walker.sketcher.pace.allow(TUNNEL_VISITS)?;
+        self.walker.sketcher.pace.spend(TUNNEL_VISITS);
+        if !changed.is_empty() && goes_in_single_file(self.walker, class, changed) {
+            self.walker.hits.single_file += 1;
+            self.walker.sketcher.stirred += 1;
+            return Continue(());
+        }
+        self.class_at(class, changed, kinds)
     }
 
     /// The witness of a finding that the header has. An abridged graph lacks some of its hops.

@@ -2,6 +2,7 @@
 
 use hopcheck_model::{Action, Match, SwitchId};
 
+use super::may_steer;
 use crate::judge::Area;
 use crate::store::{ActionId, ClassId, Dest, Plane, Sided};
 use crate::walk::{Class, Target, Walker};
@@ -44,13 +45,8 @@ fn in_use(plane: &Plane, walker: &mut Walker, within: Dest) -> Option<Vec<Dest>>
     let (delta, views) = (&plane.delta, Sided::from_fn(|side| plane.view(side)));
     let here = Match::route(within.vrf, within.prefix);
     let filters_forward = |switch: SwitchId| {
-        let configs = [views.before, views.after].map(|view| view.config(switch));
-        let acls =
-            configs.into_iter().flat_map(|config| config.acls()).filter(|acl| !acl.only_denies);
-        let mut others = acls
-            .flat_map(|acl| &acl.filters)
-            .filter(|it| !matches!(it.action, Action::Permit | Action::Deny));
-        others.any(|filter| filter.matching.overlaps(&here))
+        may_steer(views.before.config(switch), &here)
+            || may_steer(views.after.config(switch), &here)
     };
     let mut dests: Vec<Dest> = delta.routes.iter().map(|edit| edit.dest).collect();
     for &switch in &delta.replugged {

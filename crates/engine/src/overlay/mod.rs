@@ -8,24 +8,35 @@
 //! | `riders` | the classes whose packets are rewritten into what a step touches |
 //! | `tunnels` | whether a step alters where the tunnels to one address end |
 //! | `direct` | the classes with rewrites that a step touches as they start |
+//! | `single_file` | the classes that have one path from each switch, and so need no core |
 //! | `mirror` | the tables that a shard holds beyond its scope, to follow its packets there |
 
 mod direct;
 mod mirror;
 mod riders;
+mod single_file;
 mod tunnels;
 
-use hopcheck_model::{Fields, Key, SwitchId};
+use hopcheck_model::{Fields, Key, Match, SwitchId};
 use smallvec::SmallVec;
 
 pub(crate) use direct::direct_areas;
 pub(crate) use riders::{
     Harm, is_entangled, may_be_rewritten_into, rider_areas, riders, riding_on,
 };
+pub(crate) use single_file::goes_in_single_file;
 pub(crate) use tunnels::Underlay;
 
-use crate::store::{Dest, Side};
+use crate::store::{Config, Dest, Side};
 use crate::walk::Class;
+
+/// False if the switch's `in` filters at most permit and deny the headers in `within`.
+pub(crate) fn may_steer(config: &Config, within: &Match) -> bool {
+    let acls = config.arrivals.ways.iter().filter_map(|way| way.acl.as_deref());
+    let mut steering =
+        acls.flat_map(|acl| acl.steering.iter().map(|&rank| &acl.filters[rank as usize]));
+    !config.plain_doors && steering.any(|filter| filter.matching.overlaps(within))
+}
 
 /// The switches at which a rewrite may act on a class's packets as they start, on either side of
 /// the open step, sorted and distinct. It may leave out those that only decapsulate.

@@ -68,7 +68,7 @@ impl Walker {
     }
 
     /// The ends of all paths from a fan, for the outer headers in `underlay`.
-    pub(super) fn tunnel_ends(&mut self, view: View, underlay: &Class, fan: FanId) -> Option<Ends> {
+    pub(crate) fn tunnel_ends(&mut self, view: View, underlay: &Class, fan: FanId) -> Option<Ends> {
         let side = if view.plane.delta.entangled { view.side } else { Side::After };
         let key = (side, underlay.dest, fan);
         self.tunnels.known.get(&key).cloned().unwrap_or_else(|| {
