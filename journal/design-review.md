@@ -58,4 +58,3 @@ not only those for unknown names, so that an atomic step is never half refused w
 - Five files are a little over 400 lines, and the longest has 450. None was split.
 - Of 62 pairs of repeated lines, 53 are boilerplate. The eight that were listed first are runs in the `.proto`, argument
   lists and short stretches of at most 18 lines. None was merged.
-- The oracle's `findings_of` has no caller.

@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 
+use clap::ValueEnum;
 use futures::FutureExt;
 use hopcheck_log::Log;
 
 use crate::world::World;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Fault {
     Kill,
     /// A log node hands over leadership and stops, as on SIGTERM.
@@ -34,26 +35,6 @@ pub enum Fault {
 }
 
 use Fault::*;
-
-const ALL: [Fault; 17] = [
-    Kill,
-    Terminate,
-    PowerLoss,
-    PowerLossInAWrite,
-    PowerLossOfAll,
-    Pause,
-    Isolate,
-    Deafen,
-    Mute,
-    CutOneLink,
-    ResetLinks,
-    BadWeather,
-    SlowDisk,
-    FullDisk,
-    EmptyDisk,
-    OldDisk,
-    DamagedDisk,
-];
 
 enum Undo {
     Start(String),
@@ -84,7 +65,8 @@ pub struct Faults {
 impl Faults {
     pub fn new(world: &World) -> Self {
         let dice = &world.dice;
-        let kinds = ALL.into_iter().filter(|kind| *kind == Kill || dice.percent(60)).collect();
+        let all = Fault::value_variants().iter().copied();
+        let kinds = all.filter(|kind| *kind == Kill || dice.percent(60)).collect();
         let (most_gap_ms, next_at_ms) = (dice.pick(&[400, 1000, 2500]), dice.within(0, 1000));
         Self {
             kinds,
