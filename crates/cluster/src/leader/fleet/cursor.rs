@@ -14,6 +14,7 @@ const UNANSWERED_FEEDS: usize = 256;
 /// Rough costs of a step. They only rank replicas, and one that is slower builds up more debt.
 const JUDGE_US: u64 = 20;
 const APPLY_US: u64 = 4;
+const QUESTION_US: u64 = 1_000;
 
 /// Tells a cursor from every other that its shard has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,7 +29,8 @@ pub struct Cursor {
     pub is_well: bool,
     /// Each goes out right after the steps through its position.
     pub questions: VecDeque<(u64, Position, Question)>,
-    unanswered: VecDeque<(Position, Burden)>,
+    /// Where each feed ends, and `None` for each question, in the order sent.
+    unanswered: VecDeque<(Option<Position>, Burden)>,
     burden: Burden,
     /// When it last answered, or was last given something after having nothing.
     progress_us: u64,
@@ -62,24 +64,31 @@ impl Cursor {
     pub fn note_sent(&mut self, feed: &Feed, steps: usize, now_us: u64) {
         let step_us = if feed.share == Share::Nothing { APPLY_US } else { JUDGE_US };
         let burden = Burden { bytes: feed.steps.len(), steps, work_us: steps as u64 * step_us };
-        if self.unanswered.is_empty() {
-            self.progress_us = now_us;
-        }
-        self.unanswered.push_back((feed.through, burden));
-        self.burden.bytes += burden.bytes;
-        self.burden.steps += burden.steps;
-        self.burden.work_us += burden.work_us;
+        self.push(Some(feed.through), burden, now_us);
         self.sent = feed.through;
+    }
+
+    pub fn note_asked(&mut self, question: &Question, now_us: u64) {
+        let is_quick = matches!(question, Question::TryIfQuick(_));
+        let work_us = if is_quick { JUDGE_US } else { QUESTION_US };
+        self.push(None, Burden { work_us, ..Burden::default() }, now_us);
     }
 
     pub fn note_answered(&mut self, through: Position, now_us: u64) {
         self.answered = self.answered.max(through);
         self.progress_us = now_us;
-        while let Some((_, burden)) = self.unanswered.pop_front_if(|(end, _)| *end <= through) {
-            self.burden.bytes -= burden.bytes;
-            self.burden.steps -= burden.steps;
-            self.burden.work_us -= burden.work_us;
-        }
+        let is_done = |(end, _): &&(Option<Position>, _)| end.is_some_and(|end| end <= through);
+        self.pop(self.unanswered.iter().take_while(is_done).count());
+    }
+
+    pub fn note_responded(&mut self, now_us: u64) {
+        self.progress_us = now_us;
+        self.pop(self.unanswered.iter().position(|(end, _)| end.is_none()).map_or(0, |at| at + 1));
+    }
+
+    /// Whether what it has to answer next is a question.
+    pub fn is_at_a_question(&self) -> bool {
+        self.unanswered.front().is_some_and(|(end, _)| end.is_none())
     }
 
     pub fn has_room(&self) -> bool {
@@ -110,5 +119,23 @@ impl Cursor {
 
     pub fn chasing_since_us(&self) -> u64 {
         self.chasing.1
+    }
+
+    fn push(&mut self, end: Option<Position>, burden: Burden, now_us: u64) {
+        if self.unanswered.is_empty() {
+            self.progress_us = now_us;
+        }
+        self.unanswered.push_back((end, burden));
+        self.burden.bytes += burden.bytes;
+        self.burden.steps += burden.steps;
+        self.burden.work_us += burden.work_us;
+    }
+
+    fn pop(&mut self, count: usize) {
+        for (_, burden) in self.unanswered.drain(..count) {
+            self.burden.bytes -= burden.bytes;
+            self.burden.steps -= burden.steps;
+            self.burden.work_us -= burden.work_us;
+        }
     }
 }

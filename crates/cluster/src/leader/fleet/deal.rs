@@ -109,6 +109,7 @@ impl Shard {
         } else if cursor.sent >= limit {
             let asked = self.cursor_mut(place).questions.pop_front();
             let (id, at, question) = asked.expect("nothing else was due");
+            self.cursor_mut(place).note_asked(&question, now_us);
             return ToReplica::Ask { id, at, question };
         }
         self.cursor_mut(place).note_sent(&feed, count, now_us);
@@ -156,7 +157,7 @@ impl Shard {
         self.hand_over(orphans.collect(), heir.id, outbox);
     }
 
-    /// Takes from a replica the chunks that wait behind the one that it has stalled at.
+    /// Takes from a replica the chunks that wait behind whatever it has stalled at.
     fn relieve_stalled(&mut self, now_us: u64, outbox: &mut Outbox) {
         let Some(stalled) = self.cursors().find(|it| it.stalled_us(now_us) >= STALLED_US) else {
             return;
@@ -165,7 +166,9 @@ impl Shard {
         let Some(heir) = self.cursors().find(is_free) else { return };
         let sent = self.chunks.first_after(stalled.answered)..self.chunks.first_after(stalled.sent);
         let own = sent.filter(|&index| self.chunks[index].judge == Some(stalled.id));
-        let waiting = own.skip(1).filter(|&index| self.owed_in(index).next().is_some());
+        let waiting = own
+            .skip(usize::from(!stalled.is_at_a_question()))
+            .filter(|&index| self.owed_in(index).next().is_some());
         self.hand_over(waiting.collect(), heir.id, outbox);
     }
 

@@ -110,7 +110,9 @@ impl Fleet {
         } else {
             usize::from(asked.is_empty())
         };
-        let chosen: Vec<usize> = (0..replicas.len()).filter(is_free).take(wanted).collect();
+        let mut chosen: Vec<usize> = (0..replicas.len()).filter(is_free).collect();
+        chosen.sort_by_key(|&it| replicas[it].cursor.as_ref().map(|it| it.debt_us(self.now_us)));
+        chosen.truncate(wanted);
         let shard = &mut self.shards[index];
         for &place in &chosen {
             let replica = &mut shard.replicas[place];
