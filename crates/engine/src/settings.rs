@@ -4,6 +4,8 @@
 pub struct Settings {
     /// Steps of symbolic work allowed for one class, past which the answer is `too_complex`.
     pub work_limit: u64,
+    /// Past this many, an audit cuts the class in two if that leaves each half fewer filters.
+    pub steps_before_halving: u64,
     /// A prefix that more switches than this have is stored packed, and is walked on its own.
     pub most_leaf_rules: usize,
     /// Prefixes in a block, from 2 to 64.
@@ -22,6 +24,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             work_limit: 4_000_000,
+            steps_before_halving: 200_000,
             most_leaf_rules: 64,
             block_slots: 64,
             cache_items: 500_000,
@@ -36,6 +39,7 @@ impl Settings {
     /// Thresholds so low that a network of a few switches and prefixes takes every path.
     pub fn tiny() -> Self {
         Self {
+            steps_before_halving: 40,
             most_leaf_rules: 3,
             block_slots: 4,
             cache_items: 200,

@@ -62,6 +62,10 @@ kin_by_home,
 kin_by_detours,
 /// An audit passed over a class of a suspected group.
 audited_as_kin,
+/// An audit looked only at the headers of the filters that may be unknown causes.
+audited_by_lead,
+/// An audit cut a class in two, since the whole took too much symbolic work.
+audited_in_halves,
 /// A sketch stood for leaves whose own routes the step changed just as it did the sketch's.
 kin_changed_leaf,
 /// A suspected group's class was cleared, since no filter that the suspicion rests on names it.

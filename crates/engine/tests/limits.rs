@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Engine, Settings};
 use hopcheck_model::{
     Action, Change, Family, Filter, Interval, Key, KeyRange, Kind, Masked, Match, Network, Op,
     PortSet, Prefix, Reason, Scope, Seq, Stage, Step, SwitchId, VrfId,
@@ -37,6 +37,10 @@ fn step(switch: SwitchId, ops: Vec<Op>) -> Step {
 
 /// Two ways from a source to a sink, which has a route for each host and a null route for the rest.
 fn diamond(scope: Scope) -> Engine {
+    diamond_with(scope, Settings::default())
+}
+
+fn diamond_with(scope: Scope, settings: Settings) -> Engine {
     let mut network = Network::default();
     network.add_vrf("default").unwrap();
     for (name, transit) in [("source", false), ("left", true), ("right", true), ("sink", false)] {
@@ -46,7 +50,7 @@ fn diamond(scope: Scope) -> Engine {
         network.add_link((SOURCE, port), (middle, "back")).unwrap();
         network.add_link((middle, "on"), (SINK, port)).unwrap();
     }
-    let mut engine = Engine::new(Arc::new(network), scope);
+    let mut engine = Engine::with_settings(Arc::new(network), scope, settings);
     engine.load(SOURCE, &[default_route(ports(&["left"]))]);
     engine.load(LEFT, &[default_route(ports(&["on"]))]);
     engine.load(RIGHT, &[default_route(ports(&["on"]))]);
@@ -123,6 +127,36 @@ fn a_pathological_list_is_cut_off_and_harms_no_later_change() {
     assert!(engine.stats().symbolic_nodes < 1_000);
     let judgement = engine.judge(&step(LEFT, vec![route(host(1), Action::Discard)]));
     assert_eq!((judgement.kinds(), judgement.doubt), (vec![Kind::BlackHole], None));
+}
+
+#[test]
+fn an_audit_gets_through_ordinary_lists_that_pass_the_work_limit_together() {
+    let settings = Settings { work_limit: 20_000, ..Settings::default() };
+    let mut engine = diamond_with(Scope::everything(), settings);
+    let deny = |number: u16, more_ports: u16| {
+        let src = Prefix::new(Family::V4, u128::from(number) << 112, (number % 17) as u8);
+        let dport = Interval::new(number * 50, number * 50 + 7 + more_ports);
+        let (dst, src) = (Some(host(1).into()), Some(src.into()));
+        let matching = Match { dst, src, dport, ..Match::ANY };
+        let (id, action) = (format!("acl{number}").into(), Action::Deny);
+        Op::SetFilter(
+            Filter { id, stage: Stage::In, priority: 0, ports: None, matching, action }.into(),
+        )
+    };
+    let list = |more_ports| (0..1_000).map(|number| deny(number, more_ports)).collect::<Vec<_>>();
+    engine.apply(&step(SOURCE, vec![default_route(ports(&["left", "right"]))]));
+    engine.apply(&step(LEFT, list(0)));
+    // The sink denies all that one path does, but in other words.
+    engine.apply(&step(SINK, list(1)));
+    let causes = |engine: &mut Engine| {
+        let audit = engine.audit();
+        assert_eq!(audit.too_complex, [""; 0]);
+        audit.faults.into_iter().map(|fault| fault.cause).collect::<Vec<_>>()
+    };
+    assert_eq!(causes(&mut engine), [""; 0]);
+    engine.apply(&step(LEFT, vec![deny(777, 2)]));
+    assert_eq!(causes(&mut engine), ["left has an in filter that denies what other paths deliver"]);
+    assert!(engine.hits().audited_in_halves > 0);
 }
 
 #[test]

@@ -11,7 +11,7 @@ mod single;
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Fault, Match, Violation};
+use hopcheck_model::{Fault, Match, SwitchId, Violation};
 use serde::{Deserialize, Serialize};
 
 use crate::judge::{Area, clip};
@@ -69,6 +69,13 @@ pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
     audit
 }
 
+#[derive(Clone, Copy)]
+enum Sought<'a> {
+    Everything,
+    /// The cycles that the starts of these switches lead to.
+    CyclesFrom(&'a [SwitchId]),
+}
+
 struct Auditor<'a> {
     plane: &'a Plane,
     walker: &'a mut Walker,
@@ -85,10 +92,47 @@ impl Auditor<'_> {
 
     /// Records every cause that stands in the class.
     fn exactly(&mut self, class: &Class) {
+        self.look_for(class, Sought::Everything);
+    }
+
+    fn look_for(&mut self, class: &Class, sought: Sought) {
+        if !self.in_pieces(class, sought) {
+            let vrf = self.plane.network().vrf_name(class.dest.vrf);
+            self.too_complex.push(format!("{} in {vrf}", class.dest.prefix));
+        }
+    }
+
+    /// A cause stands in a class just if it does in one of its halves. `false` at the first piece
+    /// that is past the work limit.
+    fn in_pieces(&mut self, class: &Class, sought: Sought) -> bool {
+        let settings = &self.plane.settings;
+        if settings.shortcuts {
+            if self.attempt(class, sought, settings.steps_before_halving) {
+                return true;
+            }
+            if let Some(mut halves) = class.halves() {
+                self.walker.hits.audited_in_halves += 1;
+                return halves.all(|half| self.in_pieces(&half, sought));
+            }
+        }
+        self.attempt(class, sought, settings.work_limit)
+    }
+
+    /// Records what is sought, and says whether that took no more than these steps.
+    fn attempt(&mut self, class: &Class, sought: Sought, steps: u64) -> bool {
         self.begin();
-        let standing = Standing::new(self.walker, class);
-        let causes = standing.causes(self.walker);
+        self.walker.bdd.allow(steps.min(self.plane.settings.work_limit));
+        let standing = match sought {
+            Sought::Everything => Standing::new(self.walker, class),
+            Sought::CyclesFrom(switches) => Standing::of_switches(self.walker, class, switches),
+        };
+        let causes = match sought {
+            _ if self.walker.bdd.exhausted() => return false,
+            Sought::Everything => standing.causes(self.walker),
+            Sought::CyclesFrom(_) => standing.cycles(&mut self.walker.bdd),
+        };
         self.record(&standing, causes, None);
+        !self.walker.bdd.exhausted()
     }
 
     fn begin(&mut self) {
@@ -116,10 +160,6 @@ impl Auditor<'_> {
             if !witness.addresses.contains(&addresses) {
                 witness.addresses.push(addresses);
             }
-        }
-        if bdd.exhausted() {
-            let vrf = self.plane.network().vrf_name(class.dest.vrf);
-            self.too_complex.push(format!("{} in {vrf}", class.dest.prefix));
         }
     }
 }

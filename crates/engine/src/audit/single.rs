@@ -2,7 +2,7 @@
 
 use hopcheck_model::{Match, SwitchId};
 
-use super::{Auditor, Cause, Standing};
+use super::{Auditor, Cause, Sought, Standing};
 use crate::sets::Set;
 use crate::sketch::{Detail, Leads, MOST_LEADS, Sketch, Survey, Variant};
 use crate::store::{Dest, Side};
@@ -13,7 +13,8 @@ type Part = (Dest, Option<Match>);
 
 impl Auditor<'_> {
     pub(super) fn single(&mut self, class: &Class) {
-        if class.pick(&mut self.walker.bdd, Set::ALL).is_none() && !self.walker.bdd.exhausted() {
+        self.begin();
+        if class.pick(&mut self.walker.bdd, Set::ALL).is_none() {
             return;
         }
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, class);
@@ -22,19 +23,26 @@ impl Auditor<'_> {
         let open = self.open_leads(&survey, self.enough_addresses);
         self.probe_leads(class, &open, &mut Vec::new());
         let unknown = self.open_leads(&survey, 1);
-        if unknown.anywhere || !unknown.parts_of(class).is_empty() {
+        let parts = distinct_parts(&unknown, class);
+        if !unknown.anywhere && parts.len() <= MOST_LEADS {
+            // A cause that isn't known yet stands only for headers of its own leads.
+            self.walker.hits.audited_by_lead += parts.len() as u64;
+            parts.iter().for_each(|part| self.exactly(part));
+        } else {
             survey = self.survey(class, Variant { detail: Detail::OwnClass, ..variant });
             if survey.gave_up {
                 return self.exactly(class);
             }
-            let mut probed = Vec::new();
-            survey
-                .causes
-                .iter()
-                .for_each(|(cause, leads)| self.settle(class, cause, leads, &mut probed));
+            let (mut probed, mut settled) = (Vec::new(), Vec::new());
+            for (cause, leads) in &survey.causes {
+                if !self.witnesses.contains_key(cause) {
+                    self.probe_leads(class, leads, &mut probed);
+                    self.settle(class, cause, leads, &mut settled);
+                }
+            }
         }
         if let Some(cycles) = survey.cycles {
-            self.cycles(class, &cycles.switches);
+            self.look_for(class, Sought::CyclesFrom(&cycles.switches));
             if cycles.are_hidden {
                 self.hidden_cycles(class, &cycles.switches);
             }
@@ -60,21 +68,20 @@ impl Auditor<'_> {
             if possible.all(|(cause, _)| self.witnesses.contains_key(&cause)) && !bdd.exhausted() {
                 return;
             }
-            self.cycles(class, &switches);
+            self.look_for(class, Sought::CyclesFrom(&switches));
         }
     }
 
     /// Witnesses the cause, or shows that it doesn't stand in the class.
-    fn settle(&mut self, class: &Class, cause: &Cause, leads: &Leads, probed: &mut Vec<Part>) {
-        if !self.witnesses.contains_key(cause) {
-            self.probe_leads(class, leads, probed);
-        }
-        let mut parts = leads.parts_of(class);
+    fn settle(&mut self, class: &Class, cause: &Cause, leads: &Leads, settled: &mut Vec<Part>) {
+        let mut parts = distinct_parts(leads, class);
         if leads.anywhere || parts.len() > MOST_LEADS {
             parts = vec![class.clone()];
         }
         for part in &parts {
-            if !self.witnesses.contains_key(cause) {
+            let is_settled = |it: &Class| settled.contains(&(it.dest, it.focus));
+            if !self.witnesses.contains_key(cause) && !is_settled(class) && !is_settled(part) {
+                settled.push((part.dest, part.focus));
                 self.exactly(part);
             }
         }
@@ -109,12 +116,11 @@ impl Auditor<'_> {
         let causes = standing.causes(self.walker);
         self.record(&standing, causes, Some(&shown));
     }
+}
 
-    /// Records the cycles that the starts of these switches lead to.
-    fn cycles(&mut self, class: &Class, switches: &[SwitchId]) {
-        self.begin();
-        let standing = Standing::of_switches(self.walker, class, switches);
-        let causes = standing.cycles(&mut self.walker.bdd);
-        self.record(&standing, causes, None);
-    }
+fn distinct_parts<'a>(leads: &Leads, class: &Class<'a>) -> Vec<Class<'a>> {
+    let mut parts = leads.parts_of(class);
+    parts.sort_by_key(|part| (part.dest, part.focus));
+    parts.dedup_by_key(|part| (part.dest, part.focus));
+    parts
 }

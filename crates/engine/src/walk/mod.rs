@@ -21,6 +21,7 @@ mod explore;
 mod fan;
 mod graph;
 mod guard;
+mod halves;
 mod mask;
 mod onward;
 mod rewrite;
