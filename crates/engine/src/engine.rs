@@ -50,7 +50,6 @@ impl Engine {
         self.plane.finish_load();
         let Walker { sketcher, fans, digests, .. } = &mut self.walker;
         sketcher.prepare(&self.plane, fans, digests);
-        self.walker.loaded_fan_items = self.walker.fans.items();
     }
 
     /// Applies the step and says what is new. Hops' `seq`s are left 0 for the caller to fill in.

@@ -54,7 +54,7 @@ impl Upstream {
                 continue;
             };
             let fan = walker.fans.of_route(view, peer, class.action(Side::After, peer));
-            let mut spokes = walker.fans.spokes(fan).iter();
+            let mut spokes = walker.fans.spokes(fan);
             let sends_here = overlay::may_steer(view.config(peer), &here)
                 || spokes
                     .any(|spoke| matches!(spoke.to, Target::Door(door) if door.switch == switch));

@@ -68,7 +68,7 @@ fn in_use(plane: &Plane, walker: &mut Walker, within: Dest) -> Option<Vec<Dest>>
             (!filters_forward(peer)).then_some(())?;
             dests.extend(routes_of(plane, peer, within).filter_map(|(dest, action)| {
                 let fan = walker.fans.of_route(views.after, peer, Some(action));
-                let mut spokes = walker.fans.spokes(fan).iter();
+                let mut spokes = walker.fans.spokes(fan);
                 let sends =
                     spokes.any(|it| matches!(it.to, Target::Door(door) if door.switch == switch));
                 let rewrite = plane.actions.get(action).rewrite();

@@ -58,7 +58,8 @@ fn only_step(walker: &mut Walker, class: &Class, switch: SwitchId) -> Option<Nex
     if let Some(end) = fan.end() {
         return matches!(end, End::Delivered | End::Denied).then_some(Next::Done);
     }
-    let [spoke] = walker.fans.spokes(fan) else { return None };
+    let mut spokes = walker.fans.spokes(fan);
+    let (Some(spoke), None) = (spokes.next(), spokes.next()) else { return None };
     match spoke.to {
         Target::Door(door) => Some(Next::Switch(door.switch)),
         Target::Edge(_) => Some(Next::Done),

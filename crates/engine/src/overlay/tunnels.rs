@@ -81,8 +81,8 @@ impl Underlay {
             || view.config(switch).peers.iter().any(|&peer| {
                 let fan = walker.fans.of_route(view, peer, class.action(Side::After, peer));
                 let leads_here =
-                    |spoke: &Spoke| matches!(spoke.to, Target::Door(door) if door.switch == switch);
-                walker.fans.spokes(fan).iter().any(leads_here) || !only_routes(walker, class, peer)
+                    |spoke: Spoke| matches!(spoke.to, Target::Door(door) if door.switch == switch);
+                walker.fans.spokes(fan).any(leads_here) || !only_routes(walker, class, peer)
             })
     }
 }
@@ -126,8 +126,9 @@ fn keeps_its_ends(walker: &mut Walker, class: &Class, rerouted: &Rerouted) -> Op
         Search { view: class.plane.view(Side::After), class, barred: &barred, sought: None };
     for (_, fans) in rerouted {
         (fans.before.end().is_none() && fans.after.end().is_none()).then_some(())?;
-        let spokes =
-            Sided::from_fn(|side| SmallVec::<[Spoke; 64]>::from(walker.fans.spokes(fans[side])));
+        let spokes = Sided::from_fn(|side| {
+            SmallVec::<[Spoke; 64]>::from_iter(walker.fans.spokes(fans[side]))
+        });
         let having = |own: Side, other: Side, shared: bool| {
             let others = &spokes[other];
             spokes[own].iter().copied().filter(move |it| others.binary_search(it).is_ok() == shared)

@@ -28,12 +28,12 @@ impl Sketch<'_> {
         }
         let fans = Sided::from_fn(|side| self.route_fan(side, switch));
         let (mut kept, mut differing) = (Spokes::new(), Spokes::new());
-        let mut old = self.fans.spokes(fans.before).iter().peekable();
-        for &spoke in self.fans.spokes(fans.after) {
-            differing.extend(std::iter::from_fn(|| old.next_if(|&&old| old < spoke).copied()));
-            if old.next_if_eq(&&spoke).is_some() { &mut kept } else { &mut differing }.push(spoke);
+        let mut old = self.fans.spokes(fans.before).peekable();
+        for spoke in self.fans.spokes(fans.after) {
+            differing.extend(std::iter::from_fn(|| old.next_if(|&old| old < spoke)));
+            if old.next_if_eq(&spoke).is_some() { &mut kept } else { &mut differing }.push(spoke);
         }
-        differing.extend(old.copied());
+        differing.extend(old);
         if kept.is_empty() || differing.len() > kept.len() * 2 {
             return false;
         }
@@ -69,15 +69,15 @@ impl Sketch<'_> {
     /// visited, so that a class whose own route does is noticed.
     fn is_unreached(&mut self, switch: SwitchId) -> bool {
         let peers = &self.views.after.config(switch).peers;
-        let is_unreached =
-            peers.iter().all(|&peer| {
-                let fan = self.route_fan(Side::After, peer);
-                self.sketcher.flags[peer.index()] & flag::EXIT == 0
-                    && self.fans.spokes(fan).iter().all(
-                        |spoke| !matches!(spoke.to, Target::Door(door) if door.switch == switch),
-                    )
-                    && self.has_plain_doors(peer)
-            });
+        let is_unreached = peers.iter().all(|&peer| {
+            let fan = self.route_fan(Side::After, peer);
+            self.sketcher.flags[peer.index()] & flag::EXIT == 0
+                && self
+                    .fans
+                    .spokes(fan)
+                    .all(|spoke| !matches!(spoke.to, Target::Door(door) if door.switch == switch))
+                && self.has_plain_doors(peer)
+        });
         peers.iter().filter(|_| is_unreached).for_each(|&peer| self.visit(peer));
         is_unreached
     }

@@ -162,8 +162,7 @@ impl Sketch<'_> {
         {
             let fan = self.fans.of_route(view, switch, Some(action));
             digest.delivering |= if self.fans.delivers(fan) { bit } else { 0 };
-            let mut spokes = self.fans.spokes(fan).iter();
-            let stays = spokes.all(
+            let stays = self.fans.spokes(fan).all(
                 |spoke| !matches!(spoke.to, Target::Door(door) if rules.get(door.switch).is_none()),
             );
             let value = if stays && self.fans.spokes(fan).len() <= WIDEST_EXIT {

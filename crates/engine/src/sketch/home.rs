@@ -29,7 +29,7 @@ impl Sketch<'_> {
             && self.class.plane.delta.rewired.binary_search(&switch).is_err()
             && self.views.after.config(switch).u_turns;
         let fan = is_quiet.then(|| self.route_fan(Side::After, switch))?;
-        if self.fans.spokes(fan).iter().any(|spoke| !matches!(spoke.to, Target::Edge(_))) {
+        if self.fans.spokes(fan).any(|spoke| !matches!(spoke.to, Target::Edge(_))) {
             return None;
         }
         let value = self.settled(|sketch| sketch.fan(Side::After, switch, fan));

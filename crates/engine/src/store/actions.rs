@@ -1,6 +1,9 @@
 //! Routes' actions, kept once for each switch that uses them and freed with their last route.
 
-use foldhash::HashMap;
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use hopcheck_model::{Action, SwitchId};
 
 use super::slab::Slab;
@@ -30,7 +33,8 @@ impl Default for Held {
 pub(crate) struct Actions {
     held: Slab<Held>,
     /// By switch.
-    ids: Vec<HashMap<Action, ActionId>>,
+    ids: Vec<HashTable<ActionId>>,
+    hasher: RandomState,
     len: usize,
     text_bytes: usize,
 }
@@ -45,28 +49,29 @@ impl Actions {
     }
 
     pub fn of_switch(&self, switch: SwitchId) -> impl Iterator<Item = ActionId> {
-        self.ids.get(switch.index()).into_iter().flat_map(|ids| ids.values().copied())
+        self.ids.get(switch.index()).into_iter().flatten().copied()
     }
 
     pub fn used_by(&self, switch: SwitchId) -> impl Iterator<Item = &Action> {
-        self.ids.get(switch.index()).into_iter().flat_map(HashMap::keys)
+        self.of_switch(switch).map(|id| self.get(id))
     }
 
     /// The action's id and how many routes have it, on either side of the open step.
     pub fn find(&self, switch: SwitchId, action: &Action) -> Option<(ActionId, usize)> {
-        let id = *self.ids.get(switch.index())?.get(action)?;
+        let ids = self.ids.get(switch.index())?;
+        let id = *ids.find(self.hasher.hash_one(action), |&id| self.get(id) == action)?;
         Some((id, self.held[id.0].routes as usize))
     }
 
     /// Counts one more route with this action.
     pub fn acquire(&mut self, switch: SwitchId, action: &Action) -> ActionId {
         if switch.index() >= self.ids.len() {
-            self.ids.resize_with(switch.index() + 1, HashMap::default);
+            self.ids.resize_with(switch.index() + 1, HashTable::new);
         }
-        let ids = &mut self.ids[switch.index()];
-        let id = ids.get(action).copied().unwrap_or_else(|| {
+        let id = self.find(switch, action).map(|(id, _)| id).unwrap_or_else(|| {
             let id = ActionId(self.held.insert(Held { action: action.clone(), routes: 0 }));
-            ids.insert(action.clone(), id);
+            let hash_of = |id: &ActionId| self.hasher.hash_one(&self.held[id.0].action);
+            self.ids[switch.index()].insert_unique(hash_of(&id), id, hash_of);
             self.len += 1;
             self.text_bytes += text_bytes(action);
             id
@@ -82,17 +87,17 @@ impl Actions {
             return false;
         }
         let action = self.held.remove(id.0).action;
-        self.ids[switch.index()].remove(&action);
+        let hash = self.hasher.hash_one(&action);
+        let entry = self.ids[switch.index()].find_entry(hash, |&own| own == id);
+        entry.expect("the switch holds the action").remove();
         self.len -= 1;
         self.text_bytes -= text_bytes(&action);
         true
     }
 
     pub fn bytes(&self) -> usize {
-        let slots: usize = self.ids.iter().map(HashMap::capacity).sum();
-        self.held.bound() * size_of::<Held>()
-            + slots * size_of::<(Action, ActionId)>()
-            + self.text_bytes
+        let slots: usize = self.ids.iter().map(HashTable::capacity).sum();
+        self.held.bound() * size_of::<Held>() + slots * size_of::<ActionId>() + self.text_bytes
     }
 }
 

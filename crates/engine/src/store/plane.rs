@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use hopcheck_model::{
     Action, Filter, KeyRange, Match, Name, Network, Port, Scope, SwitchId, Tables, Target, Targets,
 };
@@ -106,10 +106,6 @@ pub(crate) struct Plane {
     /// By switch, and without routes. They hold only the filters that can match in the scope.
     pub(super) tables: Vec<Tables>,
     pub(super) configs: Sided<Vec<Config>>,
-    /// Switches often have the same filter, which is then kept once.
-    pub(super) filter_pool: HashSet<Arc<Filter>>,
-    /// The pool is swept once it has outgrown this.
-    pub(super) swept_pool: usize,
     pub filter_count: usize,
     pub(super) serials: u64,
     /// The base's routes, until loading ends.
@@ -133,8 +129,6 @@ impl Plane {
             tables: vec![Tables::default(); network.switch_slots()],
             configs: Sided::from_fn(|_| vec![Config::default(); network.switch_slots()]),
             networks: Sided::from_fn(|_| network.clone()),
-            filter_pool: HashSet::default(),
-            swept_pool: 0,
             filter_count: 0,
             serials: 0,
             loading: Some(HashMap::default()),
@@ -187,8 +181,8 @@ impl Plane {
 
     pub fn stats(&self) -> Stats {
         let configs: usize = self.configs.after.iter().map(Config::bytes).sum();
-        let filters = self.filter_pool.len() * size_of::<Filter>()
-            + self.filter_count * 2 * size_of::<(Name, Arc<Filter>)>();
+        let filters =
+            self.filter_count * (size_of::<Filter>() + 2 * size_of::<(Name, Arc<Filter>)>());
         Stats {
             routes: self.routes.rule_count() as u64,
             filters: self.filter_count as u64,

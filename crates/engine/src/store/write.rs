@@ -9,6 +9,7 @@ use hopcheck_model::{
     Target, VrfId,
 };
 
+use super::pool::pooled;
 use super::{ActionId, Actions, Config, Dest, Plane, Rewrites, RouteEdit, Routes};
 
 /// What a closed step made invalid.
@@ -16,6 +17,8 @@ use super::{ActionId, Actions, Config, Dest, Plane, Rewrites, RouteEdit, Routes}
 pub(crate) struct Closed {
     /// These ids are free, or lead elsewhere than they did.
     pub stale_actions: Vec<ActionId>,
+    /// Their wiring or filters changed.
+    pub switches: Vec<SwitchId>,
 }
 
 impl Plane {
@@ -89,7 +92,9 @@ impl Plane {
         delta.everywhere = false;
         delta.does_more_than_deny = false;
         delta.reported.clear();
-        for switch in delta.rewired.drain(..).chain(delta.refiltered.drain(..)) {
+        closed.switches.clear();
+        closed.switches.extend(delta.rewired.drain(..).chain(delta.refiltered.drain(..)));
+        for switch in &closed.switches {
             self.configs.before[switch.index()] = self.configs.after[switch.index()].clone();
         }
         delta.replugged.clear();
@@ -100,10 +105,6 @@ impl Plane {
         self.stacks.clear();
         if std::mem::take(&mut delta.edited) {
             self.networks.before = self.networks.after.clone();
-        }
-        if self.filter_pool.len() > self.swept_pool + self.swept_pool / 8 {
-            self.filter_pool.retain(|filter| Arc::strong_count(filter) > 1);
-            self.swept_pool = self.filter_pool.len() + self.settings.block_slots;
         }
     }
 
@@ -138,7 +139,7 @@ impl Plane {
             Op::SetRoute { vrf, dst, action } => self.write_route(switch, *vrf, *dst, Some(action)),
             Op::DeleteRoute { vrf, dst } => self.write_route(switch, *vrf, *dst, None),
             Op::SetFilter(filter) => {
-                let kept = self.keeps_filter(&filter.matching).then(|| self.pooled(filter));
+                let kept = self.keeps_filter(&filter.matching).then(|| pooled(filter));
                 self.write_filter(switch, &filter.id, kept);
             }
             Op::DeleteFilter { id } => self.write_filter(switch, id, None),
@@ -219,15 +220,6 @@ impl Plane {
         if !rewrites.is_empty() {
             rewrites.count_route(dest, actions.get(action), -1);
         }
-    }
-
-    fn pooled(&mut self, filter: &Filter) -> Arc<Filter> {
-        self.filter_pool.get(filter).cloned().unwrap_or_else(|| {
-            // A copy, since a count of holders that others share would never fall to one.
-            let copy = Arc::new(filter.clone());
-            self.filter_pool.insert(copy.clone());
-            copy
-        })
     }
 
     fn write_filter(&mut self, switch: SwitchId, id: &Name, new: Option<Arc<Filter>>) {

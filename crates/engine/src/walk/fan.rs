@@ -3,19 +3,21 @@
 //! A *fan* is the doors that an action leads to, with the ports forgotten. Many switches of a
 //! network lead to the same doors, and a walk goes through their common fan once.
 
-use std::hash::BuildHasher;
 use std::ops::Range;
 
 use foldhash::HashMap;
 use hopcheck_model::{Action, End, Name, Port, SwitchId};
 
-use crate::store::{ActionId, Door, View};
+use super::spokes::Spokes;
+use crate::store::{ActionId, Closed, Door, View};
 
+/// Valid until the step is closed or the [`Walker`](super::Walker) is tidied. Ids are reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct FanId(u32);
+pub(crate) struct FanId(pub(super) u32);
 
 /// The first ids stand for actions that send the packet nowhere.
-const ENDS: [End; 5] = [End::NoRoute, End::Delivered, End::Denied, End::Discard, End::NoLivePort];
+pub(super) const ENDS: [End; 5] =
+    [End::NoRoute, End::Delivered, End::Denied, End::Discard, End::NoLivePort];
 
 impl FanId {
     pub const NO_ROUTE: Self = Self(0);
@@ -85,9 +87,9 @@ pub(crate) struct Short {
 }
 
 impl Short {
-    fn of(spokes: &[Spoke]) -> Option<Self> {
+    fn of(spokes: impl ExactSizeIterator<Item = Spoke>) -> Option<Self> {
         let mut short = Self { len: u8::try_from(spokes.len()).ok()?, ..Self::default() };
-        for (place, spoke) in spokes.iter().enumerate() {
+        for (place, spoke) in spokes.enumerate() {
             let Spoke { departure: None, to: Target::Door(Door { switch, index: 0 }) } = spoke
             else {
                 return None;
@@ -107,67 +109,75 @@ impl Short {
 }
 
 pub(crate) struct Fans {
-    /// Each fan's, sorted and distinct, one fan after another.
-    spokes: Vec<Spoke>,
-    /// Where each fan's spokes begin, and then their number.
-    starts: Vec<u32>,
-    /// By fan.
-    delivering: Vec<bool>,
-    /// By the hash of the spokes or, if that is taken, the next free number. With nothing boxed,
-    /// emptying the cache takes no time.
-    ids: HashMap<u64, FanId>,
-    /// By action, for the switches that the open step doesn't rewire.
+    spokes: Spokes,
+    /// By action, for the switches that the open step doesn't rewire. Each holds its fan.
     of_route: Vec<FanId>,
     /// Likewise. Empty if the fan isn't known, or isn't short.
     shorts: Vec<Short>,
-    /// By the switch's wiring, the action and the barred port.
-    of_action: HashMap<(u64, Action, Option<Name>), FanId>,
+    /// By switch. Each holds its fan too.
+    of_action: Vec<HashMap<ActionKey, FanId>>,
+    action_count: usize,
 }
+
+/// A switch's wiring, the action and the barred port.
+type ActionKey = (u64, Action, Option<Name>);
 
 impl Fans {
     pub fn new() -> Self {
-        let (spokes, ids, of_route, of_action) = Default::default();
-        Self {
-            spokes,
-            starts: vec![0; ENDS.len() + 1],
-            delivering: ENDS.map(|end| end == End::Delivered).into(),
-            ids,
-            of_route,
-            shorts: Vec::new(),
-            of_action,
-        }
+        let (of_route, shorts, of_action, action_count) = Default::default();
+        Self { spokes: Spokes::new(), of_route, shorts, of_action, action_count }
     }
 
-    pub fn items(&self) -> usize {
-        self.spokes.len() + 4 * (self.starts.len() + self.of_action.len())
-    }
-
+    /// Sorted and distinct.
     #[inline]
-    pub fn spokes(&self, fan: FanId) -> &[Spoke] {
-        &self.spokes[self.span(fan)]
+    pub fn spokes(&self, fan: FanId) -> impl ExactSizeIterator<Item = Spoke> + Clone + use<'_> {
+        self.span(fan).map(|place| self.spoke(place))
     }
 
     /// The places of a fan's spokes, for a walk that adds fans as it goes.
     #[inline]
     pub fn span(&self, fan: FanId) -> Range<usize> {
-        self.starts[fan.index()] as usize..self.starts[fan.index() + 1] as usize
+        self.spokes.span(fan)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn spoke(&self, place: usize) -> Spoke {
-        self.spokes[place]
+        self.spokes.at(place)
     }
 
     /// Whether it delivers at once, unless an `out` filter denies.
+    #[inline]
     pub fn delivers(&self, fan: FanId) -> bool {
-        self.delivering[fan.index()]
+        self.spokes.delivers(fan)
     }
 
-    pub fn forget(&mut self, action: ActionId) {
-        if let Some(known) = self.of_route.get_mut(action.index()) {
-            *known = FanId::UNKNOWN;
-            self.shorts[action.index()] = Short::default();
+    /// Drops what a closed step made invalid, and with it the fans that nothing else leads to.
+    pub fn forget(&mut self, closed: &Closed) {
+        for action in closed.stale_actions.iter().map(|action| action.index()) {
+            if let Some(known) = self.of_route.get_mut(action).filter(|it| **it != FanId::UNKNOWN) {
+                self.spokes.release(std::mem::replace(known, FanId::UNKNOWN));
+                self.shorts[action] = Short::default();
+            }
         }
+        closed.switches.iter().for_each(|switch| self.forget_actions_of(switch.index()));
+    }
+
+    /// Only switches without U-turns have many of these: one for each route's action and port.
+    /// Says whether it dropped them.
+    pub fn limit_actions(&mut self, most: usize) -> bool {
+        let is_over = self.action_count > most;
+        if is_over {
+            (0..self.of_action.len()).for_each(|switch| self.forget_actions_of(switch));
+        }
+        is_over
+    }
+
+    fn forget_actions_of(&mut self, switch: usize) {
+        let Some(known) = self.of_action.get_mut(switch).filter(|it| !it.is_empty()) else {
+            return;
+        };
+        self.action_count -= known.len();
+        std::mem::take(known).into_values().for_each(|fan| self.spokes.release(fan));
     }
 
     /// The fan of a switch's route, or of its having none, for a packet that may take any port.
@@ -214,13 +224,18 @@ impl Fans {
             return self.resolve(view, switch, action, barred);
         }
         let key = (view.config(switch).wiring, action.clone(), barred.cloned());
-        self.of_action.get(&key).copied().unwrap_or_else(|| {
+        if switch.index() >= self.of_action.len() {
+            self.of_action.resize_with(switch.index() + 1, HashMap::default);
+        }
+        self.of_action[switch.index()].get(&key).copied().unwrap_or_else(|| {
             let fan = self.resolve(view, switch, action, barred);
-            self.of_action.insert(key, fan);
+            self.of_action[switch.index()].insert(key, fan);
+            self.action_count += 1;
             fan
         })
     }
 
+    /// The caller holds the fan.
     fn resolve(
         &mut self,
         view: View,
@@ -236,19 +251,7 @@ impl Fans {
         }
         spokes.sort_unstable();
         spokes.dedup();
-        let mut key = self.ids.hasher().hash_one(&spokes);
-        while let Some(&known) = self.ids.get(&key) {
-            if self.spokes(known) == spokes {
-                return known;
-            }
-            key = key.wrapping_add(1);
-        }
-        let id = FanId(self.starts.len() as u32 - 1);
-        self.spokes.extend(&spokes);
-        self.delivering.push(spokes.iter().any(|spoke| matches!(spoke.to, Target::Edge(_))));
-        self.starts.push(self.spokes.len() as u32);
-        self.ids.insert(key, id);
-        id
+        self.spokes.acquire(&spokes)
     }
 }
 

@@ -112,9 +112,9 @@ impl<'a> Analysis<'a> {
     fn firm_denials(&self, walker: &mut Walker, id: VertexId, mask: &Mask) -> Option<Vec<Ending>> {
         let (stack, Spot::Fan(fan)) = self.graph.vertex(id).parts() else { return None };
         let is_doubted = |to| matches!(to, Target::Door(door) if mask.has_ports_of(door.switch));
-        let filtered = walker.fans.spokes(fan).iter().filter(|spoke| spoke.departure.is_some());
+        let filtered = walker.fans.spokes(fan).filter(|spoke| spoke.departure.is_some());
         filtered.clone().find(|spoke| is_doubted(spoke.to))?;
-        let firm: Vec<_> = filtered.filter(|spoke| !is_doubted(spoke.to)).copied().collect();
+        let firm: Vec<_> = filtered.filter(|spoke| !is_doubted(spoke.to)).collect();
         let packet = Packet::of(self.class, stack);
         let denials = firm.into_iter().filter_map(|spoke| {
             let set = !walker.permitted(self.view, self.class, packet.as_ref(), spoke);

@@ -25,6 +25,7 @@ mod halves;
 mod mask;
 mod onward;
 mod rewrite;
+mod spokes;
 mod trace;
 mod tunnel;
 mod witness;
@@ -55,8 +56,6 @@ pub(crate) struct Walker {
     pub sketcher: Sketcher,
     pub digests: Digests,
     pub hits: Hits,
-    /// What the fans of the loaded base took. Every broad change needs about as many again.
-    pub loaded_fan_items: usize,
 }
 
 impl Walker {
@@ -69,7 +68,6 @@ impl Walker {
             sketcher: Sketcher::new(),
             digests: Digests::default(),
             hits: Hits::default(),
-            loaded_fan_items: 0,
         }
     }
 
@@ -87,7 +85,7 @@ impl Walker {
     /// Drops what a closed step made invalid.
     pub fn forget(&mut self, closed: &Closed) {
         self.tunnels.forget();
-        closed.stale_actions.iter().for_each(|&action| self.fans.forget(action));
+        self.fans.forget(closed);
     }
 
     /// Empties the caches that have grown too large. No set, guard or fan may be held across it.
@@ -99,8 +97,7 @@ impl Walker {
         if self.guards.items() > settings.cache_items / 12 {
             self.guards = Guards::new();
         }
-        if self.fans.items() > (settings.cache_items * 4).max(self.loaded_fan_items / 2 * 3) {
-            self.fans = Fans::new();
+        if self.fans.limit_actions(settings.cache_items / 2) {
             self.tunnels.forget();
         }
     }

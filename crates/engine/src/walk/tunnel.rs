@@ -72,7 +72,7 @@ impl Walker {
         let side = if view.plane.delta.entangled { view.side } else { Side::After };
         let key = (side, underlay.dest, fan);
         self.tunnels.known.get(&key).cloned().unwrap_or_else(|| {
-            let spokes = SmallVec::<[Spoke; 64]>::from(self.fans.spokes(fan));
+            let spokes = SmallVec::<[Spoke; 64]>::from_iter(self.fans.spokes(fan));
             // The fan may be a rewrite's own, and ends at its switch would pass for those of the route there.
             let only_links = spokes.iter().all(|spoke| matches!(spoke.to, Target::Door(_)));
             let search = Search { view, class: underlay, barred: &[], sought: None };
