@@ -123,6 +123,7 @@ impl Engine {
 
     pub fn hits(&self) -> Hits {
         Hits {
+            edited_list: self.walker.sketcher.edited_lists(),
             absorbed_ports: self.walker.sketcher.absorbed,
             kin_at_a_source: self.walker.sketcher.at_a_source,
             ..self.walker.hits

@@ -40,6 +40,8 @@ hits! {
     unchanged_class,
     /// A trunk had its own route at each rerouted switch, so nothing in it was looked at.
     shadowed_trunk,
+    /// A list of filters was learnt from the list that it had been, and its one edit.
+    edited_list,
     /// A sketch of one class ruled out every kind.
     sketched_class,
     /// Some of the ports that a route kept already led to all that those that came or went do.

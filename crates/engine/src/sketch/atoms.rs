@@ -89,9 +89,7 @@ pub(super) struct Atoms {
     members: Vec<Box<[AtomId]>>,
     /// The variables that stand for exactly these atoms, sorted, whatever else they share.
     unions: HashMap<Box<[AtomId]>, Level>,
-    /// Rises whenever atoms leave a variable for finer ones.
-    pub splits: u32,
-    /// Rises when one of those atoms leaves `dst` open.
+    /// Rises whenever atoms leave a variable for finer ones, if one of them leaves `dst` open.
     pub wide_splits: u32,
 }
 
@@ -157,7 +155,6 @@ impl Atoms {
                 self.atoms[atom as usize].filter.matching.dst.is_none_or(|dst| dst.mask == 0)
             };
             self.wide_splits += u32::from(known.iter().any(is_wide));
-            self.splits += u32::from(!outside.is_empty());
             for part in [inside, outside].iter().filter(|part| !part.is_empty()) {
                 let level = Some(self.fresh(part));
                 part.iter().for_each(|&atom| self.atoms[atom as usize].level = level);

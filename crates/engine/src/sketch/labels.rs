@@ -11,7 +11,7 @@ use super::fence::covers;
 use super::glance::Glance;
 use super::outline::{Fenced, Outline, Quick, Role, add_filters, is_blunt, names, sorted};
 use crate::sets::{Bdd, Set};
-use crate::store::{Acl, Dest};
+use crate::store::{Acl, Dest, Origin};
 use crate::walk::Class;
 
 /// What a filter list does within a class and all the classes inside it.
@@ -64,6 +64,8 @@ pub(super) struct Labels {
     fence: Vec<Match>,
     /// By the list's serial.
     outlines: HashMap<u64, Outline>,
+    /// For [`Hits::edited_list`](crate::Hits).
+    pub edited_lists: u64,
 }
 
 impl Labels {
@@ -115,31 +117,17 @@ impl Labels {
         let mut acting_otherwise = Vec::new();
         let roles = acl.filters.iter().map(|filter| {
             let (matching, denies) = (&filter.matching, filter.action == Action::Deny);
-            let mut key: SmallVec<[ByMatch; 4]> = SmallVec::new();
-            if filter.action != Action::Permit {
-                let earlier =
-                    acting_otherwise.iter().filter(|&&(dport, _)| matching.dport.overlaps(dport));
-                let shadows = earlier
-                    .map(|&(_, earlier)| earlier)
-                    .filter(|earlier: &&Arc<Filter>| earlier.matching.overlaps(matching));
-                key.extend([filter].into_iter().chain(shadows).cloned().map(ByMatch));
-            }
+            let earlier =
+                acting_otherwise.iter().filter(|&&(dport, _)| matching.dport.overlaps(dport));
+            let shadows = earlier
+                .map(|&(_, earlier)| earlier)
+                .filter(|earlier: &&Arc<Filter>| earlier.matching.overlaps(matching));
+            let (role, whole) = self.role(filter, shadows);
             acting_otherwise.extend((!denies).then_some((matching.dport, filter)));
-            if key.is_empty() || key[1..].iter().any(|shadow| covers(&shadow.0.matching, matching))
-            {
-                return Role::Idle;
-            }
-            let (atom, whole) = (self.atoms.intern(&key), key.len() == 1);
             for (denied, fenced) in fence_denied.iter_mut().zip(&self.fence) {
                 *denied |= denies && whole && covers(matching, fenced);
             }
-            if !denies || whole && is_blunt(matching) {
-                Role::Alone(atom, self.atoms.union(&[atom]), whole)
-            } else if self.fence.iter().any(|fenced| covers(fenced, matching)) {
-                Role::Fenced(atom)
-            } else {
-                Role::Shared(atom)
-            }
+            role
         });
         let roles: Box<[Role]> = roles.collect();
         self.atoms.share(&sorted(&roles, |role| {
@@ -167,8 +155,84 @@ impl Labels {
         fenced_prefixes.dedup_by(|inside, around| around.covers(*inside));
         fenced_others.sort_unstable();
         fenced_others.dedup();
-        fenced_others.shrink_to_fit();
+        let (fenced_prefixes, fenced_others) = (fenced_prefixes.into(), fenced_others.into());
         Outline { roles, fenced, fenced_prefixes, fenced_others, quick: None }
+    }
+
+    /// The filter's role, and whether its atom is its whole match. `shadows` are the earlier filters
+    /// that overlap it and don't deny.
+    fn role<'f>(
+        &mut self,
+        filter: &'f Arc<Filter>,
+        shadows: impl Iterator<Item = &'f Arc<Filter>>,
+    ) -> (Role, bool) {
+        let matching = &filter.matching;
+        if filter.action == Action::Permit {
+            return (Role::Idle, false);
+        }
+        let key: SmallVec<[ByMatch; 4]> =
+            [filter].into_iter().chain(shadows).cloned().map(ByMatch).collect();
+        if key[1..].iter().any(|shadow| covers(&shadow.0.matching, matching)) {
+            return (Role::Idle, false);
+        }
+        let (atom, whole) = (self.atoms.intern(&key), key.len() == 1);
+        let role = if filter.action != Action::Deny || whole && is_blunt(matching) {
+            Role::Alone(atom, self.atoms.union(&[atom]), whole)
+        } else if self.fence.iter().any(|fenced| covers(fenced, matching)) {
+            Role::Fenced(atom)
+        } else {
+            Role::Shared(atom)
+        };
+        (role, whole)
+    }
+
+    /// Learns a list from the one that it was made from, if its edit alters no other filter's role
+    /// and has nothing to do with the fence.
+    fn learn_edit(&mut self, old: &Acl, new: &Acl) -> Option<Relation> {
+        let Origin { rank, .. } = new.origin.filter(|origin| origin.serial == old.serial)?;
+        let came = new.filters.len() > old.filters.len();
+        let longer = if came { new } else { old };
+        let (filter, later) =
+            (&longer.filters[rank as usize], rank + 1..longer.filters.len() as u32);
+        let (matching, denies) = (&filter.matching, filter.action == Action::Deny);
+        let is_apart = match denies {
+            true => !self.fence.iter().any(|it| covers(it, matching) || covers(matching, it)),
+            false => longer.overlapping(rank, later, |it| *it != Action::Permit).is_empty(),
+        };
+        is_apart.then(|| self.learn(old))?;
+        let role = match came {
+            true if filter.action == Action::Permit => Role::Idle,
+            true => {
+                let shadows = new.overlapping(rank, 0..rank, |it| *it != Action::Deny);
+                self.role(filter, shadows.iter().map(|&it| &new.filters[it as usize])).0
+            }
+            false => self.outlines[&old.serial].roles[rank as usize],
+        };
+        // Both lists are then unions of variables.
+        if let Role::Shared(atom) = role {
+            self.atoms.share(&[atom]);
+        }
+        let known = &self.outlines[&old.serial];
+        let (earlier, later) = known.roles.split_at(rank as usize);
+        let outline = Outline {
+            roles: if came {
+                [earlier, &[role], later].concat()
+            } else {
+                [earlier, &later[1..]].concat()
+            }
+            .into(),
+            fenced: known.fenced,
+            fenced_prefixes: known.fenced_prefixes.clone(),
+            fenced_others: known.fenced_others.clone(),
+            quick: known.quick.as_ref().and_then(|quick| quick.edited(filter, role, came)),
+        };
+        self.outlines.insert(new.serial, outline);
+        self.edited_lists += 1;
+        Some(match role {
+            Role::Idle => Relation::Same,
+            _ if came && denies => Relation::Stricter,
+            _ => Relation::Other,
+        })
     }
 
     /// Whether one of the list's denies inside the fence may name some of the class's prefix.
@@ -205,7 +269,9 @@ impl Labels {
             return outline.precise_label(&mut self.atoms, bdd, acl, class, detail);
         }
         let (quick, denied) = match &outline.quick {
-            Some(quick @ Quick { base: Some(base), .. }) if quick.splits == self.atoms.splits => {
+            Some(quick @ Quick { base: Some(base), .. })
+                if quick.splits == self.atoms.wide_splits =>
+            {
                 (quick, *base)
             }
             _ => outline.renew_quick(&self.atoms, bdd, acl),
@@ -229,6 +295,9 @@ impl Labels {
     pub fn relation(&mut self, first: Option<&Acl>, second: Option<&Acl>) -> Relation {
         if first.map(|acl| acl.serial) == second.map(|acl| acl.serial) {
             return Relation::Same;
+        }
+        if let Some(relation) = first.zip(second).and_then(|(old, new)| self.learn_edit(old, new)) {
+            return relation;
         }
         first.into_iter().chain(second).for_each(|acl| self.learn(acl));
         let [first, second] = [first, second].map(|acl| {

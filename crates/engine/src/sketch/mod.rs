@@ -132,6 +132,10 @@ impl Sketcher {
         }
     }
 
+    pub fn edited_lists(&self) -> u64 {
+        self.labels.edited_lists
+    }
+
     fn next_epoch(&mut self) {
         if self.epoch >= u32::MAX - 3 {
             self.visited.fill(0);

@@ -38,23 +38,43 @@ pub(super) struct Outline {
     pub roles: Box<[Role]>,
     pub fenced: Fenced,
     /// Where the denies inside the fence lie: disjoint prefixes in order, and those with other masks.
-    pub fenced_prefixes: Vec<Prefix>,
-    pub fenced_others: Vec<Match>,
+    pub fenced_prefixes: Arc<[Prefix]>,
+    pub fenced_others: Arc<[Match]>,
     pub quick: Option<Quick>,
 }
 
 /// Gives a rough label with few look-ups. A variable with an atom that leaves `dst` open is taken
 /// to bear on every class, which is sound since it is free to be false.
 pub(super) struct Quick {
-    /// [`Atoms::splits`] when `levels` were last known to be current.
+    /// [`Atoms::wide_splits`] when `always` were last known to be current.
     pub splits: u32,
-    levels: Vec<Level>,
     always: Vec<Level>,
     /// The union of `always` and of what is fenced.
     pub base: Option<Set>,
     /// The other filters that play a part, and their roles.
-    pub rare: Acl,
+    pub rare: Arc<Acl>,
     pub rare_roles: Vec<Role>,
+}
+
+impl Quick {
+    /// For the list with one filter more or less. Its atom shares its variable with no other.
+    pub fn edited(&self, filter: &Arc<Filter>, role: Role, came: bool) -> Option<Self> {
+        let (mut rare_roles, always) = (self.rare_roles.clone(), self.always.clone());
+        let rare = match role {
+            Role::Idle => self.rare.clone(),
+            _ if filter.matching.dst.is_none_or(|dst| dst.mask == 0) => return None,
+            _ if came => {
+                rare_roles.push(role);
+                self.rare.edited(0, self.rare_roles.len() as u32, Some(filter)).into()
+            }
+            _ => {
+                let rank = self.rare.filters.iter().position(|it| Arc::ptr_eq(it, filter))?;
+                rare_roles.remove(rank);
+                self.rare.edited(0, rank as u32, None).into()
+            }
+        };
+        Some(Self { always, rare, rare_roles, ..*self })
+    }
 }
 
 impl Outline {
@@ -65,7 +85,7 @@ impl Outline {
         let current = self
             .quick
             .take()
-            .filter(|quick| quick.levels.iter().all(|&level| atoms.is_current(level)));
+            .filter(|quick| quick.always.iter().all(|&level| atoms.is_current(level)));
         let quick = self.quick.insert(current.unwrap_or_else(|| {
             let wide: Vec<Role> =
                 acl.wide_ranks().iter().map(|&rank| self.roles[rank as usize]).collect();
@@ -81,19 +101,17 @@ impl Outline {
                 .filter(is_rare)
                 .map(|(&role, filter)| (role, filter.clone()))
                 .unzip();
-            let levels = sorted(&self.roles, level);
             Quick {
                 splits: 0,
-                levels,
                 always,
                 base: None,
-                rare: Acl::new(acl.serial, rare.into()),
+                rare: Acl::new(acl.serial, rare.into_iter().collect()).into(),
                 rare_roles,
             }
         }));
         let (always, fenced) = (any_of(bdd, &quick.always), self.fenced.set(bdd));
         let base = bdd.or(always, fenced);
-        (quick.splits, quick.base) = (atoms.splits, Some(base));
+        (quick.splits, quick.base) = (atoms.wide_splits, Some(base));
         (quick, base)
     }
 

@@ -90,7 +90,9 @@ impl Sketcher {
             digests.forget_all();
             self.leaky = None;
         }
+        let edited_lists = self.labels.edited_lists;
         self.labels = Labels::new(fence);
+        self.labels.edited_lists = edited_lists;
 
         self.forget_sets();
         view.network

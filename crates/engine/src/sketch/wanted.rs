@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use hopcheck_model::{Action, Match, Port, SwitchId};
+use hopcheck_model::{Action, Filter, Match, Port, Switch, SwitchId};
 
 use smallvec::SmallVec;
 
@@ -63,23 +63,12 @@ impl Deliveries {
             .iter()
             .filter(|view| view.network.has_switch(switch))
         {
-            let ports = &view.network.switch(switch).ports;
-            let may_deliver = |action: &Action| match action {
-                Action::Permit | Action::Deny | Action::Discard => false,
-                Action::Ports(named) => {
-                    named.iter().any(|name| ports.get(name) == Some(&Port::Edge))
-                }
-                Action::Group(_) => ports.values().any(|port| *port == Port::Edge),
-                _ => true,
-            };
-            let filters = view
-                .config(switch)
-                .acls()
-                .filter(|acl| !acl.only_denies)
-                .flat_map(|acl| &acl.filters);
-            matches.extend(
-                filters.filter(|filter| may_deliver(&filter.action)).map(|filter| filter.matching),
-            );
+            let acls = view.config(switch).acls();
+            let filters =
+                acls.flat_map(|acl| acl.steering.iter().map(|&rank| &acl.filters[rank as usize]));
+            let delivering =
+                filters.filter(|filter| may_deliver(view.network.switch(switch), filter));
+            matches.extend(delivering.map(|filter| filter.matching));
         }
         match matches.is_empty() {
             true => self.filters.remove(&switch),
@@ -89,7 +78,15 @@ impl Deliveries {
 
     pub fn note_step(&mut self, plane: &Plane, fans: &mut Fans) {
         let delta = &plane.delta;
-        delta.refiltered.iter().for_each(|&switch| self.note_filters(plane, switch));
+        for &switch in &delta.refiltered {
+            let mut came = delta.filters_of(switch).iter().filter(|edit| edit.came);
+            if delta.edited
+                || self.filters.contains_key(&switch)
+                || came.any(|edit| may_deliver(plane.network().switch(switch), &edit.filter))
+            {
+                self.note_filters(plane, switch);
+            }
+        }
         for &switch in &delta.replugged {
             let replugs_an_edge =
                 [Side::Before, Side::After].map(|side| plane.view(side)).iter().any(|view| {
@@ -125,6 +122,17 @@ impl Deliveries {
                 switches.push(edit.switch);
             }
         }
+    }
+}
+
+fn may_deliver(switch: &Switch, filter: &Filter) -> bool {
+    match &filter.action {
+        Action::Permit | Action::Deny | Action::Discard => false,
+        Action::Ports(named) => {
+            named.iter().any(|name| switch.ports.get(name) == Some(&Port::Edge))
+        }
+        Action::Group(_) => switch.edge_ports().next().is_some(),
+        _ => true,
     }
 }
 

@@ -1,8 +1,12 @@
 //! The filters that apply at one port and stage, indexed by destination.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use hopcheck_model::{Action, Filter, Header, Prefix};
+use smallvec::SmallVec;
+
+use super::ranked::Ranked;
 
 /// Never changed: an edit makes a new one, with a new `serial`.
 #[derive(Debug)]
@@ -10,7 +14,9 @@ pub(crate) struct Acl {
     /// No other list of this engine ever has it, so caches can use it as a key.
     pub serial: u64,
     /// The one that wins comes first. A filter's place here is its rank.
-    pub filters: Box<[Arc<Filter>]>,
+    pub filters: Ranked,
+    /// Set if it was made from another list by one edit.
+    pub origin: Option<Origin>,
     /// Whether it does nothing but permit and deny.
     pub only_denies: bool,
     /// The ranks of those that do something else.
@@ -21,7 +27,15 @@ pub(crate) struct Acl {
     specific: Box<[Specific]>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Origin {
+    /// Of the list that was edited.
+    pub serial: u64,
+    /// Of the filter that came or went, in the longer of the two.
+    pub rank: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
 struct Specific {
     prefix: Prefix,
     rank: u32,
@@ -30,10 +44,10 @@ struct Specific {
 }
 
 impl Acl {
-    pub fn new(serial: u64, filters: Box<[Arc<Filter>]>) -> Self {
+    pub fn new(serial: u64, filters: Ranked) -> Self {
         let (mut wide, mut specific) = (Vec::new(), Vec::new());
         for (rank, filter) in (0..).zip(&filters) {
-            match filter.matching.dst.filter(|dst| dst.mask != 0).map(|dst| dst.enclosing()) {
+            match named_prefix(filter) {
                 Some(prefix) => specific.push(Specific { prefix, rank, cover: None }),
                 None => wide.push(rank),
             }
@@ -43,18 +57,83 @@ impl Acl {
             let cover = covers_before(&specific, place, specific[place].prefix).next();
             specific[place].cover = cover;
         }
-        let steers = |filter: &Filter| !matches!(filter.action, Action::Permit | Action::Deny);
         let steering: Box<[u32]> =
             (0..).zip(&filters).filter(|it| steers(it.1)).map(|it| it.0).collect();
         let only_denies = steering.is_empty();
         Self {
             serial,
             filters,
+            origin: None,
             only_denies,
             steering,
             wide: wide.into(),
             specific: specific.into(),
         }
+    }
+
+    /// The list with this filter put in at the rank or, given none, with that rank's taken out.
+    pub fn edited(&self, serial: u64, rank: u32, new: Option<&Arc<Filter>>) -> Self {
+        let moved = |old: u32| {
+            if new.is_some() { old + u32::from(old >= rank) } else { old - u32::from(old > rank) }
+        };
+        let renumbered = |ranks: &[u32], takes_it: bool| -> Box<[u32]> {
+            let (earlier, later) = ranks.split_at(ranks.partition_point(|&old| old < rank));
+            let later =
+                if new.is_none() { later.strip_prefix(&[rank]).unwrap_or(later) } else { later };
+            let ranks = earlier.iter().copied().chain(takes_it.then_some(rank));
+            ranks.chain(later.iter().map(|&old| moved(old))).collect()
+        };
+        let prefix = named_prefix(new.unwrap_or_else(|| &self.filters[rank as usize]));
+        let mut specific = Vec::with_capacity(self.specific.len() + 1);
+        specific.extend_from_slice(&self.specific);
+        if let Some(prefix) = prefix.filter(|_| new.is_none()) {
+            remove_specific(&mut specific, prefix, rank);
+        }
+        specific.iter_mut().for_each(|entry| entry.rank = moved(entry.rank));
+        if let Some(prefix) = prefix.filter(|_| new.is_some()) {
+            insert_specific(&mut specific, prefix, rank);
+        }
+        let steering = renumbered(&self.steering, new.is_some_and(|new| steers(new)));
+        Self {
+            serial,
+            filters: self.filters.edited(rank as usize, new),
+            origin: Some(Origin { serial: self.serial, rank }),
+            only_denies: steering.is_empty(),
+            steering,
+            wide: renumbered(&self.wide, new.is_some() && prefix.is_none()),
+            specific: specific.into(),
+        }
+    }
+
+    /// How many of the filters win over this one.
+    pub fn rank_of(&self, filter: &Filter) -> u32 {
+        let (mut low, mut high) = (0, self.filters.len());
+        while low < high {
+            let (middle, other) = (low.midpoint(high), &self.filters[low.midpoint(high)]);
+            let wins = (filter.priority, &other.id) < (other.priority, &filter.id);
+            (low, high) = if wins { (middle + 1, high) } else { (low, middle) };
+        }
+        low as u32
+    }
+
+    /// In order, those of the ranks whose filters are `chosen` and overlap the one with this rank.
+    pub fn overlapping(
+        &self,
+        rank: u32,
+        among: Range<u32>,
+        chosen: impl Fn(&Action) -> bool,
+    ) -> SmallVec<[u32; 4]> {
+        let own = &self.filters[rank as usize];
+        let overlaps = |&other: &u32| {
+            let other = &self.filters[other as usize];
+            chosen(&other.action) && other.matching.overlaps(&own.matching)
+        };
+        let Some(prefix) = named_prefix(own) else { return among.filter(overlaps).collect() };
+        let near = self.wide.iter().copied().chain(self.specific_ranks(prefix));
+        let mut ranks: SmallVec<[u32; 4]> =
+            near.filter(|other| among.contains(other)).filter(overlaps).collect();
+        ranks.sort_unstable();
+        ranks
     }
 
     /// The filter that acts on a header.
@@ -78,9 +157,42 @@ impl Acl {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.filters[..])
+        self.filters.len() * size_of::<Arc<Filter>>()
             + size_of_val(&self.wide[..])
             + size_of_val(&self.specific[..])
+    }
+}
+
+/// Whether the filter does something other than permit or deny.
+pub(super) fn steers(filter: &Filter) -> bool {
+    !matches!(filter.action, Action::Permit | Action::Deny)
+}
+
+/// `None` if the filter leaves `dst` open.
+fn named_prefix(filter: &Filter) -> Option<Prefix> {
+    filter.matching.dst.filter(|dst| dst.mask != 0).map(|dst| dst.enclosing())
+}
+
+fn insert_specific(specific: &mut Vec<Specific>, prefix: Prefix, rank: u32) {
+    let place = specific.partition_point(|entry| entry.prefix <= prefix);
+    let (cover, own) = (covers_before(specific, place, prefix).next(), Some(place as u32));
+    let inside = specific[place..].partition_point(|entry| prefix.covers(entry.prefix));
+    for (later, entry) in specific[place..].iter_mut().enumerate() {
+        if entry.cover >= own {
+            entry.cover = entry.cover.map(|cover| cover + 1);
+        } else if later < inside {
+            entry.cover = own;
+        }
+    }
+    specific.insert(place, Specific { prefix, rank, cover });
+}
+
+fn remove_specific(specific: &mut Vec<Specific>, prefix: Prefix, rank: u32) {
+    let first = specific.partition_point(|entry| entry.prefix < prefix);
+    let place = first + specific[first..].iter().position(|it| it.rank == rank).expect("indexed");
+    let (gone, own) = (specific.remove(place), Some(place as u32));
+    for entry in specific[place..].iter_mut().filter(|entry| entry.cover >= own) {
+        entry.cover = if entry.cover == own { gone.cover } else { entry.cover.map(|it| it - 1) };
     }
 }
 

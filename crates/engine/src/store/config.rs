@@ -11,7 +11,8 @@ use foldhash::HashMap;
 use hopcheck_model::{Action, Filter, Name, PortSet, Stage, Switch, SwitchId, Tables};
 use smallvec::SmallVec;
 
-use super::{Acl, Sided};
+use super::acl::steers;
+use super::{Acl, FilterEdit, Sided};
 
 /// Door 0 is for the ports that no filter names, and for packets with no arrival port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,11 +36,13 @@ impl Doorway {
 }
 
 /// The doors of one stage.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Doors {
     pub ways: Box<[Doorway]>,
     /// The ports that aren't behind door 0.
-    named: BTreeMap<Name, u32>,
+    named: Arc<BTreeMap<Name, u32>>,
+    /// The sets of ports that filters are limited to, sorted, each with how many are.
+    limits: Vec<(PortSet, usize)>,
 }
 
 #[derive(Clone, Debug)]
@@ -63,11 +66,17 @@ pub(crate) struct Config {
     pub has_parallel_links: bool,
     /// Whether a filter sends packets out of ports by itself.
     pub filters_forward: bool,
+    /// How many do.
+    forwarding_filters: usize,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        let doors = Arc::new(Doors { ways: [Doorway::default()].into(), named: BTreeMap::new() });
+        let doors = Arc::new(Doors {
+            ways: [Doorway::default()].into(),
+            named: Arc::default(),
+            limits: Vec::new(),
+        });
         Self {
             wiring: 0,
             groups: Arc::default(),
@@ -81,6 +90,7 @@ impl Default for Config {
             u_turns: true,
             has_parallel_links: false,
             filters_forward: false,
+            forwarding_filters: 0,
         }
     }
 }
@@ -93,13 +103,10 @@ impl Config {
         filters.sort_by_key(|filter| Reverse(filter.priority));
         let (arriving, leaving): (Vec<_>, Vec<_>) =
             filters.into_iter().partition(|filter| filter.stage == Stage::In);
-        self.filters_forward = arriving
-            .iter()
-            .any(|filter| matches!(filter.action, Action::Ports(_) | Action::Group(_)));
+        self.forwarding_filters = arriving.iter().filter(|filter| forwards(filter)).count();
+        self.filters_forward = self.forwarding_filters > 0;
         self.doors_steer_alike = switch.u_turns
-            && arriving.iter().all(|filter| {
-                filter.ports.is_none() || matches!(filter.action, Action::Permit | Action::Deny)
-            });
+            && arriving.iter().all(|filter| filter.ports.is_none() || !steers(filter));
         let mut arrivals = Doors::new(&arriving, &self.arrivals, serials);
         if !switch.u_turns {
             arrivals.bar_u_turns(switch);
@@ -113,6 +120,22 @@ impl Config {
         self.plain_doors = arrivals.ways.iter().all(Doorway::is_plain);
         self.arrivals = Arc::new(arrivals);
         self.departures = Arc::new(Doors::new(&leaving, &self.departures, serials));
+    }
+
+    /// Takes up one filter that came or went, without reading the others. Fails, and leaves the rest
+    /// to [`Self::build_doors`], if ports may then be behind other doors.
+    pub fn edit_doors(&mut self, edit: &FilterEdit, serials: &mut u64) -> Option<()> {
+        let FilterEdit { filter, came, .. } = edit;
+        (self.u_turns && (filter.ports.is_none() || !steers(filter))).then_some(())?;
+        let doors =
+            if filter.stage == Stage::In { &mut self.arrivals } else { &mut self.departures };
+        Arc::make_mut(doors).edit(filter, *came, serials)?;
+        if forwards(filter) {
+            self.forwarding_filters = self.forwarding_filters + 2 * usize::from(*came) - 1;
+        }
+        self.filters_forward = self.forwarding_filters > 0;
+        self.plain_doors = self.arrivals.ways.iter().all(Doorway::is_plain);
+        Some(())
     }
 
     /// The entries that stand for all of the switch's: any other has only findings that one of
@@ -135,6 +158,10 @@ impl Config {
     }
 }
 
+fn forwards(filter: &Filter) -> bool {
+    matches!(filter.action, Action::Ports(_) | Action::Group(_))
+}
+
 /// The arrival ports of the switch's entries.
 pub(crate) fn entry_ports(switch: &Switch) -> impl Iterator<Item = Option<&Name>> {
     (switch.present && !switch.transit)
@@ -146,10 +173,12 @@ pub(crate) fn entry_ports(switch: &Switch) -> impl Iterator<Item = Option<&Name>
 impl Doors {
     /// `filters` are in the order in which they win. A list that `old` has too is kept, with its serial.
     fn new(filters: &[&Arc<Filter>], old: &Doors, serials: &mut u64) -> Self {
-        let limits: BTreeSet<&PortSet> =
-            filters.iter().filter_map(|filter| filter.ports.as_ref()).collect();
+        let mut limits: BTreeMap<&PortSet, usize> = BTreeMap::new();
+        for limit in filters.iter().filter_map(|filter| filter.ports.as_ref()) {
+            *limits.entry(limit).or_default() += 1;
+        }
         let mut limits_by_port: BTreeMap<&str, Vec<&PortSet>> = BTreeMap::new();
-        for &limit in &limits {
+        for &limit in limits.keys() {
             limit.iter().for_each(|port| limits_by_port.entry(port).or_default().push(limit));
         }
 
@@ -177,7 +206,34 @@ impl Doors {
             });
             (Name::from(port), *index)
         });
-        Self { named: named.collect(), ways: ways.into() }
+        let limits = limits.into_iter().map(|(limit, count)| (limit.clone(), count)).collect();
+        Self { named: Arc::new(named.collect()), ways: ways.into(), limits }
+    }
+
+    /// Fails if the filter is the first or the last to be limited to its ports.
+    fn edit(&mut self, filter: &Arc<Filter>, came: bool, serials: &mut u64) -> Option<()> {
+        let mut indexes: SmallVec<[u32; 8]> = (0..self.ways.len() as u32).collect();
+        if let Some(ports) = &filter.ports {
+            let place = self.limits.binary_search_by(|limit| limit.0.cmp(ports)).ok()?;
+            let count = &mut self.limits[place].1;
+            *count = Some(*count + 2 * usize::from(came) - 1).filter(|&left| left > 0)?;
+            indexes = ports.iter().map(|port| self.index_of(Some(port))).collect();
+            indexes.sort_unstable();
+            indexes.dedup();
+        }
+        for index in indexes {
+            *serials += 1;
+            let acl = &mut self.ways[index as usize].acl;
+            *acl = match acl {
+                None => Some(Acl::new(*serials, [filter.clone()].into_iter().collect())),
+                Some(old) if !came && old.filters.len() == 1 => None,
+                Some(old) => {
+                    Some(old.edited(*serials, old.rank_of(filter), came.then_some(filter)))
+                }
+            }
+            .map(Arc::new);
+        }
+        Some(())
     }
 
     /// Gives every port of the switch a door of its own.
@@ -185,7 +241,7 @@ impl Doors {
         let mut ways = std::mem::take(&mut self.ways).into_vec();
         for port in switch.ports.keys() {
             let acl = ways[self.index_of(Some(port)) as usize].acl.clone();
-            self.named.insert(port.clone(), ways.len() as u32);
+            Arc::make_mut(&mut self.named).insert(port.clone(), ways.len() as u32);
             ways.push(Doorway { acl, barred: Some(port.clone()) });
         }
         self.ways = ways.into();

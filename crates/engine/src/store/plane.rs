@@ -56,11 +56,21 @@ pub(crate) struct RouteEdit {
     pub after: Option<ActionId>,
 }
 
+/// A filter that the open step put in or took out. Replacing one does both.
+#[derive(Clone, Debug)]
+pub(crate) struct FilterEdit {
+    pub switch: SwitchId,
+    pub filter: Arc<Filter>,
+    pub came: bool,
+}
+
 /// What the open step did. Every list of switches is sorted and distinct.
 #[derive(Debug, Default)]
 pub(crate) struct Delta {
     /// Sorted by destination and switch, with one edit for each.
     pub routes: Vec<RouteEdit>,
+    /// Sorted by switch, and then in the order in which they were made.
+    pub filters: Vec<FilterEdit>,
     /// What the filters that came, went or changed match, on either side.
     pub matches: Vec<Match>,
     /// Whether a filter went or changed, or one came that is no deny.
@@ -85,6 +95,13 @@ pub(crate) struct Delta {
     pub remodelled: bool,
     /// Whether it may alter what happens to a packet after a rewrite.
     pub entangled: bool,
+}
+
+impl Delta {
+    pub fn filters_of(&self, switch: SwitchId) -> &[FilterEdit] {
+        let edits = &self.filters[self.filters.partition_point(|edit| edit.switch < switch)..];
+        &edits[..edits.partition_point(|edit| edit.switch == switch)]
+    }
 }
 
 pub(crate) struct Plane {

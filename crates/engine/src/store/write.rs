@@ -10,7 +10,10 @@ use hopcheck_model::{
 };
 
 use super::pool::pooled;
-use super::{ActionId, Actions, Config, Dest, Plane, Rewrites, RouteEdit, Routes};
+use super::{ActionId, Actions, Config, Dest, FilterEdit, Plane, Rewrites, RouteEdit, Routes};
+
+/// With more filters written on one switch than this, it is cheaper to build its lists afresh.
+const MOST_SINGLE_EDITS: usize = 8;
 
 /// What a closed step made invalid.
 #[derive(Default)]
@@ -28,6 +31,7 @@ impl Plane {
 
     pub fn load(&mut self, switch: SwitchId, ops: &[Op]) {
         ops.iter().for_each(|op| self.write(switch, op));
+        self.delta.filters.clear();
         self.delta.matches.clear();
         self.delta.refiltered.clear();
         self.delta.replugged.clear();
@@ -98,6 +102,7 @@ impl Plane {
             self.configs.before[switch.index()] = self.configs.after[switch.index()].clone();
         }
         delta.replugged.clear();
+        delta.filters.clear();
         delta.matches.clear();
         delta.remodelled = false;
         delta.entangled = false;
@@ -234,6 +239,12 @@ impl Plane {
             new.iter().for_each(|new| self.rewrites.add_filter(switch, new));
             old.iter().for_each(|old| self.rewrites.remove_filter(switch, old));
             self.delta.matches.extend(old.iter().chain(&new).map(|filter| filter.matching));
+            let edits = old.iter().map(|it| (it, false)).chain(new.iter().map(|it| (it, true)));
+            self.delta.filters.extend(edits.map(|(it, came)| FilterEdit {
+                switch,
+                filter: it.clone(),
+                came,
+            }));
             self.delta.refiltered.push(switch);
             self.delta.does_more_than_deny |=
                 old.is_some() || new.as_ref().is_some_and(|new| new.action != Action::Deny);
@@ -284,6 +295,7 @@ impl Plane {
     fn rebuild_configs(&mut self) {
         sort_distinct(&mut self.delta.refiltered);
         sort_distinct(&mut self.delta.replugged);
+        self.delta.filters.sort_by_key(|edit| edit.switch);
         let mut rewired = std::mem::take(&mut self.delta.rewired);
         for &switch in &self.delta.replugged {
             let (config, tables) =
@@ -303,11 +315,15 @@ impl Plane {
         for &switch in &self.delta.refiltered {
             let (old, config) =
                 (&self.configs.before[switch.index()], &mut self.configs.after[switch.index()]);
-            config.build_doors(
-                self.networks.after.switch(switch),
-                &self.tables[switch.index()],
-                &mut self.serials,
-            );
+            let edits = self.delta.filters_of(switch);
+            let is_edited = !self.delta.edited
+                && edits.len() <= MOST_SINGLE_EDITS
+                && edits.iter().all(|edit| config.edit_doors(edit, &mut self.serials).is_some());
+            if !is_edited {
+                let (ports, tables) =
+                    (self.networks.after.switch(switch), &self.tables[switch.index()]);
+                config.build_doors(ports, tables, &mut self.serials);
+            }
             if !config.departures.same_ports(&old.departures)
                 || !config.departures.same_guarded(&old.departures)
             {
