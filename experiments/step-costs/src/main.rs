@@ -4,12 +4,12 @@
 //!
 //! The judging runs on a thread named `wave`, so `perf report --comm wave` leaves the loading out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Op, Scope, Step};
+use hopcheck_model::{Action, Judgement, Name, Op, Scope, Stage, Step};
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 
 #[global_allocator]
@@ -50,10 +50,12 @@ fn main() {
 
 fn judge(engine: &mut Engine, events: &[Event]) {
     let mut timed = Vec::with_capacity(events.len());
+    let mut out_filters = HashSet::new();
     for event in events {
         let (step, before) = (Step::from(event.change.clone()), engine.hits().named());
+        let judge = frame_for(event, &mut out_filters);
         let start = Instant::now();
-        let judgement = engine.judge(&step);
+        let judgement = judge(engine, &step);
         let us = start.elapsed().as_secs_f64() * 1e6;
         assert_eq!(judgement.kinds(), event.kinds, "{:?}", event.change);
         let moved = engine.hits().named().into_iter().zip(before).filter(|(new, old)| new != old);
@@ -81,6 +83,28 @@ fn judge(engine: &mut Engine, events: &[Event]) {
             let switch = engine.network().switch_name(change.switch);
             println!("{:>12} {switch} {:.330}", "", format!("{:?}", change.ops));
         }
+    }
+}
+
+/// Judges under a function named for the sort of step, so that a profile can be split by it.
+fn frame_for(event: &Event, out: &mut HashSet<Name>) -> fn(&mut Engine, &Step) -> Judgement {
+    macro_rules! frame {
+        ($name:ident) => {{
+            #[inline(never)]
+            fn $name(engine: &mut Engine, step: &Step) -> Judgement {
+                std::hint::black_box((engine.judge(step), stringify!($name))).0
+            }
+            $name
+        }};
+    }
+    match &event.change.ops[..] {
+        _ if !event.kinds.is_empty() => frame!(sort_unsafe),
+        [Op::SetFilter(it)] if it.stage == Stage::Out && out.insert(it.id.clone()) => frame!(sort_out),
+        [Op::DeleteFilter { id }] if out.remove(id) => frame!(sort_out_gone),
+        [Op::SetFilter(_) | Op::DeleteFilter { .. }] => frame!(sort_filter),
+        [Op::SetRoute { action: Action::Deliver, .. }] => frame!(sort_deliver),
+        [_] => frame!(sort_route),
+        _ => frame!(sort_several),
     }
 }
 
