@@ -36,7 +36,7 @@ pub(crate) const LEAF: u32 = u32::MAX;
 pub(crate) struct Diagrams {
     nodes: Vec<Node>,
     ids: HashMap<Node, Bdd>,
-    known: HashMap<[Bdd; 3], Bdd>,
+    known: HashMap<(Bdd, Bdd, Bdd), Bdd>,
 }
 
 impl Default for Diagrams {
@@ -86,7 +86,7 @@ impl Diagrams {
             return test;
         }
         let key = [test, then, otherwise];
-        if let Some(&result) = self.known.get(&key) {
+        if let Some(&result) = self.known.get(&key.into()) {
             return result;
         }
         let nodes = key.map(|f| self.node(f));
@@ -97,7 +97,7 @@ impl Diagrams {
         let low = self.choose(f.0, g.0, h.0);
         let high = self.choose(f.1, g.1, h.1);
         let result = self.branch(var, low, high);
-        self.known.insert(key, result);
+        self.known.insert(key.into(), result);
         result
     }
 
@@ -111,6 +111,12 @@ impl Diagrams {
 
     pub fn minus(&mut self, a: Bdd, b: Bdd) -> Bdd {
         if a == b { Bdd::FALSE } else { self.choose(b, Bdd::FALSE, a) }
+    }
+
+    /// Where just one of the two holds.
+    pub fn differing(&mut self, a: Bdd, b: Bdd) -> Bdd {
+        let (only_a, only_b) = (self.minus(a, b), self.minus(b, a));
+        self.or(only_a, only_b)
     }
 
     pub fn not(&mut self, a: Bdd) -> Bdd {

@@ -4,11 +4,16 @@
 //! before and after the step, so those are left out.
 
 use crate::cut::Cut;
+use crate::table::Table;
 use hopcheck_model::{
     Action, Family, Header, Interval, Key, KeyRange, Masked, Match, Name, Network, Op, Prefix,
-    Rewrite, Scope, Step, VrfId,
+    Rewrite, Scope, Stage, Step, VrfId,
 };
-use rayon::prelude::*;
+use foldhash::HashSet;
+use std::sync::Arc;
+
+/// The tables that are read to see where routes lie thick.
+const SAMPLED_TABLES: usize = 200;
 
 /// The headers in `bounds` whose destination is in `range`, which is of one VRF and family.
 #[derive(Clone, Copy)]
@@ -31,16 +36,53 @@ impl Block {
         Block { range: KeyRange::of(header.vrf, host(header.dst)), bounds }
     }
 
-    /// False only if the match has none of the block's destinations.
-    pub fn may_have_dst(&self, matching: &Match) -> bool {
-        let KeyRange { first, last } = self.range;
-        matching.dst.is_none_or(|dst| dst.bits <= last.dst && first.dst <= dst.bits | !dst.mask)
+    /// Its least and greatest destination.
+    pub fn dsts(&self) -> [u128; 2] {
+        [self.range.first.dst, self.range.last.dst]
+    }
+
+    /// The first destination of each slice, such that no route of the cuts tells apart two of one.
+    pub fn slices(&self, before: &Cut, after: &Cut) -> Vec<u128> {
+        let (first, last) = (self.range.first, self.range.last);
+        let mut vrfs = after.rewrites.lookup_vrfs.clone();
+        vrfs.insert(first.vrf);
+        let changed = before.tables.iter().zip(&after.tables).filter(|(a, b)| !Arc::ptr_eq(a, b));
+        let mut prefixes = HashSet::default();
+        for table in after.tables.iter().chain(changed.map(|(table, _)| table)) {
+            for &vrf in &vrfs {
+                prefixes.extend(table.routes.overlapping(in_vrf(self.range, vrf)).map(|it| it.0));
+            }
+            for stage in [Stage::In, Stage::Out] {
+                let filters = table.filters_for(stage, self.dsts());
+                let dsts = filters.filter_map(|filter| filter.matching.dst?.as_prefix());
+                prefixes.extend(dsts.filter(|dst| dst.family() == first.family));
+            }
+        }
+        let ends = prefixes.into_iter().flat_map(|dst| [dst.bits(), dst.last().wrapping_add(1)]);
+        let mut slices: Vec<_> = ends.filter(|&end| first.dst < end && end <= last.dst).collect();
+        slices.push(first.dst);
+        slices.sort_unstable();
+        slices.dedup();
+        slices
+    }
+
+    /// The block in parts of at most this many slices, since formulas grow faster than blocks do.
+    pub fn parts(&self, slices: &[u128], most: usize) -> Vec<(Block, Vec<u128>)> {
+        let key = |dst| Key { dst, ..self.range.first };
+        let nexts = slices.iter().step_by(most).skip(1);
+        let lasts = nexts.map(|next| next - 1).chain([self.range.last.dst]);
+        let part = |(slices, last): (&[u128], _)| {
+            let range = KeyRange { first: key(slices[0]), last: key(last) };
+            (Block { range, ..*self }, slices.to_vec())
+        };
+        slices.chunks(most).zip(lasts).map(part).collect()
     }
 
     /// False only if no header of the block matches.
     pub fn may_meet(&self, matching: &Match) -> bool {
         let Key { vrf, family, .. } = self.range.first;
-        self.may_have_dst(matching)
+        let [first, last] = self.dsts();
+        matching.dst.is_none_or(|dst| dst.bits <= last && first <= dst.bits | !dst.mask)
             && matching.vrf.is_none_or(|own| own == vrf)
             && matching.family().is_none_or(|own| own == family)
             && matching.overlaps(&self.bounds)
@@ -86,7 +128,7 @@ fn prefixes(network: &Network, matching: &Match) -> Vec<(VrfId, Prefix)> {
     vrfs.into_iter().flat_map(|vrf| families.iter().map(dst).map(move |dst| (vrf, dst))).collect()
 }
 
-/// Destinations and bounds that hold every header whose paths the step may alter.
+/// Destinations and bounds that hold every outermost header whose moves the step may alter.
 pub(crate) fn touched(before: &Cut, after: &Cut, step: &Step) -> (Scope, Match) {
     let mut matches = Vec::new();
     matches.extend((!step.edits.is_empty()).then_some(Match::ANY));
@@ -103,21 +145,36 @@ pub(crate) fn touched(before: &Cut, after: &Cut, step: &Step) -> (Scope, Match) 
                 matches.extend(old_filter(&new.id).into_iter().chain([new.matching]))
             }
             Op::DeleteFilter { id } => matches.extend(old_filter(id)),
-            Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::SetPort { .. } | Op::Clear => {
-                matches.push(Match::ANY);
+            Op::SetGroup { id, .. } | Op::DeleteGroup { id } => {
+                // A rule that names it on only one side is one that the step writes.
+                let is_used = |cut: &Cut| cut.tables.get(switch.index()).is_some_and(|it| uses(it, id));
+                matches.extend((is_used(before) && is_used(after)).then_some(Match::ANY));
             }
+            Op::SetPort { .. } | Op::Clear => matches.push(Match::ANY),
             Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => {}
         }
     }
     matches.retain(|matching| !matching.is_empty());
     let ranges = matches.iter().flat_map(|matching| prefixes(&after.network, matching));
-    let mut scope: Scope = ranges.map(|(vrf, dst)| KeyRange::of(vrf, dst)).collect();
+    let scope = ranges.map(|(vrf, dst)| KeyRange::of(vrf, dst)).collect();
+    (scope, matches.into_iter().reduce(|a, b| hull(&a, &b)).unwrap_or_default())
+}
 
-    // A path meets its first changed rule by way of unchanged ones, so one cut's rewrites will do.
-    let rewrites = rewrites(after);
-    if rewrites.is_empty() {
-        return (scope, matches.into_iter().reduce(|a, b| hull(&a, &b)).unwrap_or_default());
+fn uses(table: &Table, group: &Name) -> bool {
+    let actions = table.routes.iter().map(|it| it.2).chain(table.filters().map(|it| &it.action));
+    let mut forwards = actions.map(|it| it.rewrite().and_then(|it| it.then.as_ref()).unwrap_or(it));
+    forwards.any(|action| matches!(action, Action::Group(id) if id == group))
+}
+
+/// Widens those to every starting header that a rewrite may turn into one of them.
+///
+/// A path meets its first changed rule by way of unchanged ones, so one cut's rewrites will do.
+pub(crate) fn with_sources(cut: &Cut, mut scope: Scope, bounds: Match) -> (Scope, Match) {
+    let has_end = |it: &KeyRange| cut.rewrites.tunnel_ends.range(it.first..=it.last).next().is_some();
+    if !cut.rewrites.beyond_tunnels && !scope.ranges().iter().any(has_end) {
+        return (scope, bounds);
     }
+    let rewrites = rewrites(cut);
     loop {
         let more = rewrites.iter().flat_map(|&(vrf, dst, it)| sent_into(&scope, vrf, dst, it));
         let wider: Scope = more.chain(scope.ranges().iter().copied()).collect();
@@ -132,7 +189,7 @@ pub(crate) fn touched(before: &Cut, after: &Cut, step: &Step) -> (Scope, Match) 
 fn rewrites(cut: &Cut) -> Vec<(VrfId, Prefix, &Rewrite)> {
     let mut all = Vec::new();
     for table in &cut.tables {
-        all.extend(table.rewrites.iter().map(|(&(vrf, dst), rewrite)| (vrf, dst, &**rewrite)));
+        all.extend(table.rewrites.iter().filter_map(|(vrf, dst, it)| Some((vrf, dst, it.rewrite()?))));
         for filter in table.filters() {
             if let Action::Rewrite(rewrite) = &filter.action {
                 let prefixes = prefixes(&cut.network, &filter.matching);
@@ -174,16 +231,19 @@ pub(crate) fn split(
         .vrfs()
         .flat_map(|(vrf, _)| Family::ALL.map(|family| KeyRange::of(vrf, Prefix::all(family))));
     let ranges = spaces.flat_map(|all| scopes[0].within(all)).flat_map(|it| scopes[1].within(it));
-    let every = routes_per_block.div_ceil(1000);
+    let stride = cut.tables.len().div_ceil(SAMPLED_TABLES).max(1);
+    let sampled_per_block = routes_per_block.div_ceil(stride);
+    let every = sampled_per_block.div_ceil(1000);
     let mut blocks = Vec::new();
     for range in ranges {
-        let samples = cut.tables.par_iter().enumerate().flat_map_iter(|(switch, table)| {
-            table.routes_in(range).skip(switch % every).step_by(every)
+        let tables = cut.tables.iter().step_by(stride).enumerate();
+        let samples = tables.flat_map(|(number, table)| {
+            table.routes.overlapping(range).skip(number % every).step_by(every)
         });
         let mut samples: Vec<Key> =
             samples.map(|(dst, _)| Key::first_of(range.first.vrf, dst)).collect();
         samples.sort_unstable();
-        let cuts = samples.into_iter().step_by(routes_per_block / every).skip(1);
+        let cuts = samples.into_iter().step_by(sampled_per_block / every).skip(1);
         let parts = KeyRange::cut_at(cuts).into_iter().filter_map(|it| it.intersection(&range));
         blocks.extend(parts.map(|range| Block { range, bounds }));
     }

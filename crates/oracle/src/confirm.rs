@@ -1,6 +1,5 @@
 //! Walks a witness again, hop by hop, and checks that it shows a finding.
 
-use crate::blocks::Block;
 use crate::cut::Cut;
 use crate::decide::Question;
 use crate::findings::{Finding, Site};
@@ -8,6 +7,7 @@ use crate::hop::{Hops, Layer, State};
 use crate::intents::Places;
 use crate::sets::Sets;
 use crate::witness::headers;
+use foldhash::HashMap;
 use hopcheck_model::{End, Header, Hop, Kind, Must, Name, Path, Port, Row, SwitchId, Violation};
 
 /// Why a witness isn't one. Paths and hops count from 1.
@@ -29,14 +29,16 @@ struct Walked<'a> {
 }
 
 /// The findings that the witness shows, of those that the question asks for. There is at least one.
+/// `known` keeps the question's answers, since witnesses often share a header.
 pub(crate) fn confirm(
     question: Question,
     witness: &Violation,
+    known: &mut HashMap<Header, Vec<Finding>>,
 ) -> Result<Vec<Finding>, FalseWitness> {
     let cut = question.after;
     let header = witness.header.resolve(&cut.network).filter(|it| cut.network.has_vrf(it.vrf));
     let header = header.ok_or(FalseWitness::Header)?;
-    let mut sets = Sets::new(Block::of_one(&header), cut, cut);
+    let mut sets = Sets::of_one(&header);
     let mut hops = Hops::new(cut, &mut sets);
     let mut paths = Vec::new();
     for (index, path) in witness.paths.iter().enumerate() {
@@ -45,7 +47,7 @@ pub(crate) fn confirm(
     }
     let intents = &question.before.unwrap_or(cut).intents;
     let intent = intents.iter().find(|it| Some(&it.id) == witness.intent.as_ref());
-    let mut findings = question.for_header(&header);
+    let mut findings = known.entry(header).or_insert_with(|| question.for_header(&header)).clone();
     findings.retain(|it| (it.kind, it.intent.as_ref()) == witness.topic());
     let count = findings.len();
     findings.retain(|finding| match intent {

@@ -1,7 +1,8 @@
 //! The whole network at one cut.
 
 use crate::table::Table;
-use hopcheck_model::{Intent, Network, Op, Step, SwitchId, VrfId};
+use hopcheck_model::{Change, Fields, Intent, Key, Network, Op, Step, SwitchId, VrfId};
+use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -11,30 +12,61 @@ pub(crate) struct Cut {
     pub network: Arc<Network>,
     pub tables: Vec<Arc<Table>>,
     pub intents: Arc<[Intent]>,
-    /// Includes every VRF that a rewrite moves packets to.
+    pub rewrites: Rewrites,
+}
+
+/// What the rewrites do that have been installed so far, whether or not they still stand.
+#[derive(Clone, Default)]
+pub(crate) struct Rewrites {
+    pub any: bool,
+    /// Whether one does more than put on or take off an outer header.
+    pub beyond_tunnels: bool,
+    /// The VRFs that packets are moved to.
     pub lookup_vrfs: BTreeSet<VrfId>,
+    /// The destinations of outer headers.
+    pub tunnel_ends: Arc<BTreeSet<Key>>,
+}
+
+impl Rewrites {
+    fn note(&mut self, ops: &[Op]) {
+        for rewrite in ops.iter().filter_map(Op::rewrite) {
+            self.any = true;
+            self.beyond_tunnels |= rewrite.set != Fields::default() || rewrite.then.is_some();
+            self.lookup_vrfs.extend(rewrite.set.vrf);
+            for end in rewrite.encap.iter().map(Key::of) {
+                if !self.tunnel_ends.contains(&end) {
+                    Arc::make_mut(&mut self.tunnel_ends).insert(end);
+                }
+            }
+        }
+    }
 }
 
 impl Cut {
     pub fn new(network: Arc<Network>) -> Cut {
         let tables = vec![Arc::default(); network.switch_slots()];
-        Cut { network, tables, intents: Arc::default(), lookup_vrfs: BTreeSet::new() }
+        Cut { network, tables, intents: Arc::default(), rewrites: Rewrites::default() }
     }
 
     pub fn table(&self, switch: SwitchId) -> &Table {
         &self.tables[switch.index()]
     }
 
-    pub fn has_rewrites(&self) -> bool {
-        self.tables.iter().any(|table| {
-            !table.rewrites.is_empty() || table.filters().any(|it| it.action.rewrite().is_some())
-        })
+    pub fn apply_ops(&mut self, switch: SwitchId, ops: &[Op]) {
+        Arc::make_mut(&mut self.tables[switch.index()]).apply(ops);
+        self.rewrites.note(ops);
     }
 
-    pub fn apply_ops(&mut self, switch: SwitchId, ops: &[Op]) {
-        let table = Arc::make_mut(&mut self.tables[switch.index()]);
-        ops.iter().for_each(|op| table.apply(op));
-        self.lookup_vrfs.extend(ops.iter().filter_map(|op| op.rewrite()?.set.vrf));
+    /// Applies each switch's changes in their order, and different switches' on all cores.
+    pub fn apply_all(&mut self, changes: Vec<Change>) {
+        let mut by_switch = vec![Vec::new(); self.tables.len()];
+        for change in changes {
+            self.rewrites.note(&change.ops);
+            by_switch[change.switch.index()].push(change.ops);
+        }
+        self.tables.par_iter_mut().zip(by_switch).with_max_len(1).for_each(|(table, lines)| {
+            lines.into_iter().for_each(|ops| Arc::make_mut(table).apply(&ops));
+        });
     }
 
     /// Panics on an edit that the network refuses, since no such step gets a position.

@@ -1,25 +1,21 @@
 //! Compares the findings of two cuts over one block.
 
 use crate::bdd::Bdd;
-use crate::blocks::Block;
 use crate::cut::Cut;
-use crate::downstream;
 use crate::exact::Exact;
 use crate::findings::{Finding, findings};
 use crate::graph::Graph;
-use crate::hop::Layer;
+use crate::hop::{Layer, Stack};
 use crate::sets::Sets;
 use foldhash::HashMap;
-use hopcheck_model::{Expect, Fields, Header, Key, KeyRange, Kind, Name, SwitchId};
-use std::collections::{BTreeMap, BTreeSet};
+use hopcheck_model::{Expect, Header, Kind, Name};
+use std::collections::BTreeMap;
 
 /// Asks for the findings at `after` that `before` lacks or, with no `before`, for all that stand.
 #[derive(Clone, Copy)]
 pub(crate) struct Question<'a> {
     pub before: Option<&'a Cut>,
     pub after: &'a Cut,
-    /// If given, the paths from these switches are compared first, which may settle a block.
-    pub only_changed: Option<&'a BTreeSet<SwitchId>>,
 }
 
 /// One new finding for each kind and intent.
@@ -38,18 +34,14 @@ impl Answer {
 
 impl<'a> Question<'a> {
     pub fn new(before: Option<&'a Cut>, after: &'a Cut) -> Self {
-        Question { before, after, only_changed: None }
-    }
-
-    fn sets(&self, block: Block) -> Sets {
-        Sets::new(block, self.before.unwrap_or(self.after), self.after)
+        Question { before, after }
     }
 
     /// Each finding with the headers for which it is asked for. A set may yet prove empty.
-    fn findings(&self, sets: &mut Sets, first: Layer) -> Vec<(Finding, Bdd)> {
+    fn findings(&self, sets: &mut Sets, first: Stack) -> Vec<(Finding, Bdd)> {
         // A step's own intents take effect after it has been judged.
         let intents = &self.before.unwrap_or(self.after).intents;
-        let mut of = |cut| findings(&Graph::new(cut, sets, first), sets, intents);
+        let mut of = |cut| findings(&Graph::new(cut, sets, first.clone()), sets, intents);
         let (before, after) = (self.before.map(&mut of), of(self.after));
         let wanted = sets.any(before.iter().chain([&after]).map(|it| it.wanted));
         let old: HashMap<Finding, Bdd> = before.into_iter().flat_map(|it| it.all).collect();
@@ -64,58 +56,41 @@ impl<'a> Question<'a> {
         new
     }
 
-    /// The block in parts with no more than this many slices. Formulas grow faster than blocks do.
-    pub fn parts(&self, block: Block, slices: usize) -> Vec<Block> {
-        let cuts = self.sets(block).slices.into_iter().step_by(slices);
-        let ranges = KeyRange::cut_at(cuts.map(|dst| Key { dst, ..block.range.first })).into_iter();
-        ranges
-            .filter_map(|it| Some(Block { range: it.intersection(&block.range)?, ..block }))
-            .collect()
-    }
-
-    fn in_block(&self, block: Block, exact: &mut Exact) -> (Sets, Vec<(Finding, Bdd)>) {
-        exact.forget_if_large();
-        let Key { vrf, family, .. } = block.range.first;
-        let mut sets = self.sets(block);
-        let first = Layer { family, fields: Fields { vrf: Some(vrf), ..Fields::default() } };
-        let is_clear = self.before.zip(self.only_changed).is_some_and(|(before, changed)| {
-            !before.intents.iter().any(|intent| block.may_meet(&intent.matching))
-                && downstream::is_clear([before, self.after], changed, &mut sets, first, exact)
-        });
-        let findings = if is_clear { Vec::new() } else { self.findings(&mut sets, first) };
-        (sets, findings)
+    fn in_block(&self, sets: &mut Sets) -> Vec<(Finding, Bdd)> {
+        let first = Layer::first(&sets.block);
+        self.findings(sets, first)
     }
 
     /// Needs no symbolic work, since every set is then all or nothing.
     pub fn for_header(&self, header: &Header) -> Vec<Finding> {
         let findings =
-            self.findings(&mut self.sets(Block::of_one(header)), Layer::constant(header));
+            self.findings(&mut Sets::of_one(header), [Layer::constant(header)].into());
         assert!(findings.iter().all(|&(_, headers)| headers == Bdd::TRUE));
         findings.into_iter().map(|(finding, _)| finding).collect()
     }
 
     /// What the header has after the step, new or not, and wanted or not.
     pub fn all_for_header(&self, header: &Header) -> Vec<Finding> {
-        let sets = &mut self.sets(Block::of_one(header));
-        let graph = Graph::new(self.after, sets, Layer::constant(header));
+        let sets = &mut Sets::of_one(header);
+        let graph = Graph::new(self.after, sets, [Layer::constant(header)].into());
         findings(&graph, sets, &self.after.intents).all.into_iter().map(|it| it.0).collect()
     }
 
     /// The findings that `keep` accepts, each with one of its headers.
     pub fn list(
         &self,
-        block: Block,
+        sets: &mut Sets,
         exact: &mut Exact,
         keep: impl Fn(&Finding) -> bool,
     ) -> Vec<(Finding, Header)> {
-        let (mut sets, mut findings) = self.in_block(block, exact);
+        let mut findings = self.in_block(sets);
         findings.retain(|(finding, _)| keep(finding));
         let examples = findings.into_iter().map(|(it, set)| Some((it, sets.example(set, exact)?)));
         examples.flatten().collect()
     }
 
-    pub fn answer(&self, block: Block, exact: &mut Exact, expect: &[&Expect]) -> Answer {
-        let (mut sets, findings) = self.in_block(block, exact);
+    pub fn answer(&self, sets: &mut Sets, exact: &mut Exact, expect: &[&Expect]) -> Answer {
+        let findings = self.in_block(sets);
         let mut answer = Answer::default();
         for (finding, headers) in findings {
             let covers = |it: &&&Expect| {

@@ -78,15 +78,28 @@ pub(crate) fn findings(graph: &Graph, sets: &mut Sets, intents: &[Intent]) -> Fi
             add(Kind::Loop, Row::On, site, headers);
         }
     }
-    let reached = graph.reached(sets, graph.entries().map(|entry| entry.node));
+    let reached = reached_by(graph, sets, graph.entries(), &lost);
     for (switch, headers) in losses(graph, sets, &reached) {
         add(Kind::BlackHole, Row::At, Site::Switch(switch), headers);
     }
     add(Kind::BlackHole, Row::DeadEnd, Site::Anywhere, dead_ends(graph, sets, &reached));
     for intent in intents {
-        intents::findings(graph, sets, intent, &looping, &mut all);
+        intents::findings(graph, sets, intent, &mut all);
     }
     Findings { all, wanted: sets.any(graph.starts.iter().map(|start| delivered[start.node])) }
+}
+
+/// What reaches each node from the starts, in the slices where a path from one of them `fails`.
+fn reached_by<'a>(
+    graph: &Graph,
+    sets: &mut Sets,
+    starts: impl Iterator<Item = &'a Start<'a>>,
+    fails: &[Bdd],
+) -> PerNode {
+    let nodes: Vec<_> = starts.map(|start| start.node).collect();
+    let slices: Vec<_> = nodes.iter().map(|&node| sets.whole_slices(fails[node])).collect();
+    let slices = sets.any(slices);
+    graph.reached(sets, nodes.into_iter(), slices)
 }
 
 fn both(sets: &mut Sets, a: &[Bdd], b: &[Bdd]) -> PerNode {
@@ -94,7 +107,7 @@ fn both(sets: &mut Sets, a: &[Bdd], b: &[Bdd]) -> PerNode {
 }
 
 fn steps_of_loops(graph: &Graph, sets: &mut Sets, looping: &[Bdd]) -> BTreeMap<Site, Bdd> {
-    let reached = graph.reached(sets, graph.starts.iter().map(|start| start.node));
+    let reached = reached_by(graph, sets, graph.starts.iter(), looping);
     let candidates = both(sets, &reached, looping);
     let overflows = graph.ending(sets, |_, end, _| end == End::Loop);
     let overflows = both(sets, &reached, &overflows).into_iter().enumerate();

@@ -5,7 +5,7 @@
 
 use crate::bdd::Bdd;
 use crate::cut::Cut;
-use crate::hop::{Arrival, Hops, Layer, Move, Stack, State};
+use crate::hop::{Arrival, Hops, Move, Stack, State};
 use crate::sets::Sets;
 use foldhash::HashMap;
 use hopcheck_model::{End, Name, Rewrite, Stage, SwitchId};
@@ -67,32 +67,38 @@ impl Numbering {
 }
 
 impl<'a> Graph<'a> {
-    /// `first` is the header that packets start with.
-    pub fn new(cut: &'a Cut, sets: &mut Sets, first: Layer) -> Graph<'a> {
+    /// `first` is the stack that packets start with.
+    pub fn new(cut: &'a Cut, sets: &mut Sets, first: Stack) -> Graph<'a> {
         // A VRF that the network lacks has no headers.
         let exists = cut.network.has_vrf(sets.block.range.first.vrf);
         let starts = cut.network.switches().filter(|_| exists).flat_map(|(id, switch)| {
             [None].into_iter().chain(switch.edge_ports().map(Some)).map(move |port| (id, port))
         });
-        Graph::from(cut, sets, first, starts)
+        let starts: Vec<_> = starts.collect();
+        let states = starts.iter().map(|&(switch, port)| State {
+            switch,
+            arrival: port.cloned().into(),
+            stack: first.clone(),
+        });
+        let (graph, nodes) = Graph::from(cut, sets, states, Bdd::TRUE);
+        let start = |((switch, port), node): ((SwitchId, Option<&'a Name>), _)| {
+            let is_entry = port.is_some() || !cut.network.switch(switch).transit;
+            Start { switch, port, is_entry, node }
+        };
+        Graph { starts: starts.into_iter().zip(nodes).map(start).collect(), ..graph }
     }
 
-    /// Takes these states for the starts.
+    /// What `headers` reach from some states, with no starts. Also the nodes of those states.
     pub fn from(
         cut: &'a Cut,
         sets: &mut Sets,
-        first: Layer,
-        states: impl Iterator<Item = (SwitchId, Option<&'a Name>)>,
-    ) -> Graph<'a> {
-        let stack = Stack::from([first]);
+        states: impl Iterator<Item = State>,
+        headers: Bdd,
+    ) -> (Graph<'a>, Vec<NodeId>) {
         let mut numbering = Numbering::default();
-        let start = |(switch, port): (SwitchId, Option<&'a Name>)| {
-            let state = State { switch, arrival: port.cloned().into(), stack: stack.clone() };
-            let is_entry = port.is_some() || !cut.network.switch(switch).transit;
-            Start { switch, port, is_entry, node: numbering.id(cut, state) }
-        };
-        let starts = states.map(start).collect();
+        let firsts = states.map(|state| numbering.id(cut, state)).collect();
         let mut hops = Hops::new(cut, sets);
+        hops.only = headers;
         let mut nodes = Vec::new();
         while let Some(state) = numbering.states.get(nodes.len()).cloned() {
             let moves = hops.moves(&state).into_iter().map(|Move { when, action, out, to }| Move {
@@ -103,12 +109,33 @@ impl<'a> Graph<'a> {
             });
             nodes.push(Node { moves: moves.collect(), state, sources: Vec::new() });
         }
+        (Graph::of_nodes(cut, nodes), firsts)
+    }
+
+    fn of_nodes(cut: &'a Cut, mut nodes: Vec<Node<'a>>) -> Graph<'a> {
         for from in 0..nodes.len() {
             for (to, when) in nodes[from].targets().collect::<Vec<_>>() {
                 nodes[to].sources.push((from, when));
             }
         }
-        Graph { cut, ends_first: ends_first(&nodes), nodes, starts }
+        Graph { cut, ends_first: ends_first(&nodes), nodes, starts: Vec::new() }
+    }
+
+    /// Keeps at each node only the slices that may come to it from `firsts`. The paths from those
+    /// stay as they are, and the sets get much smaller.
+    pub fn pruned(mut self, sets: &mut Sets, firsts: &[NodeId]) -> Graph<'a> {
+        for (_, when) in self.nodes.iter_mut().flat_map(|node| &mut node.sources) {
+            *when = sets.whole_slices(*when);
+        }
+        let reached = self.reached(sets, firsts.iter().copied(), Bdd::TRUE);
+        for (node, reached) in self.nodes.iter_mut().zip(reached) {
+            node.sources.clear();
+            node.moves.retain_mut(|it| {
+                it.when = sets.and(it.when, reached);
+                !it.when.is_empty()
+            });
+        }
+        Graph::of_nodes(self.cut, self.nodes)
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Start<'a>> {
@@ -167,10 +194,15 @@ impl<'a> Graph<'a> {
         })
     }
 
-    /// The headers that reach each node from these starts.
-    pub fn reached(&self, sets: &mut Sets, starts: impl Iterator<Item = NodeId>) -> PerNode {
+    /// Those of `headers` that reach each node from these starts.
+    pub fn reached(
+        &self,
+        sets: &mut Sets,
+        starts: impl Iterator<Item = NodeId>,
+        headers: Bdd,
+    ) -> PerNode {
         let mut origin = self.nothing();
-        starts.for_each(|node| origin[node] = Bdd::TRUE);
+        starts.for_each(|node| origin[node] = headers);
         self.reached_from(sets, &origin)
     }
 

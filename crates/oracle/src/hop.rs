@@ -1,25 +1,40 @@
 //! One hop: what a switch does with a packet, for all headers of a block at once.
 
 use crate::bdd::Bdd;
-use crate::blocks::in_vrf;
+use crate::blocks::{Block, in_vrf};
 use crate::cut::Cut;
 use crate::sets::Sets;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Action, End, Family, Fields, Header, Interval, Masked, Match, Name, Port, Rewrite, Stage,
+    Action, End, Family, Fields, Header, Interval, Key, Masked, Match, Name, Port, Rewrite, Stage,
     SwitchId,
 };
+use std::hash::{Hash, Hasher};
 use std::net::IpAddr;
 use std::rc::Rc;
 
 /// One header of a stack. A field that isn't set is the starting header's. The VRF is always set.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Layer {
     pub family: Family,
     pub fields: Fields,
 }
 
+/// One is hashed for every move, and these fields tell nearly all apart.
+impl Hash for Layer {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let bits = |address: Option<IpAddr>| address.map_or(0, |it| Family::split(it).1);
+        (bits(self.fields.dst) ^ bits(self.fields.src).rotate_left(64)).hash(hasher);
+    }
+}
+
 impl Layer {
+    /// The stack that a block's packets start with.
+    pub fn first(block: &Block) -> Stack {
+        let Key { vrf, family, .. } = block.range.first;
+        [Layer { family, fields: Fields { vrf: Some(vrf), ..Fields::default() } }].into()
+    }
+
     pub fn constant(header: &Header) -> Layer {
         Layer { family: header.family, fields: Fields::of(header) }
     }
@@ -104,13 +119,15 @@ type Choices<'a> = Rc<[(Bdd, Option<&'a Action>)]>;
 pub(crate) struct Hops<'a, 's> {
     cut: &'a Cut,
     sets: &'s mut Sets,
+    /// The headers whose moves are asked for.
+    pub only: Bdd,
     filtered: HashMap<(SwitchId, Stage, Option<&'a Name>, Stack), Choices<'a>>,
     routed: HashMap<(SwitchId, Stack), Choices<'a>>,
 }
 
 impl<'a, 's> Hops<'a, 's> {
     pub fn new(cut: &'a Cut, sets: &'s mut Sets) -> Self {
-        Hops { cut, sets, filtered: HashMap::default(), routed: HashMap::default() }
+        Hops { cut, sets, only: Bdd::TRUE, filtered: HashMap::default(), routed: HashMap::default() }
     }
 
     pub fn moves(&mut self, state: &State) -> Vec<Move<'a, State>> {
@@ -150,11 +167,11 @@ impl<'a, 's> Hops<'a, 's> {
         if let Some(known) = self.filtered.get(&key) {
             return known.clone();
         }
-        let (block, keeps_dst) = (self.sets.block, outermost(stack).fields.dst.is_none());
-        let may_hold_dst = |matching: &Match| !keeps_dst || block.may_have_dst(matching);
-        let entries: Vec<(Match, &Action)> = (table
-            .filters()
-            .filter(|it| it.stage == stage && may_hold_dst(&it.matching)))
+        let dsts = match outermost(stack).fields.dst {
+            Some(dst) => [Family::split(dst).1; 2],
+            None => self.sets.block.dsts(),
+        };
+        let entries: Vec<(Match, &Action)> = table.filters_for(stage, dsts)
         .filter_map(|it| Some((outermost(stack).requires(&it.matching)?, it)))
         .filter(|(matching, _)| self.sets.block.may_meet(matching))
         .filter(|(_, it)| {
@@ -182,14 +199,24 @@ impl<'a, 's> Hops<'a, 's> {
         let known = self.routed.entry((state.switch, state.stack.clone())).or_insert_with(|| {
             let layer = outermost(&state.stack);
             let Header { vrf, family, dst, .. } = layer.header();
-            let ids = if !self.cut.network.has_vrf(vrf) {
-                vec![(Bdd::TRUE, None)]
-            } else if layer.fields.dst.is_some() {
-                vec![(Bdd::TRUE, table.routes_over(vrf, family, dst).next_back().map(|it| it.1))]
-            } else {
-                self.sets.longest_match(table.routes_in(in_vrf(self.sets.block.range, vrf)))
-            };
-            ids.into_iter().map(|(when, id)| (when, id.map(|id| table.action(id)))).collect()
+            if !self.cut.network.has_vrf(vrf) {
+                return [(Bdd::TRUE, None)].into();
+            }
+            if layer.fields.dst.is_some() {
+                let longest = table.routes.over(vrf, family, dst).next_back();
+                return [(Bdd::TRUE, longest.map(|it| it.1))].into();
+            }
+            let (mut actions, mut numbers) = (Vec::new(), HashMap::default());
+            let routes = table.routes.overlapping(in_vrf(self.sets.block.range, vrf));
+            let numbered = routes.map(|(dst, action)| {
+                let number = numbers.entry(std::ptr::from_ref(action)).or_insert_with(|| {
+                    actions.push(action);
+                    actions.len() - 1
+                });
+                (dst, *number)
+            });
+            let choices = self.sets.longest_match(numbered).into_iter();
+            choices.map(|(when, number)| (when, number.map(|it| actions[it]))).collect()
         });
         known.clone()
     }
@@ -201,7 +228,9 @@ impl<'a, 's> Hops<'a, 's> {
         action: Option<&'a Action>,
         moves: &mut Vec<Move<'a, State>>,
     ) {
+        let when = self.sets.and(when, self.only);
         let end = match action {
+            _ if when.is_empty() => return,
             None => End::NoRoute,
             Some(Action::Deliver) => End::Delivered,
             Some(Action::Deny) => End::Denied,
@@ -234,14 +263,10 @@ impl<'a, 's> Hops<'a, 's> {
     ) {
         let cut = self.cut;
         let (switch, table) = (cut.network.switch(state.switch), cut.table(state.switch));
-        let ports = match action {
-            Action::Ports(ports) => Some(ports),
-            Action::Group(id) => table.groups.get(id),
-            _ => unreachable!("only ports and groups forward"),
-        };
+        let ports = table.ports_of(action);
         let action = Some(action);
         let mut any_live = false;
-        for port in ports.into_iter().flat_map(|ports| ports.iter()) {
+        for port in ports {
             let u_turn = state.arrival.port().is_some_and(|arrival| arrival == port);
             if table.down.contains(port) || (u_turn && !switch.u_turns) {
                 continue;

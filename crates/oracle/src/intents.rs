@@ -2,7 +2,7 @@
 
 use crate::bdd::Bdd;
 use crate::findings::{Finding, Site};
-use crate::graph::{Graph, NodeId, Start};
+use crate::graph::{Graph, NodeId, PerNode, Start};
 use crate::sets::Sets;
 use hopcheck_model::{End, Intent, Kind, Must, Network, Place, Row, SwitchId};
 use std::collections::BTreeMap;
@@ -34,15 +34,41 @@ impl Places<'_> {
     }
 }
 
+pub(crate) fn picked(sets: &mut Sets, intent: &Intent) -> Bdd {
+    let excepted = intent.except.iter().map(|&except| (except, false));
+    sets.first_match(excepted.chain([(intent.matching, true)]))
+}
+
+/// The headers that have, from each node, a path of each sort that an intent asks about.
+pub(crate) fn rests_on(graph: &Graph, sets: &mut Sets, places: Places) -> Vec<PerNode> {
+    let arriving = graph.ending(sets, |switch, end, out| places.arrives(switch, end, out));
+    match places.1.must {
+        Must::Reach => {
+            let astray = graph.ending(sets, |switch, end, out| !places.arrives(switch, end, out));
+            let (astray, looping) = (graph.leading_to(sets, &astray), graph.looping(sets));
+            let fails = astray.iter().zip(looping).map(|(&ends, loops)| sets.or(ends, loops));
+            vec![fails.collect(), graph.leading_to(sets, &arriving)]
+        }
+        Must::NotReach | Must::Agree => vec![graph.leading_to(sets, &arriving)],
+        Must::Pass => {
+            vec![graph.leading_through(sets, &arriving, |state| !places.is_via(state.switch))]
+        }
+        Must::Avoid => {
+            let via =
+                graph.nodes.iter().map(|node| Bdd::constant(places.is_via(node.state.switch)));
+            vec![graph.leading_to(sets, &via.collect::<Vec<_>>())]
+        }
+        Must::Spread => Vec::new(),
+    }
+}
+
 pub(crate) fn findings(
     graph: &Graph,
     sets: &mut Sets,
     intent: &Intent,
-    looping: &[Bdd],
     all: &mut Vec<(Finding, Bdd)>,
 ) {
-    let excepted = intent.except.iter().map(|&except| (except, false));
-    let picked = sets.first_match(excepted.chain([(intent.matching, true)]));
+    let picked = picked(sets, intent);
     if picked.is_empty() {
         return;
     }
@@ -55,29 +81,19 @@ pub(crate) fn findings(
     };
     let places = Places(&graph.cut.network, intent);
     let entries: Vec<&Start> = graph.starts.iter().filter(|it| places.picks_entry(it)).collect();
-    let arriving = graph.ending(sets, |switch, end, out| places.arrives(switch, end, out));
+    let mut paths = rests_on(graph, sets, places);
     let broken = match intent.must {
         Must::Reach => {
-            let arrives = graph.leading_to(sets, &arriving);
             for entry in &entries {
-                let none_does = sets.not(arrives[entry.node]);
+                let none_does = sets.not(paths[1][entry.node]);
                 add(sets, Row::CutsOff, Site::of(entry), none_does);
             }
-            let astray = graph.ending(sets, |switch, end, out| !places.arrives(switch, end, out));
-            let astray = graph.leading_to(sets, &astray);
-            astray.iter().zip(looping).map(|(&ends, &loops)| sets.or(ends, loops)).collect()
+            paths.swap_remove(0)
         }
-        Must::NotReach => graph.leading_to(sets, &arriving),
-        Must::Pass => graph.leading_through(sets, &arriving, |state| !places.is_via(state.switch)),
-        Must::Avoid => {
-            let via =
-                graph.nodes.iter().map(|node| Bdd::constant(places.is_via(node.state.switch)));
-            graph.leading_to(sets, &via.collect::<Vec<_>>())
-        }
+        Must::NotReach | Must::Pass | Must::Avoid => paths.swap_remove(0),
         Must::Agree => {
-            let arrives = graph.leading_to(sets, &arriving);
-            let from_some = sets.any(entries.iter().map(|entry| arrives[entry.node]));
-            arrives.iter().map(|&arrives| sets.minus(from_some, arrives)).collect()
+            let from_some = sets.any(entries.iter().map(|entry| paths[0][entry.node]));
+            paths[0].iter().map(|&arrives| sets.minus(from_some, arrives)).collect()
         }
         Must::Spread => {
             let picks = |start: &&Start| start.port.is_none() && places.picks(start.switch, None);

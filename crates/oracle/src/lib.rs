@@ -18,6 +18,7 @@ mod findings;
 mod graph;
 mod hop;
 mod intents;
+mod routes;
 mod sets;
 mod table;
 mod trace;
@@ -27,15 +28,19 @@ pub use confirm::FalseWitness;
 pub use findings::{Finding, Site};
 
 use blocks::Block;
+use downstream::Downstream;
+use sets::Sets;
 use cut::Cut;
 use decide::{Answer, Question};
 use exact::Exact;
+use foldhash::HashMap;
 use hopcheck_model::{
-    Fault, Header, Judgement, Kind, Match, Network, Op, Row, Scope, Step, SwitchId, Violation,
+    Change, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Row, Scope, Step, SwitchId, Violation,
 };
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const SLICES_PER_BLOCK: usize = 2048;
 
@@ -52,7 +57,7 @@ pub struct Oracle {
 impl Oracle {
     pub fn new(network: Arc<Network>) -> Oracle {
         let looks_downstream = network.switch_slots() > 100;
-        Oracle { cut: Cut::new(network), routes_per_block: 250_000, looks_downstream }
+        Oracle { cut: Cut::new(network), routes_per_block: 500_000, looks_downstream }
     }
 
     /// Sets how much is judged at a time. No answer depends on it.
@@ -77,6 +82,11 @@ impl Oracle {
         self.cut.apply_ops(switch, ops);
     }
 
+    /// Applies many lines of the base, or changes that need no verdict, on all cores.
+    pub fn load_all(&mut self, changes: Vec<Change>) {
+        self.cut.apply_all(changes);
+    }
+
     /// Applies a step with no verdict.
     pub fn apply(&mut self, step: &Step) {
         self.cut.apply(step);
@@ -91,34 +101,87 @@ impl Oracle {
     pub fn judge_within(&mut self, step: &Step, scope: &Scope) -> Judgement {
         let before = self.cut.clone();
         self.cut.apply(step);
-        let is_plain = step.edits.is_empty() && !before.has_rewrites() && !self.cut.has_rewrites();
-        let changed = (self.looks_downstream && is_plain)
-            .then(|| downstream::changed_switches(&self.cut, step));
-        let question =
-            Question { only_changed: changed.as_ref(), ..Question::new(Some(&before), &self.cut) };
-        let (touched, bounds) = blocks::touched(&before, &self.cut, step);
-        let expect: Vec<_> = step.expectations().collect();
-        let Answer { topics, unexpected } = self
-            .blocks(question, [scope, &touched], bounds)
-            .into_par_iter()
-            .map_init(Exact::default, |exact, block| question.answer(block, exact, &expect))
-            .reduce(Answer::default, Answer::merge);
+        let (Answer { topics, unexpected }, _) =
+            self.answer([&before, &self.cut], step, scope, &[], usize::MAX);
         let witness = |(finding, header)| witness::witness(&self.cut, &before, &finding, &header);
         let violations = topics.into_values().map(witness).collect();
         Judgement { violations, unexpected, ..Judgement::default() }
+    }
+
+    /// The kinds, apart from `known` ones, of which a step that isn't yet applied has a new finding.
+    ///
+    /// It works out the whole network in at most `most_blocks` blocks. If that wasn't enough to
+    /// cover all headers, the kinds that it did find are the error.
+    pub fn other_kinds(
+        &self,
+        step: &Step,
+        known: &[Kind],
+        most_blocks: usize,
+    ) -> Result<Vec<Kind>, Vec<Kind>> {
+        let (cuts, scope) = ([&self.cut, &self.after(step)], &Scope::everything());
+        let is_possible = |kind| kind != Kind::Intent || !self.cut.intents.is_empty();
+        let all = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent, Kind::Intent];
+        if all.into_iter().all(|kind| known.contains(&kind) || !is_possible(kind)) {
+            return Ok(Vec::new());
+        }
+        let (answer, is_whole) = self.answer(cuts, step, scope, known, most_blocks);
+        let mut kinds: Vec<_> = answer.topics.into_keys().map(|topic| topic.0).collect();
+        kinds.dedup();
+        kinds.retain(|kind| !known.contains(kind));
+        if is_whole { Ok(kinds) } else { Err(kinds) }
+    }
+
+    /// The answer may lack `known` kinds. Also says whether `most_blocks` covered all of `scope`.
+    fn answer(
+        &self,
+        cuts: [&Cut; 2],
+        step: &Step,
+        scope: &Scope,
+        known: &[Kind],
+        most_blocks: usize,
+    ) -> (Answer, bool) {
+        let (mut touched, bounds) = blocks::touched(cuts[0], cuts[1], step);
+        let mut is_whole = true;
+        if let Some(downstream) = Downstream::new(cuts, step, known).filter(|_| self.looks_downstream) {
+            // An outer header may lie outside the scope of the headers under it.
+            let outermost = if cuts[1].rewrites.any { &touched } else { scope };
+            let blocks = self.blocks(cuts[1], [outermost, &touched], bounds);
+            let doubts = AtomicUsize::new(0);
+            let is_over = || doubts.load(Ordering::Relaxed) > most_blocks;
+            let unclear = each_part(cuts, blocks, is_over, |sets, exact| {
+                let doubt = downstream.doubt(sets, exact);
+                doubts.fetch_add(usize::from(doubt.is_some()), Ordering::Relaxed);
+                Some((sets.block.range, doubt?))
+            });
+            is_whole = !is_over();
+            // If there are too many, a wrong answer most likely shows at the doubts themselves.
+            let range = |(all, key)| if is_whole { all } else { KeyRange { first: key, last: key } };
+            touched = unclear.into_iter().flatten().map(range).collect();
+        }
+        let (touched, bounds) = blocks::with_sources(cuts[1], touched, bounds);
+        let blocks = self.blocks(cuts[1], [scope, &touched], bounds);
+        let (question, begun) = (Question::new(Some(cuts[0]), cuts[1]), AtomicUsize::new(0));
+        let expect: Vec<_> = step.expectations().collect();
+        let is_over = || begun.load(Ordering::Relaxed) > most_blocks;
+        let answers = each_part(cuts, blocks, is_over, |sets, exact| {
+            let has_room = begun.fetch_add(1, Ordering::Relaxed) < most_blocks;
+            has_room.then(|| question.answer(sets, exact, &expect))
+        });
+        let answer = answers.into_iter().flatten().fold(Answer::default(), Answer::merge);
+        (answer, is_whole && !is_over())
     }
 
     /// Checks, before a step is applied, that each witness is made of true paths on the cut after it,
     /// and shows a new finding. It doesn't look at `seq` or at the texts for people.
     pub fn confirm(&self, step: &Step, witnesses: &[Violation]) -> Result<(), FalseWitness> {
         let after = &self.after(step);
-        let question = Question::new(Some(&self.cut), after);
-        witnesses.iter().try_for_each(|witness| confirm::confirm(question, witness).map(drop))
+        let (question, known) = (Question::new(Some(&self.cut), after), &mut HashMap::default());
+        witnesses.iter().try_for_each(|it| confirm::confirm(question, it, known).map(drop))
     }
 
     /// Checks that a witness is made of true paths now, and returns the standing findings it shows.
     pub fn confirm_standing(&self, witness: &Violation) -> Result<Vec<Finding>, FalseWitness> {
-        confirm::confirm(self.now(), witness)
+        confirm::confirm(self.now(), witness, &mut HashMap::default())
     }
 
     /// The findings that a step, not yet applied, brings for one header.
@@ -137,14 +200,10 @@ impl Oracle {
         scope: &Scope,
         keep: impl Fn(&Finding) -> bool + Sync,
     ) -> BTreeMap<Finding, Header> {
-        self.blocks(self.now(), [scope, scope], Match::ANY)
-            .into_par_iter()
-            .map_init(Exact::default, |exact, block| self.now().list(block, exact, &keep))
-            .map(BTreeMap::from_iter)
-            .reduce(BTreeMap::new, |mut earlier, mut later| {
-                later.append(&mut earlier);
-                later
-            })
+        let blocks = self.blocks(&self.cut, [scope, scope], Match::ANY);
+        let list = |sets: &mut Sets, exact: &mut Exact| self.now().list(sets, exact, &keep);
+        // Of several headers the last is kept, and the least is wanted.
+        each_part([&self.cut; 2], blocks, || false, list).into_iter().rev().flatten().collect()
     }
 
     /// One standing fault for each switch that is on a loop or loses packets, and one each for dead
@@ -175,10 +234,8 @@ impl Oracle {
         }
     }
 
-    fn blocks(&self, question: Question, scopes: [&Scope; 2], bounds: Match) -> Vec<Block> {
-        let blocks =
-            blocks::split(&self.cut, scopes, bounds, self.routes_per_block).into_par_iter();
-        blocks.flat_map_iter(|block| question.parts(block, SLICES_PER_BLOCK)).collect()
+    fn blocks(&self, cut: &Cut, scopes: [&Scope; 2], bounds: Match) -> Vec<Block> {
+        blocks::split(cut, scopes, bounds, self.routes_per_block)
     }
 
     fn now(&self) -> Question<'_> {
@@ -190,4 +247,21 @@ impl Oracle {
         after.apply(step);
         after
     }
+}
+
+/// Does `work` on each part of the blocks, on all cores, and leaves out the rest once it `is_over`.
+fn each_part<T: Send>(
+    [before, after]: [&Cut; 2],
+    blocks: Vec<Block>,
+    is_over: impl Fn() -> bool + Sync,
+    work: impl Fn(&mut Sets, &mut Exact) -> T + Sync,
+) -> Vec<T> {
+    let blocks = blocks.into_par_iter().with_max_len(1).filter(|_| !is_over());
+    let parts = blocks.flat_map(|it| it.parts(&it.slices(before, after), SLICES_PER_BLOCK));
+    let parts = parts.filter(|_| !is_over());
+    let work = |exact: &mut Exact, (block, slices)| {
+        exact.forget_if_large();
+        work(&mut Sets::new(block, slices), exact)
+    };
+    parts.map_init(Exact::default, work).collect()
 }

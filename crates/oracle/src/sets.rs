@@ -8,23 +8,23 @@
 //! A formula that is false is the empty set. One that isn't may still be empty, because lists aren't
 //! independent. Only [`Sets::example`] can tell, and it is exact.
 
-use crate::bdd::{Bdd, Diagrams, Field};
-use crate::blocks::{Block, in_vrf};
-use crate::cut::Cut;
+use crate::bdd::{Bdd, Diagrams, Field, Node};
+use crate::blocks::Block;
 use crate::exact::{Exact, List};
 use foldhash::HashMap;
 use hopcheck_model::{Header, Key, Masked, Match, Prefix};
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
 
 pub(crate) struct Sets {
     pub block: Block,
     diagrams: Diagrams,
     /// The first destination of each slice.
-    pub slices: Vec<u128>,
+    slices: Vec<u128>,
     slice_number: Field,
     lists: Vec<List>,
     list_sets: HashMap<List, Bdd>,
+    stretches: HashMap<Vec<(u128, u128)>, Bdd>,
+    widened: HashMap<Bdd, Bdd>,
     compiled: HashMap<Bdd, Bdd>,
     examples: HashMap<Bdd, Option<Header>>,
 }
@@ -44,26 +44,11 @@ impl DerefMut for Sets {
 }
 
 impl Sets {
-    /// Sets that can tell apart the routes of both cuts.
-    pub fn new(block: Block, before: &Cut, after: &Cut) -> Sets {
-        let (first, last) = (block.range.first, block.range.last);
-        let mut vrfs = after.lookup_vrfs.clone();
-        vrfs.insert(first.vrf);
-        let changed = before.tables.iter().zip(&after.tables).filter(|(a, b)| !Arc::ptr_eq(a, b));
-        let mut slices = vec![first.dst];
-        for table in after.tables.iter().chain(changed.map(|(table, _)| table)) {
-            let routes = vrfs.iter().flat_map(|&vrf| table.routes_in(in_vrf(block.range, vrf)));
-            let filters = table
-                .filters()
-                .filter_map(|filter| filter.matching.dst?.as_prefix())
-                .filter(|dst| dst.family() == first.family);
-            for dst in routes.map(|(dst, _)| dst).chain(filters) {
-                let ends = [dst.bits(), dst.last().wrapping_add(1)];
-                slices.extend(ends.into_iter().filter(|&end| first.dst < end && end <= last.dst));
-            }
-        }
-        slices.sort_unstable();
-        slices.dedup();
+    pub fn of_one(header: &Header) -> Sets {
+        Sets::new(Block::of_one(header), vec![header.dst])
+    }
+
+    pub fn new(block: Block, slices: Vec<u128>) -> Sets {
         Sets {
             block,
             diagrams: Diagrams::default(),
@@ -71,6 +56,8 @@ impl Sets {
             slices,
             lists: Vec::new(),
             list_sets: HashMap::default(),
+            stretches: HashMap::default(),
+            widened: HashMap::default(),
             compiled: HashMap::default(),
             examples: HashMap::default(),
         }
@@ -103,7 +90,8 @@ impl Sets {
         stretches.sort_by_key(|&(label, _)| label);
         let alike = stretches.chunk_by(|a, b| a.0 == b.0).map(|alike| {
             let ranges: Vec<_> = alike.iter().map(|&(_, range)| range).collect();
-            (self.diagrams.within(self.slice_number, &ranges), alike[0].0)
+            let set = self.stretches.entry(ranges);
+            (*set.or_insert_with_key(|it| self.diagrams.within(self.slice_number, it)), alike[0].0)
         });
         alike.collect()
     }
@@ -149,10 +137,23 @@ impl Sets {
     }
 
     /// Slices that hold all of a match's destinations in the block.
-    fn around(&mut self, matching: &Match) -> Bdd {
+    pub fn around(&mut self, matching: &Match) -> Bdd {
         let Some(dst) = matching.dst.map(Masked::enclosing) else { return Bdd::TRUE };
         let start = self.slices.partition_point(|&first| first <= dst.bits()).saturating_sub(1);
         self.diagrams.within(self.slice_number, &[(start as u128, self.numbers(dst).1 as u128 - 1)])
+    }
+
+    /// All headers of the slices in which a set may have one.
+    pub fn whole_slices(&mut self, set: Bdd) -> Bdd {
+        let Node { var, low, high } = self.node(set);
+        if var >= self.slice_number.end() {
+            return Bdd::constant(!set.is_empty());
+        }
+        if let Some(&known) = self.widened.get(&set) {
+            return known;
+        }
+        let (low, high) = (self.whole_slices(low), self.whole_slices(high));
+        *self.widened.entry(set).or_insert(self.diagrams.branch(var, low, high))
     }
 
     /// Whether the match holds all headers of the slices [`Self::around`] it.

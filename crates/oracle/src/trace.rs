@@ -1,7 +1,6 @@
 //! Lists the paths of one header.
 
 use crate::Oracle;
-use crate::blocks::Block;
 use crate::cut::Cut;
 use crate::hop::{Arrival, Hops, Layer, State};
 use crate::sets::Sets;
@@ -57,7 +56,7 @@ impl Oracle {
 
 impl States {
     fn new(cut: &Cut, header: &Header, start: State) -> States {
-        let mut sets = Sets::new(Block::of_one(header), cut, cut);
+        let mut sets = Sets::of_one(header);
         let mut hops = Hops::new(cut, &mut sets);
         let mut states = States { steps: Vec::new(), came_by: vec![None], looked_up: Vec::new() };
         // No state from before the first link is the same as one after it.
@@ -179,8 +178,8 @@ fn rule(cut: &Cut, state: &State, header: &Header, denying: Option<&str>) -> Opt
     let (rule, action) = match arriving.filter(|_| state.arrival != Arrival::Inside) {
         Some(it) if it.action != Action::Permit => (format!("filter {}", it.id), &it.action),
         _ => {
-            let (dst, id) = table.routes_over(header.vrf, header.family, header.dst).next_back()?;
-            (format!("route {dst}"), table.action(id))
+            let (dst, action) = table.routes.over(header.vrf, header.family, header.dst).next_back()?;
+            (format!("route {dst}"), action)
         }
     };
     Some(if matches!(action, Action::Ports(_)) { rule } else { format!("{rule}: {action}") })

@@ -1,7 +1,6 @@
 //! Finds the paths that show a finding for one header.
 
 use crate::bdd::Bdd;
-use crate::blocks::Block;
 use crate::cut::Cut;
 use crate::findings::{Finding, Site};
 use crate::graph::{Graph, NodeId, PerNode, Start};
@@ -19,8 +18,8 @@ type Plan = HashMap<NodeId, usize>;
 
 /// The finding must hold for the header at the cut, and name one of `intents` if any.
 pub(crate) fn witness(cut: &Cut, intents: &Cut, finding: &Finding, header: &Header) -> Violation {
-    let mut sets = Sets::new(Block::of_one(header), cut, cut);
-    let graph = Graph::new(cut, &mut sets, Layer::constant(header));
+    let mut sets = Sets::of_one(header);
+    let graph = Graph::new(cut, &mut sets, [Layer::constant(header)].into());
     let search = Search { looping: graph.looping(&mut sets), graph: &graph, header };
     let intent = intents.intents.iter().find(|it| Some(&it.id) == finding.intent.as_ref());
     let paths = match intent {

@@ -81,11 +81,23 @@ impl Workload {
         &self,
         work: impl Fn(Vec<Change>) -> T + Sync,
     ) -> impl Iterator<Item = T> {
+        self.map_batches(work).flatten()
+    }
+
+    /// The whole base, in as many lines at a time as keep all cores busy.
+    pub fn base_batches(&self) -> impl Iterator<Item = Vec<Change>> {
+        self.map_batches(|lines| lines).map(|parts| parts.into_iter().flatten().collect())
+    }
+
+    fn map_batches<T: Send>(
+        &self,
+        work: impl Fn(Vec<Change>) -> T + Sync,
+    ) -> impl Iterator<Item = Vec<T>> {
         let widest = self.fabric.blocks.len() > 100_000;
         let batch = if widest { 8 } else { 128 };
-        (0..self.base_parts()).step_by(batch).flat_map(move |first| {
+        (0..self.base_parts()).step_by(batch).map(move |first| {
             let parts = (first..self.base_parts().min(first + batch)).into_par_iter();
-            parts.map(|index| work(self.base_part(index))).collect::<Vec<_>>()
+            parts.with_max_len(1).map(|index| work(self.base_part(index))).collect()
         })
     }
 

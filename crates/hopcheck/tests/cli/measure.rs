@@ -57,8 +57,9 @@ fn bench_checks_every_answer_through_the_loss_of_the_leader() {
     let (wave, check) = (part(&lines, "wave"), part(&lines, "check"));
     let count = |value: &Value| value.as_u64().unwrap();
     assert_eq!(count(&wave["all"]["count"]), count(&check["safe"]) + count(&check["unsafe"]));
-    assert!(count(&check["unsafe"]) >= 10 && count(&check["rechecked"]["safe_broad"]) > 0);
-    assert_eq!((count(&check["wrong"]), count(&check["rechecked"]["count"])), (0, 40));
+    let recheck = part(&lines, "recheck");
+    assert!(count(&check["unsafe"]) >= 10 && count(&recheck["safe_broad"]) > 0);
+    assert_eq!([&check["wrong"], &recheck["wrong"], &recheck["count"]].map(count), [0, 0, 40]);
     assert_eq!(wave["outage"]["killed"], true);
 }
 

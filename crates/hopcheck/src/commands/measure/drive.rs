@@ -18,17 +18,23 @@ use tokio::sync::watch;
 
 /// From when the last switch is connected until the first change.
 const HEAD_START: Duration = Duration::from_millis(300);
+/// Lets the next batch of the base be made while one is sent.
+const PARTS_AHEAD: usize = 128;
 const TICK: Duration = Duration::from_millis(200);
 
 /// Loads the base as it is made, and returns the number of rules.
 pub async fn load(client: &Client, workload: &Workload) -> anyhow::Result<u64> {
     let (reader, mut writer) = std::io::pipe()?;
     let workload = workload.clone();
-    let making = std::thread::spawn(move || {
-        let bar = progress::bar("loading the base", workload.base_parts() as u64);
+    let (made, texts) = mpsc::sync_channel(PARTS_AHEAD);
+    let bar = progress::bar("loading the base", workload.base_parts() as u64);
+    std::thread::spawn(move || {
         let network = workload.network();
-        let parts = workload.map_base(|lines| json_lines(lines.iter().map(|it| Json(network, it))));
-        bar.wrap_iter(parts).try_for_each(|text| writer.write_all(&text))
+        let text = |lines: Vec<_>| json_lines(lines.iter().map(|it| Json(network, it)));
+        workload.map_base(text).try_for_each(|text| made.send(text))
+    });
+    let making = std::thread::spawn(move || {
+        bar.wrap_iter(texts.into_iter()).try_for_each(|text| writer.write_all(&text))
     });
     let report = |bad: hopcheck_client::BadLine| eprintln!("line {}: {}", bad.line, bad.reason);
     let loaded = client.load(Input::new("the base", reader)?, report).await?;

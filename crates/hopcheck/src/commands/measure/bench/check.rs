@@ -21,27 +21,22 @@ pub struct Checked {
     /// By reason.
     pub unknown: BTreeMap<String, usize>,
     pub unanswered: usize,
-    pub wrong: usize,
-    /// The first few that are wrong.
-    pub examples: Vec<String>,
-    pub rechecked: Rechecked,
+    #[serde(flatten)]
+    pub wrong: Wrong,
     pub timed: Option<Timed>,
 }
 
-/// How many verdicts were decided again from scratch.
 #[derive(Default, Serialize)]
-pub struct Rechecked {
+pub struct Wrong {
+    #[serde(rename = "wrong")]
     pub count: usize,
-    #[serde(rename = "unsafe")]
-    pub not_safe: usize,
-    pub safe_broad: usize,
-    /// The broad ones that were decided over all addresses, and not over a sample.
-    pub whole_broad: usize,
+    /// The first few.
+    examples: Vec<String>,
 }
 
-impl Checked {
-    pub fn wrong(&mut self, network: &Network, event: &Event, answer: &Answer, why: impl Display) {
-        self.wrong += 1;
+impl Wrong {
+    pub fn add(&mut self, network: &Network, event: &Event, answer: &Answer, why: impl Display) {
+        self.count += 1;
         if self.examples.len() < EXAMPLES {
             let said = answer.verdict.as_ref().and_then(|it| serde_json::to_string(it).ok());
             let said = said.unwrap_or_else(|| answer.result.to_string());
@@ -49,7 +44,16 @@ impl Checked {
                 .push(format!("{why}: {} was answered {said}", Json(network, &event.change)));
         }
     }
+}
 
+impl Display for Wrong {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{} wrong", self.count)?;
+        self.examples.iter().try_for_each(|example| write!(f, "\n  wrong: {example}"))
+    }
+}
+
+impl Checked {
     /// Counts the results, and checks that positions are distinct and keep to `seq` and `after`.
     pub fn add_order(&mut self, network: &Network, events: &[Event], answers: &[Answer]) {
         let awaited: HashSet<_> = events.iter().flat_map(|event| &event.change.after).collect();
@@ -63,7 +67,7 @@ impl Checked {
             let mut earlier =
                 latest[change.switch.index()].replace(position).into_iter().chain(after);
             if earlier.any(|earlier| earlier >= position) || !taken.insert(position) {
-                self.wrong(
+                self.wrong.add(
                     network,
                     event,
                     answer,
@@ -91,7 +95,7 @@ impl Checked {
     pub fn add_labels(&mut self, network: &Network, events: &[Event], answers: &[Answer]) {
         for (event, answer) in events.iter().zip(answers) {
             if answer.result != Outcome::Unknown && !answer.agrees_with(event) {
-                self.wrong(
+                self.wrong.add(
                     network,
                     event,
                     answer,
@@ -105,8 +109,8 @@ impl Checked {
     pub fn add_dry_runs(&mut self, runs: Vec<(Outcome, Wait)>) -> Waits {
         let wrong =
             runs.iter().filter(|run| matches!(run.0, Outcome::Unsafe | Outcome::Refused)).count();
-        self.wrong += wrong;
-        self.examples
+        self.wrong.count += wrong;
+        self.wrong.examples
             .extend((wrong > 0).then(|| format!("{wrong} dry runs were unsafe or failed")));
         runs.into_iter().map(|run| run.1).collect()
     }
@@ -121,17 +125,8 @@ impl Display for Checked {
         if self.unanswered > 0 {
             write!(f, ", {} missing", self.unanswered)?;
         }
-        write!(f, "; {} wrong", self.wrong)?;
-        let Rechecked { count, not_safe, safe_broad, whole_broad } = self.rechecked;
-        if count > 0 {
-            write!(
-                f,
-                "\n  decided again from scratch: {count}, with {not_safe} unsafe and {safe_broad} safe \
-                 broad ones; {whole_broad} broad ones over all addresses"
-            )?;
-        }
-        self.timed.iter().try_for_each(|timed| write!(f, "\n  {timed}"))?;
-        self.examples.iter().try_for_each(|example| write!(f, "\n  wrong: {example}"))
+        write!(f, "; {}", self.wrong)?;
+        self.timed.iter().try_for_each(|timed| write!(f, "\n  {timed}"))
     }
 }
 
@@ -155,7 +150,7 @@ mod tests {
             let mut checked = Checked::default();
             checked.add_order(network, &events, answers);
             checked.add_labels(network, &events, answers);
-            checked.wrong
+            checked.wrong.count
         };
         let faults = events.iter().filter(|event| !event.kinds.is_empty()).count();
         assert!(faults > 0);

@@ -3,7 +3,7 @@
 use super::check::Checked;
 use super::recheck::Rechecker;
 use super::usage::resident_bytes;
-use super::{Args, publish, publish_check};
+use super::{Args, publish, publish_check, publish_recheck};
 use crate::commands::measure::drive::Answer;
 use crate::commands::measure::waits::{Wait, Waits};
 use crate::output::{Printer, progress};
@@ -74,10 +74,12 @@ pub fn run(args: &Args, workload: &Workload, printer: &mut Printer) -> anyhow::R
     let mut checked = Checked::default();
     checked.add_order(network, &events, &answers);
     checked.add_labels(network, &events, &answers);
+    publish_check(printer, &checked)?;
     if args.recheck > 0 {
-        Rechecker::new(workload, args).run(&events, &answers, args.recheck, &mut checked);
+        let rechecked = Rechecker::new(workload, args).run(&events, &answers, args.recheck);
+        publish_recheck(printer, &rechecked)?;
     }
-    publish_check(printer, &checked)
+    Ok(())
 }
 
 /// Returns the time spent in the engine, which leaves out making the base.

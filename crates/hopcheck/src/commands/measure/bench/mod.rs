@@ -31,10 +31,10 @@ pub struct Args {
     /// How many verdicts to decide again with the from-scratch checker
     #[arg(long, default_value_t = 1000, value_name = "COUNT")]
     recheck: usize,
-    /// How many of those are broad ones decided over all addresses, which takes minutes of one core
-    /// each at full size. Other broad ones are decided over a random sample of addresses
-    #[arg(long, default_value_t = 2, value_name = "COUNT")]
-    recheck_whole: usize,
+    /// How long to spend on the broad ones among them. At full size one takes up to two minutes of
+    /// a core
+    #[arg(long, default_value_t = 8, value_name = "S")]
+    recheck_broad_s: u32,
     /// Kill a node a third of the way into the wave
     #[arg(long, value_enum, conflicts_with_all = ["server", "pause"], value_name = "NODE")]
     kill: Option<Victim>,
@@ -65,7 +65,7 @@ pub struct Args {
     #[arg(long, requires = "server", conflicts_with_all = ["job", "dry_runs"], value_name = "FILE")]
     answers: Option<std::path::PathBuf>,
     /// With --server, the credential to show
-    #[arg(long, requires = "server", value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "HOPCHECK_CREDENTIAL")]
     credential: Option<std::path::PathBuf>,
     #[command(flatten)]
     workload: WorkloadOptions,
@@ -120,10 +120,17 @@ fn publish(
 }
 
 fn publish_check(printer: &mut Printer, checked: &check::Checked) -> anyhow::Result<()> {
-    if checked.wrong > 0 {
+    if checked.wrong.count > 0 {
         printer.raise(Exit::Failure);
     } else if checked.unanswered + checked.unknown.values().sum::<usize>() > 0 {
         printer.raise(Exit::Unknown);
     }
     publish(printer, "check", checked)
+}
+
+fn publish_recheck(printer: &mut Printer, rechecked: &recheck::Rechecked) -> anyhow::Result<()> {
+    if rechecked.wrong.count > 0 {
+        printer.raise(Exit::Failure);
+    }
+    publish(printer, "recheck", rechecked)
 }

@@ -1,30 +1,47 @@
-//! Has a sample of verdicts decided again by the from-scratch checker, each on its own cut.
+//! Has some of a wave's verdicts decided again by the from-scratch checker, each on its own cut.
+//!
+//! A verdict counts only if it was decided over all headers. One that would take too long is
+//! reported as given up, and another is drawn in its place.
 
 use super::Args;
-use super::check::Checked;
+use super::check::Wrong;
 use crate::commands::measure::drive::Answer;
 use crate::output::progress;
-use foldhash::HashMap;
-use hopcheck_model::{KeyRange, Kind, Op, Outcome, Prefix, Scope, Seq, Step, Violation, VrfId};
+use foldhash::HashSet;
+use hopcheck_model::{Kind, Outcome, Seq, Step, Violation};
 use hopcheck_oracle::Oracle;
 use hopcheck_workload::{Event, Workload};
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IteratorRandom, SliceRandom};
 use rayon::prelude::*;
+use serde::Serialize;
+use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-/// The blocks of addresses over which a broad change is decided, beside those of its witnesses.
-const SAMPLED_BLOCKS: usize = 4;
-
-/// Cases are drawn from a few stretches of this many positions. Each holds on to the tables that
-/// change after it, so cases that lay far apart would each hold a copy of the network.
+/// Cases are drawn from a few stretches of this many positions. Each holds on to the pages of
+/// routes that change after it, so cases that lay far apart would each hold a great many.
 const STRETCH: usize = 15_000;
 const CASES_PER_STRETCH: usize = 125;
-const CASES_PER_THREAD: usize = 4;
+/// The most of each sort, in percent of the count: safe broad, unsafe broad and unsafe narrow.
+const SHARES: [(bool, Outcome, usize); 3] =
+    [(true, Outcome::Safe, 6), (true, Outcome::Unsafe, 3), (false, Outcome::Unsafe, 10)];
+/// Limits the blocks of addresses in which one verdict has the whole network worked out, times the
+/// number of switches.
+const MOST_SWITCH_BLOCKS: usize = 48_000;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Extent {
-    Whole,
-    Sample,
+/// The verdicts that were decided again over all headers, and those that were given up.
+#[derive(Default, Serialize)]
+pub struct Rechecked {
+    pub count: usize,
+    #[serde(rename = "unsafe")]
+    pub not_safe: usize,
+    pub safe_broad: usize,
+    pub unsafe_broad: usize,
+    pub given_up_narrow: usize,
+    pub given_up_broad: usize,
+    pub seconds: f64,
+    #[serde(flatten)]
+    pub wrong: Wrong,
 }
 
 /// A verdict to decide again, with the tables just before its change.
@@ -32,42 +49,45 @@ struct Case<'a> {
     before: Oracle,
     event: &'a Event,
     answer: &'a Answer,
-    extent: Extent,
+}
+
+enum Decision {
+    Agrees,
+    /// It agrees as far as it got.
+    GivenUp,
+    Wrong(String),
 }
 
 pub struct Rechecker<'a> {
     workload: &'a Workload,
     intents: usize,
-    whole: usize,
+    /// The time for broad verdicts, for each one that is asked for.
+    broad_time: Duration,
     /// Loaded when it is first needed, so that it takes nothing from a measurement.
     oracle: Option<Oracle>,
-    blocks: Vec<(VrfId, Prefix)>,
     cut: Vec<Seq>,
 }
 
 impl<'a> Rechecker<'a> {
     pub fn new(workload: &'a Workload, args: &Args) -> Self {
         let cut = vec![Seq(0); workload.network().switch_slots()];
-        let (intents, whole, blocks) =
-            (args.workload.intents, args.recheck_whole, workload.blocks().collect());
-        Rechecker { workload, intents, whole, oracle: None, blocks, cut }
-    }
-
-    fn load(&self) -> Oracle {
-        let _spinner = progress::spinner("loading the from-scratch checker");
-        let mut oracle = Oracle::new(Arc::new(self.workload.network().clone()));
-        self.workload.base().for_each(|line| oracle.load(line.switch, &line.ops));
-        if self.intents > 0 {
-            let intents = Some(self.workload.intents(self.intents).into());
-            oracle.apply(&Step { intents, ..Step::default() });
-        }
-        oracle
+        let broad_time =
+            Duration::from_secs(args.recheck_broad_s.into()).div_f64(args.recheck.max(1) as f64);
+        Rechecker { workload, intents: args.workload.intents, broad_time, oracle: None, cut }
     }
 
     /// The state that the next wave to be rechecked starts from.
-    pub fn before_wave(&mut self) -> Oracle {
-        let oracle = self.oracle.take().unwrap_or_else(|| self.load());
-        self.oracle.insert(oracle).clone()
+    pub fn before_wave(&mut self) -> &mut Oracle {
+        self.oracle.get_or_insert_with(|| {
+            let _spinner = progress::spinner("loading the from-scratch checker");
+            let mut oracle = Oracle::new(Arc::new(self.workload.network().clone()));
+            self.workload.base_batches().for_each(|lines| oracle.load_all(lines));
+            if self.intents > 0 {
+                let intents = Some(self.workload.intents(self.intents).into());
+                oracle.apply(&Step { intents, ..Step::default() });
+            }
+            oracle
+        })
     }
 
     /// Goes through the changes in the service's order, as far as that order is known.
@@ -76,57 +96,59 @@ impl<'a> Rechecker<'a> {
         events: &[Event],
         answers: &[Answer],
         count: usize,
-        checked: &mut Checked,
-    ) {
-        let mut order: Vec<_> =
-            (0..events.len()).filter(|&i| answers[i].position.is_some()).collect();
-        order.sort_unstable_by_key(|&index| answers[index].position);
+    ) -> Rechecked {
+        let (start, network) = (Instant::now(), self.workload.network());
+        let mut order: Vec<_> = events.iter().zip(answers).collect();
+        order.retain(|it| it.1.position.is_some());
+        order.par_sort_unstable_by_key(|it| it.1.position);
         if order.len() < events.len() {
-            let position = |index: usize| answers[index].position.unwrap_or_default().0;
-            let gap = order.windows(2).position(|pair| position(pair[0]) + 1 != position(pair[1]));
+            let position = |answer: &Answer| answer.position.unwrap_or_default().0;
+            let gap = order.windows(2).position(|it| position(it[0].1) + 1 != position(it[1].1));
             order.truncate(gap.unwrap_or(order.len()));
         }
-        let sample = self.choose(&order, events, answers, count);
-        let mut oracle = self.oracle.take().unwrap_or_else(|| self.load());
-        let bar = progress::bar("deciding again from scratch", sample.len() as u64);
-        let mut cases = Vec::new();
-        for (done, &index) in (1..).zip(&order) {
-            let (event, answer) = (&events[index], &answers[index]);
+        let mut tally = Rechecked::default();
+        for &(event, answer) in &order {
             self.cut[event.change.switch.index()] = event.change.seq;
-            if let Some(&extent) = sample.get(&index) {
-                cases.push(Case { before: oracle.clone(), event, answer, extent });
-            }
             if !self.has_seqs_of_cut(answer) {
-                checked.wrong(
-                    self.workload.network(),
-                    event,
-                    answer,
-                    "a hop's seq is not the cut's",
-                );
-            }
-            oracle.apply(&event.change.clone().into());
-            let stretch_ends = done % STRETCH == 0 || done == order.len();
-            if stretch_ends || cases.len() == CASES_PER_THREAD * rayon::current_num_threads() {
-                bar.inc(cases.len() as u64);
-                self.decide_all(std::mem::take(&mut cases), checked);
+                tally.wrong.add(network, event, answer, "a hop's seq is not the cut's");
             }
         }
-        self.oracle = Some(oracle);
-    }
+        let (mut broad, mut narrow): (Vec<_>, Vec<_>) =
+            self.cases(&order, count).into_iter().partition(|case| case.event.broad);
+        let bar = progress::bar("deciding again from scratch", count as u64);
+        let decide = |cases: &[Case], tally: &mut Rechecked| {
+            let decisions: Vec<_> = cases.par_iter().with_max_len(1).map(Case::decide).collect();
+            for (case, decision) in cases.iter().zip(decisions) {
+                tally.add(case, matches!(decision, Decision::GivenUp));
+                if let Decision::Wrong(why) = decision {
+                    tally.wrong.add(network, case.event, case.answer, why);
+                }
+            }
+            bar.set_position(tally.count as u64);
+        };
 
-    fn decide_all(&self, cases: Vec<Case>, checked: &mut Checked) {
-        let results: Vec<_> =
-            cases.par_iter().with_max_len(1).map(|case| self.decide(case)).collect();
-        for (Case { event, answer, extent, .. }, result) in cases.into_iter().zip(results) {
-            if let Err(why) = result {
-                checked.wrong(self.workload.network(), event, answer, why);
+        // Each broad one uses all cores. The first few are safe ones, whatever the time.
+        broad.shuffle(&mut rand::rng());
+        let mut first = 2;
+        broad.sort_by_cached_key(|case| {
+            let is_first = case.answer.result == Outcome::Safe && first > 0;
+            first -= usize::from(is_first);
+            !is_first
+        });
+        let until = Instant::now() + self.broad_time.mul_f64(count as f64);
+        for cases in broad.chunks(2) {
+            let is_wanted = tally.safe_broad == 0 && tally.given_up_broad < 6;
+            if (Instant::now() < until || is_wanted) && tally.count + cases.len() <= count {
+                decide(cases, &mut tally);
             }
-            let tally = &mut checked.rechecked;
-            tally.count += 1;
-            tally.not_safe += usize::from(answer.result == Outcome::Unsafe);
-            tally.safe_broad += usize::from(event.broad && answer.result == Outcome::Safe);
-            tally.whole_broad += usize::from(event.broad && extent == Extent::Whole);
         }
+        narrow.shuffle(&mut rand::rng());
+        narrow.sort_by_key(|case| case.answer.result == Outcome::Unsafe);
+        while tally.count < count && !narrow.is_empty() {
+            let cases = narrow.split_off(narrow.len().saturating_sub(count - tally.count));
+            decide(&cases, &mut tally);
+        }
+        Rechecked { seconds: start.elapsed().as_secs_f64(), ..tally }
     }
 
     fn has_seqs_of_cut(&self, answer: &Answer) -> bool {
@@ -135,80 +157,101 @@ impl<'a> Rechecker<'a> {
         witnesses.flat_map(Violation::hops).all(|hop| seq_of(&hop.switch) == Some(hop.seq))
     }
 
-    /// A fresh draw each time, with far more unsafe and broad changes than their share.
-    fn choose(
-        &mut self,
-        order: &[usize],
-        events: &[Event],
-        answers: &[Answer],
-        count: usize,
-    ) -> HashMap<usize, Extent> {
-        let stretches = count.div_ceil(CASES_PER_STRETCH);
-        let stretches = order.chunks(STRETCH).choose_multiple(&mut rand::rng(), stretches).concat();
-        let mut sample = HashMap::default();
-        let sorts = [
-            (true, Outcome::Safe, 6),
-            (true, Outcome::Unsafe, 3),
-            (false, Outcome::Unsafe, 20),
-            (false, Outcome::Safe, 100),
-        ];
-        for (broad, result, percent) in sorts {
-            let of_sort = stretches
-                .iter()
-                .filter(|&&i| events[i].broad == broad && answers[i].result == result);
-            let wanted = (count * percent).div_ceil(100).min(count - sample.len());
-            for &index in of_sort.choose_multiple(&mut rand::rng(), wanted) {
-                // The checker can't tell a new group from one that every route uses.
-                let is_group = |op: &Op| matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. });
-                let whole = if broad {
-                    self.whole > 0
-                } else {
-                    !events[index].change.ops.iter().any(is_group)
-                };
-                self.whole -= usize::from(broad && whole);
-                sample.insert(index, if whole { Extent::Whole } else { Extent::Sample });
+    /// Applies the whole wave, and keeps the tables before each change that is drawn.
+    fn cases<'w>(&mut self, order: &[(&'w Event, &'w Answer)], count: usize) -> Vec<Case<'w>> {
+        let (stretches, drawn) = draw(order, count);
+        let (oracle, mut cases) = (self.before_wave(), Vec::new());
+        for (number, stretch) in order.chunks(STRETCH).enumerate() {
+            if !stretches.contains(&number) {
+                oracle.load_all(stretch.par_iter().map(|it| it.0.change.clone()).collect());
+                continue;
+            }
+            for (place, &(event, answer)) in (number * STRETCH..).zip(stretch) {
+                let case = || Case { before: oracle.clone(), event, answer };
+                cases.extend(drawn.contains(&place).then(case));
+                oracle.load(event.change.switch, &event.change.ops);
             }
         }
-        sample
+        cases
     }
+}
 
-    fn decide(&self, case: &Case) -> Result<(), String> {
-        let Case { answer, extent, .. } = *case;
-        let (mut oracle, step) = (case.before.clone(), &Step::from(case.event.change.clone()));
-        let witnesses = answer.verdict.as_ref().map_or(&[][..], |verdict| &verdict.violations);
-        let confirmed = oracle.confirm(step, witnesses);
-        let scope = if extent == Extent::Whole {
-            Scope::everything()
-        } else {
-            self.sample_scope(step, witnesses)
-        };
-        let found = oracle.judge_within(step, &scope).kinds();
-        confirmed.map_err(|error| format!("a witness is false ({error})"))?;
+/// Some stretches, and places in them. The draw is fresh each time, has far more unsafe and broad
+/// changes than their share, and has narrow safe ones to spare.
+fn draw(order: &[(&Event, &Answer)], count: usize) -> (Vec<usize>, HashSet<usize>) {
+    let rng = &mut rand::rng();
+    let all = 0..order.len().div_ceil(STRETCH);
+    let stretches = all.choose_multiple(rng, count.div_ceil(CASES_PER_STRETCH));
+    let mut drawn = HashSet::default();
+    for (broad, result, percent) in SHARES.into_iter().chain([(false, Outcome::Safe, 110)]) {
+        let places = stretches.iter().flat_map(|n| n * STRETCH..order.len().min((n + 1) * STRETCH));
+        let of_sort =
+            places.filter(|&at| order[at].0.broad == broad && order[at].1.result == result);
+        drawn.extend(of_sort.choose_multiple(rng, (count * percent).div_ceil(100)));
+    }
+    (stretches, drawn)
+}
+
+impl Case<'_> {
+    /// A true witness settles its kind, so only the other kinds are looked for.
+    fn decide(&self) -> Decision {
+        let (oracle, step) = (&self.before, &Step::from(self.event.change.clone()));
+        let verdict = self.answer.verdict.as_deref();
+        let witnesses = verdict.map_or(&[][..], |verdict| &verdict.violations);
+        if let Err(error) = oracle.confirm(step, witnesses) {
+            return Decision::Wrong(format!("a witness is false ({error})"));
+        }
         // Where a stale switch bears on a kind, it may be only suspected.
-        let suspected = answer.verdict.iter().flat_map(|verdict| &verdict.suspected);
-        let mut said: Vec<Kind> = witnesses.iter().chain(suspected).map(|it| it.kind).collect();
-        said.sort_unstable();
-        said.dedup();
-        if said == found {
-            Ok(())
-        } else {
-            Err(format!("from scratch, the new kinds are {found:?}"))
+        let suspected = verdict.map_or(&[][..], |verdict| &verdict.suspected);
+        if let Err(error) = oracle.confirm(step, suspected) {
+            return Decision::Wrong(format!("a suspected witness is false ({error})"));
+        }
+        let said: Vec<Kind> = witnesses.iter().chain(suspected).map(|it| it.kind).collect();
+        let most_blocks = MOST_SWITCH_BLOCKS / oracle.network().switch_slots().max(1);
+        match oracle.other_kinds(step, &said, most_blocks.max(8)) {
+            Ok(kinds) | Err(kinds) if !kinds.is_empty() => {
+                Decision::Wrong(format!("from scratch, these kinds are new too: {kinds:?}"))
+            }
+            Ok(_) => Decision::Agrees,
+            Err(_) => Decision::GivenUp,
         }
     }
+}
 
-    /// Half of the blocks are of the main space, which is where broad changes act.
-    fn sample_scope(&self, step: &Step, witnesses: &[Violation]) -> Scope {
-        let rng = &mut rand::rng();
-        let main = self.workload.main_space();
-        let in_main = self.blocks.iter().filter(|(vrf, prefix)| (*vrf, prefix.family()) == main);
-        let mut prefixes: Vec<_> = in_main.copied().choose_multiple(rng, SAMPLED_BLOCKS / 2);
-        prefixes.extend(self.blocks.choose_multiple(rng, SAMPLED_BLOCKS / 2));
-        prefixes.extend(step.ops().filter_map(|(_, op)| op.route()).filter(|it| it.1.length() > 0));
-        // No block lies at the start of a space, so that address follows the default route out.
-        prefixes.push((main.0, Prefix::host(main.1, 0)));
-        let headers = witnesses.iter().filter_map(|it| it.header.resolve(self.workload.network()));
-        prefixes
-            .extend(headers.map(|header| (header.vrf, Prefix::host(header.family, header.dst))));
-        prefixes.into_iter().map(|(vrf, prefix)| KeyRange::of(vrf, prefix)).collect()
+impl Rechecked {
+    fn add(&mut self, case: &Case, given_up: bool) {
+        let (broad, safe) = (case.event.broad, case.answer.result == Outcome::Safe);
+        if given_up {
+            *(if broad { &mut self.given_up_broad } else { &mut self.given_up_narrow }) += 1;
+            return;
+        }
+        self.count += 1;
+        self.not_safe += usize::from(!safe);
+        self.safe_broad += usize::from(broad && safe);
+        self.unsafe_broad += usize::from(broad && !safe);
+    }
+}
+
+impl Display for Rechecked {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Rechecked { count, not_safe, safe_broad, unsafe_broad, seconds, .. } = self;
+        write!(
+            f,
+            "decided again from scratch over all headers, in {seconds:.0} s: {count}, of which \
+             {not_safe} unsafe, {safe_broad} safe and broad, {unsafe_broad} unsafe and broad"
+        )?;
+        let (narrow, broad) = (self.given_up_narrow, self.given_up_broad);
+        if narrow + broad > 0 {
+            write!(f, "; {broad} more broad ones and {narrow} narrow were given up as too slow")?;
+        }
+        write!(f, "; {}", self.wrong)
+    }
+}
+
+/// Freeing 45 million routes one by one would hold up the command's end for seconds.
+impl Drop for Rechecker<'_> {
+    fn drop(&mut self) {
+        let oracle = self.oracle.take();
+        std::thread::spawn(move || drop(oracle));
     }
 }

@@ -5,7 +5,7 @@ use super::check::Checked;
 use super::recheck::Rechecker;
 use super::report::{Loaded, WaveReport};
 use super::usage::Meter;
-use super::{Args, publish, publish_check};
+use super::{Args, publish, publish_check, publish_recheck};
 use crate::commands::measure::drive::{self, Driver, Moment};
 use crate::commands::measure::generate::json_lines;
 use crate::commands::measure::local::{LocalCluster, Process};
@@ -64,7 +64,7 @@ impl<'a> Rig<'a> {
             }
         };
         let mut target = Target::new(&server)?;
-        if let Some(path) = &args.credential {
+        if let Some(path) = args.credential.as_ref().filter(|_| local.is_none()) {
             target = target.with_credential(path)?;
         }
         let runtime =
@@ -114,7 +114,8 @@ impl<'a> Rig<'a> {
         file.write_all(&json_lines(intents.iter().map(|it| Json(self.workload.network(), it))))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["intents", "--server", server]).arg(file.path()).stdout(Stdio::null());
-        if let Some(path) = &self.args.credential {
+        command.env_remove("HOPCHECK_CREDENTIAL");
+        if let Some(path) = self.args.credential.as_ref().filter(|_| self.local.is_none()) {
             command.arg("--credential").arg(path);
         }
         // Some are broken from the start, which is no failure.
@@ -180,16 +181,18 @@ impl<'a> Rig<'a> {
         if scenario.timing.is_some() {
             let notices =
                 self.notices(answers.iter().filter_map(|answer| answer.position).min())?;
-            let oracle = self.rechecker.as_mut().expect("timed waves keep it").before_wave();
+            let oracle = self.rechecker.as_mut().expect("timed waves keep it").before_wave().clone();
             checked.add_timed(oracle, &events, &answers, &notices, args.wave.clock_error_us);
         } else {
             checked.add_labels(network, &events, &answers);
         }
+        publish_check(printer, &checked)?;
         self.rechecker.take_if(|_| recheck == 0 && scenario.timing.is_none());
         if let Some(rechecker) = &mut self.rechecker {
-            rechecker.run(&events, &answers, recheck, &mut checked);
+            let rechecked = rechecker.run(&events, &answers, recheck);
+            checked.wrong.count += rechecked.wrong.count;
+            publish_recheck(printer, &rechecked)?;
         }
-        publish_check(printer, &checked)?;
         Ok((report, checked))
     }
 

@@ -56,7 +56,7 @@ impl Checked {
             timed.faults_outside_stalls += usize::from(counts);
             timed.answered_unsafe += usize::from(counts && answer.result == Outcome::Unsafe);
             if answer.result == Outcome::Refused {
-                self.wrong(&network, event, answer, "a sound change");
+                self.wrong.add(&network, event, answer, "a sound change");
             }
         }
         // A notice is logged just before the first step that has a later position.
@@ -97,7 +97,7 @@ impl Checked {
         );
         for &(place, kind) in &tally.missed {
             let index = order[place];
-            self.wrong(
+            self.wrong.add(
                 &network,
                 &events[index],
                 &answers[index],
@@ -106,7 +106,7 @@ impl Checked {
         }
         for &alarm in &tally.phantoms {
             let (index, witness) = witnesses[alarm];
-            self.wrong(
+            self.wrong.add(
                 &network,
                 &events[index],
                 &answers[index],
