@@ -48,8 +48,14 @@ fn main() {
         if *count <= args.each && event.broad == args.broad {
             let start = Instant::now();
             let others = oracle.other_kinds(&step, event.kinds, 4);
-            let (seconds, name) = (start.elapsed().as_secs_f64(), oracle.network().switch_name(step.changes[0].switch));
-            println!("{seconds:>9.3} s  {sort:?} on {name}{}", if others.is_ok() { "" } else { ", in part" });
+            let (seconds, name) = (
+                start.elapsed().as_secs_f64(),
+                oracle.network().switch_name(step.changes[0].switch),
+            );
+            println!(
+                "{seconds:>9.3} s  {sort:?} on {name}{}",
+                if others.is_ok() { "" } else { ", in part" }
+            );
             assert_eq!(others.unwrap_or_else(|found| found), [], "{step:?}");
         }
         oracle.apply(&step);

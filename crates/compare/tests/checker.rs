@@ -1,12 +1,13 @@
 //! Tests of the from-scratch checker itself.
 
 use hopcheck_compare::{Case, Features, Way, random_case, shared_folder};
+use hopcheck_model::{Action, Position, Rewrite, Verdict, VrfId};
 use hopcheck_model::{End, Family, Header, KeyRange, Kind, Match, Op, Outcome, Prefix, Scope};
-use hopcheck_model::{Position, Verdict, VrfId};
 use rand::prelude::*;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 #[test]
 fn the_operators_cases_get_their_expected_verdicts() {
@@ -115,6 +116,56 @@ fn the_symbolic_answer_agrees_with_single_headers_and_under_any_settings() {
             assert!(oracle.confirm_standing(&fault.witness).is_ok(), "seed {seed}: {fault:?}");
         }
     });
+}
+
+/// Leaves of each rewrite only its outer headers, since the shortcut covers no others.
+fn keep_only_tunnels(case: &mut Case) {
+    let plain = |action: &mut Action| {
+        if let Action::Rewrite(rewrite) = action {
+            let plain = Rewrite { set: Default::default(), then: None, ..Rewrite::clone(rewrite) };
+            *action = if plain == Rewrite::default() { Rewrite::decap() } else { plain }.into();
+        }
+    };
+    let changes = case.turns.iter_mut().flat_map(|turn| &mut turn.step.changes);
+    for op in changes.chain(&mut case.base).flat_map(|change| &mut change.ops) {
+        match op {
+            Op::SetRoute { action, .. } => plain(action),
+            Op::SetFilter(filter) => plain(&mut Arc::make_mut(filter).action),
+            _ => {}
+        }
+    }
+}
+
+/// With no block to spend, only the paths from the changed states can settle a step.
+#[test]
+fn the_paths_from_changed_states_never_rule_out_a_kind_that_is_new() {
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(300, |it| it.parse().unwrap());
+    let settled = |seed: u64| {
+        let tunnels = seed % 2 == 1;
+        let features =
+            Features { no_intents: tunnels, only_rewrites: tunnels, ..Default::default() };
+        let mut case = random_case(seed, features);
+        keep_only_tunnels(&mut case);
+        let (mut oracle, mut settled) = (case.oracle(), Vec::new());
+        for turn in case.turns.iter().filter(|turn| turn.way != Way::DryRun) {
+            let quick = oracle.clone().looking_downstream_first(true);
+            let kinds = oracle.judge(&turn.step).kinds();
+            if quick.other_kinds(&turn.step, &kinds, 0).is_ok() && kinds.len() < 3 {
+                settled.push((tunnels, kinds.is_empty()));
+            }
+            for &kind in &kinds {
+                let rest: Vec<_> = kinds.iter().copied().filter(|&it| it != kind).collect();
+                let found = quick.other_kinds(&turn.step, &rest, usize::MAX);
+                assert_eq!(found, Ok(vec![kind]), "seed {seed}");
+                assert!(quick.other_kinds(&turn.step, &rest, 0).is_err(), "seed {seed}");
+            }
+        }
+        settled
+    };
+    let settled: Vec<_> = (0..seeds).into_par_iter().flat_map(settled).collect();
+    for sort in [(false, false), (false, true), (true, false), (true, true)] {
+        assert!(settled.iter().filter(|&&it| it == sort).count() > 20, "{sort:?}");
+    }
 }
 
 #[test]

@@ -5,11 +5,11 @@
 
 use crate::cut::Cut;
 use crate::table::Table;
+use foldhash::HashSet;
 use hopcheck_model::{
     Action, Family, Header, Interval, Key, KeyRange, Masked, Match, Name, Network, Op, Prefix,
     Rewrite, Scope, Stage, Step, VrfId,
 };
-use foldhash::HashSet;
 use std::sync::Arc;
 
 /// The tables that are read to see where routes lie thick.
@@ -147,7 +147,8 @@ pub(crate) fn touched(before: &Cut, after: &Cut, step: &Step) -> (Scope, Match) 
             Op::DeleteFilter { id } => matches.extend(old_filter(id)),
             Op::SetGroup { id, .. } | Op::DeleteGroup { id } => {
                 // A rule that names it on only one side is one that the step writes.
-                let is_used = |cut: &Cut| cut.tables.get(switch.index()).is_some_and(|it| uses(it, id));
+                let is_used =
+                    |cut: &Cut| cut.tables.get(switch.index()).is_some_and(|it| uses(it, id));
                 matches.extend((is_used(before) && is_used(after)).then_some(Match::ANY));
             }
             Op::SetPort { .. } | Op::Clear => matches.push(Match::ANY),
@@ -170,7 +171,8 @@ fn uses(table: &Table, group: &Name) -> bool {
 ///
 /// A path meets its first changed rule by way of unchanged ones, so one cut's rewrites will do.
 pub(crate) fn with_sources(cut: &Cut, mut scope: Scope, bounds: Match) -> (Scope, Match) {
-    let has_end = |it: &KeyRange| cut.rewrites.tunnel_ends.range(it.first..=it.last).next().is_some();
+    let has_end =
+        |it: &KeyRange| cut.rewrites.tunnel_ends.range(it.first..=it.last).next().is_some();
     if !cut.rewrites.beyond_tunnels && !scope.ranges().iter().any(has_end) {
         return (scope, bounds);
     }
@@ -189,7 +191,9 @@ pub(crate) fn with_sources(cut: &Cut, mut scope: Scope, bounds: Match) -> (Scope
 fn rewrites(cut: &Cut) -> Vec<(VrfId, Prefix, &Rewrite)> {
     let mut all = Vec::new();
     for table in &cut.tables {
-        all.extend(table.rewrites.iter().filter_map(|(vrf, dst, it)| Some((vrf, dst, it.rewrite()?))));
+        all.extend(
+            table.rewrites.iter().filter_map(|(vrf, dst, it)| Some((vrf, dst, it.rewrite()?))),
+        );
         for filter in table.filters() {
             if let Action::Rewrite(rewrite) = &filter.action {
                 let prefixes = prefixes(&cut.network, &filter.matching);

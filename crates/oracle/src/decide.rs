@@ -63,8 +63,7 @@ impl<'a> Question<'a> {
 
     /// Needs no symbolic work, since every set is then all or nothing.
     pub fn for_header(&self, header: &Header) -> Vec<Finding> {
-        let findings =
-            self.findings(&mut Sets::of_one(header), [Layer::constant(header)].into());
+        let findings = self.findings(&mut Sets::of_one(header), [Layer::constant(header)].into());
         assert!(findings.iter().all(|&(_, headers)| headers == Bdd::TRUE));
         findings.into_iter().map(|(finding, _)| finding).collect()
     }

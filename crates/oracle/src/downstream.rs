@@ -256,7 +256,9 @@ fn marks(
         marks.insert(Mark::DeliversNothing, sets.not(found.wanted));
     }
     if altered.is_passed && !tunnels.is_empty() {
-        for (at, reached) in graph.nodes.iter().zip(graph.reached(sets, [node].into_iter(), tunnels)) {
+        for (at, reached) in
+            graph.nodes.iter().zip(graph.reached(sets, [node].into_iter(), tunnels))
+        {
             for step in at.moves.iter().filter(|it| it.to == Err(End::Delivered)) {
                 let goes_on = step.action.and_then(Action::rewrite).is_some();
                 let is_inside = at.state.arrival == Arrival::Inside;

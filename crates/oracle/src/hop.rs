@@ -127,7 +127,13 @@ pub(crate) struct Hops<'a, 's> {
 
 impl<'a, 's> Hops<'a, 's> {
     pub fn new(cut: &'a Cut, sets: &'s mut Sets) -> Self {
-        Hops { cut, sets, only: Bdd::TRUE, filtered: HashMap::default(), routed: HashMap::default() }
+        Hops {
+            cut,
+            sets,
+            only: Bdd::TRUE,
+            filtered: HashMap::default(),
+            routed: HashMap::default(),
+        }
     }
 
     pub fn moves(&mut self, state: &State) -> Vec<Move<'a, State>> {
@@ -171,14 +177,15 @@ impl<'a, 's> Hops<'a, 's> {
             Some(dst) => [Family::split(dst).1; 2],
             None => self.sets.block.dsts(),
         };
-        let entries: Vec<(Match, &Action)> = table.filters_for(stage, dsts)
-        .filter_map(|it| Some((outermost(stack).requires(&it.matching)?, it)))
-        .filter(|(matching, _)| self.sets.block.may_meet(matching))
-        .filter(|(_, it)| {
-            it.ports.as_ref().is_none_or(|ports| port.is_some_and(|port| ports.contains(port)))
-        })
-        .map(|(matching, it)| (matching, &it.action))
-        .collect();
+        let entries: Vec<(Match, &Action)> = table
+            .filters_for(stage, dsts)
+            .filter_map(|it| Some((outermost(stack).requires(&it.matching)?, it)))
+            .filter(|(matching, _)| self.sets.block.may_meet(matching))
+            .filter(|(_, it)| {
+                it.ports.as_ref().is_none_or(|ports| port.is_some_and(|port| ports.contains(port)))
+            })
+            .map(|(matching, it)| (matching, &it.action))
+            .collect();
         let mut actions: Vec<&Action> = entries.iter().map(|&(_, action)| action).collect();
         actions.sort_unstable();
         actions.dedup();

@@ -28,16 +28,17 @@ pub use confirm::FalseWitness;
 pub use findings::{Finding, Site};
 
 use blocks::Block;
-use downstream::Downstream;
-use sets::Sets;
 use cut::Cut;
 use decide::{Answer, Question};
+use downstream::Downstream;
 use exact::Exact;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Change, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Row, Scope, Step, SwitchId, Violation,
+    Change, Fault, Header, Judgement, KeyRange, Kind, Match, Network, Op, Row, Scope, Step,
+    SwitchId, Violation,
 };
 use rayon::prelude::*;
+use sets::Sets;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -142,7 +143,9 @@ impl Oracle {
     ) -> (Answer, bool) {
         let (mut touched, bounds) = blocks::touched(cuts[0], cuts[1], step);
         let mut is_whole = true;
-        if let Some(downstream) = Downstream::new(cuts, step, known).filter(|_| self.looks_downstream) {
+        if let Some(downstream) =
+            Downstream::new(cuts, step, known).filter(|_| self.looks_downstream)
+        {
             // An outer header may lie outside the scope of the headers under it.
             let outermost = if cuts[1].rewrites.any { &touched } else { scope };
             let blocks = self.blocks(cuts[1], [outermost, &touched], bounds);
@@ -155,7 +158,8 @@ impl Oracle {
             });
             is_whole = !is_over();
             // If there are too many, a wrong answer most likely shows at the doubts themselves.
-            let range = |(all, key)| if is_whole { all } else { KeyRange { first: key, last: key } };
+            let range =
+                |(all, key)| if is_whole { all } else { KeyRange { first: key, last: key } };
             touched = unclear.into_iter().flatten().map(range).collect();
         }
         let (touched, bounds) = blocks::with_sources(cuts[1], touched, bounds);

@@ -178,7 +178,8 @@ fn rule(cut: &Cut, state: &State, header: &Header, denying: Option<&str>) -> Opt
     let (rule, action) = match arriving.filter(|_| state.arrival != Arrival::Inside) {
         Some(it) if it.action != Action::Permit => (format!("filter {}", it.id), &it.action),
         _ => {
-            let (dst, action) = table.routes.over(header.vrf, header.family, header.dst).next_back()?;
+            let (dst, action) =
+                table.routes.over(header.vrf, header.family, header.dst).next_back()?;
             (format!("route {dst}"), action)
         }
     };

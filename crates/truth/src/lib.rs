@@ -9,6 +9,7 @@ use hopcheck_model::{
     Change, Footprint, Header, Hop, Kind, Name, Network, Row, Seq, Step, SwitchId, Violation,
 };
 use hopcheck_oracle::{Finding, Oracle, Site};
+use rayon::prelude::*;
 
 /// A change, as it really happened.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +66,7 @@ pub fn check(
     let blamed = |change: &Change| {
         by_change.get(&(change.switch, change.seq)).map_or(&[][..], Vec::as_slice)
     };
+    let holds_at_once = holds_at_once(oracle.clone(), installed, &claims, blamed);
     let (mut tally, mut examined) = (Tally::default(), 0);
     for (index, it) in installed.iter().enumerate() {
         let step = Step::from(it.change.clone());
@@ -105,11 +107,32 @@ pub fn check(
             _ => touches(&footprint, &claims[alarm].header),
         };
         tally.phantoms.retain(|&alarm| !(may_matter(alarm) && claims[alarm].holds(&oracle)));
-        tally.phantoms.extend(own.iter().filter(|&&alarm| !claims[alarm].holds(&oracle)));
+        tally.phantoms.extend(own.iter().filter(|&&alarm| !holds_at_once[alarm]));
         examined += own.len();
     }
     assert_eq!(examined, alarms.len(), "an alarm blames a change that was never made");
     tally
+}
+
+/// Whether each claim holds just after the change that it blames. Nearly all the work is here, so
+/// it is done on all cores.
+fn holds_at_once<'a>(
+    mut oracle: Oracle,
+    installed: &[Installed],
+    claims: &[Claim],
+    blamed: impl Fn(&Change) -> &'a [usize],
+) -> Vec<bool> {
+    let (mut holds, mut waiting) = (vec![false; claims.len()], Vec::new());
+    for (done, it) in (1..).zip(installed) {
+        oracle.apply(&it.change.clone().into());
+        waiting.extend(blamed(it.change).iter().map(|&alarm| (alarm, oracle.clone())));
+        if waiting.len() >= 256 || done == installed.len() {
+            let ask = |(alarm, then): (usize, Oracle)| (alarm, claims[alarm].holds(&then));
+            let answers: Vec<_> = waiting.par_drain(..).with_max_len(1).map(ask).collect();
+            answers.into_iter().for_each(|(alarm, answer)| holds[alarm] = answer);
+        }
+    }
+    holds
 }
 
 /// What a witness says of its header.

@@ -26,7 +26,7 @@ pub use shapes::Shape;
 pub use wave::{Event, Kinds, Scenario, Storm, Timing, Wave};
 
 use fabric::Fabric;
-use hopcheck_model::{Change, Family, Intent, Network, Prefix, VrfId};
+use hopcheck_model::{Change, Intent, Network, Prefix, VrfId};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -109,11 +109,6 @@ impl Workload {
     /// Intents that leave the wave's labels as they are.
     pub fn intents(&self, count: usize) -> Vec<Intent> {
         intents::intents(&self.fabric, count)
-    }
-
-    /// The VRF and family with the most classes, whose default routes the wave changes.
-    pub fn main_space(&self) -> (VrfId, Family) {
-        (self.fabric.main().vrf, self.fabric.main().family)
     }
 
     /// The prefixes that the addresses are laid out in.

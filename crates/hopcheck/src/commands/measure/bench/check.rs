@@ -110,7 +110,8 @@ impl Checked {
         let wrong =
             runs.iter().filter(|run| matches!(run.0, Outcome::Unsafe | Outcome::Refused)).count();
         self.wrong.count += wrong;
-        self.wrong.examples
+        self.wrong
+            .examples
             .extend((wrong > 0).then(|| format!("{wrong} dry runs were unsafe or failed")));
         runs.into_iter().map(|run| run.1).collect()
     }

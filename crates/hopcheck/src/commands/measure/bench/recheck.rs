@@ -91,12 +91,7 @@ impl<'a> Rechecker<'a> {
     }
 
     /// Goes through the changes in the service's order, as far as that order is known.
-    pub fn run(
-        &mut self,
-        events: &[Event],
-        answers: &[Answer],
-        count: usize,
-    ) -> Rechecked {
+    pub fn run(&mut self, events: &[Event], answers: &[Answer], count: usize) -> Rechecked {
         let (start, network) = (Instant::now(), self.workload.network());
         let mut order: Vec<_> = events.iter().zip(answers).collect();
         order.retain(|it| it.1.position.is_some());

@@ -181,7 +181,8 @@ impl<'a> Rig<'a> {
         if scenario.timing.is_some() {
             let notices =
                 self.notices(answers.iter().filter_map(|answer| answer.position).min())?;
-            let oracle = self.rechecker.as_mut().expect("timed waves keep it").before_wave().clone();
+            let oracle =
+                self.rechecker.as_mut().expect("timed waves keep it").before_wave().clone();
             checked.add_timed(oracle, &events, &answers, &notices, args.wave.clock_error_us);
         } else {
             checked.add_labels(network, &events, &answers);
