@@ -112,6 +112,8 @@ denied_inside_the_fence,
     glaring_fault,
     /// A class with rewrites was judged for a change to its own packets' states.
     overlay_class,
+    /// A list that forwards many destinations was cut down to one class.
+    part_of_a_table,
     /// A class with rewrites had one sound path from each switch upstream of the change.
     single_file,
     /// Among many classes with rewrites, only those that a changed switch handles were judged.

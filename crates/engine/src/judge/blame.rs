@@ -2,17 +2,14 @@
 
 use hopcheck_model::{Action, Filter, Header, Name, Op, Stage, Step, SwitchId};
 
-use crate::store::{Plane, Side};
+use crate::store::Plane;
 
 /// The operation that most likely changed this header's fate: of the routes that hold it the
 /// longest, else the first that can touch it.
 pub(crate) fn blame(plane: &Plane, step: &Step, header: &Header) -> Option<String> {
     let had_filter = |switch: SwitchId, id: &Name| {
-        let config = plane.view(Side::Before).config(switch);
-        config
-            .acls()
-            .flat_map(|acl| &acl.filters)
-            .any(|filter| filter.id == *id && filter.matching.holds(header))
+        let gone = plane.delta.filters_of(switch).iter().filter(|it| !it.came);
+        gone.map(|it| &it.filter).any(|filter| filter.id == *id && filter.matching.holds(header))
     };
     let touches = |&(switch, op): &(SwitchId, &Op)| match op {
         Op::SetRoute { vrf, dst, .. } | Op::DeleteRoute { vrf, dst } => {

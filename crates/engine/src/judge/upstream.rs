@@ -1,7 +1,7 @@
 //! The switches from which a class's packets may come to a change.
 
 use foldhash::HashSet;
-use hopcheck_model::{Match, SwitchId};
+use hopcheck_model::SwitchId;
 
 use crate::overlay;
 use crate::store::Side;
@@ -41,7 +41,6 @@ impl Upstream {
     /// Goes on until more than this many are found, and says whether that is all of them.
     pub fn extend(&mut self, walker: &mut Walker, class: &Class, most: usize) -> bool {
         let view = class.plane.view(Side::After);
-        let here = Match::route(class.dest.vrf, class.dest.prefix);
         while self.switches.len() <= most {
             if self.open.is_empty() {
                 self.add_rewriters(class);
@@ -55,7 +54,7 @@ impl Upstream {
             };
             let fan = walker.fans.of_route(view, peer, class.action(Side::After, peer));
             let mut spokes = walker.fans.spokes(fan);
-            let sends_here = overlay::may_steer(view.config(peer), &here)
+            let sends_here = view.config(peer).may_steer(class.dest)
                 || spokes
                     .any(|spoke| matches!(spoke.to, Target::Door(door) if door.switch == switch));
             if sends_here && self.known.insert(peer) {

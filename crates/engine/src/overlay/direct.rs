@@ -1,8 +1,7 @@
 //! The classes with rewrites that a step touches as their packets start.
 
-use hopcheck_model::{Action, Match, SwitchId};
+use hopcheck_model::{Action, SwitchId};
 
-use super::may_steer;
 use crate::judge::Area;
 use crate::store::{ActionId, ClassId, Dest, Plane, Sided};
 use crate::walk::{Class, Target, Walker};
@@ -43,10 +42,8 @@ pub(crate) fn direct_areas(plane: &Plane, walker: &mut Walker, area: Area) -> Ve
 /// `in` filters. No rewrite has a part in that.
 fn in_use(plane: &Plane, walker: &mut Walker, within: Dest) -> Option<Vec<Dest>> {
     let (delta, views) = (&plane.delta, Sided::from_fn(|side| plane.view(side)));
-    let here = Match::route(within.vrf, within.prefix);
     let filters_forward = |switch: SwitchId| {
-        may_steer(views.before.config(switch), &here)
-            || may_steer(views.after.config(switch), &here)
+        [views.before, views.after].iter().any(|view| view.config(switch).may_steer(within))
     };
     let mut dests: Vec<Dest> = delta.routes.iter().map(|edit| edit.dest).collect();
     for &switch in &delta.replugged {

@@ -17,7 +17,7 @@ mod riders;
 mod single_file;
 mod tunnels;
 
-use hopcheck_model::{Fields, Key, Match, SwitchId};
+use hopcheck_model::{Fields, Key, SwitchId};
 use smallvec::SmallVec;
 
 pub(crate) use direct::direct_areas;
@@ -27,16 +27,8 @@ pub(crate) use riders::{
 pub(crate) use single_file::goes_in_single_file;
 pub(crate) use tunnels::Underlay;
 
-use crate::store::{Config, Dest, Side};
+use crate::store::{Dest, Side};
 use crate::walk::Class;
-
-/// False if the switch's `in` filters at most permit and deny the headers in `within`.
-pub(crate) fn may_steer(config: &Config, within: &Match) -> bool {
-    let acls = config.arrivals.ways.iter().filter_map(|way| way.acl.as_deref());
-    let mut steering =
-        acls.flat_map(|acl| acl.steering.iter().map(|&rank| &acl.filters[rank as usize]));
-    !config.plain_doors && steering.any(|filter| filter.matching.overlaps(within))
-}
 
 /// The switches at which a rewrite may act on a class's packets as they start, on either side of
 /// the open step, sorted and distinct. It may leave out those that only decapsulate.

@@ -5,9 +5,8 @@
 //! as one step, and that way ends delivered or denied. A deny can only cut such a path short. So the
 //! entries that have those paths have no finding at all, whatever their filters say.
 
-use hopcheck_model::{End, Fields, Key, Match, Rewrite, SwitchId};
+use hopcheck_model::{End, Fields, Key, Rewrite, SwitchId};
 
-use super::may_steer;
 use crate::judge::Upstream;
 use crate::store::{Dest, Side};
 use crate::walk::{Class, Target, Walker};
@@ -48,8 +47,8 @@ fn ends_well(walker: &mut Walker, class: &Class, mut switch: SwitchId) -> bool {
 /// `None` if the switch has several steps for the class, or loses it.
 fn only_step(walker: &mut Walker, class: &Class, switch: SwitchId) -> Option<Next> {
     let view = class.plane.view(Side::After);
-    let (config, here) = (view.config(switch), Match::route(class.dest.vrf, class.dest.prefix));
-    (config.u_turns && !may_steer(config, &here)).then_some(())?;
+    let config = view.config(switch);
+    (config.u_turns && !config.may_steer(class.dest)).then_some(())?;
     let route = class.action(Side::After, switch);
     if let Some(rewrite) = class.plane.actions.get(route?).rewrite() {
         return through_tunnel(walker, class, switch, rewrite);

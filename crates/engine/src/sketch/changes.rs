@@ -112,6 +112,6 @@ impl Sketcher {
                         || self.ports_differ(views, switch, Sided::from_fn(|_| &filter.action))
                 },
             )
-        })
+        }) || self.outcomes.bdd.exhausted()
     }
 }

@@ -9,9 +9,12 @@ use smallvec::SmallVec;
 use super::atoms::{Atoms, ByMatch, FENCED, Leads};
 use super::fence::covers;
 use super::glance::Glance;
-use super::outline::{Fenced, Outline, Quick, Role, add_filters, is_blunt, names, sorted};
+use super::outline::{
+    Fenced, Outline, Quick, Role, add_filters, is_blunt, names, sorted, takes_all,
+};
+use crate::Settings;
 use crate::sets::{Bdd, Set};
-use crate::store::{Acl, Dest, Origin};
+use crate::store::{Acl, Dest, Origin, steers};
 use crate::walk::Class;
 
 /// What a filter list does within a class and all the classes inside it.
@@ -66,11 +69,21 @@ pub(super) struct Labels {
     outlines: HashMap<u64, Outline>,
     /// For [`Hits::edited_list`](crate::Hits).
     pub edited_lists: u64,
+    /// For [`Hits::part_of_a_table`](crate::Hits).
+    pub table_parts: u64,
+    settings: Settings,
 }
 
 impl Labels {
-    pub fn new(fence: Vec<Match>) -> Self {
-        Self { fence, ..Self::default() }
+    /// Forgets all lists and variables.
+    pub fn restart(&mut self, fence: Vec<Match>, settings: Settings) {
+        *self = Self {
+            fence,
+            settings,
+            atoms: Atoms::default(),
+            outlines: HashMap::default(),
+            ..*self
+        };
     }
 
     pub fn fence(&self) -> &[Match] {
@@ -103,8 +116,9 @@ impl Labels {
         self.outlines.remove(&serial);
     }
 
+    /// A table is never outlined whole. Its short prefixes would be new atoms after every edit.
     pub fn learn(&mut self, acl: &Acl) {
-        if !self.outlines.contains_key(&acl.serial) {
+        if !acl.is_table(&self.settings) && !self.outlines.contains_key(&acl.serial) {
             let outline = self.outline(acl);
             self.outlines.insert(acl.serial, outline);
         }
@@ -247,7 +261,7 @@ impl Labels {
 
     pub fn denies_the_fence(&mut self, acl: &Acl) -> bool {
         self.learn(acl);
-        self.outlines[&acl.serial].fenced == Fenced::Whole
+        self.outlines.get(&acl.serial).is_some_and(|outline| outline.fenced == Fenced::Whole)
     }
 
     /// Ask for a rough label first.
@@ -262,6 +276,9 @@ impl Labels {
     #[inline]
     pub fn label(&mut self, bdd: &mut Bdd, acl: &Acl, class: &Class, detail: Detail) -> Label {
         let Some(outline) = self.outlines.get_mut(&acl.serial) else {
+            if acl.is_table(&self.settings) {
+                return self.table_label(bdd, acl, class, detail);
+            }
             self.learn(acl);
             return self.label(bdd, acl, class, detail);
         };
@@ -278,12 +295,7 @@ impl Labels {
         };
         let mut label = Label { denied, others: Vec::new() };
         if !quick.rare_roles.is_empty() {
-            let ranks = quick
-                .rare
-                .wide_ranks()
-                .iter()
-                .copied()
-                .chain(quick.rare.specific_ranks(class.dest.prefix));
+            let ranks = quick.rare.ranks_near(class.dest.prefix);
             let filters = ranks
                 .map(|rank| (&quick.rare.filters[rank as usize], quick.rare_roles[rank as usize]));
             add_filters(&self.atoms, bdd, filters, class, &mut label);
@@ -292,9 +304,52 @@ impl Labels {
         label
     }
 
+    /// Outlines only the filters that bear on the class. If those still make a table the sketch
+    /// gives up, since with a free variable for each it would rule nothing out.
+    #[cold]
+    fn table_label(&mut self, bdd: &mut Bdd, acl: &Acl, class: &Class, detail: Detail) -> Label {
+        let taken_by = |filter: &Arc<Filter>| Label {
+            denied: Set::NONE,
+            others: vec![(filter.clone(), Set::ALL)],
+        };
+        // It means nothing, but mustn't pass for the label of a list that only denies.
+        let given_up = || taken_by(&acl.filters[acl.steering[0] as usize]);
+        if bdd.exhausted() {
+            return given_up();
+        }
+        self.table_parts += 1;
+        let mut ranks: SmallVec<[u32; 8]> = acl.ranks_near(class.dest.prefix).collect();
+        ranks.sort_unstable();
+        let detail = if detail == Detail::Rough { Detail::Without(&[]) } else { detail };
+        let (mut bearing, mut steering) = (Vec::new(), 0);
+        for filter in ranks.into_iter().map(|rank| &acl.filters[rank as usize]) {
+            if !names(class, &filter.matching) || detail.hides(class, &filter.matching) {
+                continue;
+            }
+            let is_last = takes_all(&filter.matching, class);
+            if is_last && bearing.is_empty() && steers(filter) {
+                return taken_by(filter);
+            }
+            bearing.push(filter.clone());
+            steering += usize::from(steers(filter));
+            if steering > self.settings.most_steering() {
+                bdd.give_up();
+                return given_up();
+            }
+            if is_last {
+                break;
+            }
+        }
+        let part = Acl::new(acl.serial, bearing.into_iter().collect());
+        self.outline(&part).precise_label(&mut self.atoms, bdd, &part, class, detail)
+    }
+
     pub fn relation(&mut self, first: Option<&Acl>, second: Option<&Acl>) -> Relation {
         if first.map(|acl| acl.serial) == second.map(|acl| acl.serial) {
             return Relation::Same;
+        }
+        if first.into_iter().chain(second).any(|acl| acl.is_table(&self.settings)) {
+            return Relation::Other;
         }
         if let Some(relation) = first.zip(second).and_then(|(old, new)| self.learn_edit(old, new)) {
             return relation;

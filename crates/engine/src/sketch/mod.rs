@@ -136,6 +136,10 @@ impl Sketcher {
         self.labels.edited_lists
     }
 
+    pub fn table_parts(&self) -> u64 {
+        self.labels.table_parts
+    }
+
     fn next_epoch(&mut self) {
         if self.epoch >= u32::MAX - 3 {
             self.visited.fill(0);

@@ -123,7 +123,7 @@ impl Outline {
         class: &Class,
         detail: Detail,
     ) -> Label {
-        let ranks = acl.wide_ranks().iter().copied().chain(acl.specific_ranks(class.dest.prefix));
+        let ranks = acl.ranks_near(class.dest.prefix);
         let playing = ranks
             .map(|rank| (&acl.filters[rank as usize], self.roles[rank as usize]))
             .filter(|(_, role)| *role != Role::Idle);
@@ -179,12 +179,7 @@ pub(super) fn add_filters<'a>(
             Role::Idle | Role::Fenced(_) => {}
             Role::Shared(atom) => denies.push(atoms.level(atom)),
             Role::Alone(_, level, whole) => {
-                let everything = whole
-                    && is_blunt(&filter.matching)
-                    && filter
-                        .matching
-                        .dst
-                        .is_none_or(|dst| dst.mask & !class.dest.prefix.mask() == 0);
+                let everything = whole && takes_all(&filter.matching, class);
                 match filter.action {
                     Action::Deny if everything => label.denied = Set::ALL,
                     Action::Deny => denies.push(level),
@@ -215,6 +210,11 @@ pub(super) fn names(class: &Class, matching: &Match) -> bool {
 /// Whether it takes every header to the destinations that it names.
 pub(super) fn is_blunt(matching: &Match) -> bool {
     matching.intervals() == Match::ANY.intervals() && matching.src.is_none_or(|src| src.mask == 0)
+}
+
+/// Whether a match that [`names`] the class takes all of its prefix.
+pub(super) fn takes_all(matching: &Match, class: &Class) -> bool {
+    is_blunt(matching) && matching.dst.is_none_or(|dst| dst.mask & !class.dest.prefix.mask() == 0)
 }
 
 /// `levels` are sorted and distinct.

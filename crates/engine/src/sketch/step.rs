@@ -90,10 +90,7 @@ impl Sketcher {
             digests.forget_all();
             self.leaky = None;
         }
-        let edited_lists = self.labels.edited_lists;
-        self.labels = Labels::new(fence);
-        self.labels.edited_lists = edited_lists;
-
+        self.labels.restart(fence, plane.settings);
         self.forget_sets();
         view.network
             .switches()

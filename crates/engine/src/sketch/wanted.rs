@@ -63,6 +63,10 @@ impl Deliveries {
             .iter()
             .filter(|view| view.network.has_switch(switch))
         {
+            if view.config(switch).acls().any(|acl| acl.is_table(&plane.settings)) {
+                matches = vec![Match::ANY];
+                break;
+            }
             let acls = view.config(switch).acls();
             let filters =
                 acls.flat_map(|acl| acl.steering.iter().map(|&rank| &acl.filters[rank as usize]));

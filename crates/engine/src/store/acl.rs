@@ -3,10 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Header, Prefix};
+use hopcheck_model::{Action, Filter, Header, Match, Prefix};
 use smallvec::SmallVec;
 
+use super::Dest;
 use super::ranked::Ranked;
+use crate::Settings;
 
 /// Never changed: an edit makes a new one, with a new `serial`.
 #[derive(Debug)]
@@ -129,7 +131,7 @@ impl Acl {
             chosen(&other.action) && other.matching.overlaps(&own.matching)
         };
         let Some(prefix) = named_prefix(own) else { return among.filter(overlaps).collect() };
-        let near = self.wide.iter().copied().chain(self.specific_ranks(prefix));
+        let near = self.ranks_near(prefix);
         let mut ranks: SmallVec<[u32; 4]> =
             near.filter(|other| among.contains(other)).filter(overlaps).collect();
         ranks.sort_unstable();
@@ -138,7 +140,28 @@ impl Acl {
 
     /// The filter that acts on a header.
     pub fn acting(&self, header: &Header) -> Option<&Filter> {
-        self.filters.iter().map(Arc::as_ref).find(|filter| filter.matching.holds(header))
+        let ranks = self.ranks_near(Prefix::host(header.family, header.dst));
+        let holding = ranks.filter(|&rank| self.filters[rank as usize].matching.holds(header));
+        Some(&self.filters[holding.min()? as usize])
+    }
+
+    /// False if it at most permits and denies these destinations.
+    pub fn may_steer(&self, dest: Dest) -> bool {
+        let within = Match::route(dest.vrf, dest.prefix);
+        let steers_within = |rank: u32| {
+            let filter = &self.filters[rank as usize];
+            steers(filter) && filter.matching.overlaps(&within)
+        };
+        match self.steering.len() <= self.wide.len() + 4 {
+            true => self.steering.iter().copied().any(steers_within),
+            false => self.ranks_near(dest.prefix).any(steers_within),
+        }
+    }
+
+    /// The ranks of all the filters whose `dst` may overlap the prefix, in no order.
+    #[inline]
+    pub fn ranks_near(&self, prefix: Prefix) -> impl Iterator<Item = u32> {
+        self.wide.iter().copied().chain(self.specific_ranks(prefix))
     }
 
     pub fn wide_ranks(&self) -> &[u32] {
@@ -156,6 +179,11 @@ impl Acl {
         inside.chain(around).map(|entry| entry.rank)
     }
 
+    /// Whether it forwards as a routing table does, with a filter for each of many destinations.
+    pub fn is_table(&self, settings: &Settings) -> bool {
+        self.steering.len() > settings.most_steering()
+    }
+
     pub fn bytes(&self) -> usize {
         self.filters.len() * size_of::<Arc<Filter>>()
             + size_of_val(&self.wide[..])
@@ -164,7 +192,7 @@ impl Acl {
 }
 
 /// Whether the filter does something other than permit or deny.
-pub(super) fn steers(filter: &Filter) -> bool {
+pub(crate) fn steers(filter: &Filter) -> bool {
     !matches!(filter.action, Action::Permit | Action::Deny)
 }
 

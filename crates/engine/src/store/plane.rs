@@ -9,7 +9,8 @@ use hopcheck_model::{
     Action, Filter, KeyRange, Match, Name, Network, Port, Scope, SwitchId, Tables, Target, Targets,
 };
 
-use super::config::{Doorway, entry_ports};
+use super::config::entry_ports;
+use super::doors::Doorway;
 use super::{ActionId, Actions, Config, Dest, Door, Rewrites, Routes, Rules, Stacks};
 use crate::{Settings, Stats};
 

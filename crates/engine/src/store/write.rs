@@ -12,9 +12,6 @@ use hopcheck_model::{
 use super::pool::pooled;
 use super::{ActionId, Actions, Config, Dest, FilterEdit, Plane, Rewrites, RouteEdit, Routes};
 
-/// With more filters written on one switch than this, it is cheaper to build its lists afresh.
-const MOST_SINGLE_EDITS: usize = 8;
-
 /// What a closed step made invalid.
 #[derive(Default)]
 pub(crate) struct Closed {
@@ -316,10 +313,7 @@ impl Plane {
             let (old, config) =
                 (&self.configs.before[switch.index()], &mut self.configs.after[switch.index()]);
             let edits = self.delta.filters_of(switch);
-            let is_edited = !self.delta.edited
-                && edits.len() <= MOST_SINGLE_EDITS
-                && edits.iter().all(|edit| config.edit_doors(edit, &mut self.serials).is_some());
-            if !is_edited {
+            if self.delta.edited || config.edit_doors(edits, &mut self.serials).is_none() {
                 let (ports, tables) =
                     (self.networks.after.switch(switch), &self.tables[switch.index()]);
                 config.build_doors(ports, tables, &mut self.serials);
