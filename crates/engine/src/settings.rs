@@ -36,11 +36,6 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// A filter list with more entries than this that neither permit nor deny is a *table*.
-    pub(crate) fn most_steering(&self) -> usize {
-        self.fewest_together * 2
-    }
-
     /// Thresholds so low that a network of a few switches and prefixes takes every path.
     pub fn tiny() -> Self {
         Self {

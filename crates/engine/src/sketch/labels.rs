@@ -12,9 +12,8 @@ use super::glance::Glance;
 use super::outline::{
     Fenced, Outline, Quick, Role, add_filters, is_blunt, names, sorted, takes_all,
 };
-use crate::Settings;
 use crate::sets::{Bdd, Set};
-use crate::store::{Acl, Dest, Origin, steers};
+use crate::store::{Acl, Dest, Origin, Plane, steers};
 use crate::walk::Class;
 
 /// What a filter list does within a class and all the classes inside it.
@@ -71,19 +70,25 @@ pub(super) struct Labels {
     pub edited_lists: u64,
     /// For [`Hits::part_of_a_table`](crate::Hits).
     pub table_parts: u64,
-    settings: Settings,
+    /// A list with more filters than this that neither permit nor deny is a *table*.
+    most_steering: usize,
 }
 
 impl Labels {
     /// Forgets all lists and variables.
-    pub fn restart(&mut self, fence: Vec<Match>, settings: Settings) {
-        *self = Self {
-            fence,
-            settings,
-            atoms: Atoms::default(),
-            outlines: HashMap::default(),
-            ..*self
-        };
+    pub fn restart(&mut self, fence: Vec<Match>) {
+        (self.fence, self.atoms, self.outlines) = (fence, Atoms::default(), HashMap::default());
+    }
+
+    /// Call it between steps. Sketches give up on a table's short prefixes, whose classes are then
+    /// judged one by one, so a table must have a filter for a fair share of all classes.
+    pub fn fit_to(&mut self, plane: &Plane) {
+        self.most_steering =
+            (plane.settings.fewest_together * 2).max(plane.routes.class_count() / 64);
+    }
+
+    fn is_table(&self, acl: &Acl) -> bool {
+        acl.steering.len() > self.most_steering
     }
 
     pub fn fence(&self) -> &[Match] {
@@ -118,7 +123,7 @@ impl Labels {
 
     /// A table is never outlined whole. Its short prefixes would be new atoms after every edit.
     pub fn learn(&mut self, acl: &Acl) {
-        if !acl.is_table(&self.settings) && !self.outlines.contains_key(&acl.serial) {
+        if !self.is_table(acl) && !self.outlines.contains_key(&acl.serial) {
             let outline = self.outline(acl);
             self.outlines.insert(acl.serial, outline);
         }
@@ -276,7 +281,7 @@ impl Labels {
     #[inline]
     pub fn label(&mut self, bdd: &mut Bdd, acl: &Acl, class: &Class, detail: Detail) -> Label {
         let Some(outline) = self.outlines.get_mut(&acl.serial) else {
-            if acl.is_table(&self.settings) {
+            if self.is_table(acl) {
                 return self.table_label(bdd, acl, class, detail);
             }
             self.learn(acl);
@@ -332,7 +337,7 @@ impl Labels {
             }
             bearing.push(filter.clone());
             steering += usize::from(steers(filter));
-            if steering > self.settings.most_steering() {
+            if steering > self.most_steering {
                 bdd.give_up();
                 return given_up();
             }
@@ -348,7 +353,7 @@ impl Labels {
         if first.map(|acl| acl.serial) == second.map(|acl| acl.serial) {
             return Relation::Same;
         }
-        if first.into_iter().chain(second).any(|acl| acl.is_table(&self.settings)) {
+        if first.into_iter().chain(second).any(|acl| self.is_table(acl)) {
             return Relation::Other;
         }
         if let Some(relation) = first.zip(second).and_then(|(old, new)| self.learn_edit(old, new)) {

@@ -80,6 +80,7 @@ impl Sketcher {
     fn make_room(&mut self, plane: &Plane) {
         self.flags.resize(plane.network().switch_slots(), 0);
         self.visited.resize(plane.network().switch_slots(), 0);
+        self.labels.fit_to(plane);
     }
 
     /// Chooses the fence and the variables afresh. That alters only how often sketches suffice.
@@ -90,7 +91,7 @@ impl Sketcher {
             digests.forget_all();
             self.leaky = None;
         }
-        self.labels.restart(fence, plane.settings);
+        self.labels.restart(fence);
         self.forget_sets();
         view.network
             .switches()

@@ -13,6 +13,8 @@ use crate::walk::{Class, Fans};
 
 /// Past this many, it is cheaper to list the trunks' deliveries again.
 const MOST_UNSURE: usize = 64;
+/// A switch with more filters than this that neither permit nor deny is taken to deliver anything.
+const MOST_STEERING: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Deliveries {
@@ -63,7 +65,9 @@ impl Deliveries {
             .iter()
             .filter(|view| view.network.has_switch(switch))
         {
-            if view.config(switch).acls().any(|acl| acl.is_table(&plane.settings)) {
+            if view.config(switch).acls().map(|acl| acl.steering.len()).sum::<usize>()
+                > MOST_STEERING
+            {
                 matches = vec![Match::ANY];
                 break;
             }

@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 
 use super::Dest;
 use super::ranked::Ranked;
-use crate::Settings;
 
 /// Never changed: an edit makes a new one, with a new `serial`.
 #[derive(Debug)]
@@ -177,11 +176,6 @@ impl Acl {
         let around = covers_before(&self.specific, place, prefix)
             .map(|cover| &self.specific[cover as usize]);
         inside.chain(around).map(|entry| entry.rank)
-    }
-
-    /// Whether it forwards as a routing table does, with a filter for each of many destinations.
-    pub fn is_table(&self, settings: &Settings) -> bool {
-        self.steering.len() > settings.most_steering()
     }
 
     pub fn bytes(&self) -> usize {
