@@ -44,6 +44,9 @@ impl Block {
     /// The first destination of each slice, such that no route of the cuts tells apart two of one.
     pub fn slices(&self, before: &Cut, after: &Cut) -> Vec<u128> {
         let (first, last) = (self.range.first, self.range.last);
+        if last.dst <= Prefix::host(first.family, first.dst).last() {
+            return vec![first.dst];
+        }
         let mut vrfs = after.rewrites.lookup_vrfs.clone();
         vrfs.insert(first.vrf);
         let changed = before.tables.iter().zip(&after.tables).filter(|(a, b)| !Arc::ptr_eq(a, b));

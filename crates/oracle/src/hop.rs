@@ -6,8 +6,8 @@ use crate::cut::Cut;
 use crate::sets::Sets;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Action, End, Family, Fields, Header, Interval, Key, Masked, Match, Name, Port, Rewrite, Stage,
-    SwitchId,
+    Action, End, Family, Fields, Header, Interval, Key, Masked, Match, Name, Port, Prefix, Rewrite,
+    Stage, SwitchId,
 };
 use std::hash::{Hash, Hasher};
 use std::net::IpAddr;
@@ -210,7 +210,7 @@ impl<'a, 's> Hops<'a, 's> {
                 return [(Bdd::TRUE, None)].into();
             }
             if layer.fields.dst.is_some() {
-                let longest = table.routes.over(vrf, family, dst).next_back();
+                let longest = table.routes.longest(vrf, Prefix::host(family, dst));
                 return [(Bdd::TRUE, longest.map(|it| it.1))].into();
             }
             let (mut actions, mut numbers) = (Vec::new(), HashMap::default());

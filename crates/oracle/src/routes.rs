@@ -3,8 +3,7 @@
 //! A copy is taken for every verdict that is decided beside others, so a change must not copy a
 //! whole table.
 
-use hopcheck_model::{Action, Family, KeyRange, Prefix, VrfId};
-use std::collections::BTreeSet;
+use hopcheck_model::{Action, KeyRange, Prefix, VrfId};
 use std::sync::Arc;
 
 const ROUTES_PER_PAGE: usize = 128;
@@ -16,8 +15,6 @@ type Page = Vec<(RouteKey, Arc<Action>)>;
 pub(crate) struct Routes {
     /// In order of key, each with its first. None is empty.
     pages: Vec<(RouteKey, Arc<Page>)>,
-    /// Includes the length of every route.
-    lengths: BTreeSet<(Family, u8)>,
 }
 
 impl Routes {
@@ -29,7 +26,6 @@ impl Routes {
     }
 
     pub fn set(&mut self, vrf: VrfId, dst: Prefix, action: Arc<Action>) {
-        self.lengths.insert((dst.family(), dst.length()));
         let (number, place) = self.find((vrf, dst));
         if self.pages.is_empty() {
             self.pages.push(((vrf, dst), Arc::default()));
@@ -63,21 +59,26 @@ impl Routes {
         routes.map(|&((vrf, dst), ref action)| (vrf, dst, &**action))
     }
 
-    /// The routes that hold an address, shortest first.
-    pub fn over(
-        &self,
-        vrf: VrfId,
-        family: Family,
-        dst: u128,
-    ) -> impl DoubleEndedIterator<Item = (Prefix, &Action)> {
-        self.lengths.range((family, 0)..=(family, u8::MAX)).filter_map(move |&(_, length)| {
-            let prefix = Prefix::new(family, dst, length);
-            let (number, place) = self.find((vrf, prefix));
-            place.ok().map(|place| (prefix, &*self.pages[number].1[place].1))
-        })
+    /// The longest route that holds all of a prefix.
+    pub fn longest(&self, vrf: VrfId, mut dst: Prefix) -> Option<(Prefix, &Action)> {
+        loop {
+            // A route that holds the prefix sorts before it, and holds all that sort in between.
+            let (number, place) = self.find((vrf, dst));
+            let place = place.map_or_else(|after| after.checked_sub(1), Some)?;
+            let ((own_vrf, own), action) = &self.pages[number].1[place];
+            if (*own_vrf, own.family()) != (vrf, dst.family()) {
+                return None;
+            }
+            if own.covers(dst) {
+                return Some((*own, action));
+            }
+            let shared = (own.bits() ^ dst.bits()).leading_zeros() as u8;
+            dst = Prefix::new(dst.family(), dst.bits(), shared);
+        }
     }
 
-    /// The routes that overlap a range of one VRF and family. Each comes before those inside it.
+    /// The routes that overlap a range of one VRF and family, but for those around one that holds
+    /// all of it. Each comes before those inside it.
     pub fn overlapping(&self, range: KeyRange) -> impl Iterator<Item = (Prefix, &Action)> {
         let KeyRange { first, last } = range;
         let host = |dst| (first.vrf, Prefix::host(first.family, dst));
@@ -85,7 +86,14 @@ impl Routes {
         let later = self.pages[number..].iter().flat_map(|page| page.1.iter()).skip(place);
         let later = later.take_while(move |route| route.0 <= end);
         let later = later.map(|((_, prefix), action)| (*prefix, &**action));
-        self.over(first.vrf, first.family, first.dst)
+        let innermost = self.longest(first.vrf, host(first.dst).1);
+        let over = std::iter::successors(innermost, |(dst, _)| {
+            let wider = || Prefix::new(first.family, dst.bits(), dst.length() - 1);
+            (dst.last() < last.dst).then(|| self.longest(first.vrf, wider()))?
+        });
+        over.collect::<Vec<_>>()
+            .into_iter()
+            .rev()
             .chain(later.filter(move |(prefix, _)| prefix.bits() > first.dst))
     }
 }
@@ -93,6 +101,7 @@ impl Routes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use hopcheck_model::Family;
     use std::collections::BTreeMap;
 
     #[test]
@@ -116,7 +125,10 @@ mod tests {
             let (all, dst) = (|| map.iter().map(|(dst, action)| (*dst, action)), prefix(n));
             assert!(routes.iter().map(|it| (it.1, it.2)).eq(all()));
             let overlapping = routes.overlapping(KeyRange::of(vrf, dst));
-            assert!(overlapping.eq(all().filter(|it| it.0.overlaps(dst))));
+            let longest = all().rfind(|it| it.0.covers(dst));
+            let inside = all().filter(|it| it.0 != dst && dst.covers(it.0));
+            assert_eq!(routes.longest(vrf, dst), longest);
+            assert!(overlapping.eq(longest.into_iter().chain(inside)));
         }
     }
 }

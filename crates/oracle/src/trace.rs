@@ -7,7 +7,7 @@ use crate::sets::Sets;
 use crate::witness::headers;
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::{
-    Action, End, Header, Hop, Key, KeyRange, Name, Path, Scope, Stage, SwitchId, Trace,
+    Action, End, Header, Hop, Key, KeyRange, Name, Path, Prefix, Scope, Stage, SwitchId, Trace,
 };
 
 /// One way out of a state, to the state of that number or to an end.
@@ -179,7 +179,7 @@ fn rule(cut: &Cut, state: &State, header: &Header, denying: Option<&str>) -> Opt
         Some(it) if it.action != Action::Permit => (format!("filter {}", it.id), &it.action),
         _ => {
             let (dst, action) =
-                table.routes.over(header.vrf, header.family, header.dst).next_back()?;
+                table.routes.longest(header.vrf, Prefix::host(header.family, header.dst))?;
             (format!("route {dst}"), action)
         }
     };
