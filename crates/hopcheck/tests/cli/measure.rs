@@ -60,7 +60,7 @@ fn bench_checks_every_answer_through_the_loss_of_the_leader() {
     let recheck = part(&lines, "recheck");
     assert!(count(&check["unsafe"]) >= 10 && count(&recheck["safe_broad"]) > 0);
     assert_eq!([&check["wrong"], &recheck["wrong"], &recheck["count"]].map(count), [0, 0, 40]);
-    assert_eq!(wave["outage"]["killed"], true);
+    assert_eq!(wave["outage"]["harm"], "killed");
 }
 
 #[test]

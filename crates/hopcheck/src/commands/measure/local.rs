@@ -44,6 +44,7 @@ pub struct Process {
     pub name: String,
     pub role: String,
     pub pid: u32,
+    pub gid: Option<u32>,
 }
 
 impl Process {

@@ -26,6 +26,8 @@ struct Process {
     command: Vec<PathBuf>,
     http: Option<String>,
     log: PathBuf,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gid: Option<u32>,
     /// `None` once it has ended, so that its pid is never signalled again.
     #[serde(skip)]
     child: Option<Child>,
@@ -46,7 +48,11 @@ pub struct Ended {
 }
 
 impl Supervisor {
-    pub fn start(dir: &Path, config: &Config) -> anyhow::Result<Supervisor> {
+    pub fn start(
+        dir: &Path,
+        config: &Config,
+        first_gid: Option<u16>,
+    ) -> anyhow::Result<Supervisor> {
         let (program, logs) = (std::env::current_exe()?, dir.join("logs"));
         fs::create_dir_all(&logs)?;
         let mut processes = Vec::new();
@@ -68,6 +74,7 @@ impl Supervisor {
                 ],
                 http: node.http.clone(),
                 log: logs.join(format!("{}.log", node.name)),
+                gid: first_gid.map(|first| u32::from(first) + processes.len() as u32),
                 child: None,
             };
             process.spawn()?;
@@ -126,7 +133,11 @@ impl Supervisor {
 impl Process {
     fn spawn(&mut self) -> anyhow::Result<()> {
         let log = File::options().create(true).append(true).open(&self.log)?;
-        let child = Command::new(&self.command[0])
+        let mut command = Command::new(&self.command[0]);
+        if let Some(gid) = self.gid {
+            command.gid(gid);
+        }
+        let child = command
             .args(&self.command[1..])
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)

@@ -28,6 +28,10 @@ pub struct Args {
     /// Start a node again when it dies
     #[arg(long)]
     restart: bool,
+    /// Run each node under a group id of its own, from this one up, so that a firewall can tell
+    /// their traffic apart. It needs root
+    #[arg(long, value_name = "GID")]
+    first_gid: Option<u16>,
 }
 
 impl Args {
@@ -36,7 +40,7 @@ impl Args {
         let mut terminate = signal(SignalKind::terminate())?;
         let (dir, _lock) = claim(&self.dir)?;
         let config = self.layout.settle(&dir)?;
-        let mut nodes = Supervisor::start(&dir, &config)?;
+        let mut nodes = Supervisor::start(&dir, &config, self.first_gid)?;
         let result = tokio::select! {
             // Ctrl-C reaches the nodes too, and their ending is then no failure.
             biased;

@@ -1,5 +1,6 @@
 //! What goes on beside a wave: a node's outage, and engineers' dry runs.
 
+use super::firewall;
 use super::rig::{POLL, status};
 use crate::commands::measure::drive;
 use crate::commands::measure::local::Process;
@@ -27,10 +28,44 @@ pub enum Victim {
     Gateway,
 }
 
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Harm {
+    Killed,
+    Paused,
+    CutOff,
+}
+
+impl Harm {
+    pub fn name(self) -> &'static str {
+        match self {
+            Harm::Killed => "killed",
+            Harm::Paused => "paused",
+            Harm::CutOff => "cut off",
+        }
+    }
+
+    fn begin(self, process: &Process) -> anyhow::Result<()> {
+        match self {
+            Harm::Killed => Ok(process.signal(Signal::SIGKILL)?),
+            Harm::Paused => Ok(process.signal(Signal::SIGSTOP)?),
+            Harm::CutOff => firewall::cut_off(process.gid.context("the node has no group id")?),
+        }
+    }
+
+    fn end(self, process: &Process) -> anyhow::Result<()> {
+        match self {
+            Harm::Killed => Ok(()),
+            Harm::Paused => Ok(process.signal(Signal::SIGCONT)?),
+            Harm::CutOff => firewall::heal(),
+        }
+    }
+}
+
 #[derive(Serialize)]
 pub struct Outage {
     pub node: String,
-    pub killed: bool,
+    pub harm: Harm,
     pub at_s: f64,
     /// For a verifier, how long until every shard had all its replicas again. `None` is never.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -40,24 +75,20 @@ pub struct Outage {
 impl Outage {
     /// Strikes the victim, if there is one, in a wave that begins at `start` and lasts for `span`.
     pub async fn cause(
-        victim: Option<Victim>,
-        killed: bool,
+        outage: Option<(Victim, Harm)>,
         client: &Client,
         processes: Vec<Process>,
         start: Instant,
         span: Duration,
     ) -> anyhow::Result<Option<Outage>> {
-        let Some(victim) = victim else { return Ok(None) };
+        let Some((victim, harm)) = outage else { return Ok(None) };
         sleep_until((start + span / 3).into()).await;
         let process = choose(victim, client, processes).await?;
-        process.signal(if killed { Signal::SIGKILL } else { Signal::SIGSTOP })?;
+        harm.begin(&process)?;
         let struck = Instant::now();
         let wake = async {
-            if !killed {
-                sleep_until((start + span * 2 / 3).into()).await;
-                process.signal(Signal::SIGCONT)?;
-            }
-            anyhow::Ok(())
+            sleep_until((start + span * 2 / 3).into()).await;
+            harm.end(&process)
         };
         let restored = async {
             if victim != Victim::Verifier {
@@ -69,7 +100,7 @@ impl Outage {
         let (woken, redundant_after_s) = tokio::join!(wake, restored);
         woken?;
         let at_s = (struck - start).as_secs_f64();
-        Ok(Some(Outage { node: process.name, killed, at_s, redundant_after_s }))
+        Ok(Some(Outage { node: process.name, harm, at_s, redundant_after_s }))
     }
 }
 

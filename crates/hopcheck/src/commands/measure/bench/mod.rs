@@ -3,6 +3,7 @@
 mod background;
 mod check;
 mod engine;
+mod firewall;
 mod jobs;
 mod recheck;
 mod report;
@@ -13,7 +14,7 @@ mod usage;
 use super::local::LocalOptions;
 use super::options::{WaveOptions, WorkloadOptions};
 use crate::output::{Exit, Printer};
-use background::Victim;
+use background::{Harm, Victim};
 use hopcheck_workload::Workload;
 use rig::Rig;
 
@@ -24,6 +25,7 @@ use rig::Rig;
 /// an endless one. Each answer is compared with the generator's, and some are decided again from
 /// scratch. Exit status: 2 if any answer is wrong, 3 if any is missing or unknown, and 0 otherwise.
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 pub struct Args {
     /// What to measure
     #[arg(long, value_enum, default_value = "wave")]
@@ -41,6 +43,10 @@ pub struct Args {
     /// Pause a node from a third to two thirds of the way into the wave
     #[arg(long, value_enum, conflicts_with = "server", value_name = "NODE")]
     pause: Option<Victim>,
+    /// Drop all of a node's packets from a third to two thirds of the way into the wave. It needs
+    /// root and nftables, and runs everything in a network namespace of its own
+    #[arg(long, value_enum, conflicts_with_all = ["server", "kill", "pause"], value_name = "NODE")]
+    cut_off: Option<Victim>,
     /// Send the wave through the gate. It then has no unsafe changes
     #[arg(long, conflicts_with = "timed")]
     if_safe: bool,
@@ -90,6 +96,12 @@ enum Job {
 }
 
 impl Args {
+    fn outage(&self) -> Option<(Victim, Harm)> {
+        let all =
+            [(self.kill, Harm::Killed), (self.pause, Harm::Paused), (self.cut_off, Harm::CutOff)];
+        all.into_iter().find_map(|(victim, harm)| Some((victim?, harm)))
+    }
+
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         anyhow::ensure!(
             self.job != Job::Restart || self.server.is_none(),
@@ -97,6 +109,9 @@ impl Args {
         );
         // Options that can't be met are refused before the long load.
         self.wave.scenario(1.0)?;
+        if self.cut_off.is_some() {
+            firewall::isolate()?;
+        }
         let workload = Workload::new(self.workload.spec());
         let job = match self.job {
             Job::Engine => return engine::run(&self, &workload, printer),

@@ -122,12 +122,8 @@ impl Display for WaveReport {
         {
             write!(f, "  worst second: p99 {p99}, from {second} s")?;
         }
-        if let Some(Outage { node, killed, at_s, redundant_after_s }) = &self.outage {
-            write!(
-                f,
-                "\n  {node} was {} at {at_s:.1} s",
-                if *killed { "killed" } else { "paused" }
-            )?;
+        if let Some(Outage { node, harm, at_s, redundant_after_s }) = &self.outage {
+            write!(f, "\n  {node} was {} at {at_s:.1} s", harm.name())?;
             match redundant_after_s {
                 Some(Some(after_s)) => write!(f, "; every replica was back {after_s:.1} s later")?,
                 Some(None) => write!(f, "; its replicas didn't come back")?,

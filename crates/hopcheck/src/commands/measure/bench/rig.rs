@@ -55,6 +55,9 @@ impl<'a> Rig<'a> {
         if args.wave.timed {
             options.flags.extend(["--clock-error-us".into(), args.wave.clock_error_us.to_string()]);
         }
+        if args.cut_off.is_some() {
+            options.flags.extend(["--first-gid".into(), super::firewall::FIRST_GID.to_string()]);
+        }
         let (local, server) = match &args.server {
             Some(server) => (None, server.clone()),
             None => {
@@ -202,15 +205,14 @@ impl<'a> Rig<'a> {
         &self,
         span: Duration,
     ) -> anyhow::Result<(JoinHandle<Beside>, Sender<Instant>)> {
-        let Args { kill, pause, dry_runs, .. } = *self.args;
+        let (outage, dry_runs) = (self.args.outage(), self.args.dry_runs);
         let lines = background::dry_run_lines(self.workload, dry_runs, span);
         let (client, processes, runtime) =
             (self.client.clone(), self.processes()?, self.runtime.handle().clone());
         let (begin, begun) = mpsc::channel();
         let thread = std::thread::spawn(move || {
             let start = begun.recv()?;
-            let outage =
-                Outage::cause(kill.or(pause), kill.is_some(), &client, processes, start, span);
+            let outage = Outage::cause(outage, &client, processes, start, span);
             let both = futures::future::join(outage, background::dry_runs(&client, lines, start));
             let (outage, dry_runs) = runtime.block_on(both);
             Ok((outage?, dry_runs))

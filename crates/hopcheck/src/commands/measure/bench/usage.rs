@@ -24,8 +24,12 @@ pub struct Meter {
 impl Meter {
     /// Measures this process too, which plays the switches.
     pub fn start(nodes: &[Process]) -> Meter {
-        let own =
-            Process { name: "(the switches)".into(), role: "load".into(), pid: std::process::id() };
+        let own = Process {
+            name: "(the switches)".into(),
+            role: "load".into(),
+            pid: std::process::id(),
+            gid: None,
+        };
         let all = nodes.iter().cloned().chain([own]);
         let processes = all.filter_map(|it| sample(it.pid).map(|(cpu_ms, _)| (it, cpu_ms)));
         Meter { processes: processes.collect(), since: Instant::now() }
@@ -34,7 +38,7 @@ impl Meter {
     /// Leaves out the processes that have ended.
     pub fn read(self) -> Vec<Usage> {
         let elapsed_ms = self.since.elapsed().as_secs_f64() * 1000.0;
-        let usage = |(Process { name, role, pid }, before_ms): (Process, u64)| {
+        let usage = |(Process { name, role, pid, .. }, before_ms): (Process, u64)| {
             let (cpu_ms, memory_bytes) = sample(pid)?;
             let cores = cpu_ms.saturating_sub(before_ms) as f64 / elapsed_ms;
             Some(Usage { name, role, cores, memory_bytes })
