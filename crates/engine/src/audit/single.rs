@@ -17,13 +17,19 @@ impl Auditor<'_> {
         if class.pick(&mut self.walker.bdd, Set::ALL).is_none() {
             return;
         }
-        let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, class);
+        let delivered = self.delivered_parts(class);
+        for part in delivered.iter().flatten() {
+            self.walker.hits.audited_where_filters_deliver += 1;
+            self.exactly(part);
+        }
+        // Outside those parts there can be only cycles and dead ends.
+        let unwanted = delivered.is_some();
         let variant = Variant { unwanted, surveys: true, ..Variant::default() };
         let mut survey = self.survey(class, variant);
         let open = self.open_leads(&survey, self.enough_addresses);
         self.probe_leads(class, &open, &mut Vec::new());
         let unknown = self.open_leads(&survey, 1);
-        let parts = distinct_parts(&unknown, class);
+        let parts = distinct(unknown.parts_of(class));
         if !unknown.anywhere && parts.len() <= MOST_LEADS {
             // A cause that isn't known yet stands only for headers of its own leads.
             self.walker.hits.audited_by_lead += parts.len() as u64;
@@ -47,6 +53,15 @@ impl Auditor<'_> {
                 self.hidden_cycles(class, &cycles.switches);
             }
         }
+    }
+
+    /// A few parts that hold all of the class's wanted headers, if only filters deliver it.
+    fn delivered_parts<'c>(&mut self, class: &Class<'c>) -> Option<Vec<Class<'c>>> {
+        let Walker { sketcher, fans, .. } = &mut *self.walker;
+        sketcher.no_route_delivers(fans, class).then_some(())?;
+        let parts =
+            distinct(sketcher.delivering_filters().filter_map(|it| class.meeting(it)).collect());
+        (parts.len() <= MOST_LEADS).then_some(parts)
     }
 
     /// Widens the starts until each cycle through one of these switches is witnessed, or all are tried.
@@ -74,7 +89,7 @@ impl Auditor<'_> {
 
     /// Witnesses the cause, or shows that it doesn't stand in the class.
     fn settle(&mut self, class: &Class, cause: &Cause, leads: &Leads, settled: &mut Vec<Part>) {
-        let mut parts = distinct_parts(leads, class);
+        let mut parts = distinct(leads.parts_of(class));
         if leads.anywhere || parts.len() > MOST_LEADS {
             parts = vec![class.clone()];
         }
@@ -118,8 +133,7 @@ impl Auditor<'_> {
     }
 }
 
-fn distinct_parts<'a>(leads: &Leads, class: &Class<'a>) -> Vec<Class<'a>> {
-    let mut parts = leads.parts_of(class);
+fn distinct(mut parts: Vec<Class>) -> Vec<Class> {
     parts.sort_by_key(|part| (part.dest, part.focus));
     parts.dedup_by_key(|part| (part.dest, part.focus));
     parts

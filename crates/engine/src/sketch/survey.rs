@@ -7,7 +7,7 @@ use hopcheck_model::{Stage, SwitchId};
 use super::atoms::FENCED;
 use super::marks::Mark;
 use super::outcome::Outcome;
-use super::{Detail, Leads, Sketch, Sketcher};
+use super::{Leads, Sketch, Sketcher};
 use crate::audit::Cause;
 use crate::sets::Set;
 use crate::store::{Door, Side};
@@ -25,7 +25,7 @@ pub(crate) struct Cycles {
 
 #[derive(Default)]
 pub(crate) struct Survey {
-    /// The losses that may stand, and with [`Detail::OwnClass`] the denies too.
+    /// The losses that may stand, and with [`Detail::OwnClass`](super::Detail) the denies too.
     pub causes: Vec<(Cause, Leads)>,
     pub inconsistent: Option<Leads>,
     pub cycles: Option<Cycles>,
@@ -38,7 +38,8 @@ impl Sketch<'_> {
     pub fn survey(&mut self) -> Survey {
         let view = self.views.after;
         let switches = || (0..view.network.switch_slots() as u32).map(SwitchId);
-        let entries = self.entry_outcomes(switches(), self.detail != Detail::Rough);
+        // An entry's own denies make no fault, and joining them in would multiply the formulas.
+        let entries = self.entry_outcomes(switches(), false);
         self.is_whole = true;
         let mut looping = Outcome::default();
         for switch in switches() {

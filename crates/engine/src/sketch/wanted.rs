@@ -188,6 +188,16 @@ impl Sketcher {
 
     /// Whether, on both sides, no filter and no route that acts on the class can deliver it.
     pub fn is_unwanted(&mut self, fans: &mut Fans, class: &Class) -> bool {
+        self.no_route_delivers(fans, class)
+            && self.delivering_filters().all(|matching| class.restrict(matching).is_none())
+    }
+
+    /// The matches of the filters that may deliver a packet themselves.
+    pub fn delivering_filters(&self) -> impl Iterator<Item = &Match> {
+        self.wanted.delivering_filters()
+    }
+
+    pub fn no_route_delivers(&mut self, fans: &mut Fans, class: &Class) -> bool {
         let delivers_at = |fans: &mut Fans, switch: SwitchId| {
             [Side::After, Side::Before]
                 .into_iter()
@@ -207,11 +217,5 @@ impl Sketcher {
             }
         }
         !self.wanted.unsure.iter().any(|&switch| delivers_at(fans, switch))
-            && self
-                .wanted
-                .filters
-                .values()
-                .flatten()
-                .all(|matching| class.restrict(matching).is_none())
     }
 }
