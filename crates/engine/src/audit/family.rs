@@ -7,7 +7,7 @@ use super::{Auditor, Deniers};
 use crate::sets::Set;
 use crate::sketch::{Kin, Leads, MOST_LEADS, Question, Survey, Variant, classes_of};
 use crate::store::{Cell, ClassId, Side};
-use crate::walk::{Class, GuardId};
+use crate::walk::{Class, GuardId, Walker};
 
 impl<'a> Auditor<'a> {
     pub(super) fn family(&mut self, head: &Class<'a>) {
@@ -23,19 +23,29 @@ impl<'a> Auditor<'a> {
             is_kin
         });
 
-        let variant = self.walker.sketcher.first_variant(&mut self.walker.fans, head);
+        let Walker { sketcher, fans, .. } = &mut *self.walker;
+        let mut variant = sketcher.first_variant(fans, head);
+        // Where no route delivers, only the classes that a delivering filter names can be wanted.
+        let mut wanted = Leads::default();
+        if !variant.unwanted && sketcher.no_route_delivers(fans, head) {
+            wanted
+                .matches
+                .extend(sketcher.delivering_filters().filter(|it| head.restrict(it).is_some()));
+            variant.unwanted = true;
+        }
         let (survey, plain) = self.survey_kin(head, variant, &mut kin);
         let trunks = kin.trunks.iter().map(|&id| ClassId::Trunk(id));
         self.suspects_among(
             head,
             &survey,
+            &wanted,
             [head.id].into_iter().chain(trunks).chain(classes_of(&plain)),
         );
         while let Some(takeover) =
             kin.common_takeover(&self.walker.digests, self.plane.settings.fewest_together)
         {
             let (survey, group) = self.survey_kin(head, takeover.variant(), &mut kin);
-            self.suspects_among(head, &survey, classes_of(&group));
+            self.suspects_among(head, &survey, &Leads::default(), classes_of(&group));
         }
         kin.left_over().for_each(|leaf| self.single(&head.inside(leaf)));
         for id in Kin::outermost(self.plane, [own_sketches, kin.strangers].concat()) {
@@ -60,17 +70,23 @@ impl<'a> Auditor<'a> {
         self.walker.sketch_kin(head, Variant { surveys: true, ..variant }, &question, kin)
     }
 
-    /// Audits those of a survey's classes in which it leaves room for something worth knowing.
+    /// Audits those of a survey's classes in which it leaves room for something worth knowing,
+    /// and those that are `also` named.
     fn suspects_among(
         &mut self,
         head: &Class<'a>,
         survey: &Survey,
+        also: &Leads,
         classes: impl Iterator<Item = ClassId>,
     ) {
         let mut open = self.open_leads(survey, self.enough_addresses);
         let mut cycles_seen = HashSet::default();
         for id in classes {
-            if !open.anywhere && open.matches.is_empty() && survey.cycles.is_none() {
+            if !open.anywhere
+                && open.matches.is_empty()
+                && also.matches.is_empty()
+                && survey.cycles.is_none()
+            {
                 break;
             }
             let dest =
@@ -80,7 +96,7 @@ impl<'a> Auditor<'a> {
                 && self
                     .cycle_guards(survey, &class())
                     .is_none_or(|guards| cycles_seen.insert(guards));
-            if has_new_cycles || open.may_name(dest) {
+            if has_new_cycles || open.may_name(dest) || also.may_name(dest) {
                 self.single(&class());
                 open = self.open_leads(survey, self.enough_addresses);
             } else {

@@ -272,7 +272,7 @@ impl Walker {
         kin: &mut Kin,
     ) -> (T, Vec<Cell>) {
         let plane = head.plane;
-        let mut holes: Option<Vec<Dest>> = None;
+        let (mut holes, mut may_refine): (Option<Vec<Dest>>, _) = (None, true);
         loop {
             self.sketcher.tidy(&plane.settings);
             let variant = Variant {
@@ -282,6 +282,12 @@ impl Walker {
             let mut sketch =
                 Sketch::new(&mut self.sketcher, &mut self.fans, head, question.rerouted, variant);
             let answer = (question.ask)(&mut sketch);
+            if sketch.gave_up() && variant.detail != Detail::Rough {
+                // A doubtful answer still spares the classes that its leads don't name.
+                drop(sketch);
+                holes = None;
+                continue;
+            }
             let sifted_at = sketch.visited_count;
             let mut unfit =
                 if sketch.gave_up() { kin.trunks.clone() } else { sketch.sift_trunks(&kin.trunks) };
@@ -289,11 +295,9 @@ impl Walker {
                 kin.estrange(plane, &std::mem::take(&mut unfit));
                 kin.list_leaves(&sketch);
             }
-            if variant.detail == Detail::Rough
-                && (sketch.gave_up() || (question.is_doubtful)(&answer))
-            {
+            if may_refine && (sketch.gave_up() || (question.is_doubtful)(&answer)) {
                 drop(sketch);
-                holes = Some(kin.holes(plane));
+                (holes, may_refine) = (Some(kin.holes(plane)), false);
             } else if kin.leaves.iter().any(|&cell| !self.digests.is_fresh(cell)) {
                 // Digesting takes sketches of its own, so this one is made again afterwards.
                 drop(sketch);
