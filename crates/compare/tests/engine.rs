@@ -22,6 +22,7 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
     let rewrites = Features { only_rewrites: true, ..Features::default() };
     for (seed, features, what) in [
         (103_793, Features::default(), "a switch comes back with a loop of its own"),
+        (7_204_128, Features::default(), "a new link closes a loop of filters"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),
     ] {
         compare_seeds(seed..seed + 1, features)

@@ -194,8 +194,9 @@ impl Sketch<'_> {
                         .into_iter()
                         .flatten()
                         .all(|label| label.others.is_empty());
-            // All the ports of a new switch are new steps.
-            let is_new = pair.indexes.before.is_none();
+            // All the ports of a new switch are new steps. So are new links that a door's own
+            // filters send out of, and a cycle may come back by one, though none led here before.
+            let is_new = pair.indexes.before.is_none() || !plain && self.class.plane.delta.edited;
             let was_denied = labels.before.filter(|_| plain).map_or(Set::ALL, |label| label.denied);
             return self.bdd().and(
                 was_denied,
