@@ -108,16 +108,15 @@ fn may_deliver_more(plane: &Plane, switch: SwitchId) -> bool {
     let Sided { before, after } = Sided::from_fn(|side| plane.view(side).config(switch));
     let is_edge = |port: &str| plane.network().switch(switch).ports.get(port) == Some(&Port::Edge);
     let has_edge = |ports: &PortSet| ports.iter().any(is_edge);
+    let group = |id| plane.view(Side::After).group(switch, id);
+    let mut regrouped = delta.regrouped.iter().filter(|edit| edit.switch == switch);
     let mut written = delta.routes.iter().filter(|edit| edit.switch == switch);
     before.down.difference(&after.down).any(|port| is_edge(port))
-        || after
-            .groups
-            .iter()
-            .any(|(id, ports)| before.groups.get(id) != Some(ports) && has_edge(ports))
+        || regrouped.any(|edit| group(&edit.id).is_some_and(has_edge))
         || written.any(|edit| {
             match plane.routes.get(edit.dest, switch).map(|id| plane.actions.get(id)) {
                 Some(Action::Ports(ports)) => has_edge(ports),
-                Some(Action::Group(id)) => after.groups.get(id).is_some_and(has_edge),
+                Some(Action::Group(id)) => group(id).is_some_and(has_edge),
                 _ => true,
             }
         })

@@ -33,11 +33,7 @@ impl Sketcher {
             .map(|filter| &filter.action);
         plane.actions.of_switch(switch).map(|id| plane.actions.get(id)).chain(steering).all(
             |action| {
-                let ports = match action {
-                    Action::Ports(ports) => Some(ports),
-                    Action::Group(id) => config.groups.get(id),
-                    _ => None,
-                };
+                let ports = views.after.ports_of(switch, action);
                 !ports.is_some_and(|ports| ports.iter().any(|port| changed.contains(&port))) || {
                     let leads =
                         Sided::from_fn(|side| fans.of_action(views[side], switch, action, None));

@@ -102,8 +102,8 @@ impl Deliveries {
                     let changed = delta
                         .regrouped
                         .iter()
-                        .filter(|(own, _)| *own == switch)
-                        .filter_map(|(_, id)| config.groups.get(id));
+                        .filter(|edit| edit.switch == switch)
+                        .filter_map(|edit| view.group(switch, &edit.id));
                     let mut named = config
                         .down
                         .iter()
@@ -123,8 +123,8 @@ impl Deliveries {
             self.unsure.clone_from(&delta.replugged);
         }
         for edit in &delta.routes {
-            if delivers(plane, fans, Side::After, edit.switch, edit.after)
-                && let Some(switches) = self.by_trunk.get_mut(&edit.dest)
+            if let Some(switches) = self.by_trunk.get_mut(&edit.dest)
+                && delivers(plane, fans, Side::After, edit.switch, edit.after)
                 && !switches.contains(&edit.switch)
             {
                 switches.push(edit.switch);

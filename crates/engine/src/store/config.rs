@@ -16,7 +16,6 @@ const MOST_EDITS: usize = 32;
 pub(crate) struct Config {
     /// Changes whenever one of the switch's actions may lead to other doors than it did.
     pub wiring: u64,
-    pub groups: Arc<BTreeMap<Name, PortSet>>,
     pub down: Arc<BTreeSet<Name>>,
     pub arrivals: Arc<Doors>,
     pub departures: Arc<Doors>,
@@ -40,7 +39,6 @@ impl Default for Config {
         let doors = Arc::new(Doors::default());
         Self {
             wiring: 0,
-            groups: Arc::default(),
             down: Arc::default(),
             arrivals: doors.clone(),
             departures: doors,
@@ -113,6 +111,14 @@ impl Config {
     pub fn may_steer(&self, dest: Dest) -> bool {
         let mut acls = self.arrivals.ways.iter().filter_map(|way| way.acl.as_deref());
         !self.plain_doors && acls.any(|acl| acl.may_steer(dest))
+    }
+
+    /// Whether a filter forwards by this group.
+    pub fn has_filter_with(&self, group: &Action) -> bool {
+        let has = |acl: &Arc<Acl>| {
+            acl.steering.iter().any(|&rank| acl.filters[rank as usize].action == *group)
+        };
+        self.filters_forward && self.acls().any(has)
     }
 
     /// The filter lists of both stages.

@@ -46,7 +46,7 @@ impl Dest {
     }
 
     pub fn first(self) -> Key {
-        self.range().first
+        Key::first_of(self.vrf, self.prefix)
     }
 
     pub fn last(self) -> Key {

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use hopcheck_model::{Key, SwitchId};
+use smallvec::SmallVec;
 
 use super::rules::ones;
 use super::slab::Slab;
@@ -43,7 +44,7 @@ impl Cell {
 struct Block {
     slots: Vec<Leaf>,
     /// The slots in use, in address order.
-    order: Vec<u8>,
+    order: SmallVec<[u8; 64]>,
     used: u64,
 }
 
@@ -251,7 +252,7 @@ impl Leaves {
         self.len -= 1;
         let block = &mut self.blocks[id.block];
         block.used &= !(1 << id.slot);
-        block.order.retain(|&slot| u32::from(slot) != id.slot);
+        block.order.retain(|slot| u32::from(*slot) != id.slot);
         std::mem::take(&mut block.slots[id.slot as usize])
     }
 

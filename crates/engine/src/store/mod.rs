@@ -27,7 +27,7 @@ pub(crate) use dest::Dest;
 pub(crate) use doors::Door;
 pub(crate) use index::Index;
 pub(crate) use leaves::{Cell, LeafId};
-pub(crate) use plane::{FilterEdit, Plane, RouteEdit, Side, Sided, View};
+pub(crate) use plane::{FilterEdit, GroupEdit, Plane, RouteEdit, Side, Sided, View};
 pub(crate) use rewrites::{Rewrites, Tie};
 pub(crate) use routes::{ClassId, Routes, TrunkId};
 pub(crate) use rules::{Rule, Rules};

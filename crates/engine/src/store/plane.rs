@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_model::{
-    Action, Filter, KeyRange, Match, Name, Network, Port, Scope, SwitchId, Tables, Target, Targets,
+    Action, Filter, KeyRange, Match, Name, Network, Port, PortSet, Scope, SwitchId, Tables, Target,
+    Targets,
 };
 
 use super::config::entry_ports;
@@ -65,6 +66,14 @@ pub(crate) struct FilterEdit {
     pub came: bool,
 }
 
+/// A group that the open step wrote.
+#[derive(Clone, Debug)]
+pub(crate) struct GroupEdit {
+    pub switch: SwitchId,
+    pub id: Name,
+    pub before: Option<PortSet>,
+}
+
 /// What the open step did. Every list of switches is sorted and distinct.
 #[derive(Debug, Default)]
 pub(crate) struct Delta {
@@ -84,8 +93,10 @@ pub(crate) struct Delta {
     pub rewired: Vec<SwitchId>,
     /// The ports that went up or down, and those at the far ends of their links.
     pub reported: Vec<(SwitchId, Name)>,
-    /// The groups that came, went or changed.
-    pub regrouped: Vec<(SwitchId, Name)>,
+    /// Sorted by switch and id, with one edit for each. Groups that no rule uses are left out.
+    pub regrouped: Vec<GroupEdit>,
+    /// The switches of those that are left out.
+    pub regrouped_in_vain: Vec<SwitchId>,
     /// The switches whose actions may all lead to other doors: those rewired, but not only by groups.
     pub relinked: Vec<SwitchId>,
     /// Whether ports or groups changed for more than the routes and filters that were written.
@@ -257,24 +268,44 @@ impl<'a> View<'a> {
     where
         'a: 's,
     {
-        let config = self.config(switch);
-        let ports = match action {
-            Action::Ports(ports) => Some(ports),
-            Action::Group(id) => config.groups.get(id),
-            _ => None,
-        };
-        let faced = &self.network.switch(switch).ports;
-        let names = ports.into_iter().flat_map(|ports| ports.iter());
+        let names = self.ports_of(switch, action).into_iter().flat_map(PortSet::iter);
         names
-            .filter(move |&name| {
-                !config.down.contains(name) && barred.is_none_or(|barred| barred != name)
-            })
-            .map(move |name| (name, faced.get(name)))
-            .filter(move |(_, faces)| match faces {
-                Some(Port::Link { peer, peer_port }) => {
-                    !self.config(*peer).down.contains(peer_port)
-                }
-                _ => true,
-            })
+            .filter(move |&name| barred.is_none_or(|barred| barred != name))
+            .filter_map(move |name| Some((name, self.faces_if_live(switch, name)?)))
+    }
+
+    /// The ports that an action names, live or not.
+    pub fn ports_of<'s>(self, switch: SwitchId, action: &'s Action) -> Option<&'s PortSet>
+    where
+        'a: 's,
+    {
+        match action {
+            Action::Ports(ports) => Some(ports),
+            Action::Group(id) => self.group(switch, id),
+            _ => None,
+        }
+    }
+
+    /// One that no rule of the shard uses, on either side, may be given as it is after the step.
+    pub fn group(self, switch: SwitchId, id: &Name) -> Option<&'a PortSet> {
+        let edits = &self.plane.delta.regrouped;
+        match edits.binary_search_by_key(&(switch, id), |edit| (edit.switch, &edit.id)) {
+            Ok(place) if self.side == Side::Before => edits[place].before.as_ref(),
+            _ => self.plane.tables[switch.index()].groups.get(id),
+        }
+    }
+
+    /// What a port faces, if anything. `None` if it is down, at either end.
+    #[inline]
+    pub fn faces_if_live(self, switch: SwitchId, port: &str) -> Option<Option<&'a Port>> {
+        if self.config(switch).down.contains(port) {
+            return None;
+        }
+        match self.network.switch(switch).ports.get(port) {
+            Some(Port::Link { peer, peer_port }) if self.config(*peer).down.contains(peer_port) => {
+                None
+            }
+            faces => Some(faces),
+        }
     }
 }

@@ -43,6 +43,8 @@ pub(crate) struct Routes {
     /// The most rules that a leaf may have.
     most_few: usize,
     rule_count: usize,
+    /// The last answer of [`Self::class_over`], which one step asks several times.
+    last_found: std::cell::Cell<Option<(Dest, (ClassId, TrunkId))>>,
 }
 
 impl Routes {
@@ -52,8 +54,8 @@ impl Routes {
         prefixes.sort_unstable_by_key(|&(dest, _)| dest);
         let rule_count = prefixes.iter().map(|(_, rules)| rules.len()).sum();
         let leaves = Leaves::from_sorted(std::iter::empty(), block_slots);
-        let mut routes =
-            Self { trunks: Slab::default(), order: BTreeMap::new(), leaves, most_few, rule_count };
+        let (trunks, order, last_found) = Default::default();
+        let mut routes = Self { trunks, order, leaves, most_few, rule_count, last_found };
         (0..vrf_slots as u32).for_each(|vrf| routes.add_vrf(VrfId(vrf)));
 
         let mut rest = prefixes.into_iter().peekable();
@@ -151,10 +153,15 @@ impl Routes {
 
     /// The class of the longest prefix that holds the whole of this one, and the longest such trunk.
     pub fn class_over(&self, dest: Dest) -> (ClassId, TrunkId) {
+        if let Some((_, found)) = self.last_found.get().filter(|&(last, _)| last == dest) {
+            return found;
+        }
         let trunk = self.trunk_over(dest);
         let leaf = self.trunks[trunk].inner.then(|| self.leaves.holding(dest.first())).flatten();
         let leaf = leaf.filter(|&leaf| self.leaves.get(leaf).dest.contains(dest));
-        (leaf.map_or(ClassId::Trunk(trunk), ClassId::Leaf), trunk)
+        let found = (leaf.map_or(ClassId::Trunk(trunk), ClassId::Leaf), trunk);
+        self.last_found.set(Some((dest, found)));
+        found
     }
 
     /// The first address at or after `from` that belongs to the trunk's own class.
@@ -232,11 +239,14 @@ impl Routes {
     fn add_class(&mut self, dest: Dest, around: ClassId, over: TrunkId) -> ClassId {
         let parent = if let ClassId::Leaf(leaf) = around { self.promote(leaf) } else { over };
         let was_inner = std::mem::replace(&mut self.trunks[parent].inner, true);
-        if was_inner && self.holds_another(dest) {
-            ClassId::Trunk(self.add_trunk(dest, Rules::default(), parent, true))
+        let (class, trunk) = if was_inner && self.holds_another(dest) {
+            let id = self.add_trunk(dest, Rules::default(), parent, true);
+            (ClassId::Trunk(id), id)
         } else {
-            ClassId::Leaf(self.leaves.insert(Leaf { dest, rules: Rules::default() }))
-        }
+            (ClassId::Leaf(self.leaves.insert(Leaf { dest, rules: Rules::default() })), parent)
+        };
+        self.last_found.set(Some((dest, (class, trunk))));
+        class
     }
 
     fn holds_another(&self, dest: Dest) -> bool {
@@ -246,6 +256,7 @@ impl Routes {
     }
 
     fn promote(&mut self, leaf: LeafId) -> TrunkId {
+        self.last_found.take();
         let Leaf { dest, rules } = self.leaves.remove(leaf);
         self.add_trunk(dest, rules, self.trunk_over(dest), false)
     }
@@ -271,6 +282,7 @@ impl Routes {
     /// trunks into leaves.
     pub fn settle(&mut self, dest: Dest) {
         let (class, over) = self.class_over(dest);
+        self.last_found.take();
         let (found, rules) = self.dest_and_rules(class);
         match class {
             _ if found != dest => {}

@@ -5,19 +5,21 @@ use std::sync::Arc;
 use foldhash::HashMap;
 
 use hopcheck_model::{
-    Action, Edit, Family, Filter, KeyRange, Match, Name, Op, Port, Prefix, Scope, Step, SwitchId,
-    Target, VrfId,
+    Action, Edit, Family, Filter, KeyRange, Match, Name, Op, Port, PortSet, Prefix, Scope, Step,
+    SwitchId, Target, VrfId,
 };
 
 use super::pool::pooled;
-use super::{ActionId, Actions, Config, Dest, FilterEdit, Plane, Rewrites, RouteEdit, Routes};
+use super::{
+    ActionId, Actions, Config, Dest, FilterEdit, GroupEdit, Plane, Rewrites, RouteEdit, Routes,
+};
 
 /// What a closed step made invalid.
 #[derive(Default)]
 pub(crate) struct Closed {
     /// These ids are free, or lead elsewhere than they did.
     pub stale_actions: Vec<ActionId>,
-    /// Their wiring or filters changed.
+    /// Their wiring, groups or filters changed.
     pub switches: Vec<SwitchId>,
 }
 
@@ -44,9 +46,6 @@ impl Plane {
         self.delta.refiltered = (0..self.tables.len() as u32).map(SwitchId).collect();
         self.delta.replugged = self.delta.refiltered.clone();
         self.delta.edited = true;
-        for (config, tables) in self.configs.after.iter_mut().zip(&self.tables) {
-            config.groups = Arc::new(tables.groups.clone());
-        }
         self.rebuild_configs();
         self.close(&mut Closed::default());
     }
@@ -88,7 +87,7 @@ impl Plane {
         let regrouped = delta
             .regrouped
             .drain(..)
-            .filter_map(|(switch, id)| self.actions.find(switch, &Action::Group(id)));
+            .filter_map(|edit| self.actions.find(edit.switch, &Action::Group(edit.id)));
         closed.stale_actions.extend(relinked.chain(regrouped.map(|(id, _)| id)));
         delta.everywhere = false;
         delta.does_more_than_deny = false;
@@ -98,6 +97,7 @@ impl Plane {
         for switch in &closed.switches {
             self.configs.before[switch.index()] = self.configs.after[switch.index()].clone();
         }
+        closed.switches.append(&mut delta.regrouped_in_vain);
         delta.replugged.clear();
         delta.filters.clear();
         delta.matches.clear();
@@ -145,14 +145,8 @@ impl Plane {
                 self.write_filter(switch, &filter.id, kept);
             }
             Op::DeleteFilter { id } => self.write_filter(switch, id, None),
-            Op::SetGroup { id, .. } | Op::DeleteGroup { id } => {
-                let tables = &mut self.tables[switch.index()];
-                let old = tables.groups.get(id).cloned();
-                tables.apply(op);
-                self.delta
-                    .regrouped
-                    .extend((old.as_ref() != tables.groups.get(id)).then(|| (switch, id.clone())));
-            }
+            Op::SetGroup { id, ports } => self.write_group(switch, id, Some(ports)),
+            Op::DeleteGroup { id } => self.write_group(switch, id, None),
             Op::SetPort { port, up } if *up == self.tables[switch.index()].down.contains(port) => {
                 self.tables[switch.index()].apply(op);
                 let faces = self.networks.after.switch(switch).ports.get(port);
@@ -167,6 +161,17 @@ impl Plane {
             Op::SetPort { .. } => {}
             Op::SetUnmodelled(rule) => self.write_unmodelled(switch, &rule.id, op),
             Op::DeleteUnmodelled { id } => self.write_unmodelled(switch, id, op),
+        }
+    }
+
+    fn write_group(&mut self, switch: SwitchId, id: &Name, new: Option<&PortSet>) {
+        let groups = &mut self.tables[switch.index()].groups;
+        let before = match new {
+            Some(ports) => groups.insert(id.clone(), ports.clone()),
+            None => groups.remove(id),
+        };
+        if before.as_ref() != new {
+            self.delta.regrouped.push(GroupEdit { switch, id: id.clone(), before });
         }
     }
 
@@ -261,9 +266,29 @@ impl Plane {
         let ids: Vec<Name> = self.tables[switch.index()].filters.keys().cloned().collect();
         ids.iter().for_each(|id| self.write_filter(switch, id, None));
         let tables = &mut self.tables[switch.index()];
-        self.delta.regrouped.extend(tables.groups.keys().map(|id| (switch, id.clone())));
+        let groups = std::mem::take(&mut tables.groups).into_iter();
+        let edits = groups.map(|(id, ports)| GroupEdit { switch, id, before: Some(ports) });
+        self.delta.regrouped.extend(edits);
         tables.apply(&Op::Clear);
         self.delta.remodelled |= self.unmodelled.remove(&switch);
+    }
+
+    /// Leaves out of the step the groups that no rule of the shard has, on either side. Every shard
+    /// gets every group, and most are for one route.
+    fn sift_groups(&mut self) {
+        let mut edits = std::mem::take(&mut self.delta.regrouped);
+        edits.sort_by(|a, b| (a.switch, &a.id).cmp(&(b.switch, &b.id)));
+        edits.dedup_by(|later, first| (later.switch, &later.id) == (first.switch, &first.id));
+        edits.retain(|&GroupEdit { switch, ref id, .. }| {
+            let action = Action::Group(id.clone());
+            let is_used = self.actions.find(switch, &action).is_some()
+                || self.rewrites.forwards_by_group()
+                || self.delta.refiltered.binary_search(&switch).is_ok()
+                || self.configs.after[switch.index()].has_filter_with(&action);
+            self.delta.regrouped_in_vain.extend((!is_used).then_some(switch));
+            is_used
+        });
+        self.delta.regrouped = edits;
     }
 
     /// Whether a group that changed is used by a filter, or by a route that the step didn't write.
@@ -274,17 +299,12 @@ impl Plane {
                 *written.entry(action).or_default() += 1;
             }
         }
-        self.delta.regrouped.iter().any(|(switch, id)| {
+        self.delta.regrouped.iter().any(|GroupEdit { switch, id, .. }| {
             let action = Action::Group(id.clone());
-            let config = &self.configs.after[switch.index()];
             self.actions
                 .find(*switch, &action)
                 .is_some_and(|(id, routes)| written.get(&id) != Some(&routes))
-                || config.filters_forward
-                    && config
-                        .acls()
-                        .flat_map(|acl| &acl.filters)
-                        .any(|filter| filter.action == action)
+                || self.configs.after[switch.index()].has_filter_with(&action)
         })
     }
 
@@ -333,18 +353,14 @@ impl Plane {
                 );
             }
         }
+        self.sift_groups();
         self.delta.relinked.clone_from(&rewired);
         self.delta.everywhere = self.delta.edited
             || !self.delta.replugged.is_empty()
             || !self.delta.regrouped.is_empty() && self.rewrites.forwards_by_group()
             || self.regrouping_reaches_further();
-        let mut regrouped = self.delta.regrouped.iter().map(|&(switch, _)| switch).collect();
-        sort_distinct(&mut regrouped);
-        for &switch in &regrouped {
-            self.configs.after[switch.index()].groups =
-                Arc::new(self.tables[switch.index()].groups.clone());
-        }
-        self.delta.replugged.extend(&regrouped);
+        let regrouped = self.delta.regrouped.iter().map(|edit| edit.switch);
+        self.delta.replugged.extend(regrouped.clone());
         rewired.extend(regrouped);
         sort_distinct(&mut self.delta.replugged);
         sort_distinct(&mut rewired);

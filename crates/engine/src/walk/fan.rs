@@ -6,8 +6,10 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use hopcheck_model::{Action, End, Name, Port, SwitchId};
+use hopcheck_model::{Action, End, Name, Port, PortSet, SwitchId};
+use smallvec::SmallVec;
 
+use super::ports::Ports;
 use super::spokes::Spokes;
 use crate::store::{ActionId, Closed, Door, View};
 
@@ -110,6 +112,7 @@ impl Short {
 
 pub(crate) struct Fans {
     spokes: Spokes,
+    ports: Ports,
     /// By action, for the switches that the open step doesn't rewire. Each holds its fan.
     of_route: Vec<FanId>,
     /// Likewise. Empty if the fan isn't known, or isn't short.
@@ -124,8 +127,8 @@ type ActionKey = (u64, Action, Option<Name>);
 
 impl Fans {
     pub fn new() -> Self {
-        let (of_route, shorts, of_action, action_count) = Default::default();
-        Self { spokes: Spokes::new(), of_route, shorts, of_action, action_count }
+        let (ports, of_route, shorts, of_action, action_count) = Default::default();
+        Self { spokes: Spokes::new(), ports, of_route, shorts, of_action, action_count }
     }
 
     /// Sorted and distinct.
@@ -243,9 +246,10 @@ impl Fans {
         action: &Action,
         barred: Option<&Name>,
     ) -> FanId {
-        let ports = view.live_ports(switch, action, barred);
-        let mut spokes: Vec<Spoke> =
-            ports.map(|(port, faces)| Spoke::of(view, switch, port, faces)).collect();
+        let named = view.ports_of(switch, action).into_iter().flat_map(PortSet::iter);
+        let allowed = named.filter(|&port| barred.is_none_or(|barred| barred != port));
+        let mut spokes: SmallVec<[Spoke; 16]> =
+            allowed.filter_map(|port| self.ports.spoke(view, switch, port)).collect();
         if spokes.is_empty() {
             return FanId::of(end_of(action));
         }

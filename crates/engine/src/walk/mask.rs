@@ -1,7 +1,7 @@
 //! A graph without the steps and endings that rest on switches whose tables are in doubt.
 
 use foldhash::HashMap;
-use hopcheck_model::{Action, End, Name, Port, SwitchId};
+use hopcheck_model::{End, Name, Port, SwitchId};
 
 use super::cycles::Components;
 use super::graph::Arrow;
@@ -90,14 +90,10 @@ impl<'a> Analysis<'a> {
     /// The headers whose action at a vertex names one of these ports, live or not.
     fn sent_to(&self, walker: &mut Walker, id: VertexId, ports: &[&Name]) -> Set {
         let vertex = self.graph.vertex(id);
-        let groups = &self.view.config(vertex.switch().expect("only a switch has ports")).groups;
+        let switch = vertex.switch().expect("only a switch has ports");
         let mut sent = Set::NONE;
         for (action, set) in walker.actions_at(self.view, self.class, vertex).0 {
-            let named = match action.forwarding() {
-                Action::Ports(named) => Some(named),
-                Action::Group(id) => groups.get(id),
-                _ => None,
-            };
+            let named = self.view.ports_of(switch, action.forwarding());
             if named.is_some_and(|named| {
                 named.iter().any(|name| ports.iter().any(|port| *port == name))
             }) {

@@ -24,6 +24,7 @@ mod guard;
 mod halves;
 mod mask;
 mod onward;
+mod ports;
 mod rewrite;
 mod spokes;
 mod trace;

@@ -4,7 +4,8 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 
 use foldhash::fast::RandomState;
-use hopcheck_model::SwitchId;
+use hopcheck_model::{End, SwitchId};
+use smallvec::SmallVec;
 
 use super::fan::{ENDS, FanId, Spoke, Target};
 use crate::store::{Door, Index};
@@ -41,7 +42,7 @@ impl Spokes {
             unusual: Vec::new(),
             unusual_places: Index::default(),
             spans: vec![Span::default(); ENDS.len()],
-            delivering: ENDS.map(|end| end == hopcheck_model::End::Delivered).into(),
+            delivering: ENDS.map(|end| end == End::Delivered).into(),
             holders: vec![0; ENDS.len()],
             ids: Index::default(),
             free: Vec::new(),
@@ -71,9 +72,9 @@ impl Spokes {
 
     /// Counts one more holder of the fan with these spokes, which are sorted and distinct.
     pub fn acquire(&mut self, spokes: &[Spoke]) -> FanId {
-        let codes: Vec<u32> = spokes.iter().map(|&spoke| self.code(spoke)).collect();
+        let codes: SmallVec<[u32; 64]> = spokes.iter().map(|&spoke| self.code(spoke)).collect();
         let hash = self.hasher.hash_one(&codes[..]);
-        let known = self.ids.find(hash, |id| self.codes[self.span(FanId(id))] == codes);
+        let known = self.ids.find(hash, |id| self.codes[self.span(FanId(id))] == codes[..]);
         let fan = known.map(FanId).unwrap_or_else(|| {
             let fan = self.vacant(codes.len());
             let span = self.span(fan);
