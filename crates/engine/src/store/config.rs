@@ -1,10 +1,10 @@
 //! All of a switch but its routes, in the form that walks use.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopcheck_model::{Filter, Name, PortSet, Stage, Switch, SwitchId, Tables};
+use hopcheck_model::{Action, Filter, Name, Stage, Switch, SwitchId, Tables};
 
 use super::doors::{Doors, Doorway};
 use super::{Acl, Dest, FilterEdit};
