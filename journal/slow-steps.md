@@ -1,5 +1,7 @@
 # Keeping slow steps from holding up quick ones
 
+The turns described here were later replaced by [dealing](dealing.md), where snapshots are built and measured too.
+
 ## The problem
 
 A narrow change costs one shard about 50 µs. A broad one costs every shard that it touches 10 to
