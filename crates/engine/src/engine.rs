@@ -125,6 +125,7 @@ impl Engine {
         Hits {
             edited_list: self.walker.sketcher.edited_lists(),
             absorbed_ports: self.walker.sketcher.absorbed,
+            freed_atom: self.walker.sketcher.freed_atoms(),
             part_of_a_table: self.walker.sketcher.table_parts(),
             kin_at_a_source: self.walker.sketcher.at_a_source,
             ..self.walker.hits

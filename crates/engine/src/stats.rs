@@ -68,6 +68,8 @@ audited_as_kin,
 audited_by_lead,
 /// An audit cut a class in two, since the whole took too much symbolic work.
 audited_in_halves,
+/// The atom of a filter that had gone was freed.
+freed_atom,
 /// Only filters deliver a class, and an audit took the rest of it as unwanted.
 audited_where_filters_deliver,
 /// A sketch stood for leaves whose own routes the step changed just as it did the sketch's.

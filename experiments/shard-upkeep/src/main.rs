@@ -2,7 +2,7 @@
 //!
 //! ```sh
 //! shard-upkeep FOLDER cut SHAPE SCALE SEED SECONDS    # writes 15 shards and their waves
-//! shard-upkeep FOLDER SHARD... [audit] [apply | narrow | judge] [audit-after] [STEPS]s
+//! shard-upkeep FOLDER SHARD... [audit] [apply | narrow | judge] [audit-after] [STEPS]s [CACHE_ITEMS]c
 //! ```
 //!
 //! `narrow` only applies the broad steps. Times are each thread's processor time.
@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use clap::ValueEnum;
 use cut::Record;
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Engine, Settings};
 use hopcheck_model::{Network, Op, Step};
 use hopcheck_workload::{Shape, Spec};
 use rayon::prelude::*;
@@ -80,6 +80,9 @@ fn main() {
 fn shard_run(folder: &Path, shard: u64, network: Arc<Network>, words: &[String]) -> isize {
     let has = |word: &str| words.iter().any(|it| it == word);
     let most = words.iter().find_map(|word| word.strip_suffix('s')?.parse().ok());
+    let mut settings = Settings::default();
+    let cache_items = words.iter().find_map(|word| word.strip_suffix('c')?.parse().ok());
+    settings.cache_items = cache_items.unwrap_or(settings.cache_items);
     let mut file = BufReader::new(File::open(folder.join(shard.to_string())).unwrap());
     let mut records = std::iter::from_fn(|| {
         let mut length = [0; 4];
@@ -91,7 +94,7 @@ fn shard_run(folder: &Path, shard: u64, network: Arc<Network>, words: &[String])
     let Some(Record::Range(range)) = records.next() else { panic!("not a shard") };
     let (start, empty) = (now_ms(), LIVE.get());
     let live = || (LIVE.get() - empty) >> 20;
-    let mut engine = Engine::new(network, range.into());
+    let mut engine = Engine::with_settings(network, range.into(), settings);
     loop {
         match records.next().unwrap() {
             Record::Routes(actions, rows) => {

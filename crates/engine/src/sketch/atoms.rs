@@ -7,14 +7,16 @@
 //!
 //! Every header gives each variable a value, so a formula that nothing satisfies has no header.
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Filter, Match};
+use smallvec::SmallVec;
 
 use crate::sets::{Bdd, Level, Set};
-use crate::store::Dest;
+use crate::store::{Dest, Index, Slab};
 use crate::walk::Class;
 
 /// The header is inside the fence.
@@ -45,10 +47,22 @@ impl Hash for ByMatch {
     }
 }
 
+#[derive(Default)]
 struct Atom {
-    filter: Arc<Filter>,
+    /// The filter, followed by those taken from it. Empty once it is freed.
+    key: SmallVec<[ByMatch; 2]>,
     /// The variable that it shares, once a list has needed one.
     level: Option<Level>,
+    /// The last round of the sweep in which it was seen.
+    mark: u8,
+    /// Whether some variable stands for it and others, which may outlive it.
+    has_company: bool,
+}
+
+impl Atom {
+    fn matching(&self) -> &Match {
+        &self.key[0].0.matching
+    }
 }
 
 /// The headers for which a formula may hold.
@@ -82,15 +96,16 @@ impl Leads {
 
 #[derive(Default)]
 pub(super) struct Atoms {
-    atoms: Vec<Atom>,
-    /// By the filter, followed by those taken from it.
-    ids: HashMap<Box<[ByMatch]>, AtomId>,
-    /// By variable, from the first. Its meaning never changes, even once its atoms have moved on.
-    members: Vec<Box<[AtomId]>>,
+    atoms: Slab<Atom>,
+    /// By key.
+    ids: Index,
+    /// By variable, from the first. Its meaning lasts until it is freed, even once its atoms have moved on.
+    members: Slab<SmallVec<[AtomId; 4]>>,
     /// The variables that stand for exactly these atoms, sorted, whatever else they share.
     unions: HashMap<Box<[AtomId]>, Level>,
     /// Rises whenever atoms leave a variable for finer ones, if one of them leaves `dst` open.
     pub wide_splits: u32,
+    round: u8,
 }
 
 impl Atoms {
@@ -102,21 +117,53 @@ impl Atoms {
         self.members.len()
     }
 
+    /// One more than the highest atom.
+    pub fn bound(&self) -> AtomId {
+        self.atoms.bound() as AtomId
+    }
+
     pub fn intern(&mut self, key: &[ByMatch]) -> AtomId {
-        self.ids.get(key).copied().unwrap_or_else(|| {
-            self.atoms.push(Atom { filter: key[0].0.clone(), level: None });
-            self.ids.insert(key.into(), self.atoms.len() as AtomId - 1);
-            self.atoms.len() as AtomId - 1
-        })
+        let hash = FixedState::default().hash_one(key);
+        let atom =
+            self.ids.find(hash, |atom| self.atoms[atom].key[..] == *key).unwrap_or_else(|| {
+                let atom = self.atoms.insert(Atom { key: key.into(), ..Atom::default() });
+                self.ids.insert(hash, atom);
+                atom
+            });
+        self.mark(atom);
+        atom
+    }
+
+    pub fn unmark_all(&mut self) {
+        self.round = self.round.wrapping_add(1);
+    }
+
+    pub fn mark(&mut self, atom: AtomId) {
+        self.atoms[atom].mark = self.round;
+    }
+
+    /// Frees its variables with it, and says whether it did.
+    pub fn free_if_unmarked(&mut self, atom: AtomId) -> bool {
+        let Atom { ref key, mark, has_company, .. } = self.atoms[atom];
+        if key.is_empty() || mark == self.round || has_company {
+            return false;
+        }
+        let Atom { key, level, .. } = self.atoms.remove(atom);
+        self.ids.remove(FixedState::default().hash_one(&key[..]), atom);
+        for level in level.into_iter().chain(self.unions.remove(&[atom][..])) {
+            self.members.remove(FIRST_LEVEL - level);
+        }
+        true
     }
 
     fn fresh(&mut self, atoms: &[AtomId]) -> Level {
-        self.members.push(atoms.into());
-        FIRST_LEVEL - (self.members.len() as Level - 1)
+        atoms.iter().for_each(|&atom| self.atoms[atom].has_company |= atoms.len() > 1);
+        FIRST_LEVEL - self.members.insert(atoms.into())
     }
 
     fn members(&self, level: Level) -> &[AtomId] {
-        self.members.get((FIRST_LEVEL - level) as usize).map_or(&[], |members| members)
+        let number = FIRST_LEVEL - level;
+        if (number as usize) < self.members.bound() { &self.members[number] } else { &[] }
     }
 
     /// A variable for just these atoms, which must be sorted.
@@ -130,7 +177,7 @@ impl Atoms {
 
     /// Of an atom that has been given to [`Self::share`].
     pub fn level(&self, atom: AtomId) -> Level {
-        self.atoms[atom as usize].level.expect("the atom has a variable")
+        self.atoms[atom].level.expect("the atom has a variable")
     }
 
     /// Whether this is still the variable that its atoms share.
@@ -141,7 +188,7 @@ impl Atoms {
     /// Refines the shared variables until these atoms, sorted and distinct, are a union of them.
     pub fn share(&mut self, atoms: &[AtomId]) {
         let mut by_level: Vec<_> =
-            atoms.iter().map(|&atom| (self.atoms[atom as usize].level, atom)).collect();
+            atoms.iter().map(|&atom| (self.atoms[atom].level, atom)).collect();
         by_level.sort_unstable();
         for together in by_level.chunk_by(|a, b| a.0 == b.0) {
             let known = together[0].0.map_or(&[][..], |level| self.members(level));
@@ -151,13 +198,12 @@ impl Atoms {
             let inside: Vec<AtomId> = together.iter().map(|&(_, atom)| atom).collect();
             let outside: Vec<AtomId> =
                 known.iter().copied().filter(|atom| inside.binary_search(atom).is_err()).collect();
-            let is_wide = |&atom: &AtomId| {
-                self.atoms[atom as usize].filter.matching.dst.is_none_or(|dst| dst.mask == 0)
-            };
+            let is_wide =
+                |&atom: &AtomId| self.atoms[atom].matching().dst.is_none_or(|dst| dst.mask == 0);
             self.wide_splits += u32::from(known.iter().any(is_wide));
             for part in [inside, outside].iter().filter(|part| !part.is_empty()) {
                 let level = Some(self.fresh(part));
-                part.iter().for_each(|&atom| self.atoms[atom as usize].level = level);
+                part.iter().for_each(|&atom| self.atoms[atom].level = level);
             }
         }
     }
@@ -172,7 +218,7 @@ impl Atoms {
         longer_than: Option<u8>,
     ) -> Leads {
         let is_specific = |&atom: &AtomId| {
-            let dst = self.atoms[atom as usize].filter.matching.dst;
+            let dst = self.atoms[atom].matching().dst;
             longer_than.is_none() || dst.map(|dst| dst.enclosing().length()) > longer_than
         };
         let (mut leads, mut seen, mut blamed) =
@@ -195,11 +241,9 @@ impl Atoms {
             if !is_lead {
                 open.push(high);
             } else if !high.is_empty() && blamed.insert(level) {
-                leads.matches.extend(
-                    self.members(level)
-                        .iter()
-                        .map(|&atom| self.atoms[atom as usize].filter.matching),
-                );
+                leads
+                    .matches
+                    .extend(self.members(level).iter().map(|&atom| *self.atoms[atom].matching()));
                 leads.matches.extend(if level == FENCED { fence } else { &[] });
                 leads.fenced |= level == FENCED;
             }

@@ -12,6 +12,7 @@ use super::glance::Glance;
 use super::outline::{
     Fenced, Outline, Quick, Role, add_filters, is_blunt, names, sorted, takes_all,
 };
+use super::sweep::Sweep;
 use crate::sets::{Bdd, Set};
 use crate::store::{Acl, Dest, Origin, Plane, steers};
 use crate::walk::Class;
@@ -70,6 +71,9 @@ pub(super) struct Labels {
     pub edited_lists: u64,
     /// For [`Hits::part_of_a_table`](crate::Hits).
     pub table_parts: u64,
+    /// For [`Hits::freed_atom`](crate::Hits).
+    pub freed_atoms: u64,
+    pub sweep: Sweep,
     /// A list with more filters than this that neither permit nor deny is a *table*.
     most_steering: usize,
 }
@@ -78,6 +82,7 @@ impl Labels {
     /// Forgets all lists and variables.
     pub fn restart(&mut self, fence: Vec<Match>) {
         (self.fence, self.atoms, self.outlines) = (fence, Atoms::default(), HashMap::default());
+        self.sweep = Sweep::Fresh;
     }
 
     /// Call it between steps. Sketches give up on a table's short prefixes, whose classes are then
@@ -119,6 +124,14 @@ impl Labels {
 
     pub fn forget_list(&mut self, serial: u64) {
         self.outlines.remove(&serial);
+    }
+
+    pub fn mark_atoms(&mut self, acl: &Acl) {
+        for role in self.outlines.get(&acl.serial).into_iter().flat_map(|outline| &outline.roles) {
+            if let Role::Fenced(atom) | Role::Shared(atom) | Role::Alone(atom, ..) = *role {
+                self.atoms.mark(atom);
+            }
+        }
     }
 
     /// A table is never outlined whole. Its short prefixes would be new atoms after every edit.

@@ -30,6 +30,7 @@ mod outline;
 mod step;
 mod survey;
 mod suspect;
+mod sweep;
 mod upstream;
 mod wanted;
 
@@ -134,6 +135,10 @@ impl Sketcher {
 
     pub fn edited_lists(&self) -> u64 {
         self.labels.edited_lists
+    }
+
+    pub fn freed_atoms(&self) -> u64 {
+        self.labels.freed_atoms
     }
 
     pub fn table_parts(&self) -> u64 {

@@ -126,9 +126,10 @@ impl Sketcher {
             return;
         }
         self.make_room(plane);
-        // Deleted filters leave atoms behind, and lists built entry by entry have too many variables.
+        // Lists built entry by entry have too many variables, and atoms that shared one are never freed.
         let atoms = &self.labels.atoms;
-        let added = atoms.atom_count() + atoms.variable_count() - self.learnt.0 - self.learnt.1;
+        let added = (atoms.atom_count() + atoms.variable_count())
+            .saturating_sub(self.learnt.0 + self.learnt.1);
         if added > self.learnt.0 + plane.settings.cache_items / 4 {
             self.relearn(plane, digests);
         }
@@ -171,6 +172,9 @@ impl Sketcher {
             gone.for_each(|old| self.labels.forget_list(old.serial));
             self.flags[switch.index()] = standing_flags(after);
             self.glances.forget(switch);
+        }
+        if !plane.delta.refiltered.is_empty() {
+            self.labels.sweep_a_little(plane);
         }
         self.step = Disturbance::default();
     }

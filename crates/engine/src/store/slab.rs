@@ -23,6 +23,10 @@ impl<T: Default> Slab<T> {
         std::mem::take(&mut self.values[id as usize])
     }
 
+    pub fn len(&self) -> usize {
+        self.values.len() - self.free.len()
+    }
+
     /// One more than the highest id ever given out.
     pub fn bound(&self) -> usize {
         self.values.len()
