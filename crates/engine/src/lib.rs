@@ -29,6 +29,7 @@ mod settings;
 mod sketch;
 mod stats;
 mod store;
+mod together;
 mod walk;
 
 pub use audit::Audit;

@@ -1,7 +1,8 @@
 //! Rounds for a large part, filled one change at a time.
 
-use crate::Round;
 use crate::trial::Trial;
+use crate::{Round, envelope};
+use foldhash::HashSet;
 
 /// A change joins a round only if every subset of the members that overlap it has been tried, so it
 /// may overlap this many.
@@ -11,8 +12,21 @@ const MOST_OVERLAPS: usize = 7;
 pub fn fill_rounds(trial: &mut Trial, part: &[usize]) -> Option<Vec<Round>> {
     trial.set(part, |_| false);
     let (mut rounds, mut left) = (Vec::new(), part.to_vec());
+    // The envelope costs a judgement for each change left, so it is tried less often while it fails.
+    let (mut next_try, mut pause) = (0, 1);
     while !left.is_empty() {
         let mut round = Round::new();
+        if rounds.len() >= next_try && left.len() > MOST_OVERLAPS + 1 {
+            round = envelope::start_round(trial, &left);
+            if round.len() > MOST_OVERLAPS + 1 {
+                let members: HashSet<usize> = round.iter().copied().collect();
+                left.retain(|change| !members.contains(change));
+                pause = 1;
+            } else {
+                round.clear();
+                (next_try, pause) = (rounds.len() + pause, pause + pause.div_ceil(2));
+            }
+        }
         left.retain(|&change| !joins(trial, &mut round, change));
         if round.is_empty() {
             return None;

@@ -4,6 +4,7 @@
 //! parts that can be planned apart and run side by side. Small parts get the fewest rounds there
 //! are, and large ones are packed greedily.
 
+mod envelope;
 mod exact;
 mod greedy;
 mod relations;

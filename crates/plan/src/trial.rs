@@ -1,8 +1,9 @@
 //! Moves an engine between the states that subsets of the changes make.
 
 use crate::relations::Relations;
+use foldhash::HashSet;
 use hopcheck_engine::Engine;
-use hopcheck_model::{Change, Judgement, Step};
+use hopcheck_model::{Change, Judgement, Step, SwitchId};
 
 pub fn passes(judgement: &Judgement) -> bool {
     judgement.is_safe() || judgement.is_expected()
@@ -72,6 +73,26 @@ impl<'a> Trial<'a> {
         let judgement = self.engine.judge(&self.steps[change]);
         self.engine.apply(&undo);
         judgement
+    }
+
+    pub fn switch_of(&self, change: usize) -> SwitchId {
+        self.steps[change].changes[0].switch
+    }
+
+    /// It stays the same across the judging of a change that is idle.
+    pub fn stirs(&self) -> Option<u64> {
+        self.engine.stirs()
+    }
+
+    /// The switches whose changes keep the others from being safe in any order, as far as is known.
+    pub fn left_out(
+        &mut self,
+        round: &[usize],
+        stirring: &HashSet<SwitchId>,
+    ) -> Option<HashSet<SwitchId>> {
+        let changes = round.iter().map(|&change| self.steps[change].changes[0].clone());
+        self.engine
+            .left_out_of_round(&Step { changes: changes.collect(), ..Step::default() }, stirring)
     }
 
     pub fn passes(&mut self, change: usize) -> bool {

@@ -29,6 +29,7 @@ mod rewrite;
 mod spokes;
 mod trace;
 mod tunnel;
+mod union;
 mod witness;
 
 use hopcheck_model::Stage;

@@ -1,0 +1,115 @@
+//! Shows that many route changes are safe in any order, without trying their subsets.
+//!
+//! Each change passes alone, and no class has two of them on one switch. Any state between has only
+//! arcs of the *envelope*, where every changed switch has both its old and its new action. For each
+//! class, a change may stay if its switch is on no cycle of the envelope, and one of these holds:
+//!
+//! - It is *idle*: alone, it leaves its switch's states with the same ends. By induction from the
+//!   envelope's far end, every state then has the same ends whichever idle changes are applied.
+//! - Its switch is a *source*, which no link leads to in the envelope, and the new action leads to
+//!   no loss and no cycle. Then only the switch's own entries can have a new finding, and all that
+//!   lies downstream keeps its ends, so they have just what they have when the change is alone.
+//!
+//! An idle change may still move the losses of a header that isn't wanted, and a source could make
+//! it wanted. So a class has no sources if one of its idle changes leads to a loss.
+//!
+//! Leaving a change out only takes arcs away, so it can't spoil the argument for the others.
+
+use foldhash::HashSet;
+use hopcheck_model::{Step, SwitchId};
+
+use crate::Engine;
+use crate::judge::{areas, changed_switches};
+use crate::store::{Door, Plane, Sided};
+use crate::walk::{Class, Graph, Vertex, Walker, entry_doors};
+
+/// Visits to switches, over all classes. They take some seconds.
+const MOST_WORK: usize = 10_000_000;
+
+impl Engine {
+    /// `step` has the changes, and `stirring` the switches of those that aren't idle. Returns the
+    /// switches whose changes must be left out, or `None` if nothing can be shown.
+    pub fn left_out_of_round(
+        &mut self,
+        step: &Step,
+        stirring: &HashSet<SwitchId>,
+    ) -> Option<HashSet<SwitchId>> {
+        let is_plain = step.ops().all(|(_, op)| op.route().is_some() && op.rewrite().is_none());
+        if !is_plain || self.has_rewrites() || !self.plane.intents.is_empty() {
+            return None;
+        }
+        let undo = self.inverse(step);
+        let left_out = self.across(step, |plane, walker| {
+            let (starts, switches) = (starts(plane), plane.network().switch_slots());
+            let areas = areas(plane);
+            let classes = || areas.iter().flat_map(|area| area.classes(plane));
+            if classes().nth(MOST_WORK / switches.max(1)).is_some() {
+                return None;
+            }
+            let mut left_out = HashSet::default();
+            classes()
+                .try_for_each(|class| sift(walker, &class, &starts, stirring, &mut left_out))?;
+            Some(left_out)
+        });
+        self.apply(&undo);
+        left_out
+    }
+}
+
+fn starts(plane: &Plane) -> Vec<Vertex> {
+    let all = (0..plane.network().switch_slots() as u32).map(SwitchId);
+    let switches = all.filter(|&switch| plane.network().has_switch(switch));
+    let mut entries = Vec::new();
+    switches.clone().for_each(|switch| entry_doors(plane, switch, &mut entries));
+    let doors = entries.into_iter().filter_map(|(_, doors)| doors.after);
+    doors.chain(switches.map(|switch| Door { switch, index: 0 })).map(Vertex::Door).collect()
+}
+
+fn sift(
+    walker: &mut Walker,
+    class: &Class,
+    starts: &[Vertex],
+    stirring: &HashSet<SwitchId>,
+    left_out: &mut HashSet<SwitchId>,
+) -> Option<()> {
+    let changed = changed_switches(class);
+    if changed.len() < 2 {
+        return Some(());
+    }
+    walker.tidy(&class.plane.settings);
+    walker.bdd.allow(class.plane.settings.work_limit);
+    let roots = || starts.iter().copied().chain(changed.iter().map(|&it| Vertex::Routes(it)));
+    let Sided { before, after } =
+        Sided::from_fn(|side| Graph::explore(walker, class.plane.view(side), class, roots()));
+    if walker.bdd.exhausted() {
+        return None;
+    }
+    let envelope = before.laid_over(&after, true);
+    let (heights, old_heights) = (envelope.heights(), before.laid_over(&after, false).heights());
+    let fans = (0..envelope.len()).filter(|&id| matches!(envelope.vertex(id), Vertex::Fan(_)));
+    let arrivals = fans.flat_map(|id| envelope.arcs(id));
+    let led_to: HashSet<_> =
+        arrivals.filter_map(|arc| envelope.vertex(arc.to()).switch()).collect();
+    let losses = after.endings().iter().filter(|ending| ending.end.is_lost());
+    let loses: HashSet<_> = losses.map(|ending| ending.vertex).collect();
+    let faulty = envelope.leads_to_faults();
+    let is_idle = |switch: &SwitchId| !stirring.contains(switch);
+    let is_faulty = |&switch: &SwitchId| faulty[before.id(Vertex::Routes(switch))];
+    let admits_sources = !changed.iter().any(|switch| is_idle(switch) && is_faulty(switch));
+    for switch in changed {
+        let (id, new) = (before.id(Vertex::Routes(switch)), after.id(Vertex::Routes(switch)));
+        let mut onward = after.arcs(new).iter().map(|arc| envelope.id(after.vertex(arc.to())));
+        // No old arc rises, so a switch whose new ones all fall is on no cycle of those that stay.
+        let (old_height, on_old_cycle) = old_heights[id];
+        let falls = !on_old_cycle && onward.clone().all(|to| old_heights[to].0 < old_height);
+        let is_calm = is_idle(&switch)
+            || admits_sources
+                && !led_to.contains(&switch)
+                && !loses.contains(&new)
+                && !onward.any(|to| faulty[to]);
+        if !is_calm || heights[id].1 && !falls {
+            left_out.insert(switch);
+        }
+    }
+    Some(())
+}
