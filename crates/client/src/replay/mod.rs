@@ -4,6 +4,7 @@
 //! One [`Replay`] is meant for one single-threaded runtime. For more, give each a [`Share`] of the
 //! switches and the same start.
 
+mod insist;
 mod pacer;
 mod trace;
 
@@ -18,6 +19,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::insist::Insister;
 use self::pacer::{Pacer, Switch};
 pub use self::trace::{NoTime, Share, Trace};
 use crate::{Client, Error, Event, Session, SessionOptions};
@@ -39,6 +41,8 @@ pub struct ReplayOptions {
     pub if_safe: bool,
     /// With `if_safe`, only one switch in this many is gated.
     pub gate_one_in: std::num::NonZeroUsize,
+    /// Send a line that the gate turns down as unsafe again, with an `expect` for what it found.
+    pub insist: bool,
 }
 
 impl Default for ReplayOptions {
@@ -49,6 +53,7 @@ impl Default for ReplayOptions {
             most_lone_reports: u64::MAX,
             if_safe: false,
             gate_one_in: std::num::NonZeroUsize::MIN,
+            insist: false,
         }
     }
 }
@@ -164,6 +169,7 @@ impl Replay {
             unanswered: self.trace.lines.len(),
             held: HashSet::default(),
         };
+        let mut insister = self.options.insist.then(|| Insister::new(&self.trace.lines));
         let stop = StopOnDrop(Arc::default());
         let pacer = Pacer {
             switches: self.switches,
@@ -182,7 +188,11 @@ impl Replay {
                 biased;
                 1.. = self.events.recv_many(&mut batch, 4096) => for (instant, event) in batch.drain(..) {
                     let now_us = clock.at_us(instant).max(0) as u64;
-                    if let Some((id, verdict)) = tally.handle(event, now_us) {
+                    let event = match &mut insister {
+                        Some(insister) => insister.handle(event, now_us, &sessions),
+                        None => Some(event),
+                    };
+                    if let Some((id, verdict)) = event.and_then(|it| tally.handle(it, now_us)) {
                         report(id, verdict)?;
                     }
                 },
@@ -223,7 +233,8 @@ impl Tally {
                 let (id, at_us, acked_us) = self.lines[id as usize];
                 let is_recorded = verdict.position.is_some() && !verdict.leaves_gap();
                 verdict.acked_us = acked_us.or(is_recorded.then_some(now_us));
-                (verdict.at_us, verdict.answered_us) = (Some(at_us), Some(now_us));
+                verdict.at_us = Some(at_us);
+                verdict.answered_us.get_or_insert(now_us);
                 return Some((id, verdict));
             }
         }

@@ -62,7 +62,10 @@ impl Answer {
     /// Whether it has the result and kinds of the event's label.
     pub fn agrees_with(&self, event: &Event) -> bool {
         let result = if event.kinds.is_empty() { Outcome::Safe } else { Outcome::Unsafe };
-        self.result == result && self.kinds() == event.kinds
+        let slipped_through = |it: &Verdict| it.recorded == Some(true) && !it.expected;
+        self.result == result
+            && self.kinds() == event.kinds
+            && !self.verdict.as_deref().is_some_and(slipped_through)
     }
 }
 

@@ -47,7 +47,8 @@ pub struct Args {
     /// root and nftables, and runs everything in a network namespace of its own
     #[arg(long, value_enum, conflicts_with_all = ["server", "kill", "pause"], value_name = "NODE")]
     cut_off: Option<Victim>,
-    /// Send the wave through the gate. It then has no unsafe changes
+    /// Send the wave through the gate. An unsafe change must be turned down, and is then sent again
+    /// with `expect`
     #[arg(long, conflicts_with = "timed")]
     if_safe: bool,
     /// With --if-safe, gate the changes of only one switch in this many

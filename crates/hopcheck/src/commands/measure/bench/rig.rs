@@ -150,10 +150,9 @@ impl<'a> Rig<'a> {
         printer: &mut Printer,
     ) -> anyhow::Result<(WaveReport, Checked)> {
         let args = self.args;
-        let faults = if args.if_safe { 0.0 } else { scenario.faults };
         let events = {
             let _spinner = progress::spinner("making the wave");
-            self.wave.run(&Scenario { faults, ..scenario.clone() })
+            self.wave.run(scenario)
         };
         let span = Duration::from_secs_f64(scenario.seconds);
         let (beside, begin) = self.prepare_background(span)?;
@@ -228,6 +227,7 @@ impl<'a> Rig<'a> {
             target: self.target.clone(),
             options: ReplayOptions {
                 if_safe: self.args.if_safe,
+                insist: self.args.if_safe,
                 gate_one_in: self.args.gate_one_in,
                 ..Default::default()
             },
