@@ -1,23 +1,55 @@
-//! Whether the paths that a step alters run through given switches.
+//! What the gate asks of a step: which destinations it bears on, and whether the paths that it
+//! alters run through given switches.
 
-use hopcheck_model::{Step, SwitchId};
+use hopcheck_model::{Judgement, KeyRange, Match, Op, Scope, Step, SwitchId};
 
-use crate::Engine;
-use crate::judge::{areas, changed_pairs, changed_switches};
+use crate::hurry::Pace;
+use crate::judge::{Area, areas, changed_pairs, changed_switches, judge};
 use crate::sets::Set;
 use crate::store::{Plane, Side};
 use crate::walk::{Class, Graph, Walker};
+use crate::{Engine, Spread};
 
 /// A step that touches more classes than this is taken to meet any switch, as it nearly always does.
 const MOST_CLASSES: usize = 512;
 
 impl Engine {
-    /// Applies the step, and names one of `switches` (which are sorted) that an affected header
-    /// visits from a changed state, before the step or after it.
-    pub fn apply_and_meet(&mut self, step: &Step, switches: &[SwitchId]) -> Option<SwitchId> {
+    /// Holds every destination in the scope that the step may bear on, whatever other switches'
+    /// tables are. Ask before applying it.
+    pub fn reach(&self, step: &Step) -> Vec<KeyRange> {
+        let undo = self.inverse(step);
+        if self.spread(step, &undo) != Spread::Rules {
+            return self.scope().ranges().to_vec();
+        }
+        let matches = step.ops().chain(undo.ops()).filter_map(|(_, op)| match op {
+            Op::SetFilter(filter) => Some(filter.matching),
+            Op::SetUnmodelled(rule) => Some(rule.matching),
+            _ => op.route().map(|(vrf, dst)| Match::route(vrf, dst)),
+        });
+        let matches: Vec<Match> = matches.collect();
+        let dests = matches.iter().flat_map(|it| Area::of(&self.plane, it)).map(|area| area.dest);
+        dests.flat_map(|dest| self.scope().within(KeyRange::of(dest.vrf, dest.prefix))).collect()
+    }
+
+    /// Applies the step, and judges it at least for `scope`, which is the engine's by default or a
+    /// part of it. If it passes, also names one of `switches` (which are sorted)
+    /// that an affected header visits from a changed state, before the step or after it.
+    pub fn judge_and_meet(
+        &mut self,
+        step: &Step,
+        scope: Option<&Scope>,
+        switches: &[SwitchId],
+    ) -> (Judgement, Option<SwitchId>) {
         let own =
             step.changes.iter().map(|it| it.switch).find(|it| switches.binary_search(it).is_ok());
-        self.across(step, |plane, walker| own.or_else(|| meet(plane, walker, switches)))
+        let rewrites = self.has_rewrites() || step.ops().any(|(_, op)| op.rewrite().is_some());
+        self.across_within(step, scope.filter(|_| !rewrites), |plane, walker| {
+            let judgement = judge(plane, walker, step);
+            let matters = !switches.is_empty()
+                && (judgement.is_safe() || judgement.is_expected())
+                && walker.sketcher.pace != Pace::Left;
+            (judgement, matters.then(|| own.or_else(|| meet(plane, walker, switches))).flatten())
+        })
     }
 }
 

@@ -254,6 +254,11 @@ impl<T> Sequencer<T> {
         self.holds.placed(switch)
     }
 
+    /// The last of the switch's `seq`s up to which all have come, with or without a position.
+    pub fn received_seq(&self, switch: SwitchId) -> Seq {
+        self.holds.received(switch)
+    }
+
     /// What a change waits for, if `seq` or `after` holds it back. Waiting for the time of a change
     /// to come doesn't count, since that ends by itself.
     pub fn waits_for(&self, switch: SwitchId, seq: Seq) -> Option<Wait> {

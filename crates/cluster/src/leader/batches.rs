@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use hopcheck_ledger::{Base, Batch, Entry, Placed};
-use hopcheck_model::Position;
+use hopcheck_model::{Judgement, Position};
 
 use super::window::Waiters;
 use super::{Leader, Output, verdicts};
@@ -79,12 +79,20 @@ impl Leader {
     }
 
     /// Takes in a step that the sequencer has just given the next position. Each waiter comes
-    /// with the index of its change in the step.
-    pub(super) fn place(&mut self, mut placed: Placed, waiters: Waiters) {
+    /// with the index of its change in the step. One that the gate has `judged` waits for no shard.
+    pub(super) fn place(
+        &mut self,
+        mut placed: Placed,
+        waiters: Waiters,
+        judged: Option<Judgement>,
+    ) {
         self.entangle(&mut placed.step);
         self.reviewer.handle_step(placed.position, &placed.step, placed.stamp);
         self.note_revealed(&placed.step);
-        self.route(&placed, waiters);
+        self.route(&placed, waiters, judged.is_some());
+        if let Some(found) = judged.filter(|it| *it != Judgement::default()) {
+            self.window.slot_mut(placed.position).judgement = Some(found.into());
+        }
         self.batches.open_steps += 1;
         self.batches.open_bytes += self.batches.encoded.len();
         if self.batches.open_steps >= FULL_STEPS || self.batches.open_bytes >= FULL_BYTES {
@@ -98,7 +106,7 @@ impl Leader {
             return;
         }
         for (index, placed) in std::mem::take(&mut self.batches.inherited).into_iter().enumerate() {
-            self.route(&placed, Waiters::new());
+            self.route(&placed, Waiters::new(), false);
             if (index + 1) % FULL_STEPS == 0 {
                 self.fleet.seal();
             }
@@ -135,11 +143,11 @@ impl Leader {
     }
 
     /// The one encoding made here serves the log, every feed and the window.
-    fn route(&mut self, placed: &Placed, waiters: Waiters) {
+    fn route(&mut self, placed: &Placed, waiters: Waiters, is_judged: bool) {
         let encoded = &mut self.batches.encoded;
         encoded.clear();
         postcard::to_io(placed, &mut *encoded).expect("a step is plain data");
-        let needs = self.fleet.route(placed, encoded) + 1;
+        let needs = self.fleet.route(placed, encoded, is_judged) + 1;
         self.window.push(placed, encoded, needs, waiters);
     }
 

@@ -1,7 +1,7 @@
 //! Takes changes from gateways and gives them positions, or finds that they already have one.
 
 use hopcheck_ledger::{Base, Placed};
-use hopcheck_model::{Change, Network, Op};
+use hopcheck_model::{Change, Network, Op, Verdict};
 use hopcheck_order::{Event, Refusal};
 use smallvec::smallvec;
 
@@ -55,10 +55,11 @@ impl Leader {
             }
             ToLeader::Barrier(ticket) => {
                 self.take_sequenced();
-                let own = self.sequencer.held().map(|(_, tag, _)| tag).filter(|it| it.link == link);
-                let mut held: Vec<_> = own.map(|tag| tag.ticket).collect();
-                held.extend(self.held_at_gate(link));
-                self.outbox.tell_gateway(link, ToGateway::Barrier { ticket, held });
+                if self.sequencer.held().any(|(_, tag, _)| tag.link == link) {
+                    self.answer_barrier_once_logged(Tag { link, ticket });
+                } else {
+                    self.answer_barrier(Tag { link, ticket });
+                }
             }
             ToLeader::Progress(reports) => {
                 let known = |it: &hopcheck_order::Progress| self.network.has_switch(it.switch);
@@ -67,14 +68,28 @@ impl Leader {
             }
             ToLeader::Gate(gate) => self.handle_gate(link, gate),
             ToLeader::Withdraw(tickets) => self.withdraw(link, Some(tickets)),
-            ToLeader::Malformed(switch, seq) => self.note_refused_report(switch, seq),
+            ToLeader::Malformed(ticket, switch, refusal) => {
+                self.refuse_report(Tag { link, ticket }, switch, *refusal);
+            }
+            ToLeader::IfSafe(changes) => {
+                for (ticket, attempt, change) in changes {
+                    self.handle_if_safe(Tag { link, ticket }, attempt, change);
+                }
+            }
         }
+    }
+
+    pub(super) fn answer_barrier(&mut self, Tag { link, ticket }: Tag) {
+        let own = self.sequencer.held().map(|(_, tag, _)| tag).filter(|it| it.link == link);
+        let mut held: Vec<_> = own.map(|tag| tag.ticket).collect();
+        held.extend(self.held_at_gate(link));
+        self.outbox.tell_gateway(link, ToGateway::Barrier { ticket, held });
     }
 
     /// Answers [`Output::LookUp`].
     pub fn handle_looked_up(&mut self, answers: Vec<(Tag, Answer)>) {
         self.looking_up -= answers.len();
-        answers.into_iter().for_each(|(tag, answer)| self.outbox.answer(tag, answer));
+        answers.into_iter().for_each(|(tag, answer)| self.answer_looked_up(tag, answer));
     }
 
     fn is_loading(&self) -> bool {
@@ -94,7 +109,7 @@ impl Leader {
         let problem = self.refusal_while_loading().or_else(|| stray(&change, &self.network));
         let (switch, seq) = (change.switch, change.seq);
         if let Some(problem) = problem {
-            self.outbox.answer(tag, Answer::Refused(problem.into()));
+            self.refuse_report(tag, switch, Verdict::refused(None, Some(seq), problem));
         } else if let Some(wait) = self.sequencer.handle_change(change, tag, self.now_us) {
             self.note_held_report(switch, seq);
             self.outbox.answer(tag, Answer::Held(wait.describe(&self.network)));
@@ -111,15 +126,13 @@ impl Leader {
                 Event::Placed { position, change, stamp, tag } => {
                     let mut step = hopcheck_model::Step::from(change);
                     step.expect = self.waived_for(&step);
+                    self.note_ungated(&step);
                     let step = step.into();
-                    self.place(Placed { position, step, stamp }, smallvec![(tag, 0)]);
+                    self.place(Placed { position, step, stamp }, smallvec![(tag, 0)], None);
                 }
-                Event::Repeat { change, tag } => look_ups.extend(self.repeat(tag, change)),
+                Event::Repeat { change, tag } => look_ups.extend(self.repeat(tag, change, true)),
                 Event::Refused { change, refusal, tag } => {
-                    if refusal != Refusal::Skipped {
-                        self.note_refused_report(change.switch, Some(change.seq));
-                    }
-                    self.refuse(tag, refusal);
+                    self.refuse_unordered(tag, &change, refusal)
                 }
             }
         }
@@ -138,11 +151,22 @@ impl Leader {
         }
     }
 
-    /// Joins a repeat to its original, or gives it back if only the ledger knows that.
-    pub(super) fn repeat(&mut self, tag: Tag, change: Change) -> Option<(Tag, Change)> {
+    /// Joins a repeat to its original, or gives it back if only the ledger knows that. Unlike a
+    /// gated change, a report is of something installed.
+    pub(super) fn repeat(
+        &mut self,
+        tag: Tag,
+        change: Change,
+        is_report: bool,
+    ) -> Option<(Tag, Change)> {
         let position = match self.window.find(change.switch, change.seq) {
             Whereabouts::At(position) => position,
-            Whereabouts::BeforeWindow => return Some((tag, change)),
+            Whereabouts::BeforeWindow => {
+                if is_report {
+                    self.note_looking_up(tag, &change);
+                }
+                return Some((tag, change));
+            }
             Whereabouts::Skipped => {
                 self.refuse(tag, Refusal::Skipped);
                 return None;
@@ -150,7 +174,10 @@ impl Leader {
         };
         let is_committed = position <= self.committed();
         let Some(index) = self.window.index_of_repeat(position, &change) else {
-            self.refuse(tag, Refusal::OtherOps);
+            match is_report {
+                true => self.refuse_unordered(tag, &change, Refusal::OtherOps),
+                false => self.refuse(tag, Refusal::OtherOps),
+            }
             return None;
         };
         let slot = self.window.slot_mut(position);

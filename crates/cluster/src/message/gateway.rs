@@ -24,8 +24,11 @@ pub enum ToLeader {
     /// Drops gated changes that are still held. Recorded changes stay held without their sender.
     Withdraw(Vec<Ticket>),
     Progress(Vec<Progress>),
-    /// A report of this switch was malformed, so its tables are no longer known.
-    Malformed(hopcheck_model::SwitchId, Option<hopcheck_model::Seq>),
+    /// A report of this switch was malformed, so its tables are no longer known. The refusal comes
+    /// back as its answer, once that is logged.
+    Malformed(Ticket, hopcheck_model::SwitchId, Box<Verdict>),
+    /// Gated changes that are each a step of their own, with an attempt as in a [`Gate`].
+    IfSafe(Vec<(Ticket, u64, Change)>),
 }
 
 /// Changes to be judged before they are recorded, if at all.

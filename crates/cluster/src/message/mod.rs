@@ -19,7 +19,7 @@ pub use status::{
     BaseStatus, BlindSpot, HeldStatus, NodeStatus, ReplicaStatus, ShardStatus, Status,
 };
 pub use supply::{Need, SUPPLY_SERVICE, Supply};
-pub use trial::{EditFile, Trial, Tried};
+pub use trial::{EditFile, Packed, Role, Trial, Tried};
 pub use verifier::{
     Assignment, Feed, FromReplica, FromVerifier, Judged, Question, Report, Response, Share,
     ToReplica, ToVerifier, Usage, VERIFIER_SERVICE,

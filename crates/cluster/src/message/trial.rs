@@ -1,23 +1,106 @@
-//! Steps that shards judge and then take back, for the gate and for dry runs.
+//! Steps that shards judge before they have a position, for the gate and for dry runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Judgement, Seq, Step, SwitchId};
+use hopcheck_model::{Footprint, Judgement, KeyRange, Scope, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use super::GateMode;
 
-/// Each step is judged on top of all those before it, whatever their verdicts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A trial spells out the whole state that it is judged on, so a replica needs no earlier one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trial {
-    pub steps: Arc<[Arc<Step>]>,
-    /// The switches whose tables aren't known, in id order. With a `seq`, a step that has that
-    /// change of the switch, or a later one, makes them known.
-    pub blind: Arc<[(SwitchId, Option<Seq>)]>,
+    /// They follow the question's position, each on top of those before it whatever their verdicts.
+    pub steps: Vec<(Packed, Role)>,
+    /// What other steps may have altered since the [`Role::Rejudged`] ones were last judged.
+    pub intruded: Scope,
+    /// The switches whose tables aren't known, in id order.
+    pub blind: Arc<[SwitchId]>,
+    /// Those of them that a step makes known, in id order.
+    pub reveals: BTreeMap<usize, Vec<SwitchId>>,
 }
 
-/// One shard's part of the outcome of a [`Trial`]. Steps are named by their index.
+/// The number is the step's name in a [`Tried`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Role {
+    /// It is only applied.
+    Given,
+    Judged(usize),
+    /// It is judged only where that can come out otherwise than the last time.
+    Rejudged(usize),
+    /// It isn't applied, although it was the last time.
+    Dropped,
+}
+
+/// A step that is encoded once, however many replicas and trials it goes to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packed {
+    pub bytes: Bytes,
+    pub has_rewrites: bool,
+    /// Holds its footprint, if it has one. Only the leader needs it.
+    #[serde(skip)]
+    hull: Option<KeyRange>,
+}
+
+impl Packed {
+    pub fn new(step: &Step) -> Self {
+        let hull = match step.footprint() {
+            Footprint::Everything => Some(KeyRange::ALL),
+            Footprint::Routes(routes) => {
+                let ranges = routes.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst));
+                ranges.reduce(|a, b| KeyRange {
+                    first: a.first.min(b.first),
+                    last: a.last.max(b.last),
+                })
+            }
+        };
+        Self {
+            bytes: postcard::to_stdvec(step).expect("a step is plain data").into(),
+            has_rewrites: step.ops().any(|(_, op)| op.rewrite().is_some()),
+            hull,
+        }
+    }
+
+    pub fn unpack(&self) -> Step {
+        postcard::from_bytes(&self.bytes).expect("the leader encoded it")
+    }
+
+    fn may_touch(&self, range: KeyRange) -> bool {
+        self.hull.is_some_and(|hull| hull.first <= range.last && range.first <= hull.last)
+    }
+}
+
+impl Trial {
+    /// The part that bears on a shard, if that has anything to judge.
+    pub fn within(&self, range: KeyRange) -> Option<Trial> {
+        let intruded: Scope = self.intruded.within(range).collect();
+        let own = || self.steps.iter().filter(|(packed, _)| packed.may_touch(range));
+        let (mut is_doubted, mut count) = (!intruded.ranges().is_empty(), 0);
+        for ((_, role), so_far) in own().zip(1..) {
+            match role {
+                Role::Dropped => is_doubted = true,
+                Role::Judged(_) => count = so_far,
+                Role::Rejudged(_) if is_doubted => count = so_far,
+                _ => {}
+            }
+        }
+        (count > 0).then(|| Trial {
+            steps: own().take(count).cloned().collect(),
+            intruded,
+            blind: self.blind.clone(),
+            reveals: self.reveals.clone(),
+        })
+    }
+
+    /// How many steps are to be judged in full.
+    pub fn work(&self) -> usize {
+        self.steps.iter().filter(|(_, role)| matches!(role, Role::Judged(_))).count()
+    }
+}
+
+/// One shard's part of the outcome of a [`Trial`]. Steps are named as in their [`Role`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tried {
     /// Every other step is safe.

@@ -145,11 +145,12 @@ impl Question {
         }
     }
 
-    /// Whether a shard with this range can have anything to say.
-    pub fn touches(&self, range: KeyRange) -> bool {
-        let Some(trial) = self.trial() else { return true };
-        let scope = range.into();
-        trial.steps.iter().any(|step| step.footprint().touches(&scope))
+    /// What to ask a shard with this range, if it can have anything to say.
+    pub fn within(&self, range: KeyRange) -> Option<Question> {
+        match self {
+            Question::Try(trial) => trial.within(range).map(Question::Try),
+            question => Some(question.clone()),
+        }
     }
 }
 

@@ -44,10 +44,11 @@ impl Replica {
     pub fn prepare_for(&mut self, at: Position, question: &Question) {
         let Some(trial) = question.trial() else { return };
         let mut targets = Targets::default();
-        for step in trial.steps.iter().filter(|_| at == self.through) {
-            targets.extend(self.engine.lacks_for(step).iter());
+        for (packed, _) in trial.steps.iter().filter(|it| it.0.has_rewrites && at == self.through) {
+            targets.extend(self.engine.lacks_for(&packed.unpack()).iter());
         }
         if !targets.is_empty() {
+            self.ahead.take_back(&mut self.engine);
             self.lasting_mirrors.get_or_insert_with(|| self.engine.mirrored().clone());
             self.lack = Some(Lack { targets, from_the_start: false });
         }
@@ -56,6 +57,7 @@ impl Replica {
     /// The leader sends no steps for targets that only a trial had, so their mirrors would go stale.
     pub(super) fn drop_mirrors_of_trial(&mut self) {
         if let Some(lasting) = self.lasting_mirrors.take() {
+            self.ahead.take_back(&mut self.engine);
             self.engine.mirror_only(lasting);
         }
     }
@@ -64,6 +66,7 @@ impl Replica {
     pub(super) fn stops_before(&mut self, position: Position, step: &Step) -> bool {
         let targets = self.engine.lacks_for(step);
         if !targets.is_empty() {
+            self.ahead.take_back(&mut self.engine);
             self.through = Position(position.0 - 1);
             self.lack = Some(Lack { targets, from_the_start: !self.history.is_empty() });
         }

@@ -20,11 +20,13 @@ use hopcheck_rewind::History;
 use self::backlog::Backlog;
 use self::heat::Heat;
 pub use self::mirror::Lack;
+use self::trial::Ahead;
 use crate::leader::weight;
 use crate::message::{Feed, FromReplica, Judged, Question, Response, Share, Usage};
 
 pub struct Replica {
     engine: Engine,
+    ahead: Ahead,
     history: History,
     /// Every step through here that touches the scope has been applied.
     through: Position,
@@ -48,6 +50,7 @@ impl Replica {
     pub fn new(engine: Engine, position: Position) -> Self {
         Self {
             engine,
+            ahead: Ahead::default(),
             history: History::default(),
             through: position,
             stored: position,
@@ -126,17 +129,16 @@ impl Replica {
     pub fn handle_question(&mut self, id: u64, at: Position, question: &Question) -> FromReplica {
         let is_there =
             at == self.through || (at < self.through && matches!(question, Question::Review(_)));
+        if question.trial().is_none() {
+            self.ahead.take_back(&mut self.engine);
+        }
         let response = is_there.then(|| match question {
             Question::Review(review) => {
                 Response::Review(self.history.review(&mut self.engine, review))
             }
             Question::AuditIntents => Response::Audit(self.engine.audit_intents()),
-            Question::Try(trial) => {
-                trial::run(&mut self.engine, trial, |engine, step| Some(engine.judge(step)))
-            }
-            Question::TryIfQuick(trial) => {
-                trial::run(&mut self.engine, trial, Engine::judge_if_quick)
-            }
+            Question::Try(trial) => self.ahead.run(&mut self.engine, trial, false),
+            Question::TryIfQuick(trial) => self.ahead.run(&mut self.engine, trial, true),
             Question::Audit => Response::Audit(self.engine.audit()),
         });
         self.drop_mirrors_of_trial();
@@ -145,6 +147,7 @@ impl Replica {
 
     /// `load` is the share of a core that the replica has used since the last call.
     pub fn usage(&mut self, load: f32) -> FromReplica {
+        self.ahead.take_back(&mut self.engine);
         let stats = self.engine.stats();
         let (rules, classes) = (stats.routes + stats.filters, stats.classes);
         let size = weight(rules, classes);
@@ -158,6 +161,14 @@ impl Replica {
 
     fn take_step(&mut self, placed: &Placed, share: Share) {
         let Placed { position, ref step, stamp } = *placed;
+        // A history has to see the tables from before each stamped step.
+        let needs_no_look = share == Share::Nothing && stamp.is_none() && self.history.is_empty();
+        if needs_no_look && let Some(undo) = self.ahead.confirm(step) {
+            self.backlog.push(position, step, undo, position > self.stored);
+            self.through = position;
+            return;
+        }
+        self.ahead.take_back(&mut self.engine);
         let judgement = if position <= self.stored {
             self.history.apply(&mut self.engine, position, step, stamp);
             None
@@ -186,6 +197,7 @@ impl Replica {
         is_wanted: impl Fn(Position) -> bool,
         send: &mut impl FnMut(FromReplica),
     ) {
+        self.ahead.take_back(&mut self.engine);
         let judged = self.backlog.judge(&mut self.engine, is_wanted);
         let Some(&(first, _)) = judged.first() else { return };
         self.exceptions.extend(judged.into_iter().filter(|(_, it)| is_exception(it)));

@@ -1,64 +1,105 @@
-//! Judges steps on a replica's engine, and takes them back.
+//! Judges steps that have no position yet.
+//!
+//! They stay applied afterwards. Most are about to come in the feed, and to be given in the next
+//! trial, and then they cost nothing more. That is only a cache: whatever else uses the engine
+//! takes them back first.
 
+use std::collections::VecDeque;
+
+use bytes::Bytes;
 use hopcheck_engine::Engine;
 use hopcheck_model::{Judgement, Network, Step, SwitchId};
 
-use crate::message::{Response, Trial, Tried};
+use crate::message::{Packed, Response, Role, Trial, Tried};
 
-/// `judge` applies a step, and may leave it unjudged.
-pub fn run(
-    engine: &mut Engine,
-    trial: &Trial,
-    judge: fn(&mut Engine, &Step) -> Option<Judgement>,
-) -> Response {
-    if !trial.steps.iter().all(|step| admits(engine.network(), step)) {
-        return Response::Failed("the network was edited meanwhile; try again".into());
-    }
-    let mut undo = Vec::new();
-    let tried = apply(engine, trial, judge, &mut undo);
-    undo.iter().rev().for_each(|inverse| engine.apply(inverse));
-    tried.map_or(Response::Left, Response::Tried)
+/// The steps that an engine has beyond its replica's position, in order.
+#[derive(Default)]
+pub struct Ahead(VecDeque<Applied>);
+
+struct Applied {
+    bytes: Bytes,
+    step: Step,
+    undo: Step,
 }
 
-fn apply(
-    engine: &mut Engine,
-    trial: &Trial,
-    judge: fn(&mut Engine, &Step) -> Option<Judgement>,
-    undo: &mut Vec<Step>,
-) -> Option<Tried> {
-    let mut tried = Tried::default();
-    for (index, step) in trial.steps.iter().enumerate() {
-        if !step.footprint().touches(engine.scope()) {
-            continue;
+impl Ahead {
+    /// If this is the first of the steps, it is no longer ahead, and here is its inverse.
+    pub fn confirm(&mut self, step: &Step) -> Option<Step> {
+        self.0.pop_front_if(|first| first.step == *step).map(|first| first.undo)
+    }
+
+    pub fn take_back(&mut self, engine: &mut Engine) {
+        self.keep(0, engine);
+    }
+
+    /// In a hurry, it gives up at the first step that isn't quick.
+    pub fn run(&mut self, engine: &mut Engine, trial: &Trial, is_hurried: bool) -> Response {
+        let (mut tried, mut doubted) = (Tried::default(), trial.intruded.clone());
+        // How many of the steps that are applied are known to be the trial's.
+        let mut count = 0;
+        for (packed, role) in &trial.steps {
+            let id = match *role {
+                Role::Judged(id) => Some(id),
+                Role::Rejudged(id) if !doubted.ranges().is_empty() => Some(id),
+                _ => None,
+            };
+            let is_given = id.is_none() && !matches!(role, Role::Dropped);
+            if is_given && self.0.get(count).is_some_and(|applied| applied.bytes == packed.bytes) {
+                count += 1;
+                continue;
+            }
+            let step = packed.unpack();
+            if !step.footprint().touches(engine.scope()) {
+                continue;
+            }
+            self.keep(count, engine);
+            if matches!(role, Role::Dropped) {
+                doubted = doubted.ranges().iter().copied().chain(engine.reach(&step)).collect();
+                continue;
+            }
+            if !admits(engine.network(), &step) {
+                return Response::Failed("the network was edited meanwhile; try again".into());
+            }
+            let step = self.push(engine, packed, step);
+            count += 1;
+            let Some(id) = id else {
+                engine.apply(step);
+                continue;
+            };
+            let scope = matches!(role, Role::Rejudged(_)).then_some(&doubted);
+            let known = trial.reveals.get(&id).map_or(&[][..], Vec::as_slice);
+            let is_blind = |switch: &SwitchId| known.binary_search(switch).is_err();
+            let blind: Vec<_> = trial.blind.iter().copied().filter(is_blind).collect();
+            let judge = |engine: &mut Engine| engine.judge_and_meet(step, scope, &blind);
+            let judged = if is_hurried { engine.if_quick(judge) } else { Some(judge(engine)) };
+            let Some((judgement, met)) = judged else { return Response::Left };
+            tried.blinded.extend(met.map(|switch| (id, switch)));
+            if judgement != Judgement::default() {
+                tried.exceptions.push((id, judgement));
+            }
         }
-        let inverse = engine.inverse(step);
-        let blind = blind_for(trial, step);
-        if !blind.is_empty() {
-            tried.blinded.extend(engine.apply_and_meet(step, &blind).map(|switch| (index, switch)));
-            engine.apply(&inverse);
-        }
-        undo.push(inverse);
-        let judgement = judge(engine, step)?;
-        if judgement != Judgement::default() {
-            tried.exceptions.push((index, judgement));
+        Response::Tried(tried)
+    }
+
+    /// Notes a step that is about to be applied.
+    fn push(&mut self, engine: &Engine, packed: &Packed, step: Step) -> &Step {
+        let undo = engine.inverse(&step);
+        self.0.push_back(Applied { bytes: packed.bytes.clone(), step, undo });
+        &self.0[self.0.len() - 1].step
+    }
+
+    fn keep(&mut self, count: usize, engine: &mut Engine) {
+        if count < self.0.len() {
+            self.0.drain(count..).rev().for_each(|applied| engine.apply(&applied.undo));
+            self.0.shrink_to(1024);
         }
     }
-    Some(tried)
 }
 
-/// A trial with edits has only one step, which was made for the leader's network at the time.
+/// A step with edits was made for the leader's network at the time.
 fn admits(network: &Network, step: &Step) -> bool {
     step.edits.is_empty() || {
         let mut network = network.clone();
         step.edits.iter().all(|edit| network.apply(edit).is_ok())
     }
-}
-
-fn blind_for(trial: &Trial, step: &Step) -> Vec<SwitchId> {
-    let reveals = |switch, seq| {
-        step.changes.iter().any(|it| it.switch == switch && (it.seq >= seq || it.may_skip()))
-    };
-    let blind =
-        trial.blind.iter().filter(|&&(switch, seq)| !seq.is_some_and(|seq| reveals(switch, seq)));
-    blind.map(|&(switch, _)| switch).collect()
 }

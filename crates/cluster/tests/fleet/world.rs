@@ -1,6 +1,6 @@
 //! A leader, a ledger and verifiers in one thread, with queues for links and a clock that is stepped.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,6 +27,7 @@ pub struct Verifier {
     judged_lately: BTreeMap<ShardId, usize>,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
+    quick_visits: usize,
     link: LinkId,
     machine: Name,
     inbox: VecDeque<ToVerifier>,
@@ -41,6 +42,11 @@ pub struct World {
     pub rng: ChaCha8Rng,
     /// Every change submitted, by ticket, with every final answer that it has had.
     pub sent: Vec<(Change, Vec<Answer>)>,
+    /// Those of them that go through the gate.
+    pub gated: BTreeSet<Ticket>,
+    /// For the engines of verifiers that start from now on. With 0, every step that needs a look is
+    /// slow, however quick the engine is on a small network.
+    pub quick_visits: usize,
     /// Whether the log commits nothing.
     pub log_is_stalled: bool,
     /// The tickets that the leader has yet to read.
@@ -75,6 +81,8 @@ impl World {
             verifiers: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             sent: Vec::new(),
+            gated: BTreeSet::new(),
+            quick_visits: 0,
             log_is_stalled: false,
             waiting: VecDeque::new(),
             settings,
@@ -106,6 +114,7 @@ impl World {
             judged: 0,
             judged_lately: BTreeMap::new(),
             is_slow: false,
+            quick_visits: self.quick_visits,
             link: GATEWAY,
             machine: machine.into(),
             inbox: VecDeque::new(),
@@ -142,6 +151,11 @@ impl World {
         self.sent.push((change, Vec::new()));
     }
 
+    pub fn submit_if_safe(&mut self, change: Change) {
+        self.gated.insert(self.sent.len() as Ticket);
+        self.submit(change);
+    }
+
     pub fn is_answered(&self) -> bool {
         self.waiting.is_empty() && self.sent.iter().all(|(_, answers)| !answers.is_empty())
     }
@@ -160,7 +174,10 @@ impl World {
         while !self.waiting.is_empty() && self.leader.wants_changes() {
             let tickets = self.waiting.drain(..self.waiting.len().min(1000));
             let changes = tickets.map(|ticket| (ticket, self.sent[ticket as usize].0.clone()));
-            self.leader.handle_gateway(GATEWAY, ToLeader::Submit(changes.collect()));
+            let (gated, reports): (Vec<_>, _) = changes.partition(|it| self.gated.contains(&it.0));
+            self.leader.handle_gateway(GATEWAY, ToLeader::Submit(reports));
+            let attempts = gated.into_iter().map(|(ticket, change)| (ticket, ticket, change));
+            self.leader.handle_gateway(GATEWAY, ToLeader::IfSafe(attempts.collect()));
         }
         while !self.log_is_stalled
             && self.rng.random_bool(0.8)
@@ -247,7 +264,7 @@ impl Verifier {
                     send(replica.usage(self.load + self.load_per_step * judged as f32));
                 }
                 None if rng.random_bool(0.05) => {
-                    *replica = build(ledger, *assignment);
+                    *replica = build(ledger, *assignment, self.quick_visits);
                     replica.iter_mut().for_each(|replica| send(replica.follow()));
                 }
                 _ => {}
@@ -296,13 +313,12 @@ fn steps_in(encoded: &[u8]) -> usize {
     postcard::take_from_bytes::<Placed>(encoded).map_or(0, |(_, rest)| 1 + steps_in(rest))
 }
 
-fn build(ledger: &Ledger, assignment: Assignment) -> Option<Replica> {
+fn build(ledger: &Ledger, assignment: Assignment, quick_visits: usize) -> Option<Replica> {
     let mut started = None;
     let take = |supply| {
         match (supply, &mut started) {
             (Supply::Start(position, setup), _) => {
-                // Every step that needs a look is slow, however quick the engine is on a small ring.
-                let settings = hopcheck_engine::Settings { quick_visits: 0, ..Default::default() };
+                let settings = hopcheck_engine::Settings { quick_visits, ..Default::default() };
                 let scope = assignment.range.into();
                 started = Some((Engine::with_settings(setup.network, scope, settings), position));
             }

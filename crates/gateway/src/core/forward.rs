@@ -3,7 +3,7 @@
 use hopcheck_api::Numbered;
 use hopcheck_cluster::message::{Gate, GateMode, Ticket, ToLeader};
 use hopcheck_model::json::parse_change;
-use hopcheck_model::{Change, Network, Seq, Verdict, limits};
+use hopcheck_model::{Change, Network, Seq, SwitchId, Verdict, limits};
 use hopcheck_order::Progress;
 
 use super::answers::Final;
@@ -147,6 +147,11 @@ impl Core {
                     call.doubts_network = true;
                     return count;
                 }
+                (Err(refusal), Mode::Record) if let Some(switch) = self.reporter(id, &refusal) => {
+                    // The leader must have the switch's earlier lines first.
+                    self.to_leader.push_back(ToLeader::Submit(std::mem::take(records)));
+                    self.to_leader.push_back(ToLeader::Malformed(ticket, switch, refusal));
+                }
                 (Err(refusal), _) => {
                     is_broken = true;
                     self.settle(ticket, Final::Other(refusal), now_us);
@@ -154,9 +159,12 @@ impl Core {
                 (Ok(change), Mode::Record) => records.push((ticket, change)),
                 (Ok(change), Mode::IfSafe) => {
                     let attempt = attempt.wrapping_add(self.entry(ticket).line.id);
-                    let (mode, changes) = (GateMode::IfSafe, vec![(ticket, change)]);
-                    let gate = Gate { mode, atomic: false, attempt, changes };
-                    self.to_leader.push_back(ToLeader::Gate(gate));
+                    match self.to_leader.back_mut() {
+                        Some(ToLeader::IfSafe(gated)) => gated.push((ticket, attempt, change)),
+                        _ => self
+                            .to_leader
+                            .push_back(ToLeader::IfSafe(vec![(ticket, attempt, change)])),
+                    }
                 }
                 (Ok(change), _) => whole.push((ticket, change)),
             }
@@ -175,6 +183,14 @@ impl Core {
             self.to_leader.push_back(ToLeader::Gate(gate));
         }
         count
+    }
+
+    /// The switch that a refused line is a report of, if its sender may speak for one.
+    fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<SwitchId> {
+        let access = &self.calls[&id].settings.access;
+        self.network
+            .as_ref()?
+            .switch_id(refusal.switch.as_ref().filter(|it| access.may_change(it))?)
     }
 
     /// Reads a line, and gives it its place in its switch's lane if it has none yet.
@@ -196,14 +212,6 @@ impl Core {
         {
             entry.change = identity;
             call.lanes.entry(switch).or_default().join(seq, ticket);
-        }
-        if let Err(bad) = &parsed
-            && let Some(name) = bad.switch.as_ref().filter(|it| call.settings.access.may_change(it))
-            && call.settings.mode == Mode::Record
-            && call.may_refuse(ticket)
-        {
-            self.to_leader
-                .extend(network.switch_id(name).map(|it| ToLeader::Malformed(it, bad.seq)));
         }
         let mut change = parsed.map_err(|bad| Verdict::refused(bad.switch, bad.seq, bad.error))?;
         let name = network.switch_name(change.switch);

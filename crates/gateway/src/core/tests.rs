@@ -57,6 +57,10 @@ impl Script {
             match message {
                 ToLeader::Submit(more) => changes.extend(more),
                 ToLeader::Gate(gate) => changes.extend(gate.changes),
+                ToLeader::IfSafe(more) => changes.extend(more.into_iter().map(|it| (it.0, it.2))),
+                ToLeader::Malformed(ticket, _, refusal) => {
+                    self.tell(ToGateway::Answers(vec![(ticket, Answer::Judged(refusal))]));
+                }
                 ToLeader::Barrier(ticket) => {
                     if let Some((_, Ask::Network(_))) = self.core.barriers.get(ticket) {
                         self.tell(ToGateway::Barrier { ticket, held: Vec::new() });

@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod agent;
+mod blind;
 mod check;
 mod faults;
 mod fleet;

@@ -114,8 +114,11 @@ async fn run(
                 }
                 let before = thread_time();
                 upstream.send(replica.handle_question(id, at, &question));
-                // One audit is no reason to split a shard.
-                meter.used += thread_time() - before;
+                // One audit or long dry run is no reason to split a shard.
+                let used = thread_time() - before;
+                if question.trial().is_none() || used > USAGE / 4 {
+                    meter.used += used;
+                }
             }
             Some(Order::Message(ToReplica::GoBack(positions))) => {
                 replica.go_back(&positions, |answer| upstream.send(answer));

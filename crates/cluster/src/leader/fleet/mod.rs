@@ -146,12 +146,12 @@ impl Fleet {
     }
 
     /// Adds a step to its shards' feeds. Returns how many answers its verdict needs.
-    pub fn route(&mut self, placed: &Placed, encoded: &[u8]) -> u32 {
+    pub fn route(&mut self, placed: &Placed, encoded: &[u8], is_judged: bool) -> u32 {
         assert!(self.has_shards(), "with no shard to ask, the step would pass for safe");
         self.routed = placed.position;
         let mut needed = 0;
         self.routes.for_each(&placed.step.footprint(), |index| {
-            needed += u32::from(self.shards[index].add(placed.position, encoded));
+            needed += u32::from(self.shards[index].add(placed.position, encoded, is_judged));
         });
         needed
     }

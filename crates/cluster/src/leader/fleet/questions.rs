@@ -8,11 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Name, Position};
 
+use smallvec::SmallVec;
+
 use super::Fleet;
 use super::shard::{Duty, Shard};
 use crate::ShardId;
 use crate::leader::LinkId;
 use crate::message::{Question, Response};
+
+/// A replica with less than this to do also judges what is quick of a short trial that isn't its own.
+const FREE_US: u64 = 2_000;
+const HEDGED_STEPS: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QuestionId(u64);
@@ -29,7 +35,7 @@ pub struct Responses {
 pub struct Questions {
     ids: u64,
     unasked: Vec<(QuestionId, Question)>,
-    /// These go to every replica, and each shard's first response counts.
+    /// These go to whichever replicas are free, and each shard's first response counts.
     urgent: BTreeSet<QuestionId>,
     /// By the id on the wire, which is new for each try.
     tries: BTreeMap<u64, Try>,
@@ -105,8 +111,8 @@ impl Fleet {
         id
     }
 
-    /// For a short question that others wait for. It goes to every replica, so none can hold it up
-    /// for long, and all but one answer it only if that is quick.
+    /// For a short question that others wait for. It goes to the replica with least to do, and
+    /// any other that is free answers it too if that is quick.
     pub fn ask_urgently(&mut self, question: Question) -> QuestionId {
         let id = self.ask(question);
         self.questions.urgent.insert(id);
@@ -134,51 +140,63 @@ impl Fleet {
         if self.questions.unasked.is_empty() || !self.has_shards() {
             return;
         }
-        let serving = self.shards.iter().enumerate().filter(|(_, it)| it.duty == Duty::Serving);
-        let chosen = serving.map(|(index, shard)| Some((index, self.respondents(shard).next()?)));
-        let Some(chosen) = chosen.collect::<Option<Vec<_>>>() else { return };
+        let serving = || self.shards.iter().enumerate().filter(|(_, it)| it.duty == Duty::Serving);
+        if serving().any(|(_, shard)| self.respondents(shard).next().is_none()) {
+            return;
+        }
+        let serving: Vec<usize> = serving().map(|(index, _)| index).collect();
         let position = self.marks.committed;
         for (id, question) in std::mem::take(&mut self.questions.unasked) {
             self.questions.ids += 1;
-            let wire_id = self.questions.ids;
-            let mut asked = chosen.clone();
-            asked.retain(|&(shard, _)| question.touches(self.shards[shard].range));
-            let is_urgent = self.questions.urgent.contains(&id);
-            if is_urgent {
-                asked = asked
-                    .iter()
-                    .flat_map(|&(shard, _)| {
-                        self.respondents(&self.shards[shard]).map(move |it| (shard, it))
-                    })
-                    .collect();
-            }
-            if asked.is_empty() {
-                self.questions.done.insert(id, Responses { position, parts: Vec::new() });
-                continue;
-            }
-            let put = |&(index, place): &(usize, usize)| {
-                let shard = &mut self.shards[index];
-                let thorough = shard.freest(wire_id, self.now_us, |cursor| cursor.is_well);
-                let thorough = thorough.filter(|&it| is_urgent && asked.contains(&(index, it)));
-                let own = match &question {
-                    Question::Try(trial) if thorough.is_some_and(|taker| taker != place) => {
-                        Question::TryIfQuick(trial.clone())
-                    }
-                    question => question.clone(),
-                };
-                let replica = &mut shard.replicas[place];
-                let cursor = replica.cursor.as_mut().expect("a respondent follows");
-                cursor.questions.push_back((wire_id, position, own));
-                Part {
-                    shard: shard.id,
-                    verifier: replica.verifier.clone(),
-                    link: cursor.link,
-                    is_relied_on: thorough == Some(place),
-                    response: None,
+            let (wire_id, mut parts) = (self.questions.ids, Vec::new());
+            for &index in &serving {
+                if let Some(own) = question.within(self.shards[index].range) {
+                    self.put(index, wire_id, own, self.questions.urgent.contains(&id), &mut parts);
                 }
+            }
+            if parts.is_empty() {
+                self.questions.done.insert(id, Responses { position, parts: Vec::new() });
+            } else {
+                self.questions.tries.insert(wire_id, Try { id, question, position, parts });
+            }
+        }
+    }
+
+    /// Puts a question to the shard with this index.
+    fn put(
+        &mut self,
+        index: usize,
+        wire_id: u64,
+        question: Question,
+        is_urgent: bool,
+        parts: &mut Vec<Part>,
+    ) {
+        let (shard, now_us) = (&self.shards[index], self.now_us);
+        let respondents: SmallVec<[usize; 3]> = self.respondents(shard).collect();
+        let freest = shard.freest(wire_id, now_us, |cursor| cursor.is_well);
+        let thorough = freest.filter(|place| is_urgent && respondents.contains(place));
+        let shard = &mut self.shards[index];
+        for &place in respondents.iter().take(if is_urgent { usize::MAX } else { 1 }) {
+            let own = match &question {
+                _ if thorough.is_none_or(|thorough| thorough == place) => question.clone(),
+                Question::Try(trial)
+                    if trial.work() <= HEDGED_STEPS
+                        && shard.cursor_mut(place).debt_us(now_us) < FREE_US =>
+                {
+                    Question::TryIfQuick(trial.clone())
+                }
+                _ => continue,
             };
-            let parts = asked.iter().map(put).collect();
-            self.questions.tries.insert(wire_id, Try { id, question, position, parts });
+            let cursor = shard.cursor_mut(place);
+            cursor.questions.push_back((wire_id, self.marks.committed, own));
+            let link = cursor.link;
+            parts.push(Part {
+                shard: shard.id,
+                verifier: shard.replicas[place].verifier.clone(),
+                link,
+                is_relied_on: thorough == Some(place),
+                response: None,
+            });
         }
     }
 

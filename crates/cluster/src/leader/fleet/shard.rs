@@ -41,6 +41,8 @@ pub struct Shard {
     /// The positions that wait for this shard's answer.
     owed: VecDeque<Position>,
     last_added: Position,
+    /// The gate had judged the step that was added last.
+    was_judged: bool,
     last_cursor: CursorId,
 }
 
@@ -89,6 +91,7 @@ impl Shard {
             deals: 0,
             owed: VecDeque::new(),
             last_added: routed,
+            was_judged: false,
             last_cursor: CursorId::default(),
         }
     }
@@ -155,15 +158,18 @@ impl Shard {
     }
 
     /// Adds a step to the feed, once. Returns whether its verdict now waits for this shard.
-    pub fn add(&mut self, position: Position, encoded: &[u8]) -> bool {
+    pub fn add(&mut self, position: Position, encoded: &[u8], is_judged: bool) -> bool {
         if std::mem::replace(&mut self.last_added, position) == position {
             return false;
         }
-        self.chunks.add(position, encoded);
-        if self.duty == Duty::Serving {
-            self.owed.push_back(position);
+        // A replica judges the whole of a chunk, or none of it.
+        if std::mem::replace(&mut self.was_judged, is_judged) != is_judged {
+            self.chunks.seal(Position(position.0 - 1));
         }
-        self.duty == Duty::Serving
+        self.chunks.add(position, encoded);
+        let is_owed = self.duty == Duty::Serving && !is_judged;
+        self.owed.extend(is_owed.then_some(position));
+        is_owed
     }
 
     /// Passes on the answers that no other replica has given yet. `None` is safe.

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use hopcheck_model::{Position, Seq, Step, SwitchId, Verdict};
 
 use super::Asker;
-use super::round::Outcomes;
+use super::decide::Outcomes;
 use crate::leader::fleet::Fleet;
 use crate::leader::{Leader, QuestionId, Responses};
-use crate::message::{Question, Trial};
+use crate::message::{Packed, Question, Role, Trial};
 
 /// A run with no more than this is shared between the replicas, like a recorded change.
 const FEW_CHANGES: usize = 16;
@@ -36,7 +36,8 @@ impl Leader {
         };
         self.entangle_trial(&mut steps);
         let steps: Arc<[Arc<Step>]> = steps.into();
-        let trial = Trial { steps: steps.clone(), blind: Arc::default() };
+        let cast = steps.iter().zip(0..).map(|(step, id)| (Packed::new(step), Role::Judged(id)));
+        let trial = Trial { steps: cast.collect(), ..Trial::default() };
         let changes: usize = steps.iter().map(|step| step.changes.len()).sum();
         let ask = if changes <= FEW_CHANGES { Fleet::ask_urgently } else { Fleet::ask };
         let question = ask(&mut self.fleet, Question::Try(trial));

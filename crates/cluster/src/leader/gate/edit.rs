@@ -81,7 +81,8 @@ impl Leader {
         step.expect.extend(self.waived_for(&step));
         candidate.step = Arc::new(step);
         if mode.is_none() && self.sequencer.can_place(&candidate.step.changes).is_ok() {
-            self.place_candidate(candidate);
+            self.place_candidate(candidate, None);
+            self.settle();
             return None;
         }
         Some(candidate)

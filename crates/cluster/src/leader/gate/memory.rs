@@ -7,13 +7,16 @@ use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashSet;
 use hopcheck_ledger::{Entry, Head};
-use hopcheck_model::{Name, Position};
+use hopcheck_model::{Name, Position, Verdict};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The attempts turned down are kept in a ring of pages, so that a new one rewrites only one page.
 const PAGES: u64 = 128;
 const PAGE_ATTEMPTS: usize = 512;
+/// The latest verdicts are kept too, a page for each entry, since a failure may have lost them.
+const VERDICT_PAGES: u64 = 64;
+const VERDICT_PAGE_BYTES: usize = 64 << 10;
 const EDITS_BLOB: &str = "gate.edits";
 const EDITS: usize = 1024;
 
@@ -22,6 +25,9 @@ pub struct Memory {
     pages: VecDeque<(u64, Vec<u64>)>,
     turned_down: HashSet<u64>,
     unlogged_pages: BTreeSet<u64>,
+    /// Numbered, oldest first.
+    verdict_pages: VecDeque<(u64, Vec<(u64, Verdict)>)>,
+    unlogged_verdicts: Vec<(u64, Verdict)>,
     /// Each attempt's position. It is logged just before the step itself.
     edits: VecDeque<(u64, Position)>,
     /// The last leader logged an edit's position, but not its step.
@@ -33,6 +39,9 @@ impl Memory {
         let mut pages: Vec<(u64, Vec<u64>)> =
             (0..PAGES).filter_map(|it| read(head, &page_name(it))).collect();
         pages.sort_unstable();
+        let mut verdict_pages: Vec<(u64, _)> =
+            (0..VERDICT_PAGES).filter_map(|it| read(head, &verdict_page_name(it))).collect();
+        verdict_pages.sort_unstable_by_key(|(number, _)| *number);
         let mut edits: VecDeque<(u64, Position)> = read(head, EDITS_BLOB).unwrap_or_default();
         let count = edits.len();
         edits.retain(|&(_, position)| position <= head.position);
@@ -40,6 +49,8 @@ impl Memory {
             turned_down: pages.iter().flat_map(|(_, attempts)| attempts).copied().collect(),
             pages: pages.into(),
             unlogged_pages: BTreeSet::new(),
+            verdict_pages: verdict_pages.into(),
+            unlogged_verdicts: Vec::new(),
             has_lost_edits: edits.len() < count,
             edits,
         }
@@ -54,10 +65,20 @@ impl Memory {
         self.turned_down.contains(&attempt)
     }
 
-    pub fn turn_down(&mut self, attempt: u64) {
+    /// What an attempt that was turned down was told, if that was lately.
+    pub fn verdict_of(&self, attempt: u64) -> Option<Verdict> {
+        self.turned_down.get(&attempt)?;
+        let logged = self.verdict_pages.iter().flat_map(|(_, verdicts)| verdicts);
+        let mut all = logged.chain(&self.unlogged_verdicts);
+        all.find(|(known, _)| *known == attempt).map(|(_, verdict)| verdict.clone())
+    }
+
+    /// Returns the verdict to give, which for a copy is the first one.
+    pub fn turn_down(&mut self, attempt: u64, verdict: Verdict) -> Verdict {
         if !self.turned_down.insert(attempt) {
-            return;
+            return self.verdict_of(attempt).unwrap_or(verdict);
         }
+        self.unlogged_verdicts.push((attempt, verdict.clone()));
         if self.pages.back().is_none_or(|(_, attempts)| attempts.len() == PAGE_ATTEMPTS) {
             self.pages
                 .push_back((self.pages.back().map_or(0, |(number, _)| number + 1), Vec::new()));
@@ -69,13 +90,31 @@ impl Memory {
         let (number, attempts) = self.pages.back_mut().expect("there is a page with room");
         attempts.push(attempt);
         self.unlogged_pages.insert(*number);
+        verdict
     }
 
     /// The entries that record the attempts turned down since the last call.
     pub fn take_entries(&mut self) -> Vec<Entry> {
         let unlogged = std::mem::take(&mut self.unlogged_pages);
         let pages = self.pages.iter().filter(|(number, _)| unlogged.contains(number));
-        pages.map(|page| write(&page_name(page.0), page)).collect()
+        let pages: Vec<_> = pages.map(|page| write(&page_name(page.0), page)).collect();
+        // Verdicts come last, so that none is ever given for an attempt that could still pass.
+        pages.into_iter().chain(self.take_verdict_page()).collect()
+    }
+
+    fn take_verdict_page(&mut self) -> Option<Entry> {
+        let (mut verdicts, mut bytes) = (std::mem::take(&mut self.unlogged_verdicts), 0);
+        let has_room = |(_, verdict): &&(u64, Verdict)| {
+            bytes += postcard::to_stdvec(verdict).expect("it is plain data").len();
+            bytes <= VERDICT_PAGE_BYTES
+        };
+        verdicts.truncate(verdicts.iter().take_while(has_room).count());
+        verdicts.first()?;
+        let page = (self.verdict_pages.back().map_or(0, |(number, _)| number + 1), verdicts);
+        let entry = write(&verdict_page_name(page.0), &page);
+        self.verdict_pages.retain(|(number, _)| number + VERDICT_PAGES > page.0);
+        self.verdict_pages.push_back(page);
+        Some(entry)
     }
 
     pub fn position_of_edit(&self, attempt: u64) -> Option<Position> {
@@ -91,6 +130,10 @@ impl Memory {
 
 fn page_name(number: u64) -> String {
     format!("gate.turned-down.{}", number % PAGES)
+}
+
+fn verdict_page_name(number: u64) -> String {
+    format!("gate.verdicts.{}", number % VERDICT_PAGES)
 }
 
 pub fn read<T: DeserializeOwned>(head: &Head, name: &str) -> Option<T> {

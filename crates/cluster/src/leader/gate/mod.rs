@@ -1,17 +1,18 @@
 //! The gate: changes that are recorded only if they are safe at their own position.
 //!
-//! Waiting candidates go to the shards together, as a `round`, and are judged on the latest
-//! committed cut. One that passed is placed only if nothing that it overlaps differs from what the
-//! shards assumed: no other step came in between, and every earlier candidate was placed too.
-//! Otherwise it is judged again in the next round, and that round has a *fence*, which keeps all
-//! other steps out until it is over. The first candidate of a fenced round is always decided, so
+//! Candidates leave the `queue` for a `line`, which the shards judge in each `round`, ahead of the
+//! log, and whose head the leader then has to `decide`. Once other steps have got in the way, the line
+//! is judged behind a `fence`, which keeps those out. Its first candidate is then always decided, so
 //! nothing starves.
 //!
 //! A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
 
 mod blind;
+mod decide;
 mod dry_run;
 mod edit;
+mod fence;
+mod line;
 mod memory;
 mod queue;
 mod round;
@@ -21,15 +22,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_ledger::{Entry, Head};
-use hopcheck_model::{Position, Step, Verdict};
+use hopcheck_model::{Change, Step, Verdict};
 use smallvec::SmallVec;
 
 use self::blind::Blind;
 use self::dry_run::DryRun;
 pub use self::edit::{EditId, EditOutcome};
+use self::fence::Fence;
+use self::line::Line;
 use self::memory::Memory;
 use self::queue::Queue;
-use self::round::{Fence, Round};
+use self::round::Rounds;
 use super::batches::Proposed;
 use super::intake::stray;
 use super::{Leader, LinkId, Tag};
@@ -51,18 +54,18 @@ enum Asker {
     /// One for each change.
     Gateway(SmallVec<[Tag; 1]>),
     Editor(edit::Editor),
+    Barrier(Tag),
 }
 
 pub struct Gate {
     queue: Queue,
-    round: Option<Round>,
+    line: Line,
+    rounds: Rounds,
     fence: Fence,
     /// Messages that came while the fence was up, and how many changes they have. Leaving them in
     /// the links' short queues would let only a few into each round.
     deferred: VecDeque<(LinkId, ToLeader)>,
     deferred_changes: usize,
-    /// The last position that the gate gave out. The next round is judged on top of it.
-    placed: Position,
     dry_runs: Vec<DryRun>,
     /// The answers that wait for the log, a list for each entry that the gate has proposed.
     unlogged: VecDeque<Vec<(Asker, Vec<Verdict>)>>,
@@ -76,11 +79,11 @@ impl Gate {
     pub fn new(head: &Head) -> Self {
         Self {
             queue: Queue::default(),
-            round: None,
+            line: Line::default(),
+            rounds: Rounds::default(),
             fence: Fence::default(),
             deferred: VecDeque::new(),
             deferred_changes: 0,
-            placed: head.position,
             dry_runs: Vec::new(),
             unlogged: VecDeque::new(),
             edits: BTreeMap::new(),
@@ -127,6 +130,7 @@ fn size(message: &ToLeader) -> usize {
     match message {
         ToLeader::Submit(changes) => changes.len(),
         ToLeader::Gate(gate) => gate.changes.len(),
+        ToLeader::IfSafe(changes) => changes.len(),
         _ => 1,
     }
 }
@@ -151,6 +155,16 @@ impl Leader {
         }
     }
 
+    pub(super) fn handle_if_safe(&mut self, tag: Tag, attempt: u64, change: Change) {
+        let (step, asker) = (Step::from(change), Asker::Gateway(SmallVec::from_buf([tag])));
+        match self.problem_with(&step) {
+            Some(problem) => self.refuse_asker(asker, problem),
+            None => {
+                self.enqueue(Candidate { step: Arc::new(step), asker, attempt, blinded_us: None })
+            }
+        }
+    }
+
     /// Drops the link's candidates that wait for another change: all, or those with these tickets.
     pub(super) fn withdraw(&mut self, link: LinkId, tickets: Option<Vec<Ticket>>) {
         let tickets: Option<foldhash::HashSet<Ticket>> =
@@ -162,12 +176,13 @@ impl Leader {
 
     /// Comes before the fleet's turn, so that a new round's questions go out at once.
     pub(super) fn advance_gate(&mut self) {
-        self.finish_round();
+        self.finish_rounds();
+        self.decide();
         // A fence also falls when no candidate is left for the round that it went up for.
         for _ in 0..2 {
             self.take_deferred();
             self.take_sequenced();
-            self.start_round();
+            self.start_rounds();
         }
         self.finish_dry_runs();
         self.log_blind_spots();
@@ -198,6 +213,7 @@ impl Leader {
                     self.outbox.answer(tag, Answer::Judged(Box::new(verdict)));
                 }
             }
+            Asker::Barrier(tag) => self.answer_barrier(tag),
             Asker::Editor(editor) => {
                 self.end_edit(editor.id, EditOutcome::NotRecorded(verdicts.swap_remove(0).into()));
             }
@@ -214,7 +230,7 @@ impl Leader {
     }
 }
 
-fn is_in_seq_order(changes: &[(Ticket, hopcheck_model::Change)]) -> bool {
+fn is_in_seq_order(changes: &[(Ticket, Change)]) -> bool {
     let mut last = foldhash::HashMap::default();
     changes.iter().all(|(_, it)| last.insert(it.switch, it.seq).is_none_or(|last| last <= it.seq))
 }

@@ -9,7 +9,6 @@ use super::{Asker, Candidate};
 use crate::leader::{Leader, LinkId, Output, Tag};
 use crate::message::{Answer, Ticket};
 
-const ROUND_STEPS: usize = 4096;
 /// Held lines don't count toward a gateway's window, so the leader bounds them.
 const MOST_PARKED: usize = 200_000;
 
@@ -27,6 +26,10 @@ pub struct Queue {
 impl Queue {
     pub fn is_empty(&self) -> bool {
         self.ready.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.ready.len()
     }
 
     /// Has these judged again before any others.
@@ -71,13 +74,16 @@ impl Queue {
 fn tags(candidate: &Candidate) -> &[Tag] {
     match &candidate.asker {
         Asker::Gateway(tags) => tags,
-        Asker::Editor(_) => &[],
+        Asker::Editor(_) | Asker::Barrier(_) => &[],
     }
 }
 
 impl Leader {
     pub(super) fn enqueue(&mut self, candidate: Candidate) {
-        self.gate.queue.ready.push_back(candidate);
+        match self.gate.memory.verdict_of(candidate.attempt) {
+            Some(first) => self.tell_once_logged(Vec::new(), vec![(candidate.asker, vec![first])]),
+            None => self.gate.queue.ready.push_back(candidate),
+        }
     }
 
     /// The link's gated changes that wait for another change.
@@ -88,15 +94,19 @@ impl Leader {
     }
 
     /// The candidates that could be placed one after another, if all passed. An edit goes alone.
-    pub(super) fn choose_round(&mut self) -> Vec<Candidate> {
-        let (mut chosen, mut later, mut assumed) = (Vec::new(), Vec::new(), BTreeMap::new());
+    pub(super) fn choose_round(&mut self, most: usize) -> Vec<Candidate> {
+        let (mut chosen, mut later, mut assumed) = (Vec::new(), Vec::new(), self.gate.line.seqs());
         // An edit that isn't gated is placed here, and the shards must have it before any round.
-        while chosen.len() < ROUND_STEPS
-            && self.gate.placed <= self.committed()
+        while chosen.len() < most
+            && self.is_settled()
             && let Some(mut candidate) = self.gate.queue.ready.pop_front()
         {
             let is_edit = matches!(candidate.asker, Asker::Editor(_));
-            if is_edit && !chosen.is_empty() {
+            let must_wait = (is_edit || self.must_settle(&candidate.step)) && !self.is_at_rest();
+            if must_wait || is_edit && !chosen.is_empty() {
+                if chosen.is_empty() {
+                    self.settle();
+                }
                 later.push(candidate);
                 break;
             }
@@ -142,8 +152,10 @@ impl Leader {
             (Obstacle::Repeat, Asker::Gateway(tags))
                 if changes.iter().all(|it| is_used(it.switch, it.seq)) =>
             {
-                let repeats =
-                    tags.iter().zip(changes).filter_map(|(&tag, it)| self.repeat(tag, it.clone()));
+                let repeats = tags
+                    .iter()
+                    .zip(changes)
+                    .filter_map(|(&tag, it)| self.repeat(tag, it.clone(), false));
                 let look_ups: Vec<_> = repeats.collect();
                 if !look_ups.is_empty() {
                     self.looking_up += look_ups.len();

@@ -1,212 +1,184 @@
-//! One round: its candidates go to the shards, and each is then placed, turned down or tried again.
+//! Sends the line to the shards, in rounds that wait neither for the log nor for each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use hopcheck_ledger::Placed;
-use hopcheck_model::{Judgement, Position, Reason, Seq, Step, SwitchId, Verdict};
+use hopcheck_model::{Footprint, Position, Step};
 
-use super::touched::Touched;
-use super::{Asker, Candidate};
+use super::decide::Outcomes;
 use crate::leader::{Leader, QuestionId, Responses};
-use crate::message::{Question, Response, Trial};
+use crate::message::{Packed, Question, Role, Trial};
 
-/// A shard that is down must not keep other changes from being acknowledged, so a fence falls after
-/// this long. It doubles each time that it does, so that even the slowest step gets through.
-const FENCE_US: u64 = 100_000;
-/// A fence stays in use for this long after a conflict, since traffic that made one will make more.
-const WARY_US: u64 = 1_000_000;
-/// How long a candidate waits for a blind switch, and how often it is tried meanwhile.
-const BLIND_US: u64 = 1_000_000;
-const BLIND_RETRY_US: u64 = 50_000;
+/// While rounds are out, the next waits this long for each two of them, unless it is full.
+const APART_US: u64 = 1_000;
+/// Small, so that a shard's replicas share a burst.
+const ROUND_STEPS: usize = 256;
+/// A candidate that drops out makes shards take back the rest of the line, and apply it again.
+const LINE_STEPS: usize = 1024;
+/// Past these, steps cost more to send along with each round than to wait for.
+const MOST_UNCOMMITTED: u64 = 4096;
+const LARGE_OPS: usize = 4096;
 
-pub struct Round {
+struct Round {
+    number: u64,
     question: QuestionId,
-    candidates: Vec<Candidate>,
+    /// The cut that it was put on top of.
+    committed: Position,
 }
 
 #[derive(Default)]
-pub struct Fence {
-    wanted_until_us: u64,
-    /// Set while it is up.
-    falls_us: Option<u64>,
-    falls: u32,
-}
-
-impl Fence {
-    pub fn is_up(&self) -> bool {
-        self.falls_us.is_some()
-    }
-}
-
-/// What all the shards made of a trial.
-#[derive(Default)]
-pub struct Outcomes {
-    pub judgements: BTreeMap<usize, Judgement>,
-    blinded: BTreeMap<usize, SwitchId>,
-}
-
-impl Outcomes {
-    pub fn join(parts: Vec<Response>) -> Result<Self, String> {
-        let mut outcomes = Self::default();
-        for part in parts {
-            let tried = match part {
-                Response::Tried(tried) => tried,
-                Response::Failed(reason) => return Err(reason),
-                _ => unreachable!("a trial is answered as one"),
-            };
-            for (index, judgement) in tried.exceptions {
-                outcomes.judgements.entry(index).or_default().merge(judgement);
-            }
-            outcomes.blinded.extend(tried.blinded);
-        }
-        Ok(outcomes)
-    }
+pub struct Rounds {
+    out: Vec<Round>,
+    started: u64,
+    started_us: u64,
+    /// The placed steps that the last round was given, which have no gaps between them.
+    placed: VecDeque<(Position, Packed)>,
+    /// No round starts until this is committed.
+    settles: Position,
 }
 
 impl Leader {
-    pub(super) fn start_round(&mut self) {
-        if self.gate.round.is_some() || !self.can_place() {
+    /// Has the line judged where it needs to be, with as many new candidates as it can take.
+    pub(super) fn start_rounds(&mut self) {
+        if !self.can_place() {
             return;
+        }
+        let line = &self.gate.line;
+        if line.entries.iter().any(|entry| line.intruded.meets(&entry.footprint)) {
+            self.gate.fence.note_conflict(self.now_us);
+        }
+        let mut is_needed = line.needs_round();
+        if !is_needed {
+            self.gate.line.forget_doubts();
+        } else if line.is_closed || !self.is_settled() {
+            self.gate.queue.put_back(self.gate.line.dissolve());
+            is_needed = false;
+        }
+        while self.admit(is_needed) | std::mem::take(&mut is_needed) {
+            self.ask_round();
+            if self.gate.line.is_closed || self.gate.fence.is_wanted(self.now_us) {
+                self.gate.fence.raise(self.now_us);
+            }
+        }
+        if self.gate.line.entries.is_empty() {
+            for round in self.gate.rounds.out.drain(..) {
+                self.fleet.forget_question(round.question);
+            }
+            match self.gate.queue.is_empty() || self.is_settled() {
+                true => self.gate.fence.lower(),
+                false => self.gate.fence.raise(self.now_us),
+            }
+        } else if !self.gate.line.is_closed && !self.gate.fence.is_wanted(self.now_us) {
+            self.gate.fence.lower();
+        }
+    }
+
+    /// Moves a round's worth of candidates into the line, if it is time. Says whether there were any.
+    fn admit(&mut self, is_round_due: bool) -> bool {
+        let (line, rounds) = (&self.gate.line, &self.gate.rounds);
+        let apart_us = APART_US * (rounds.out.len() as u64).div_ceil(2);
+        let is_due = is_round_due
+            || self.now_us >= rounds.started_us + apart_us
+            || self.gate.queue.len() >= ROUND_STEPS;
+        // Behind a fence, other steps get their turn whenever the line is empty.
+        let is_open = !line.is_closed && !self.gate.fence.is_wanted(self.now_us);
+        let room = LINE_STEPS - line.entries.len();
+        if !(line.entries.is_empty() || is_open && is_due && room >= ROUND_STEPS / 4) {
+            return false;
         }
         self.gate.queue.wake(self.now_us, |switch| self.sequencer.placed_seq(switch));
-        let fence = &mut self.gate.fence;
         if self.gate.queue.is_empty() {
-            return fence.falls_us = None;
+            return false;
         }
-        if self.now_us < fence.wanted_until_us {
-            fence.falls_us.get_or_insert(self.now_us + (FENCE_US << fence.falls.min(10)));
-        }
-        let needed = if fence.is_up() { self.window.last() } else { self.gate.placed };
-        if self.committed() < needed {
-            return;
-        }
-        let mut candidates = self.choose_round();
-        self.entangle_trial(candidates.iter_mut().map(|candidate| &mut candidate.step));
+        let is_fenced = self.gate.fence.is_wanted(self.now_us);
+        let mut candidates =
+            self.choose_round(if is_fenced { room } else { room.min(ROUND_STEPS) });
         if candidates.is_empty() {
-            return self.gate.fence.falls_us = None;
+            return false;
         }
-        let steps = candidates.iter().map(|candidate| candidate.step.clone()).collect();
-        let trial = Trial { steps, blind: self.blind_switches().into() };
+        self.entangle_trial(candidates.iter_mut().map(|candidate| &mut candidate.step));
+        self.gate.line.is_closed =
+            candidates.iter().any(|it| self.must_settle(&it.step) || is_large(&it.step));
+        candidates.into_iter().for_each(|candidate| self.gate.line.push(candidate));
+        true
+    }
+
+    fn ask_round(&mut self) {
+        let (number, committed) = (self.gate.rounds.started + 1, self.committed());
+        let blind = self.blind_switches();
+        let entries = self.gate.line.entries.iter().filter(|_| !blind.is_empty());
+        let reveals = entries.map(|it| (it.id, self.revealed_by(&it.candidate.step, &blind)));
+        let reveals: BTreeMap<_, _> = reveals.filter(|(_, known)| !known.is_empty()).collect();
+        let intruded = self.gate.line.intruded.to_scope();
+        let mut steps = self.uncommitted();
+        steps.extend(self.gate.line.cast(number));
+        let trial = Trial { steps, intruded, blind: blind.into_keys().collect(), reveals };
         let question = self.fleet.ask_urgently(Question::Try(trial));
-        self.gate.round = Some(Round { question, candidates });
+        let rounds = &mut self.gate.rounds;
+        rounds.out.push(Round { number, question, committed });
+        (rounds.started, rounds.started_us) = (number, self.now_us);
     }
 
-    pub(super) fn finish_round(&mut self) {
-        let fence = &mut self.gate.fence;
-        if self.gate.round.is_some()
-            && fence.falls_us.take_if(|at_us| *at_us <= self.now_us).is_some()
-        {
-            fence.falls += 1;
+    fn uncommitted(&mut self) -> Vec<(Packed, Role)> {
+        let (committed, placed) = (self.committed(), &mut self.gate.rounds.placed);
+        while placed.pop_front_if(|(position, _)| *position <= committed).is_some() {}
+        let known = placed.back().map_or(committed, |&(position, _)| position);
+        for position in (known.0 + 1..=self.window.last().0).map(Position) {
+            placed.push_back((position, Packed::new(&self.window.placed(position).step)));
         }
-        let Some(round) = &self.gate.round else { return };
-        let Some(Responses { position, parts }) = self.fleet.take_responses(round.question) else {
-            return;
-        };
-        let candidates = self.gate.round.take().expect("just seen").candidates;
-        if self.gate.fence.is_up() {
-            self.gate.fence.falls = 0;
-        }
-        // Placing a candidate may release other changes, which must not get in between.
-        self.gate.fence.falls_us = Some(self.now_us);
-        match Outcomes::join(parts) {
-            Ok(outcomes) => self.decide(candidates, position, outcomes),
-            Err(reason) => {
-                candidates.into_iter().for_each(|it| self.refuse_asker(it.asker, &reason))
-            }
-        }
-        self.gate.fence.falls_us = None;
+        placed.iter().map(|(_, packed)| (packed.clone(), Role::Given)).collect()
     }
 
-    fn decide(&mut self, candidates: Vec<Candidate>, judged_at: Position, mut outcomes: Outcomes) {
-        let between = self.touched_since(judged_at);
-        // What the shards assumed of earlier candidates, that didn't come true.
-        let mut left_out = Touched::default();
-        let (mut again, mut answers) = (Vec::new(), Vec::new());
-        for (index, mut candidate) in candidates.into_iter().enumerate() {
-            let footprint = candidate.step.footprint();
-            let meets = |it: &Touched| it.meets(&footprint);
-            if meets(&between) {
-                self.gate.fence.wanted_until_us = self.now_us + WARY_US;
-            }
-            let is_void = meets(&between)
-                || meets(&left_out)
-                || self.sequencer.can_place(&candidate.step.changes).is_err();
-            let judgement = outcomes.judgements.remove(&index).unwrap_or_default();
-            let blind = outcomes.blinded.get(&index).copied();
-            let passes = judgement.is_safe() || judgement.is_expected();
-            let is_copy = self.gate.memory.was_turned_down(candidate.attempt);
-            if !is_void && passes && blind.is_none() && !is_copy {
-                self.place_candidate(candidate);
+    /// Hands the line whatever the shards have answered.
+    pub(super) fn finish_rounds(&mut self) {
+        for round in std::mem::take(&mut self.gate.rounds.out) {
+            let Some(Responses { position, parts }) = self.fleet.take_responses(round.question)
+            else {
+                self.gate.rounds.out.push(round);
                 continue;
-            }
-            left_out.add(&footprint);
-            if is_void {
-                again.push(candidate);
-                continue;
-            }
-            let verdict = match blind {
-                _ if !passes => self.unrecorded(&candidate.step, judgement),
-                Some(switch) => {
-                    let since_us = *candidate.blinded_us.get_or_insert(self.now_us);
-                    if self.now_us < since_us + BLIND_US && !is_copy {
-                        self.gate.queue.rest(candidate, self.now_us + BLIND_RETRY_US);
-                        continue;
-                    }
-                    let doubt =
-                        Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() };
-                    Verdict {
-                        detail: Some(self.describe_blind(switch)),
-                        ..self.unrecorded(&candidate.step, doubt)
-                    }
-                }
-                None => Verdict {
-                    recorded: Some(false),
-                    ..Verdict::refused(None, None, Verdict::SPENT_ATTEMPT)
-                },
             };
-            self.gate.memory.turn_down(candidate.attempt);
-            answers.push((candidate.asker, vec![verdict]));
-        }
-        self.gate.queue.put_back(again);
-        if !answers.is_empty() {
-            let entries = self.gate.memory.take_entries();
-            self.tell_once_logged(entries, answers);
+            // If it was put again after a failure, some of what it was given may be in the cut.
+            let outcomes = Outcomes::join(parts).ok().filter(|_| position == round.committed);
+            self.gate.line.handle_round(round.number, outcomes);
         }
     }
 
-    fn touched_since(&self, position: Position) -> Touched {
-        if position < self.window.stored() {
-            return Touched::everything();
-        }
-        let mut touched = Touched::default();
-        for slot in self.window.span(position, self.window.last()) {
-            touched.add(&self.window.placed(slot.position).step.footprint());
-        }
-        touched
+    /// Whether the step alters more than tables, or makes shards fetch the tables of a new target.
+    /// Those come from the ledger, so such a step is neither judged on top of uncommitted ones nor
+    /// given to a round.
+    pub(super) fn must_settle(&self, step: &Step) -> bool {
+        !step.edits.is_empty() || step.intents.is_some() || self.targets.lacks_one_of(step)
     }
 
-    pub(super) fn place_candidate(&mut self, Candidate { step, asker, attempt, .. }: Candidate) {
-        self.take_sequenced();
-        let (position, stamp) =
-            self.sequencer.place(&step.changes, self.now_us).expect("it can be placed");
-        self.gate.placed = position;
-        let waiters = match asker {
-            Asker::Gateway(tags) => tags.into_iter().zip(0..).collect(),
-            Asker::Editor(editor) => {
-                self.note_edit_placed(editor, attempt, position);
-                Default::default()
-            }
-        };
-        self.place(Placed { position, step, stamp }, waiters);
+    /// Whether nothing lies between the committed cut and a new candidate.
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.gate.line.entries.is_empty() && self.committed() == self.window.last()
     }
 
-    /// The verdict of a step that would have come next.
-    fn unrecorded(&self, step: &Step, mut judgement: Judgement) -> Verdict {
-        judgement.fill_seqs(|name| {
-            let Some(switch) = self.network.past_switch_id(name) else { return Seq(0) };
-            let own = step.changes.iter().rfind(|change| change.switch == switch);
-            own.map_or(self.sequencer.placed_seq(switch), |change| change.seq)
-        });
-        Verdict { recorded: Some(false), ..Verdict::of_step(self.sequencer.position(), judgement) }
+    pub(super) fn is_settled(&self) -> bool {
+        let committed = self.committed();
+        committed >= self.gate.rounds.settles
+            && self.window.last().0 - committed.0 <= MOST_UNCOMMITTED
     }
+
+    /// Has the next round wait until all that is placed is committed.
+    pub(super) fn settle(&mut self) {
+        self.gate.rounds.settles = self.window.last();
+    }
+
+    /// Call this just before a step that didn't come through the gate is placed.
+    pub(in crate::leader) fn note_ungated(&mut self, step: &Step) {
+        let has_new_target = self.targets.lacks_one_of(step);
+        if has_new_target || is_large(step) {
+            self.gate.rounds.settles = self.window.last().next();
+        }
+        if !self.gate.line.entries.is_empty() {
+            let is_entangled = has_new_target || self.targets.is_written_by(step);
+            let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
+            self.gate.line.note_intruder(&footprint);
+        }
+    }
+}
+
+fn is_large(step: &Step) -> bool {
+    step.changes.len() > LARGE_OPS || step.ops().nth(LARGE_OPS).is_some()
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Footprint, Key, KeyRange};
+use hopcheck_model::{Footprint, Key, KeyRange, Scope};
 
 /// The last key of each range, by its first. Ranges of prefixes nest or are disjoint, and only the
 /// outermost are kept.
@@ -10,10 +10,6 @@ use hopcheck_model::{Footprint, Key, KeyRange};
 pub struct Touched(BTreeMap<Key, Key>);
 
 impl Touched {
-    pub fn everything() -> Self {
-        Self(BTreeMap::from([(Key::MIN, Key::MAX)]))
-    }
-
     pub fn add(&mut self, footprint: &Footprint) {
         for range in ranges(footprint) {
             if !self.last_up_to(range).is_some_and(|known| known.covers(&range)) {
@@ -24,8 +20,13 @@ impl Touched {
     }
 
     pub fn meets(&self, footprint: &Footprint) -> bool {
-        ranges(footprint)
-            .any(|range| self.last_up_to(range).is_some_and(|it| it.last >= range.first))
+        !self.0.is_empty()
+            && ranges(footprint)
+                .any(|range| self.last_up_to(range).is_some_and(|it| it.last >= range.first))
+    }
+
+    pub fn to_scope(&self) -> Scope {
+        self.0.iter().map(|(&first, &last)| KeyRange { first, last }).collect()
     }
 
     fn last_up_to(&self, range: KeyRange) -> Option<KeyRange> {
@@ -61,8 +62,8 @@ mod tests {
         {
             assert_eq!(touched.meets(&route(dst)), meets, "{dst}");
         }
-        assert!(
-            touched.meets(&Footprint::Everything) && Touched::everything().meets(&route("::1"))
-        );
+        assert!(touched.meets(&Footprint::Everything));
+        touched.add(&Footprint::Everything);
+        assert!(touched.meets(&route("::1")));
     }
 }

@@ -1,0 +1,159 @@
+//! The head of the line: each candidate is placed, turned down or tried again.
+
+use std::collections::BTreeMap;
+
+use hopcheck_ledger::Placed;
+use hopcheck_model::{Judgement, Reason, Seq, Step, SwitchId, Verdict};
+
+use super::line::Entry;
+use super::{Asker, Candidate};
+use crate::leader::Leader;
+use crate::message::Response;
+
+/// How long a candidate waits for a blind switch, and how often it is tried meanwhile.
+const BLIND_US: u64 = 1_000_000;
+const BLIND_RETRY_US: u64 = 50_000;
+
+/// What all the shards made of a trial.
+#[derive(Default)]
+pub struct Outcomes {
+    pub judgements: BTreeMap<usize, Judgement>,
+    pub blinded: BTreeMap<usize, SwitchId>,
+}
+
+impl Outcomes {
+    pub fn join(parts: Vec<Response>) -> Result<Self, String> {
+        let mut outcomes = Self::default();
+        for part in parts {
+            let tried = match part {
+                Response::Tried(tried) => tried,
+                Response::Failed(reason) => return Err(reason),
+                _ => unreachable!("a trial is answered as one"),
+            };
+            for (index, judgement) in tried.exceptions {
+                outcomes.judgements.entry(index).or_default().merge(judgement);
+            }
+            outcomes.blinded.extend(tried.blinded);
+        }
+        Ok(outcomes)
+    }
+}
+
+impl Leader {
+    /// Decides as much of the line as is judged.
+    pub(super) fn decide(&mut self) {
+        if self.gate.line.entries.is_empty() {
+            return;
+        }
+        self.gate.fence.fall_if_due(self.now_us);
+        // Placing a candidate may release other changes, which must not get in between.
+        let was_fenced = self.gate.fence.is_up();
+        self.gate.fence.raise(self.now_us);
+        let (mut again, mut answers, count) =
+            (Vec::new(), Vec::new(), self.gate.line.entries.len());
+        while let Some(entry) = self.gate.line.pop_judged() {
+            let Entry { candidate, judgement, blind, .. } = &entry;
+            let is_due = self.sequencer.can_place(&candidate.step.changes).is_ok();
+            let is_copy = self.gate.memory.was_turned_down(candidate.attempt);
+            if is_due && passes(judgement) && blind.is_none() && !is_copy {
+                self.place_candidate(entry.candidate, Some(entry.judgement));
+                continue;
+            }
+            self.gate.line.note_dropped(&entry);
+            match is_due {
+                true => answers.extend(self.keep_back(entry, is_copy)),
+                false => again.push(entry.candidate),
+            }
+        }
+        if self.gate.line.has_dropped() {
+            again.extend(self.drop_followers());
+        }
+        self.gate.queue.put_back(again);
+        if !answers.is_empty() {
+            let entries = self.gate.memory.take_entries();
+            self.tell_once_logged(entries, answers);
+        }
+        if self.gate.line.is_closed && self.gate.line.entries.len() < count {
+            self.settle();
+        }
+        if was_fenced && self.gate.line.entries.is_empty() {
+            self.gate.fence.note_answered();
+        }
+        if !was_fenced || self.gate.line.entries.is_empty() {
+            self.gate.fence.lower();
+        }
+    }
+
+    /// Takes out of the line those whose `seq` or `after` counted on one that has dropped out.
+    fn drop_followers(&mut self) -> Vec<Candidate> {
+        let (mut assumed, mut followers) = (BTreeMap::new(), Vec::new());
+        for entry in std::mem::take(&mut self.gate.line.entries) {
+            let changes = &entry.candidate.step.changes;
+            if self.sequencer.can_place_after(&assumed, changes).is_ok() {
+                assumed.extend(changes.iter().map(|change| (change.switch, change.seq)));
+                self.gate.line.entries.push_back(entry);
+            } else {
+                self.gate.line.note_dropped(&entry);
+                followers.push(entry.candidate);
+            }
+        }
+        followers
+    }
+
+    /// The answer for one that can't pass, unless it is to wait for a blind switch.
+    fn keep_back(&mut self, entry: Entry, is_copy: bool) -> Option<(Asker, Vec<Verdict>)> {
+        let Entry { mut candidate, judgement, blind, .. } = entry;
+        let verdict = match blind {
+            _ if !passes(&judgement) => self.unrecorded(&candidate.step, judgement),
+            Some(switch) => {
+                let since_us = *candidate.blinded_us.get_or_insert(self.now_us);
+                if self.now_us < since_us + BLIND_US && !is_copy {
+                    self.gate.queue.rest(candidate, self.now_us + BLIND_RETRY_US);
+                    return None;
+                }
+                let doubt = Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() };
+                let detail = Some(self.describe_blind(switch));
+                Verdict { detail, ..self.unrecorded(&candidate.step, doubt) }
+            }
+            None => Verdict {
+                recorded: Some(false),
+                ..Verdict::refused(None, None, Verdict::SPENT_ATTEMPT)
+            },
+        };
+        let verdict = self.gate.memory.turn_down(candidate.attempt, verdict);
+        Some((candidate.asker, vec![verdict]))
+    }
+
+    /// With a `judgement`, made on the very cut that it now follows, no shard has to judge it again.
+    pub(super) fn place_candidate(&mut self, candidate: Candidate, judgement: Option<Judgement>) {
+        let Candidate { step, asker, attempt, .. } = candidate;
+        self.take_sequenced();
+        let (position, stamp) =
+            self.sequencer.place(&step.changes, self.now_us).expect("it can be placed");
+        let waiters = match asker {
+            Asker::Gateway(tags) => tags.into_iter().zip(0..).collect(),
+            Asker::Editor(editor) => {
+                self.note_edit_placed(editor, attempt, position);
+                Default::default()
+            }
+            Asker::Barrier(_) => unreachable!("a barrier has no step"),
+        };
+        // Weighing a timed alarm needs what the shards keep of judging it.
+        let judgement = judgement.filter(|it| stamp.is_none() || *it == Judgement::default());
+        self.place(Placed { position, step, stamp }, waiters, judgement);
+    }
+
+    /// The verdict of a step that would have come next.
+    fn unrecorded(&self, step: &Step, mut judgement: Judgement) -> Verdict {
+        judgement.fill_seqs(|name| {
+            let Some(switch) = self.network.past_switch_id(name) else { return Seq(0) };
+            let own = step.changes.iter().rfind(|change| change.switch == switch);
+            own.map_or(self.sequencer.placed_seq(switch), |change| change.seq)
+        });
+        Verdict { recorded: Some(false), ..Verdict::of_step(self.sequencer.position(), judgement) }
+    }
+}
+
+fn passes(judgement: &Judgement) -> bool {
+    judgement.is_safe() || judgement.is_expected()
+}

@@ -1,0 +1,142 @@
+//! Gated changes that overlap in flight, on random networks, with reports and failures between them.
+
+use std::collections::BTreeMap;
+
+use hopcheck_cluster::message::Answer;
+use hopcheck_compare::{Case, Features, random_case};
+use hopcheck_engine::Engine;
+use hopcheck_model::{Change, Expect, Judgement, Kind, Match, Position, Scope, Seq, Step, Verdict};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::world::World;
+use crate::{THREE, upset};
+
+/// How many changes each network gets, drawn again and again from its case's.
+const CHANGES: usize = 150;
+
+#[test]
+fn every_gated_change_is_judged_on_the_cut_that_it_follows() {
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(40, |it| it.parse().unwrap());
+    let (mut turned_down, mut expected) = (0, 0);
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let features = Features { no_rewrites: true, no_edits: true, ..Features::default() };
+        let case = random_case(seed, Features { no_intents: true, ..features });
+        let mut world = World::new(seed, case.network.clone(), Some(3));
+        // With none, every step that needs a look is left to the thorough replica.
+        world.quick_visits = [0, 120, 16_000][seed as usize % 3];
+        THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
+        world.load(&case.base);
+        play(&mut world, &case, [0.0, 0.0, 0.02, 0.3][seed as usize % 4]);
+        let (own_turned_down, own_expected) = check(&mut world, &case);
+        (turned_down, expected) = (turned_down + own_turned_down, expected + own_expected);
+    }
+    assert!(turned_down > 400 && expected > 200, "{turned_down} {expected}");
+}
+
+/// A change that is turned down is sent again, expecting every kind or with nothing left in it.
+fn play(world: &mut World, case: &Case, ungated: f64) {
+    let pool: Vec<&Change> = case.turns.iter().flat_map(|turn| &turn.step.changes).collect();
+    let (mut seqs, mut drawn, mut followed_up) = (BTreeMap::new(), 0, Vec::new());
+    for tick in 0.. {
+        assert!(tick < 100_000, "{:#?}", world.leader.status());
+        for _ in 0..world.rng.random_range(0..8).min(CHANGES - drawn) {
+            let Change { switch, ops, .. } = (*pool.choose(&mut world.rng).unwrap()).clone();
+            let seq =
+                seqs.entry(switch).and_modify(|it: &mut Seq| *it = it.next()).or_insert(Seq(1));
+            match world.rng.random_bool(ungated) {
+                true => world.submit(Change::new(switch, *seq, ops)),
+                false => world.submit_if_safe(Change::new(switch, *seq, ops)),
+            }
+            drawn += 1;
+        }
+        followed_up.resize(world.sent.len(), false);
+        for ticket in 0..followed_up.len() {
+            let (change, answers) = &world.sent[ticket];
+            if unrecorded(answers).is_some() && !std::mem::replace(&mut followed_up[ticket], true) {
+                let mut change = change.clone();
+                let kinds = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
+                match world.rng.random_bool(0.6) && change.expect.is_empty() {
+                    true => {
+                        change.expect = kinds
+                            .map(|kind| Expect { kind, matching: Match::ANY, intent: None })
+                            .into()
+                    }
+                    false => change.ops.clear(),
+                }
+                world.submit_if_safe(change);
+            }
+        }
+        if drawn == CHANGES && world.is_answered() {
+            return;
+        }
+        if drawn < CHANGES && world.rng.random_bool(0.03) {
+            upset(world);
+        } else if drawn == CHANGES && tick % 500 == 499 {
+            THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
+        }
+        // Lag leaves several rounds out at once.
+        world.verifiers.values_mut().for_each(|it| it.paused = world.rng.random_bool(0.5));
+        world.tick();
+    }
+}
+
+fn unrecorded(answers: &[Answer]) -> Option<&Verdict> {
+    match answers {
+        [Answer::Judged(verdict)] if verdict.recorded == Some(false) => Some(verdict),
+        _ => None,
+    }
+}
+
+/// Judges the history and the attempts again with one engine. Returns how many were turned down as
+/// unsafe, and how many passed as expected.
+fn check(world: &mut World, case: &Case) -> (usize, usize) {
+    world.verifiers.values_mut().for_each(|it| it.paused = false);
+    world.run_until("all is stored", |it| it.ledger.head().stored == it.ledger.head().position);
+    let mut answered: BTreeMap<Position, Vec<(usize, Verdict)>> = BTreeMap::new();
+    for (ticket, (change, answers)) in world.sent.iter().enumerate() {
+        let verdict = match &answers[..] {
+            [Answer::Safe(position)] => Verdict::of_step(*position, Judgement::default()),
+            [Answer::Judged(verdict)] if verdict.is_spent_attempt() => continue,
+            [Answer::Judged(verdict)] => (**verdict).clone(),
+            _ => panic!("{change:?} got {answers:?}"),
+        };
+        let follows = verdict.position.unwrap().0 - u64::from(verdict.recorded != Some(false));
+        answered.entry(Position(follows)).or_default().push((ticket, verdict));
+    }
+    let mut whole = Engine::new(case.network.clone(), Scope::everything());
+    case.base.iter().for_each(|line| whole.load(line.switch, &line.ops));
+    whole.finish_load();
+    let mut history = world.ledger.verdicts(Position(0)).map(Result::unwrap);
+    let (mut turned_down, mut expected) = (0, 0);
+    for cut in (0..=world.ledger.head().position.0).map(Position) {
+        let next = history.next();
+        for (ticket, given) in answered.remove(&cut).unwrap_or_default() {
+            let step = Step::from(world.sent[ticket].0.clone());
+            let undo = whole.inverse(&step);
+            let right = whole.judge(&step);
+            whole.apply(&undo);
+            let passes = right.is_safe() || right.is_expected();
+            if given.recorded == Some(false) {
+                assert!(!passes || given.unknown_reason().is_some(), "{step:?} was turned down");
+                turned_down += usize::from(!passes);
+            } else {
+                let (placed, stored) = next.as_ref().unwrap();
+                assert_eq!((&placed.step.changes, stored.kinds()), (&step.changes, right.kinds()));
+                assert!(passes || !world.gated.contains(&(ticket as u64)), "{step:?} passed");
+                expected += usize::from(right.is_expected());
+            }
+            if given.unknown_reason().is_none() {
+                assert_eq!(
+                    (given.result, given.kinds()),
+                    (right.outcome(), right.kinds()),
+                    "{step:?}"
+                );
+            }
+        }
+        next.iter().for_each(|(placed, _)| whole.apply(&placed.step));
+    }
+    assert!(answered.is_empty());
+    (turned_down, expected)
+}

@@ -1,0 +1,120 @@
+//! Every way for a switch to become a blind spot, and to be known again, on a running cluster.
+
+use crate::harness::{Cluster, change, eventually, hopcheck, route};
+use serde_json::{Value, json};
+use std::process::Stdio;
+
+fn spine(seq: u64, dst: &str) -> String {
+    change("spine1", seq, &[route(dst, &["t2"])])
+}
+
+fn with(line: String, field: &str, value: Value) -> String {
+    let mut line: Value = serde_json::from_str(&line).unwrap();
+    line[field] = value;
+    format!("{line}\n")
+}
+
+fn resync(seq: u64) -> String {
+    let ops =
+        [json!({"op": "clear"}), route("10.1.1.0/24", &["t1"]), route("10.1.2.0/24", &["t2"])];
+    with(change("spine1", seq, &ops), "resync", json!(true))
+}
+
+fn is_blind(cluster: &Cluster) -> bool {
+    let spots =
+        eventually("there is a leader", || cluster.status()["blind_spots"].as_array().cloned());
+    spots.iter().any(|spot| spot["switch"] == "spine1")
+}
+
+/// The verdict of a gated change of `tor1` whose paths lead through `spine1`.
+fn through_it(cluster: &Cluster) -> Value {
+    let line = change("tor1", 1, &[route("10.1.2.0/24", &["up1"])]);
+    cluster.run("submit", &["--if-safe", "-"], &line).json().remove(0)
+}
+
+/// Kills the leader at once, so that only what was logged before the last answer is left.
+fn assert_closed_after_a_failover(cluster: &mut Cluster, leader: &str) {
+    cluster.kill(leader);
+    let verdict = through_it(cluster);
+    assert_eq!((&verdict["reason"], &verdict["recorded"]), (&json!("blind_spot"), &json!(false)));
+    assert!(verdict["detail"].as_str().unwrap().contains("spine1"), "{verdict}");
+    cluster.restart(leader);
+    eventually("every node is back", || {
+        let nodes = cluster.status()["nodes"].as_array()?.clone();
+        nodes.iter().all(|node| node["caught_up"] == true).then_some(())
+    });
+}
+
+#[test]
+fn a_refused_or_held_report_is_a_blind_spot_by_the_time_that_its_sender_hears() {
+    let mut cluster = Cluster::fabric(&[]);
+    let good = |seq| spine(seq, "10.1.2.1");
+    let cases = [
+        (spine(1, "10.1.2.0/99"), 2, good(1)),
+        // Its `seq` is missing, so the line before it mustn't pass for the mended one.
+        (good(2) + &with(good(3), "seq", json!("three")), 2, good(3)),
+        (good(5), 3, good(4) + &good(5)),
+        (spine(5, "10.1.2.2"), 2, spine(6, "10.1.2.2")),
+        (with(good(7), "after", json!({"spine1": 7})), 2, resync(9)),
+    ];
+    for (index, (report, code, mend)) in cases.into_iter().enumerate() {
+        let leader = cluster.leader();
+        // A held report is given up only behind a refusal or a deadline.
+        let bad = if code == 3 { "{}\n" } else { "" };
+        cluster.submit(&(report + bad)).exits(2);
+        assert_closed_after_a_failover(&mut cluster, &leader);
+        cluster.submit(&mend).exits(0);
+        assert!(!is_blind(&cluster), "case {index}");
+    }
+    assert_eq!(through_it(&cluster)["recorded"], true);
+}
+
+#[test]
+fn only_what_was_missing_makes_a_switch_known_again() {
+    let cluster = Cluster::fabric(&[]);
+    let (first, other) = (|seq| spine(seq, "10.1.2.1"), |seq| spine(seq, "10.1.2.2"));
+    // Right behind the original, and then as a switch that has started its numbers afresh.
+    cluster.submit(&(first(1) + &other(1) + &first(2))).exits(2);
+    assert!(is_blind(&cluster));
+    cluster.run("submit", &["--if-safe", "-"], &other(3)).exits(0);
+    assert!(!is_blind(&cluster));
+
+    // Neither a proposal nor a report that a resync has replaced says anything about the tables.
+    cluster.run("submit", &["--if-safe", "-"], &other(1)).exits(2);
+    cluster.run("submit", &["--dry-run", "-"], &spine(4, "10.1.2.0/99")).exits(2);
+    cluster.submit(&(resync(6) + &first(5))).exits(2);
+    assert!(!is_blind(&cluster));
+
+    // A resync below a held report leaves a gap.
+    cluster.submit(&(first(10) + &resync(8) + "{}\n")).exits(2);
+    assert!(is_blind(&cluster));
+    cluster.submit(&first(9)).exits(0);
+    assert!(!is_blind(&cluster));
+
+    // While the original is still held.
+    cluster.submit(&(first(12) + &other(12) + &first(11))).exits(2);
+    assert!(is_blind(&cluster));
+    cluster.submit(&resync(13)).exits(0);
+    assert!(!is_blind(&cluster));
+}
+
+#[test]
+fn a_stale_switch_closes_the_gate_under_any_leader() {
+    let mut cluster = Cluster::fabric(&[]);
+    let stalled =
+        with(with(spine(1, "10.1.2.1"), "time_us", json!(1000)), "at_us", json!(600e6 as u64));
+    let prompt = json!({"switch": "spine2", "seq": 1, "time_us": 600e6 as u64, "at_us": 600e6 as u64, "ops": []});
+    let trace = cluster.dir.path().join("trace.jsonl");
+    std::fs::write(&trace, format!("{stalled}{prompt}\n")).unwrap();
+    let mut replay = hopcheck();
+    replay.args(["replay", "--processes", "1", "--server", &cluster.server]).arg(trace);
+    let mut replay = replay.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    eventually("spine1 is stale", || is_blind(&cluster).then_some(()));
+    let (before, leader) = (through_it(&cluster), cluster.leader());
+    cluster.kill(&leader);
+    let after = through_it(&cluster);
+    replay.kill().and_then(|()| replay.wait()).unwrap();
+    for verdict in [before, after] {
+        assert_eq!(verdict["reason"], "blind_spot", "{verdict}");
+    }
+}
