@@ -19,7 +19,7 @@ use foldhash::HashSet;
 use hopcheck_model::{Step, SwitchId};
 
 use crate::Engine;
-use crate::judge::{areas, changed_switches};
+use crate::judge::{areas, changed_pairs, changed_switches};
 use crate::store::{Door, Plane, Sided};
 use crate::walk::{Class, Graph, Vertex, Walker, entry_doors};
 
@@ -78,7 +78,13 @@ fn sift(
     }
     walker.tidy(&class.plane.settings);
     walker.bdd.allow(class.plane.settings.work_limit);
-    let roots = || starts.iter().copied().chain(changed.iter().map(|&it| Vertex::Routes(it)));
+    // A switch that makes no U-turns looks its routes up at each door, and so has several.
+    let lookups_of = |&switch: &SwitchId| {
+        let pairs = changed_pairs(walker, class, &[switch]);
+        pairs.into_iter().map(move |pair| (switch, pair.after))
+    };
+    let lookups: Vec<(SwitchId, Vertex)> = changed.iter().flat_map(lookups_of).collect();
+    let roots = || starts.iter().copied().chain(lookups.iter().map(|&(_, lookup)| lookup));
     let Sided { before, after } =
         Sided::from_fn(|side| Graph::explore(walker, class.plane.view(side), class, roots()));
     if walker.bdd.exhausted() {
@@ -94,10 +100,10 @@ fn sift(
     let loses: HashSet<_> = losses.map(|ending| ending.vertex).collect();
     let faulty = envelope.leads_to_faults();
     let is_idle = |switch: &SwitchId| !stirring.contains(switch);
-    let is_faulty = |&switch: &SwitchId| faulty[before.id(Vertex::Routes(switch))];
-    let admits_sources = !changed.iter().any(|switch| is_idle(switch) && is_faulty(switch));
-    for switch in changed {
-        let (id, new) = (before.id(Vertex::Routes(switch)), after.id(Vertex::Routes(switch)));
+    let is_faulty = |lookup: Vertex| faulty[before.id(lookup)];
+    let admits_sources = !lookups.iter().any(|(switch, it)| is_idle(switch) && is_faulty(*it));
+    for (switch, lookup) in lookups {
+        let (id, new) = (before.id(lookup), after.id(lookup));
         let mut onward = after.arcs(new).iter().map(|arc| envelope.id(after.vertex(arc.to())));
         // No old arc rises, so a switch whose new ones all fall is on no cycle of those that stay.
         let (old_height, on_old_cycle) = old_heights[id];
