@@ -1,0 +1,148 @@
+//! Times each sort of broad change of a full-size wave in some of 15 shards, and checks its kinds
+//! against the generator's labels as far as those shards can.
+//!
+//! `cargo run --release -- [mesh|peer] [default-route|wide-acl] [steps] SECONDS SHARD...`
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopcheck_engine::Engine;
+use hopcheck_model::{Action, Key, KeyRange, Op, Step};
+use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const THREADS: usize = 4;
+const CLASS_WEIGHT: u64 = 16;
+
+fn main() {
+    let words: Vec<String> = std::env::args().skip(1).collect();
+    let has = |word: &str| words.iter().any(|it| it == word);
+    let (shape, shard_count) = match () {
+        () if has("mesh") => (Shape::Mesh, 15),
+        () if has("peer") => (Shape::Peer, 1),
+        () => (Shape::Larkspur, 15),
+    };
+    let numbers: Vec<usize> = words.iter().filter_map(|word| word.parse().ok()).collect();
+    let (seconds, shards) = numbers.split_first().expect("give the seconds and the shards");
+    let workload = Workload::new(Spec { shape, scale: 1.0, seed: 1 });
+    let mut scenario = Scenario::wave(*seconds as f64);
+    scenario.storms.extend(has("default-route").then_some((Storm::DefaultRoute, 0.0)));
+    scenario.storms.extend(has("wide-acl").then_some((Storm::WideAcl, 0.0)));
+    let mut events = workload.wave().run(&scenario);
+    events.retain(|event| event.installed_us < *seconds as u64 * 1_000_000);
+    let base = in_parallel(workload.base_parts(), |part| workload.base_part(part)).concat();
+    let ranges = KeyRange::cut_at(cuts(base.iter().flat_map(|it| &it.ops), shard_count));
+    let network = Arc::new(workload.network().clone());
+
+    let timings = in_parallel(shards.len(), |place| {
+        let shard = shards[place];
+        let mut engine = Engine::new(network.clone(), ranges[shard].into());
+        base.iter().for_each(|change| engine.load(change.switch, &change.ops));
+        engine.finish_load();
+        let mut times = BTreeMap::<String, Vec<f64>>::new();
+        for (number, event) in events.iter().enumerate() {
+            let step = Step::from(event.change.clone());
+            if !step.footprint().touches(engine.scope()) {
+                continue;
+            }
+            let had = event.broad.then(|| engine.hits().named());
+            let (ms, judgement) =
+                if event.broad { broad(&mut engine, &step) } else { timed(|| engine.judge(&step)) };
+            assert!(judgement.violations.iter().all(|it| event.kinds.contains(&it.kind)));
+            let sort = sort_of(event);
+            if let Some(had) = had.filter(|_| has("steps")) {
+                let hits = engine.hits().named().into_iter().zip(had);
+                let hits = hits.filter(|(now, had)| now != had);
+                let hits: Vec<_> = hits.map(|(a, b)| format!("{}={}", a.0, a.1 - b.1)).collect();
+                let (name, found) = (&network.switch(event.change.switch).name, judgement.violations.len());
+                println!("step {number} shard {shard} {ms:.2} {sort} on {name} found {found}: {}", hits.join(" "));
+            }
+            times.entry(sort).or_default().push(ms);
+        }
+        times
+    });
+
+    println!("mean / longest ms in shards {shards:?}");
+    let sorts: BTreeMap<_, _> = timings.iter().flatten().map(|it| (it.0, it.1.len())).collect();
+    for (sort, count) in sorts {
+        let cells = timings.iter().map(|times| {
+            let times = times.get(sort).map_or(&[][..], |times| times);
+            let mean = times.iter().sum::<f64>() / times.len().max(1) as f64;
+            format!("{mean:6.2} /{:6.1}", times.iter().copied().fold(0.0, f64::max))
+        });
+        println!("{sort:34} {count:6} {}", cells.collect::<Vec<_>>().join(" |"));
+    }
+    let broad = timings.iter().flatten().filter(|it| it.0 != "narrow").flat_map(|it| it.1);
+    println!("broad steps in all: {:.0} ms", broad.sum::<f64>());
+}
+
+/// A frame of its own, for a profile to filter by.
+#[inline(never)]
+fn broad(engine: &mut Engine, step: &Step) -> (f64, hopcheck_model::Judgement) {
+    timed(|| engine.judge(step))
+}
+
+fn in_parallel<T: Send>(count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let next = std::sync::atomic::AtomicUsize::new(0);
+    let take = || Some(next.fetch_add(1, std::sync::atomic::Ordering::Relaxed)).filter(|&it| it < count);
+    let mut made: Vec<(usize, T)> = std::thread::scope(|threads| {
+        let work = || std::iter::from_fn(take).map(|it| (it, make(it))).collect::<Vec<_>>();
+        let running: Vec<_> = (0..THREADS).map(|_| threads.spawn(work)).collect();
+        running.into_iter().flat_map(|it| it.join().unwrap()).collect()
+    });
+    made.sort_by_key(|it| it.0);
+    made.into_iter().map(|it| it.1).collect()
+}
+
+/// Cuts as the leader does.
+fn cuts<'a>(ops: impl Iterator<Item = &'a Op>, shards: u64) -> Vec<Key> {
+    let mut weights = foldhash::HashMap::default();
+    ops.filter_map(Op::route).for_each(|route| *weights.entry(route).or_insert(CLASS_WEIGHT) += 1);
+    let mut weights: Vec<_> =
+        weights.into_iter().map(|((vrf, dst), it)| (KeyRange::of(vrf, dst).first, it)).collect();
+    weights.sort_unstable();
+    let total: u64 = weights.iter().map(|it| it.1).sum();
+    let (mut cuts, mut passed) = (Vec::new(), 0);
+    for (key, weight) in weights {
+        if passed * shards >= total * (cuts.len() as u64 + 1) {
+            cuts.push(key);
+        }
+        passed += weight;
+    }
+    cuts
+}
+
+fn sort_of(event: &Event) -> String {
+    let what = match event.change.ops.last() {
+        _ if !event.broad => return "narrow".into(),
+        _ if event.storm.is_some() => return format!("{:?}", event.storm.unwrap()),
+        Some(Op::SetFilter(filter)) if filter.action == Action::Permit => "permit".into(),
+        Some(Op::SetFilter(filter)) => {
+            let stem = filter.id.trim_end_matches(|it: char| it.is_ascii_digit());
+            format!("set {stem} {:?}", filter.stage)
+        }
+        Some(Op::DeleteFilter { id }) => {
+            format!("delete {}", id.trim_end_matches(|it: char| it.is_ascii_digit()))
+        }
+        Some(Op::SetGroup { .. }) => "group".into(),
+        Some(Op::SetPort { up, .. }) => {
+            let many = if event.change.ops.len() > 1 { "uplinks" } else { "port" };
+            format!("{many} {}", if *up { "up" } else { "down" })
+        }
+        Some(Op::DeleteRoute { .. }) => "delete default".into(),
+        _ => "default".into(),
+    };
+    let kinds: String = event.kinds.iter().map(|kind| format!("{kind:?}").remove(0)).collect();
+    format!("{what} {kinds}")
+}
+
+fn timed<T>(work: impl FnOnce() -> T) -> (f64, T) {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let start = now();
+    let done = work();
+    ((now() - start).as_secs_f64() * 1e3, done)
+}
