@@ -48,8 +48,9 @@ impl Engine {
     /// Ends loading. Call it once before anything else, even if nothing was loaded.
     pub fn finish_load(&mut self) {
         self.plane.finish_load();
-        let Walker { sketcher, fans, digests, .. } = &mut self.walker;
+        let Walker { sketcher, fans, digests, charts, hits, .. } = &mut self.walker;
         sketcher.prepare(&self.plane, fans, digests);
+        charts.prepare(&self.plane, fans, sketcher, hits);
     }
 
     /// Applies the step and says what is new. Hops' `seq`s are left 0 for the caller to fill in.
@@ -79,11 +80,12 @@ impl Engine {
         look: impl FnOnce(&Plane, &mut Walker) -> T,
     ) -> T {
         self.plane.open(step);
-        let Walker { sketcher, fans, digests, .. } = &mut self.walker;
+        let Walker { sketcher, fans, digests, charts, hits, .. } = &mut self.walker;
         self.plane.routes.take_altered().for_each(|cell| digests.forget(cell));
         sketcher.open(&self.plane, fans, digests, || {
             judge::areas(&self.plane).iter().map(|area| area.dest).collect()
         });
+        charts.open(&self.plane, fans, sketcher, hits);
         crate::intents::open(&mut self.plane, &mut self.walker.fans);
         let scope = scope.filter(|&scope| *scope != self.plane.scope);
         let own = scope.map(|scope| std::mem::replace(&mut self.plane.scope, scope.clone()));
@@ -95,6 +97,8 @@ impl Engine {
         self.walker.sketcher.close(&self.plane);
         self.plane.close(&mut self.closed);
         self.walker.forget(&self.closed);
+        let Walker { charts, fans, hits, .. } = &mut self.walker;
+        charts.close(&self.plane, fans, hits);
         crate::intents::close(&mut self.plane, &mut self.walker.fans, step);
         self.walker.tidy(&self.plane.settings);
         seen
@@ -116,7 +120,8 @@ impl Engine {
         let bdd = &self.walker.bdd;
         Stats {
             symbolic_nodes: bdd.node_count() as u64,
-            bytes: stats.bytes + (bdd.bytes() + self.walker.digests.bytes()) as u64,
+            bytes: stats.bytes
+                + (bdd.bytes() + self.walker.digests.bytes() + self.walker.charts.bytes()) as u64,
             ..stats
         }
     }

@@ -9,6 +9,7 @@
 //! | `sets` | sets of headers |
 //! | `walk` | the exact core: the paths and findings of one class |
 //! | `sketch` | a fast approximation of the core, which can only rule findings out |
+//! | `chart` | standing proofs that whole families of classes are sound, which clear most steps |
 //! | `judge` | which classes a step touches, and the shortcuts that spare most of them the core |
 //! | `doubt` | which findings hold although some tables may not be what they seem |
 //! | `intents` | the findings of declared intents |
@@ -16,6 +17,7 @@
 //! | `audit` | what stands, by root cause |
 
 mod audit;
+mod chart;
 mod diff;
 mod doubt;
 mod engine;

@@ -36,6 +36,20 @@ macro_rules! hits {
 }
 
 hits! {
+    /// In one chart, no defect lay below a changed switch, on either side.
+    charted_steady,
+    /// One did, or a tail changed, but none bears on anything upstream after the step.
+    charted_harmless,
+    /// A chart ruled out some kinds, and left the others to be looked for.
+    charted_kinds,
+    /// A leaf fitted a chart by paths of its own.
+    charted_own_paths,
+    /// A step left a longer prefix that doesn't fit its chart.
+    chart_misfit,
+    /// A prefix with few routes got a chart, for the sake of the leaves inside it.
+    chart_for_a_crowd,
+    /// A chart was drawn after loading.
+    chart_redrawn,
     /// A class's routes, ports and filters turned out to be what they were.
     unchanged_class,
     /// A trunk had its own route at each rerouted switch, so nothing in it was looked at.

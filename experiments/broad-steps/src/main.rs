@@ -4,6 +4,7 @@
 //! `cargo run --release -- [mesh|peer] [default-route|wide-acl] [steps] SECONDS SHARD...`
 
 use std::collections::BTreeMap;
+use std::ffi::CString;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,7 +43,8 @@ fn main() {
         let shard = shards[place];
         let mut engine = Engine::new(network.clone(), ranges[shard].into());
         base.iter().for_each(|change| engine.load(change.switch, &change.ops));
-        engine.finish_load();
+        name_thread("indexing");
+        eprintln!("shard {shard}: indexed in {:.0} ms", timed(|| engine.finish_load()).0);
         let mut times = BTreeMap::<String, Vec<f64>>::new();
         for (number, event) in events.iter().enumerate() {
             let step = Step::from(event.change.clone());
@@ -50,19 +52,25 @@ fn main() {
                 continue;
             }
             let had = event.broad.then(|| engine.hits().named());
-            let (ms, judgement) =
-                if event.broad { broad(&mut engine, &step) } else { timed(|| engine.judge(&step)) };
-            assert!(judgement.violations.iter().all(|it| event.kinds.contains(&it.kind)));
             let sort = sort_of(event);
+            name_thread(&sort);
+            let (ms, judgement) = timed(|| engine.judge(&step));
+            name_thread("between");
+            assert!(judgement.violations.iter().all(|it| event.kinds.contains(&it.kind)));
             if let Some(had) = had.filter(|_| has("steps")) {
                 let hits = engine.hits().named().into_iter().zip(had);
                 let hits = hits.filter(|(now, had)| now != had);
                 let hits: Vec<_> = hits.map(|(a, b)| format!("{}={}", a.0, a.1 - b.1)).collect();
-                let (name, found) = (&network.switch(event.change.switch).name, judgement.violations.len());
-                println!("step {number} shard {shard} {ms:.2} {sort} on {name} found {found}: {}", hits.join(" "));
+                let (name, found) =
+                    (&network.switch(event.change.switch).name, judgement.violations.len());
+                println!(
+                    "step {number} shard {shard} {ms:.2} {sort} on {name} found {found}: {}",
+                    hits.join(" ")
+                );
             }
             times.entry(sort).or_default().push(ms);
         }
+        eprintln!("shard {shard}: {:?}", engine.stats());
         times
     });
 
@@ -72,7 +80,7 @@ fn main() {
         let cells = timings.iter().map(|times| {
             let times = times.get(sort).map_or(&[][..], |times| times);
             let mean = times.iter().sum::<f64>() / times.len().max(1) as f64;
-            format!("{mean:6.2} /{:6.1}", times.iter().copied().fold(0.0, f64::max))
+            format!("{mean:7.3} /{:6.1}", times.iter().copied().fold(0.0, f64::max))
         });
         println!("{sort:34} {count:6} {}", cells.collect::<Vec<_>>().join(" |"));
     }
@@ -80,15 +88,15 @@ fn main() {
     println!("broad steps in all: {:.0} ms", broad.sum::<f64>());
 }
 
-/// A frame of its own, for a profile to filter by.
-#[inline(never)]
-fn broad(engine: &mut Engine, step: &Step) -> (f64, hopcheck_model::Judgement) {
-    timed(|| engine.judge(step))
+/// Lets `perf report --sort comm,sym` tell the sorts apart.
+fn name_thread(name: &str) {
+    let _ = rustix::thread::set_name(&CString::new(name.replace("delete", "del")).unwrap());
 }
 
 fn in_parallel<T: Send>(count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T> {
     let next = std::sync::atomic::AtomicUsize::new(0);
-    let take = || Some(next.fetch_add(1, std::sync::atomic::Ordering::Relaxed)).filter(|&it| it < count);
+    let take =
+        || Some(next.fetch_add(1, std::sync::atomic::Ordering::Relaxed)).filter(|&it| it < count);
     let mut made: Vec<(usize, T)> = std::thread::scope(|threads| {
         let work = || std::iter::from_fn(take).map(|it| (it, make(it))).collect::<Vec<_>>();
         let running: Vec<_> = (0..THREADS).map(|_| threads.spawn(work)).collect();

@@ -32,7 +32,10 @@ impl<'a> Judge<'a> {
         let mut own_sketches = Vec::new();
         routes.visit_trunks_inside(head.dest, |id| {
             let rules = &routes.trunk(id).rules;
-            if only_this_route && changes.rerouted.iter().all(|&switch| rules.get(switch).is_some())
+            if self.walker.charts.is_head(routes.trunk(id).dest) {
+                // Its chart has cleared it, or it is a suspect of its own.
+            } else if only_this_route
+                && changes.rerouted.iter().all(|&switch| rules.get(switch).is_some())
             {
                 self.walker.hits.shadowed_trunk += 1;
             } else if self.is_changed_itself(id, is_edited_inside)

@@ -1,6 +1,7 @@
 //! Decides which findings a step makes new.
 //!
-//! [`reach`] finds the areas that the step may touch. [`family`] covers each area's classes with a
+//! [`reach`] finds the areas that the step may touch. The charts clear most of them, and
+//! [`suspects`] goes through the rest. [`family`] covers each one's classes with a
 //! few sketches, and [`single`] takes the classes that those leave open. Only what a sketch can't
 //! rule out comes to the exact core: [`gains`] looks downstream of the changed states, and [`exact`]
 //! compares findings. [`search`] keeps the witnesses, and knows when no more can be learnt.
@@ -15,6 +16,7 @@ mod reach;
 mod rewritten;
 mod search;
 mod single;
+mod suspects;
 mod upstream;
 
 use std::ops::ControlFlow;
@@ -22,7 +24,7 @@ use std::ops::ControlFlow;
 use foldhash::HashMap;
 use hopcheck_model::{Judgement, Step};
 
-use crate::store::{ClassId, Dest, Plane, Sided};
+use crate::store::{Dest, Plane, Sided};
 use crate::walk::Walker;
 use search::Search;
 
@@ -91,27 +93,6 @@ impl Judge<'_> {
         if !plane.settings.shortcuts || !exists.before {
             return area.classes(plane).try_for_each(|class| self.class(&class, [true; 3]));
         }
-        self.area_dest = area.dest;
-        self.alike.clear();
-        let first = area.first_class(plane);
-        if area.dest.is_host() {
-            self.single(&first)?;
-            return ControlFlow::Continue(());
-        }
-        if !plane.delta.refiltered.is_empty() && matches!(first.id, ClassId::Trunk(_)) {
-            self.probe_glaring(&first)?;
-        }
-        self.family(&first)?;
-        if matches!(first.id, ClassId::Leaf(_)) {
-            return ControlFlow::Continue(());
-        }
-        let changed = self.walker.sketcher.step.changed_leaves_in(plane, area.dest);
-        changed.into_iter().try_for_each(|leaf| {
-            if self.covered.get(&leaf.block).is_some_and(|mask| mask >> leaf.slot & 1 == 1) {
-                return ControlFlow::Continue(());
-            }
-            self.walker.hits.changed_leaf += 1;
-            self.one_of_many(&first.inside(ClassId::Leaf(leaf)))
-        })
+        self.suspects_in(area)
     }
 }

@@ -12,12 +12,14 @@ pub(super) const KINDS: [Kind; 3] = [Kind::Loop, Kind::BlackHole, Kind::Inconsis
 
 pub(super) struct Search<'a> {
     pub step: &'a Step,
+    /// The kinds that the classes at hand may have new findings of.
+    pub kinds: [bool; 3],
     judgement: Judgement,
 }
 
 impl<'a> Search<'a> {
     pub fn new(step: &'a Step) -> Self {
-        Self { step, judgement: Judgement::default() }
+        Self { step, kinds: [true; 3], judgement: Judgement::default() }
     }
 
     fn has_witness(&self, kind: Kind) -> bool {
@@ -29,9 +31,9 @@ impl<'a> Search<'a> {
         self.judgement.unexpected && self.has_witness(kind)
     }
 
-    /// Whether nothing has been found yet.
+    /// Whether every kind is still sought for every header.
     pub fn is_blank(&self) -> bool {
-        self.judgement.violations.is_empty()
+        self.judgement.violations.is_empty() && self.kinds == [true; 3]
     }
 
     pub fn has_settled(&self, kinds: [bool; 3]) -> bool {
@@ -39,7 +41,7 @@ impl<'a> Search<'a> {
     }
 
     pub fn is_over(&self) -> bool {
-        self.judgement.doubt.is_some() || KINDS.into_iter().all(|kind| self.is_settled(kind))
+        self.judgement.doubt.is_some() || self.has_settled(self.kinds)
     }
 
     /// The class's headers that `expect` doesn't cover for this kind.
@@ -51,6 +53,7 @@ impl<'a> Search<'a> {
     /// The class's headers for which a new finding of this kind would alter the judgement.
     pub fn sought(&self, bdd: &mut Bdd, class: &Class, kind: Kind) -> Set {
         match self.has_witness(kind) {
+            _ if KINDS.into_iter().zip(self.kinds).any(|it| it == (kind, false)) => Set::NONE,
             false => Set::ALL,
             true if self.judgement.unexpected => Set::NONE,
             true => self.unexpected(bdd, class, kind),

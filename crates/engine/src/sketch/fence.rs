@@ -6,10 +6,21 @@
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Action, Masked, Match};
 
-use crate::store::View;
+use super::Sketcher;
+use crate::store::{Acl, View};
+
+impl Sketcher {
+    pub fn fence(&self) -> &[Match] {
+        self.labels.fence()
+    }
+
+    pub fn denies_the_fence(&mut self, acl: &Acl) -> bool {
+        self.labels.denies_the_fence(acl)
+    }
+}
 
 /// Whether every header of `inner`, which isn't empty, surely meets `outer`.
-pub(super) fn covers(outer: &Match, inner: &Match) -> bool {
+pub(crate) fn covers(outer: &Match, inner: &Match) -> bool {
     let address = |outer: Option<Masked>, inner: Option<Masked>| {
         outer.is_none_or(|outer| {
             inner.is_some_and(|inner| outer.mask & !inner.mask == 0 && outer.overlaps(inner))

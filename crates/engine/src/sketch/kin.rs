@@ -1,6 +1,6 @@
 //! Sorts the classes inside a prefix into groups that one sketch each stands for.
 
-use hopcheck_model::{Key, SwitchId};
+use hopcheck_model::SwitchId;
 
 use super::{Detail, Digests, Sketch, Variant};
 use crate::store::{Cell, ClassId, Dest, Plane, Rule, TrunkId};
@@ -145,14 +145,7 @@ impl Kin {
     fn list_leaves(&mut self, sketch: &Sketch) {
         let Class { plane, dest, .. } = *sketch.class;
         let holes = self.holes(plane);
-        let firsts =
-            [Some(dest.first())].into_iter().chain(holes.iter().map(|hole| hole.last().next()));
-        let lasts = holes.iter().map(|hole| hole.first().previous()).chain([Some(dest.last())]);
-        let gaps = firsts
-            .zip(lasts)
-            .filter_map(|(first, last): (Option<Key>, _)| first.zip(last))
-            .filter(|(first, last)| first <= last);
-        for cell in gaps.flat_map(|(first, last)| plane.routes.leaves().between(first, last)) {
+        for cell in plane.routes.leaves_between(dest, &holes) {
             let changed =
                 sketch.sketcher.step.changed_leaves.get(&cell.block).copied().unwrap_or(0);
             append(&mut self.leaves, Cell { mask: cell.mask & !changed, ..cell });

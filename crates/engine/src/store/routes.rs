@@ -141,6 +141,18 @@ impl Routes {
         }
     }
 
+    /// The leaves inside a prefix, less those inside some sorted, disjoint ones. A block may come twice.
+    pub fn leaves_between(&self, dest: Dest, holes: &[Dest]) -> impl Iterator<Item = Cell> {
+        let firsts =
+            [Some(dest.first())].into_iter().chain(holes.iter().map(|hole| hole.last().next()));
+        let lasts = holes.iter().map(|hole| hole.first().previous()).chain([Some(dest.last())]);
+        firsts
+            .zip(lasts)
+            .filter_map(|(first, last): (Option<Key>, _)| first.zip(last))
+            .filter(|(first, last)| first <= last)
+            .flat_map(|(first, last)| self.leaves.between(first, last))
+    }
+
     /// The longest trunk that holds the whole prefix, which may be the prefix itself.
     pub fn trunk_over(&self, dest: Dest) -> TrunkId {
         let (_, &(mut id)) =

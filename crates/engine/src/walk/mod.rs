@@ -44,6 +44,7 @@ pub(crate) use mask::{Mask, Masked};
 pub(crate) use trace::Tracer;
 pub(crate) use tunnel::{Ends, Search, Tunnels};
 
+use crate::chart::Charts;
 use crate::sets::Bdd;
 use crate::sketch::{Digests, Sketcher};
 use crate::store::{Closed, Door, View};
@@ -57,6 +58,7 @@ pub(crate) struct Walker {
     pub tunnels: Tunnels,
     pub sketcher: Sketcher,
     pub digests: Digests,
+    pub charts: Charts,
     pub hits: Hits,
 }
 
@@ -69,6 +71,7 @@ impl Walker {
             tunnels: Tunnels::default(),
             sketcher: Sketcher::new(),
             digests: Digests::default(),
+            charts: Charts::default(),
             hits: Hits::default(),
         }
     }

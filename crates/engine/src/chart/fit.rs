@@ -1,0 +1,289 @@
+//! Whether an action, a switch's filters or a longer prefix fits a chart.
+//!
+//! By induction on rank: if all that acts at and below a switch fits, then every path from it ends
+//! in the class's tail, and pays just the tolls that its colour stands for. Each route is tried by
+//! itself, so that holds for any class, whichever prefixes its routes come from.
+
+use hopcheck_model::{End, Match, SwitchId};
+use smallvec::SmallVec;
+
+use super::gates::{Gates, Lists, names, steering};
+use super::harm::Harm;
+use super::heads::{ChartId, Heads};
+use super::marks::{Chart, Defect, Ending, Part};
+use super::tolls::{Toll, Tolls};
+use crate::store::{ActionId, ClassId, Dest, Rule, Rules, TrunkId, View};
+use crate::walk::{FanId, Fans, Target};
+
+/// What it takes to try things against one chart.
+pub(super) struct Fitting<'a> {
+    pub view: View<'a>,
+    pub fans: &'a mut Fans,
+    pub heads: &'a Heads,
+    pub gates: &'a Gates,
+    pub tolls: &'a mut Tolls,
+    pub fence: &'a [Match],
+    pub id: ChartId,
+    pub head: Dest,
+    pub trunk: Option<TrunkId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fit {
+    /// Each of its routes does.
+    Plain,
+    /// Its routes take over from the chart, and lead to a tail of their own.
+    ByOwnPaths,
+    Misfit,
+}
+
+/// The last switch of a leaf's own paths, and then the tolls on the way to it, from the last.
+type OwnColour = SmallVec<[(SwitchId, Toll); 3]>;
+
+#[derive(Clone, PartialEq)]
+enum Own {
+    Untried,
+    /// Some path leaves the leaf's own routes, or comes back, or they don't all fare alike.
+    No,
+    Yes(OwnColour),
+}
+
+fn meets_region(heads: &Heads, id: ChartId, matching: &Match) -> bool {
+    let head = heads.dest(id);
+    names(head, matching)
+        && matching.dst.map(|dst| dst.enclosing()).is_none_or(|prefix| {
+            prefix.length() <= head.prefix.length() || heads.over(Dest { prefix, ..head }) == id
+        })
+}
+
+impl Fitting<'_> {
+    /// The route that the head has at a switch, or inherits.
+    #[inline]
+    pub fn head_route(&self, switch: SwitchId) -> Option<ActionId> {
+        let routes = &self.view.plane.routes;
+        std::iter::successors(self.trunk, |&id| routes.trunk(id).parent)
+            .find_map(|id| routes.trunk(id).rules.get(switch))
+    }
+
+    /// What each of the lists denies in the region, if that is the same. Otherwise the first's.
+    pub fn toll(&mut self, lists: &Lists, is_fenced: bool) -> Result<Toll, Toll> {
+        let (fence, heads, id) = (if is_fenced { self.fence } else { &[] }, self.heads, self.id);
+        let mut tolls = lists.iter().map(|acl| {
+            acl.as_ref().map_or(Toll::FREE, |acl| {
+                self.tolls.toll(acl, fence, self.head.prefix, |it| meets_region(heads, id, it))
+            })
+        });
+        let first = tolls.next().unwrap_or_default();
+        if tolls.all(|toll| toll == first) { Ok(first) } else { Err(first) }
+    }
+
+    #[inline]
+    pub fn route_defect(&mut self, chart: &Chart, switch: SwitchId, fan: FanId) -> Defect {
+        let mut defect =
+            Defect { switch, part: Part::Route, harm: Harm::NONE, climbs: SmallVec::new() };
+        self.add_harm(chart, fan, &mut defect);
+        defect
+    }
+
+    pub fn fits(&mut self, view: View, chart: &Chart, Rule { switch, action }: Rule) -> bool {
+        !view.network.has_switch(switch) || {
+            let fan = self.fans.of_route(view, switch, Some(action));
+            !self.route_defect(chart, switch, fan).harm.is_some()
+        }
+    }
+
+    #[inline]
+    fn add_harm(&self, chart: &Chart, fan: FanId, defect: &mut Defect) {
+        let (style, spokes) = (chart.style(defect.switch), self.fans.spokes(fan));
+        let ends = |ending: Ending| style.is_end && chart.ending == ending;
+        let stray = Harm::MIXED | Harm::DELIVERS;
+        defect.harm |= match fan.end() {
+            None => Harm::NONE,
+            Some(End::Delivered) => {
+                let is_free = ends(Ending::Anycast) && style.delivering == Toll::FREE;
+                stray.when(chart.is_fenced || !ends(Ending::Home) && !is_free)
+            }
+            Some(End::Denied) => Harm::MIXED.when(!ends(Ending::Home) && !ends(Ending::Nowhere)),
+            Some(End::Discard) => Harm::LOSS.when(!ends(Ending::Nowhere)),
+            Some(_) => Harm::LOSS,
+        };
+        let is_lone = spokes.len() == 1;
+        for spoke in spokes {
+            defect.harm |= match spoke.to {
+                Target::Door(door) => {
+                    let next = chart.style(door.switch);
+                    let climbs = next.rank >= style.rank || next.is_source;
+                    if climbs {
+                        defect.climbs.push(door.switch);
+                    }
+                    Harm::LOOP.when(climbs)
+                        | Harm::MIXED
+                            .when(next.colour != style.onward && !style.is_mixed || style.is_end)
+                }
+                Target::Edge(_) => {
+                    stray.when(!(ends(Ending::Anycast) || ends(Ending::Home) && is_lone))
+                }
+                // No toll accounts for the filters of a port that faces nothing.
+                Target::Unlinked(_) => Harm::LOSS | Harm::MIXED.when(spoke.departure.is_some()),
+            };
+        }
+    }
+
+    /// A filter that steers counts as one more action, whatever hides it.
+    pub fn filter_defect(&mut self, chart: &Chart, switch: SwitchId) -> Defect {
+        let mut defect =
+            Defect { switch, part: Part::Filters, harm: Harm::NONE, climbs: SmallVec::new() };
+        let (style, gate) = (chart.style(switch), self.gates.get(switch));
+        let mut agrees = |lists: &Lists, charted: Toll| match charted {
+            Toll::UNTOLD => lists.len() == 1 || self.toll(lists, chart.is_fenced).is_ok(),
+            _ => self.toll(lists, chart.is_fenced) == Ok(charted),
+        };
+        let may_deliver =
+            style.is_end && chart.ending != Ending::Nowhere || chart.is_on_own_path(switch);
+        let is_as_charted = agrees(&gate.arriving, style.arriving)
+            && agrees(&gate.leaving, style.leaving)
+            && (!style.is_end
+                || chart.ending != Ending::Anycast
+                || agrees(&gate.delivering, style.delivering))
+            && (gate.is_fenced || !chart.is_fenced || !may_deliver);
+        defect.harm = Harm::MIXED.when(!is_as_charted)
+            | (Harm::LOSS | Harm::MIXED).when(!self.view.config(switch).u_turns);
+        for filter in steering(self.view.config(switch), self.head) {
+            if meets_region(self.heads, self.id, &filter.matching) {
+                let fan = self.fans.of_action(self.view, switch, &filter.action, None);
+                self.add_harm(chart, fan, &mut defect);
+                // It may act at some doors only, and then the class has two tails.
+                defect.harm |= Harm::MIXED.when(style.is_end);
+            }
+        }
+        defect
+    }
+
+    /// Of a longer prefix in the region.
+    pub fn prefix(&mut self, chart: &mut Chart, class: ClassId) -> Fit {
+        let (view, (dest, rules)) = (self.view, self.view.plane.routes.dest_and_rules(class));
+        if !rules.any(|rule| !self.fits(view, chart, rule)) {
+            return Fit::Plain;
+        }
+        // A class inside it could come back from its own paths to the chart's.
+        let is_leaf = matches!(class, ClassId::Leaf(_));
+        match is_leaf.then(|| self.own_paths(chart, dest, rules)).flatten() {
+            Some(switches) => {
+                switches.into_iter().for_each(|switch| chart.put_on_own_path(switch));
+                chart.has_wide_own_paths |= !dest.is_host();
+                Fit::ByOwnPaths
+            }
+            None => Fit::Misfit,
+        }
+    }
+
+    /// The switches at which a leaf doesn't follow the chart, if it is sound all the same.
+    ///
+    /// From each of them all paths stay on the leaf's routes and fare alike. No action that fits can
+    /// come to one of the chart's ends without coming to one of them first, where only the chart's
+    /// tail is left, and all those have the same paths. So the leaf just has a longer tail.
+    fn own_paths(
+        &mut self,
+        chart: &Chart,
+        dest: Dest,
+        rules: &Rules,
+    ) -> Option<SmallVec<[SwitchId; 16]>> {
+        let view = self.view;
+        let rules: SmallVec<[Rule; 16]> =
+            rules.iter().filter(|rule| view.network.has_switch(rule.switch)).collect();
+        let mut colours: SmallVec<[Own; 16]> = rules.iter().map(|_| Own::Untried).collect();
+        for (place, &rule) in rules.iter().enumerate() {
+            if colours[place] == Own::Untried && !self.fits(view, chart, rule) {
+                self.colour_own(chart, dest, &rules, place, &mut colours);
+                (colours[place] != Own::No).then_some(())?;
+            }
+        }
+        let tried = rules.iter().zip(&colours).filter(|(_, colour)| **colour != Own::Untried);
+        let mut own: SmallVec<[SwitchId; 16]> = tried.map(|(rule, _)| rule.switch).collect();
+        let is_own = |switch: &SwitchId| own.binary_search(switch).is_ok();
+        let is_entered = |switch: SwitchId| {
+            let style = chart.style(switch);
+            let sends = |peer: &SwitchId| chart.style(*peer).rank > style.rank && !is_own(peer);
+            // Peers of one tier are usually numbered together, so one at either end is likely to do.
+            let peers = &view.config(switch).peers;
+            !style.is_source && peers.last().into_iter().chain(peers.iter()).any(sends)
+        };
+        let mut tail = None;
+        for (rule, colour) in rules.iter().zip(colours) {
+            let Own::Yes(mut colour) = colour else { continue };
+            if !is_entered(rule.switch) {
+                continue;
+            }
+            let style = chart.style(rule.switch);
+            if style.is_end && chart.ending == Ending::Home {
+                pay(&mut colour, rule.switch, style.arriving);
+            }
+            (style.is_last && *tail.get_or_insert_with(|| colour.clone()) == colour)
+                .then_some(())?;
+        }
+        let bypassed: SmallVec<[SwitchId; 2]> =
+            chart.ends.iter().copied().filter(|end| !is_own(end)).collect();
+        if bypassed.iter().any(|&end| chart.ending == Ending::Nowhere || is_entered(end)) {
+            return None;
+        }
+        own.extend(bypassed);
+        Some(own)
+    }
+
+    fn colour_own(
+        &mut self,
+        chart: &Chart,
+        dest: Dest,
+        rules: &[Rule],
+        place: usize,
+        colours: &mut [Own],
+    ) {
+        if colours[place] == Own::Untried {
+            colours[place] = Own::No;
+            colours[place] =
+                self.own_colour(chart, dest, rules, place, colours).map_or(Own::No, Own::Yes);
+        }
+    }
+
+    fn own_colour(
+        &mut self,
+        chart: &Chart,
+        dest: Dest,
+        rules: &[Rule],
+        place: usize,
+        colours: &mut [Own],
+    ) -> Option<OwnColour> {
+        let (Rule { switch, action }, gates) = (rules[place], self.gates);
+        if !gates.is_plain(switch) && steering(self.view.config(switch), dest).next().is_some() {
+            return None;
+        }
+        let fan = self.fans.of_route(self.view, switch, Some(action));
+        let span = self.fans.span(fan);
+        let is_tail = match fan.end() {
+            Some(end) => end == End::Denied || end == End::Delivered && !chart.is_fenced,
+            None if span.len() == 1 && self.fans.delivers(fan) => {
+                !chart.is_fenced || gates.get(switch).is_fenced
+            }
+            _ => false,
+        };
+        let mut colour = is_tail.then(|| [(switch, Toll::UNTOLD)].into_iter().collect());
+        for spoke in span.filter(|_| !is_tail) {
+            let Target::Door(door) = self.fans.spoke(spoke).to else { return None };
+            let next = rules.binary_search_by_key(&door.switch, |rule| rule.switch).ok()?;
+            self.colour_own(chart, dest, rules, next, colours);
+            let Own::Yes(mut beyond) = colours[next].clone() else { return None };
+            pay(&mut beyond, door.switch, chart.style(door.switch).arriving);
+            pay(&mut beyond, switch, chart.style(switch).leaving);
+            (*colour.get_or_insert_with(|| beyond.clone()) == beyond).then_some(())?;
+        }
+        colour
+    }
+}
+
+fn pay(colour: &mut OwnColour, switch: SwitchId, toll: Toll) {
+    match toll {
+        Toll::FREE => {}
+        Toll::UNTOLD => colour.push((switch, toll)),
+        _ => colour.push((SwitchId(0), toll)),
+    }
+}

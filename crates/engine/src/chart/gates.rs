@@ -1,0 +1,128 @@
+//! The filters that a path may meet at each switch, whichever links it comes and goes by.
+
+use std::sync::Arc;
+
+use hopcheck_model::{Action, Filter, Match, Port, SwitchId};
+use smallvec::SmallVec;
+
+use crate::sketch::Sketcher;
+use crate::store::{Acl, Config, Dest, Doors, View, steers};
+
+/// Distinct lists. `None` is for ports without filters.
+pub(super) type Lists = SmallVec<[Option<Arc<Acl>>; 1]>;
+
+#[derive(Clone, Default)]
+pub(super) struct Gate {
+    /// The `in` and the `out` lists of its links.
+    pub arriving: Lists,
+    pub leaving: Lists,
+    /// The `out` lists of its edge ports.
+    pub delivering: Lists,
+    /// Whether every edge port denies all that is fenced.
+    pub is_fenced: bool,
+}
+
+impl Gate {
+    fn new(view: View, switch: SwitchId, sketcher: &mut Sketcher) -> Self {
+        let (config, mut gate) = (view.config(switch), Self::default());
+        let add = |lists: &mut Lists, doors: &Doors, port| {
+            let acl = &doors.way_of(Some(port)).acl;
+            if !lists.iter().any(|known| serial(known) == serial(acl)) {
+                lists.push(acl.clone());
+            }
+        };
+        for (name, port) in &view.network.switch(switch).ports {
+            if *port == Port::Edge {
+                add(&mut gate.delivering, &config.departures, name);
+            } else {
+                add(&mut gate.arriving, &config.arrivals, name);
+                add(&mut gate.leaving, &config.departures, name);
+            }
+        }
+        gate.is_fenced = gate
+            .delivering
+            .iter()
+            .all(|acl| acl.as_ref().is_some_and(|acl| sketcher.denies_the_fence(acl)));
+        gate
+    }
+
+    pub fn acls(&self) -> impl Iterator<Item = &Arc<Acl>> {
+        self.arriving.iter().chain(&self.leaving).chain(&self.delivering).flatten()
+    }
+}
+
+fn serial(acl: &Option<Arc<Acl>>) -> Option<u64> {
+    acl.as_ref().map(|acl| acl.serial)
+}
+
+/// Whether the match's VRF, family and `dst` take in some of a prefix.
+pub(super) fn names(dest: Dest, matching: &Match) -> bool {
+    matching.vrf.is_none_or(|vrf| vrf == dest.vrf)
+        && matching.family().is_none_or(|family| family == dest.family())
+        && matching.dst.is_none_or(|dst| dst.overlaps(dest.prefix.into()))
+}
+
+fn steering_lists(config: &Config) -> impl Iterator<Item = &Arc<Acl>> {
+    config.arrivals.ways.iter().filter_map(|way| way.acl.as_ref()).filter(|acl| !acl.only_denies)
+}
+
+/// The filters of any port that name some of a prefix, and do more than permit and deny. Some may
+/// come twice.
+pub(super) fn steering(config: &Config, dest: Dest) -> impl Iterator<Item = &Filter> {
+    const MOST_UNINDEXED: usize = 8;
+    let filters = steering_lists(config).flat_map(move |acl| {
+        let is_indexed = acl.steering.len() > MOST_UNINDEXED;
+        let listed = if is_indexed { acl.wide_ranks() } else { &acl.steering };
+        let indexed = is_indexed.then(|| acl.specific_ranks(dest.prefix)).into_iter().flatten();
+        listed.iter().copied().chain(indexed).map(|rank| &*acl.filters[rank as usize])
+    });
+    filters.filter(move |filter| steers(filter) && names(dest, &filter.matching))
+}
+
+/// How many filters there are up to the last that passes the test.
+pub(super) fn count_through(acl: &Acl, test: impl Fn(&Filter) -> bool) -> usize {
+    (0..acl.filters.len()).rfind(|&rank| test(&acl.filters[rank])).map_or(0, |last| last + 1)
+}
+
+/// Whether two lists surely deny the same headers. What comes after the last deny has no part in that.
+pub(super) fn deny_alike(a: &Option<Arc<Acl>>, b: &Option<Arc<Acl>>) -> bool {
+    fn denying(acl: &Option<Arc<Acl>>) -> impl Iterator<Item = *const Filter> {
+        let count = |acl: &Acl| count_through(acl, |filter| filter.action == Action::Deny);
+        acl.iter().flat_map(move |acl| acl.filters.iter().take(count(acl))).map(Arc::as_ptr)
+    }
+    serial(a) == serial(b) || denying(a).eq(denying(b))
+}
+
+#[derive(Default)]
+pub(super) struct Gates {
+    gates: Vec<Gate>,
+    /// By switch: it has U-turns, no filter on a link, and none that steers.
+    plain: Vec<bool>,
+}
+
+impl Gates {
+    pub fn new(view: View, sketcher: &mut Sketcher) -> Self {
+        let slots = view.network.switch_slots();
+        let mut gates = Self { gates: vec![Gate::default(); slots], plain: vec![true; slots] };
+        view.network.switches().for_each(|(switch, _)| _ = gates.renew(view, switch, sketcher));
+        gates
+    }
+
+    /// Returns what the switch had.
+    pub fn renew(&mut self, view: View, switch: SwitchId, sketcher: &mut Sketcher) -> Gate {
+        let gate = Gate::new(view, switch, sketcher);
+        self.plain[switch.index()] = view.config(switch).u_turns
+            && steering_lists(view.config(switch)).next().is_none()
+            && gate.arriving.iter().chain(&gate.leaving).all(Option::is_none);
+        std::mem::replace(&mut self.gates[switch.index()], gate)
+    }
+
+    pub fn get(&self, switch: SwitchId) -> &Gate {
+        &self.gates[switch.index()]
+    }
+
+    #[inline]
+    pub fn is_plain(&self, switch: SwitchId) -> bool {
+        self.plain[switch.index()]
+    }
+}

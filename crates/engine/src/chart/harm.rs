@@ -1,0 +1,190 @@
+//! Which defects bear on a change at a switch.
+//!
+//! A chart makes three claims, and each defect says which it breaks. Paths that meet no defect of
+//! one sort have no fault of that kind, whatever other defects they meet.
+
+use std::collections::VecDeque;
+use std::ops::{BitOr, BitOrAssign};
+
+use foldhash::HashMap;
+use hopcheck_model::SwitchId;
+use smallvec::{SmallVec, smallvec};
+
+use super::marks::{Chart, Defect};
+use crate::store::View;
+
+const MOST_DISTANCE_TABLES: usize = 64;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Harm(u8);
+
+impl Harm {
+    pub const NONE: Self = Self(0);
+    /// It leads to a switch of no lower rank.
+    pub const LOOP: Self = Self(1);
+    pub const LOSS: Self = Self(2);
+    /// Its paths may pay other tolls than the chart says, or end otherwise.
+    pub const MIXED: Self = Self(4);
+    pub const ALL: Self = Self(7);
+    /// It delivers, which makes losses anywhere in the network count.
+    pub const DELIVERS: Self = Self(8);
+
+    pub fn is_some(self) -> bool {
+        self != Self::NONE
+    }
+
+    pub fn has(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn when(self, holds: bool) -> Self {
+        if holds { self } else { Self::NONE }
+    }
+
+    pub fn bits(self) -> u8 {
+        self.0
+    }
+
+    /// Loop, black hole, inconsistent.
+    pub fn kinds(self) -> [bool; 3] {
+        [Self::LOOP, Self::LOSS, Self::MIXED].map(|kind| self.has(kind))
+    }
+}
+
+impl BitOr for Harm {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitOrAssign for Harm {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}
+
+/// For a few switches, the fewest links to each other one, whether they are up or not.
+#[derive(Default)]
+pub(super) struct Distances(HashMap<SwitchId, Box<[u8]>>);
+
+impl Distances {
+    /// Whether two distinct switches may be at most this many links apart.
+    fn are_within(&mut self, view: View, centre: SwitchId, other: SwitchId, links: usize) -> bool {
+        if links <= 1 {
+            return links == 1 && view.config(centre).peers.binary_search(&other).is_ok();
+        }
+        if let Some(table) = self.0.get(&other) {
+            return usize::from(table[centre.index()]) <= links;
+        }
+        if self.0.len() > MOST_DISTANCE_TABLES {
+            self.0.clear();
+        }
+        let table = self.0.entry(centre).or_insert_with(|| {
+            let mut table = vec![u8::MAX; view.network.switch_slots()];
+            let mut open = VecDeque::from([centre]);
+            table[centre.index()] = 0;
+            while let Some(switch) = open.pop_front() {
+                let next = table[switch.index()].saturating_add(1);
+                for &peer in view.config(switch).peers.iter() {
+                    if next < table[peer.index()] {
+                        table[peer.index()] = next;
+                        open.push_back(peer);
+                    }
+                }
+            }
+            table.into()
+        });
+        usize::from(table[other.index()]) <= links
+    }
+}
+
+pub(super) struct Reach<'a> {
+    pub view: View<'a>,
+    pub distances: &'a mut Distances,
+}
+
+impl Reach<'_> {
+    /// Of the defects that a path from the switch may meet.
+    #[inline]
+    pub fn below(&mut self, chart: &Chart, switch: SwitchId) -> Harm {
+        if chart.inner_defects == 0 && !chart.has_defect(switch) {
+            return Harm::NONE;
+        }
+        gather(chart, switch, |point, defect| self.may_reach(chart, point, defect.switch))
+    }
+
+    /// Of those that a path may meet from anywhere upstream of the switch.
+    pub fn around(&mut self, chart: &Chart, switch: SwitchId) -> Harm {
+        gather(chart, switch, |point, defect| {
+            let mut others = defect.climbs.iter().chain([&defect.switch]);
+            others.any(|&other| self.may_share_a_start(chart, point, other))
+        })
+    }
+
+    /// By actions that fit, which go down a rank with each link, and then by a leaf's own paths.
+    fn may_reach(&mut self, chart: &Chart, from: SwitchId, to: SwitchId) -> bool {
+        let (high, low) = (chart.style(from), chart.style(to));
+        from == to
+            || chart.is_on_own_path(to) && (high.rank > 0 || chart.is_on_own_path(from))
+            || !low.is_source
+                && high.rank > low.rank
+                && self.are_within(chart, to, from, (high.rank - low.rank).into())
+    }
+
+    fn may_share_a_start(&mut self, chart: &Chart, a: SwitchId, b: SwitchId) -> bool {
+        let styles = [a, b].map(|switch| chart.style(switch));
+        if a != b && (chart.is_on_own_path(a) || chart.is_on_own_path(b)) {
+            return [a, b].into_iter().zip(styles).all(|(switch, style)| {
+                !style.is_source || style.rank > 0 || chart.is_on_own_path(switch)
+            });
+        }
+        if styles.iter().any(|style| style.is_source) {
+            return self.may_reach(chart, a, b) || self.may_reach(chart, b, a);
+        }
+        let links = styles.iter().map(|style| usize::from(chart.top_rank - style.rank)).sum();
+        a == b || self.are_within(chart, a, b, links)
+    }
+
+    /// Measures from the defect if there are few, since it will be asked about for many switches.
+    fn are_within(&mut self, chart: &Chart, a: SwitchId, b: SwitchId, links: usize) -> bool {
+        let is_inner_defect = |switch| chart.has_defect(switch) && !chart.style(switch).is_source;
+        let are_few = chart.inner_defects <= MOST_DISTANCE_TABLES / 4;
+        let swaps = if are_few { is_inner_defect(b) } else { chart.has_defect(a) };
+        let (centre, other) = if swaps { (b, a) } else { (a, b) };
+        self.distances.are_within(self.view, centre, other, links)
+    }
+}
+
+/// The harm of the defects that bear on the switch, or on either end of a climb of one that does.
+fn gather(
+    chart: &Chart,
+    start: SwitchId,
+    mut bears: impl FnMut(SwitchId, &Defect) -> bool,
+) -> Harm {
+    let mut points: SmallVec<[SwitchId; 8]> = smallvec![start];
+    let (mut harm, mut next) = (Harm::NONE, 0);
+    while let Some(&point) = points.get(next).filter(|_| !harm.has(Harm::ALL)) {
+        next += 1;
+        for defect in &chart.defects {
+            if harm.has(defect.harm) && defect.climbs.is_empty() || !bears(point, defect) {
+                continue;
+            }
+            harm |= defect.harm;
+            for &climbed in &defect.climbs {
+                // A leaf may have another colour there than the chart.
+                harm |= Harm::MIXED.when(chart.is_on_own_path(climbed));
+                for end in [climbed, defect.switch] {
+                    if !points.contains(&end) {
+                        points.push(end);
+                    }
+                }
+            }
+            if points.len() > MOST_DISTANCE_TABLES / 4 {
+                return Harm::ALL;
+            }
+        }
+    }
+    harm
+}

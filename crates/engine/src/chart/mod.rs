@@ -1,0 +1,248 @@
+//! Standing proofs that whole families of classes are sound, kept up from step to step.
+//!
+//! A widely routed prefix, a *head*, has a [`Chart`]. It speaks for the head's *region*: the
+//! addresses in it and in no longer head. It gives each switch a rank and a colour, and an action
+//! *fits* if it leads only to switches of lower rank and of one colour. Where all actions fit, whichever
+//! class they belong to, there is no cycle and no loss, and all paths pass the same denies.
+//!
+//! So a step is checked one hop deep, and a class inside the region is never looked at unless the
+//! step writes to it. What doesn't fit is listed: a [`Defect`](marks::Defect) if it bears on the
+//! whole region, and a *misfit* if it is a longer prefix's. Charts only rule findings out. Those that
+//! they leave room for are the [`Suspect`]s.
+//!
+//! | module | job |
+//! |---|---|
+//! | `heads` | which prefixes have charts, and which chart speaks for an address |
+//! | `marks` | what one chart holds |
+//! | `gates`, `tolls` | the filters that paths meet at a switch, and an id for what they deny |
+//! | `fit` | whether an action, a switch's filters or a longer prefix fits |
+//! | `draw` | makes a chart from the tables |
+//! | `touch`, `upkeep` | what a step does to which chart, and what follows from that |
+//! | `harm` | which defects a switch's packets, or those upstream of it, may meet |
+
+mod draw;
+mod fit;
+mod gates;
+mod harm;
+mod heads;
+mod marks;
+mod tolls;
+mod touch;
+mod upkeep;
+
+use hopcheck_model::Match;
+
+use crate::sketch::Sketcher;
+use crate::store::{Dest, Plane, Side};
+use crate::walk::Fans;
+use crate::{Hits, Settings};
+use fit::Fitting;
+use harm::Harm;
+use heads::{ChartId, Heads};
+use marks::Chart;
+
+/// A prefix in which the open step may make findings of these kinds new. Charts inside it speak for
+/// themselves.
+#[derive(Clone, Copy)]
+pub(crate) struct Suspect {
+    pub dest: Dest,
+    pub kinds: [bool; 3],
+    /// No longer prefix lies in it, other than in those charts.
+    pub is_bare: bool,
+}
+
+#[derive(Default)]
+struct Sheet {
+    /// `None` until it is drawn, and after too much has ceased to fit.
+    chart: Option<Chart>,
+    /// Whether it is known that no longer prefix lies in the region.
+    is_bare: bool,
+    /// What it has cost, since it was last drawn, that it is missing or out of date.
+    misses: u32,
+    drawings: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Charts {
+    heads: Heads,
+    /// By chart.
+    sheets: Vec<Sheet>,
+    gates: gates::Gates,
+    tolls: tolls::Tolls,
+    distances: harm::Distances,
+    /// What `gates` and `tolls` take to be denied at the far end.
+    fence: Vec<Match>,
+    touches: Vec<touch::Touch>,
+    /// In address order, the charts that the open step touched and that don't clear it whole.
+    open: Vec<(Dest, ChartId, Harm)>,
+    /// Misfits that the open step mended. They count until it is closed.
+    mended: Vec<(ChartId, Dest)>,
+    /// The charts that are worth drawing again.
+    due: Vec<Dest>,
+}
+
+impl Charts {
+    /// Draws the charts of a loaded base.
+    pub fn prepare(
+        &mut self,
+        plane: &Plane,
+        fans: &mut Fans,
+        sketcher: &mut Sketcher,
+        hits: &mut Hits,
+    ) {
+        if !plane.settings.shortcuts {
+            return;
+        }
+        self.start_afresh(plane, sketcher);
+        self.due = self.heads.all().map(|id| self.heads.dest(id)).collect();
+        while let Some(head) = self.due.pop() {
+            self.redraw(plane, fans, head, hits);
+        }
+        self.tolls.note_size();
+    }
+
+    /// Forgets every chart. They are drawn again one by one, as steps miss them.
+    fn start_afresh(&mut self, plane: &Plane, sketcher: &mut Sketcher) {
+        *self = Self { fence: sketcher.fence().to_vec(), ..Self::default() };
+        self.gates = gates::Gates::new(plane.view(Side::After), sketcher);
+        for trunk in plane.routes.trunks().map(|id| plane.routes.trunk(id)) {
+            if trunk.dest.is_root() || heads::is_widely_routed(plane, &trunk.rules) {
+                self.add_head(trunk.dest);
+            }
+        }
+    }
+
+    fn add_head(&mut self, dest: Dest) {
+        let (id, around) = self.heads.insert(dest);
+        if id >= self.sheets.len() {
+            self.sheets.resize_with(id + 1, Sheet::default);
+        }
+        self.sheets[id] = Sheet::default();
+        if let Some(chart) = around.and_then(|around| self.sheets[around].chart.as_mut()) {
+            chart.misfits.retain(|&misfit| !dest.contains(misfit));
+        }
+    }
+
+    /// The chart around it has never seen the region that it gains, so it goes too.
+    fn remove_head(&mut self, id: ChartId) {
+        let around = self.heads.remove(id);
+        self.sheets[id] = Sheet::default();
+        self.sheets[around].abandon();
+    }
+
+    /// Call it once a step is closed.
+    pub fn close(&mut self, plane: &Plane, fans: &mut Fans, hits: &mut Hits) {
+        self.open.clear();
+        for (id, misfit) in self.mended.drain(..) {
+            self.sheets[id].chart.iter_mut().for_each(|chart| _ = chart.misfits.remove(&misfit));
+        }
+        // A few at a time, so that no step waits for them all.
+        for _ in 0..self.due.len().div_ceil(32) {
+            let head = self.due.pop().expect("counted");
+            self.redraw(plane, fans, head, hits);
+            hits.chart_redrawn += 1;
+        }
+    }
+
+    fn redraw(&mut self, plane: &Plane, fans: &mut Fans, head: Dest, hits: &mut Hits) {
+        let Some(id) = self.heads.find(head) else { return };
+        let trunk = self.heads.trunk(plane, id).map(|trunk| plane.routes.trunk(trunk));
+        if !head.is_root() && trunk.is_none_or(|trunk| !heads::is_worth_keeping(plane, trunk)) {
+            return self.remove_head(id);
+        }
+        let is_routed = trunk.is_some_and(|trunk| !trunk.rules.is_empty())
+            && plane.scope.touches(head.vrf, head.prefix);
+        let mut new_heads = Vec::new();
+        let chart = is_routed.then(|| self.fitting(plane, fans, id).0.draw(&mut new_heads, hits));
+        let drawings = self.sheets[id].drawings + 1;
+        let (mut holes, mut is_bare) = (Vec::new(), true);
+        plane.routes.visit_trunks_inside(head, |inner| {
+            holes.push(plane.routes.trunk(inner).dest);
+            is_bare = is_bare && self.is_head(plane.routes.trunk(inner).dest);
+            false
+        });
+        is_bare = is_bare && plane.routes.leaves_between(head, &holes).all(|cell| cell.mask == 0);
+        self.sheets[id] = Sheet { chart: chart.flatten(), is_bare, misses: 0, drawings };
+        for dest in new_heads {
+            hits.chart_for_a_crowd += 1;
+            self.add_head(dest);
+            self.due.push(dest);
+        }
+    }
+
+    fn fitting<'a>(
+        &'a mut self,
+        plane: &'a Plane,
+        fans: &'a mut Fans,
+        id: ChartId,
+    ) -> (Fitting<'a>, &'a mut Sheet, &'a mut harm::Distances) {
+        let trunk = self.heads.trunk(plane, id);
+        let Self { heads, sheets, gates, tolls, fence, distances, .. } = self;
+        let (view, head) = (plane.view(Side::After), heads.dest(id));
+        let fitting = Fitting { view, fans, heads, gates, tolls, fence, id, head, trunk };
+        (fitting, &mut sheets[id], distances)
+    }
+
+    /// Whether the prefix has a chart, which speaks for what is inside it.
+    pub fn is_head(&self, dest: Dest) -> bool {
+        self.heads.find(dest).is_some()
+    }
+
+    /// Whether one chart speaks for the own addresses of both prefixes.
+    pub fn is_one_region(&self, a: Dest, b: Dest) -> bool {
+        self.heads.over(a) == self.heads.over(b)
+    }
+
+    /// The parts of an area outside which the open step makes nothing new. Those where a defect
+    /// is foreseen come first, since a fault there is plain to see. Then the misfits, which are small.
+    pub fn suspects(&self, plane: &Plane, area: Dest) -> Vec<Suspect> {
+        if self.open.is_empty() {
+            return Vec::new();
+        }
+        let over = self.heads.dest(self.heads.over(area));
+        let around = self.open.binary_search_by_key(&over, |open| open.0).ok();
+        let inside = self.open[self.open.partition_point(|open| open.0 <= area)..].iter();
+        let inside = inside.take_while(|open| area.contains(open.0));
+        let (mut misfits, mut regions) = (Vec::new(), Vec::new());
+        for &(head, id, harm) in around.map(|place| &self.open[place]).into_iter().chain(inside) {
+            let (dest, chart) = (head.max(area), self.sheets[id].chart.as_ref());
+            let few = chart.and_then(|chart| chart.few_misfits(plane, dest));
+            let harm = if few.is_some() { harm } else { Harm::ALL };
+            let is_bare = self.sheets[id].is_bare;
+            let whole = |dest| Suspect { dest, kinds: [true; 3], is_bare: false };
+            misfits.extend(few.into_iter().flatten().map(whole));
+            regions.extend(harm.is_some().then(|| Suspect { dest, kinds: harm.kinds(), is_bare }));
+        }
+        let (mut suspects, whole): (Vec<_>, Vec<_>) =
+            regions.into_iter().partition(|it: &Suspect| it.kinds != [true; 3]);
+        let later = suspects.split_off(suspects.len().min(1));
+        [suspects, misfits, later, whole].concat()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.sheets.iter().filter_map(|sheet| sheet.chart.as_ref()).map(Chart::bytes).sum()
+    }
+}
+
+impl Sheet {
+    /// Counts a step that the chart didn't clear, and says whether that makes it worth drawing again.
+    /// A chart that is only out of date waits longer, since most faults are soon mended.
+    fn miss(&mut self, settings: &Settings, is_broad: bool) -> bool {
+        const BROAD: u32 = 16;
+        let together = settings.fewest_together as u32;
+        let (cost, patience) = match &self.chart {
+            None => (if is_broad { BROAD } else { 1 }, (4 * together) << self.drawings.min(16)),
+            Some(chart) if is_broad && chart.has_drifted() => {
+                (BROAD, (BROAD * together * together) << (self.drawings - 1).min(4))
+            }
+            Some(_) => return false,
+        };
+        let was_due = self.misses >= patience;
+        self.misses = self.misses.saturating_add(cost);
+        !was_due && self.misses >= patience
+    }
+
+    fn abandon(&mut self) {
+        (self.chart, self.is_bare, self.misses) = (None, false, 0);
+    }
+}

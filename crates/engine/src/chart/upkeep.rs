@@ -1,0 +1,257 @@
+//! Brings the charts in line with a step that has just been opened, and finds what they can't clear.
+//!
+//! A changed switch is *steady* if no defect lies below it on either side and no tail changed there.
+//! Its states then have the outcomes that they had, or are entries without a fault. Otherwise a new
+//! finding is had from somewhere upstream of it, and needs a defect of its kind below that.
+
+use smallvec::SmallVec;
+
+use super::Charts;
+use super::fit::{Fit, Fitting};
+use super::harm::{Harm, Reach};
+use super::heads::ChartId;
+use super::marks::{Chart, Ending};
+use super::tolls::Toll;
+use super::touch::{Touch, What};
+use crate::Hits;
+use crate::judge::Area;
+use crate::sketch::Sketcher;
+use crate::store::{ClassId, Dest, Plane, Rule, Side};
+use crate::walk::Fans;
+
+impl Charts {
+    /// Call it after [`Sketcher::open`], in the shard's whole scope.
+    pub fn open(
+        &mut self,
+        plane: &Plane,
+        fans: &mut Fans,
+        sketcher: &mut Sketcher,
+        hits: &mut Hits,
+    ) {
+        let delta = &plane.delta;
+        if !plane.settings.shortcuts {
+            return;
+        }
+        if delta.edited
+            || !delta.refiltered.is_empty()
+                && (sketcher.fence() != self.fence || self.tolls.is_overgrown(&plane.settings))
+        {
+            self.start_afresh(plane, sketcher);
+            self.open = self.heads.all().map(|id| (self.heads.dest(id), id, Harm::ALL)).collect();
+            return;
+        }
+        self.follow_heads(plane);
+        self.touch_routes(plane);
+        if !delta.refiltered.is_empty() {
+            let areas = delta.matches.iter().flat_map(|matching| Area::of(plane, matching));
+            let mut areas: Vec<Dest> = areas.map(|area| area.dest).collect();
+            areas.sort_unstable();
+            areas.dedup_by(|inside, around| around.contains(*inside));
+            for &switch in delta.refiltered.iter().filter(|it| plane.network().has_switch(**it)) {
+                let denies_otherwise = self.touch_filters(plane, sketcher, switch, &areas);
+                sketcher.stirred += u64::from(denies_otherwise && !sketcher.step.is_empty());
+            }
+        }
+        for place in (0..sketcher.step.switch_count()).filter(|_| delta.everywhere) {
+            let switch = sketcher.step.switch(place);
+            if delta.replugged.binary_search(&switch).is_ok() && plane.network().has_switch(switch)
+            {
+                self.touch_ports(plane, fans, switch);
+            }
+        }
+
+        let mut touches = std::mem::take(&mut self.touches);
+        touches.sort_by_key(|touch| touch.chart);
+        let is_broad = touches.first().map(|it| it.chart) != touches.last().map(|it| it.chart)
+            || delta.everywhere
+            || delta.routes.first().is_some_and(|edit| edit.dest.is_root());
+        for touches in touches.chunk_by(|a, b| a.chart == b.chart) {
+            let id = touches[0].chart;
+            let (harm, is_steady) = self.follow(plane, fans, id, touches, hits);
+            sketcher.stirred += u64::from(!is_steady && !harm.has(Harm::ALL));
+            let (head, sheet) = (self.heads.dest(id), &mut self.sheets[id]);
+            if harm.is_some() || sheet.chart.as_ref().is_some_and(|it| !it.misfits.is_empty()) {
+                self.open.push((head, id, harm));
+            }
+            if (harm.is_some() || sheet.chart.as_ref().is_some_and(Chart::has_many_misfits))
+                && sheet.miss(&plane.settings, is_broad)
+            {
+                self.due.push(head);
+            }
+        }
+        self.open.sort_unstable_by_key(|open| open.0);
+        touches.clear();
+        self.touches = touches;
+    }
+
+    /// Returns the harm that bears on the step in one chart, and whether all its switches are steady.
+    fn follow(
+        &mut self,
+        plane: &Plane,
+        fans: &mut Fans,
+        id: ChartId,
+        touches: &[Touch],
+        hits: &mut Hits,
+    ) -> (Harm, bool) {
+        let mut mended = std::mem::take(&mut self.mended);
+        let (mut fitting, sheet, distances) = self.fitting(plane, fans, id);
+        sheet.is_bare &= !touches.iter().any(|touch| matches!(touch.what, What::Edit(_)));
+        let mut seen = (Harm::ALL, false);
+        if let Some(chart) = sheet.chart.as_mut().filter(|_| fitting.trunk.is_some()) {
+            let mut reach = Reach { view: fitting.view, distances };
+            let was_sound: SmallVec<[bool; 16]> =
+                touches.iter().map(|touch| !reach.below(chart, touch.switch).is_some()).collect();
+            let had_stray_delivery = chart.has_stray_delivery;
+            let mut keeps_tails = true;
+            for touch in touches {
+                keeps_tails &= fitting.follow(chart, touch, &mut mended, hits);
+            }
+            // Once anything delivers a class, it matters which null route each path ends in.
+            let is_wanted =
+                chart.ending == Ending::Nowhere && (had_stray_delivery || chart.has_stray_delivery);
+            seen = (Harm::LOSS.when(is_wanted), true);
+            let mut last = None;
+            for (&Touch { switch, .. }, was_sound) in touches.iter().zip(was_sound) {
+                if last.replace(switch) != Some(switch)
+                    && !(was_sound && keeps_tails && !reach.below(chart, switch).is_some())
+                {
+                    seen = (seen.0 | reach.around(chart, switch), false);
+                }
+            }
+            match seen {
+                (Harm::NONE, true) => hits.charted_steady += 1,
+                (Harm::NONE, false) => hits.charted_harmless += 1,
+                (harm, _) => hits.charted_kinds += u64::from(!harm.has(Harm::ALL)),
+            }
+        }
+        if sheet.chart.as_ref().is_some_and(|it| it.is_overrun() || fitting.trunk.is_none()) {
+            sheet.abandon();
+            seen.0 = Harm::ALL;
+        }
+        self.mended = mended;
+        seen
+    }
+}
+
+type Mended = Vec<(ChartId, Dest)>;
+
+impl Fitting<'_> {
+    /// Says whether every class that fitted keeps its tail.
+    fn follow(
+        &mut self,
+        chart: &mut Chart,
+        touch: &Touch,
+        mended: &mut Mended,
+        hits: &mut Hits,
+    ) -> bool {
+        let (plane, switch) = (self.view.plane, touch.switch);
+        let (style, is_own) = (*chart.style(switch), chart.is_on_own_path(switch));
+        match touch.what {
+            What::Steps => true,
+            What::Route => {
+                self.follow_route(chart, touch, mended, hits);
+                !style.is_end
+            }
+            What::Filters { denies_otherwise } => {
+                self.follow_route(chart, touch, mended, hits);
+                let defect = self.filter_defect(chart, switch);
+                chart.note(defect);
+                !style.is_end && !(denies_otherwise && (is_own || style.arriving == Toll::UNTOLD))
+            }
+            What::Class(class) => {
+                self.refit_changed(chart, class, false, mended, hits);
+                false
+            }
+            What::Edit(place) => {
+                let edit = plane.delta.routes[place as usize];
+                let mut fits = |side: Side, route: Option<_>| {
+                    route.is_none_or(|action| {
+                        self.fits(plane.view(side), chart, Rule { switch, action })
+                    })
+                };
+                // Off every leaf's own paths, one route that fits may stand in for another.
+                let is_plain = fits(Side::After, edit.after)
+                    && !is_own
+                    && !chart.has_wide_own_paths
+                    && (chart.misfits.is_empty() || !chart.misfits.contains(&edit.dest));
+                if is_plain {
+                    return !style.is_end;
+                }
+                let (class, trunk) = plane.routes.class_over(edit.dest);
+                if chart.has_wide_own_paths && edit.before.is_none() {
+                    // The prefix around it may have been a leaf until now.
+                    let routes = &plane.routes;
+                    let around = std::iter::successors(Some(trunk), |&id| routes.trunk(id).parent);
+                    for id in around.take_while(|&id| Some(id) != self.trunk).collect::<Vec<_>>() {
+                        self.refit(chart, ClassId::Trunk(id), mended, hits);
+                    }
+                }
+                let fitted = edit.before.is_none_or(|action| {
+                    self.fits(plane.view(Side::Before), chart, Rule { switch, action })
+                });
+                self.refit_changed(chart, class, fitted, mended, hits) && !style.is_end
+            }
+        }
+    }
+
+    fn follow_route(
+        &mut self,
+        chart: &mut Chart,
+        touch: &Touch,
+        mended: &mut Mended,
+        hits: &mut Hits,
+    ) {
+        let (plane, switch) = (self.view.plane, touch.switch);
+        let fan = self.fans.of_route(self.view, switch, self.head_route(switch));
+        let defect = self.route_defect(chart, switch, fan);
+        chart.note(defect);
+        if plane.delta.everywhere && !chart.misfits.is_empty() {
+            // An action that has only dropped ports may fit again.
+            for misfit in chart.misfits.iter().copied().collect::<Vec<_>>() {
+                let class = plane.routes.class_over(misfit).0;
+                let (dest, rules) = plane.routes.dest_and_rules(class);
+                if dest == misfit && rules.get(switch).is_some() {
+                    self.refit(chart, class, mended, hits);
+                }
+            }
+        }
+    }
+
+    /// Says whether the prefix followed the chart on both sides. `fitted` is for its changed route.
+    fn refit_changed(
+        &mut self,
+        chart: &mut Chart,
+        class: ClassId,
+        fitted: bool,
+        mended: &mut Mended,
+        hits: &mut Hits,
+    ) -> bool {
+        let is_plain = self.refit(chart, class, mended, hits) == Fit::Plain;
+        if is_plain && !fitted && chart.ending == Ending::Nowhere {
+            // Its own paths may have delivered it, and then its losses count for this step.
+            let (dest, _) = self.view.plane.routes.dest_and_rules(class);
+            chart.misfits.insert(dest);
+            mended.push((self.id, dest));
+        }
+        is_plain && fitted
+    }
+
+    fn refit(
+        &mut self,
+        chart: &mut Chart,
+        class: ClassId,
+        mended: &mut Mended,
+        hits: &mut Hits,
+    ) -> Fit {
+        let (dest, _) = self.view.plane.routes.dest_and_rules(class);
+        let fit = self.prefix(chart, class);
+        hits.charted_own_paths += u64::from(fit == Fit::ByOwnPaths);
+        if fit == Fit::Misfit {
+            hits.chart_misfit += 1;
+            chart.misfits.insert(dest);
+        } else if chart.misfits.contains(&dest) {
+            mended.push((self.id, dest));
+        }
+        fit
+    }
+}

@@ -1,0 +1,67 @@
+//! Goes through the parts of an area that the charts don't clear.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use super::{Area, Judge};
+use crate::chart::Suspect;
+use crate::hurry::Pace;
+use crate::store::ClassId;
+use crate::walk::Class;
+
+/// A fault that a chart foresees usually shows in any class. So for this many suspects, a class or
+/// two are tried before the whole family is.
+const MOST_PROBED: usize = 4;
+
+impl<'a> Judge<'a> {
+    pub(super) fn suspects_in(&mut self, area: &Area) -> ControlFlow<()> {
+        if self.walker.sketcher.step.is_empty() && self.plane.delta.routes.is_empty() {
+            return Continue(());
+        }
+        self.area_dest = area.dest;
+        self.alike.clear();
+        let mut probes = 0..MOST_PROBED;
+        for suspect in self.walker.charts.suspects(self.plane, area.dest) {
+            if self.search.has_settled(suspect.kinds) {
+                continue;
+            }
+            let first = Area { dest: suspect.dest, ..*area }.first_class(self.plane);
+            let is_foreseen = suspect.kinds != [true; 3];
+            // What `alike` holds must be true for all kinds.
+            let alike = is_foreseen.then(|| std::mem::take(&mut self.alike));
+            self.search.kinds = suspect.kinds;
+            let _ = self.suspect(&first, suspect, is_foreseen && probes.next().is_some());
+            self.search.kinds = [true; 3];
+            alike.into_iter().for_each(|alike| self.alike = alike);
+            if self.search.is_over() || self.walker.sketcher.pace == Pace::Left {
+                return Break(());
+            }
+        }
+        Continue(())
+    }
+
+    fn suspect(&mut self, first: &Class<'a>, suspect: Suspect, probes: bool) -> ControlFlow<()> {
+        let (plane, dest) = (self.plane, suspect.dest);
+        if dest.is_host() || suspect.is_bare || matches!(first.id, ClassId::Leaf(_)) {
+            return self.single(first);
+        }
+        if probes || !plane.delta.refiltered.is_empty() {
+            self.probe_glaring(first)?;
+        }
+        let cells = probes.then(|| plane.routes.leaves().between(dest.first(), dest.last()));
+        let mut ends = cells.into_iter().flatten().filter_map(|cell| cell.leaves().next());
+        for leaf in ends.next().into_iter().chain(ends.last()) {
+            self.probe_glaring(&first.inside(ClassId::Leaf(leaf)))?;
+        }
+        self.family(first)?;
+        for leaf in self.walker.sketcher.step.changed_leaves_in(plane, dest) {
+            let is_covered =
+                self.covered.get(&leaf.block).is_some_and(|mask| mask >> leaf.slot & 1 == 1);
+            let own = plane.routes.leaves().get(leaf).dest;
+            if !is_covered && self.walker.charts.is_one_region(own, dest) {
+                self.walker.hits.changed_leaf += 1;
+                self.one_of_many(&first.inside(ClassId::Leaf(leaf)))?;
+            }
+        }
+        Continue(())
+    }
+}
