@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::sync_channel;
 
 const BUFFER_BYTES: usize = 256 << 10;
+const SMALL_BYTES: u64 = 1 << 20;
 const GZIP_FIRST_BYTE: u8 = 0x1f;
 
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +39,11 @@ pub struct Progress {
 impl Progress {
     pub fn read_bytes(&self) -> u64 {
         self.read_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether so little has been read that starting a thread for each core would cost more time.
+    pub fn is_small(&self) -> bool {
+        self.read_bytes() < SMALL_BYTES
     }
 }
 
@@ -133,7 +139,8 @@ impl Input {
         work: impl Fn(Vec<Line>) -> T + Send + Sync + 'static,
     ) -> impl Iterator<Item = Result<T, ReadError>> + Send {
         let work = Arc::new(work);
-        let (queue, results) = sync_channel(2 * rayon::current_num_threads());
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (queue, results) = sync_channel(2 * cores);
         std::thread::spawn(move || {
             while let Some(batch) = self.next_batch() {
                 let (done, result) = sync_channel(1);
@@ -141,7 +148,8 @@ impl Input {
                     return;
                 }
                 let work = work.clone();
-                rayon::spawn(move || drop(done.send(batch.map(&*work))));
+                let job = move || drop(done.send(batch.map(&*work)));
+                if self.progress.is_small() { job() } else { rayon::spawn(job) }
             }
         });
         results.into_iter().map(|result| result.recv().expect("every batch is answered"))

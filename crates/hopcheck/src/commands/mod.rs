@@ -47,9 +47,10 @@ impl Command {
     }
 }
 
-/// Runs a command that needs sockets or timers.
+/// Runs a command that needs sockets or timers. Starting a thread for each core would take longer
+/// than most of them do.
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    block_on_threads(usize::MAX, work)
+    block_on_threads(2, work)
 }
 
 /// Like [`block_on`], with no more than `most` threads for the tasks.

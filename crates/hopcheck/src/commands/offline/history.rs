@@ -48,12 +48,20 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
     /// Takes a whole input, and hands on the answers whenever reading more might mean waiting.
     pub fn read(
         &mut self,
-        mut input: Input,
+        input: Input,
         mut answer: impl FnMut(&[Verdict]) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         let _bar = progress::reading_while_printing("reading the changes", &input);
-        while let Some(lines) = input.next_batch() {
-            lines?.iter().for_each(|line| self.handle_line(line));
+        let first = self.network.clone();
+        let network = first.clone();
+        let batches = input.map_batches(move |lines| {
+            let parse = |line: Line| (json::parse_change(&network, &line.bytes).ok(), line);
+            lines.into_iter().map(parse).collect::<Vec<_>>()
+        });
+        for batch in batches {
+            for (change, line) in batch? {
+                self.handle_line(&line, change.filter(|_| Arc::ptr_eq(&first, &self.network)));
+            }
             answer(&self.answers)?;
             self.answers.clear();
         }
@@ -69,8 +77,9 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         self.placed.iter().filter_map(last).collect()
     }
 
-    fn handle_line(&mut self, line: &Line) {
-        match json::parse_change(&self.network, &line.bytes) {
+    /// `parsed` is the line's change, if it has been read already with the present network.
+    fn handle_line(&mut self, line: &Line, parsed: Option<Change>) {
+        match parsed.map_or_else(|| json::parse_change(&self.network, &line.bytes), Ok) {
             Ok(change) => _ = self.sequencer.handle_change(change, line.number, 0),
             Err(_) if json::is_edit_line(&line.bytes) => self.handle_edit_line(line),
             Err(refusal) => self.answers.push(refusal.verdict(self.place(line.number))),

@@ -59,7 +59,7 @@ pub fn read_base(
     const NAMED: usize = 20;
     let input = Input::open(path)?;
     let _bar = progress::reading("reading the base", &input);
-    let (network, file) = (network.clone(), input.name().to_owned());
+    let (network, file, read) = (network.clone(), input.name().to_owned(), input.progress());
     let batches = input.map_batches(move |lines| {
         let parsed = lines.iter().map(|line| {
             json::parse_base_line(&network, &line.bytes).map_err(|error| FileError::Malformed {
@@ -85,7 +85,9 @@ pub fn read_base(
             }
         }
         // Freeing a batch costs about as much as loading it, and other cores have time for it.
-        rayon::spawn(move || drop(batch));
+        if !read.is_small() {
+            rayon::spawn(move || drop(batch));
+        }
     }
     anyhow::ensure!(
         bad_lines == 0,
