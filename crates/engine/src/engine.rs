@@ -51,6 +51,7 @@ impl Engine {
         let Walker { sketcher, fans, digests, charts, hits, .. } = &mut self.walker;
         sketcher.prepare(&self.plane, fans, digests);
         charts.prepare(&self.plane, fans, sketcher, hits);
+        fans.make_room();
     }
 
     /// Applies the step and says what is new. Hops' `seq`s are left 0 for the caller to fill in.
@@ -114,16 +115,8 @@ impl Engine {
         audit::audit(&self.plane, &mut self.walker)
     }
 
-    /// Takes time for each switch and each trunk prefix, so it isn't for every step.
     pub fn stats(&self) -> Stats {
-        let stats = self.plane.stats();
-        let bdd = &self.walker.bdd;
-        Stats {
-            symbolic_nodes: bdd.node_count() as u64,
-            bytes: stats.bytes
-                + (bdd.bytes() + self.walker.digests.bytes() + self.walker.charts.bytes()) as u64,
-            ..stats
-        }
+        Stats { symbolic_nodes: self.walker.bdd.node_count() as u64, ..self.plane.stats() }
     }
 
     pub fn hits(&self) -> Hits {

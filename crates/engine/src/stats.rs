@@ -10,8 +10,6 @@ pub struct Stats {
     /// Distinct actions, counted for each switch.
     pub actions: u64,
     pub symbolic_nodes: u64,
-    /// An estimate of the heap in use.
-    pub bytes: u64,
 }
 
 macro_rules! hits {

@@ -31,7 +31,7 @@ fn write(file: &mut impl Write, record: &Record) {
     file.write_all(&bytes).unwrap();
 }
 
-pub fn cut(spec: Spec, seconds: f64, folder: &Path) {
+pub fn cut(spec: Spec, seconds: f64, shards: &[u64], folder: &Path) {
     std::fs::create_dir_all(folder).unwrap();
     let workload = Workload::new(spec);
     let network = postcard::to_stdvec(workload.network()).unwrap();
@@ -64,9 +64,11 @@ pub fn cut(spec: Spec, seconds: f64, folder: &Path) {
         }
         passed += row.len() as u64 + CLASS_WEIGHT;
     }
-    let events = workload.wave().run(&Scenario::wave(seconds));
-    KeyRange::cut_at(cuts).into_par_iter().enumerate().for_each(|(number, range)| {
-        let file = &mut BufWriter::new(File::create(folder.join(number.to_string())).unwrap());
+    let ranges = KeyRange::cut_at(cuts);
+    let write_base = |&number: &u64| {
+        let range = ranges[number as usize];
+        let mut written = BufWriter::new(File::create(folder.join(number.to_string())).unwrap());
+        let file = &mut written;
         let scope = Scope::from(range);
         write(file, &Record::Range(range));
         let mut own = rows.iter().filter(|row| scope.touches(row[0].0, row[0].1)).peekable();
@@ -87,11 +89,17 @@ pub fn cut(spec: Spec, seconds: f64, folder: &Path) {
         }
         others.iter().for_each(|record| write(file, record));
         write(file, &Record::Loaded);
-        for event in &events {
-            let step = Step::from(event.change.clone());
-            if step.footprint().touches(&scope) {
-                write(file, &Record::Step(step, event.broad, event.kinds.is_empty()));
-            }
+        (scope, written)
+    };
+    let mut files: Vec<_> = shards.par_iter().map(write_base).collect();
+    drop(routes);
+    let (mut wave, waves) = (workload.wave(), (seconds / 60.0).ceil());
+    for event in (0..waves as usize).flat_map(|_| wave.run(&Scenario::wave(seconds / waves))) {
+        let step = Step::from(event.change);
+        let footprint = step.footprint();
+        let record = Record::Step(step, event.broad, event.kinds.is_empty());
+        for (_, file) in files.iter_mut().filter(|(scope, _)| footprint.touches(scope)) {
+            write(file, &record);
         }
-    });
+    }
 }

@@ -1,7 +1,7 @@
 //! Measures the memory, the pauses and the audit of single shards, with no cluster.
 //!
 //! ```sh
-//! shard-upkeep FOLDER cut SHAPE SCALE SEED SECONDS    # writes 15 shards and their waves
+//! shard-upkeep FOLDER cut SHAPE SCALE SEED SECONDS [SHARD...]    # of 15, each with its wave
 //! shard-upkeep FOLDER SHARD... [audit] [apply | narrow | judge] [audit-after] [STEPS]s [CACHE_ITEMS]c
 //! ```
 //!
@@ -60,20 +60,22 @@ fn main() {
     if words[1] == "cut" {
         let shape = Shape::from_str(&words[2], true).unwrap();
         let spec = Spec { shape, scale: words[3].parse().unwrap(), seed: words[4].parse().unwrap() };
-        return cut::cut(spec, words[5].parse().unwrap(), folder);
+        return cut::cut(spec, words[5].parse().unwrap(), &shards_of(&words[6..]), folder);
     }
     let network: Arc<Network> =
         postcard::from_bytes(&std::fs::read(folder.join("network")).unwrap()).unwrap();
-    let mut shards: Vec<u64> = words.iter().filter_map(|word| word.parse().ok()).collect();
-    if shards.is_empty() {
-        shards.extend(0..cut::SHARDS);
-    }
+    let shards = shards_of(&words);
     println!("network: {} MB", LIVE.get() >> 20);
     let run = |&shard: &u64| shard_run(folder, shard, network.clone(), &words);
     let live: isize = shards.par_iter().with_max_len(1).map(run).sum();
     let pages = std::fs::read_to_string("/proc/self/statm").unwrap();
     let resident: u64 = pages.split(' ').nth(1).unwrap().parse().unwrap();
     println!("in all: {live} MB live, {} MB resident", resident >> 8);
+}
+
+fn shards_of(words: &[String]) -> Vec<u64> {
+    let named: Vec<u64> = words.iter().filter_map(|word| word.parse().ok()).collect();
+    if named.is_empty() { (0..cut::SHARDS).collect() } else { named }
 }
 
 /// Returns the megabytes that the shard holds at the end, and never frees them.
@@ -129,6 +131,11 @@ fn shard_run(folder: &Path, shard: u64, network: Arc<Network>, words: &[String])
         let mut times = BTreeMap::<String, Vec<(f32, u32)>>::new();
         for (number, record) in records.take(most.unwrap_or(usize::MAX)).enumerate() {
             let Record::Step(step, broad, safe) = record else { panic!("not a step") };
+            if number % 1_000_000 == 999_999 {
+                // Less the times, which take 8 bytes each.
+                let noted: usize = times.values().map(|it| it.capacity() * 8).sum();
+                write!(out, ", {} MB", live() - (noted >> 20) as isize).unwrap();
+            }
             let start = now_ms();
             if has("judge") || has("narrow") && !broad {
                 let judgement = engine.judge(&step);

@@ -210,11 +210,4 @@ impl Chart {
             inside
         })
     }
-
-    pub fn bytes(&self) -> usize {
-        size_of::<Self>()
-            + size_of_val(&self.marks[..])
-            + size_of_val(&self.styles[..])
-            + size_of_val(&self.defects[..])
-    }
 }

@@ -218,10 +218,6 @@ impl Charts {
         let later = suspects.split_off(suspects.len().min(1));
         [suspects, misfits, later, whole].concat()
     }
-
-    pub fn bytes(&self) -> usize {
-        self.sheets.iter().filter_map(|sheet| sheet.chart.as_ref()).map(Chart::bytes).sum()
-    }
 }
 
 impl Sheet {

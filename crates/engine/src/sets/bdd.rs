@@ -54,6 +54,7 @@ const TERMINAL: Node = Node { level: Level::MAX, low: Set::NONE, high: Set::NONE
 /// Bounds the stack. A header has only 302 bits, but a sketch may have any number of variables.
 const MOST_DEPTH: u32 = 4000;
 const FIRST_TABLE_SIZE: usize = 1 << 10;
+const MOST_KEPT_SLOTS: usize = 1 << 19;
 
 pub(crate) struct Bdd {
     nodes: Vec<Node>,
@@ -87,19 +88,26 @@ impl Bdd {
         }
     }
 
-    /// Frees every node. All handles but the two constants become invalid.
+    /// Frees every node. All handles but the two constants become invalid. The memory of ordinary
+    /// work is kept, since the first touch of fresh memory can take milliseconds.
     pub fn clear(&mut self) {
-        *self = Self { steps: self.steps, ..Self::new() };
+        if self.unique.len() > MOST_KEPT_SLOTS {
+            *self = Self { steps: self.steps, ..Self::new() };
+        }
+        self.nodes.truncate(1);
+        self.empty_tables(FIRST_TABLE_SIZE);
+        (self.step_limit, self.exhausted) = (u64::MAX, false);
+    }
+
+    fn empty_tables(&mut self, slots: usize) {
+        self.unique.clear();
+        self.unique.resize(slots, 0);
+        self.computed.clear();
+        self.computed.resize(slots / 2, [Set::NONE; 3]);
     }
 
     pub fn node_count(&self) -> usize {
         self.nodes.len()
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.nodes.len() * size_of::<Node>()
-            + size_of_val(&self.unique[..])
-            + size_of_val(&self.computed[..])
     }
 
     /// The steps taken since this manager was made.
@@ -169,12 +177,11 @@ impl Bdd {
 
     #[cold]
     fn grow(&mut self) {
-        self.unique = vec![0; self.unique.len() * 2];
+        self.empty_tables(self.unique.len() * 2);
         for index in 1..self.nodes.len() {
             let slot = self.slot_of(self.nodes[index]);
             self.unique[slot] = index as u32;
         }
-        self.computed = vec![[Set::NONE; 3]; self.unique.len() / 2];
     }
 
     #[inline]

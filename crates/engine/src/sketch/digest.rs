@@ -116,14 +116,6 @@ impl Digests {
         self.0.clear();
     }
 
-    pub fn bytes(&self) -> usize {
-        let lists = |digest: &Digest| {
-            digest.open.capacity() * size_of::<OpenRoute>()
-                + (digest.exits.capacity() + digest.entered.capacity()) * size_of::<Exit>()
-        };
-        self.0.iter().map(|digest| size_of::<Digest>() + lists(digest)).sum()
-    }
-
     /// Makes the digest true of these leaves, after the open step. It says nothing true of others.
     pub fn refresh(&mut self, sketcher: &mut Sketcher, fans: &mut Fans, plane: &Plane, cell: Cell) {
         if self.is_fresh(cell) {

@@ -159,7 +159,7 @@ impl Sketcher {
     }
 
     fn forget_sets(&mut self) {
-        self.outcomes = Outcomes::new();
+        self.outcomes.clear();
         self.marks = Default::default();
         self.labels.forget_sets();
         self.glances.forget_all();
@@ -167,7 +167,7 @@ impl Sketcher {
 
     /// Empties the caches that have grown too large.
     pub fn tidy(&mut self, settings: &Settings) {
-        if self.outcomes.items() > settings.cache_items {
+        if self.outcomes.items() > settings.cache_items / 4 {
             self.forget_sets();
         }
     }

@@ -67,6 +67,18 @@ impl Outcomes {
         let (ids, joins, choices) = Default::default();
         let mut outcomes =
             Self { bdd: Bdd::new(), outcomes: Vec::new(), traits: Vec::new(), ids, joins, choices };
+        outcomes.clear();
+        outcomes
+    }
+
+    /// Leaves only the constants, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.bdd.clear();
+        self.outcomes.clear();
+        self.traits.clear();
+        self.ids.clear();
+        self.joins.clear();
+        self.choices.clear();
         let none = Fate::default();
         for fate in [
             none,
@@ -74,9 +86,8 @@ impl Outcomes {
             Fate { denied: Set::ALL, ..none },
             Fate { looping: Set::ALL, ..none },
         ] {
-            outcomes.intern(Outcome { fate, ..Outcome::default() });
+            self.intern(Outcome { fate, ..Outcome::default() });
         }
-        outcomes
     }
 
     pub fn items(&self) -> usize {

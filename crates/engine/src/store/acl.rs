@@ -177,12 +177,6 @@ impl Acl {
             .map(|cover| &self.specific[cover as usize]);
         inside.chain(around).map(|entry| entry.rank)
     }
-
-    pub fn bytes(&self) -> usize {
-        self.filters.len() * size_of::<Arc<Filter>>()
-            + size_of_val(&self.wide[..])
-            + size_of_val(&self.specific[..])
-    }
 }
 
 /// Whether the filter does something other than permit or deny.

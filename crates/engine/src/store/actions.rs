@@ -35,8 +35,6 @@ pub(crate) struct Actions {
     /// By switch.
     ids: Vec<HashTable<ActionId>>,
     hasher: RandomState,
-    len: usize,
-    text_bytes: usize,
 }
 
 impl Actions {
@@ -45,7 +43,11 @@ impl Actions {
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.held.len()
+    }
+
+    pub fn make_room(&mut self) {
+        self.held.make_room();
     }
 
     pub fn of_switch(&self, switch: SwitchId) -> impl Iterator<Item = ActionId> {
@@ -72,8 +74,6 @@ impl Actions {
             let id = ActionId(self.held.insert(Held { action: action.clone(), routes: 0 }));
             let hash_of = |id: &ActionId| self.hasher.hash_one(&self.held[id.0].action);
             self.ids[switch.index()].insert_unique(hash_of(&id), id, hash_of);
-            self.len += 1;
-            self.text_bytes += text_bytes(action);
             id
         });
         self.held[id.0].routes += 1;
@@ -90,18 +90,6 @@ impl Actions {
         let hash = self.hasher.hash_one(&action);
         let entry = self.ids[switch.index()].find_entry(hash, |&own| own == id);
         entry.expect("the switch holds the action").remove();
-        self.len -= 1;
-        self.text_bytes -= text_bytes(&action);
         true
     }
-
-    pub fn bytes(&self) -> usize {
-        let slots: usize = self.ids.iter().map(HashTable::capacity).sum();
-        self.held.bound() * size_of::<Held>() + slots * size_of::<ActionId>() + self.text_bytes
-    }
-}
-
-fn text_bytes(action: &Action) -> usize {
-    let Action::Ports(ports) = action else { return 0 };
-    2 * size_of::<usize>() + ports.iter().map(|name| name.len() + 1).sum::<usize>()
 }

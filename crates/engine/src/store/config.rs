@@ -125,10 +125,6 @@ impl Config {
     pub fn acls(&self) -> impl Iterator<Item = &Arc<Acl>> {
         self.arrivals.ways.iter().chain(&self.departures.ways).filter_map(|way| way.acl.as_ref())
     }
-
-    pub fn bytes(&self) -> usize {
-        self.acls().map(|acl| acl.bytes() / Arc::strong_count(acl)).sum()
-    }
 }
 
 /// The arrival ports of the switch's entries.

@@ -303,13 +303,6 @@ impl Leaves {
             self.ranks[block as usize] = rank as u32;
         }
     }
-
-    /// Leaves out the leaves' rule lists.
-    pub fn bytes(&self) -> usize {
-        let cells: usize = self.columns.iter().map(Vec::capacity).sum();
-        cells * size_of::<Cell>()
-            + self.ranked.len() * (self.block_slots * (size_of::<Leaf>() + 1) + size_of::<Block>())
-    }
 }
 
 /// Adds the leaf to the switch's column, or takes it out.

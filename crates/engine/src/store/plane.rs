@@ -209,16 +209,12 @@ impl Plane {
     }
 
     pub fn stats(&self) -> Stats {
-        let configs: usize = self.configs.after.iter().map(Config::bytes).sum();
-        let filters =
-            self.filter_count * (size_of::<Filter>() + 2 * size_of::<(Name, Arc<Filter>)>());
         Stats {
             routes: self.routes.rule_count() as u64,
             filters: self.filter_count as u64,
             classes: self.routes.class_count() as u64,
             actions: self.actions.len() as u64,
             symbolic_nodes: 0,
-            bytes: (self.routes.bytes() + self.actions.bytes() + configs + filters) as u64,
         }
     }
 }

@@ -327,13 +327,4 @@ impl Routes {
         let trunks = self.trunks().map(|id| self.dest_and_rules(ClassId::Trunk(id)));
         trunks.chain(self.leaves.from(Key::MIN).map(|leaf| (leaf.dest, &leaf.rules)))
     }
-
-    /// An estimate, which visits the trunks but not the leaves.
-    pub fn bytes(&self) -> usize {
-        let trunk_rules = self.trunks().map(|id| &self.trunks[id].rules);
-        let (count, bytes) = trunk_rules
-            .fold((0, 0), |sum, rules| (sum.0 + rules.len(), sum.1 + rules.heap_bytes()));
-        let leaf_rules = (self.rule_count - count) * size_of::<super::Rule>();
-        bytes + self.order.len() * 2 * size_of::<Trunk>() + leaf_rules + self.leaves.bytes()
-    }
 }

@@ -119,15 +119,6 @@ impl Rules {
             packed.actions.shrink_to_fit();
         }
     }
-
-    pub fn heap_bytes(&self) -> usize {
-        match self {
-            Self::Few(rules) => size_of_val(&rules[..]),
-            Self::Many(packed) => {
-                size_of_val(&packed.words[..]) + packed.actions.capacity() * size_of::<ActionId>()
-            }
-        }
-    }
 }
 
 /// The places of the set bits, lowest first.

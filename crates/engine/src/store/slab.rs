@@ -23,6 +23,10 @@ impl<T: Default> Slab<T> {
         std::mem::take(&mut self.values[id as usize])
     }
 
+    pub fn make_room(&mut self) {
+        make_room(&mut self.values);
+    }
+
     pub fn len(&self) -> usize {
         self.values.len() - self.free.len()
     }
@@ -31,6 +35,11 @@ impl<T: Default> Slab<T> {
     pub fn bound(&self) -> usize {
         self.values.len()
     }
+}
+
+/// Lets a list that has just been loaded grow by a half. Copying it later would hold a step up.
+pub(crate) fn make_room<T>(list: &mut Vec<T>) {
+    list.reserve_exact(list.len() / 2);
 }
 
 impl<T> Index<u32> for Slab<T> {

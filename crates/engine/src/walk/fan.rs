@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::ports::Ports;
 use super::spokes::Spokes;
-use crate::store::{ActionId, Closed, Door, View};
+use crate::store::{ActionId, Closed, Door, View, make_room};
 
 /// Valid until the step is closed or the [`Walker`](super::Walker) is tidied. Ids are reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -129,6 +129,11 @@ impl Fans {
     pub fn new() -> Self {
         let (ports, of_route, shorts, of_action, action_count) = Default::default();
         Self { spokes: Spokes::new(), ports, of_route, shorts, of_action, action_count }
+    }
+
+    pub fn make_room(&mut self) {
+        self.spokes.make_room();
+        make_room(&mut self.shorts);
     }
 
     /// Sorted and distinct.

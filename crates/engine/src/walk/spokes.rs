@@ -8,7 +8,7 @@ use hopcheck_model::{End, SwitchId};
 use smallvec::SmallVec;
 
 use super::fan::{ENDS, FanId, Spoke, Target};
-use crate::store::{Door, Index};
+use crate::store::{Door, Index, make_room};
 
 /// A spoke to a door 0 with no `out` filters is its switch's number. Any other has this bit, and
 /// its place in a table.
@@ -48,6 +48,12 @@ impl Spokes {
             free: Vec::new(),
             hasher: RandomState::default(),
         }
+    }
+
+    pub fn make_room(&mut self) {
+        make_room(&mut self.codes);
+        make_room(&mut self.spans);
+        make_room(&mut self.unusual);
     }
 
     #[inline]
