@@ -198,6 +198,18 @@ fn replicas_share_a_burst_and_a_slow_one_gets_little_of_a_stream() {
 }
 
 #[test]
+fn a_short_burst_reshapes_nothing() {
+    let (mut world, mut ring) = start(13, &THREE[..2], None);
+    for tick in 0..1000 {
+        let load = if (400..600).contains(&tick) { 1.0 } else { 0.1 };
+        world.verifiers.values_mut().for_each(|verifier| verifier.load = load);
+        (0..5).for_each(|_| world.submit(ring.change()));
+        world.tick();
+        assert_eq!(world.leader.status().shards.len(), 1);
+    }
+}
+
+#[test]
 fn a_replica_that_cannot_keep_up_does_not_stop_a_split() {
     let (mut world, mut ring) = start(10, &THREE[..2], None);
     world.verifiers.get_mut("a").unwrap().is_slow = true;

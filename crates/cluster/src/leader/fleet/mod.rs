@@ -196,7 +196,7 @@ impl Fleet {
                 shard.take_answers(judged, answer);
             }
             FromReplica::Usage(usage) => {
-                replica.load += (usage.load - replica.load) / 4.0;
+                replica.note_load(usage.load, self.now_us);
                 let size = weight(usage.rules, usage.classes);
                 replica.usage = Some(usage);
                 shard.weight = size;

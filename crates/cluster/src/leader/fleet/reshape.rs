@@ -124,7 +124,7 @@ impl Fleet {
         for shard in neediest_first {
             let Some(usage) = shard.usage() else { continue };
             let is_heavy = shard.weight > (2 * fair).max(2 * LEAST_WEIGHT);
-            let parts = match shard.load() > hot_load {
+            let parts = match self.is_hot(shard, hot_load) {
                 true => self.cool_parts(shard),
                 _ if is_heavy || (count < wanted && shard.weight >= fair) => {
                     shard.parts(usage.middle)

@@ -57,11 +57,21 @@ pub struct Replica {
     pub usage: Option<Usage>,
     /// Its share of a core, smoothed over a few seconds.
     pub load: f32,
+    /// When it last said that it had little to do.
+    pub easy_us: u64,
 }
 
 impl Replica {
     pub fn on(verifier: Name) -> Self {
-        Self { verifier, leaving: false, cursor: None, built_us: None, usage: None, load: 0.0 }
+        Self {
+            verifier,
+            leaving: false,
+            cursor: None,
+            built_us: None,
+            usage: None,
+            load: 0.0,
+            easy_us: 0,
+        }
     }
 }
 
