@@ -88,8 +88,10 @@ audited_where_filters_deliver,
 kin_changed_leaf,
 /// A suspected group's class was cleared, since no filter that the suspicion rests on names it.
     kin_off_the_leads,
-    /// A leaf shared the sketch of another for which every switch has the same route.
+    /// A class shared the sketch of another for which every switch has the same route.
 routed_alike,
+/// Such a sketch stood for a class with a few more routes.
+routed_nearly_alike,
 /// A step only denied what most edge ports deny anyway, and was judged just where that leaks.
 denied_inside_the_fence,
 /// A leaf fitted no group.

@@ -6,9 +6,12 @@ use crate::store::{ClassId, Dest, Plane, Rules, Trunk, TrunkId};
 
 pub(super) type ChartId = usize;
 
-/// A chart takes two bytes for each switch, which these routes must be enough to pay for.
+/// A chart takes two bytes for each switch, which these routes must be enough to pay for. A full
+/// table has too many prefixes for a step to ask a chart of each.
 pub(super) fn is_widely_routed(plane: &Plane, rules: &Rules) -> bool {
-    rules.is_many() && rules.len() * 16 >= plane.network().switch_slots()
+    rules.is_many()
+        && rules.len() * 16 >= plane.network().switch_slots()
+        && !plane.routes.is_full_table(&plane.settings)
 }
 
 /// Whether so many classes follow the trunk's few routes that it needs a chart if they don't fit.
@@ -18,6 +21,7 @@ pub(super) fn is_crowded(plane: &Plane, trunk: &Trunk) -> bool {
     let cells = plane.routes.leaves().between(trunk.dest.first(), trunk.dest.last());
     // Where a few dozen routers all have every prefix, the classes inside follow nothing.
     trunk.inner
+        && !plane.routes.is_full_table(&plane.settings)
         && (trunk.rules.is_many() || trunk.rules.len() * 2 <= switches)
         && cells.flat_map(|cell| cell.leaves()).nth(fewest - 1).is_some()
 }

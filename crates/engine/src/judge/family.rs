@@ -8,7 +8,7 @@ use std::ops::ControlFlow::{self, Continue};
 
 use super::Judge;
 use crate::sketch::{Changes, Kin, Leads, Question, Suspicion, Variant, classes_of};
-use crate::store::{Cell, ClassId, Sided, TrunkId};
+use crate::store::{Cell, ClassId, Rules, Sided, TrunkId};
 use crate::walk::Class;
 
 impl<'a> Judge<'a> {
@@ -59,18 +59,24 @@ impl<'a> Judge<'a> {
 
     /// Whether the step wrote to one of the trunk's own routes, or changed where one leads.
     fn is_changed_itself(&mut self, id: TrunkId, may_be_edited: bool) -> bool {
-        let (trunk, walker) = (self.plane.routes.trunk(id), &mut *self.walker);
+        let trunk = self.plane.routes.trunk(id);
         may_be_edited && !self.plane.edits_of(trunk.dest).is_empty()
-            || (0..walker.sketcher.step.switch_count()).any(|place| {
-                let switch = walker.sketcher.step.switch(place);
-                let route = trunk.rules.get(switch);
-                walker.sketcher.route_differs(
-                    self.plane,
-                    &mut walker.fans,
-                    switch,
-                    Sided::from_fn(|_| route),
-                )
-            })
+            || self.leads_elsewhere(&trunk.rules)
+    }
+
+    /// Whether the step changed where one of these routes leads.
+    pub(super) fn leads_elsewhere(&mut self, rules: &Rules) -> bool {
+        let walker = &mut *self.walker;
+        (0..walker.sketcher.step.switch_count()).any(|place| {
+            let switch = walker.sketcher.step.switch(place);
+            let route = rules.get(switch);
+            walker.sketcher.route_differs(
+                self.plane,
+                &mut walker.fans,
+                switch,
+                Sided::from_fn(|_| route),
+            )
+        })
     }
 
     /// Judges the head and its kin, and returns the trunks that need sketches of their own.
@@ -109,7 +115,7 @@ impl<'a> Judge<'a> {
         }
         for leaf in kin.left_over() {
             self.walker.hits.left_over_leaf += 1;
-            self.one_of_many(&head.inside(leaf))?;
+            self.single(&head.inside(leaf))?;
         }
         Continue(kin.strangers)
     }
@@ -131,7 +137,7 @@ impl<'a> Judge<'a> {
     }
 
     /// Judges those of a sketch's classes in which it leaves room for a finding that is still sought.
-    fn suspects_among(
+    pub(super) fn suspects_among(
         &mut self,
         head: &Class<'a>,
         suspicion: &Suspicion,

@@ -6,7 +6,6 @@
 //! rule out comes to the exact core: [`gains`] looks downstream of the changed states, and [`exact`]
 //! compares findings. [`search`] keeps the witnesses, and knows when no more can be learnt.
 
-mod alike;
 mod blame;
 mod clip;
 mod exact;
@@ -14,6 +13,7 @@ mod family;
 mod gains;
 mod reach;
 mod rewritten;
+mod rows;
 mod search;
 mod single;
 mod suspects;
@@ -24,7 +24,7 @@ use std::ops::ControlFlow;
 use foldhash::HashMap;
 use hopcheck_model::{Judgement, Step};
 
-use crate::store::{Dest, Plane, Sided};
+use crate::store::{Plane, Sided};
 use crate::walk::Walker;
 use search::Search;
 
@@ -45,8 +45,6 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgemen
         search: Search::new(step),
         shown: None,
         covered: HashMap::default(),
-        area_dest: Dest::default(),
-        alike: Default::default(),
     };
     let mut areas = reach::own_areas(plane);
     if let Some(leaks) = plane
@@ -78,9 +76,6 @@ struct Judge<'a> {
     shown: Option<String>,
     /// By block, the changed leaves that their family's sketch stood for.
     covered: HashMap<u32, u64>,
-    /// The prefix of the area being judged.
-    area_dest: Dest,
-    alike: alike::Alike,
 }
 
 impl Judge<'_> {

@@ -43,7 +43,7 @@ impl<'a> Judge<'a> {
         self.new_sketch(class, changes, variant).suspicion(changes, sought)
     }
 
-    fn new_sketch<'s>(
+    pub(super) fn new_sketch<'s>(
         &'s mut self,
         class: &'s Class,
         changes: &Changes,

@@ -17,8 +17,6 @@ impl<'a> Judge<'a> {
         if self.walker.sketcher.step.is_empty() && self.plane.delta.routes.is_empty() {
             return Continue(());
         }
-        self.area_dest = area.dest;
-        self.alike.clear();
         let mut probes = 0..MOST_PROBED;
         for suspect in self.walker.charts.suspects(self.plane, area.dest) {
             if self.search.has_settled(suspect.kinds) {
@@ -26,12 +24,9 @@ impl<'a> Judge<'a> {
             }
             let first = Area { dest: suspect.dest, ..*area }.first_class(self.plane);
             let is_foreseen = suspect.kinds != [true; 3];
-            // What `alike` holds must be true for all kinds.
-            let alike = is_foreseen.then(|| std::mem::take(&mut self.alike));
             self.search.kinds = suspect.kinds;
             let _ = self.suspect(&first, suspect, is_foreseen && probes.next().is_some());
             self.search.kinds = [true; 3];
-            alike.into_iter().for_each(|alike| self.alike = alike);
             if self.search.is_over() || self.walker.sketcher.pace == Pace::Left {
                 return Break(());
             }
@@ -52,6 +47,9 @@ impl<'a> Judge<'a> {
         for leaf in ends.next().into_iter().chain(ends.last()) {
             self.probe_glaring(&first.inside(ClassId::Leaf(leaf)))?;
         }
+        if plane.routes.is_full_table(&plane.settings) {
+            return self.by_rows(first);
+        }
         self.family(first)?;
         for leaf in self.walker.sketcher.step.changed_leaves_in(plane, dest) {
             let is_covered =
@@ -59,7 +57,7 @@ impl<'a> Judge<'a> {
             let own = plane.routes.leaves().get(leaf).dest;
             if !is_covered && self.walker.charts.is_one_region(own, dest) {
                 self.walker.hits.changed_leaf += 1;
-                self.one_of_many(&first.inside(ClassId::Leaf(leaf)))?;
+                self.single(&first.inside(ClassId::Leaf(leaf)))?;
             }
         }
         Continue(())

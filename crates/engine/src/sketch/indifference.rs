@@ -11,7 +11,7 @@ use hopcheck_model::{End, SwitchId};
 use super::digest::Digest;
 use super::outcome::{Outcome, OutcomeId};
 use super::{Sketch, Variant, flag};
-use crate::store::{ActionId, Cell, Dest, Rule, Side, TrunkId};
+use crate::store::{ActionId, Cell, Dest, Rule, Rules, Side, TrunkId};
 
 const SIDES: [Side; 2] = [Side::After, Side::Before];
 
@@ -126,6 +126,22 @@ impl Sketch<'_> {
             around.is_some()
         };
         trunks.iter().copied().filter(matters).collect()
+    }
+
+    /// For each of these lists of routes that the step left alone, whether one matters to this sketch.
+    pub fn sift<'r>(&mut self, lists: impl Iterator<Item = &'r Rules> + Clone) -> Vec<bool> {
+        loop {
+            let sifted_at = self.visited_count;
+            let matter =
+                lists.clone().map(|rules| self.gave_up() || rules.any(|rule| self.matters(rule)));
+            let mut matter: Vec<bool> = matter.collect();
+            if self.gave_up() {
+                matter.fill(true);
+            }
+            if sifted_at == self.visited_count {
+                return matter;
+            }
+        }
     }
 
     /// Those of the leaves whose changed routes fare, on each side, as the sketch's do. No digest

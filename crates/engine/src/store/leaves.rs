@@ -9,6 +9,7 @@ use std::ops::Range;
 use hopcheck_model::{Key, SwitchId};
 use smallvec::SmallVec;
 
+use super::rows::Rows;
 use super::rules::ones;
 use super::slab::Slab;
 use super::{ActionId, Dest, Rules};
@@ -155,6 +156,18 @@ impl Leaves {
         leaves.skip_while(move |leaf| leaf.dest.first() < key)
     }
 
+    /// The leaves inside a prefix, in address order.
+    pub fn inside(&self, dest: Dest) -> impl Iterator<Item = (LeafId, &Leaf)> {
+        let blocks = self.ranked[self.ranks_between(dest.first(), dest.last())].iter();
+        let leaves = blocks.flat_map(|&block| {
+            let Block { slots, order, .. } = &self.blocks[block];
+            order
+                .iter()
+                .map(move |&slot| (LeafId { block, slot: slot.into() }, &slots[slot as usize]))
+        });
+        leaves.filter(move |(_, leaf)| dest.contains(leaf.dest))
+    }
+
     /// The ranks of the blocks where leaves that start between these keys, inclusive, belong.
     pub fn ranks_between(&self, first: Key, last: Key) -> Range<usize> {
         self.rank_of(first)..self.rank_of(last) + 1
@@ -201,14 +214,15 @@ impl Leaves {
     }
 
     /// Sets or deletes a switch's rule for a leaf, and returns the one it had.
-    pub fn put(
+    pub(super) fn put(
         &mut self,
         id: LeafId,
         switch: SwitchId,
         action: Option<ActionId>,
-        most_few: usize,
+        rows: &mut Rows,
     ) -> Option<ActionId> {
-        let old = self.blocks[id.block].slots[id.slot as usize].rules.put(switch, action, most_few);
+        let old =
+            rows.put(&mut self.blocks[id.block].slots[id.slot as usize].rules, switch, action);
         self.altered.push(id);
         if old.is_some() != action.is_some() {
             flip(&mut self.columns, &self.ranks, switch, id);

@@ -149,7 +149,7 @@ impl Plane {
             unmodelled: BTreeSet::new(),
             intents: Default::default(),
             settings,
-            routes: Routes::new(network.vrf_slots(), Vec::new(), &settings),
+            routes: Routes::new(&network, Vec::new(), &settings),
             actions: Actions::default(),
             rewrites: Rewrites::default(),
             stacks: Stacks::default(),

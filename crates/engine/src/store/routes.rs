@@ -8,9 +8,10 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use hopcheck_model::{Family, Key, SwitchId, VrfId};
+use hopcheck_model::{Family, Key, Network, SwitchId, VrfId};
 
 use super::leaves::{Cell, Leaf, LeafId, Leaves};
+use super::rows::Rows;
 use super::slab::Slab;
 use super::{ActionId, Dest, Rules};
 use crate::Settings;
@@ -40,8 +41,7 @@ pub(crate) struct Routes {
     /// Address order, with each prefix before those inside it.
     order: BTreeMap<Dest, TrunkId>,
     leaves: Leaves,
-    /// The most rules that a leaf may have.
-    most_few: usize,
+    rows: Rows,
     rule_count: usize,
     /// The last answer of [`Self::class_over`], which one step asks several times.
     last_found: std::cell::Cell<Option<(Dest, (ClassId, TrunkId))>>,
@@ -49,14 +49,15 @@ pub(crate) struct Routes {
 
 impl Routes {
     /// Takes distinct prefixes, each with at least one rule.
-    pub fn new(vrf_slots: usize, mut prefixes: Vec<(Dest, Rules)>, settings: &Settings) -> Self {
-        let (most_few, block_slots) = (settings.most_leaf_rules, settings.block_slots.clamp(2, 64));
+    pub fn new(network: &Network, mut prefixes: Vec<(Dest, Rules)>, settings: &Settings) -> Self {
+        let rows = Rows::new(network.switch_slots(), settings);
+        let block_slots = settings.block_slots.clamp(2, 64);
         prefixes.sort_unstable_by_key(|&(dest, _)| dest);
         let rule_count = prefixes.iter().map(|(_, rules)| rules.len()).sum();
         let leaves = Leaves::from_sorted(std::iter::empty(), block_slots);
         let (trunks, order, last_found) = Default::default();
-        let mut routes = Self { trunks, order, leaves, most_few, rule_count, last_found };
-        (0..vrf_slots as u32).for_each(|vrf| routes.add_vrf(VrfId(vrf)));
+        let mut routes = Self { trunks, order, leaves, rows, rule_count, last_found };
+        (0..network.vrf_slots() as u32).for_each(|vrf| routes.add_vrf(VrfId(vrf)));
 
         let mut rest = prefixes.into_iter().peekable();
         let sorted_leaves = std::iter::from_fn(|| {
@@ -65,6 +66,7 @@ impl Routes {
                 let inner = rest.peek().is_some_and(|&(next, _)| dest.contains(next));
                 let over = routes.trunk_over(dest);
                 rules.shrink_to_fit();
+                routes.rows.share(&mut rules);
                 if dest.is_root() {
                     routes.trunks[over].rules = rules;
                     continue;
@@ -108,6 +110,28 @@ impl Routes {
 
     pub fn class_count(&self) -> usize {
         self.order.len() + self.leaves.len()
+    }
+
+    /// Whether a fair share of the classes have rows, and there are far fewer rows.
+    pub fn is_full_table(&self, settings: &Settings) -> bool {
+        let prefixes = self.rows.prefix_count();
+        prefixes * 4 >= self.class_count() && prefixes > self.rows.len() * settings.fewest_together
+    }
+
+    /// The classes strictly inside a prefix, each before those inside it.
+    pub fn classes_inside(&self, dest: Dest) -> impl Iterator<Item = (ClassId, Dest, &Rules)> {
+        let trunks = self
+            .trunks_in(dest)
+            .map(|id| (ClassId::Trunk(id), self.trunks[id].dest, &self.trunks[id].rules));
+        let leaves =
+            self.leaves.inside(dest).map(|(id, leaf)| (ClassId::Leaf(id), leaf.dest, &leaf.rules));
+        let (mut trunks, mut leaves) = (trunks.peekable(), leaves.peekable());
+        let merged = std::iter::from_fn(move || {
+            trunks
+                .next_if(|trunk| leaves.peek().is_none_or(|leaf| trunk.1 < leaf.1))
+                .or_else(|| leaves.next())
+        });
+        merged.filter(move |class| class.1 != dest)
     }
 
     pub fn dest_and_rules(&self, class: ClassId) -> (Dest, &Rules) {
@@ -234,9 +258,9 @@ impl Routes {
             class = self.add_class(dest, class, over);
         }
         let old = match class {
-            ClassId::Trunk(id) => self.trunks[id].rules.put(switch, action, self.most_few),
+            ClassId::Trunk(id) => self.rows.put(&mut self.trunks[id].rules, switch, action),
             ClassId::Leaf(id) => {
-                let old = self.leaves.put(id, switch, action, self.most_few);
+                let old = self.leaves.put(id, switch, action, &mut self.rows);
                 if self.leaves.get(id).rules.is_many() {
                     self.promote(id);
                 }

@@ -1,5 +1,7 @@
 //! The routes that all switches have for one prefix.
 
+use std::sync::Arc;
+
 use hopcheck_model::SwitchId;
 
 use super::ActionId;
@@ -15,17 +17,27 @@ pub(crate) struct Rule {
 pub(crate) enum Rules {
     /// In switch order.
     Few(Box<[Rule]>),
-    Many(Box<Packed>),
+    Many(Arc<Packed>),
 }
 
 /// Actions in switch order, found by counting the switches before them in a bitmap.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Packed {
+    pub(super) form: Form,
     words: Vec<Word>,
     actions: Vec<ActionId>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Form {
+    Own,
+    /// One of the [`Rows`](super::rows::Rows), which counts as the long list that it was.
+    SharedMany,
+    /// Likewise, of a short list.
+    SharedFew,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Word {
     present: u64,
     /// How many rules the earlier words have.
@@ -51,7 +63,7 @@ impl Rules {
     }
 
     pub fn is_many(&self) -> bool {
-        matches!(self, Self::Many(_))
+        matches!(self, Self::Many(packed) if packed.form != Form::SharedFew)
     }
 
     #[inline(always)]
@@ -66,7 +78,7 @@ impl Rules {
     }
 
     /// Sets or deletes a switch's rule, and returns the one it had. A list that grows past
-    /// `most_few` rules is packed, and is unpacked again at half that.
+    /// `most_few` rules is packed, and is unpacked again at half that. It must not be a row.
     pub fn put(
         &mut self,
         switch: SwitchId,
@@ -75,16 +87,12 @@ impl Rules {
     ) -> Option<ActionId> {
         let old = match self {
             Self::Few(rules) => put_in_list(rules, switch, action),
-            Self::Many(packed) => packed.put(switch, action),
+            Self::Many(packed) => Arc::make_mut(packed).put(switch, action),
         };
         if self.is_many() && self.len() <= most_few / 2 {
             *self = Self::Few(self.iter().collect());
         } else if !self.is_many() && self.len() > most_few {
-            let mut packed = Box::<Packed>::default();
-            for rule in self.iter() {
-                packed.put(rule.switch, Some(rule.action));
-            }
-            *self = Self::Many(packed);
+            *self = Self::Many(Packed::of(self.iter(), Form::Own).into());
         }
         old
     }
@@ -115,6 +123,7 @@ impl Rules {
 
     pub fn shrink_to_fit(&mut self) {
         if let Self::Many(packed) = self {
+            let packed = Arc::make_mut(packed);
             packed.words.shrink_to_fit();
             packed.actions.shrink_to_fit();
         }
@@ -151,6 +160,18 @@ fn put_in_list(
 }
 
 impl Packed {
+    /// The rules must be in switch order.
+    pub(super) fn of(rules: impl Iterator<Item = Rule>, form: Form) -> Self {
+        let (mut words, mut actions) = (Vec::new(), Vec::with_capacity(64));
+        for Rule { switch, action } in rules {
+            words
+                .resize(switch.index() / 64 + 1, Word { present: 0, before: actions.len() as u32 });
+            words[switch.index() / 64].present |= 1 << (switch.index() % 64);
+            actions.push(action);
+        }
+        Self { form, words, actions }
+    }
+
     /// Where the switch's action is, or where it would go.
     #[inline]
     fn place(word: Word, bit: usize) -> usize {

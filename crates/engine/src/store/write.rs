@@ -42,7 +42,7 @@ impl Plane {
     pub fn finish_load(&mut self) {
         let Some(prefixes) = self.loading.take() else { return };
         let prefixes = prefixes.into_iter().filter(|(_, rules)| !rules.is_empty()).collect();
-        self.routes = Routes::new(self.networks.after.vrf_slots(), prefixes, &self.settings);
+        self.routes = Routes::new(&self.networks.after, prefixes, &self.settings);
         self.actions.make_room();
         self.delta.refiltered = (0..self.tables.len() as u32).map(SwitchId).collect();
         self.delta.replugged = self.delta.refiltered.clone();
