@@ -2,6 +2,7 @@
 //! the little that both of its ends must agree on.
 
 mod codec;
+mod datagram;
 mod heading;
 mod numbered;
 mod verdict;
@@ -9,6 +10,7 @@ mod verdict;
 use std::time::{Duration, SystemTime};
 
 pub use codec::SmallCodec;
+pub use datagram::{BeaconKey, DATAGRAM_BYTES, Datagram};
 pub use generated::*;
 pub use heading::Heading;
 pub use numbered::Numbered;

@@ -1,7 +1,7 @@
 //! Where a cluster is, and opening a connection to one of its gateways.
 
 use std::io;
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use hopcheck_api::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use hopcheck_net::{Credential, SERVER_NAME};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio_rustls::TlsConnector;
@@ -42,7 +43,7 @@ impl Target {
                 .keep_alive_timeout(KEEPALIVE)
                 .initial_stream_window_size(STREAM_WINDOW_BYTES)
                 .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-            Ok(Dialer { address: bare.into(), endpoint, tls: None })
+            Ok(Dialer { address: bare.into(), endpoint, tls: None, peer: Arc::default() })
         };
         let dialers = servers.split(',').map(str::trim).map(dialer);
         Ok(Self { dialers: dialers.collect::<Result<_, Error>>()? })
@@ -63,18 +64,21 @@ impl Target {
 #[derive(Clone)]
 pub(crate) struct Dialer {
     pub address: Arc<str>,
+    /// What the address last led to.
+    pub peer: Arc<Mutex<Option<SocketAddr>>>,
     endpoint: Endpoint,
     tls: Option<TlsConnector>,
 }
 
 impl Dialer {
     pub async fn dial(&self) -> Result<Channel, tonic::Status> {
-        let (address, tls) = (self.address.clone(), self.tls.clone());
+        let (address, tls, peer) = (self.address.clone(), self.tls.clone(), self.peer.clone());
         let connector = tower::service_fn(move |_| {
-            let (address, tls) = (address.clone(), tls.clone());
+            let (address, tls, peer) = (address.clone(), tls.clone(), peer.clone());
             async move {
                 let socket =
                     TcpStream::from_std(spawn_blocking(move || connect(&address)).await??)?;
+                *peer.lock() = socket.peer_addr().ok();
                 let server = SERVER_NAME.try_into().expect("a valid DNS name");
                 io::Result::Ok(TokioIo::new(match tls {
                     Some(tls) => Either::Left(Box::new(tls.connect(server, socket).await?)),

@@ -90,9 +90,11 @@ impl Call {
         let lines = self.lines(request.changes).await;
         let core = &mut self.worker.state.lock().core;
         core.handle_lines(self.id, lines, request.time_offset_us, self.worker.now_us());
+        let wish = request.progress.last().filter(|_| request.wants_beacon).cloned();
         core.handle_progress(self.id, request.progress).map_err(|Forbidden(switch)| {
             Status::permission_denied(format!("this credential may not report for `{switch}`"))
         })?;
+        wish.into_iter().for_each(|report| core.handle_beacon_wish(self.id, &report));
         if request.sync {
             core.handle_sync(self.id);
         }

@@ -7,6 +7,7 @@
 mod amend;
 mod call;
 pub mod core;
+mod datagrams;
 mod grpc;
 mod http;
 mod in_process;
@@ -53,6 +54,10 @@ pub async fn run(config: Config, name: &str) -> anyhow::Result<()> {
         workers.push(worker);
         running.push(guard);
     }
+    let _datagrams =
+        datagrams::listen(listener.local_addr()?, &workers).await.inspect_err(|error| {
+            tracing::warn!(%error, "can't take datagrams, so progress reports will cost more");
+        });
     let questions = Questions::new(workers[0].directory.clone());
     let gateway = Gateway { workers, questions, connections: Connections::new() };
     tracing::info!(address = node.address, threads = count, "gateway listening");

@@ -51,6 +51,11 @@ fn measure_traffic(stats: &Stats, readings: &mut Readings) {
     let bounds = WAIT_BOUNDS_US.map(seconds);
     readings.histogram("wait_seconds", help, bounds, &stats.waits, seconds(stats.waited_us));
     readings.counter("progress_reports", "Progress reports taken", stats.progress_reports);
+    readings.counter(
+        "progress_datagrams",
+        "Those that came as datagrams",
+        stats.progress_datagrams,
+    );
     readings.counter("resent_changes", "Changes sent again to a new leader", stats.resent);
     readings.gauge("gateway_calls", "Open streams of changes", stats.calls);
     readings.gauge("gateway_unanswered", "Changes waiting for their verdict", stats.unanswered);

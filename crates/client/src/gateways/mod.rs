@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hopcheck_api::MAX_MESSAGE_BYTES;
 use hopcheck_api::hopcheck_client::HopcheckClient;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tonic::transport::Channel;
@@ -70,6 +70,10 @@ pub(crate) struct Route {
 }
 
 impl Route {
+    pub fn peer(&self) -> Option<std::net::SocketAddr> {
+        *self.gateway.dialer.peer.lock()
+    }
+
     pub fn note_answer(&self) {
         self.gateway.heard.store(true, Relaxed);
     }
@@ -137,9 +141,14 @@ impl Gateways {
         drop(tokio::time::timeout(Duration::from_secs(1), known).await);
     }
 
+    /// Leave to open one more file.
+    pub fn file(&self) -> Option<OwnedSemaphorePermit> {
+        self.files.clone().try_acquire_owned().ok()
+    }
+
     /// A new connection to the best gateway, if both ends have room for one.
     pub async fn dial_own(&self, home: usize) -> Option<(Route, impl Drop + use<>)> {
-        let file = self.files.clone().try_acquire_owned().ok()?;
+        let file = self.file()?;
         let _turn = self.dials.acquire().await.ok()?;
         let route = self.choose(home).await.ok()?;
         let spare = &route.gateway.spare_connections;

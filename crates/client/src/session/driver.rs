@@ -10,6 +10,7 @@ use hopcheck_api::{SubmitOptions, SubmitRequest};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::beacon::Beacon;
 use super::outbox::Outbox;
 use super::{Event, SessionOptions, Shared};
 use crate::Error;
@@ -112,14 +113,26 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
         let _hang_up = HangUp(&self.shared);
         let mut responses = route.stub.clone().submit(self.requests()).await?.into_inner();
         let mut events = Vec::new();
-        while let Some(response) = responses.message().await? {
+        while let Some(mut response) = responses.message().await? {
             route.note_answer();
+            response.beacon.take().into_iter().for_each(|told| self.take_beacon(told, route));
             let handled = self.shared.state.lock().outbox.handle_response(response, &mut events);
             self.deliver(&mut events);
             handled?;
         }
         let outbox = &self.shared.state.lock().outbox;
         if outbox.is_finished && outbox.is_empty() { Ok(()) } else { Err(Failure::ended_early()) }
+    }
+
+    fn take_beacon(&self, told: hopcheck_api::Beacon, route: &Route) {
+        let beacon = &mut self.shared.state.lock().beacon;
+        let new = match beacon {
+            Some(known) => known.update(told),
+            None => Some(told),
+        };
+        if let (Some(new), Some(peer)) = (new, route.peer()) {
+            *beacon = self.gateways.file().and_then(|file| Beacon::light(new, peer, file));
+        }
     }
 
     fn requests(&self) -> impl Stream<Item = SubmitRequest> + use<F> {
@@ -188,7 +201,9 @@ struct HangUp<'a>(&'a Shared);
 
 impl Drop for HangUp<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().call += 1;
+        let mut state = self.0.state.lock();
+        (state.call, state.beacon) = (state.call + 1, None);
+        drop(state);
         self.0.update(|_| ());
     }
 }

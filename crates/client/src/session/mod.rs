@@ -1,5 +1,6 @@
 //! A stream of changes and their verdicts that outlives any gateway.
 
+mod beacon;
 mod driver;
 mod outbox;
 
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use self::beacon::Beacon;
 use self::driver::Driver;
 pub use self::outbox::Mark;
 use self::outbox::Outbox;
@@ -70,6 +72,8 @@ struct State {
     call: u64,
     /// The current call, when it has nothing to send.
     idle_call: Option<Waker>,
+    /// The current call's, if it has been given one.
+    beacon: Option<Beacon>,
 }
 
 impl Shared {
@@ -137,9 +141,15 @@ impl Session {
         });
     }
 
-    /// Reports progress, after the lines already queued. It replaces a report not yet sent.
+    /// Reports progress, after the lines already queued. It replaces a report not yet sent. A
+    /// session that reports for one switch sends most as datagrams, if those get through.
     pub fn mark(&self, mark: Mark) {
-        self.shared.update(|outbox| outbox.mark(mark));
+        let mut state = self.shared.state.lock();
+        if state.beacon.as_mut().is_some_and(|beacon| beacon.carry(&mark)) {
+            return state.outbox.keep_mark(mark);
+        }
+        drop(state);
+        self.shared.update(|outbox| outbox.lone_mark(mark));
     }
 
     /// Has this added to the `time_us` of lines. Marks are left as they are.

@@ -51,6 +51,8 @@ pub(super) struct Outbox {
     window_bytes: usize,
     marks: BTreeMap<Name, (Mark, bool)>,
     has_unsent_marks: bool,
+    /// One of those had no line to go with, and might have gone as a datagram.
+    has_lone_mark: bool,
     /// `Some(false)` until the request for it has gone out.
     sync: Option<bool>,
     pub time_offset_us: i64,
@@ -74,6 +76,19 @@ impl Outbox {
     pub fn mark(&mut self, mark: Mark) {
         self.marks.insert(mark.switch.clone(), (mark, false));
         self.has_unsent_marks = true;
+    }
+
+    pub fn lone_mark(&mut self, mark: Mark) {
+        self.mark(mark);
+        self.has_lone_mark = true;
+    }
+
+    /// Keeps a report that went another way, to be said again in the next call.
+    pub fn keep_mark(&mut self, mark: Mark) {
+        match self.marks.get_mut(&mark.switch) {
+            Some((known, _)) => *known = mark,
+            None => self.mark(mark),
+        }
     }
 
     pub fn ask_for_sync(&mut self) {
@@ -162,6 +177,7 @@ impl Outbox {
 
     fn add_what_follows_changes(&mut self, request: &mut SubmitRequest) {
         if std::mem::take(&mut self.has_unsent_marks) {
+            request.wants_beacon = std::mem::take(&mut self.has_lone_mark) && self.marks.len() == 1;
             for (mark, is_sent) in self.marks.values_mut().filter(|(_, is_sent)| !is_sent) {
                 *is_sent = true;
                 let Mark { switch, time_us, seq, sign_off } = mark;

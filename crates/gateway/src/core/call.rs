@@ -148,6 +148,8 @@ pub(super) struct Call {
     pub timed: BTreeMap<SwitchId, Seq>,
     /// Reports that came before any network was known.
     pub early_reports: Vec<Progress>,
+    pub beacon: Option<Box<super::beacons::Lit>>,
+    pub beacon_news: Option<hopcheck_api::Beacon>,
     pub wants_sync: bool,
     /// Lines up to this one came before a barrier that has been answered, so they may be refused.
     pub refusable_through: Option<Ticket>,
@@ -180,6 +182,8 @@ impl Call {
             sources: BTreeSet::new(),
             timed: BTreeMap::new(),
             early_reports: Vec::new(),
+            beacon: None,
+            beacon_news: None,
             wants_sync: false,
             refusable_through: None,
             doubts_network: false,
@@ -259,6 +263,7 @@ impl Call {
             acks: std::mem::take(&mut self.acks),
             verdicts: self.verdicts.drain(..count).collect(),
             synced: std::mem::take(&mut self.is_synced),
+            beacon: self.beacon_news.take(),
         };
         (response != SubmitResponse::default()).then_some(response)
     }

@@ -17,12 +17,12 @@ const TURN_LINES: usize = MESSAGE_LINES / 4;
 const MARKS_EVERY_US: u64 = 1000;
 
 pub(super) fn resolve(report: &hopcheck_api::Progress, network: &Network) -> Option<Progress> {
-    Some(Progress {
-        switch: network.switch_id(&report.switch)?,
-        time_us: report.time_us.clamp(0, limits::COUNTER as i64) as _,
-        last_seq: Seq(report.seq.min(limits::COUNTER)),
-        sign_off: report.sign_off,
-    })
+    Some(progress(network.switch_id(&report.switch)?, report.time_us, report.seq, report.sign_off))
+}
+
+pub(super) fn progress(switch: SwitchId, time_us: i64, seq: u64, sign_off: bool) -> Progress {
+    let time_us = time_us.clamp(0, limits::COUNTER as i64) as _;
+    Progress { switch, time_us, last_seq: Seq(seq.min(limits::COUNTER)), sign_off }
 }
 
 impl Core {

@@ -7,6 +7,7 @@
 //!   holds up only itself. Nothing is dropped: a call without room isn't read.
 
 mod answers;
+mod beacons;
 mod call;
 mod forward;
 mod lane;
@@ -23,6 +24,7 @@ use hopcheck_cluster::message::{Ticket, ToLeader};
 use hopcheck_model::Network;
 use hopcheck_order::Marks;
 
+pub use self::beacons::{CORE_BITS, Inlet};
 use self::call::{Ask, Call, Entry, Load};
 pub use self::call::{CallId, Line, Mode, Settings};
 pub use self::stats::{Stats, WAIT_BOUNDS_US};
@@ -56,6 +58,7 @@ pub struct Core {
     deadlines: BTreeSet<(u64, Ticket)>,
     /// Calls with an acknowledgement that no verdict has taken along yet, and until when it waits.
     acks_due: VecDeque<(u64, CallId)>,
+    inlet: Option<Inlet>,
     marks: Marks,
     has_new_marks: bool,
     marks_due_us: u64,
@@ -115,6 +118,7 @@ impl Core {
             };
             // An unknown switch's changes are refused, which tells its sender more.
             if let Some(progress) = forward::resolve(&report, network) {
+                call.beacon.take_if(|_| progress.sign_off);
                 call.sources.insert(progress.switch);
                 self.marks.insert(progress);
                 self.has_new_marks = true;

@@ -17,6 +17,7 @@ pub struct Stats {
     pub waits: [u64; WAIT_BOUNDS_US.len() + 1],
     pub waited_us: u64,
     pub progress_reports: u64,
+    pub progress_datagrams: u64,
     /// Lines sent again to a new leader.
     pub resent: u64,
     pub calls: u64,
@@ -45,6 +46,7 @@ impl std::iter::Sum for Stats {
             refused: a.refused + b.refused,
             waits: std::array::from_fn(|bucket| a.waits[bucket] + b.waits[bucket]),
             waited_us: a.waited_us + b.waited_us,
+            progress_datagrams: a.progress_datagrams + b.progress_datagrams,
             progress_reports: a.progress_reports + b.progress_reports,
             resent: a.resent + b.resent,
             calls: a.calls + b.calls,

@@ -255,3 +255,36 @@ fn a_line_for_a_switch_that_was_just_added_is_not_refused() {
         assert_eq!(script.read(call), "");
     }
 }
+
+#[test]
+fn a_beacon_takes_only_new_genuine_datagrams_and_ends_with_the_sign_off() {
+    use hopcheck_api::{BeaconKey, Datagram};
+
+    let mut script = Script::new();
+    script.core.take_datagrams(Inlet { port: 7, core: 0 });
+    let call = script.open(|_| ());
+    let report = |script: &mut Script, time_us, sign_off| {
+        let report = Progress { switch: "a".into(), time_us, seq: 0, sign_off };
+        script.core.handle_progress(call, vec![report.clone()]).unwrap();
+        script.core.handle_beacon_wish(call, &report);
+        script.core.poll_response(call).and_then(|response| response.beacon)
+    };
+    let beacon = report(&mut script, 1_000_000, false).unwrap();
+    assert!(!beacon.is_heard);
+    let is_taken = |script: &mut Script, time_us, key: &[u8]| {
+        let before = script.core.stats().progress_datagrams;
+        script.core.handle_datagram(&Datagram::new(beacon.id, time_us, 0, &BeaconKey::new(key)));
+        script.core.stats().progress_datagrams > before
+    };
+    assert!(!is_taken(&mut script, 1_020_000, b"another key"));
+    assert!(is_taken(&mut script, 1_020_000, &beacon.key));
+    assert!(!is_taken(&mut script, 1_020_000, &beacon.key));
+    let [ToLeader::Progress(told)] = &script.messages()[..] else { panic!("no progress") };
+    assert_eq!(told[0].time_us, 1_020_000);
+
+    assert!(report(&mut script, 1_040_000, false).unwrap().is_heard);
+    assert_eq!(report(&mut script, 1_060_000, false), None);
+    assert!(!report(&mut script, 2_000_000, false).unwrap().is_heard);
+    assert_eq!(report(&mut script, 2_020_000, true), None);
+    assert!(!is_taken(&mut script, 2_010_000, &beacon.key));
+}

@@ -3,6 +3,7 @@
 
 use crate::harness::{Cluster, Run, brief, eventually, route};
 use serde_json::{Value, json};
+use std::io::{Read, Write};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 const STALL_MS: i64 = 6000;
@@ -153,4 +154,20 @@ fn a_clock_an_hour_ahead_is_named_and_holds_nothing_up() {
             && wrong["fault"]["ahead"]["by_us"].as_u64() > Some(3_000_000_000),
         "{wrong}"
     );
+}
+
+#[test]
+fn progress_reports_go_by_datagram() {
+    let cluster = Cluster::fabric(&[]);
+    let trace = timed("tor2", 1, 3_000_000, 3001, route("10.1.1.0/24", &["up2"]));
+    cluster.run("replay", &["--json", "-"], &trace).exits(0);
+    let datagrams = |gateway: &str| {
+        let mut socket = std::net::TcpStream::connect(gateway).unwrap();
+        write!(socket, "GET /metrics HTTP/1.0\r\nHost: {gateway}\r\n\r\n").unwrap();
+        let mut page = String::new();
+        socket.read_to_string(&mut page).unwrap();
+        let line = page.lines().find(|line| line.contains("progress_datagrams_total ")).unwrap();
+        line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()
+    };
+    assert!(cluster.server.split(',').map(datagrams).sum::<f64>() > 0.0);
 }
