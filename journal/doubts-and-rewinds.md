@@ -40,7 +40,7 @@ just before it returns. The next section is about those.
 
 ## Close pairs in the other order
 
-Every rewind now also names the timed steps that came since the last one. A shard pairs each with the close steps on the
+Every rewind then also named the timed steps that came since the last one. A shard pairs each with the close steps on the
 same headers, takes the earlier one back, and judges it after the later. It judges the later one first only if the
 earlier may alter what is wanted, since otherwise what it makes and leaves standing is new by the clocks too. The
 witnesses go through a rewind's usual trial, so a passing fault or a stale switch raises nothing, and suspicions and
@@ -67,9 +67,8 @@ the cost to expect.
 I first dropped a swapped finding whenever the clocks' order had one of its kind. That hid a second black hole on seed
 2724, so it now applies only to the earlier step, where the two steps make one fault together.
 
-On today's 8,000 random traces (62,133 violations), misses in true order went from 5 to 2, with no phantom either way,
-and late findings from 19,580 to 19,717. One of the two, seed 6164, is missed in the clocks' order too, and was before.
-The other is seed 5681. Neither has been explained.
+On 8,000 random traces (62,133 violations), misses in true order went from 5 to 2, with no phantom either way.
+[Every order of close changes](close-changes.md) explains those two, and what replaced the pairs.
 
 ## Costs that had to go
 

@@ -119,6 +119,13 @@ pub(crate) fn follows(later: &Step, earlier: &Step) -> bool {
     later.changes.iter().any(|later| earlier.changes.iter().any(|earlier| is_after(later, earlier)))
 }
 
+/// A stale switch that made the change bears on all its witnesses.
+pub(crate) fn is_by_stale_switch(own: &Past, time_us: u64, review: &Review) -> bool {
+    let is_stale =
+        |switch| review.unsure.iter().any(|&(it, known_us)| it == switch && known_us + 1 < time_us);
+    own.step.changes.iter().any(|change| is_stale(change.switch))
+}
+
 fn touched_by(past: &Past) -> impl Iterator<Item = Doubt> {
     past.step.changes.iter().flat_map(|change| {
         let ports = change.ops.iter().any(|op| matches!(op, Op::SetPort { .. }));

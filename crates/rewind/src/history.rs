@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Engine, Spread};
 use hopcheck_model::{Judgement, KeyRange, Position, Step};
 use hopcheck_order::Stamp;
 use hopcheck_order::review::Review;
@@ -22,7 +22,7 @@ pub(crate) struct Record {
     pub hull: Option<KeyRange>,
     /// It was judged, on its own cut, and nothing was new.
     pub was_safe: bool,
-    /// It came on time, and on its own cut every state kept its outcome.
+    /// On its own cut, every state kept its outcome.
     pub was_idle: bool,
     pub ties: Ties,
     packed: Box<[u8]>,
@@ -37,13 +37,19 @@ pub(crate) struct Past {
     /// Holds whatever the order of other switches' steps, since a switch's own never changes.
     pub undo: Step,
     pub reach: Reach,
+    pub hull: Option<KeyRange>,
+    pub was_idle: bool,
+    /// It can alter no path but by its own rules and ports.
+    pub is_local: bool,
 }
 
 impl Record {
     pub fn unpack(&self) -> Past {
         let (stamp, spread, step, undo) =
             postcard::from_bytes(&self.packed).expect("this process encoded it");
-        Past { position: self.position, stamp, reach: reach::of(&step, &undo, spread), step, undo }
+        let Self { position, hull, was_idle, .. } = *self;
+        let (reach, is_local) = (reach::of(&step, &undo, spread), spread != Spread::Everything);
+        Past { position, stamp, step, undo, reach, hull, was_idle, is_local }
     }
 }
 
@@ -66,7 +72,7 @@ impl History {
         stamp: Option<Stamp>,
     ) -> Judgement {
         self.record(engine, position, step, stamp);
-        let stirs = stirs_before(engine, stamp);
+        let stirs = engine.stirs();
         let judgement = engine.judge(step);
         self.note(&judgement, stirs.is_some() && stirs == engine.stirs());
         judgement
@@ -81,7 +87,7 @@ impl History {
         stamp: Option<Stamp>,
     ) -> Option<Judgement> {
         self.record(engine, position, step, stamp);
-        let stirs = stirs_before(engine, stamp);
+        let stirs = engine.stirs();
         let judgement = engine.judge_if_quick(step);
         let is_idle = stirs.is_some() && stirs == engine.stirs();
         judgement.iter().for_each(|judgement| self.note(judgement, is_idle));
@@ -130,15 +136,11 @@ impl History {
         self.records.range(index(positions.start)..index(positions.end))
     }
 
-    /// The records up to `last` that are within `near_us` of this time.
-    pub(crate) fn around(
-        &self,
-        time_us: u64,
-        near_us: u64,
-        last: Position,
-    ) -> impl Iterator<Item = &Record> {
+    /// The records within `near_us` of this time, but for late ones that were placed after those.
+    pub(crate) fn around(&self, time_us: u64, near_us: u64) -> impl Iterator<Item = &Record> {
         let first = self.records.partition_point(|record| record.frontier_us + near_us < time_us);
-        let records = self.records.range(first..).take_while(move |it| it.position <= last);
+        let records = self.records.range(first..);
+        let records = records.take_while(move |it| it.frontier_us <= time_us + near_us);
         records.filter(move |record| record.at_us.abs_diff(time_us) <= near_us)
     }
 
@@ -175,9 +177,4 @@ impl History {
             packed: self.scratch.as_slice().into(),
         });
     }
-}
-
-/// A late step's own cut says nothing of what it did in its time.
-fn stirs_before(engine: &Engine, stamp: Option<Stamp>) -> Option<u64> {
-    stamp.filter(|stamp| !stamp.is_late()).and_then(|_| engine.stirs())
 }

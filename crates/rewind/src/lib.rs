@@ -6,17 +6,19 @@
 mod doubts;
 mod gather;
 mod history;
+mod inert;
+mod plan;
 mod reach;
 mod replay;
-mod swaps;
+mod rewind;
 mod verdict;
+mod window;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{Judgement, Position, Scope};
 use hopcheck_order::review::{Found, Review, Task};
 
 pub use history::History;
-use reach::Active;
 use replay::{Order, Replay};
 
 impl History {
@@ -25,9 +27,8 @@ impl History {
         match &review.task {
             Task::Weigh(positions) => self.weigh(engine, review, positions),
             Task::Rewind { late, again, fresh } => {
-                let mut found = self.rewind(engine, review, late, again);
-                let named = [&late[..], again].concat();
-                found.extend(self.swaps(engine, review, fresh, &named));
+                let mut found = self.rewind_for_reports(engine, review, late, again);
+                found.extend(self.rewind_for_close_steps(engine, review, fresh));
                 found
             }
             Task::Audit { touched, at, as_of_us } => {
@@ -61,56 +62,6 @@ impl History {
             let position = replay.steps[index].position;
             if is_accused(position) {
                 found.extend(verdict::judge(&mut replay, &scope, self.alarms.get(&position)));
-            } else {
-                replay.pass();
-            }
-        }
-        found
-    }
-
-    fn rewind(
-        &self,
-        engine: &mut Engine,
-        review: &Review,
-        late: &[Position],
-        again: &[Position],
-    ) -> Vec<Found> {
-        let named = || {
-            late.iter()
-                .chain(again)
-                .filter_map(|&position| self.get(position))
-                .filter(|it| it.hull.is_some())
-        };
-        let Some(earliest_us) = named().map(|it| it.at_us).min() else { return Vec::new() };
-        let scope = reach::scope_of(named().map(|it| it.unpack()), engine);
-        let network = engine.network().clone();
-        let is_late = |position| late.binary_search(&position).is_ok();
-        let is_named = |position| is_late(position) || again.binary_search(&position).is_ok();
-        let mut replay = Replay::new(
-            self.since(earliest_us, review),
-            &scope,
-            Order::Time,
-            review,
-            is_named,
-            engine,
-        );
-        // What the late steps so far have touched, and the last position at which one was missing.
-        let (mut active, mut missed_until) = (Active::new(&scope), Position(0));
-        let mut found = Vec::new();
-        while let Some(index) = replay.upcoming() {
-            let past = &replay.steps[index];
-            let position = past.position;
-            if is_late(position) {
-                active.add(&past.reach, &network);
-                missed_until = missed_until.max(position);
-            }
-            if is_named(position) {
-                found.extend(verdict::judge(&mut replay, &scope, None));
-            } else if position < missed_until
-                && !past.stamp.unchecked
-                && reach::touches(&past.reach, active.scope())
-            {
-                found.extend(verdict::judge(&mut replay, active.scope(), None));
             } else {
                 replay.pass();
             }
@@ -153,7 +104,7 @@ impl History {
                 touched.iter().rev().find(|past| past.reach.iter().any(|it| it.holds(&header)))?;
             let judgement =
                 Judgement { violations: vec![witness], unexpected: true, ..Judgement::default() };
-            Some(Found { position: cause.position, judgement, swap: None })
+            Some(Found::new(cause.position, judgement))
         });
         Found::merge(found)
     }

@@ -10,8 +10,8 @@ use crate::history::Past;
 
 pub(crate) type Reach = Vec<Match>;
 
-/// The rebuilds of an [`Active`] scope after which it is cheaper to judge a little too much.
-const MOST_REBUILDS: usize = 256;
+/// A prefix in a VRF.
+pub(crate) type Part = (VrfId, Prefix);
 
 pub(crate) fn of(step: &Step, undo: &Step, spread: Spread) -> Reach {
     if spread != Spread::Rules {
@@ -82,34 +82,36 @@ pub(crate) fn within(reach: &[Match], scope: &Scope, network: &Network) -> Scope
     ranges_of(reach, network).flat_map(|range| scope.within(range)).collect()
 }
 
-/// A scope that grows, step by step, towards a limit.
-pub(crate) struct Active<'a> {
-    limit: &'a Scope,
-    grown: Scope,
-    rebuilds: usize,
+pub(crate) fn overlap(a: &[Match], b: &[Match]) -> bool {
+    a.iter().any(|a| b.iter().any(|b| a.overlaps(b)))
 }
 
-impl<'a> Active<'a> {
-    pub fn new(limit: &'a Scope) -> Self {
-        Self { limit, grown: Scope::default(), rebuilds: 0 }
-    }
+/// Disjoint prefixes that hold all that a reach touches in the engine's scope.
+pub(crate) fn parts(reach: &[Match], engine: &Engine) -> Vec<Part> {
+    let slots = engine.network().vrf_slots() as u32;
+    let all = reach.iter().flat_map(|matching| {
+        let vrfs = matching.vrf.map_or(0..slots, |vrf| vrf.0..vrf.0 + 1).map(VrfId);
+        vrfs.flat_map(|vrf| prefixes_of(matching).map(move |prefix| (vrf, prefix)))
+    });
+    outermost(all.filter(|&(vrf, prefix)| engine.scope().touches(vrf, prefix)).collect())
+}
 
-    pub fn add(&mut self, reach: &[Match], network: &Network) {
-        if self.rebuilds > MOST_REBUILDS {
-            return;
-        }
-        let ranges = ranges_of(reach, network).flat_map(|range| self.limit.within(range));
-        let new: Vec<_> =
-            ranges.filter(|&range| self.grown.within(range).next() != Some(range)).collect();
-        if !new.is_empty() {
-            self.rebuilds += 1;
-            self.grown = self.grown.ranges().iter().copied().chain(new).collect();
-        }
-    }
+/// Prefixes that hold all that a reach touches of a part.
+pub(crate) fn parts_within(reach: &[Match], (vrf, part): Part) -> impl Iterator<Item = Part> {
+    let prefixes = reach.iter().filter(move |it| it.vrf.is_none_or(|own| own == vrf));
+    let shared = prefixes.flat_map(prefixes_of).filter(move |prefix| prefix.overlaps(part));
+    shared.map(move |prefix| (vrf, if prefix.covers(part) { part } else { prefix }))
+}
 
-    pub fn scope(&self) -> &Scope {
-        if self.rebuilds > MOST_REBUILDS { self.limit } else { &self.grown }
-    }
+pub(crate) fn outermost(mut parts: Vec<Part>) -> Vec<Part> {
+    parts.sort_unstable();
+    parts.dedup_by(|inside, around| inside.0 == around.0 && around.1.covers(inside.1));
+    parts
+}
+
+pub(crate) fn scope_of_parts(parts: impl IntoIterator<Item = Part>, engine: &Engine) -> Scope {
+    let ranges = parts.into_iter().map(|(vrf, prefix)| KeyRange::of(vrf, prefix));
+    ranges.flat_map(|range| engine.scope().within(range)).collect()
 }
 
 fn ranges_of(reach: &[Match], network: &Network) -> impl Iterator<Item = KeyRange> {
@@ -124,12 +126,14 @@ fn ranges_of(reach: &[Match], network: &Network) -> impl Iterator<Item = KeyRang
 }
 
 fn ranges_in(matching: &Match, vrf: VrfId) -> impl Iterator<Item = KeyRange> + use<> {
+    prefixes_of(matching).map(move |prefix| KeyRange::of(vrf, prefix))
+}
+
+fn prefixes_of(matching: &Match) -> impl Iterator<Item = Prefix> + use<> {
     let (own, dst) = (matching.family(), matching.dst);
     let families =
         Family::ALL.into_iter().filter(move |&family| own.is_none_or(|own| own == family));
-    families.map(move |family| {
-        KeyRange::of(vrf, dst.map_or(Prefix::all(family), |dst| dst.enclosing()))
-    })
+    families.map(move |family| dst.map_or(Prefix::all(family), |dst| dst.enclosing()))
 }
 
 fn join(a: KeyRange, b: KeyRange) -> KeyRange {

@@ -105,7 +105,7 @@ impl<'a> Replay<'a> {
 }
 
 /// Stamps keep each switch's order, except where a new leader didn't know its predecessor's.
-fn keep_switch_order(steps: &mut [Past]) {
+pub(crate) fn keep_switch_order(steps: &mut [Past]) {
     let mut latest_us: HashMap<SwitchId, u64> = HashMap::default();
     for past in steps {
         let before_us =

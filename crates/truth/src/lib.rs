@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use hopcheck_model::{
-    Change, Footprint, Header, Hop, Kind, Name, Network, Row, Seq, Step, SwitchId, Violation,
+    Change, Footprint, Header, Hop, Kind, Name, Network, Row, Scope, Seq, Step, SwitchId, Violation,
 };
 use hopcheck_oracle::{Finding, Oracle, Site};
 use rayon::prelude::*;
@@ -32,10 +32,7 @@ pub struct Alarm<'a> {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub violations: usize,
-    /// Violations that were reported, but of another change: one whose report came late, or that
-    /// was too close in time to tell apart.
-    pub blamed_elsewhere: usize,
-    /// Violations that weren't reported, and didn't stand for four times the clock error.
+    /// Violations that no alarm blames on their change, and that didn't stand for four times the clock error.
     pub too_brief: usize,
     /// The others that weren't, each with the index of its change.
     pub missed: Vec<(usize, Kind)>,
@@ -77,21 +74,7 @@ pub fn check(
         for kind in
             kinds.into_iter().filter(|&kind| own.iter().all(|&alarm| claims[alarm].kind != kind))
         {
-            // Two clocks that are both within the error can swap changes twice that far apart.
-            let is_near =
-                |other: &&Installed| other.true_us.abs_diff(it.true_us) <= 2 * clock_error_us;
-            let mut near = installed[..index]
-                .iter()
-                .rev()
-                .take_while(is_near)
-                .chain(installed[index..].iter().take_while(is_near));
-            let took_the_blame = |other: &Installed| {
-                let mut alarms = blamed(other.change).iter().map(|&alarm| &claims[alarm]);
-                alarms.any(|claim| claim.kind == kind && touches(&footprint, &claim.header))
-            };
-            if near.any(took_the_blame) || is_among(&claims, &oracle, &step, &footprint, kind) {
-                tally.blamed_elsewhere += 1;
-            } else if stood(&oracle, &installed[index..], kind, 4 * clock_error_us) {
+            if stood(&oracle, &installed[index..], kind, 4 * clock_error_us) {
                 tally.missed.push((index, kind));
             } else {
                 tally.too_brief += 1;
@@ -212,24 +195,11 @@ impl Claim {
     }
 }
 
-/// Whether any alarm shows one of the step's new findings of this kind.
-fn is_among(
-    claims: &[Claim],
-    oracle: &Oracle,
-    step: &Step,
-    footprint: &Footprint,
-    kind: Kind,
-) -> bool {
-    claims
-        .iter()
-        .filter(|claim| claim.kind == kind && touches(footprint, &claim.header))
-        .any(|claim| oracle.new_findings_of(step, &claim.header).iter().any(|new| claim.shows(new)))
-}
-
-/// Whether a new finding of the first change outlasts this span. Only one of its headers is tried.
+/// Whether a new finding of the first change outlasts this span. It tries the header of the change's
+/// own witness and, unless the kinds are known, a header of each finding that stands at either end.
 fn stood(oracle: &Oracle, installed: &[Installed], kind: Kind, span_us: u64) -> bool {
-    let step = Step::from(installed[0].change.clone());
-    if installed[0].kinds.is_some() && step.footprint() == Footprint::Everything {
+    let (step, is_wave) = (Step::from(installed[0].change.clone()), installed[0].kinds.is_some());
+    if is_wave && step.footprint() == Footprint::Everything {
         // Finding its header could take minutes.
         return true;
     }
@@ -238,20 +208,25 @@ fn stood(oracle: &Oracle, installed: &[Installed], kind: Kind, span_us: u64) -> 
     let Some(header) = witness.and_then(|witness| witness.header.resolve(oracle.network())) else {
         return true;
     };
-    let mut findings = oracle.new_findings_of(&step, &header);
-    findings.retain(|finding| finding.kind == kind);
-    for later in
-        installed[1..].iter().take_while(|later| later.true_us <= installed[0].true_us + span_us)
-    {
-        let step = Step::from(later.change.clone());
-        after.apply(&step);
-        if installed[0].kinds.is_some() && !touches(&step.footprint(), &header) {
-            continue;
-        }
-        let standing = after.all_findings_of(&header);
-        findings.retain(|finding| standing.contains(finding));
+    let later = installed[1..].iter().take_while(|it| it.true_us <= installed[0].true_us + span_us);
+    let later = later.map(|it| Step::from(it.change.clone()));
+    let mut states = vec![after];
+    for step in later.filter(|step| !is_wave || touches(&step.footprint(), &header)) {
+        let mut next = states[states.len() - 1].clone();
+        next.apply(&step);
+        states.push(next);
     }
-    !findings.is_empty()
+    let ends = [&states[0], &states[states.len() - 1]].into_iter().filter(|_| !is_wave);
+    let others = ends.flat_map(|it| it.standing(&Scope::everything(), |it| it.kind == kind));
+    [header].into_iter().chain(others.map(|(_, header)| header)).any(|header| {
+        let mut findings = oracle.new_findings_of(&step, &header);
+        findings.retain(|finding| finding.kind == kind);
+        states[1..].iter().all(|state| {
+            let standing = state.all_findings_of(&header);
+            findings.retain(|finding| standing.contains(finding));
+            !findings.is_empty()
+        }) && !findings.is_empty()
+    })
 }
 
 fn touches(footprint: &Footprint, header: &Header) -> bool {

@@ -84,6 +84,7 @@ impl Leader {
         status.sources = order.sources as u64;
         status.stale = std::mem::take(&mut order.stale);
         status.wrong_clocks = std::mem::take(&mut order.wrong_clocks);
+        status.crowded_changes = self.reviewer.crowded();
         let (late_reports, suspicions) = self.reviewer.backlog();
         (status.late_reports, status.suspicions) = (late_reports as u64, suspicions as u64);
     }

@@ -36,6 +36,8 @@ pub struct Status {
     pub wrong_clocks: Vec<WrongClock>,
     /// Late reports for which the past has yet to be judged again.
     pub late_reports: u64,
+    /// How often, under this leader, a change had too many close ones to be tried in every order.
+    pub crowded_changes: u64,
     /// Changes with a suspected fault that has yet to be confirmed or withdrawn.
     pub suspicions: u64,
     /// The switches whose tables aren't known, past which the gate lets nothing.

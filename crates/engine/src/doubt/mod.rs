@@ -5,6 +5,9 @@
 //! `cuts off`, any path from its entry.
 
 mod firm;
+mod flow;
+mod idle;
+mod lasting;
 mod spread;
 mod unmodelled;
 mod weigh;
@@ -12,10 +15,13 @@ mod weigh;
 use hopcheck_model::{Header, Judgement, Key, Kind, Match, Row, Scope, Step, SwitchId, Violation};
 
 use crate::sets::Set;
-use crate::store::{Dest, Plane, Side};
-use crate::walk::{Analysis, Class, Finding, Walker};
+use crate::store::{Dest, Plane};
+use crate::walk::{Class, Finding, Walker};
 use crate::{Engine, judge::Comparison};
 use firm::{Firm, all_switches};
+pub use flow::Flow;
+pub(crate) use idle::note_filters;
+pub use lasting::{Among, NewFindings, Standing};
 pub use spread::Spread;
 pub(crate) use unmodelled::qualify;
 pub use weigh::Effort;
@@ -29,25 +35,6 @@ pub struct Doubt {
     pub ports: bool,
 }
 
-/// A firm witness, and which finding it shows.
-#[derive(Clone, Debug)]
-pub struct Claim {
-    pub witness: Violation,
-    header: Header,
-    finding: Option<Finding>,
-}
-
-impl Claim {
-    pub fn header(&self) -> &Header {
-        &self.header
-    }
-
-    /// Its finding is an intent's, or runs through a rewrite, and [`Engine::upholds`] can't follow it.
-    pub fn is_opaque(&self) -> bool {
-        self.finding.is_none()
-    }
-}
-
 impl Engine {
     /// Applies the step, and judges it only for the destinations in `scope`, a part of the engine's.
     pub fn judge_within(&mut self, step: &Step, scope: &Scope) -> Judgement {
@@ -56,8 +43,8 @@ impl Engine {
         })
     }
 
-    /// Applies a step whose judgement within `scope` has the witnesses `open`, and returns a few
-    /// firm claims for each of their topics that has any.
+    /// Applies a step whose judgement within `scope` has the witnesses `open`, and returns a firm
+    /// witness for each of their topics that has any.
     pub fn weigh(
         &mut self,
         step: &Step,
@@ -65,42 +52,10 @@ impl Engine {
         doubts: &[Doubt],
         open: &[Violation],
         effort: Effort,
-    ) -> Vec<Claim> {
+    ) -> Vec<Violation> {
         self.across_within(step, Some(scope), |plane, walker| {
             weigh::weigh(plane, walker, step, &with_unmodelled(plane, doubts), open, effort)
         })
-    }
-
-    /// Applies a step, and keeps those of another's claims that are firm claims of this one too.
-    pub fn restate(&mut self, step: &Step, doubts: &[Doubt], claims: &[Claim]) -> Vec<Claim> {
-        self.across(step, |plane, walker| {
-            weigh::restate(plane, walker, step, &with_unmodelled(plane, doubts), claims)
-        })
-    }
-
-    /// Whether the claim's finding still firmly holds for its header.
-    pub fn upholds(&mut self, claim: &Claim, doubts: &[Doubt]) -> bool {
-        match &claim.finding {
-            None => false,
-            Some(Finding::Entry { kind, row, entry }) => {
-                let (plane, walker) = (&self.plane, &mut self.walker);
-                let (view, class) =
-                    (plane.view(Side::After), class_of(plane, walker, &claim.header));
-                let mask = firm::mask(&mut walker.bdd, &class, &with_unmodelled(plane, doubts));
-                let masked =
-                    Analysis::new(walker, view, &class, [entry.vertex(view)]).masked(walker, &mask);
-                !firm::entry_finding(&mut walker.bdd, &masked, *kind, *row, entry).is_empty()
-            }
-            Some(finding) => self.with_firm(&claim.header, doubts, |walker, _, firm| {
-                !firm.holding(walker, finding, Set::ALL).is_empty()
-            }),
-        }
-    }
-
-    /// A count that stays as it is across the judging of a step only if every state keeps its
-    /// outcome. `None` if there are intents, which may turn on more than outcomes.
-    pub fn stirs(&self) -> Option<u64> {
-        self.plane.intents.is_empty().then_some(self.walker.sketcher.stirred)
     }
 
     /// A firm witness for each root cause in `scope` whose header in the audit has one.

@@ -39,8 +39,7 @@ pub(crate) fn qualify(
     let doubts: Vec<Doubt> = doubts(plane).collect();
     let found = std::mem::take(&mut judgement.violations);
     // A limit on the search would make the result depend on where shards are cut.
-    let claims = weigh(plane, walker, step, &doubts, &found, Effort::Full);
-    let violations = claims.into_iter().map(|claim| claim.witness).collect();
+    let violations = weigh(plane, walker, step, &doubts, &found, Effort::Full);
     judgement.merge(Judgement { violations, suspected: found, ..Judgement::default() });
     if !judgement.suspected.is_empty()
         || judgement.violations.is_empty()

@@ -2,21 +2,18 @@
 
 use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, Violation};
 
+use super::Doubt;
 use super::firm::{Firm, all_switches, mask};
-use super::{Claim, Doubt};
 use crate::judge::{Comparison, areas, blame, changed_switches, may_gain};
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
-use crate::walk::{Analysis, Class, Finding, Vertex, Walker};
-
-/// A few claims of a kind are kept, since a nearby change may end one finding and not another.
-const CLAIMS_PER_ROW: usize = 2;
+use crate::walk::{Analysis, Class, Vertex, Walker};
 
 /// Past this many filters, comparing a whole class across the whole network can take seconds.
-const MOST_FILTERS_FOR_SETS: usize = 5000;
+pub(super) const MOST_FILTERS_FOR_SETS: usize = 5000;
 /// The classes that a brief search looks at, and how many it compares, times the switches.
-const BRIEF_CLASSES: usize = 1024;
-const BRIEF_COMPARED: usize = 30_000;
+pub(super) const BRIEF_CLASSES: usize = 1024;
+pub(super) const BRIEF_COMPARED: usize = 30_000;
 
 /// How hard to look for firm witnesses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +26,7 @@ pub enum Effort {
     Full,
 }
 
-/// Firm claims for the topics of the `open` witnesses, grouped by topic.
+/// A firm witness for each topic of the `open` witnesses that has one.
 pub(super) fn weigh(
     plane: &Plane,
     walker: &mut Walker,
@@ -37,8 +34,8 @@ pub(super) fn weigh(
     doubts: &[Doubt],
     open: &[Violation],
     effort: Effort,
-) -> Vec<Claim> {
-    let mut scales = Scales { plane, walker, step, doubts, kinds: Vec::new(), claims: Vec::new() };
+) -> Vec<Violation> {
+    let mut scales = Scales { plane, walker, step, doubts, kinds: Vec::new(), firm: Vec::new() };
     let mut headers = Vec::new();
     for witness in open {
         let Some(header) = witness.header.resolve(plane.network()) else { continue };
@@ -46,11 +43,11 @@ pub(super) fn weigh(
             scales.take_as_it_is(witness, header);
             continue;
         }
-        let known = scales.claims.len();
+        let known = scales.firm.len();
         let mut others = std::mem::replace(&mut scales.kinds, vec![witness.kind]);
-        scales.class(&Class::over(plane, Dest::host(Key::of(&header))).only(&header), None);
-        for claim in &mut scales.claims[known..] {
-            claim.witness.addresses.clone_from(&witness.addresses);
+        scales.class(&Class::over(plane, Dest::host(Key::of(&header))).only(&header));
+        for firm in &mut scales.firm[known..] {
+            firm.addresses.clone_from(&witness.addresses);
         }
         headers.extend(scales.kinds.first().map(|_| header));
         scales.kinds.append(&mut others);
@@ -58,25 +55,8 @@ pub(super) fn weigh(
     if effort != Effort::Least && !headers.is_empty() {
         scales.search(&headers, effort);
     }
-    scales.claims.sort_by(|a, b| a.witness.topic().cmp(&b.witness.topic()));
-    scales.claims
-}
-
-/// The claims whose findings are new and firm in the open step too, with witnesses on its cut.
-pub(super) fn restate(
-    plane: &Plane,
-    walker: &mut Walker,
-    step: &Step,
-    doubts: &[Doubt],
-    claims: &[Claim],
-) -> Vec<Claim> {
-    let mut scales = Scales { plane, walker, step, doubts, kinds: Vec::new(), claims: Vec::new() };
-    for claim in claims.iter().filter(|claim| claim.finding.is_some()) {
-        scales.kinds = vec![claim.witness.kind];
-        let class = Class::over(plane, Dest::host(Key::of(&claim.header))).only(&claim.header);
-        scales.class(&class, claim.finding.as_ref());
-    }
-    scales.claims
+    scales.firm.sort_by(|a, b| a.topic().cmp(&b.topic()));
+    scales.firm
 }
 
 struct Scales<'a> {
@@ -86,7 +66,7 @@ struct Scales<'a> {
     doubts: &'a [Doubt],
     /// Those that have no firm witness yet.
     kinds: Vec<Kind>,
-    claims: Vec<Claim>,
+    firm: Vec<Violation>,
 }
 
 impl Scales<'_> {
@@ -124,7 +104,7 @@ impl Scales<'_> {
             }
             if may_gain(self.walker, &class, &self.kinds) {
                 comparisons -= 1;
-                self.class(&class, None);
+                self.class(&class);
             }
         }
     }
@@ -138,7 +118,7 @@ impl Scales<'_> {
                 && witness.hops().any(|hop| hop.switch == *name)
         };
         if !self.doubts.iter().any(bears) && !self.may_go_otherwise(witness, &header) {
-            self.claims.push(Claim { witness: witness.clone(), header, finding: None });
+            self.firm.push(witness.clone());
         }
     }
 
@@ -176,7 +156,7 @@ impl Scales<'_> {
         denials_in_doubt || analysis.masked(walker, &mask).unsure.iter().any(|set| !set.is_empty())
     }
 
-    fn class(&mut self, class: &Class, only: Option<&Finding>) {
+    fn class(&mut self, class: &Class) {
         if self.kinds.is_empty() {
             return;
         }
@@ -186,23 +166,15 @@ impl Scales<'_> {
         let switches = all_switches(class, &changed_switches(class));
         let comparison = Comparison::new(walker, class, &switches);
         let mut firm = Firm::new(walker, &comparison, self.doubts);
-        let mut claims: Vec<Claim> = Vec::new();
+        let mut found: Vec<Violation> = Vec::new();
         for &kind in &self.kinds {
             let expected = self.step.expectations().filter(|expect| expect.kind == kind);
             let unexpected =
                 !class.set_of(&mut walker.bdd, expected.map(|expect| &expect.matching));
             let mut new = comparison.new_from_entries(&mut walker.bdd, kind, Set::ALL);
             new.extend(comparison.new_causes(walker, kind, Set::ALL));
-            new.retain(|(finding, _)| only.is_none_or(|only| only == finding));
-            let first = claims.len();
             let mut unwanted = Set::NONE;
-            for (finding, set) in new {
-                let of_row = claims[first..]
-                    .iter()
-                    .filter(|claim| claim.witness.finding == Some(finding.row()));
-                if of_row.count() >= CLAIMS_PER_ROW {
-                    continue;
-                }
+            found.extend(new.into_iter().find_map(|(finding, set)| {
                 let mut set = firm.holding(walker, &finding, set);
                 if finding.needs_wanted() {
                     let asked = walker.bdd.minus(set, unwanted);
@@ -210,17 +182,13 @@ impl Scales<'_> {
                     let refused = walker.bdd.minus(asked, set);
                     walker.bdd.grow_by(&mut unwanted, refused);
                 }
-                if let Some((header, mut witness)) =
-                    firm.witness(&mut walker.bdd, &finding, set, unexpected)
-                {
-                    witness.blame = blame(self.plane, self.step, &header);
-                    claims.push(Claim { witness, header, finding: Some(finding) });
-                }
-            }
+                let (header, witness) = firm.witness(&mut walker.bdd, &finding, set, unexpected)?;
+                Some(Violation { blame: blame(self.plane, self.step, &header), ..witness })
+            }));
         }
         if !walker.bdd.exhausted() {
-            self.kinds.retain(|&kind| claims.iter().all(|claim| claim.witness.kind != kind));
-            self.claims.append(&mut claims);
+            self.kinds.retain(|&kind| found.iter().all(|witness| witness.kind != kind));
+            self.firm.append(&mut found);
         }
     }
 }

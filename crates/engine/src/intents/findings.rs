@@ -74,7 +74,7 @@ pub(super) struct Case<'a> {
 }
 
 /// An entry that stands for all that the intent picks behind the same doors.
-type Entry = (State, Sided<Option<Door>>);
+pub(super) type Entry = (State, Sided<Option<Door>>);
 
 impl<'a> Case<'a> {
     /// Whether the class's headers exist on a side, and their findings there matter.
@@ -223,6 +223,17 @@ impl<'a> Case<'a> {
             *set = bdd.minus(*set, had);
         }
         let choice = sought.choose(bdd, self.class, findings)?;
+        Some(self.witness(bdd, &after, &entries, choice))
+    }
+
+    /// Shows the row and entry that were chosen among those of [`Self::side`].
+    pub fn witness(
+        self,
+        bdd: &Bdd,
+        after: &Paths,
+        entries: &[Entry],
+        choice: Choice<(Row, usize)>,
+    ) -> Found {
         let (row, entry) = (choice.finding.0, &entries[choice.finding.1].0);
         let tracer = Tracer::new(&after.analysis, bdd, choice.header);
         let paths = match self.watched.intent.must {
@@ -237,7 +248,7 @@ impl<'a> Case<'a> {
             _ => after.hitting(tracer, entry).map(|path| vec![path]),
         };
         let paths = paths.expect("a finding has a path that shows it");
-        Some(choice.witness(self.class, self.watched, row, paths))
+        choice.witness(self.class, self.watched, row, paths)
     }
 
     /// The paths on one side, and the headers of each row of each entry, the gravest row first.

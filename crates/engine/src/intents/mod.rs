@@ -8,6 +8,7 @@
 //! | `findings` | an intent's findings in one class, standing or new |
 //! | `spread` | the same for `spread`, which looks at one hop only |
 //! | `header` | the same for one header, with counts of entries |
+//! | `listed` | all of them by name, to be followed from one state to the next |
 //! | `range`, `ranges` | where an intent's packets may go at all, kept from step to step |
 //! | `moved` | the classes in which a step may alter what is delivered |
 //! | `sift` | which of those two spares an intent how much |
@@ -15,6 +16,7 @@
 
 mod findings;
 mod header;
+mod listed;
 mod moved;
 mod paths;
 mod places;
@@ -28,6 +30,7 @@ mod spread;
 use hopcheck_model::Step;
 
 pub(crate) use header::{blast, faults_of};
+pub(crate) use listed::{Breach, Breaches};
 pub(crate) use moved::moved_classes;
 pub(crate) use search::{audit, judge};
 pub(crate) use set::Intents;

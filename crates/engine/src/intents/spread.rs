@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_model::{End, Name, Row, SwitchId};
 
-use super::findings::{Case, Found, Sought};
+use super::findings::{Case, Choice, Found, Sought};
 use super::set::Watched;
 use crate::judge::Area;
 use crate::sets::Set;
@@ -23,13 +23,17 @@ pub(super) fn finding(
         findings.extend(new_sets(case, walker, switch).into_iter().map(|set| (switch, set)));
     }
     let choice = sought.choose(&mut walker.bdd, case.class, findings)?;
+    Some(witness(case, walker, choice))
+}
+
+pub(super) fn witness(case: Case, walker: &mut Walker, choice: Choice<SwitchId>) -> Found {
     let (view, start) =
         (case.class.plane.view(Side::After), State { switch: choice.finding, arrival: None });
     let class = case.class.only(&choice.header);
     let graph = Graph::explore(walker, view, &class, [start.vertex(view)]);
     let analysis = Analysis::without_fates(view, &class, graph);
     let path = Tracer::new(&analysis, &walker.bdd, choice.header).any_path(&start);
-    Some(choice.witness(case.class, case.watched, Row::At, vec![path]))
+    choice.witness(case.class, case.watched, Row::At, vec![path])
 }
 
 /// False if none of these switches has a finding, or with `only_new` a new one, in any class of the
@@ -88,7 +92,7 @@ fn new_sets(case: Case, walker: &mut Walker, switch: SwitchId) -> Vec<Set> {
 }
 
 /// For each n from 1 to the intent's `ports`, the headers that have that finding at the switch.
-fn too_few(case: Case, walker: &mut Walker, side: Side, switch: SwitchId) -> Vec<Set> {
+pub(super) fn too_few(case: Case, walker: &mut Walker, side: Side, switch: SwitchId) -> Vec<Set> {
     let (class, most) = (case.class, case.watched.intent.ports as usize);
     let view = class.plane.view(side);
     if !case.has_side(side) || !view.network.has_switch(switch) {

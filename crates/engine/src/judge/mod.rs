@@ -64,6 +64,7 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgemen
     if walker.sketcher.pace == crate::hurry::Pace::Left {
         return judgement;
     }
+    crate::doubt::note_filters(plane, walker);
     crate::intents::judge(plane, walker, step, &mut judgement);
     crate::doubt::qualify(plane, walker, step, judgement)
 }

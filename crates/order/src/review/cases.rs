@@ -47,8 +47,8 @@ pub(super) enum Content {
 pub(super) struct Cases {
     /// Late steps for which the past has yet to be judged again.
     pub late: BTreeMap<Position, Stamp>,
-    /// Timed steps that came on time, and have yet to be tried in the other order with close ones.
-    pub fresh: VecDeque<(Position, u64)>,
+    /// Timed steps that came on time, and have yet to be tried in every order with close ones.
+    pub fresh: VecDeque<(Position, Stamp)>,
     /// Steps too old for a rewind, which await their audit.
     pub unchecked: BTreeMap<Position, (SwitchId, Stamp)>,
     pub suspicions: BTreeMap<Position, Suspicion>,
@@ -63,8 +63,16 @@ impl Cases {
         } else if stamp.is_late() {
             self.late.insert(position, stamp);
         } else if stamp.timing != Timing::Untimed {
-            self.fresh.push_back((position, stamp.at_us));
+            self.fresh.push_back((position, stamp));
         }
+    }
+
+    /// A review that knew the steps up to `through` took them for all there are up to `until_us`.
+    /// Any others are as good as late, even if nothing overtook them.
+    pub fn note_stragglers(&mut self, through: Position, until_us: u64) {
+        let first = self.fresh.partition_point(|it| it.0 <= through);
+        let count = self.fresh.range(first..).take_while(|it| it.1.at_us <= until_us).count();
+        self.late.extend(self.fresh.drain(first..first + count));
     }
 
     /// Takes note of a final verdict.
@@ -135,8 +143,14 @@ impl Cases {
         let late = self.late.iter().map(|(&position, stamp)| (position, stamp.at_us));
         let unchecked = self.unchecked.keys().map(|&position| (position, u64::MAX));
         late.chain(unchecked)
-            .chain(self.fresh.front().copied())
+            .chain(self.fresh.front().map(|&(position, stamp)| (position, stamp.at_us)))
             .chain(self.suspicions.values().map(|it| (it.origin, it.at_us)))
+    }
+
+    /// What has been reported of the steps from here on.
+    pub fn told_since(&self, first: Position) -> Vec<(Position, Kind, Option<Name>)> {
+        let reported = self.reported.range(first..);
+        reported.flat_map(|(&at, all)| all.iter().map(move |it| (at, it.0, it.1.clone()))).collect()
     }
 
     fn is_reported(&self, position: Position, topic: &Topic) -> bool {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hopcheck_model::{Judgement, Position, SwitchId};
+use hopcheck_model::{Judgement, Kind, Name, Position, SwitchId, Violation};
 use serde::{Deserialize, Serialize};
 
 /// It can be answered by a replica that has reached `through`, however far past it.
@@ -17,7 +17,26 @@ pub struct Review {
     pub near_us: u64,
     /// How much earlier than its stamp a change with a guessed time may have been installed.
     pub blur_us: u64,
+    /// The kinds and intents that have been reported of the steps in question, sorted.
+    pub told: Vec<(Position, Kind, Option<Name>)>,
     pub task: Task,
+}
+
+impl Review {
+    /// See [`Settings::look_ahead_us`](crate::Settings::look_ahead_us).
+    pub fn look_ahead_us(&self) -> u64 {
+        3 * self.near_us
+    }
+
+    /// How long before a late step the cuts that it bears on may differ.
+    pub fn look_back_us(&self) -> u64 {
+        self.look_ahead_us() + self.near_us
+    }
+
+    /// Whether the step already has an alarm of the witness's topic.
+    pub fn has_told(&self, position: Position, witness: &Violation) -> bool {
+        self.told.binary_search(&(position, witness.kind, witness.intent.clone())).is_ok()
+    }
 }
 
 /// Each list is in position order.
@@ -26,7 +45,7 @@ pub enum Task {
     /// Judge these steps again on their own cuts, and tell firm witnesses from suspected ones.
     Weigh(Vec<Position>),
     /// Judge in time order: the `late` steps, whatever overtook them on the same headers, and the
-    /// steps in `again`. Judge those, and the `fresh` steps, in the other order with close ones too.
+    /// steps in `again`. Judge those, and the `fresh` steps, in every order with close ones too.
     Rewind { late: Vec<Position>, again: Vec<Position>, fresh: Range<Position> },
     /// List the faults that stand at `at`, which shows the time `as_of_us`, in what these steps touch.
     Audit { touched: Vec<Position>, at: Position, as_of_us: u64 },
@@ -39,6 +58,8 @@ pub struct Found {
     pub judgement: Judgement,
     /// It was judged in another order than the clocks give.
     pub swap: Option<Swap>,
+    /// It has so many close steps on its headers that some of their orders weren't tried.
+    pub is_crowded: bool,
 }
 
 /// The cut of the steps up to `last` in time order, less those `without` and their switches' later ones.
@@ -49,6 +70,10 @@ pub struct Swap {
 }
 
 impl Found {
+    pub fn new(position: Position, judgement: Judgement) -> Self {
+        Self { position, judgement, swap: None, is_crowded: false }
+    }
+
     /// Joins the shards' replies into one entry for each position and cut.
     pub fn merge(parts: impl IntoIterator<Item = Found>) -> Vec<Found> {
         let mut found: Vec<Found> = parts.into_iter().collect();
@@ -56,6 +81,7 @@ impl Found {
         found.dedup_by(|later, kept| {
             let same = later.position == kept.position && later.swap == kept.swap;
             if same {
+                kept.is_crowded |= later.is_crowded;
                 kept.judgement.merge(std::mem::take(&mut later.judgement));
             }
             same

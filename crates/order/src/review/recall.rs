@@ -25,6 +25,8 @@ pub struct Memory {
 pub struct Recall {
     pub(super) timeline: Timeline,
     pub(super) cases: Cases,
+    /// The last step that needs no more review, and the latest time of those.
+    pub(super) reviewed: (Position, u64),
     resume_from: Position,
     notices: BTreeMap<(SwitchId, Seq), Vec<Notice>>,
 }
@@ -47,6 +49,7 @@ impl Recall {
         Self {
             timeline: Timeline::new(seqs),
             cases: Cases::default(),
+            reviewed: (Position(0), 0),
             resume_from,
             notices: by_change,
         }
@@ -65,6 +68,8 @@ impl Recall {
         let change = step.changes.last().map(|change| (change.switch, change.seq));
         if position >= self.resume_from {
             self.cases.handle_step(position, change.map(|(switch, _)| switch), stamp);
+        } else {
+            self.reviewed = (position, self.reviewed.1.max(stamp.at_us));
         }
         if let Some(judgement) = judgement {
             self.cases.handle_verdict(position, stamp, judgement);

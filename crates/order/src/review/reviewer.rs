@@ -59,11 +59,14 @@ pub struct Reviewer {
     cases: Cases,
     weighing: Weighing,
     pass: Option<Pass>,
+    /// The last step that the last rewind knew of, and the latest time that any was about.
+    reviewed: (Position, u64),
     /// The cut for the next audit, and the steady time by which to ask even if it isn't settled.
     audit_cut: Option<(Position, u64, u64)>,
     drafts: VecDeque<Draft>,
     actions: VecDeque<Action>,
     questions: u64,
+    crowded: u64,
     /// On the steady clock, when each may next be done.
     next_rewind_us: u64,
     next_audit_us: u64,
@@ -86,10 +89,12 @@ impl Reviewer {
             cases: Cases::default(),
             weighing: Weighing::default(),
             pass: None,
+            reviewed: (Position(0), 0),
             audit_cut: None,
             drafts: VecDeque::new(),
             actions: VecDeque::new(),
             questions: 0,
+            crowded: 0,
             next_rewind_us: 0,
             next_audit_us: 0,
             next_notice_us: 0,
@@ -103,6 +108,7 @@ impl Reviewer {
     pub fn handle_recall(&mut self, recall: Recall) {
         self.timeline.prepend(recall.timeline);
         self.cases.absorb(recall.cases);
+        self.reviewed = recall.reviewed;
         self.recalled = true;
     }
 
@@ -193,6 +199,11 @@ impl Reviewer {
         )
     }
 
+    /// How often, under this leader, a step had too many close ones to try it in every order.
+    pub fn crowded(&self) -> u64 {
+        self.crowded
+    }
+
     fn is_idle<T>(&self, sequencer: &Sequencer<T>) -> bool {
         !sequencer.is_stamping() && self.memory.floor.is_none() && self.weighing.first().is_none()
     }
@@ -205,7 +216,7 @@ impl Reviewer {
     fn review<T>(&self, sequencer: &Sequencer<T>, task: Task, latest_us: u64) -> Review {
         let (near_us, blur_us) = (self.settings.near_us(), self.settings.max_wait_us);
         let unsure = sequencer.unsure(latest_us + near_us).collect();
-        Review { through: sequencer.position(), unsure, near_us, blur_us, task }
+        Review { through: sequencer.position(), unsure, near_us, blur_us, told: Vec::new(), task }
     }
 
     fn ask(&mut self, review: Review, footprint: Footprint) -> u64 {
@@ -233,7 +244,9 @@ impl Reviewer {
         self.next_rewind_us =
             began_us + if plan.is_some() { REWIND_EVERY_US } else { REWIND_EVERY_US / 10 };
         if let Some((task, needs, latest_us)) = plan {
-            let review = self.review(sequencer, task, latest_us);
+            let mut review = self.review(sequencer, task, latest_us);
+            let since_us = needs.1.saturating_sub(review.look_ahead_us());
+            review.told = self.cases.told_since(self.timeline.first_at(since_us));
             let id = self.ask(review.clone(), Footprint::Everything);
             self.pass = Some(Pass { id, review, needs, began_us, reply: None });
         }
@@ -241,12 +254,13 @@ impl Reviewer {
 
     /// The task, what it needs, and the latest time in question.
     fn plan_rewind<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
-        let near_us = self.settings.near_us();
+        let (near_us, ahead_us) = (self.settings.near_us(), self.settings.look_ahead_us());
         // Sources that have all gone quiet never settle a time. They are then stale for it.
         let overdue_us =
-            sequencer.now_us().saturating_sub(2 * self.settings.patience_us() + near_us);
+            sequencer.now_us().saturating_sub(2 * self.settings.patience_us() + ahead_us);
         let is_past =
-            |time_us: u64| sequencer.is_settled(time_us + near_us) || time_us < overdue_us;
+            |time_us: u64| sequencer.is_settled(time_us + ahead_us) || time_us < overdue_us;
+        self.cases.note_stragglers(self.reviewed.0, self.reviewed.1 + ahead_us);
         let late: Vec<_> =
             self.cases.late.extract_if(.., |_, stamp| is_past(stamp.as_of_us())).collect();
         let mut spans: Vec<_> = late
@@ -257,7 +271,7 @@ impl Reviewer {
         for (&position, suspicion) in &mut self.cases.suspicions {
             let at_us = suspicion.at_us;
             let is_known = |&switch: &SwitchId| {
-                sequencer.known_until_us(switch).is_none_or(|known| known >= at_us + near_us)
+                sequencer.known_until_us(switch).is_none_or(|known| known >= at_us + 2 * near_us)
             };
             let has_news = suspicion.awaited.is_empty() || suspicion.awaited.iter().any(is_known);
             if is_past(at_us) && (has_news || has_expired(&self.settings, at_us, sequencer)) {
@@ -269,14 +283,16 @@ impl Reviewer {
         let mut fresh = Position(0)..Position(0);
         // A time that the leader had wrong may never come.
         let is_due = |at_us| is_past(at_us) || at_us > sequencer.now_us() + self.settings.rewind_us;
-        while let Some((position, at_us)) = self.cases.fresh.pop_front_if(|it| is_due(it.1)) {
+        while let Some((position, stamp)) = self.cases.fresh.pop_front_if(|it| is_due(it.1.at_us)) {
             fresh = if fresh.is_empty() { position } else { fresh.start }..position.next();
-            spans.push((position, at_us, at_us));
+            spans.push((position, stamp.at_us, stamp.at_us));
         }
         let (first, earliest_us, latest_us) =
             spans.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.min(b.1), a.2.max(b.2)))?;
+        self.reviewed =
+            (sequencer.position(), self.reviewed.1.max(latest_us).min(sequencer.now_us()));
         let late = late.into_iter().map(|(position, _)| position).collect();
-        Some((Task::Rewind { late, again, fresh }, (first, earliest_us), latest_us))
+        Some((Task::Rewind { late, again, fresh }, (first, earliest_us), latest_us + near_us))
     }
 
     fn plan_audit<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
@@ -326,13 +342,14 @@ impl Reviewer {
         match task {
             Task::Rewind { again, .. } => {
                 for found in &found {
+                    self.crowded += u64::from(found.is_crowded);
                     let Some(step) = self.timeline.get(found.position) else { continue };
                     let last = found.swap.as_ref().map_or(found.position, |swap| swap.last);
                     let Some(last) = self.timeline.get(last) else { continue };
                     let cut = (through, (last.at_us, last.position));
                     let without = found.swap.iter().flat_map(|swap| swap.without.clone()).collect();
                     let late = self.cases.handle_found(found, || {
-                        let until_us = last.at_us + self.settings.near_us();
+                        let until_us = step.at_us + 2 * self.settings.near_us();
                         let awaited =
                             unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect();
                         Suspicion { at_us: step.at_us, awaited, shown: BTreeSet::new(), origin }
@@ -439,7 +456,8 @@ impl Reviewer {
         let (resume_from, earliest_us) =
             needs.fold((unruled, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
         let window_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
-        let look_back_us = self.settings.near_us() + self.settings.max_wait_us;
+        let Settings { max_wait_us, .. } = self.settings;
+        let look_back_us = self.settings.look_ahead_us() + self.settings.near_us() + max_wait_us;
         self.timeline.trim(earliest_us.min(window_us).saturating_sub(look_back_us), resume_from);
         let floor =
             self.timeline.first_position().unwrap_or(sequencer.position().next()).min(resume_from);

@@ -73,6 +73,12 @@ impl Timeline {
         self.entries.front().map(|entry| entry.position)
     }
 
+    /// No earlier step is at this time or after it.
+    pub fn first_at(&self, time_us: u64) -> Position {
+        let first = self.entries.partition_point(|entry| entry.frontier_us < time_us);
+        self.entries.get(first).map_or(Position(u64::MAX), |entry| entry.position)
+    }
+
     pub fn frontier_us(&self) -> u64 {
         self.entries.back().map_or(0, |entry| entry.frontier_us)
     }

@@ -105,11 +105,8 @@ impl Weighing {
         let asked = self.asked.remove(&id)?;
         let mut found: BTreeMap<_, _> = found.drain(..).map(|it| (it.position, it)).collect();
         let rule = |(position, accused): (Position, Accused)| {
-            let mut ruling = found.remove(&position).unwrap_or(Found {
-                position,
-                judgement: Judgement::default(),
-                swap: None,
-            });
+            let mut ruling =
+                found.remove(&position).unwrap_or(Found::new(position, Judgement::default()));
             // Whatever no shard could weigh stays a suspicion. No kind is ever dropped here.
             let Judgement { violations, unexpected, mut suspected, doubt } = accused.judgement;
             suspected.extend(violations);

@@ -29,7 +29,6 @@ pub fn check(history: &History, findings: &Findings) {
     let tally = hopcheck_truth::check(history.base(), &installed, &alarms, CLOCK_ERROR_US);
     findings.count("timed: changes", installed.len());
     findings.count("timed: true violations", tally.violations);
-    findings.count("timed: violations blamed on another change", tally.blamed_elsewhere);
     findings.count("timed: violations too brief to be promised", tally.too_brief);
     for alarm in tally.phantoms {
         findings.fail(Promise::NoPhantom, events[alarm], show(alarms[alarm].witness));

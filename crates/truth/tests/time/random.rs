@@ -1,6 +1,7 @@
 //! Random networks and changes, with random delays, stalls, clocks and failovers.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use hopcheck_compare::{Features, random_case};
 use hopcheck_model::{Change, Kind, Outcome, Reason, Seq, Step, SwitchId, json};
@@ -111,35 +112,39 @@ struct Counts {
     /// In the order that the clocks give.
     missed: Vec<u64>,
     /// In true order. Whether a finding is new can turn on which of two close changes came first.
-    truly_missed: usize,
+    truly_missed: Vec<u64>,
+    crowded: Vec<u64>,
     naive_phantoms: usize,
     naive_missed: usize,
 }
 
-/// `HOPCHECK_SEEDS=FIRST..LAST` runs other seeds.
-fn run(gap_us: u64, error_us: u64) -> Counts {
-    let seeds = std::env::var("HOPCHECK_SEEDS").unwrap_or("0..150".into());
+/// The first so many, unless `HOPCHECK_SEEDS=FIRST..LAST` names others.
+pub fn seeds(count: u64) -> Range<u64> {
+    let Ok(seeds) = std::env::var("HOPCHECK_SEEDS") else { return 0..count };
     let (first, last) = seeds.split_once("..").expect("a range of seeds");
-    let runs =
-        (first.parse::<u64>().unwrap()..last.parse().unwrap()).into_par_iter().map(|seed: u64| {
-            let trace = trace(seed, gap_us, error_us as i64);
-            let log = trace.run(Settings::new(error_us, 50, 60));
-            check_answers(&trace, &log, seed);
-            let mut by_clocks = trace.clone();
-            by_clocks
-                .changes
-                .iter_mut()
-                .for_each(|(change, us)| *us = log.find(change).stamp.unwrap().at_us);
-            by_clocks.changes.sort_by_key(|&(_, us)| us);
-            let missed = by_clocks.tally(&log, error_us / 2).missed.len();
-            (
-                seed,
-                trace.tally(&log, error_us),
-                missed,
-                trace.tally(&trace.run_in_arrival_order(), error_us),
-                log,
-            )
-        });
+    first.parse().unwrap()..last.parse().unwrap()
+}
+
+fn run(seeds: impl IntoParallelIterator<Item = u64>, gap_us: u64, error_us: u64) -> Counts {
+    let runs = seeds.into_par_iter().map(|seed: u64| {
+        let trace = trace(seed, gap_us, error_us as i64);
+        let log = trace.run(Settings::new(error_us, 50, 60));
+        check_answers(&trace, &log, seed);
+        let mut by_clocks = trace.clone();
+        by_clocks
+            .changes
+            .iter_mut()
+            .for_each(|(change, us)| *us = log.find(change).stamp.unwrap().at_us);
+        by_clocks.changes.sort_by_key(|&(_, us)| us);
+        let missed = by_clocks.tally(&log, error_us / 2).missed.len();
+        (
+            seed,
+            trace.tally(&log, error_us),
+            missed,
+            trace.tally(&trace.run_in_arrival_order(), error_us),
+            log,
+        )
+    });
     let mut counts = Counts::default();
     for (seed, tally, missed, naive, log) in runs.collect::<Vec<_>>() {
         let unknown = |reason| {
@@ -159,7 +164,8 @@ fn run(gap_us: u64, error_us: u64) -> Counts {
         counts.withdrawn += log.notices.iter().filter(|it| !it.0.late).count();
         counts.phantoms.extend(tally.phantoms.iter().map(|_| seed));
         counts.missed.extend(std::iter::repeat_n(seed, missed));
-        counts.truly_missed += tally.missed.len();
+        counts.truly_missed.extend(tally.missed.iter().map(|_| seed));
+        counts.crowded.extend((log.crowded > 0).then_some(seed));
         counts.naive_phantoms += naive.phantoms.len();
         counts.naive_missed += naive.missed.len();
     }
@@ -169,19 +175,32 @@ fn run(gap_us: u64, error_us: u64) -> Counts {
 
 #[test]
 fn with_right_clocks_there_is_no_phantom_and_none_missed() {
-    let counts = run(10_000, 0);
+    let counts = run(seeds(150), 10_000, 0);
     assert_eq!((&counts.phantoms, &counts.missed), (&vec![], &vec![]), "these seeds fail");
-    assert_eq!(counts.truly_missed, 0);
+    assert!(counts.truly_missed.is_empty(), "these seeds fail: {:?}", counts.truly_missed);
     assert!(counts.unsafe_ > 0 && counts.stale > 0 && counts.late > 0 && counts.withdrawn > 0);
     assert!(counts.naive_phantoms > 0 && counts.naive_missed > 0, "the traces prove nothing");
 }
 
 #[test]
 fn nor_when_changes_are_closer_than_the_clocks_can_tell() {
-    let counts = run(3000, 1000);
+    let counts = run(seeds(150), 3000, 1000);
     assert_eq!((&counts.phantoms, &counts.missed), (&vec![], &vec![]), "these seeds fail");
-    assert_eq!(counts.truly_missed, 0);
+    assert!(counts.truly_missed.is_empty(), "these seeds fail: {:?}", counts.truly_missed);
     assert!(counts.clock > 0 && counts.violations > 0);
+}
+
+#[test]
+fn nor_when_many_are() {
+    let counts = run(seeds(150), 700, 1000);
+    assert_eq!((&counts.phantoms, &counts.missed), (&vec![], &vec![]), "these seeds fail");
+    assert!(counts.truly_missed.is_empty(), "these seeds fail: {:?}", counts.truly_missed);
+}
+
+#[test]
+fn nor_in_the_traces_that_once_had_a_miss() {
+    let counts = run([177, 186, 204, 293, 385, 2724, 5681, 6164], 3000, 1000);
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
 }
 
 /// Two changes 0.5 ms apart, the first at `a` and the second at `b`, whose clocks swap them.

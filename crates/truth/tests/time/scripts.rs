@@ -136,7 +136,8 @@ fn changes_too_close_to_order_raise_only_what_every_order_shows() {
     let either_order = trace(&[], &[("b", "a", 100.0, 110.0), ("a", "out", 101.0, 110.0)]);
     assert_eq!(run(&either_order), "clock safe withdrawn:b1");
     let both_needed = trace(&[("a", "out")], &[("a", "b", 100.0, 110.0), ("b", "a", 100.5, 110.0)]);
-    assert_eq!(run(&both_needed), "safe unsafe");
+    // Either may have come second and caused it.
+    assert_eq!(run(&both_needed), "safe unsafe late:a1:loop");
     let one_switch = trace(&[], &[("b", "a", 100.0, 110.0), ("b", "out", 100.0, 110.0)]);
     assert_eq!(run(&one_switch), "unsafe safe");
     let outlasts = trace(&[], &[("b", "a", 100.0, 110.0), ("a", "b", 101.0, 110.0)]);

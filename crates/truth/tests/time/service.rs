@@ -56,6 +56,8 @@ pub struct Log {
     pub statuses: Vec<Status>,
     /// In the shards: on judging, on weighing alarms, and on rewinds.
     pub spent: [Duration; 3],
+    pub longest_review: Duration,
+    pub crowded: u64,
 }
 
 impl Log {
@@ -166,10 +168,13 @@ impl<'a> Service<'a> {
                     let start = Instant::now();
                     let shards =
                         self.shards.iter_mut().filter(|it| footprint.touches(it.0.scope()));
-                    self.reviewer.handle_reply(
-                        id,
-                        shards.flat_map(|(engine, history)| history.review(engine, &review)),
-                    );
+                    let replies = shards.flat_map(|(engine, history)| {
+                        let start = Instant::now();
+                        let found = history.review(engine, &review);
+                        log.longest_review = log.longest_review.max(start.elapsed());
+                        found
+                    });
+                    self.reviewer.handle_reply(id, replies);
                     log.spent[if matches!(review.task, Task::Weigh(_)) { 1 } else { 2 }] +=
                         start.elapsed();
                 }
@@ -181,6 +186,7 @@ impl<'a> Service<'a> {
                 Action::Remember(memory) => log.memory = memory,
             }
         }
+        log.crowded = log.crowded.max(self.reviewer.crowded());
         let floor = self.reviewer.history_floor().unwrap_or_default();
         self.shards.iter_mut().for_each(|(_, history)| history.trim(floor));
     }

@@ -23,10 +23,10 @@ fn tally(trace: &Trace, events: &[Event], log: &Log, error_us: u64) -> Tally {
     )
 }
 
-/// `HOPCHECK_WAVE=SCALE,RATE,SECONDS,CLOCK_ERROR_US` measures another one.
+/// `HOPCHECK_WAVE=SCALE,RATE,SECONDS,CLOCK_ERROR_US,BROAD_SHARE` measures another one.
 #[test]
 fn the_wave_has_no_phantom_and_none_missed_unless_taken_as_it_arrives() {
-    let numbers = std::env::var("HOPCHECK_WAVE").unwrap_or("0.001,4000,3,1000".into());
+    let numbers = std::env::var("HOPCHECK_WAVE").unwrap_or("0.001,4000,3,1000,0".into());
     let numbers: Vec<f64> = numbers.split(',').map(|it| it.parse().unwrap()).collect();
     let (workload, error_us) = (
         Workload::new(Spec { shape: Shape::Larkspur, scale: numbers[0], seed: 1 }),
@@ -42,7 +42,7 @@ fn the_wave_has_no_phantom_and_none_missed_unless_taken_as_it_arrives() {
     });
     let mut events = workload.wave().run(&Scenario {
         rate: numbers[1],
-        broad: 0.0,
+        broad: numbers[4],
         timing,
         ..Scenario::wave(numbers[2])
     });
@@ -80,20 +80,25 @@ fn the_wave_has_no_phantom_and_none_missed_unless_taken_as_it_arrives() {
     let late = log.steps.iter().filter(|it| it.stamp.is_some_and(|stamp| stamp.is_late())).count();
     let unknown =
         log.steps.iter().filter(|it| it.judgement().outcome() == Outcome::Unknown).count();
-    let (ours, naive) = (
-        tally(&trace, &events, &log, error_us),
-        tally(&trace, &events, &trace.run_in_arrival_order(), error_us),
-    );
     println!(
         "{} switches, {} changes, {late} placed out of time order, {unknown} unknown; waits p50 {} us, p99 {} us\n\
          {alarms} of {faults} faults unsafe, {} notices; judging, weighing and rewinding took {:.2?}\n\
-         phantoms and misses: {} and {} ({} too brief), or {} and {} in arrival order",
+         the longest review in a shard took {:.2?}, and {} steps were crowded",
         trace.network.switch_slots(),
         events.len(),
         waits_us[waits_us.len() / 2],
         waits_us[waits_us.len() * 99 / 100],
         log.notices.len(),
         log.spent,
+        log.longest_review,
+        log.crowded,
+    );
+    let (ours, naive) = (
+        tally(&trace, &events, &log, error_us),
+        tally(&trace, &events, &trace.run_in_arrival_order(), error_us),
+    );
+    println!(
+        "phantoms and misses: {} and {} ({} too brief), or {} and {} in arrival order",
         ours.phantoms.len(),
         ours.missed.len(),
         ours.too_brief,

@@ -90,6 +90,9 @@ impl Overview<'_> {
         if *late_reports > 0 || *suspicions > 0 {
             write!(f, "\nUnder review: {late_reports} late reports, {suspicions} suspicions.")?;
         }
+        if let crowded @ 1.. = self.0.crowded_changes {
+            write!(f, "\nChanges with too many close ones to try every order: {crowded}.")?;
+        }
         write!(f, "\nHeld changes: {}.", self.0.held_count)?;
         for held in self.0.held.iter().take(LISTED) {
             let waits = held.waits_for.iter().map(|(name, seq)| format!("{name} seq {seq}"));

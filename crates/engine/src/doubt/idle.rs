@@ -1,0 +1,68 @@
+//! Whether a step is *idle*: each state has the same outcome on both sides, and no changed one loops.
+
+use std::sync::Arc;
+
+use hopcheck_model::{Action, Filter, Step};
+
+use crate::Engine;
+use crate::judge::{areas, changed_switches};
+use crate::sets::Set;
+use crate::store::{Door, FilterEdit, Plane, Sided};
+use crate::walk::{Analysis, Class, Ending, Vertex, Walker};
+
+impl Engine {
+    /// A count that stays as it is across the judging of a step only if the step is idle. `None` if
+    /// there are intents, which may turn on more than outcomes.
+    pub fn stirs(&self) -> Option<u64> {
+        self.plane.intents.is_empty().then_some(self.walker.sketcher.stirred)
+    }
+
+    /// Applies a step that only changes tables, and says whether it is idle. It goes through every
+    /// class with the exact core, so it is for checking what [`Engine::stirs`] says.
+    pub fn apply_and_is_idle(&mut self, step: &Step) -> bool {
+        self.across(step, |plane, walker| {
+            let areas = areas(plane);
+            areas.iter().flat_map(|area| area.classes(plane)).all(|class| is_idle(walker, &class))
+        })
+    }
+}
+
+/// A filter is often cleared with no look at every state that it changes. So it counts as a stir,
+/// unless it is a permit that overrides nothing.
+pub(crate) fn note_filters(plane: &Plane, walker: &mut Walker) {
+    let acts = |FilterEdit { switch, filter: own, .. }: &FilterEdit| {
+        let is_overridden = |it: &Arc<Filter>| {
+            (it.stage == own.stage && it.priority <= own.priority)
+                && (it.action != Action::Permit && it.matching.overlaps(&own.matching))
+        };
+        own.action != Action::Permit || plane.tables(*switch).filters.values().any(is_overridden)
+    };
+    walker.sketcher.stirred += u64::from(plane.delta.filters.iter().any(acts));
+}
+
+fn is_idle(walker: &mut Walker, class: &Class) -> bool {
+    walker.tidy(&class.plane.settings);
+    walker.bdd.allow(u64::MAX);
+    let views = Sided::from_fn(|side| class.plane.view(side));
+    changed_switches(class).into_iter().all(|switch| {
+        let arrivals = Sided::from_fn(|side| &views[side].config(switch).arrivals);
+        arrivals.before.pairs(arrivals.after).into_iter().all(|indexes| {
+            let Sided { before, after } = Sided::from_fn(|side| {
+                let root = Vertex::Door(Door { switch, index: indexes[side] });
+                let analysis = Analysis::new(walker, views[side], class, [root]);
+                let id = analysis.graph.id(root);
+                let stuck = analysis.graph.ending_in(&mut walker.bdd, Ending::is_stuck)[id];
+                let fate = analysis.fate(id);
+                let ends = [fate.delivered, fate.denied, fate.lost, fate.looping, stuck];
+                (ends, analysis.losses(&mut walker.bdd, &[id]))
+            });
+            let causes = before.1.keys().chain(after.1.keys()).map(|cause| {
+                [&before.1, &after.1].map(|it| it.get(cause).copied().unwrap_or_default()).into()
+            });
+            before.0.into_iter().zip(after.0).chain(causes).all(|(had, has): (Set, Set)| {
+                let [lost, gained] = [walker.bdd.minus(had, has), walker.bdd.minus(has, had)];
+                [lost, gained].into_iter().all(|set| class.pick(&mut walker.bdd, set).is_none())
+            })
+        })
+    })
+}

@@ -1,0 +1,121 @@
+//! Judges the past again: in time order for late reports, and in every order that the clocks allow.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use hopcheck_engine::Engine;
+use hopcheck_model::{Judgement, Position, Scope};
+use hopcheck_order::review::{Found, Review};
+
+use crate::gather::gather;
+use crate::history::{History, Record};
+use crate::plan::{Ground, Job, Planner};
+use crate::replay::{Order, Replay, keep_switch_order};
+use crate::window::Window;
+use crate::{reach, verdict};
+
+impl History {
+    pub(crate) fn rewind_for_reports(
+        &self,
+        engine: &mut Engine,
+        review: &Review,
+        late: &[Position],
+        again: &[Position],
+    ) -> Vec<Found> {
+        let late = late.iter().map(|&position| (position, Ground::Late));
+        let named = late.chain(again.iter().map(|&position| (position, Ground::Suspected)));
+        let named = named.filter_map(|(position, ground)| Some((self.get(position)?, ground)));
+        let named: Vec<_> = named.filter(|(record, _)| record.hull.is_some()).collect();
+        let scope = reach::scope_of(named.iter().map(|(record, _)| record.unpack()), engine);
+        self.rewind(engine, review, &named, &scope)
+    }
+
+    /// It is a rewind of its own, since it may be wide but never goes far back.
+    pub(crate) fn rewind_for_close_steps(
+        &self,
+        engine: &mut Engine,
+        review: &Review,
+        fresh: &Range<Position>,
+    ) -> Vec<Found> {
+        let (mut named, mut ranges) = (Vec::new(), Vec::new());
+        for own in self.between(fresh) {
+            let others = self.around(own.at_us, review.near_us);
+            let shared = others.filter(|other| other.position != own.position);
+            let known = ranges.len();
+            ranges.extend(shared.filter_map(|other| other.hull?.intersection(&own.hull?)));
+            if ranges.len() > known {
+                named.push((own, Ground::Fresh));
+            }
+        }
+        let scope = ranges.into_iter().flat_map(|range| engine.scope().within(range)).collect();
+        self.rewind(engine, review, &named, &scope)
+    }
+
+    /// `scope` holds all the headers for which the `named` steps are in question.
+    fn rewind(
+        &self,
+        engine: &mut Engine,
+        review: &Review,
+        named: &[(&Record, Ground)],
+        scope: &Scope,
+    ) -> Vec<Found> {
+        let jobs = self.plan(engine, review, named, scope);
+        let crowded = jobs.iter().filter(|(_, job)| job.is_crowded);
+        let mut found: Vec<Found> = crowded
+            .map(|(&position, _)| Found {
+                is_crowded: true,
+                ..Found::new(position, Judgement::default())
+            })
+            .collect();
+        let scopes = |job: &Job| {
+            let all = job.doubts.iter().map(|it| &it.scope).chain([&job.by_clocks]);
+            all.flat_map(|scope| scope.ranges().iter().copied()).collect::<Vec<_>>()
+        };
+        let scope: Scope = jobs.values().flat_map(scopes).collect();
+        let times = jobs.keys().filter_map(|&position| Some(self.get(position)?.at_us));
+        let Some(earliest_us) = times.min() else { return found };
+        let (records, has_job) = (self.since(earliest_us, review), |it| jobs.contains_key(&it));
+        let mut replay = Replay::new(records, &scope, Order::Time, review, has_job, engine);
+        while let Some(index) = replay.upcoming() {
+            let Some(job) = jobs.get(&replay.steps[index].position) else {
+                replay.pass();
+                continue;
+            };
+            let mut known = Vec::new();
+            if job.by_clocks.ranges().is_empty() {
+                replay.pass();
+            } else if let Some(own) = verdict::judge(&mut replay, &job.by_clocks, None) {
+                known.clone_from(&own.judgement.violations);
+                found.push(own);
+            }
+            if !job.doubts.is_empty() {
+                let (engine, steps) = replay.engine();
+                let mut window = Window::new(engine, steps, index, review);
+                found.extend(job.doubts.iter().flat_map(|it| window.try_rivalry(it, &mut known)));
+            }
+        }
+        found
+    }
+
+    fn plan(
+        &self,
+        engine: &Engine,
+        review: &Review,
+        named: &[(&Record, Ground)],
+        scope: &Scope,
+    ) -> BTreeMap<Position, Job> {
+        let Some(earliest_us) = named.iter().map(|(record, _)| record.at_us).min() else {
+            return BTreeMap::new();
+        };
+        let records = self.since(earliest_us.saturating_sub(review.look_ahead_us()), review);
+        let mut steps = gather(records.collect(), scope);
+        keep_switch_order(&mut steps);
+        steps.sort_by_key(|past| past.stamp.at_us);
+        let places: BTreeMap<_, _> = steps.iter().map(|past| (past.position, past)).collect();
+        let mut planner = Planner::new(engine, &steps, review);
+        for (record, ground) in named {
+            places.get(&record.position).into_iter().for_each(|past| planner.ask(past, *ground));
+        }
+        planner.jobs()
+    }
+}

@@ -1,0 +1,50 @@
+# Every order of close changes
+
+## The problem
+
+Swapping close changes two at a time still missed 2 of 62,133 violations. The checker also excused a miss whenever a
+change within twice the clock error had an alarm of the same kind. With that excuse gone, 5 more of 10,735 were missed.
+All are seeds of the test with changes 3 ms apart, and all are pinned now. The causes are read from their traces:
+
+| seeds | what happened |
+|---|---|
+| 5681, 6164, 293 | The change was suspected, and the suspicion withdrawn. A rewind followed two findings of each row through the close changes, in the clocks' order. Those didn't last, and another header's or entry's did |
+| 177, 385 | The finding was new only with a pair swapped. It was dropped on purpose, as the neighbour had an alarm of its kind. But that alarm showed another finding |
+| 186, 204 | The true cut differed from the clocks' by more than one swap |
+
+Reading the code for an argument found two more that no seed had shown:
+
+- **"Two idle steps commute" was false.** `a` moves from `b` to the exit, and `b` from the exit to `a`. Each is idle in
+  that order, and the other order loops. The loop can hide a standing fault, which is then new again.
+- **"Idle" was false too.** The flag came from whether a sketch saw an outcome change. But a sketch ignores the losses
+  of unwanted headers, and most new denies are cleared with no sketch of the changed door. A test that holds the flag
+  against the exact core failed on dozens of the first thousand seeds. Both now count as stirs.
+
+## What can be promised
+
+Whether some subset of k changes makes a finding new is as hard as satisfiability, so there has to be a limit on k. The
+limit is eight that matter to one header, and `status` counts what meets it.
+
+"None missed" and "no phantom" can also contradict each other. With a clock error of 1 ms, let `s` make a loop at 0 ms, `m`
+end it at 1.9, `x` bring it back at 3 and `y` end it at 4.5. In the order `s x m y` it stands for 6.5 ms. In the order
+`m s y x` it never exists, and the clocks allow both. A late finding is only promised to be real up to the clock error, so
+it is reported. It never makes a verdict `unsafe`. No random trace has shown such a phantom.
+
+## The options
+
+- **Close changes as variables of the decision diagrams.** One walk would cover all orders. Not built: every guard and
+  fan would need a second form, for a case that is one change in a thousand.
+- **Report whatever stands afterwards**, as an audit does. Nothing would be missed, but every standing fault under a hot
+  prefix would be raised again all day. Not built.
+- **Try each allowed cut, and leave out the changes that provably don't matter.** Built. The proof is in
+  `rewind/src/inert.rs`, and the same one lets a rewind skip the steps that a late report can't affect.
+
+A first draft of that proof used only "the late switch isn't downstream of the step". That fails for the step's own close
+changes, and for late reports that an earlier rewind has seen but the step's flag hasn't. Flags can't be brought up to
+date, as a rewind goes to one replica. So a flag always speaks of the step's own cut, and every late step counts as a stir.
+
+A report can also come after the steps just before it have been reviewed, with nothing placed in between. Its stamp
+doesn't call it late, so the reviewer has to. A scripted test caught that.
+
+Each of two changes that make a fault together is now blamed. Telling that the neighbour's alarm shows the very same
+finding would need the published witness in the shard, and either may really be the cause.
