@@ -23,6 +23,10 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
     for (seed, features, what) in [
         (103_793, Features::default(), "a switch comes back with a loop of its own"),
         (7_204_128, Features::default(), "a new link closes a loop of filters"),
+        (10_083_221, Features::default(), "a changed leaf is cleared of some kinds only"),
+        (10_090_085, Features::default(), "the same, after a filter change"),
+        (10_158_966, Features::default(), "the same, with an expected kind"),
+        (10_121_027, Features::default(), "a fenced deny before a null route, beside a delivery"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),
     ] {
         compare_seeds(seed..seed + 1, features)

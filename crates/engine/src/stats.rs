@@ -40,6 +40,12 @@ hits! {
     charted_harmless,
     /// A chart ruled out some kinds, and left the others to be looked for.
     charted_kinds,
+    /// The defects that bore on a step matter only to a few matches.
+    charted_within_matches,
+    /// A chart left a few denies out of its colours, since only some parallel paths have them.
+    charted_odd_denies,
+    /// A source's filters had changed, but alike for all its paths.
+    charted_retolled,
     /// A leaf fitted a chart by paths of its own.
     charted_own_paths,
     /// A step left a longer prefix that doesn't fit its chart.

@@ -1,14 +1,18 @@
 //! Makes a chart from the tables. Any ranks and colours would be sound, since all is then tried
 //! against them. These are the ones that the head's own routes fit best.
 
-use foldhash::HashMap;
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
 use hopcheck_model::{End, SwitchId};
 
 use super::fit::{Fit, Fitting};
+use super::gates::Lists;
 use super::harm::Harm;
 use super::heads::is_crowded;
 use super::marks::{Chart, Colour, Defect, Ending, MOST_STYLES, Part, Style};
-use super::tolls::Toll;
+use super::tolls::{Term, Toll, Tolls};
+use super::within::MOST_MATCHES;
 use crate::Hits;
 use crate::store::{ClassId, Dest};
 use crate::walk::{FanId, Fans, Target};
@@ -61,13 +65,23 @@ impl Ranking<'_> {
     }
 }
 
+/// Each but the tail's is a toll, and then a colour.
 #[derive(Default)]
-struct Colours(HashMap<(Toll, Colour), Colour>);
+struct Colours(indexmap::IndexSet<(Toll, Colour), foldhash::fast::RandomState>);
 
 impl Colours {
     fn paying(&mut self, toll: Toll, then: Colour) -> Colour {
-        let next = Colour(self.0.len() as u32 + 1);
-        if toll == Toll::FREE { then } else { *self.0.entry((toll, then)).or_insert(next) }
+        if toll == Toll::FREE {
+            then
+        } else {
+            Colour(self.0.insert_full((toll, then)).0 as u32 + 1)
+        }
+    }
+
+    fn denies(&self, colour: Colour, tolls: &Tolls) -> BTreeSet<Term> {
+        let step = |colour: Colour| self.0.get_index((colour.0 as usize).wrapping_sub(1));
+        let steps = std::iter::successors(step(colour), |&&(_, then)| step(then));
+        steps.flat_map(|&(toll, _)| tolls.denies_of(toll)).collect()
     }
 }
 
@@ -82,7 +96,13 @@ impl Fitting<'_> {
                 self.fans.of_route(self.view, switch, route)
             })
             .collect();
-        let mut chart = self.mark(&fans)?;
+        // A few denies that only some parallel paths have are better left out of the colours. They are
+        // then defects for their own headers alone.
+        let (mut chart, odd) = self.mark(&fans, &[])?;
+        if (1..=MOST_MATCHES).contains(&odd.len()) {
+            hits.charted_odd_denies += 1;
+            chart = self.mark(&fans, &odd)?.0;
+        }
         let mut fitted = None;
         for (switch, _) in network.switches() {
             let style = chart.style(switch);
@@ -103,8 +123,7 @@ impl Fitting<'_> {
                 chart.defects.extend(defect.harm.is_some().then_some(defect));
             }
             if chart.style(switch).is_mixed {
-                let climbs = Default::default();
-                chart.defects.push(Defect { switch, part: Part::Style, harm: Harm::MIXED, climbs });
+                chart.defects.push(Defect::new(switch, Part::Style, Harm::MIXED));
             }
         }
         chart.sum_up_defects();
@@ -134,7 +153,8 @@ impl Fitting<'_> {
         }
     }
 
-    fn mark(&mut self, fans: &[FanId]) -> Option<Chart> {
+    /// Also returns the denies that set parallel paths apart. Those in `struck` are left out.
+    fn mark(&mut self, fans: &[FanId], struck: &[Term]) -> Option<(Chart, Vec<Term>)> {
         let place = |&fan| Place { fan, is_seen: false, rank: None, is_entered: false, next: None };
         let places = fans.iter().map(place).collect();
         let mut ranking = Ranking { fans: self.fans, places, order: Vec::new(), last: None };
@@ -148,7 +168,7 @@ impl Fitting<'_> {
             && (ending == Ending::Nowhere || ends.iter().all(denies_the_fence));
         let (mut colours, mut ids) = (Colours::default(), HashMap::<Style, u16>::default());
         let (mut marks, mut styles) = (vec![0; fans.len()], Vec::<Style>::new());
-        let (mut last, mut blend) = (None, None);
+        let (mut last, mut blend, mut clashes) = (None, None, HashSet::default());
         for switch in order {
             let Place { rank, is_entered, next, .. } = places[switch.index()];
             let mut style = Style {
@@ -158,13 +178,15 @@ impl Fitting<'_> {
                 ..Style::default()
             };
             let is_home = style.is_end && ending == Ending::Home;
-            let gate = self.gates.get(switch);
-            let mut toll = |lists| self.toll(lists, is_fenced).unwrap_or_else(|first| first);
+            let (gates, gate) = (self.gates, self.gates.get(switch));
+            let mut toll = |lists: &Lists| {
+                let toll = lists.first().map_or(Toll::FREE, |acl| self.toll(acl, is_fenced));
+                self.tolls.without(toll, struck)
+            };
             if style.is_end && ending == Ending::Anycast {
                 style.delivering = toll(&gate.delivering);
             }
-            if !self.gates.is_plain(switch) {
-                let mut toll = |lists| self.toll(lists, is_fenced).unwrap_or_else(|first| first);
+            if !gates.is_plain(switch) {
                 (style.arriving, style.leaving) = (toll(&gate.arriving), toll(&gate.leaving));
             }
             if style.arriving != Toll::FREE && (style.is_source || is_home) {
@@ -172,13 +194,19 @@ impl Fitting<'_> {
             }
             let mark_of = |next: SwitchId| usize::from(marks[next.index()]);
             style.onward = next.map_or(Colour::TAIL, |next| styles[mark_of(next)].colour);
-            style.is_mixed = match blend {
-                Some((fan, is_mixed)) if fan == fans[switch.index()] => is_mixed,
-                _ => self.fans.spokes(fans[switch.index()]).any(|spoke| {
-                    matches!(spoke.to, Target::Door(door) if places[door.switch.index()].rank < rank
-                        && styles.get(mark_of(door.switch)).is_some_and(|it| it.colour != style.onward))
+            match blend {
+                Some((fan, is_mixed)) if fan == fans[switch.index()] => style.is_mixed = is_mixed,
+                _ => self.fans.spokes(fans[switch.index()]).for_each(|spoke| {
+                    if let Target::Door(door) = spoke.to
+                        && places[door.switch.index()].rank < rank
+                        && let Some(other) = styles.get(mark_of(door.switch))
+                        && other.colour != style.onward
+                    {
+                        style.is_mixed = true;
+                        clashes.insert((style.onward, other.colour));
+                    }
                 }),
-            };
+            }
             blend = Some((fans[switch.index()], style.is_mixed));
             let leaving = if style.is_end { style.delivering } else { style.leaving };
             let inner = colours.paying(leaving, style.onward);
@@ -197,7 +225,15 @@ impl Fitting<'_> {
         }
         let mut chart = Chart::new(marks.into(), styles.into(), (ending, ends));
         chart.is_fenced = is_fenced;
-        Some(chart)
+        let mut odd = BTreeSet::new();
+        for pair in clashes {
+            let [a, b] = <[Colour; 2]>::from(pair).map(|it| colours.denies(it, self.tolls));
+            odd.extend(a.symmetric_difference(&b));
+            if odd.len() > MOST_MATCHES {
+                break;
+            }
+        }
+        Some((chart, odd.into_iter().collect()))
     }
 
     /// Tries every longer prefix of the region.

@@ -4,6 +4,8 @@
 //! in the class's tail, and pays just the tolls that its colour stands for. Each route is tried by
 //! itself, so that holds for any class, whichever prefixes its routes come from.
 
+use std::sync::Arc;
+
 use hopcheck_model::{End, Match, SwitchId};
 use smallvec::SmallVec;
 
@@ -12,7 +14,8 @@ use super::harm::Harm;
 use super::heads::{ChartId, Heads};
 use super::marks::{Chart, Defect, Ending, Part};
 use super::tolls::{Toll, Tolls};
-use crate::store::{ActionId, ClassId, Dest, Rule, Rules, TrunkId, View};
+use super::within::Within;
+use crate::store::{Acl, ActionId, ClassId, Dest, Rule, Rules, TrunkId, View};
 use crate::walk::{FanId, Fans, Target};
 
 /// What it takes to try things against one chart.
@@ -65,22 +68,38 @@ impl Fitting<'_> {
             .find_map(|id| routes.trunk(id).rules.get(switch))
     }
 
-    /// What each of the lists denies in the region, if that is the same. Otherwise the first's.
-    pub fn toll(&mut self, lists: &Lists, is_fenced: bool) -> Result<Toll, Toll> {
+    /// What a list denies in the region.
+    pub fn toll(&mut self, acl: &Option<Arc<Acl>>, is_fenced: bool) -> Toll {
         let (fence, heads, id) = (if is_fenced { self.fence } else { &[] }, self.heads, self.id);
-        let mut tolls = lists.iter().map(|acl| {
-            acl.as_ref().map_or(Toll::FREE, |acl| {
-                self.tolls.toll(acl, fence, self.head.prefix, |it| meets_region(heads, id, it))
-            })
-        });
-        let first = tolls.next().unwrap_or_default();
-        if tolls.all(|toll| toll == first) { Ok(first) } else { Err(first) }
+        acl.as_ref().map_or(Toll::FREE, |acl| {
+            self.tolls.toll(acl, fence, self.head.prefix, |it| meets_region(heads, id, it))
+        })
+    }
+
+    /// Adds the headers for which some list departs from the charted toll. If any does, says whether
+    /// the lists are alike all the same.
+    fn compare(
+        &mut self,
+        chart: &Chart,
+        lists: &Lists,
+        charted: Toll,
+        within: &mut Within,
+    ) -> Option<bool> {
+        if charted == Toll::UNTOLD && lists.len() == 1 {
+            return None;
+        }
+        let tolls: SmallVec<[Toll; 2]> =
+            lists.iter().map(|acl| self.toll(acl, chart.is_fenced)).collect();
+        let charted = if charted == Toll::UNTOLD { *tolls.first()? } else { charted };
+        let mut departing = tolls.iter().filter(|&&toll| toll != charted).peekable();
+        departing.peek()?;
+        departing.for_each(|&toll| within.add(&self.tolls.difference(toll, charted)));
+        Some(tolls.iter().all(|&toll| toll == tolls[0]))
     }
 
     #[inline]
     pub fn route_defect(&mut self, chart: &Chart, switch: SwitchId, fan: FanId) -> Defect {
-        let mut defect =
-            Defect { switch, part: Part::Route, harm: Harm::NONE, climbs: SmallVec::new() };
+        let mut defect = Defect::new(switch, Part::Route, Harm::NONE);
         self.add_harm(chart, fan, &mut defect);
         defect
     }
@@ -131,37 +150,58 @@ impl Fitting<'_> {
 
     /// A filter that steers counts as one more action, whatever hides it.
     pub fn filter_defect(&mut self, chart: &Chart, switch: SwitchId) -> Defect {
-        let mut defect =
-            Defect { switch, part: Part::Filters, harm: Harm::NONE, climbs: SmallVec::new() };
+        let mut defect = Defect::new(switch, Part::Filters, Harm::NONE);
         let (style, gate) = (chart.style(switch), self.gates.get(switch));
-        let mut agrees = |lists: &Lists, charted: Toll| match charted {
-            Toll::UNTOLD => lists.len() == 1 || self.toll(lists, chart.is_fenced).is_ok(),
-            _ => self.toll(lists, chart.is_fenced) == Ok(charted),
+        let config = self.view.config(switch);
+        let within = &mut defect.within;
+        let arriving = self.compare(chart, &gate.arriving, style.arriving, within);
+        let leaving = self.compare(chart, &gate.leaving, style.leaving, within);
+        // What all of a source's paths pay, its own entries being all that it has, sets none apart.
+        let is_free_to_differ = style.is_source && !style.is_end;
+        defect.harm = match (arriving, leaving) {
+            (None, None) => Harm::NONE,
+            (_, None | Some(true)) if is_free_to_differ => Harm::RETOLLED,
+            _ if is_free_to_differ && self.head_leaves_by_one_door(switch) => {
+                Harm::RETOLLED | Harm::BY_HEAD_ALONE
+            }
+            _ => Harm::MIXED,
         };
+        if style.is_end && chart.ending == Ending::Anycast {
+            let delivering = self.compare(chart, &gate.delivering, style.delivering, within);
+            defect.harm |= Harm::MIXED.when(delivering.is_some());
+        }
         let may_deliver =
             style.is_end && chart.ending != Ending::Nowhere || chart.is_on_own_path(switch);
-        let is_as_charted = agrees(&gate.arriving, style.arriving)
-            && agrees(&gate.leaving, style.leaving)
-            && (!style.is_end
-                || chart.ending != Ending::Anycast
-                || agrees(&gate.delivering, style.delivering))
-            && (gate.is_fenced || !chart.is_fenced || !may_deliver);
-        defect.harm = Harm::MIXED.when(!is_as_charted)
-            | (Harm::LOSS | Harm::MIXED).when(!self.view.config(switch).u_turns);
-        for filter in steering(self.view.config(switch), self.head) {
+        if may_deliver && chart.is_fenced && !gate.is_fenced || !config.u_turns {
+            defect.harm |= Harm::MIXED | Harm::LOSS.when(!config.u_turns);
+            defect.within = Within::Anywhere;
+        }
+        for filter in steering(config, self.head) {
             if meets_region(self.heads, self.id, &filter.matching) {
                 let fan = self.fans.of_action(self.view, switch, &filter.action, None);
+                let others = std::mem::take(&mut defect.harm);
                 self.add_harm(chart, fan, &mut defect);
                 // It may act at some doors only, and then the class has two tails.
-                defect.harm |= Harm::MIXED.when(style.is_end);
+                defect.harm |= Harm::MIXED.when(style.is_end || others.has(Harm::BY_HEAD_ALONE));
+                if defect.harm.is_some() {
+                    defect.within.add_match(&filter.matching);
+                }
+                defect.harm |= others;
             }
         }
         defect
     }
 
+    fn head_leaves_by_one_door(&mut self, switch: SwitchId) -> bool {
+        let fan = self.fans.of_route(self.view, switch, self.head_route(switch));
+        let mut links = self.fans.spokes(fan).filter(|spoke| matches!(spoke.to, Target::Door(_)));
+        links.next().is_none_or(|first| links.all(|spoke| spoke.departure == first.departure))
+    }
+
     /// Of a longer prefix in the region.
     pub fn prefix(&mut self, chart: &mut Chart, class: ClassId) -> Fit {
         let (view, (dest, rules)) = (self.view, self.view.plane.routes.dest_and_rules(class));
+        rules.iter().for_each(|rule| chart.note_longer_route(rule.switch));
         if !rules.any(|rule| !self.fits(view, chart, rule)) {
             return Fit::Plain;
         }

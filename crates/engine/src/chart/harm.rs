@@ -11,6 +11,7 @@ use hopcheck_model::SwitchId;
 use smallvec::{SmallVec, smallvec};
 
 use super::marks::{Chart, Defect};
+use super::within::Within;
 use crate::store::View;
 
 const MOST_DISTANCE_TABLES: usize = 64;
@@ -28,6 +29,15 @@ impl Harm {
     pub const ALL: Self = Self(7);
     /// It delivers, which makes losses anywhere in the network count.
     pub const DELIVERS: Self = Self(8);
+    /// A source's links all have another toll than they had. That is `MIXED` once a path enters it.
+    pub const RETOLLED: Self = Self(16);
+    /// The same goes only for those that the head's route takes.
+    pub const BY_HEAD_ALONE: Self = Self(32);
+
+    /// Whether it can make a finding of some kind.
+    pub fn is_harmful(self) -> bool {
+        self.0 & Self::ALL.0 != 0
+    }
 
     pub fn is_some(self) -> bool {
         self != Self::NONE
@@ -65,6 +75,40 @@ impl BitOrAssign for Harm {
     }
 }
 
+/// What some defects come to.
+#[derive(Clone)]
+pub(super) struct Risk {
+    /// For any header.
+    pub anywhere: Harm,
+    /// For those `within`, which holds all that the other defects matter to.
+    pub in_all: Harm,
+    pub within: Within,
+}
+
+impl Risk {
+    pub const NONE: Self = Self::of(Harm::NONE);
+
+    pub const fn of(harm: Harm) -> Self {
+        Self { anywhere: harm, in_all: harm, within: Within::NOWHERE }
+    }
+
+    fn add(&mut self, harm: Harm, within: &Within) {
+        self.in_all |= harm;
+        match within {
+            Within::Anywhere => self.anywhere |= harm,
+            _ => self.within.add(within),
+        }
+        if self.within == Within::Anywhere {
+            *self = Self::of(self.in_all);
+        }
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        self.anywhere |= other.anywhere;
+        self.add(other.in_all, &other.within);
+    }
+}
+
 /// For a few switches, the fewest links to each other one, whether they are up or not.
 #[derive(Default)]
 pub(super) struct Distances(HashMap<SwitchId, Box<[u8]>>);
@@ -72,8 +116,10 @@ pub(super) struct Distances(HashMap<SwitchId, Box<[u8]>>);
 impl Distances {
     /// Whether two distinct switches may be at most this many links apart.
     fn are_within(&mut self, view: View, centre: SwitchId, other: SwitchId, links: usize) -> bool {
-        if links <= 1 {
-            return links == 1 && view.config(centre).peers.binary_search(&other).is_ok();
+        if links <= 2 {
+            let [near, far] = [centre, other].map(|switch| &view.config(switch).peers);
+            return links >= 1 && near.binary_search(&other).is_ok()
+                || links == 2 && near.iter().any(|peer| far.binary_search(peer).is_ok());
         }
         if let Some(table) = self.0.get(&other) {
             return usize::from(table[centre.index()]) <= links;
@@ -108,15 +154,20 @@ pub(super) struct Reach<'a> {
 impl Reach<'_> {
     /// Of the defects that a path from the switch may meet.
     #[inline]
-    pub fn below(&mut self, chart: &Chart, switch: SwitchId) -> Harm {
+    pub fn below(&mut self, chart: &Chart, switch: SwitchId) -> Risk {
         if chart.inner_defects == 0 && !chart.has_defect(switch) {
-            return Harm::NONE;
+            return Risk::NONE;
         }
-        gather(chart, switch, |point, defect| self.may_reach(chart, point, defect.switch))
+        // Measuring from a few defects serves every later step too.
+        let are_few = chart.inner_defects <= MOST_DISTANCE_TABLES / 4;
+        gather(chart, switch, |point, defect| {
+            let centre = if are_few { defect.switch } else { point };
+            self.may_reach(chart, point, defect.switch, centre)
+        })
     }
 
     /// Of those that a path may meet from anywhere upstream of the switch.
-    pub fn around(&mut self, chart: &Chart, switch: SwitchId) -> Harm {
+    pub fn around(&mut self, chart: &Chart, switch: SwitchId) -> Risk {
         gather(chart, switch, |point, defect| {
             let mut others = defect.climbs.iter().chain([&defect.switch]);
             others.any(|&other| self.may_share_a_start(chart, point, other))
@@ -124,13 +175,20 @@ impl Reach<'_> {
     }
 
     /// By actions that fit, which go down a rank with each link, and then by a leaf's own paths.
-    fn may_reach(&mut self, chart: &Chart, from: SwitchId, to: SwitchId) -> bool {
+    /// `centre` is the one of the two to measure from.
+    fn may_reach(&mut self, chart: &Chart, from: SwitchId, to: SwitchId, centre: SwitchId) -> bool {
         let (high, low) = (chart.style(from), chart.style(to));
+        let other = if centre == from { to } else { from };
         from == to
             || chart.is_on_own_path(to) && (high.rank > 0 || chart.is_on_own_path(from))
             || !low.is_source
                 && high.rank > low.rank
-                && self.are_within(chart, to, from, (high.rank - low.rank).into())
+                && self.distances.are_within(
+                    self.view,
+                    centre,
+                    other,
+                    (high.rank - low.rank).into(),
+                )
     }
 
     fn may_share_a_start(&mut self, chart: &Chart, a: SwitchId, b: SwitchId) -> bool {
@@ -141,50 +199,55 @@ impl Reach<'_> {
             });
         }
         if styles.iter().any(|style| style.is_source) {
-            return self.may_reach(chart, a, b) || self.may_reach(chart, b, a);
+            return self.may_reach(chart, a, b, a) || self.may_reach(chart, b, a, a);
         }
         let links = styles.iter().map(|style| usize::from(chart.top_rank - style.rank)).sum();
-        a == b || self.are_within(chart, a, b, links)
-    }
-
-    /// Measures from the defect if there are few, since it will be asked about for many switches.
-    fn are_within(&mut self, chart: &Chart, a: SwitchId, b: SwitchId, links: usize) -> bool {
-        let is_inner_defect = |switch| chart.has_defect(switch) && !chart.style(switch).is_source;
-        let are_few = chart.inner_defects <= MOST_DISTANCE_TABLES / 4;
-        let swaps = if are_few { is_inner_defect(b) } else { chart.has_defect(a) };
-        let (centre, other) = if swaps { (b, a) } else { (a, b) };
-        self.distances.are_within(self.view, centre, other, links)
+        a == b || self.distances.are_within(self.view, a, b, links)
     }
 }
 
-/// The harm of the defects that bear on the switch, or on either end of a climb of one that does.
+/// Of the defects that bear on the switch, or on either end of a climb of one that does.
 fn gather(
     chart: &Chart,
     start: SwitchId,
     mut bears: impl FnMut(SwitchId, &Defect) -> bool,
-) -> Harm {
+) -> Risk {
     let mut points: SmallVec<[SwitchId; 8]> = smallvec![start];
-    let (mut harm, mut next) = (Harm::NONE, 0);
-    while let Some(&point) = points.get(next).filter(|_| !harm.has(Harm::ALL)) {
+    let (mut risk, mut next, mut has_climbs) = (Risk::NONE, 0, false);
+    let mut retolled = Within::NOWHERE;
+    while let Some(&point) = points.get(next).filter(|_| !risk.anywhere.has(Harm::ALL)) {
         next += 1;
-        for defect in &chart.defects {
-            if harm.has(defect.harm) && defect.climbs.is_empty() || !bears(point, defect) {
+        for defect @ &Defect { switch, mut harm, .. } in &chart.defects {
+            if harm.has(Harm::RETOLLED) {
+                let has_others = harm.has(Harm::BY_HEAD_ALONE) && chart.has_longer_route(switch);
+                harm |= Harm::MIXED.when(has_others || chart.is_on_own_path(switch));
+            } else if risk.anywhere.has(harm) && defect.climbs.is_empty() {
                 continue;
             }
-            harm |= defect.harm;
+            if !bears(point, defect) {
+                continue;
+            }
+            if harm.has(Harm::RETOLLED) {
+                retolled.add(&defect.within);
+            }
             for &climbed in &defect.climbs {
+                has_climbs = true;
                 // A leaf may have another colour there than the chart.
                 harm |= Harm::MIXED.when(chart.is_on_own_path(climbed));
-                for end in [climbed, defect.switch] {
+                for end in [climbed, switch] {
                     if !points.contains(&end) {
                         points.push(end);
                     }
                 }
             }
+            risk.add(harm, &defect.within);
             if points.len() > MOST_DISTANCE_TABLES / 4 {
-                return Harm::ALL;
+                return Risk::of(Harm::ALL);
             }
         }
     }
-    harm
+    if has_climbs && !retolled.is_nowhere() {
+        risk.add(Harm::MIXED, &retolled);
+    }
+    risk
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::store::{ClassId, Dest, Plane, Rules, Trunk, TrunkId};
+use hopcheck_model::SwitchId;
+
+use crate::store::{ClassId, Dest, Plane, Rules, Trunk, TrunkId, ones};
 
 pub(super) type ChartId = usize;
 
@@ -43,6 +45,8 @@ pub(super) struct Heads {
     order: BTreeMap<Dest, ChartId>,
     heads: Vec<Head>,
     free: Vec<ChartId>,
+    /// For each 64 heads, by switch, those that have no route of their own there.
+    heirs: Vec<Box<[u64]>>,
 }
 
 impl Heads {
@@ -76,6 +80,20 @@ impl Heads {
             .map(|(_, &id)| id)
     }
 
+    /// Those of them that have no route of their own at a switch, in no order.
+    pub fn heirs(&self, dest: Dest, switch: SwitchId) -> impl Iterator<Item = ChartId> {
+        let words = self.inside(dest).next().map_or(&[][..], |_| &self.heirs);
+        let ids = words.iter().enumerate().flat_map(move |(word, heirs)| {
+            ones(heirs[switch.index()]).map(move |bit| word * 64 + bit as usize)
+        });
+        ids.filter(move |&id| dest.contains(self.dest(id)) && dest != self.dest(id))
+    }
+
+    pub fn note_route(&mut self, id: ChartId, switch: SwitchId, is_own: bool) {
+        let heirs = &mut self.heirs[id / 64][switch.index()];
+        *heirs = *heirs & !(1 << (id % 64)) | u64::from(!is_own) << (id % 64);
+    }
+
     /// `None` if the head is no longer a trunk.
     pub fn trunk(&mut self, plane: &Plane, id: ChartId) -> Option<TrunkId> {
         let Head { dest, trunk, .. } = &mut self.heads[id];
@@ -88,7 +106,7 @@ impl Heads {
     }
 
     /// Returns its id, and that of the head around it.
-    pub fn insert(&mut self, dest: Dest) -> (ChartId, Option<ChartId>) {
+    pub fn insert(&mut self, plane: &Plane, dest: Dest) -> (ChartId, Option<ChartId>) {
         let around = (!dest.is_root()).then(|| self.over(dest));
         let (id, head) = (self.free.pop(), Head { dest, around, trunk: None });
         let id = id.unwrap_or(self.heads.len());
@@ -98,6 +116,12 @@ impl Heads {
         }
         self.hand_over(dest, around, id);
         self.order.insert(dest, id);
+        if id / 64 == self.heirs.len() {
+            self.heirs.push(vec![0; plane.network().switch_slots()].into());
+        }
+        self.heirs[id / 64].iter_mut().for_each(|heirs| *heirs |= 1 << (id % 64));
+        let (_, rules) = plane.routes.dest_and_rules(plane.routes.class_over(dest).0);
+        rules.iter().for_each(|rule| self.note_route(id, rule.switch, true));
         (id, around)
     }
 
@@ -108,6 +132,7 @@ impl Heads {
         self.order.remove(&dest);
         self.hand_over(dest, Some(id), around);
         self.free.push(id);
+        self.heirs[id / 64].iter_mut().for_each(|heirs| *heirs &= !(1 << (id % 64)));
         around
     }
 

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::harm::Harm;
 use super::tolls::Toll;
+use super::within::Within;
 use crate::store::{Dest, Plane};
 use crate::walk::Class;
 
@@ -73,12 +74,22 @@ pub(super) struct Defect {
     pub harm: Harm,
     /// The switches that it leads to against the ranks.
     pub climbs: SmallVec<[SwitchId; 2]>,
+    /// Other headers find the switch as charted.
+    pub within: Within,
+}
+
+impl Defect {
+    pub fn new(switch: SwitchId, part: Part, harm: Harm) -> Self {
+        let within = if part == Part::Filters { Within::NOWHERE } else { Within::Anywhere };
+        Self { switch, part, harm, climbs: SmallVec::new(), within }
+    }
 }
 
 /// A switch's mark is the place of its style, and these flags.
 const HAS_DEFECT: u16 = 1 << 15;
 const ON_OWN_PATH: u16 = 1 << 14;
-pub(super) const MOST_STYLES: usize = 1 << 14;
+const HAS_LONGER_ROUTE: u16 = 1 << 13;
+pub(super) const MOST_STYLES: usize = 1 << 13;
 
 pub(super) struct Chart {
     /// By switch.
@@ -132,6 +143,15 @@ impl Chart {
     /// Whether some leaf's own paths pass the switch, or once did.
     pub fn is_on_own_path(&self, switch: SwitchId) -> bool {
         self.marks[switch.index()] & ON_OWN_PATH != 0
+    }
+
+    /// Whether a longer prefix in the region has a route at the switch, or once had.
+    pub fn has_longer_route(&self, switch: SwitchId) -> bool {
+        self.marks[switch.index()] & HAS_LONGER_ROUTE != 0
+    }
+
+    pub fn note_longer_route(&mut self, switch: SwitchId) {
+        self.marks[switch.index()] |= HAS_LONGER_ROUTE;
     }
 
     pub fn put_on_own_path(&mut self, switch: SwitchId) {

@@ -29,6 +29,7 @@ mod marks;
 mod tolls;
 mod touch;
 mod upkeep;
+mod within;
 
 use hopcheck_model::Match;
 
@@ -37,9 +38,10 @@ use crate::store::{Dest, Plane, Side};
 use crate::walk::Fans;
 use crate::{Hits, Settings};
 use fit::Fitting;
-use harm::Harm;
+use harm::{Harm, Risk};
 use heads::{ChartId, Heads};
 use marks::Chart;
+use within::Within;
 
 /// A prefix in which the open step may make findings of these kinds new. Charts inside it speak for
 /// themselves.
@@ -47,6 +49,8 @@ use marks::Chart;
 pub(crate) struct Suspect {
     pub dest: Dest,
     pub kinds: [bool; 3],
+    /// Only among the headers that meet this.
+    pub named: Option<Match>,
     /// No longer prefix lies in it, other than in those charts.
     pub is_bare: bool,
 }
@@ -74,7 +78,7 @@ pub(crate) struct Charts {
     fence: Vec<Match>,
     touches: Vec<touch::Touch>,
     /// In address order, the charts that the open step touched and that don't clear it whole.
-    open: Vec<(Dest, ChartId, Harm)>,
+    open: Vec<(Dest, ChartId, Risk)>,
     /// Misfits that the open step mended. They count until it is closed.
     mended: Vec<(ChartId, Dest)>,
     /// The charts that are worth drawing again.
@@ -107,13 +111,13 @@ impl Charts {
         self.gates = gates::Gates::new(plane.view(Side::After), sketcher);
         for trunk in plane.routes.trunks().map(|id| plane.routes.trunk(id)) {
             if trunk.dest.is_root() || heads::is_widely_routed(plane, &trunk.rules) {
-                self.add_head(trunk.dest);
+                self.add_head(plane, trunk.dest);
             }
         }
     }
 
-    fn add_head(&mut self, dest: Dest) {
-        let (id, around) = self.heads.insert(dest);
+    fn add_head(&mut self, plane: &Plane, dest: Dest) {
+        let (id, around) = self.heads.insert(plane, dest);
         if id >= self.sheets.len() {
             self.sheets.resize_with(id + 1, Sheet::default);
         }
@@ -165,7 +169,7 @@ impl Charts {
         self.sheets[id] = Sheet { chart: chart.flatten(), is_bare, misses: 0, drawings };
         for dest in new_heads {
             hits.chart_for_a_crowd += 1;
-            self.add_head(dest);
+            self.add_head(plane, dest);
             self.due.push(dest);
         }
     }
@@ -204,14 +208,26 @@ impl Charts {
         let inside = self.open[self.open.partition_point(|open| open.0 <= area)..].iter();
         let inside = inside.take_while(|open| area.contains(open.0));
         let (mut misfits, mut regions) = (Vec::new(), Vec::new());
-        for &(head, id, harm) in around.map(|place| &self.open[place]).into_iter().chain(inside) {
-            let (dest, chart) = (head.max(area), self.sheets[id].chart.as_ref());
-            let few = chart.and_then(|chart| chart.few_misfits(plane, dest));
-            let harm = if few.is_some() { harm } else { Harm::ALL };
-            let is_bare = self.sheets[id].is_bare;
-            let whole = |dest| Suspect { dest, kinds: [true; 3], is_bare: false };
-            misfits.extend(few.into_iter().flatten().map(whole));
-            regions.extend(harm.is_some().then(|| Suspect { dest, kinds: harm.kinds(), is_bare }));
+        for (head, id, risk) in around.map(|place| &self.open[place]).into_iter().chain(inside) {
+            let (dest, Sheet { chart, is_bare, .. }) = (area.max(*head), &self.sheets[*id]);
+            let suspect =
+                |harm: Harm| Suspect { dest, kinds: harm.kinds(), named: None, is_bare: *is_bare };
+            let Some(few) = chart.as_ref().and_then(|chart| chart.few_misfits(plane, dest)) else {
+                regions.push(suspect(Harm::ALL));
+                continue;
+            };
+            misfits.extend(few.into_iter().map(|dest| Suspect { dest, ..suspect(Harm::ALL) }));
+            regions.extend(risk.anywhere.is_harmful().then(|| suspect(risk.anywhere)));
+            if let Within::Matches(matches) = &risk.within
+                && risk.in_all.kinds() != risk.anywhere.kinds()
+            {
+                for &matching in matches.iter().filter(|it| gates::names(dest, it)) {
+                    let prefix = matching.dst.map_or(dest.prefix, |dst| dst.enclosing());
+                    let dest = Some(Dest { prefix, ..dest }).filter(|&it| dest.contains(it));
+                    let whole = Suspect { named: Some(matching), ..suspect(risk.in_all) };
+                    regions.push(dest.map_or(whole, |dest| Suspect { dest, ..whole }));
+                }
+            }
         }
         let (mut suspects, whole): (Vec<_>, Vec<_>) =
             regions.into_iter().partition(|it: &Suspect| it.kinds != [true; 3]);

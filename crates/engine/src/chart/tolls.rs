@@ -3,11 +3,14 @@
 //! Tolls go by what the filters say, not by which list or filter says it, so one that a chart holds
 //! keeps its meaning when lists are replaced.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use hopcheck_model::{Action, Filter, Match, Prefix};
 use smallvec::SmallVec;
 
 use super::gates::count_through;
+use super::within::{MOST_MATCHES, Within};
 use crate::Settings;
 use crate::sketch::covers;
 use crate::store::Acl;
@@ -20,6 +23,11 @@ impl Toll {
     /// Any toll, as long as all of the switch's links have the same. It equals no other switch's.
     pub const UNTOLD: Self = Self(u32::MAX);
 }
+
+type IndexSet<T> = indexmap::IndexSet<T, foldhash::fast::RandomState>;
+
+/// The id of a match, together with whether it is denied.
+pub(super) type Term = u32;
 
 /// The filters of a list that bear on what it denies.
 struct List {
@@ -36,12 +44,12 @@ struct List {
 pub(super) struct Tolls {
     /// By serial, and whether denies inside the fence are left out.
     lists: HashMap<(u64, bool), List>,
-    /// By a match, and whether it is denied.
-    terms: HashMap<(Match, bool), u32>,
-    /// By a shorter opening and the next term.
-    openings: HashMap<(u32, u32), u32>,
-    /// By an opening, and for each other term how many of the opening's come before it.
-    tolls: HashMap<Box<[u32]>, Toll>,
+    /// A match, and whether it is denied.
+    terms: IndexSet<(Match, bool)>,
+    /// A shorter opening and the next term. Opening 0 is the empty one.
+    openings: IndexSet<(u32, u32)>,
+    /// An opening, and for each other term how many of the opening's come before it.
+    tolls: IndexSet<Box<[u32]>>,
     size_when_loaded: usize,
 }
 
@@ -72,13 +80,11 @@ impl Tolls {
         let kept = acl.filters.iter().take(count).filter(|filter| !is_moot(filter));
         let acl = Acl::new(acl.serial, kept.cloned().collect());
         let terms = acl.filters.iter().map(|filter| {
-            let next = self.terms.len() as u32;
-            *self.terms.entry((filter.matching, filter.action == Action::Deny)).or_insert(next)
+            self.terms.insert_full((filter.matching, filter.action == Action::Deny)).0 as Term
         });
         let terms: Box<[u32]> = terms.collect();
         let longer = acl.wide_ranks().iter().scan(0, |opening, &rank| {
-            let next = self.openings.len() as u32 + 1;
-            *opening = *self.openings.entry((*opening, terms[rank as usize])).or_insert(next);
+            *opening = self.openings.insert_full((*opening, terms[rank as usize])).0 as u32 + 1;
             Some(*opening)
         });
         let openings = [0].into_iter().chain(longer).collect();
@@ -112,10 +118,75 @@ impl Tolls {
         let mut key: SmallVec<[u32; 16]> = SmallVec::new();
         key.push(openings[wide_through(last)]);
         key.extend(ranks.iter().flat_map(|&it| [wide_through(it) as u32, terms[it as usize]]));
-        self.tolls.get(&key[..]).copied().unwrap_or_else(|| {
-            let toll = Toll(self.tolls.len() as u32 + 1);
-            self.tolls.insert(key[..].into(), toll);
-            toll
-        })
+        self.intern(&key)
+    }
+
+    fn intern(&mut self, key: &[u32]) -> Toll {
+        let known = self.tolls.get_index_of(key);
+        Toll(known.unwrap_or_else(|| self.tolls.insert_full(key.into()).0) as u32 + 1)
+    }
+
+    /// In the order in which they act.
+    fn terms_of(&self, toll: Toll) -> Vec<Term> {
+        let Some(key) = self.tolls.get_index((toll.0 as usize).wrapping_sub(1)) else {
+            return Vec::new();
+        };
+        let step = |opening: u32| self.openings.get_index((opening as usize).wrapping_sub(1));
+        let steps = std::iter::successors(step(key[0]), |&&(shorter, _)| step(shorter));
+        let mut terms: Vec<Term> = steps.map(|&(_, term)| term).collect();
+        terms.reverse();
+        key[1..].chunks(2).rev().for_each(|pair| terms.insert(pair[0] as usize, pair[1]));
+        terms
+    }
+
+    fn denies(&self, term: Term) -> bool {
+        self.terms[term as usize].1
+    }
+
+    /// The toll's denies.
+    pub fn denies_of(&self, toll: Toll) -> impl Iterator<Item = Term> {
+        self.terms_of(toll).into_iter().filter(|&term| self.denies(term))
+    }
+
+    /// Takes terms out, and with them the permits that then come last.
+    fn strike(&self, terms: &mut Vec<Term>, is_struck: impl Fn(Term) -> bool) {
+        terms.retain(|&term| !is_struck(term));
+        while terms.pop_if(|term| !self.denies(*term)).is_some() {}
+    }
+
+    /// The toll of a list that lacked these terms.
+    pub fn without(&mut self, toll: Toll, struck: &[Term]) -> Toll {
+        if struck.is_empty() || toll == Toll::FREE {
+            return toll;
+        }
+        let mut terms = self.terms_of(toll);
+        self.strike(&mut terms, |term| struck.contains(&term));
+        let (mut key, mut wide) = (vec![0], 0);
+        for &term in &terms {
+            if self.terms[term as usize].0.dst.is_none_or(|dst| dst.mask == 0) {
+                key[0] = self.openings.insert_full((key[0], term)).0 as u32 + 1;
+                wide += 1;
+            } else {
+                key.extend([wide, term]);
+            }
+        }
+        if terms.is_empty() { Toll::FREE } else { self.intern(&key) }
+    }
+
+    /// Matches outside which two tolls deny the same, if a few will do.
+    pub fn difference(&self, a: Toll, b: Toll) -> Within {
+        let (mut a, mut b, mut odd) = (self.terms_of(a), self.terms_of(b), Vec::new());
+        // A permit that is only there for the sake of an odd deny goes with it.
+        for denies in [true, false] {
+            let sorted = [&a, &b].map(|terms| terms.iter().copied().collect::<BTreeSet<Term>>());
+            let differing = sorted[0].symmetric_difference(&sorted[1]).copied();
+            odd.extend(differing.filter(|&term| self.denies(term) == denies));
+            if odd.len() > MOST_MATCHES {
+                return Within::Anywhere;
+            }
+            [&mut a, &mut b].into_iter().for_each(|it| self.strike(it, |term| odd.contains(&term)));
+        }
+        let matches = odd.iter().map(|&term| self.terms[term as usize].0);
+        if a == b { Within::Matches(matches.collect()) } else { Within::Anywhere }
     }
 }

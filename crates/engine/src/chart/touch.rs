@@ -39,23 +39,21 @@ impl Charts {
             first = places.end;
             let chart = self.heads.over(dest);
             let is_head = self.heads.dest(chart) == dest;
-            for (place, &RouteEdit { switch, .. }) in places.zip(edits) {
+            for (place, &RouteEdit { switch, after, .. }) in places.zip(edits) {
+                if is_head {
+                    self.heads.note_route(chart, switch, after.is_some());
+                }
                 if plane.network().has_switch(switch) {
                     let what = if is_head { What::Route } else { What::Edit(place) };
                     self.touches.push(Touch { chart, switch, what });
-                    self.touch_heirs(plane, dest, switch);
+                    // One whose own route the step has written is touched for that.
+                    let heirs = self.heads.heirs(dest, switch);
+                    self.touches.extend(heirs.map(|chart| Touch {
+                        chart,
+                        switch,
+                        what: What::Route,
+                    }));
                 }
-            }
-        }
-    }
-
-    /// Touches the heads inside a prefix that have no route of their own at the switch.
-    fn touch_heirs(&mut self, plane: &Plane, dest: Dest, switch: SwitchId) {
-        let inside: Vec<ChartId> = self.heads.inside(dest).collect();
-        for chart in inside {
-            let trunk = self.heads.trunk(plane, chart).map(|id| plane.routes.trunk(id));
-            if trunk.is_none_or(|trunk| trunk.rules.get(switch).is_none()) {
-                self.touches.push(Touch { chart, switch, what: What::Route });
             }
         }
     }
@@ -68,7 +66,7 @@ impl Charts {
             }
             let (_, rules) = plane.routes.dest_and_rules(plane.routes.class_over(edit.dest).0);
             if is_widely_routed(plane, rules) && self.heads.find(edit.dest).is_none() {
-                self.add_head(edit.dest);
+                self.add_head(plane, edit.dest);
             } else if let Some(id) = rules.is_empty().then(|| self.heads.find(edit.dest)).flatten()
             {
                 self.remove_head(id);
@@ -99,15 +97,22 @@ impl Charts {
         let departures = differ(&configs.before.departures, &configs.after.departures);
         let all_alike = |a: &Lists, b: &Lists| a.iter().all(|a| b.iter().all(|b| deny_alike(a, b)));
         let denies_otherwise = departures || arrivals && !all_alike(&old.arriving, &new.arriving);
-        for &area in areas {
+        let edits = plane.delta.filters_of(switch);
+        let what = match denies_otherwise
+            || edits.iter().any(|edit| steers(&edit.filter))
+            || plane.delta.rewired.binary_search(&switch).is_ok()
+        {
+            true => What::Filters { denies_otherwise },
+            false => What::Steps,
+        };
+        for &area in areas.iter().filter(|_| what != What::Steps || !sketcher.step.is_empty()) {
             let charts = [self.heads.over(area)].into_iter().chain(self.heads.inside(area));
-            let what = What::Filters { denies_otherwise };
             self.touches.extend(charts.map(|chart| Touch { chart, switch, what }));
         }
 
         // A leaf's own paths go by the chart's tolls. Only these two things can spoil them otherwise.
         let splits_tails = departures && old.delivering.len().max(new.delivering.len()) > 1;
-        let filters = plane.delta.filters_of(switch).iter().map(|edit| &edit.filter);
+        let filters = edits.iter().map(|edit| &edit.filter);
         let matches = filters.filter(|it| splits_tails || steers(it)).map(|it| &it.matching);
         for area in matches.flat_map(|matching| Area::of(plane, matching)) {
             self.touch_classes(plane, switch, area.dest, |charts, chart, _| {

@@ -4,11 +4,12 @@
 //! Its states then have the outcomes that they had, or are entries without a fault. Otherwise a new
 //! finding is had from somewhere upstream of it, and needs a defect of its kind below that.
 
+use hopcheck_model::SwitchId;
 use smallvec::SmallVec;
 
 use super::Charts;
 use super::fit::{Fit, Fitting};
-use super::harm::{Harm, Reach};
+use super::harm::{Harm, Reach, Risk};
 use super::heads::ChartId;
 use super::marks::{Chart, Ending};
 use super::tolls::Toll;
@@ -37,7 +38,8 @@ impl Charts {
                 && (sketcher.fence() != self.fence || self.tolls.is_overgrown(&plane.settings))
         {
             self.start_afresh(plane, sketcher);
-            self.open = self.heads.all().map(|id| (self.heads.dest(id), id, Harm::ALL)).collect();
+            self.open =
+                self.heads.all().map(|id| (self.heads.dest(id), id, Risk::of(Harm::ALL))).collect();
             return;
         }
         self.follow_heads(plane);
@@ -67,24 +69,26 @@ impl Charts {
             || delta.routes.first().is_some_and(|edit| edit.dest.is_root());
         for touches in touches.chunk_by(|a, b| a.chart == b.chart) {
             let id = touches[0].chart;
-            let (harm, is_steady) = self.follow(plane, fans, id, touches, hits);
-            sketcher.stirred += u64::from(!is_steady && !harm.has(Harm::ALL));
+            let (risk, is_stirred) = self.follow(plane, fans, id, touches, hits);
+            sketcher.stirred += u64::from(is_stirred);
             let (head, sheet) = (self.heads.dest(id), &mut self.sheets[id]);
-            if harm.is_some() || sheet.chart.as_ref().is_some_and(|it| !it.misfits.is_empty()) {
-                self.open.push((head, id, harm));
-            }
-            if (harm.is_some() || sheet.chart.as_ref().is_some_and(Chart::has_many_misfits))
+            let chart = sheet.chart.as_ref();
+            let is_open =
+                risk.in_all.is_harmful() || chart.is_some_and(|it| !it.misfits.is_empty());
+            if (risk.anywhere.is_harmful() || chart.is_some_and(Chart::has_many_misfits))
                 && sheet.miss(&plane.settings, is_broad)
             {
                 self.due.push(head);
             }
+            self.open.extend(is_open.then_some((head, id, risk)));
         }
         self.open.sort_unstable_by_key(|open| open.0);
         touches.clear();
         self.touches = touches;
     }
 
-    /// Returns the harm that bears on the step in one chart, and whether all its switches are steady.
+    /// Returns what bears on the step in one chart, and whether an outcome may change with no sketch
+    /// to see it.
     fn follow(
         &mut self,
         plane: &Plane,
@@ -92,44 +96,56 @@ impl Charts {
         id: ChartId,
         touches: &[Touch],
         hits: &mut Hits,
-    ) -> (Harm, bool) {
+    ) -> (Risk, bool) {
         let mut mended = std::mem::take(&mut self.mended);
         let (mut fitting, sheet, distances) = self.fitting(plane, fans, id);
         sheet.is_bare &= !touches.iter().any(|touch| matches!(touch.what, What::Edit(_)));
-        let mut seen = (Harm::ALL, false);
+        let (mut risk, mut is_stirred) = (Risk::of(Harm::ALL), false);
         if let Some(chart) = sheet.chart.as_mut().filter(|_| fitting.trunk.is_some()) {
             let mut reach = Reach { view: fitting.view, distances };
-            let was_sound: SmallVec<[bool; 16]> =
-                touches.iter().map(|touch| !reach.below(chart, touch.switch).is_some()).collect();
+            let mut belows: SmallVec<[(SwitchId, Risk); 2]> = SmallVec::new();
+            for &Touch { switch, .. } in touches {
+                if belows.last().is_none_or(|last| last.0 != switch) {
+                    belows.push((switch, reach.below(chart, switch)));
+                }
+            }
             let had_stray_delivery = chart.has_stray_delivery;
             let mut keeps_tails = true;
             for touch in touches {
                 keeps_tails &= fitting.follow(chart, touch, &mut mended, hits);
             }
-            // Once anything delivers a class, it matters which null route each path ends in.
+            // Once anything delivers a class, it matters where each path ends, and whether it is denied.
             let is_wanted =
                 chart.ending == Ending::Nowhere && (had_stray_delivery || chart.has_stray_delivery);
-            seen = (Harm::LOSS.when(is_wanted), true);
-            let mut last = None;
-            for (&Touch { switch, .. }, was_sound) in touches.iter().zip(was_sound) {
-                if last.replace(switch) != Some(switch)
-                    && !(was_sound && keeps_tails && !reach.below(chart, switch).is_some())
-                {
-                    seen = (seen.0 | reach.around(chart, switch), false);
+            risk = Risk::of((Harm::LOSS | Harm::MIXED).when(is_wanted));
+            for (switch, mut below) in belows {
+                below.join(&reach.below(chart, switch));
+                if below.in_all.is_some() || !keeps_tails {
+                    let mut around = reach.around(chart, switch);
+                    if keeps_tails && !below.anywhere.is_some() {
+                        // It is steady for all other headers.
+                        around = Risk { anywhere: Harm::NONE, in_all: around.in_all, ..below };
+                        is_stirred |= !around.in_all.is_harmful();
+                    } else {
+                        is_stirred |= !around.anywhere.is_harmful();
+                    }
+                    risk.join(&around);
                 }
             }
-            match seen {
-                (Harm::NONE, true) => hits.charted_steady += 1,
-                (Harm::NONE, false) => hits.charted_harmless += 1,
-                (harm, _) => hits.charted_kinds += u64::from(!harm.has(Harm::ALL)),
-            }
+            hits.charted_steady += u64::from(!risk.in_all.is_some() && !is_stirred);
+            hits.charted_harmless += u64::from(!risk.in_all.is_harmful() && is_stirred);
+            hits.charted_retolled +=
+                u64::from(risk.in_all.has(Harm::RETOLLED) && !risk.in_all.has(Harm::MIXED));
+            hits.charted_within_matches += u64::from(risk.anywhere.kinds() != risk.in_all.kinds());
+            hits.charted_kinds +=
+                u64::from(risk.anywhere.is_harmful() && !risk.anywhere.has(Harm::ALL));
         }
         if sheet.chart.as_ref().is_some_and(|it| it.is_overrun() || fitting.trunk.is_none()) {
             sheet.abandon();
-            seen.0 = Harm::ALL;
+            risk = Risk::of(Harm::ALL);
         }
         self.mended = mended;
-        seen
+        (risk, is_stirred)
     }
 }
 
@@ -147,10 +163,16 @@ impl Fitting<'_> {
         let (plane, switch) = (self.view.plane, touch.switch);
         let (style, is_own) = (*chart.style(switch), chart.is_on_own_path(switch));
         match touch.what {
-            What::Steps => true,
-            What::Route => {
-                self.follow_route(chart, touch, mended, hits);
-                !style.is_end
+            What::Steps | What::Route => {
+                if touch.what == What::Route {
+                    self.follow_route(chart, touch, mended, hits);
+                }
+                if chart.has_defect(switch) && !self.gates.is_plain(switch) {
+                    // Which of its `out` filters count may depend on the route's live ports.
+                    let defect = self.filter_defect(chart, switch);
+                    chart.note(defect);
+                }
+                touch.what == What::Steps || !style.is_end
             }
             What::Filters { denies_otherwise } => {
                 self.follow_route(chart, touch, mended, hits);
@@ -164,6 +186,7 @@ impl Fitting<'_> {
             }
             What::Edit(place) => {
                 let edit = plane.delta.routes[place as usize];
+                chart.note_longer_route(switch);
                 let mut fits = |side: Side, route: Option<_>| {
                     route.is_none_or(|action| {
                         self.fits(plane.view(side), chart, Rule { switch, action })

@@ -97,7 +97,9 @@ impl<'a> Judge<'a> {
         self.walker.hits.kin_by_open_routes += u64::from(!plain.is_empty());
         self.walker.hits.kin_trunk += u64::from(!kin.trunks.is_empty());
         self.walker.sketcher.pace.allow(1)?;
-        self.confirm(head, changes, variant.unwanted, &suspicion)?;
+        if suspicion.iter().any(Option::is_some) && self.has_headers(head) {
+            self.confirm(head, changes, variant.unwanted, &suspicion)?;
+        }
         let trunks = kin.trunks.iter().map(|&id| ClassId::Trunk(id));
         self.suspects_among(
             head,

@@ -5,6 +5,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use super::{Area, Judge};
 use crate::chart::Suspect;
 use crate::hurry::Pace;
+use crate::sets::Set;
 use crate::store::ClassId;
 use crate::walk::Class;
 
@@ -23,8 +24,13 @@ impl<'a> Judge<'a> {
                 continue;
             }
             let first = Area { dest: suspect.dest, ..*area }.first_class(self.plane);
-            let is_foreseen = suspect.kinds != [true; 3];
+            let Some(first) = suspect.named.map_or(Some(first.clone()), |it| first.meeting(&it))
+            else {
+                continue;
+            };
+            let is_foreseen = suspect.kinds != [true; 3] || suspect.named.is_some();
             self.search.kinds = suspect.kinds;
+            self.covered.clear();
             let _ = self.suspect(&first, suspect, is_foreseen && probes.next().is_some());
             self.search.kinds = [true; 3];
             if self.search.is_over() || self.walker.sketcher.pace == Pace::Left {
@@ -34,12 +40,23 @@ impl<'a> Judge<'a> {
         Continue(())
     }
 
+    /// Whether any of the class's own addresses are the shard's. Those of a /0 often aren't.
+    pub(super) fn has_headers(&mut self, class: &Class) -> bool {
+        self.walker.tidy(&self.plane.settings);
+        self.walker.bdd.allow(self.plane.settings.work_limit);
+        Class { focus: None, ..class.clone() }.pick(&mut self.walker.bdd, Set::ALL).is_some()
+    }
+
     fn suspect(&mut self, first: &Class<'a>, suspect: Suspect, probes: bool) -> ControlFlow<()> {
         let (plane, dest) = (self.plane, suspect.dest);
-        if dest.is_host() || suspect.is_bare || matches!(first.id, ClassId::Leaf(_)) {
+        if dest.is_host() || matches!(first.id, ClassId::Leaf(_)) {
             return self.single(first);
         }
-        if probes || !plane.delta.refiltered.is_empty() {
+        let is_here = self.has_headers(first);
+        if suspect.is_bare {
+            return if is_here { self.single(first) } else { Continue(()) };
+        }
+        if is_here && (probes || !plane.delta.refiltered.is_empty()) {
             self.probe_glaring(first)?;
         }
         let cells = probes.then(|| plane.routes.leaves().between(dest.first(), dest.last()));

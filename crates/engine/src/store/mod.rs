@@ -32,7 +32,7 @@ pub(crate) use plane::{FilterEdit, GroupEdit, Plane, RouteEdit, Side, Sided, Vie
 pub(crate) use rewrites::{Rewrites, Tie};
 pub(crate) use routes::{ClassId, Routes, Trunk, TrunkId};
 pub(crate) use rows::RowId;
-pub(crate) use rules::{Rule, Rules};
+pub(crate) use rules::{Rule, Rules, ones};
 pub(crate) use slab::{Slab, make_room};
 pub(crate) use stacks::{Stack, StackId, Stacks};
 pub(crate) use write::Closed;
