@@ -47,12 +47,15 @@ impl Run {
     fn all_turns(&mut self, case: &Case) -> Result<(), String> {
         let mut oracle = case.oracle();
         let plain = Settings { shortcuts: false, ..Settings::default() };
+        // In a larger network a host's few routes make a leaf, and a rack's prefix a trunk.
+        let (tiny, is_large) = (Settings::tiny(), case.network.switch_slots() > 10);
+        let small = if is_large { Settings { most_leaf_rules: 6, ..tiny } } else { tiny };
         self.place.set_up = "loading";
         let mut set_ups = [
             Shards::new("no shortcuts", case, plain, &[]),
             Shards::new("default settings", case, Settings::default(), &[]),
-            Shards::new("tiny settings", case, Settings::tiny(), &[]),
-            Shards::new("tiny settings, in shards", case, Settings::tiny(), &case.cuts),
+            Shards::new("tiny settings", case, small, &[]),
+            Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
         ];
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             self.place.turn = number;

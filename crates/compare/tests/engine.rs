@@ -18,6 +18,15 @@ fn random_networks_get_the_same_answers_and_reach_every_shortcut() {
 }
 
 #[test]
+fn fabrics_that_nearly_work_get_the_same_answers() {
+    let tiers = Features { tiers: true, ..Features::default() };
+    let tally = compare_seeds(0..100, tiers).unwrap_or_else(|failure| panic!("{failure}"));
+    for name in ["engine: charted_steady", "engine: charted_own_paths", "new: inconsistent"] {
+        assert!(tally.get(name) > 50, "{name}\n{tally}");
+    }
+}
+
+#[test]
 fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
     let rewrites = Features { only_rewrites: true, ..Features::default() };
     for (seed, features, what) in [

@@ -9,6 +9,7 @@ mod intents;
 mod kept;
 mod rewrites;
 mod routed;
+mod tiers;
 mod topology;
 
 use crate::{Case, Turn, Way};
@@ -33,6 +34,9 @@ pub struct Features {
     /// Leave the topology as it starts
     #[arg(long)]
     pub no_edits: bool,
+    /// Start from a larger fabric that works, and break it in one place at a time
+    #[arg(long)]
+    pub tiers: bool,
 }
 
 /// A destination, and the switch that it belongs behind.
@@ -51,6 +55,7 @@ struct Draw {
     rewriting: bool,
     /// Whether it has what `kept` adds.
     is_well_kept: bool,
+    has_tiers: bool,
     network: Network,
     destinations: Vec<Destination>,
     /// Matches that recur, as they do when one ACL is rolled out.
@@ -68,6 +73,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         filtering: [0.0, 0.1, 0.2, 0.5][rng.random_range(0..4)],
         rewriting: (rng.random_ratio(1, 4) || features.only_rewrites) && !features.no_rewrites,
         is_well_kept: seed % 3 == 2,
+        has_tiers: features.tiers,
         rng,
         network: Network::default(),
         destinations: Vec::new(),
@@ -75,12 +81,20 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         tables: BTreeMap::new(),
         repairs: Vec::new(),
     };
-    let (intending, editing) = (intending && !features.no_intents, editing && !features.no_edits);
-    draw.topology();
-    draw.destinations();
-    draw.base();
-    if draw.is_well_kept {
-        draw.keep_well();
+    let (intending, editing) = (
+        intending && !features.no_intents && !features.tiers,
+        editing && !features.no_edits && !features.tiers,
+    );
+    if features.tiers {
+        (draw.chaos, draw.rewriting, draw.is_well_kept) = (0.0, false, true);
+        draw.tiers();
+    } else {
+        draw.topology();
+        draw.destinations();
+        draw.base();
+        if draw.is_well_kept {
+            draw.keep_well();
+        }
     }
     let base = draw.tables.iter().map(|(&id, tables)| Change::new(id, Seq(0), tables.to_ops()));
     let (network, base) = (draw.network.clone().into(), base.collect());
@@ -189,12 +203,17 @@ impl Draw {
 
     fn change(&mut self) -> Change {
         // Without repairs, faults would pile up until no change could make a new one.
-        let repair = if self.chance(0.3) { self.repairs.pop() } else { None };
+        let repair = if self.chance(if self.has_tiers { 0.42 } else { 0.3 }) {
+            self.repairs.pop()
+        } else {
+            None
+        };
         let repair =
             repair.filter(|(switch, ops)| self.network.has_switch(*switch) && self.fit(ops));
         let (switch, ops) = repair.unwrap_or_else(|| {
             let (switch, most) = (self.switch(), if self.chance(0.15) { 4 } else { 1 });
             let ops = self.several(1, most, |draw| match draw.chance(draw.chaos.max(0.1)) {
+                _ if draw.has_tiers => draw.tiers_op(switch),
                 true => draw.blind_op(switch),
                 false => draw.routine_op(switch),
             });

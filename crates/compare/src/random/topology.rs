@@ -16,7 +16,7 @@ impl Draw {
         }
     }
 
-    fn add_switch(&mut self, transit: bool, edge_ports: usize) -> SwitchId {
+    pub(super) fn add_switch(&mut self, transit: bool, edge_ports: usize) -> SwitchId {
         let edit = self.new_switch(transit);
         self.network.apply(&edit).expect("the name is new");
         let id = SwitchId(self.network.switch_slots() as u32 - 1);
@@ -42,7 +42,7 @@ impl Draw {
         Edit::AddLink([(a, self.free_port(a, "p")), (b, far)])
     }
 
-    fn link(&mut self, a: SwitchId, b: SwitchId) {
+    pub(super) fn link(&mut self, a: SwitchId, b: SwitchId) {
         self.network.apply(&self.new_link(a, b)).expect("the ports are free");
     }
 
