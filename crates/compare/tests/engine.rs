@@ -27,6 +27,13 @@ fn fabrics_that_nearly_work_get_the_same_answers() {
 }
 
 #[test]
+fn single_operations_on_nearly_sound_networks_get_the_same_answers() {
+    let probing = Features { probing: true, no_rewrites: true, ..Features::default() };
+    let tally = compare_seeds(0..100, probing).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(tally.get("verdicts: unsafe") > 1000, "{tally}");
+}
+
+#[test]
 fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
     let rewrites = Features { only_rewrites: true, ..Features::default() };
     for (seed, features, what) in [

@@ -19,7 +19,7 @@ use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use std::collections::BTreeMap;
 
-/// What to leave out of the cases. The default is nothing.
+/// What the cases have. By default, some of everything.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Features {
     /// Declare no intents
@@ -37,7 +37,12 @@ pub struct Features {
     /// Start from a larger fabric that works, and break it in one place at a time
     #[arg(long)]
     pub tiers: bool,
+    /// Start from sound networks, and try several dry runs in each state that they drift into
+    #[arg(long)]
+    pub probing: bool,
 }
+
+const PROBES: usize = 4;
 
 /// A destination, and the switch that it belongs behind.
 #[derive(Clone, Copy)]
@@ -69,11 +74,12 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (intending, editing) = (rng.random_ratio(1, 4), rng.random_ratio(1, 4));
     let mut draw = Draw {
-        chaos: [0.0, 0.0, 0.03, 0.1, 0.3, 1.0][rng.random_range(0..6)],
+        chaos: [0.0, 0.0, 0.03, 0.1, 0.3, 1.0]
+            [rng.random_range(0..if features.probing { 3 } else { 6 })],
         filtering: [0.0, 0.1, 0.2, 0.5][rng.random_range(0..4)],
         rewriting: (rng.random_ratio(1, 4) || features.only_rewrites) && !features.no_rewrites,
-        is_well_kept: seed % 3 == 2,
         has_tiers: features.tiers,
+        is_well_kept: seed % 3 == 2 || features.probing && seed % 3 == 1,
         rng,
         network: Network::default(),
         destinations: Vec::new(),
@@ -99,7 +105,11 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     let base = draw.tables.iter().map(|(&id, tables)| Change::new(id, Seq(0), tables.to_ops()));
     let (network, base) = (draw.network.clone().into(), base.collect());
     let intents = if intending { draw.intents() } else { Vec::new() };
-    let mut turns: Vec<Turn> = (0..30).map(|_| draw.turn(intending, editing)).collect();
+    let mut turns: Vec<Turn> = Vec::new();
+    for _ in 0..30 {
+        turns.extend((0..if features.probing { PROBES } else { 0 }).map(|_| draw.probe()));
+        turns.push(draw.turn(intending, editing));
+    }
     let mut seqs = BTreeMap::<SwitchId, Seq>::new();
     for change in turns.iter_mut().flat_map(|turn| &mut turn.step.changes) {
         change.seq = *seqs.entry(change.switch).and_modify(|it| *it = it.next()).or_insert(Seq(1));
@@ -199,6 +209,22 @@ impl Draw {
             (self.network, self.tables) = kept;
         }
         Turn { way, step }
+    }
+
+    /// A dry run of one operation, so that no fault of another hides one that is missed.
+    fn probe(&mut self) -> Turn {
+        let (switch, destinations) = (self.switch(), self.destinations.len());
+        let op = match self.below(4) {
+            0 => self.blind_op(switch),
+            1 => {
+                let port = self.port(switch);
+                let up = self.tables.get(&switch).is_some_and(|it| it.down.contains(&port));
+                Op::SetPort { port, up }
+            }
+            _ => self.routine_op(switch),
+        };
+        self.destinations.truncate(destinations);
+        Turn { way: Way::DryRun, step: Change::new(switch, Seq(0), vec![op]).into() }
     }
 
     fn change(&mut self) -> Change {
