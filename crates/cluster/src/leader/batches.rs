@@ -9,7 +9,6 @@ use hopcheck_model::{Judgement, Position};
 use super::window::Waiters;
 use super::{Leader, Output, verdicts};
 use crate::map::MAP_BLOB;
-use crate::message::Answer;
 
 /// One batch can be on its way to the followers while another is being synced. More would only
 /// make the batches smaller.
@@ -153,10 +152,8 @@ impl Leader {
 
     fn commit_steps(&mut self, through: Position) {
         let after = std::mem::replace(&mut self.fleet.marks.committed, through);
+        self.plan_acks(after, through);
         for position in (after.0 + 1..=through.0).map(Position) {
-            for &(tag, _) in &self.window.slot_mut(position).waiters {
-                self.outbox.answer(tag, Answer::Acked(position));
-            }
             verdicts::note_answer(
                 &mut self.window,
                 position,

@@ -7,6 +7,7 @@
 //! `verdicts` (the answer, and its storing). No shard sees a step, and no gateway hears of its
 //! position, before it is committed.
 
+mod acks;
 mod base;
 mod batches;
 mod entangle;
@@ -27,6 +28,7 @@ use hopcheck_model::{Name, Network, Position, Seq, Targets};
 use hopcheck_order::Sequencer;
 use hopcheck_order::review::Reviewer;
 
+use self::acks::Acks;
 pub(crate) use self::base::load_of;
 use self::batches::{Batches, Proposed};
 use self::fleet::Fleet;
@@ -94,6 +96,7 @@ pub struct Leader {
     /// What each uncommitted entry is, in log order.
     proposed: VecDeque<Proposed>,
     window: Window,
+    acks: Acks,
     fleet: Fleet,
     gate: Gate,
     storing: Storing,
@@ -127,6 +130,7 @@ impl Leader {
             targets: head.targets.clone(),
             batches: Batches::new(unstored),
             proposed: VecDeque::new(),
+            acks: Acks::new(),
             window: Window::new(head.stored, &stored_seqs),
             fleet: Fleet::new(settings, map, load, head.stored, now_us),
             storing: Storing::new(head.stored),
@@ -194,6 +198,7 @@ impl Leader {
         self.route_inherited();
         self.take_sequenced();
         self.review();
+        self.send_acks();
         self.store_verdicts(self.batch_is_due());
         if self.batch_is_due() {
             self.propose_batch();
@@ -210,6 +215,7 @@ impl Leader {
             self.sequencer.next_wake_us(self.now_us),
             self.reviewer.next_wake_us(self.now_us),
             self.next_store_us(),
+            self.next_ack_us(),
         ];
         wakes.into_iter().flatten().fold(self.now_us + TICK_US, u64::min)
     }

@@ -1,24 +1,27 @@
 //! The way back: the leader's answers, deadlines, and giving up on held lines.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hopcheck_api::{self as api, Ack, Heading, Hold};
+use hopcheck_api::{self as api, Heading, Hold};
 use hopcheck_cluster::message::{Answer, Ticket, ToGateway, ToLeader};
 use hopcheck_model::{Judgement, Network, Position, Reason, Verdict};
 
 use super::call::Ask;
 use super::{CallId, Core, Mode};
 
-/// A verdict usually follows its acknowledgement this soon, and one write then carries both.
-/// The busier the core, the longer that takes and the more a saved write is worth.
-const ACK_WAIT_US: RangeInclusive<u64> = 2_000..=50_000;
-const ACK_WAIT_US_A_LINE: u64 = 20;
-
 /// A line's last answer. Its `switch`, `seq` and `meta` are filled in here.
 pub(super) enum Final {
     Safe(Position),
     Other(Box<Verdict>),
+}
+
+impl Final {
+    fn recorded_at(&self) -> Option<Position> {
+        match self {
+            Final::Safe(position) => Some(*position),
+            Final::Other(verdict) => verdict.position.filter(|_| verdict.recorded != Some(false)),
+        }
+    }
 }
 
 impl Core {
@@ -30,7 +33,7 @@ impl Core {
                 for (ticket, answer) in answers {
                     match answer {
                         Answer::Held(waits_for) => self.hold(ticket, waits_for),
-                        Answer::Acked(position) => self.acknowledge(ticket, position, now_us),
+                        Answer::Acked(position) => self.acknowledge(ticket, position),
                         Answer::Safe(at) => self.settle(ticket, Final::Safe(at), now_us),
                         Answer::Judged(verdict) => {
                             self.settle(ticket, Final::Other(verdict), now_us)
@@ -45,16 +48,6 @@ impl Core {
     /// Answers the lines whose deadline has passed. They are still delivered while their call
     /// lasts, or its later lines would be held behind them.
     pub fn handle_time(&mut self, now_us: u64) {
-        while let Some(&(due_us, id)) = self.acks_due.front() {
-            let is_unsent = self.calls.get(&id).is_some_and(|call| !call.acks.is_empty());
-            if is_unsent && due_us > now_us {
-                break;
-            }
-            self.acks_due.pop_front();
-            if is_unsent {
-                self.wake(id);
-            }
-        }
         while let Some(&(due_us, ticket)) = self.deadlines.first()
             && due_us <= now_us
         {
@@ -118,18 +111,12 @@ impl Core {
         }
     }
 
-    fn acknowledge(&mut self, ticket: Ticket, position: Position, now_us: u64) {
+    fn acknowledge(&mut self, ticket: Ticket, position: Position) {
         self.unhold(ticket);
         let Some(entry) = self.entries.get_mut(ticket) else { return };
         let id = entry.call;
-        let call = self.calls.get_mut(&id).expect("an open line has its call");
-        if entry.position.replace(position).is_none() && call.settings.acks && !entry.is_overdue {
-            if call.acks.is_empty() {
-                let wait_us = self.load.lines as u64 * ACK_WAIT_US_A_LINE;
-                let wait_us = wait_us.clamp(*ACK_WAIT_US.start(), *ACK_WAIT_US.end());
-                self.acks_due.push_back((now_us + wait_us, id));
-            }
-            call.acks.push(Ack { id: entry.line.id, position: position.0 });
+        if self.calls.get_mut(&id).expect("an open line has its call").acknowledge(entry, position) {
+            self.wake(id);
         }
     }
 
@@ -139,8 +126,11 @@ impl Core {
 
     pub(super) fn settle(&mut self, ticket: Ticket, answer: Final, now_us: u64) {
         self.unhold(ticket);
-        let Some(entry) = self.entries.remove(ticket) else { return };
+        let Some(mut entry) = self.entries.remove(ticket) else { return };
         let call = self.calls.get_mut(&entry.call).expect("an open line has its call");
+        if let Some(position) = answer.recorded_at() {
+            call.acknowledge(&mut entry, position);
+        }
         call.open -= 1;
         call.load -= entry.load();
         self.load -= entry.load();

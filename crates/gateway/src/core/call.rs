@@ -213,6 +213,14 @@ impl Call {
         !self.unsent.is_empty() && has_enough && !self.doubts_network
     }
 
+    /// Notes that a line is durable, and says whether the client is to be told.
+    pub fn acknowledge(&mut self, entry: &mut Entry, position: Position) -> bool {
+        let is_news = entry.position.replace(position).is_none();
+        let tells = is_news && self.settings.acks && !entry.is_overdue;
+        self.acks.extend(tells.then_some(Ack { id: entry.line.id, position: position.0 }));
+        tells
+    }
+
     pub fn may_refuse(&self, ticket: Ticket) -> bool {
         Some(ticket) <= self.refusable_through
     }

@@ -66,8 +66,7 @@ impl Core {
     pub fn next_wake_us(&self, now_us: u64) -> Option<u64> {
         let marks = (self.has_new_marks && self.marks_due_us > now_us).then_some(self.marks_due_us);
         let deadline = self.deadlines.first().map(|(due_us, _)| *due_us);
-        let ack = self.acks_due.front().map(|(due_us, _)| *due_us);
-        [marks, deadline, ack].into_iter().flatten().min()
+        [marks, deadline].into_iter().flatten().min()
     }
 
     /// The next message for the leader. It may answer malformed lines on the way.

@@ -56,8 +56,6 @@ pub struct Core {
     to_leader: VecDeque<ToLeader>,
     woken: Vec<CallId>,
     deadlines: BTreeSet<(u64, Ticket)>,
-    /// Calls with an acknowledgement that no verdict has taken along yet, and until when it waits.
-    acks_due: VecDeque<(u64, CallId)>,
     inlet: Option<Inlet>,
     marks: Marks,
     has_new_marks: bool,
