@@ -26,6 +26,7 @@ pub(crate) async fn serve(
     raft: watch::Receiver<Option<Raft>>,
     mut link: Link,
 ) -> Result<(), LinkError> {
+    link.move_here()?;
     loop {
         let request = link.receiver.recv().await?;
         let raft = raft.borrow().clone();

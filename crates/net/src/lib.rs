@@ -9,6 +9,7 @@ mod config;
 mod identity;
 mod link;
 pub mod simulation;
+mod socket;
 mod tls;
 mod transport;
 

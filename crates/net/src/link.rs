@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
+use crate::socket::Socket;
 use crate::{ConfigError, TlsError};
 
 /// The largest message that a link carries.
@@ -51,6 +52,7 @@ pub struct Link {
     pub service: String,
     pub sender: LinkSender,
     pub receiver: LinkReceiver,
+    pub(crate) socket: Option<Socket>,
 }
 
 impl Link {
@@ -70,7 +72,14 @@ impl Link {
                 buffer: BytesMut::new(),
                 limit: MAX_FRAME_BYTES,
             },
+            socket: None,
         }
+    }
+
+    /// Has the calling runtime watch the socket, in place of the one that opened it. That saves a
+    /// thread's wake-up for each message.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        self.socket.as_ref().map_or(Ok(()), Socket::move_here)
     }
 
     pub fn split(self) -> (LinkSender, LinkReceiver) {

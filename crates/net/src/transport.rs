@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::socket::Socket;
 use crate::{
     Access, Config, Credential, Identity, Link, LinkError, MAX_FRAME_BYTES, Node, Role,
     SERVER_NAME, TlsError, simulation,
@@ -85,7 +86,8 @@ impl Transport {
 
     async fn greet(&self, node: &Node, service: &str) -> Result<Link, LinkError> {
         let stream = TcpStream::connect(&self.resolve(&node.address).await?[..]).await?;
-        tune(&stream)?;
+        let stream = tune(stream)?;
+        let socket = Some(stream.share());
         let mut link = match &self.credential {
             None => plain_link(stream),
             Some(credential) => {
@@ -112,7 +114,7 @@ impl Transport {
         link.receiver.limit = GREETING_BYTES;
         link.receiver.recv::<Result<(), String>>().await?.map_err(LinkError::Refused)?;
         link.receiver.limit = MAX_FRAME_BYTES;
-        Ok(Link { peer: greeting.to, service: greeting.service, ..link })
+        Ok(Link { peer: greeting.to, service: greeting.service, socket, ..link })
     }
 
     /// Binds the node's port, for a server with a protocol of its own, such as a gateway.
@@ -166,7 +168,8 @@ impl Transport {
     }
 
     async fn admit(&self, stream: TcpStream) -> Result<Link, LinkError> {
-        tune(&stream)?;
+        let stream = tune(stream)?;
+        let socket = Some(stream.share());
         let (mut link, holder) = match &self.credential {
             None => (plain_link(stream), None),
             Some(credential) => {
@@ -182,7 +185,7 @@ impl Transport {
         link.sender.send(&answer).await?;
         answer.map_err(LinkError::Refused)?;
         link.receiver.limit = MAX_FRAME_BYTES;
-        Ok(Link { peer: greeting.from, service: greeting.service, ..link })
+        Ok(Link { peer: greeting.from, service: greeting.service, socket, ..link })
     }
 
     fn vet(&self, greeting: &Greeting, holder: Option<&Identity>) -> Result<(), String> {
@@ -244,9 +247,8 @@ impl Listener {
     }
 }
 
-fn plain_link(stream: TcpStream) -> Link {
-    let (reader, writer) = stream.into_split();
-    Link::over(reader, writer, "", "")
+fn plain_link(stream: Socket) -> Link {
+    Link::over(stream.share(), stream, "", "")
 }
 
 fn peer_identity(session: &CommonState) -> Result<Identity, TlsError> {
@@ -255,9 +257,10 @@ fn peer_identity(session: &CommonState) -> Result<Identity, TlsError> {
 }
 
 /// Sends small messages at once, and ends an idle link whose peer has lost power.
-fn tune(stream: &TcpStream) -> io::Result<()> {
+fn tune(stream: TcpStream) -> io::Result<Socket> {
     let second = Duration::from_secs(1);
     stream.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(2 * second).with_interval(second).with_retries(5);
-    SockRef::from(stream).set_tcp_keepalive(&keepalive)
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    Ok(Socket::new(stream))
 }
