@@ -89,7 +89,8 @@ impl Hopcheck for Service {
     async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Answer<SubmitResponse> {
         let peer = peer(&request);
         // The response begins at once, as some clients send nothing until it has.
-        let opened = request.into_inner().into_future().map(move |(first, rest)| {
+        let requests = peer.upload.clone().by_message(request.into_inner());
+        let opened = requests.into_future().map(move |(first, rest)| {
             let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options);
             let SubmitOptions { if_safe, attempt, deadline_ms, acks } = options.unwrap_or_default();
             let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
@@ -121,7 +122,10 @@ impl Hopcheck for Service {
         };
         let settings = peer.settings(mode, attempt, deadline_ms);
         let file = stream::iter([Ok(SubmitRequest { changes, ..SubmitRequest::default() })]);
-        Ok(Response::new(call::answer(peer.worker, settings, file).boxed()))
+        let keep_counting = move |_: &_| {
+            let _file = &peer.upload;
+        };
+        Ok(Response::new(call::answer(peer.worker, settings, file).inspect(keep_counting).boxed()))
     }
 
     async fn edit(&self, request: Request<EditRequest>) -> Answer<JsonLines> {
@@ -146,8 +150,9 @@ impl Hopcheck for Service {
     }
 
     async fn load(&self, request: Request<Streaming<LoadRequest>>) -> Answer<LoadResponse> {
-        peer(&request).must_be_admin("load the base")?;
-        Ok(Response::new(self.0.questions.load(request.into_inner())))
+        let peer = peer(&request);
+        peer.must_be_admin("load the base")?;
+        Ok(Response::new(self.0.questions.load(peer.upload.by_message(request.into_inner()))))
     }
 
     async fn watch(&self, request: Request<WatchRequest>) -> Answer<WatchResponse> {

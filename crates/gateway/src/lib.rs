@@ -11,6 +11,7 @@ mod datagrams;
 mod grpc;
 mod http;
 mod in_process;
+mod inflow;
 mod inquiries;
 mod load;
 mod metrics;

@@ -28,6 +28,8 @@ impl Monitored for Gateway {
         readings.gauge("gateway_connections", "Open connections", connections);
         let spare = self.connections.spare();
         readings.gauge("gateway_spare_connections", "How many more switches can connect", spare);
+        let help = "Input that waits for its call to have room";
+        readings.gauge("gateway_backlog_bytes", help, self.connections.pools.backlog_bytes());
         measure_traffic(&self.stats(), readings);
         if let Ok(Ok(status)) = tokio::time::timeout(STATUS_TIMEOUT, self.questions.status()).await
         {

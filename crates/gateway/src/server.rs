@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use tonic::Status;
 use tower::ServiceExt;
 
+use crate::inflow::{MeteredBody, Pools, Upload};
 use crate::worker::Worker;
 use crate::{Gateway, grpc, http};
 
@@ -29,6 +30,9 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 /// One connection may carry all the sessions of a process while they fail over.
 const CALLS_A_CONNECTION: u32 = 100_000;
 const MOST_CONNECTIONS: u64 = 1 << 20;
+const BACKLOG_BYTES: usize = 128 << 20;
+/// Room for two of the largest files.
+const UPLOAD_BYTES: usize = 2 * grpc::FILE_BYTES;
 
 /// Who made a request.
 #[derive(Clone)]
@@ -36,12 +40,15 @@ pub(crate) struct Peer {
     pub access: Arc<Access>,
     /// The worker whose thread serves the connection.
     pub worker: Arc<Worker>,
+    /// To be kept for as long as the request's body is, in any form.
+    pub upload: Upload,
 }
 
-/// Keeps connections within the process's limit on open files.
+/// Keeps connections within the process's limit on open files, and their input in memory.
 pub(crate) struct Connections {
     room: Arc<Semaphore>,
     limit: usize,
+    pub pools: Pools,
 }
 
 impl Connections {
@@ -49,7 +56,8 @@ impl Connections {
         let files = rlimit::increase_nofile_limit(MOST_CONNECTIONS).unwrap_or(1024) as usize;
         // The rest is for links to the leader.
         let limit = files - (files / 8).min(1024);
-        Self { room: Arc::new(Semaphore::new(limit)), limit }
+        let pools = Pools::new(BACKLOG_BYTES, UPLOAD_BYTES);
+        Self { room: Arc::new(Semaphore::new(limit)), limit, pools }
     }
 
     /// How many more connections switches may open for themselves. Past that they share one, which
@@ -60,6 +68,7 @@ impl Connections {
 }
 
 struct Server {
+    gateway: Arc<Gateway>,
     door: Door,
     grpc: HopcheckServer<grpc::Service>,
     http: axum::Router,
@@ -113,7 +122,7 @@ impl Server {
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
         let host = node.address.rsplit_once(':').map(|(host, _)| host);
         let http = http::routes(gateway, host.filter(|_| credential.is_none()));
-        Self { door: Door::new(credential), grpc, http, protocols }
+        Self { gateway: gateway.clone(), door: Door::new(credential), grpc, http, protocols }
     }
 
     async fn serve(
@@ -122,8 +131,13 @@ impl Server {
         worker: &Arc<Worker>,
     ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         let (stream, access) = self.door.admit(TcpStream::from_std(socket)?).await?;
-        let peer = access.map(|access| Peer { access, worker: worker.clone() });
-        let route = |request| self.clone().route(request, peer.clone());
+        let (stream, inflow) = self.gateway.connections.pools.meter(stream);
+        let route = |request: Request<Incoming>| {
+            let (parts, body) = request.into_parts();
+            let (body, upload) = inflow.meter(body);
+            let peer = access.clone().map(|access| Peer { access, worker: worker.clone(), upload });
+            self.clone().route(Request::from_parts(parts, body), peer)
+        };
         self.protocols
             .serve_connection(TokioIo::new(stream), hyper::service::service_fn(route))
             .await
@@ -131,7 +145,7 @@ impl Server {
 
     async fn route(
         self: Arc<Self>,
-        mut request: Request<Incoming>,
+        mut request: Request<MeteredBody<Incoming>>,
         peer: Option<Peer>,
     ) -> Result<Response, Infallible> {
         let kind = request.headers().get(CONTENT_TYPE);

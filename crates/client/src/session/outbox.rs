@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use hopcheck_api::{BATCH_BYTES, Change, Heading, Numbered, Progress};
+use hopcheck_api::{Change, Heading, Numbered, Progress};
 use hopcheck_api::{SubmitRequest, SubmitResponse};
 use hopcheck_model::{Name, Position, Seq};
 use tokio::time::Instant;
@@ -15,6 +15,8 @@ use crate::error::Failure;
 /// A sender should pause when this much awaits an answer.
 const WINDOW_LINES: usize = 32 << 10;
 const WINDOW_BYTES: usize = 32 << 20;
+/// Small, since even a gateway that is full takes one request from each of its calls.
+const REQUEST_BYTES: usize = 16 << 10;
 
 /// A progress report: every change that `switch` installed up to `time_us` has been sent, and the
 /// last of them has `seq`.
@@ -159,7 +161,7 @@ impl Outbox {
     pub fn poll_request(&mut self) -> Option<SubmitRequest> {
         let mut request = SubmitRequest::default();
         let mut bytes = 0;
-        while bytes < BATCH_BYTES
+        while bytes < REQUEST_BYTES
             && let Some(number) = self.unsent.pop_front()
         {
             if let Some(pending) = self.pending.get(number) {

@@ -58,7 +58,9 @@ impl Core {
             let verdict = heading.past_deadline(entry.position, entry.waits_for.as_deref());
             let (id, verdict) = (entry.call, api::Verdict::encode_verdict(entry.line.id, &verdict));
             self.stats.count(verdict.result(), now_us - entry.received_us);
+            self.unread += 1;
             let call = self.call(id);
+            call.untaken += 1;
             call.overdue += 1;
             call.verdicts.push_back(verdict);
             self.wake(id);
@@ -115,7 +117,8 @@ impl Core {
         self.unhold(ticket);
         let Some(entry) = self.entries.get_mut(ticket) else { return };
         let id = entry.call;
-        if self.calls.get_mut(&id).expect("an open line has its call").acknowledge(entry, position) {
+        if self.calls.get_mut(&id).expect("an open line has its call").acknowledge(entry, position)
+        {
             self.wake(id);
         }
     }
@@ -162,7 +165,11 @@ impl Core {
         };
         let verdict = Some(verdict).filter(|_| !entry.is_overdue);
         match &verdict {
-            Some(verdict) => self.stats.count(verdict.result(), now_us - entry.received_us),
+            Some(verdict) => {
+                self.stats.count(verdict.result(), now_us - entry.received_us);
+                call.untaken += 1;
+                self.unread += 1;
+            }
             None => call.overdue -= 1,
         }
         match entry.change {

@@ -143,6 +143,8 @@ pub(super) struct Call {
     pub open: usize,
     pub overdue: usize,
     pub load: Load,
+    /// Its verdicts that wait in a lane or to be read.
+    pub untaken: usize,
     pub sources: BTreeSet<SwitchId>,
     /// The switches that have sent timed changes, each with the last such `seq`.
     pub timed: BTreeMap<SwitchId, Seq>,
@@ -179,6 +181,7 @@ impl Call {
             open: 0,
             overdue: 0,
             load: Load::default(),
+            untaken: 0,
             sources: BTreeSet::new(),
             timed: BTreeMap::new(),
             early_reports: Vec::new(),

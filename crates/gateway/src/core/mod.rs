@@ -33,8 +33,12 @@ pub use self::stats::{Stats, WAIT_BOUNDS_US};
 /// come further on in the same call, and the leader bounds them.
 const CALL_WINDOW: Load = Load { lines: 16 << 10, bytes: 32 << 20 };
 /// Past this in all, a call may only have [`LEAST_WINDOW`].
-const CORE_WINDOW: Load = Load { lines: 64 << 10, bytes: 256 << 20 };
+const CORE_WINDOW: Load = Load { lines: 64 << 10, bytes: 64 << 20 };
 const LEAST_WINDOW: Load = Load { lines: 4, bytes: 4 << 10 };
+/// With this many verdicts unread in all, a call may only have [`WARY_WINDOW`]. It is wide enough
+/// to work with, since those who have stopped reading may never go on.
+const CORE_UNREAD: usize = 256 << 10;
+const WARY_WINDOW: Load = Load { lines: 256, bytes: 1 << 20 };
 
 /// A progress report for a switch that the credential doesn't cover.
 #[derive(Debug, PartialEq, Eq)]
@@ -61,6 +65,8 @@ pub struct Core {
     has_new_marks: bool,
     marks_due_us: u64,
     load: Load,
+    /// The verdicts that have been made and not yet taken.
+    unread: usize,
     stats: Stats,
 }
 
@@ -78,8 +84,12 @@ impl Core {
         if call.settings.mode.takes_whole_input() {
             return true;
         }
-        let window = if self.load.is_within(CORE_WINDOW) { CALL_WINDOW } else { LEAST_WINDOW };
-        call.load.is_within(window) && call.unread() < CALL_WINDOW.lines
+        let window = match () {
+            () if !self.load.is_within(CORE_WINDOW) => LEAST_WINDOW,
+            () if self.unread >= CORE_UNREAD => WARY_WINDOW,
+            () => CALL_WINDOW,
+        };
+        call.load.is_within(window) && call.unread() < window.lines
     }
 
     /// Takes lines, whose `time_us` is to have `time_offset_us` added.
@@ -147,6 +157,7 @@ impl Core {
     pub fn close(&mut self, id: CallId) {
         let Some(call) = self.calls.remove(&id) else { return };
         self.load -= call.load;
+        self.unread -= call.untaken;
         call.sources.iter().for_each(|&switch| self.marks.forget(switch));
         if call.settings.mode != Mode::Record && !call.held.is_empty() {
             self.to_leader.push_back(ToLeader::Withdraw(call.held.iter().copied().collect()));
@@ -170,7 +181,10 @@ impl Core {
     }
 
     pub fn poll_response(&mut self, id: CallId) -> Option<SubmitResponse> {
-        self.call(id).take_response()
+        let response = self.call(id).take_response()?;
+        self.call(id).untaken -= response.verdicts.len();
+        self.unread -= response.verdicts.len();
+        Some(response)
     }
 
     /// The input has ended and all of it has been answered.

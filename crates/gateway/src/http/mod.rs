@@ -21,6 +21,7 @@ use tonic::{Code, Status};
 use self::guard::Guard;
 use crate::Gateway;
 use crate::grpc::FILE_BYTES;
+use crate::inflow::BUSY;
 
 const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
@@ -76,7 +77,10 @@ impl From<Status> for Problem {
 
 impl From<BytesRejection> for Problem {
     fn from(rejection: BytesRejection) -> Self {
-        Problem(rejection.status(), rejection.body_text())
+        match rejection.body_text() {
+            text if text.contains(BUSY) => Status::unavailable(BUSY).into(),
+            text => Problem(rejection.status(), text),
+        }
     }
 }
 
