@@ -6,8 +6,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
 use hopcheck_net::simulation;
 use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinError;
 use tokio::time::Instant;
 
@@ -61,13 +62,26 @@ pub fn spawn_thread(
     stack_bytes: usize,
     task: impl Future<Output = ()> + Send + 'static,
 ) -> std::io::Result<()> {
-    let runtime = tokio::runtime::Handle::current();
+    let runtime = Handle::current();
     if simulation::is_active() {
         runtime.spawn(task);
         return Ok(());
     }
     let thread = std::thread::Builder::new().name(name).stack_size(stack_bytes);
     thread.spawn(move || runtime.block_on(task)).map(drop)
+}
+
+/// Starts a runtime of one thread, whose tasks wake each other for next to nothing. It ends when the
+/// second value is dropped.
+pub fn start_runtime(name: &str) -> std::io::Result<(Handle, oneshot::Sender<()>)> {
+    let (keep, dropped) = oneshot::channel();
+    if simulation::is_active() {
+        return Ok((Handle::current(), keep));
+    }
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(dropped))?;
+    Ok((handle, keep))
 }
 
 /// This process's resident memory, or 0 where the system doesn't tell.

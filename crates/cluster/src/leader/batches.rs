@@ -1,6 +1,6 @@
 //! Gathers placed steps into log entries, and acts on each entry's commit.
 //!
-//! No timer is involved: a batch is whatever was placed while the log was busy with earlier ones.
+//! A batch is whatever was placed while the log was busy with earlier ones.
 
 use bytes::Bytes;
 use hopcheck_ledger::{Base, Batch, Entry, Placed};
@@ -10,9 +10,10 @@ use super::window::Waiters;
 use super::{Leader, Output, verdicts};
 use crate::map::MAP_BLOB;
 
-/// One batch can be on its way to the followers while another is being synced. More would only
-/// make the batches smaller.
-const BATCHES_UNDER_WAY: usize = 2;
+/// Each batch wakes every thread on its way, so the next follows before the commit only if that
+/// takes this long, as with a slow disk or a distant follower.
+const SPACING_US: u64 = 1000;
+const BATCHES_UNDER_WAY: usize = 4;
 /// A batch this large is proposed at once, so that a storm flows through every stage together.
 const FULL_STEPS: usize = 2048;
 const FULL_BYTES: usize = 512 << 10;
@@ -42,11 +43,19 @@ pub struct Batches {
     /// The step that was routed last.
     encoded: Vec<u8>,
     under_way: usize,
+    proposed_us: u64,
 }
 
 impl Batches {
     pub fn new(inherited: Vec<Placed>) -> Self {
-        Self { inherited, open_steps: 0, open_bytes: 0, encoded: Vec::new(), under_way: 0 }
+        Self {
+            inherited,
+            open_steps: 0,
+            open_bytes: 0,
+            encoded: Vec::new(),
+            under_way: 0,
+            proposed_us: 0,
+        }
     }
 
     pub fn has_inherited(&self) -> bool {
@@ -115,7 +124,13 @@ impl Leader {
     }
 
     pub(super) fn batch_is_due(&self) -> bool {
-        self.batches.open_steps > 0 && self.batches.under_way < BATCHES_UNDER_WAY
+        self.next_batch_us().is_some_and(|due_us| due_us <= self.now_us)
+    }
+
+    pub(super) fn next_batch_us(&self) -> Option<u64> {
+        let Batches { open_steps, under_way, proposed_us, .. } = self.batches;
+        let due_us = if under_way == 0 { 0 } else { proposed_us + SPACING_US };
+        (open_steps > 0 && under_way < BATCHES_UNDER_WAY).then_some(due_us)
     }
 
     pub(super) fn propose_batch(&mut self) {
@@ -127,6 +142,7 @@ impl Leader {
         let entry = Batch::entry_of_encoded(self.now_us, steps, &encoded);
         self.batches.open_bytes = 0;
         self.batches.under_way += 1;
+        self.batches.proposed_us = self.now_us;
         self.fleet.seal();
         self.propose(entry, Proposed::Batch { through });
     }

@@ -214,6 +214,7 @@ impl Leader {
         let wakes = [
             self.sequencer.next_wake_us(self.now_us),
             self.reviewer.next_wake_us(self.now_us),
+            self.next_batch_us(),
             self.next_store_us(),
             self.next_ack_us(),
         ];

@@ -21,6 +21,7 @@ const QUEUED_MESSAGES: usize = 1 << 15;
 const GATHER_BYTES: usize = 256 << 10;
 
 pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
+    link.move_here()?;
     let (office, id) = await_office(&node, &mut link.sender).await?;
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
     office.send(Event::Gateway(id, link.peer.into(), queue)).await?;
@@ -33,6 +34,7 @@ pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result
 }
 
 pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
+    link.move_here()?;
     let (office, id) = await_office(&node, &mut link.sender).await?;
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
     let read = async {

@@ -26,10 +26,11 @@ use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
 use hopcheck_net::{Config, Link, Transport};
+use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 
 use self::office::Office;
-use crate::process::stop_signal;
+use crate::process::{start_runtime, stop_signal};
 
 /// What the tasks of a log node share.
 struct LogNode {
@@ -39,6 +40,8 @@ struct LogNode {
     ledger: Ledger,
     /// Set while this node leads.
     office: Sender<Option<Office>>,
+    /// Runs the leader and its standing links, and nothing that takes long.
+    hub: Handle,
 }
 
 /// Runs the log node `name` until SIGTERM or SIGINT.
@@ -63,8 +66,9 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         .with_context(|| format!("can't use {}", folder.display()))?;
     let ledger = machine.ledger();
     let log = open(machine).await?;
-    let node =
-        Arc::new(LogNode { config, name: name.into(), log, ledger, office: Sender::default() });
+    let (hub, _running) = start_runtime("leader")?;
+    let office = Sender::default();
+    let node = Arc::new(LogNode { config, name: name.into(), log, ledger, office, hub });
 
     let accept = async {
         loop {
@@ -76,7 +80,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         () = stop => Ok(()),
         () = accept => Ok(()),
         Err(error) = hopcheck_monitor::serve(&transport, own, node.clone()) => Err(error.into()),
-        ended = tokio::spawn(node.clone().lead_when_elected(network)) => ended?,
+        ended = node.hub.spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,
         error = node.log.failed() => return Err(error.into()),
         () = async { _ = progress.wait_for(|progress| progress.damaged).await } => {
             // The machine fails its next call, which has the log mark the files for mending.
@@ -96,8 +100,8 @@ impl LogNode {
     fn serve(self: Arc<Self>, link: Link) {
         match link.service.as_str() {
             hopcheck_log::SERVICE => self.log.serve(link),
-            GATEWAY_SERVICE => drop(tokio::spawn(links::serve_gateway(self, link))),
-            VERIFIER_SERVICE => drop(tokio::spawn(links::serve_verifier(self, link))),
+            GATEWAY_SERVICE => drop(self.hub.spawn(links::serve_gateway(self.clone(), link))),
+            VERIFIER_SERVICE => drop(self.hub.spawn(links::serve_verifier(self.clone(), link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
             SUPPLY_SERVICE => drop(tokio::spawn(supply::serve(self.ledger.clone(), link))),
             service => tracing::warn!(peer = link.peer, service, "no such service"),
@@ -107,12 +111,13 @@ impl LogNode {
     async fn lead_when_elected(
         self: Arc<Self>,
         network: anyhow::Result<Arc<Network>>,
+        aside: Handle,
     ) -> anyhow::Result<()> {
         let mut leadership = self.log.leadership();
         loop {
             let seen = leadership.borrow_and_update().clone();
             if let Leadership::Leading(term) = seen {
-                let tracking = tokio::spawn(faults::run(self.clone()));
+                let tracking = aside.spawn(faults::run(self.clone()));
                 let _tracking = tokio_util::task::AbortOnDropHandle::new(tracking);
                 tokio::select! {
                     ended = term::lead(&self, term, &network) => ended?,

@@ -26,6 +26,7 @@ const QUEUED_EVENTS: usize = 4096;
 const QUEUED_MESSAGES: usize = 16;
 /// A round ends after this many changes, so that a storm doesn't keep answers waiting.
 const CHANGES_PER_ROUND: usize = 2048;
+const ROUND_US: u64 = 1000;
 
 /// Why a term has ended.
 #[derive(Debug, thiserror::Error)]
@@ -126,7 +127,8 @@ impl<'a> Driver<'a> {
                 wake_us = next_us;
                 wake.as_mut().reset(clock.instant(wake_us));
             }
-            if taken >= CHANGES_PER_ROUND {
+            // The links share this thread, and a peer that isn't read would seem to be silent.
+            if taken >= CHANGES_PER_ROUND || clock.now_us() > driver.leader.now_us() + ROUND_US {
                 yield_now().await;
             }
         }
