@@ -16,9 +16,39 @@ use crate::error::Failure;
 /// Silence is counted in ticks of our own, which slow down when this process does.
 const TICK: Duration = Duration::from_millis(25);
 const SILENT_TICKS: u32 = 5;
+/// A gap between pulses in this range shows a busy gateway: a healthy one's are shorter, and a
+/// longer one was an outage.
+const BUSY_TICKS: std::ops::Range<u32> = 4..30;
 const REDIAL_TICKS: u32 = 80;
 /// Gateways learn of a new leader within this many ticks of each other.
 const SETTLED_TICKS: u32 = 4;
+
+/// How long a silence is put up with. Leaving a gateway that is only busy has everything sent and
+/// answered twice, which makes the next one busier still.
+#[derive(Default)]
+struct Patience {
+    gap_ticks: u32,
+    /// Twice the longest recent gap. It wears off in a few seconds.
+    extra_ticks: f32,
+}
+
+impl Patience {
+    fn handle_pulse(&mut self) {
+        let gap_ticks = std::mem::take(&mut self.gap_ticks);
+        if BUSY_TICKS.contains(&gap_ticks) {
+            self.extra_ticks = self.extra_ticks.max(2.0 * gap_ticks as f32);
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        self.gap_ticks = self.gap_ticks.saturating_add(1);
+        self.extra_ticks *= 0.98;
+    }
+
+    fn ticks(&self) -> u32 {
+        SILENT_TICKS.max(self.extra_ticks as u32)
+    }
+}
 
 pub(super) struct Monitor {
     pub index: usize,
@@ -62,18 +92,21 @@ impl Monitor {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut has_leader, mut silent_ticks, mut good_ticks) = (None, 0, 0);
+        let mut patience = Patience::default();
         loop {
             tokio::select! {
                 biased;
                 pulse = pulses.next() => match pulse {
                     Some(Ok(pulse)) => {
                         self.gateway.spare_connections.store(pulse.spare_connections, Relaxed);
+                        patience.handle_pulse();
                         (has_leader, silent_ticks) = (Some(pulse.has_leader), 0);
                     }
                     Some(Err(status)) => return status.into(),
                     None => return Failure::ended_early(),
                 },
                 _ = ticks.tick() => {
+                    patience.handle_tick();
                     let heard = self.gateway.heard.swap(false, Relaxed);
                     silent_ticks = if heard { 0 } else { silent_ticks + 1 };
                     good_ticks = SETTLED_TICKS.min(good_ticks + 1);
@@ -81,7 +114,7 @@ impl Monitor {
             }
             let standing = match has_leader {
                 _ if silent_ticks >= REDIAL_TICKS => return Failure::Passing("no answer".into()),
-                _ if silent_ticks >= SILENT_TICKS => Standing::Silent,
+                _ if silent_ticks >= patience.ticks() => Standing::Silent,
                 None => continue,
                 Some(false) => Standing::Leaderless,
                 Some(true) if good_ticks < SETTLED_TICKS => Standing::Fresh,
@@ -102,5 +135,27 @@ impl Monitor {
         self.tell.send_if_modified(|health| {
             std::mem::replace(&mut health[self.index].standing, standing.clone()) != standing
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn patience_after(gaps: &[u32]) -> u32 {
+        let mut patience = Patience::default();
+        for &gap in gaps {
+            (0..gap).for_each(|_| patience.handle_tick());
+            patience.handle_pulse();
+        }
+        patience.ticks()
+    }
+
+    #[test]
+    fn late_pulses_earn_patience_for_a_while_and_an_outage_earns_none() {
+        assert_eq!(patience_after(&[2, 3, 2]), SILENT_TICKS);
+        assert_eq!(patience_after(&[2, 10]), 20);
+        assert_eq!(patience_after(&[[10].as_slice(), &[2; 40]].concat()), SILENT_TICKS);
+        assert_eq!(patience_after(&[2, 60]), SILENT_TICKS);
     }
 }

@@ -11,6 +11,7 @@ mod harness;
 mod import;
 mod intents;
 mod measure;
+mod overload;
 mod plan;
 mod promises;
 mod questions;
