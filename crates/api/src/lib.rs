@@ -1,6 +1,7 @@
 //! The public API of a cluster: the code generated from `proto/hopcheck/v1/hopcheck.proto`, and
 //! the little that both of its ends must agree on.
 
+pub mod bare;
 mod codec;
 mod datagram;
 mod heading;

@@ -5,6 +5,7 @@
 //! process: it alone listens to the gateways' pulses, for any number of [`Session`]s.
 
 mod amend;
+mod bare;
 mod error;
 mod gateways;
 mod load;

@@ -10,15 +10,17 @@ use hopcheck_api::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
 use hopcheck_net::{Credential, SERVER_NAME};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::Error;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pulses notice a failed gateway. This is for the rare connection that dies alone and silently.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 
@@ -70,21 +72,25 @@ pub(crate) struct Dialer {
     tls: Option<TlsConnector>,
 }
 
+pub(crate) type Socket = Either<Box<TlsStream<TcpStream>>, TcpStream>;
+
 impl Dialer {
+    pub async fn open(&self) -> io::Result<Socket> {
+        let address = self.address.clone();
+        let socket = TcpStream::from_std(spawn_blocking(move || connect(&address)).await??)?;
+        *self.peer.lock() = socket.peer_addr().ok();
+        let server = SERVER_NAME.try_into().expect("a valid DNS name");
+        Ok(match &self.tls {
+            Some(tls) => Either::Left(Box::new(tls.connect(server, socket).await?)),
+            None => Either::Right(socket),
+        })
+    }
+
     pub async fn dial(&self) -> Result<Channel, tonic::Status> {
-        let (address, tls, peer) = (self.address.clone(), self.tls.clone(), self.peer.clone());
+        let dialer = self.clone();
         let connector = tower::service_fn(move |_| {
-            let (address, tls, peer) = (address.clone(), tls.clone(), peer.clone());
-            async move {
-                let socket =
-                    TcpStream::from_std(spawn_blocking(move || connect(&address)).await??)?;
-                *peer.lock() = socket.peer_addr().ok();
-                let server = SERVER_NAME.try_into().expect("a valid DNS name");
-                io::Result::Ok(TokioIo::new(match tls {
-                    Some(tls) => Either::Left(Box::new(tls.connect(server, socket).await?)),
-                    None => Either::Right(socket),
-                }))
-            }
+            let dialer = dialer.clone();
+            async move { dialer.open().await.map(TokioIo::new) }
         });
         let channel = self.endpoint.connect_with_connector(connector).await;
         channel.map_err(|error| tonic::Status::from_error(error.into()))
@@ -106,6 +112,10 @@ fn connect(address: &str) -> io::Result<std::net::TcpStream> {
         return Err(io::ErrorKind::ConnectionRefused.into());
     }
     socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    #[cfg(target_os = "linux")]
+    SockRef::from(&socket).set_tcp_user_timeout(Some(2 * KEEPALIVE))?;
     socket.set_nonblocking(true)?;
     Ok(socket)
 }

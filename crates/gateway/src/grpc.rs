@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use hopcheck_api::hopcheck_server::Hopcheck;
 use hopcheck_api::*;
 use hopcheck_model::Position;
@@ -43,6 +43,21 @@ fn lines(lines: Lines) -> Answer<JsonLines> {
 }
 
 impl Peer {
+    /// The response begins at once, as some clients send nothing until it has.
+    pub fn submit(
+        self,
+        requests: impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin,
+    ) -> impl Stream<Item = Result<SubmitResponse, Status>> + Send {
+        let opened = requests.into_future().map(move |(first, rest)| {
+            let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options);
+            let SubmitOptions { if_safe, attempt, deadline_ms, acks } = options.unwrap_or_default();
+            let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
+            let settings = Settings { acks, ..self.settings(mode, attempt, deadline_ms) };
+            call::answer(self.worker, settings, stream::iter(first).chain(rest))
+        });
+        opened.flatten_stream()
+    }
+
     pub fn settings(&self, mode: Mode, attempt: u64, deadline_ms: Option<u64>) -> Settings {
         let deadline_us = deadline_ms.map(|ms| ms.saturating_mul(1000));
         // Two clients that give no number are not making the same attempt.
@@ -88,16 +103,8 @@ impl Hopcheck for Service {
 
     async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Answer<SubmitResponse> {
         let peer = peer(&request);
-        // The response begins at once, as some clients send nothing until it has.
         let requests = peer.upload.clone().by_message(request.into_inner());
-        let opened = requests.into_future().map(move |(first, rest)| {
-            let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options);
-            let SubmitOptions { if_safe, attempt, deadline_ms, acks } = options.unwrap_or_default();
-            let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
-            let settings = Settings { acks, ..peer.settings(mode, attempt, deadline_ms) };
-            call::answer(peer.worker, settings, stream::iter(first).chain(rest))
-        });
-        Ok(Response::new(opened.flatten_stream().boxed()))
+        Ok(Response::new(peer.submit(requests).boxed()))
     }
 
     async fn propose(&self, request: Request<Streaming<ProposeRequest>>) -> Answer<SubmitResponse> {

@@ -5,6 +5,7 @@
 //! long, such as a load or an audit, runs on the caller's runtime instead.
 
 mod amend;
+mod bare;
 mod call;
 pub mod core;
 mod datagrams;

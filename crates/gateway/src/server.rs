@@ -1,4 +1,4 @@
-//! Accepts connections, finds out who is calling, and serves gRPC and HTTP on the one port.
+//! Accepts connections, finds out who is calling, and serves every protocol on the one port.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::Response;
+use hopcheck_api::bare::PREFACE;
 use hopcheck_api::hopcheck_server::HopcheckServer;
 use hopcheck_api::{CONNECTION_WINDOW_BYTES, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES};
 use hopcheck_monitor::{Door, NEEDS_CREDENTIAL};
@@ -16,15 +17,17 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tonic::Status;
-use tower::ServiceExt;
+use tower::{BoxError, ServiceExt};
 
 use crate::inflow::{MeteredBody, Pools, Upload};
 use crate::worker::Worker;
-use crate::{Gateway, grpc, http};
+use crate::{Gateway, bare, grpc, http};
 
 const KEEPALIVE: Duration = Duration::from_secs(30);
 /// One connection may carry all the sessions of a process while they fail over.
@@ -129,8 +132,24 @@ impl Server {
         self: &Arc<Self>,
         socket: std::net::TcpStream,
         worker: &Arc<Worker>,
-    ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    ) -> Result<(), BoxError> {
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
         let (stream, access) = self.door.admit(TcpStream::from_std(socket)?).await?;
+        let mut stream = BufReader::with_capacity(1, stream);
+        if stream.fill_buf().await? != &PREFACE[..1] {
+            return Box::pin(self.serve_http(stream, access, worker)).await;
+        }
+        let (access, upload) =
+            (access.ok_or(NEEDS_CREDENTIAL)?, self.gateway.connections.pools.upload());
+        bare::serve(stream, Peer { access, worker: worker.clone(), upload }).await
+    }
+
+    async fn serve_http(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        access: Option<Arc<Access>>,
+        worker: &Arc<Worker>,
+    ) -> Result<(), BoxError> {
         let (stream, inflow) = self.gateway.connections.pools.meter(stream);
         let route = |request: Request<Incoming>| {
             let (parts, body) = request.into_parts();

@@ -13,12 +13,13 @@ use hopcheck_api::MAX_MESSAGE_BYTES;
 use hopcheck_api::hopcheck_client::HopcheckClient;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
 use self::monitor::Monitor;
+use crate::bare::Bare;
 use crate::error::Failure;
-use crate::target::Dialer;
+use crate::target::{CONNECT_TIMEOUT, Dialer};
 use crate::{Error, Target};
 
 pub(crate) const RETRY: Duration = Duration::from_millis(20);
@@ -138,7 +139,7 @@ impl Gateways {
     pub async fn surveyed(&self) {
         let is_known = |it: &Health| it.standing != Standing::Silent;
         let known = self.wait_for(|health| health.iter().all(is_known).then_some(()));
-        drop(tokio::time::timeout(Duration::from_secs(1), known).await);
+        drop(timeout(Duration::from_secs(1), known).await);
     }
 
     /// Leave to open one more file.
@@ -147,17 +148,17 @@ impl Gateways {
     }
 
     /// A new connection to the best gateway, if both ends have room for one.
-    pub async fn dial_own(&self, home: usize) -> Option<(Route, impl Drop + use<>)> {
+    pub async fn dial_own(&self, home: usize) -> Option<(Route, Bare)> {
         let file = self.file()?;
         let _turn = self.dials.acquire().await.ok()?;
         let route = self.choose(home).await.ok()?;
         let spare = &route.gateway.spare_connections;
         spare.fetch_update(Relaxed, Relaxed, |spare| spare.checked_sub(1)).ok()?;
-        let channel = tokio::select! {
-            channel = route.gateway.dialer.dial() => channel.ok()?,
+        let bare = tokio::select! {
+            bare = timeout(CONNECT_TIMEOUT, Bare::open(&route.gateway.dialer, file)) => bare.ok()?.ok()?,
             () = self.outdone(&route) => return None,
         };
-        Some((Route { stub: stub(channel), ..route }, file))
+        Some((route, bare))
     }
 
     /// Runs `attempt` until it succeeds or fails for good, at whichever gateway is best.
@@ -190,7 +191,7 @@ impl Gateways {
     pub async fn long_outage(&self, length: Duration) -> String {
         loop {
             self.wait_for(|health| (!is_working(health)).then_some(())).await;
-            if tokio::time::timeout(length, self.working()).await.is_err() {
+            if timeout(length, self.working()).await.is_err() {
                 return self.describe(&self.health.borrow());
             }
         }

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::{FutureExt, Stream};
-use hopcheck_api::{SubmitOptions, SubmitRequest};
+use hopcheck_api::{SubmitOptions, SubmitRequest, SubmitResponse};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -14,6 +14,7 @@ use super::beacon::Beacon;
 use super::outbox::Outbox;
 use super::{Event, SessionOptions, Shared};
 use crate::Error;
+use crate::bare::Bare;
 use crate::error::Failure;
 use crate::gateways::{Gateways, RETRY, Route};
 
@@ -55,8 +56,8 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
             None => None,
         };
         loop {
-            let (route, file) = match own.take() {
-                Some((route, file)) => (route, Some(file)),
+            let (route, bare) = match own.take() {
+                Some((route, bare)) => (route, Some(bare)),
                 None => {
                     // Of thousands of sessions, those with something to say fail over first.
                     self.shared.until(|it| it.has_business() || it.is_finished).await;
@@ -66,15 +67,16 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
                     (self.gateways.choose(home.unwrap_or(0)).await?, None)
                 }
             };
+            let is_own = bare.is_some();
             let move_home = async {
                 let Some(home) = home else { return pending().await };
                 loop {
-                    if file.is_some() {
+                    if is_own {
                         self.gateways.misplaced(&route, home).await;
                     }
                     sleep(Duration::from_millis(rand::random_range(REDIAL_MS))).await;
                     match self.gateways.dial_own(home).await {
-                        Some(new) if file.is_none() || new.0.index != route.index => return new,
+                        Some(new) if !is_own || new.0.index != route.index => return new,
                         _ => {}
                     }
                 }
@@ -88,7 +90,7 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
             }]);
             tokio::select! {
                 biased;
-                ended = self.converse(&route) => match ended {
+                ended = self.converse(&route, bare) => match ended {
                     Ok(()) => return Ok(()),
                     Err(Failure::Final(error)) => return Err(error),
                     Err(Failure::Passing(_)) => sleep(RETRY).await,
@@ -109,16 +111,23 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
         }
     }
 
-    async fn converse(&self, route: &Route) -> Result<(), Failure> {
+    async fn converse(&self, route: &Route, bare: Option<Bare>) -> Result<(), Failure> {
         let _hang_up = HangUp(&self.shared);
-        let mut responses = route.stub.clone().submit(self.requests()).await?.into_inner();
         let mut events = Vec::new();
-        while let Some(mut response) = responses.message().await? {
+        let mut handle = |mut response: SubmitResponse| {
             route.note_answer();
             response.beacon.take().into_iter().for_each(|told| self.take_beacon(told, route));
             let handled = self.shared.state.lock().outbox.handle_response(response, &mut events);
             self.deliver(&mut events);
-            handled?;
+            handled
+        };
+        if let Some(bare) = bare {
+            bare.submit(self.requests(), handle).await?;
+        } else {
+            let mut responses = route.stub.clone().submit(self.requests()).await?.into_inner();
+            while let Some(response) = responses.message().await? {
+                handle(response)?;
+            }
         }
         let outbox = &self.shared.state.lock().outbox;
         if outbox.is_finished && outbox.is_empty() { Ok(()) } else { Err(Failure::ended_early()) }

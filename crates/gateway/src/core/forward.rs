@@ -13,6 +13,8 @@ use super::{CallId, Core, Mode};
 /// A message to the leader has about this many lines at most, and one call gives it a quarter.
 const MESSAGE_LINES: usize = 1024;
 const TURN_LINES: usize = MESSAGE_LINES / 4;
+/// Long lines make a turn and a message shorter, so that neither keeps the leader busy for long.
+const BYTES_A_LINE: usize = 1 << 10;
 /// Progress reports are gathered for this long, as there may be 300,000 a second.
 const MARKS_EVERY_US: u64 = 1000;
 
@@ -124,7 +126,7 @@ impl Core {
         }
     }
 
-    /// Takes one call's turn, and returns how many lines that was.
+    /// Takes one call's turn, and returns how many lines that counts as.
     fn send_lines(
         &mut self,
         id: CallId,
@@ -134,7 +136,14 @@ impl Core {
         let call = self.call(id);
         let (mode, attempt) = (call.settings.mode, call.settings.attempt);
         let most = if mode.takes_whole_input() { usize::MAX } else { TURN_LINES };
-        let count = call.unsent.len().min(most);
+        let (mut count, mut weight) = (0, 0);
+        for &ticket in &self.calls[&id].unsent {
+            (count, weight) =
+                (count + 1, weight + 1 + self.entry(ticket).line.json.len() / BYTES_A_LINE);
+            if weight >= most {
+                break;
+            }
+        }
         let (mut whole, mut is_broken) = (Vec::new(), false);
         for _ in 0..count {
             let ticket = self.call(id).unsent.pop_front().expect("it has that many");
@@ -144,7 +153,7 @@ impl Core {
                     let taken = whole.iter().map(|(ticket, _)| *ticket).chain([ticket]);
                     taken.rev().for_each(|ticket| call.unsent.push_front(ticket));
                     call.doubts_network = true;
-                    return count;
+                    return weight;
                 }
                 (Err(refusal), Mode::Record) if let Some(switch) = self.reporter(id, &refusal) => {
                     // The leader must have the switch's earlier lines first.
@@ -181,7 +190,7 @@ impl Core {
             let gate = Gate { mode, atomic, attempt, changes: whole };
             self.to_leader.push_back(ToLeader::Gate(gate));
         }
-        count
+        weight
     }
 
     /// The switch that a refused line is a report of, if its sender may speak for one.

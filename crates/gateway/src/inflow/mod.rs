@@ -51,6 +51,10 @@ impl Pools {
         self.backlog.used.load(Relaxed)
     }
 
+    pub fn upload(&self) -> Upload {
+        Upload::of(&self.uploads)
+    }
+
     /// Meters a new connection. Its requests' bodies must go through [`Inflow::meter`].
     pub fn meter<S>(&self, stream: S) -> (MeteredStream<S>, Arc<Inflow>) {
         let backlog = Backlog { share: Share::of(&self.backlog), behind: 0, reader: None };
@@ -116,7 +120,7 @@ impl Inflow {
         let (is_behind, task) = Default::default();
         let tracker = Arc::new(Tracker { inflow: self.clone(), is_behind, task });
         tracker.set_behind(true);
-        let upload = Upload(Arc::new(Mutex::new(Share::of(&self.uploads))));
+        let upload = Upload::of(&self.uploads);
         (MeteredBody { body, tracker, upload: upload.clone() }, upload)
     }
 
@@ -234,6 +238,17 @@ impl Drop for Tracker {
 pub(crate) struct Upload(Arc<Mutex<Share>>);
 
 impl Upload {
+    fn of(pool: &Arc<Pool>) -> Self {
+        Self(Arc::new(Mutex::new(Share::of(pool))))
+    }
+
+    /// Sets how much there is, and fails if that is too much.
+    pub fn count(&self, bytes: usize) -> Result<(), Status> {
+        let mut share = self.0.lock();
+        share.set(bytes);
+        if share.is_too_much() { Err(Status::unavailable(BUSY)) } else { Ok(()) }
+    }
+
     /// For a body that is a stream of messages: each counts only until the next is asked for.
     pub fn by_message<S: Stream + Unpin>(self, mut messages: S) -> impl Stream<Item = S::Item> {
         let mut has_given = false;
@@ -272,12 +287,8 @@ where
         let Some(frame) = ready!(polled.map_err(Into::into)?) else { return Poll::Ready(None) };
         let taken = frame.data_ref().map_or(0, Bytes::len);
         tracker.inflow.update(|it| it.share.set(it.share.bytes.saturating_sub(taken)));
-        let mut upload = upload.0.lock();
-        let bytes = upload.bytes + taken;
-        upload.set(bytes);
-        if upload.is_too_much() {
-            return Poll::Ready(Some(Err(Status::unavailable(BUSY).into())));
-        }
+        let bytes = upload.0.lock().bytes + taken;
+        upload.count(bytes)?;
         Poll::Ready(Some(Ok(frame)))
     }
 

@@ -110,6 +110,7 @@ impl<'a> Driver<'a> {
                 events.into_iter().try_for_each(|event| driver.handle(event))?;
                 let mut taken = 0;
                 while taken < CHANGES_PER_ROUND
+                    && (taken == 0 || clock.now_us() < driver.leader.now_us() + 4 * ROUND_US)
                     && driver.leader.wants_changes()
                     && let Poll::Ready(Some((link, message))) = queued_changes.poll_recv(context)
                 {
