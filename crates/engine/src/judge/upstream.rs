@@ -7,13 +7,15 @@ use crate::overlay;
 use crate::store::Side;
 use crate::walk::{Class, Target, Walker};
 
-/// A search backward from the changed switches. It goes depth first, to come to entries early, and
-/// ignores denies, so it may find too many.
+/// A search backward from the changed switches. It ignores denies, so it may find too many.
+///
+/// It goes depth first, and to peers with entries before the others. The first entries that it finds
+/// are then near the change, and have little of the network downstream.
 pub(crate) struct Upstream {
     /// The changed switches come first.
     pub switches: Vec<SwitchId>,
     known: HashSet<SwitchId>,
-    /// Switches, each with how many of its peers have been tried.
+    /// Switches, each with how far it has got in two passes over its peers.
     open: Vec<(SwitchId, usize)>,
 }
 
@@ -46,12 +48,17 @@ impl Upstream {
                 self.add_rewriters(class);
             }
             let Some((switch, tried)) = self.open.last_mut() else { return true };
-            let (switch, peer) = (*switch, view.config(*switch).peers.get(*tried).copied());
+            let (switch, peers) = (*switch, &view.config(*switch).peers);
+            let is_first_pass = *tried < peers.len();
+            let peer = peers.get(if is_first_pass { *tried } else { *tried - peers.len() });
             *tried += 1;
-            let Some(peer) = peer else {
+            let Some(&peer) = peer else {
                 self.open.pop();
                 continue;
             };
+            if walker.sketcher.has_entry(peer) != is_first_pass {
+                continue;
+            }
             let fan = walker.fans.of_route(view, peer, class.action(Side::After, peer));
             let mut spokes = walker.fans.spokes(fan);
             let sends_here = view.config(peer).may_steer(class.dest)

@@ -71,22 +71,35 @@ impl<'a> Sketch<'a> {
         let (unfenced, fenced) = self.sketcher.outcomes.bdd.branches(denied, FENCED);
         // Many lists deny only parts of the fence, each its own. That is moot if the far end denies
         // it all, and otherwise worth a closer look, since it gives each list a variable.
-        if unfenced != fenced
-            && value.outcome != self.denied
-            && (self.sketcher.outcomes.denies_the_fence(value.outcome)
-                || fenced != Set::ALL && !self.fences_off_some(side, stage, door))
-        {
-            denied = unfenced;
+        if unfenced != fenced && value.outcome != self.denied {
+            if self.sketcher.outcomes.denies_the_fence(value.outcome) {
+                denied = unfenced;
+            } else if fenced != Set::ALL {
+                denied = self.with_own_part_of_fence(side, stage, door, unfenced).unwrap_or(denied);
+            }
         }
         let denier = if stage == Stage::In { Denier::InFilter } else { Denier::OutFilter };
         let denial = if denied.is_empty() { self.denied } else { self.denial(door.switch, denier) };
         Value { outcome: self.sketcher.outcomes.choose(denied, denial, value.outcome), ..value }
     }
 
+    /// Adds what the door denies of the fence in this class. `None` if that isn't cheap to tell.
     #[cold]
-    fn fences_off_some(&self, side: Side, stage: Stage, door: Door) -> bool {
-        self.acl(side, stage, door)
-            .is_some_and(|acl| self.sketcher.labels.fences_off_some(acl, self.class))
+    fn with_own_part_of_fence(
+        &mut self,
+        side: Side,
+        stage: Stage,
+        door: Door,
+        unfenced: Set,
+    ) -> Option<Set> {
+        let Some(acl) = self.acl(side, stage, door) else { return Some(unfenced) };
+        let Sketcher { labels, outcomes, .. } = &mut *self.sketcher;
+        if !labels.fences_off_some(acl, self.class) {
+            return Some(unfenced);
+        }
+        let is_cheap = self.detail == Detail::Rough && self.class.dest.is_host();
+        let part = is_cheap.then(|| labels.fenced_part(&mut outcomes.bdd, acl, self.class))??;
+        Some(outcomes.bdd.or(unfenced, part))
     }
 
     fn acl(&self, side: Side, stage: Stage, door: Door) -> Option<&'a Acl> {

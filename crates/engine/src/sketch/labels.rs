@@ -277,6 +277,18 @@ impl Labels {
         })
     }
 
+    /// The list's denies inside the fence that name the class. Lists that differ only for other
+    /// destinations get the same variable.
+    pub fn fenced_part(&mut self, bdd: &mut Bdd, acl: &Acl, class: &Class) -> Option<Set> {
+        let roles = &self.outlines.get(&acl.serial)?.roles;
+        let ranks = acl.wide_ranks().iter().copied().chain(acl.specific_ranks(class.dest.prefix));
+        let atoms = ranks.filter_map(|rank| match roles[rank as usize] {
+            Role::Fenced(atom) if names(class, &acl.filters[rank as usize].matching) => Some(atom),
+            _ => None,
+        });
+        Some(Fenced::part(&mut self.atoms, atoms.collect()).set(bdd))
+    }
+
     pub fn denies_the_fence(&mut self, acl: &Acl) -> bool {
         self.learn(acl);
         self.outlines.get(&acl.serial).is_some_and(|outline| outline.fenced == Fenced::Whole)

@@ -146,6 +146,11 @@ impl Sketcher {
         self.labels.table_parts
     }
 
+    /// It may say so in vain of a switch that the open step touches.
+    pub fn has_entry(&self, switch: SwitchId) -> bool {
+        self.flags[switch.index()] & flag::NO_ENTRY == 0
+    }
+
     fn next_epoch(&mut self) {
         if self.epoch >= u32::MAX - 3 {
             self.visited.fill(0);

@@ -140,12 +140,9 @@ impl Outline {
         });
         let mut label = Label::default();
         add_filters(atoms, bdd, meeting, class, &mut label);
-        inside.sort_unstable();
-        inside.dedup();
         // Lists that differ only for other destinations get the same variable here.
         let fenced = match self.fenced {
-            Fenced::Part(_) if inside.is_empty() => Fenced::Nothing,
-            Fenced::Part(_) => Fenced::Part(atoms.union(&inside)),
+            Fenced::Part(_) => Fenced::part(atoms, inside),
             fenced => fenced,
         };
         let fenced = fenced.set(bdd);
@@ -155,7 +152,13 @@ impl Outline {
 }
 
 impl Fenced {
-    fn set(self, bdd: &mut Bdd) -> Set {
+    pub fn part(atoms: &mut Atoms, mut inside: Vec<AtomId>) -> Self {
+        inside.sort_unstable();
+        inside.dedup();
+        if inside.is_empty() { Fenced::Nothing } else { Fenced::Part(atoms.union(&inside)) }
+    }
+
+    pub fn set(self, bdd: &mut Bdd) -> Set {
         let inside = match self {
             Fenced::Nothing => Set::NONE,
             Fenced::Part(level) => bdd.variable(level),
