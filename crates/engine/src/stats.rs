@@ -60,6 +60,10 @@ hits! {
     shadowed_trunk,
     /// A list of filters was learnt from the list that it had been, and its one edit.
     edited_list,
+    /// A chart cleared a change of ports for an address that doesn't fit it.
+    misfit_steady,
+    /// A chart ruled some kinds out for such an address.
+    misfit_kinds,
     /// A sketch of one class ruled out every kind.
     sketched_class,
     /// Some of the ports that a route kept already led to all that those that came or went do.

@@ -10,9 +10,10 @@ use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 use smallvec::{SmallVec, smallvec};
 
+use super::gates::names;
 use super::marks::{Chart, Defect};
 use super::within::Within;
-use crate::store::View;
+use crate::store::{Dest, View};
 
 const MOST_DISTANCE_TABLES: usize = 64;
 
@@ -103,6 +104,14 @@ impl Risk {
         }
     }
 
+    /// For the headers of one prefix.
+    pub fn at(&self, dest: Dest) -> Harm {
+        match &self.within {
+            Within::Matches(matches) if !matches.iter().any(|it| names(dest, it)) => self.anywhere,
+            _ => self.in_all,
+        }
+    }
+
     pub fn join(&mut self, other: &Self) {
         self.anywhere |= other.anywhere;
         self.add(other.in_all, &other.within);
@@ -177,18 +186,25 @@ impl Reach<'_> {
     /// By actions that fit, which go down a rank with each link, and then by a leaf's own paths.
     /// `centre` is the one of the two to measure from.
     fn may_reach(&mut self, chart: &Chart, from: SwitchId, to: SwitchId, centre: SwitchId) -> bool {
+        chart.is_on_own_path(to) && (chart.style(from).rank > 0 || chart.is_on_own_path(from))
+            || self.may_descend(chart, from, to, centre)
+    }
+
+    /// Likewise, by actions that fit alone.
+    pub fn may_descend(
+        &mut self,
+        chart: &Chart,
+        from: SwitchId,
+        to: SwitchId,
+        centre: SwitchId,
+    ) -> bool {
         let (high, low) = (chart.style(from), chart.style(to));
-        let other = if centre == from { to } else { from };
+        let (other, links) =
+            (if centre == from { to } else { from }, high.rank.saturating_sub(low.rank));
         from == to
-            || chart.is_on_own_path(to) && (high.rank > 0 || chart.is_on_own_path(from))
             || !low.is_source
-                && high.rank > low.rank
-                && self.distances.are_within(
-                    self.view,
-                    centre,
-                    other,
-                    (high.rank - low.rank).into(),
-                )
+                && links > 0
+                && self.distances.are_within(self.view, centre, other, links.into())
     }
 
     fn may_share_a_start(&mut self, chart: &Chart, a: SwitchId, b: SwitchId) -> bool {

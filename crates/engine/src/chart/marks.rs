@@ -220,7 +220,14 @@ impl Chart {
         if self.misfits.is_empty() {
             return Some(Vec::new());
         }
-        if Class::over(plane, dest).levels.iter().any(|level| self.misfits.contains(&level.dest)) {
+        // A misfit sorts before what is inside it, so most prefixes need no look at their classes.
+        let mut earlier = self.misfits.range(..=dest).rev().enumerate();
+        if earlier.any(|(count, misfit)| count == MOST_MISFITS_APART || misfit.contains(dest))
+            && Class::over(plane, dest)
+                .levels
+                .iter()
+                .any(|level| self.misfits.contains(&level.dest))
+        {
             return Some(vec![dest]);
         }
         let inside = self.misfits.range(dest..).take_while(|&&misfit| dest.contains(misfit));

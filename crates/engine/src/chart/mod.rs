@@ -19,6 +19,7 @@
 //! | `draw` | makes a chart from the tables |
 //! | `touch`, `upkeep` | what a step does to which chart, and what follows from that |
 //! | `harm` | which defects a switch's packets, or those upstream of it, may meet |
+//! | `misfit` | what can still be said of an address that doesn't fit |
 
 mod draw;
 mod fit;
@@ -26,12 +27,14 @@ mod gates;
 mod harm;
 mod heads;
 mod marks;
+mod misfit;
 mod tolls;
 mod touch;
 mod upkeep;
 mod within;
 
-use hopcheck_model::Match;
+use foldhash::HashMap;
+use hopcheck_model::{Match, SwitchId};
 
 use crate::sketch::Sketcher;
 use crate::store::{Dest, Plane, Side};
@@ -41,6 +44,7 @@ use fit::Fitting;
 use harm::{Harm, Risk};
 use heads::{ChartId, Heads};
 use marks::Chart;
+pub(crate) use misfit::Outlook;
 use within::Within;
 
 /// A prefix in which the open step may make findings of these kinds new. Charts inside it speak for
@@ -81,6 +85,8 @@ pub(crate) struct Charts {
     open: Vec<(Dest, ChartId, Risk)>,
     /// Misfits that the open step mended. They count until it is closed.
     mended: Vec<(ChartId, Dest)>,
+    /// For a few addresses, the switches whose links deny some of them inside the fence.
+    veiled: HashMap<Dest, Box<[SwitchId]>>,
     /// The charts that are worth drawing again.
     due: Vec<Dest>,
 }

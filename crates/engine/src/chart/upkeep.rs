@@ -45,6 +45,7 @@ impl Charts {
         self.follow_heads(plane);
         self.touch_routes(plane);
         if !delta.refiltered.is_empty() {
+            self.forget_veils(plane);
             let areas = delta.matches.iter().flat_map(|matching| Area::of(plane, matching));
             let mut areas: Vec<Dest> = areas.map(|area| area.dest).collect();
             areas.sort_unstable();

@@ -9,6 +9,8 @@ use super::{Judge, changed_switches};
 use crate::sketch::{Changes, Detail, MOST_LEADS, Sketch, Suspicion, Variant};
 use crate::walk::{Class, Walker};
 
+const MOST_PROBED_FILTERS: usize = 2;
+
 impl<'a> Judge<'a> {
     pub(super) fn single(&mut self, class: &Class<'a>) -> ControlFlow<()> {
         self.walker.sketcher.pace.allow(1)?;
@@ -69,12 +71,19 @@ impl<'a> Judge<'a> {
 
     /// Tries one header for each of these kinds, from a few entries near the change. It rules nothing out.
     fn probe_nearby(&mut self, class: &Class, kinds: [bool; 3]) -> ControlFlow<()> {
+        // A fault may be only for the headers of a filter that was written beside a route.
+        let filters = self.plane.delta.matches.iter().take(MOST_PROBED_FILTERS);
+        let parts = filters.filter(|_| class.focus.is_none()).filter_map(|it| class.meeting(it));
+        let parts: Vec<Class> = [class.clone()].into_iter().chain(parts).collect();
         for place in (0..KINDS.len()).filter(|&place| kinds[place] && !self.plane.delta.edited) {
-            self.with_one_header(class, place, |judge, one, kinds| {
-                judge.nearby(one, &changed_switches(one), kinds);
-                judge.walker.hits.glaring_fault += u64::from(judge.search.is_settled(KINDS[place]));
-                if judge.search.is_over() { Break(()) } else { Continue(()) }
-            })?;
+            for part in &parts {
+                self.with_one_header(part, place, |judge, one, kinds| {
+                    judge.nearby(one, &changed_switches(one), kinds);
+                    judge.walker.hits.glaring_fault +=
+                        u64::from(judge.search.is_settled(KINDS[place]));
+                    if judge.search.is_over() { Break(()) } else { Continue(()) }
+                })?;
+            }
         }
         Continue(())
     }

@@ -3,11 +3,11 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use super::{Area, Judge};
-use crate::chart::Suspect;
+use crate::chart::{Outlook, Suspect};
 use crate::hurry::Pace;
 use crate::sets::Set;
 use crate::store::ClassId;
-use crate::walk::Class;
+use crate::walk::{Class, Walker};
 
 /// A fault that a chart foresees usually shows in any class. So for this many suspects, a class or
 /// two are tried before the whole family is.
@@ -19,7 +19,7 @@ impl<'a> Judge<'a> {
             return Continue(());
         }
         let mut probes = 0..MOST_PROBED;
-        for suspect in self.walker.charts.suspects(self.plane, area.dest) {
+        for mut suspect in self.walker.charts.suspects(self.plane, area.dest) {
             if self.search.has_settled(suspect.kinds) {
                 continue;
             }
@@ -28,6 +28,9 @@ impl<'a> Judge<'a> {
             else {
                 continue;
             };
+            if suspect.dest.is_host() && !self.narrow_for_host(&first, &mut suspect.kinds) {
+                continue;
+            }
             let is_foreseen = suspect.kinds != [true; 3] || suspect.named.is_some();
             self.search.kinds = suspect.kinds;
             self.covered.clear();
@@ -45,6 +48,21 @@ impl<'a> Judge<'a> {
         self.walker.tidy(&self.plane.settings);
         self.walker.bdd.allow(self.plane.settings.work_limit);
         Class { focus: None, ..class.clone() }.pick(&mut self.walker.bdd, Set::ALL).is_some()
+    }
+
+    /// Keeps the kinds that the charts leave room for at one address, and says whether any is sought.
+    fn narrow_for_host(&mut self, host: &Class, kinds: &mut [bool; 3]) -> bool {
+        let Walker { charts, fans, sketcher, hits, .. } = &mut *self.walker;
+        let Outlook::Kinds(room) = charts.outlook(host, fans, sketcher) else {
+            hits.misfit_steady += 1;
+            return false;
+        };
+        let had = *kinds;
+        *kinds = std::array::from_fn(|kind| had[kind] && room[kind]);
+        hits.misfit_kinds += u64::from(had != *kinds);
+        let is_settled = self.search.has_settled(*kinds);
+        sketcher.stirred += u64::from(is_settled);
+        !is_settled
     }
 
     fn suspect(&mut self, first: &Class<'a>, suspect: Suspect, probes: bool) -> ControlFlow<()> {

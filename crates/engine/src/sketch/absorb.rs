@@ -27,13 +27,7 @@ impl Sketch<'_> {
             return false;
         }
         let fans = Sided::from_fn(|side| self.route_fan(side, switch));
-        let (mut kept, mut differing) = (Spokes::new(), Spokes::new());
-        let mut old = self.fans.spokes(fans.before).peekable();
-        for spoke in self.fans.spokes(fans.after) {
-            differing.extend(std::iter::from_fn(|| old.next_if(|&old| old < spoke)));
-            if old.next_if_eq(&spoke).is_some() { &mut kept } else { &mut differing }.push(spoke);
-        }
-        differing.extend(old);
+        let (kept, differing) = self.fans.compare(fans.before, fans.after);
         if kept.is_empty() || differing.len() > kept.len() * 2 {
             return false;
         }

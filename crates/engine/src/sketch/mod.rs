@@ -49,7 +49,8 @@ pub(crate) use suspect::Suspicion;
 
 use crate::Settings;
 
-use crate::store::Side;
+use crate::store::{Acl, Side};
+use crate::walk::Class;
 
 use labels::Labels;
 use memo::Memo;
@@ -149,6 +150,12 @@ impl Sketcher {
     /// It may say so in vain of a switch that the open step touches.
     pub fn has_entry(&self, switch: SwitchId) -> bool {
         self.flags[switch.index()] & flag::NO_ENTRY == 0
+    }
+
+    /// Whether one of the list's denies that lie inside the fence may name some of the class.
+    pub fn may_deny_inside_the_fence(&self, acl: &Acl, class: &Class) -> bool {
+        // A deny that takes whole classes isn't listed with those inside the fence.
+        self.labels.fence().iter().any(outline::is_blunt) || self.labels.fences_off_some(acl, class)
     }
 
     fn next_epoch(&mut self) {

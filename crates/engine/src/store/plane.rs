@@ -244,6 +244,13 @@ impl<'a> View<'a> {
         &self.config(door.switch).arrivals.ways[door.index as usize]
     }
 
+    /// Whether all of a switch's links lead to one of its doors.
+    pub fn has_one_link_door(self, switch: SwitchId) -> bool {
+        let ports = self.network.switch(switch).ports.iter().filter(|it| *it.1 != Port::Edge);
+        let mut doors = ports.map(|(name, _)| self.door(switch, Some(name)));
+        doors.next().is_none_or(|first| doors.all(|door| door == first))
+    }
+
     /// The arrival ports of all of a switch's entries.
     pub fn entry_ports(self, switch: SwitchId) -> impl Iterator<Item = Option<&'a Name>> {
         self.network

@@ -142,6 +142,19 @@ impl Fans {
         self.span(fan).map(|place| self.spoke(place))
     }
 
+    /// The spokes that both fans have, and those that only one has.
+    pub fn compare(&self, a: FanId, b: FanId) -> (SmallVec<[Spoke; 8]>, SmallVec<[Spoke; 8]>) {
+        let (mut common, mut differing) = (SmallVec::new(), SmallVec::new());
+        let mut first = self.spokes(a).peekable();
+        for spoke in self.spokes(b) {
+            differing.extend(std::iter::from_fn(|| first.next_if(|&other| other < spoke)));
+            if first.next_if_eq(&spoke).is_some() { &mut common } else { &mut differing }
+                .push(spoke);
+        }
+        differing.extend(first);
+        (common, differing)
+    }
+
     /// The places of a fan's spokes, for a walk that adds fans as it goes.
     #[inline]
     pub fn span(&self, fan: FanId) -> Range<usize> {
