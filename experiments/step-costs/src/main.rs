@@ -98,6 +98,7 @@ fn frame_for(event: &Event, out: &mut HashSet<Name>) -> fn(&mut Engine, &Step) -
         }};
     }
     match &event.change.ops[..] {
+        _ if event.storm.is_some() => frame!(sort_storm),
         _ if !event.kinds.is_empty() => frame!(sort_unsafe),
         [Op::SetFilter(it)] if it.stage == Stage::Out && out.insert(it.id.clone()) => frame!(sort_out),
         [Op::DeleteFilter { id }] if out.remove(id) => frame!(sort_out_gone),

@@ -90,6 +90,11 @@ pub(super) fn deny_alike(a: &Option<Arc<Acl>>, b: &Option<Arc<Acl>>) -> bool {
         let count = |acl: &Acl| count_through(acl, |filter| filter.action == Action::Deny);
         acl.iter().flat_map(move |acl| acl.filters.iter().take(count(acl))).map(Arc::as_ptr)
     }
+    if let Some((longer, rank)) = b.as_ref().zip(a.as_ref()).and_then(|(b, a)| b.edit_of(a)) {
+        let from_it_on = rank..longer.filters.len() as u32;
+        return longer.filters[rank as usize].action != Action::Deny
+            && longer.overlapping(rank, from_it_on, |action| *action == Action::Deny).is_empty();
+    }
     serial(a) == serial(b) || denying(a).eq(denying(b))
 }
 

@@ -32,6 +32,8 @@ pub(super) type Term = u32;
 /// The filters of a list that bear on what it denies.
 struct List {
     acl: Acl,
+    /// They are among this many of the list's first.
+    count: usize,
     /// By rank.
     terms: Box<[u32]>,
     /// An id for each run of the first filters that leave `dst` open, from none to all.
@@ -67,8 +69,20 @@ impl Tolls {
         self.size() > 2 * self.size_when_loaded + 8 * settings.cache_items
     }
 
-    pub fn forget_list(&mut self, serial: u64) {
-        [false, true].into_iter().for_each(|fenced| _ = self.lists.remove(&(serial, fenced)));
+    /// Forgets a list. What is known of it passes to one that differs only after its last deny.
+    pub fn replace_list<'a>(&mut self, old: &Acl, mut new: impl Iterator<Item = &'a Acl>) {
+        let heir = new.find_map(|new| {
+            let (longer, rank) = new.edit_of(old)?;
+            let denies = longer.filters[rank as usize].action == Action::Deny;
+            (!denies).then_some((new.serial, rank as usize))
+        });
+        for fenced in [false, true] {
+            if let Some(list) = self.lists.remove(&(old.serial, fenced))
+                && let Some((serial, _)) = heir.filter(|&(_, rank)| rank >= list.count)
+            {
+                self.lists.insert((serial, fenced), list);
+            }
+        }
     }
 
     #[cold]
@@ -90,7 +104,7 @@ impl Tolls {
         let openings = [0].into_iter().chain(longer).collect();
         let denies = |rank: &u32| acl.filters[*rank as usize].action == Action::Deny;
         let last_wide_deny = acl.wide_ranks().iter().copied().rfind(denies);
-        List { acl, terms, openings, last_wide_deny }
+        List { acl, count, terms, openings, last_wide_deny }
     }
 
     /// Within a prefix, of which only what `bears` accepts counts. Denies inside `fence` are left out.
@@ -102,7 +116,7 @@ impl Tolls {
         bears: impl Fn(&Match) -> bool,
     ) -> Toll {
         let key = (acl.serial, !fence.is_empty());
-        let Some(List { acl, terms, openings, last_wide_deny }) = self.lists.get(&key) else {
+        let Some(List { acl, terms, openings, last_wide_deny, .. }) = self.lists.get(&key) else {
             let list = self.list(acl, fence);
             self.lists.insert(key, list);
             return self.toll(acl, fence, prefix, bears);

@@ -86,7 +86,7 @@ impl Charts {
         let old = self.gates.renew(plane.view(Side::After), switch, sketcher);
         let new = self.gates.get(switch).clone();
         let gone = old.acls().filter(|old| new.acls().all(|new| new.serial != old.serial));
-        gone.for_each(|old| self.tolls.forget_list(old.serial));
+        gone.for_each(|old| self.tolls.replace_list(old, new.acls().map(|acl| &**acl)));
 
         let differ = |before: &Doors, after: &Doors| {
             let acl = |doors: &Doors, index: u32| doors.ways[index as usize].acl.clone();

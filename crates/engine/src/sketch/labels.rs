@@ -14,7 +14,7 @@ use super::outline::{
 };
 use super::sweep::Sweep;
 use crate::sets::{Bdd, Set};
-use crate::store::{Acl, Dest, Origin, Plane, steers};
+use crate::store::{Acl, Dest, Plane, steers};
 use crate::walk::Class;
 
 /// What a filter list does within a class and all the classes inside it.
@@ -221,9 +221,8 @@ impl Labels {
     /// Learns a list from the one that it was made from, if its edit alters no other filter's role
     /// and has nothing to do with the fence.
     fn learn_edit(&mut self, old: &Acl, new: &Acl) -> Option<Relation> {
-        let Origin { rank, .. } = new.origin.filter(|origin| origin.serial == old.serial)?;
-        let came = new.filters.len() > old.filters.len();
-        let longer = if came { new } else { old };
+        let (longer, rank) = new.edit_of(old)?;
+        let came = longer.serial == new.serial;
         let (filter, later) =
             (&longer.filters[rank as usize], rank + 1..longer.filters.len() as u32);
         let (matching, denies) = (&filter.matching, filter.action == Action::Deny);

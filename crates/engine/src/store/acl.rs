@@ -17,7 +17,7 @@ pub(crate) struct Acl {
     /// The one that wins comes first. A filter's place here is its rank.
     pub filters: Ranked,
     /// Set if it was made from another list by one edit.
-    pub origin: Option<Origin>,
+    origin: Option<Origin>,
     /// Whether it does nothing but permit and deny.
     pub only_denies: bool,
     /// The ranks of those that do something else.
@@ -29,11 +29,11 @@ pub(crate) struct Acl {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Origin {
+struct Origin {
     /// Of the list that was edited.
-    pub serial: u64,
+    serial: u64,
     /// Of the filter that came or went, in the longer of the two.
-    pub rank: u32,
+    rank: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +104,12 @@ impl Acl {
             wide: renumbered(&self.wide, new.is_some() && prefix.is_none()),
             specific: specific.into(),
         }
+    }
+
+    /// If this list is `old` with one filter more or less: the longer of the two, and its rank there.
+    pub fn edit_of<'a>(&'a self, old: &'a Acl) -> Option<(&'a Acl, u32)> {
+        let origin = self.origin.filter(|origin| origin.serial == old.serial)?;
+        Some((if self.filters.len() > old.filters.len() { self } else { old }, origin.rank))
     }
 
     /// How many of the filters win over this one.

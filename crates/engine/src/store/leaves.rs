@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::rows::Rows;
 use super::rules::ones;
+use super::search::count_while;
 use super::slab::Slab;
 use super::{ActionId, Dest, Rules};
 
@@ -52,13 +53,13 @@ struct Block {
 impl Block {
     /// How many of the leaves start at or before the key.
     fn count_through(&self, key: Key) -> usize {
-        self.order.partition_point(|&slot| self.slots[slot as usize].dest.first() <= key)
+        count_while(&self.order, |&slot| self.slots[slot as usize].dest.first() <= key)
     }
 
     /// The leaves that start between these keys, inclusive.
     fn between(&self, first: Key, last: Key) -> u64 {
         let start =
-            self.order.partition_point(|&slot| self.slots[slot as usize].dest.first() < first);
+            count_while(&self.order, |&slot| self.slots[slot as usize].dest.first() < first);
         self.order[start..self.count_through(last)].iter().fold(0, |mask, slot| mask | 1 << slot)
     }
 
@@ -134,7 +135,7 @@ impl Leaves {
     }
 
     fn rank_of(&self, key: Key) -> usize {
-        self.starts.partition_point(|&start| start <= key) - 1
+        count_while(&self.starts, |&start| start <= key) - 1
     }
 
     /// The leaf that holds the key, if there is one.
@@ -195,7 +196,7 @@ impl Leaves {
     pub fn column_within(&self, switch: SwitchId, dest: Dest) -> impl Iterator<Item = Cell> {
         let (ranks, column) = (self.ranks_between(dest.first(), dest.last()), self.column(switch));
         let cells =
-            column[column.partition_point(|cell| self.rank(cell.block) < ranks.start)..].iter();
+            column[count_while(column, |cell| self.rank(cell.block) < ranks.start)..].iter();
         let ranked = cells.map(|&cell| (self.rank(cell.block), cell));
         ranked.take_while(move |&(rank, _)| rank < ranks.end).map(move |(rank, cell)| {
             let is_end = rank == ranks.start || rank + 1 == ranks.end;
@@ -329,7 +330,10 @@ fn flip(columns: &mut Vec<Vec<Cell>>, ranks: &[u32], switch: SwitchId, id: LeafI
     // Loading goes in address order, so it only ever touches the end.
     let found = match column.last().map(rank_of) {
         Some(last) if last == rank => Ok(column.len() - 1),
-        Some(last) if last > rank => column.binary_search_by_key(&rank, rank_of),
+        Some(last) if last > rank => {
+            let place = count_while(column, |cell| rank_of(cell) < rank);
+            if column[place].block == id.block { Ok(place) } else { Err(place) }
+        }
         _ => Err(column.len()),
     };
     match found {

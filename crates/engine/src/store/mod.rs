@@ -17,11 +17,12 @@ mod rewrites;
 mod routes;
 mod rows;
 mod rules;
+mod search;
 mod slab;
 mod stacks;
 mod write;
 
-pub(crate) use acl::{Acl, Origin, steers};
+pub(crate) use acl::{Acl, steers};
 pub(crate) use actions::{ActionId, Actions};
 pub(crate) use config::Config;
 pub(crate) use dest::Dest;
