@@ -40,17 +40,20 @@ impl Underlay {
             return None;
         }
         self.asked += 1;
-        if let Some(rerouted) = rerouted(walker, &class, &changed) {
-            // Listing a switch's tunnels pays only if the step touches many ends.
-            let pays = self.asked >= plane.settings.fewest_together;
-            if pays && !rerouted.iter().any(|it| self.may_pass(walker, &class, it.0)) {
-                walker.hits.tunnel_passes_elsewhere += 1;
-                return None;
-            }
-            if keeps_its_ends(walker, &class, &rerouted).is_some() {
-                walker.hits.tunnel_kept_by_next_hops += 1;
-                return None;
-            }
+        let rerouted = rerouted(walker, &class, &changed);
+        let differing = match &rerouted {
+            Some(rerouted) => rerouted.iter().map(|it| it.0).collect(),
+            None => changed.clone(),
+        };
+        // Listing a switch's tunnels pays only if the step touches many ends.
+        let pays = self.asked >= plane.settings.fewest_together;
+        if pays && !differing.iter().any(|&switch| self.may_pass(walker, &class, switch)) {
+            walker.hits.tunnel_passes_elsewhere += 1;
+            return None;
+        }
+        if rerouted.is_some_and(|it| keeps_its_ends(walker, &class, &it).is_some()) {
+            walker.hits.tunnel_kept_by_next_hops += 1;
+            return None;
         }
         walker.tidy(&plane.settings);
         walker.bdd.allow(plane.settings.work_limit);
