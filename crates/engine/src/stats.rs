@@ -46,6 +46,8 @@ hits! {
     charted_odd_denies,
     /// A source's filters had changed, but alike for all its paths.
     charted_retolled,
+    /// A chart gave a switch a toll and a colour for each door.
+    charted_by_door,
     /// A leaf fitted a chart by paths of its own.
     charted_own_paths,
     /// A step left a longer prefix that doesn't fit its chart.

@@ -1,7 +1,7 @@
 //! Times each sort of broad change of a full-size wave in some of 15 shards, and checks its kinds
 //! against the generator's labels as far as those shards can.
 //!
-//! `cargo run --release -- [mesh|peer] [default-route|wide-acl] [steps] SECONDS SHARD...`
+//! `cargo run --release -- [mesh|peer] [default-route|wide-acl] [bound] [steps] SECONDS SHARD...`
 
 use std::collections::BTreeMap;
 use std::ffi::CString;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Action, Key, KeyRange, Op, Step};
+use hopcheck_model::{Action, Change, Filter, Key, KeyRange, Network, Op, PortSet, Stage, Step};
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -35,7 +35,10 @@ fn main() {
     scenario.storms.extend(has("wide-acl").then_some((Storm::WideAcl, 0.0)));
     let mut events = workload.wave().run(&scenario);
     events.retain(|event| event.installed_us < *seconds as u64 * 1_000_000);
-    let base = in_parallel(workload.base_parts(), |part| workload.base_part(part)).concat();
+    let mut base = in_parallel(workload.base_parts(), |part| workload.base_part(part)).concat();
+    if has("bound") {
+        base.iter_mut().for_each(|change| bind_to_uplinks(workload.network(), change));
+    }
     let ranges = KeyRange::cut_at(cuts(base.iter().flat_map(|it| &it.ops), shard_count));
     let network = Arc::new(workload.network().clone());
 
@@ -56,7 +59,10 @@ fn main() {
             name_thread(&sort);
             let (ms, judgement) = timed(|| engine.judge(&step));
             name_thread("between");
-            assert!(judgement.violations.iter().all(|it| event.kinds.contains(&it.kind)));
+            assert!(
+                has("bound")
+                    || judgement.violations.iter().all(|it| event.kinds.contains(&it.kind))
+            );
             if let Some(had) = had.filter(|_| has("steps")) {
                 let hits = engine.hits().named().into_iter().zip(had);
                 let hits = hits.filter(|(now, had)| now != had);
@@ -86,6 +92,21 @@ fn main() {
     }
     let broad = timings.iter().flatten().filter(|it| it.0 != "narrow").flat_map(|it| it.1);
     println!("broad steps in all: {:.0} ms", broad.sum::<f64>());
+}
+
+/// Limits an aggregation switch's policy to its uplinks. The labels then no longer hold.
+fn bind_to_uplinks(network: &Network, change: &mut Change) {
+    let switch = network.switch(change.switch);
+    let uplinks: PortSet = switch.ports.keys().filter(|name| name.starts_with("up")).collect();
+    let bind = |op: &Op| match op {
+        Op::SetFilter(filter) if filter.id.starts_with("acl") && filter.stage == Stage::In => {
+            Op::SetFilter(Filter { ports: Some(uplinks.clone()), ..Filter::clone(filter) }.into())
+        }
+        op => op.clone(),
+    };
+    if switch.name.contains("agg") {
+        change.ops = change.ops.iter().map(bind).collect();
+    }
 }
 
 /// Lets `perf report --sort comm,sym` tell the sorts apart.

@@ -127,14 +127,21 @@ impl Draw {
             }
         }
         for pod in pods {
+            // Bound to no port, to the uplinks, or to the racks' links.
+            let side = self.one_of(&[None, None, Some(false), Some(true)]);
             for number in 0..self.one_of(&[0, 0, 1, 3]) {
                 let filter = self.tiers_filter(pod.uppers[0]);
                 let action = if self.chance(0.25) { Action::Permit } else { Action::Deny };
                 let id = format!("policy{number}").into();
-                let filter = Op::SetFilter(Filter { id, ports: None, action, ..filter }.into());
+                let filter = Filter { id, action, ..filter };
                 for &upper in &pod.uppers {
+                    let is_rack = |peer: Option<SwitchId>| peer.is_some_and(|it| it > upper);
+                    let ports = side.map(|side| self.ports_where(upper, |it| is_rack(it) == side));
                     if self.chance(0.9) {
-                        self.install(upper, &filter);
+                        self.install(
+                            upper,
+                            &Op::SetFilter(Filter { ports, ..filter.clone() }.into()),
+                        );
                     }
                 }
             }

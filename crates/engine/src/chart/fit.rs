@@ -16,7 +16,7 @@ use super::marks::{Chart, Defect, Ending, Part};
 use super::tolls::{Toll, Tolls};
 use super::within::Within;
 use crate::store::{Acl, ActionId, ClassId, Dest, Rule, Rules, TrunkId, View};
-use crate::walk::{FanId, Fans, Target};
+use crate::walk::{FanId, Fans, Spoke, Target};
 
 /// What it takes to try things against one chart.
 pub(super) struct Fitting<'a> {
@@ -126,18 +126,19 @@ impl Fitting<'_> {
             Some(End::Discard) => Harm::LOSS.when(!ends(Ending::Nowhere)),
             Some(_) => Harm::LOSS,
         };
-        let is_lone = spokes.len() == 1;
+        let (is_lone, ported) = (spokes.len() == 1, chart.ported(style));
         for spoke in spokes {
             defect.harm |= match spoke.to {
                 Target::Door(door) => {
                     let next = chart.style(door.switch);
+                    let onward = ported.map_or(Some(style.onward), |it| it.onward(spoke.departure));
+                    let is_alike = onward == Some(chart.colour(door));
                     let climbs = next.rank >= style.rank || next.is_source;
                     if climbs {
                         defect.climbs.push(door.switch);
                     }
                     Harm::LOOP.when(climbs)
-                        | Harm::MIXED
-                            .when(next.colour != style.onward && !style.is_mixed || style.is_end)
+                        | Harm::MIXED.when(!is_alike && !style.is_mixed || style.is_end)
                 }
                 Target::Edge(_) => {
                     stray.when(!(ends(Ending::Anycast) || ends(Ending::Home) && is_lone))
@@ -154,8 +155,16 @@ impl Fitting<'_> {
         let (style, gate) = (chart.style(switch), self.gates.get(switch));
         let config = self.view.config(switch);
         let within = &mut defect.within;
-        let arriving = self.compare(chart, &gate.arriving, style.arriving, within);
-        let leaving = self.compare(chart, &gate.leaving, style.leaving, within);
+        let (arriving, leaving) = match chart.ported(style) {
+            Some(ported) => {
+                *within = self.compare_doors(chart, switch, ported);
+                (None, (!within.is_nowhere()).then_some(false))
+            }
+            None => (
+                self.compare(chart, &gate.arriving, style.arriving, within),
+                self.compare(chart, &gate.leaving, style.leaving, within),
+            ),
+        };
         // What all of a source's paths pay, its own entries being all that it has, sets none apart.
         let is_free_to_differ = style.is_source && !style.is_end;
         defect.harm = match (arriving, leaving) {
@@ -308,12 +317,17 @@ impl Fitting<'_> {
         };
         let mut colour = is_tail.then(|| [(switch, Toll::UNTOLD)].into_iter().collect());
         for spoke in span.filter(|_| !is_tail) {
-            let Target::Door(door) = self.fans.spoke(spoke).to else { return None };
+            let Spoke { departure, to: Target::Door(door) } = self.fans.spoke(spoke) else {
+                return None;
+            };
             let next = rules.binary_search_by_key(&door.switch, |rule| rule.switch).ok()?;
             self.colour_own(chart, dest, rules, next, colours);
             let Own::Yes(mut beyond) = colours[next].clone() else { return None };
-            pay(&mut beyond, door.switch, chart.style(door.switch).arriving);
-            pay(&mut beyond, switch, chart.style(switch).leaving);
+            let (near, far) = (chart.style(switch), chart.style(door.switch));
+            let arriving = chart.ported(far).map_or(far.arriving, |it| it.arriving(door));
+            pay(&mut beyond, door.switch, arriving);
+            let leaving = chart.ported(near).map_or(near.leaving, |it| it.leaving(departure));
+            pay(&mut beyond, switch, leaving);
             (*colour.get_or_insert_with(|| beyond.clone()) == beyond).then_some(())?;
         }
         colour

@@ -16,6 +16,8 @@ pub(super) struct Gate {
     /// The `in` and the `out` lists of its links.
     pub arriving: Lists,
     pub leaving: Lists,
+    /// The arrival and the departure doors of its links.
+    pub linked: [SmallVec<[u32; 2]>; 2],
     /// The `out` lists of its edge ports.
     pub delivering: Lists,
     /// Whether every edge port denies all that is fenced.
@@ -37,6 +39,12 @@ impl Gate {
             } else {
                 add(&mut gate.arriving, &config.arrivals, name);
                 add(&mut gate.leaving, &config.departures, name);
+                for (linked, doors) in
+                    gate.linked.iter_mut().zip([&config.arrivals, &config.departures])
+                {
+                    let index = doors.index_of(Some(name));
+                    linked.extend((!linked.contains(&index)).then_some(index));
+                }
             }
         }
         gate.is_fenced = gate

@@ -217,6 +217,11 @@ impl Reach<'_> {
         if styles.iter().any(|style| style.is_source) {
             return self.may_reach(chart, a, b, a) || self.may_reach(chart, b, a, a);
         }
+        if a != b && styles.iter().all(|style| chart.top_rank - style.rank == 1) {
+            let [near, far] = [a, b].map(|switch| &self.view.config(switch).peers);
+            let is_above = |peer: &&SwitchId| chart.style(**peer).rank == chart.top_rank;
+            return near.iter().filter(is_above).any(|peer| far.binary_search(peer).is_ok());
+        }
         let links = styles.iter().map(|style| usize::from(chart.top_rank - style.rank)).sum();
         a == b || self.distances.are_within(self.view, a, b, links)
     }

@@ -5,25 +5,19 @@ use std::collections::BTreeSet;
 use hopcheck_model::SwitchId;
 use smallvec::SmallVec;
 
+use super::colours::Colour;
 use super::harm::Harm;
+use super::paint::Outline;
+use super::ported::Ported;
 use super::tolls::Toll;
 use super::within::Within;
-use crate::store::{Dest, Plane};
+use crate::store::{Dest, Door, Plane};
 use crate::walk::Class;
 
 /// With more misfits than this, sketching the whole family is cheaper than judging each.
 const MOST_MISFITS_APART: usize = 32;
 /// With more than this, the chart isn't worth their upkeep.
 const MOST_MISFITS: usize = 2048;
-
-/// Stands for the tolls that every path pays from some point on, in order.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(super) struct Colour(pub u32);
-
-impl Colour {
-    /// Nothing but the tail is left.
-    pub const TAIL: Self = Self(0);
-}
 
 /// How the paths end. What a class's last switch does to it is its *tail*.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,8 +41,10 @@ pub(super) struct Style {
     pub is_last: bool,
     /// The head's route led to several colours, so any route may. It has that defect for good.
     pub is_mixed: bool,
-    /// As seen from the near end of a link.
-    pub colour: Colour,
+    /// If its links have different tolls, the place of what holds for each instead of the next four.
+    pub ported: Option<u16>,
+    /// Its colour as seen from the near end of a link.
+    pub inward: Colour,
     /// The colour that its actions must lead to.
     pub onward: Colour,
     /// Of the `in` filters on its links, the `out` filters on them, and those on its edge ports.
@@ -62,7 +58,7 @@ pub(super) enum Part {
     /// The route that the head has, or inherits.
     Route,
     Filters,
-    /// Any route: see [`Style::is_mixed`].
+    /// Any route, for good: the switch is mixed, or its doors are no longer those of its style.
     Style,
 }
 
@@ -95,6 +91,7 @@ pub(super) struct Chart {
     /// By switch.
     marks: Box<[u16]>,
     styles: Box<[Style]>,
+    ported: Box<[Ported]>,
     pub ending: Ending,
     pub ends: Box<[SwitchId]>,
     /// Whether every tail denies all that is fenced, so that other denies inside the fence are moot.
@@ -114,14 +111,20 @@ pub(super) struct Chart {
 }
 
 impl Chart {
-    pub fn new(marks: Box<[u16]>, styles: Box<[Style]>, ends: (Ending, Box<[SwitchId]>)) -> Self {
+    pub fn new(
+        marks: Box<[u16]>,
+        styles: Box<[Style]>,
+        ported: Box<[Ported]>,
+        outline: &Outline,
+    ) -> Self {
         Self {
             marks,
             top_rank: styles.iter().map(|style| style.rank).max().unwrap_or(0),
             styles,
-            ending: ends.0,
-            ends: ends.1,
-            is_fenced: false,
+            ported,
+            ending: outline.ending,
+            ends: outline.ends.clone(),
+            is_fenced: outline.is_fenced,
             defects: Vec::new(),
             inner_defects: 0,
             has_stray_delivery: false,
@@ -134,6 +137,18 @@ impl Chart {
     #[inline]
     pub fn style(&self, switch: SwitchId) -> &Style {
         &self.styles[usize::from(self.marks[switch.index()]) % MOST_STYLES]
+    }
+
+    #[inline]
+    pub fn ported(&self, style: &Style) -> Option<&Ported> {
+        style.ported.map(|place| &self.ported[usize::from(place)])
+    }
+
+    /// As seen from the near end of a link to the door.
+    #[inline]
+    pub fn colour(&self, door: Door) -> Colour {
+        let style = self.style(door.switch);
+        self.ported(style).map_or(style.inward, |ported| ported.colour(door))
     }
 
     pub fn has_defect(&self, switch: SwitchId) -> bool {

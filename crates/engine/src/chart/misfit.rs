@@ -7,9 +7,10 @@ use hopcheck_model::SwitchId;
 use smallvec::SmallVec;
 
 use super::Charts;
+use super::colours::Colour;
 use super::fit::Fitting;
 use super::harm::{Harm, Reach};
-use super::marks::{Chart, Colour, Defect, Ending};
+use super::marks::{Chart, Defect, Ending};
 use crate::sketch::Sketcher;
 use crate::store::{Dest, Door, Plane, Side, Sided};
 use crate::walk::{Class, Fans, Spoke, Target};
@@ -169,7 +170,7 @@ impl Spot<'_, '_> {
     /// Clean spokes that look alike have the same outcome.
     fn look(&self, spoke: Spoke) -> Option<(Option<Door>, Colour)> {
         let Target::Door(door) = spoke.to else { return None };
-        Some((spoke.departure, self.chart.style(door.switch).colour))
+        Some((spoke.departure, self.chart.colour(door)))
     }
 
     /// A cycle has a climb, from which it comes to each of its switches by actions that fit, or by

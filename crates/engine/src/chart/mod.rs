@@ -16,11 +16,14 @@
 //! | `marks` | what one chart holds |
 //! | `gates`, `tolls` | the filters that paths meet at a switch, and an id for what they deny |
 //! | `fit` | whether an action, a switch's filters or a longer prefix fits |
-//! | `draw` | makes a chart from the tables |
+//! | `colours`, `ported` | an id for the tolls of a whole path, and switches whose links differ in them |
+//! | `draw`, `ranks`, `paint` | make a chart from the tables |
+//! | `sheet` | when a chart is worth drawing again |
 //! | `touch`, `upkeep` | what a step does to which chart, and what follows from that |
-//! | `harm` | which defects a switch's packets, or those upstream of it, may meet |
+//! | `harm`, `within` | which defects a switch's packets, or those upstream of it, may meet |
 //! | `misfit` | what can still be said of an address that doesn't fit |
 
+mod colours;
 mod draw;
 mod fit;
 mod gates;
@@ -28,6 +31,10 @@ mod harm;
 mod heads;
 mod marks;
 mod misfit;
+mod paint;
+mod ported;
+mod ranks;
+mod sheet;
 mod tolls;
 mod touch;
 mod upkeep;
@@ -36,16 +43,18 @@ mod within;
 use foldhash::HashMap;
 use hopcheck_model::{Match, SwitchId};
 
+use crate::Hits;
 use crate::sketch::Sketcher;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::Fans;
-use crate::{Hits, Settings};
 use fit::Fitting;
 use harm::{Harm, Risk};
 use heads::{ChartId, Heads};
-use marks::Chart;
 pub(crate) use misfit::Outlook;
+use sheet::Sheet;
 use within::Within;
+
+const MOST_DRAWN_AT_ONCE: usize = 4;
 
 /// A prefix in which the open step may make findings of these kinds new. Charts inside it speak for
 /// themselves.
@@ -57,17 +66,6 @@ pub(crate) struct Suspect {
     pub named: Option<Match>,
     /// No longer prefix lies in it, other than in those charts.
     pub is_bare: bool,
-}
-
-#[derive(Default)]
-struct Sheet {
-    /// `None` until it is drawn, and after too much has ceased to fit.
-    chart: Option<Chart>,
-    /// Whether it is known that no longer prefix lies in the region.
-    is_bare: bool,
-    /// What it has cost, since it was last drawn, that it is missing or out of date.
-    misses: u32,
-    drawings: u32,
 }
 
 #[derive(Default)]
@@ -89,6 +87,8 @@ pub(crate) struct Charts {
     veiled: HashMap<Dest, Box<[SwitchId]>>,
     /// The charts that are worth drawing again.
     due: Vec<Dest>,
+    /// Steps earn this, and drawing spends it.
+    credit: usize,
 }
 
 impl Charts {
@@ -146,9 +146,11 @@ impl Charts {
         for (id, misfit) in self.mended.drain(..) {
             self.sheets[id].chart.iter_mut().for_each(|chart| _ = chart.misfits.remove(&misfit));
         }
-        // A few at a time, so that no step waits for them all.
-        for _ in 0..self.due.len().div_ceil(32) {
-            let head = self.due.pop().expect("counted");
+        // A few at a time, so that drawing takes only a part of the shard's time.
+        let price = 4 * plane.settings.fewest_together;
+        self.credit = (self.credit + 1).min(MOST_DRAWN_AT_ONCE * price);
+        while let Some(head) = self.due.pop_if(|_| self.credit >= price) {
+            self.credit -= price;
             self.redraw(plane, fans, head, hits);
             hits.chart_redrawn += 1;
         }
@@ -164,7 +166,6 @@ impl Charts {
             && plane.scope.touches(head.vrf, head.prefix);
         let mut new_heads = Vec::new();
         let chart = is_routed.then(|| self.fitting(plane, fans, id).0.draw(&mut new_heads, hits));
-        let drawings = self.sheets[id].drawings + 1;
         let (mut holes, mut is_bare) = (Vec::new(), true);
         plane.routes.visit_trunks_inside(head, |inner| {
             holes.push(plane.routes.trunk(inner).dest);
@@ -172,7 +173,7 @@ impl Charts {
             false
         });
         is_bare = is_bare && plane.routes.leaves_between(head, &holes).all(|cell| cell.mask == 0);
-        self.sheets[id] = Sheet { chart: chart.flatten(), is_bare, misses: 0, drawings };
+        self.sheets[id].renew(chart.flatten(), is_bare);
         for dest in new_heads {
             hits.chart_for_a_crowd += 1;
             self.add_head(plane, dest);
@@ -239,28 +240,5 @@ impl Charts {
             regions.into_iter().partition(|it: &Suspect| it.kinds != [true; 3]);
         let later = suspects.split_off(suspects.len().min(1));
         [suspects, misfits, later, whole].concat()
-    }
-}
-
-impl Sheet {
-    /// Counts a step that the chart didn't clear, and says whether that makes it worth drawing again.
-    /// A chart that is only out of date waits longer, since most faults are soon mended.
-    fn miss(&mut self, settings: &Settings, is_broad: bool) -> bool {
-        const BROAD: u32 = 16;
-        let together = settings.fewest_together as u32;
-        let (cost, patience) = match &self.chart {
-            None => (if is_broad { BROAD } else { 1 }, (4 * together) << self.drawings.min(16)),
-            Some(chart) if is_broad && chart.has_drifted() => {
-                (BROAD, (BROAD * together * together) << (self.drawings - 1).min(4))
-            }
-            Some(_) => return false,
-        };
-        let was_due = self.misses >= patience;
-        self.misses = self.misses.saturating_add(cost);
-        !was_due && self.misses >= patience
-    }
-
-    fn abandon(&mut self) {
-        (self.chart, self.is_bare, self.misses) = (None, false, 0);
     }
 }

@@ -24,7 +24,7 @@ impl Toll {
     pub const UNTOLD: Self = Self(u32::MAX);
 }
 
-type IndexSet<T> = indexmap::IndexSet<T, foldhash::fast::RandomState>;
+pub(super) type IndexSet<T> = indexmap::IndexSet<T, foldhash::fast::RandomState>;
 
 /// The id of a match, together with whether it is denied.
 pub(super) type Term = u32;

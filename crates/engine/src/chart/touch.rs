@@ -1,14 +1,16 @@
 //! What the open step does to which chart. A chart that it doesn't touch has no class that changed.
 
-use hopcheck_model::{Action, Match, Port, PortSet, SwitchId};
+use hopcheck_model::{Action, Match, PortSet, SwitchId};
 
 use super::Charts;
 use super::gates::{Lists, deny_alike};
+use super::harm::Harm;
 use super::heads::{ChartId, is_widely_routed};
+use super::marks::{Defect, Part};
 use crate::judge::Area;
 use crate::sketch::Sketcher;
 use crate::store::{ActionId, ClassId, Dest, Doors, Plane, RouteEdit, Side, Sided, steers};
-use crate::walk::Fans;
+use crate::walk::{Fans, Twins};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum What {
@@ -87,6 +89,16 @@ impl Charts {
         let new = self.gates.get(switch).clone();
         let gone = old.acls().filter(|old| new.acls().all(|new| new.serial != old.serial));
         gone.for_each(|old| self.tolls.replace_list(old, new.acls().map(|acl| &**acl)));
+
+        let moves_ports = !configs.before.arrivals.same_ports(&configs.after.arrivals)
+            || !configs.before.departures.same_ports(&configs.after.departures)
+            || !configs.before.departures.same_guarded(&configs.after.departures);
+        if moves_ports && old.linked.iter().any(|doors| doors.len() > 1) {
+            let charts = self.sheets.iter_mut().filter_map(|sheet| sheet.chart.as_mut());
+            for chart in charts.filter(|chart| chart.style(switch).ported.is_some()) {
+                chart.note(Defect::new(switch, Part::Style, Harm::MIXED));
+            }
+        }
 
         let differ = |before: &Doors, after: &Doors| {
             let acl = |doors: &Doors, index: u32| doors.ways[index as usize].acl.clone();
@@ -180,29 +192,8 @@ impl Charts {
 /// do more than drop some. What is left of an action that fits still does.
 fn changed_actions(plane: &Plane, fans: &mut Fans, switch: SwitchId) -> (bool, Vec<ActionId>) {
     let (delta, views) = (&plane.delta, Sided::from_fn(|side| plane.view(side)));
-    let faced = &views.after.network.switch(switch).ports;
-    let peer = |port: &str| match faced.get(port) {
-        Some(Port::Link { peer, .. }) => Some(*peer),
-        _ => None,
-    };
-    // Each port that changed, with those to the same switch that are up on both sides.
-    let reported = delta.reported.iter().filter(|(own, _)| *own == switch);
-    let ports: Vec<(&str, Vec<&str>)> = reported
-        .map(|(_, port)| {
-            let is_twin = |name: &&str| peer(port).is_some() && peer(name) == peer(port);
-            let twins = Action::Ports(faced.keys().map(|it| it.as_str()).filter(is_twin).collect());
-            let is_up = |name: &&str| {
-                let mut sides = [views.before, views.after].into_iter();
-                sides.all(|view| view.live_ports(switch, &twins, None).any(|it| it.0 == *name))
-            };
-            (port.as_str(), faced.keys().map(|it| it.as_str()).filter(is_up).collect())
-        })
-        .collect();
-    let may_change = |named: &PortSet| {
-        ports.iter().any(|(port, twins)| {
-            named.contains(port) && !twins.iter().any(|twin| named.contains(twin))
-        })
-    };
+    let twins = Twins::new(views, switch);
+    let may_change = |named: &PortSet| twins.may_lead_elsewhere(named);
     let (mut is_changed, mut grown) = (false, Vec::new());
     for id in plane.actions.of_switch(switch) {
         let action = plane.actions.get(id);

@@ -12,6 +12,7 @@ use super::fit::{Fit, Fitting};
 use super::harm::{Harm, Reach, Risk};
 use super::heads::ChartId;
 use super::marks::{Chart, Ending};
+use super::sheet::BROAD_MISS;
 use super::tolls::Toll;
 use super::touch::{Touch, What};
 use crate::Hits;
@@ -68,6 +69,7 @@ impl Charts {
         let is_broad = touches.first().map(|it| it.chart) != touches.last().map(|it| it.chart)
             || delta.everywhere
             || delta.routes.first().is_some_and(|edit| edit.dest.is_root());
+        let cost = if is_broad { BROAD_MISS } else { 1 };
         for touches in touches.chunk_by(|a, b| a.chart == b.chart) {
             let id = touches[0].chart;
             let (risk, is_stirred) = self.follow(plane, fans, id, touches, hits);
@@ -76,10 +78,9 @@ impl Charts {
             let chart = sheet.chart.as_ref();
             let is_open =
                 risk.in_all.is_harmful() || chart.is_some_and(|it| !it.misfits.is_empty());
-            if (risk.anywhere.is_harmful() || chart.is_some_and(Chart::has_many_misfits))
-                && sheet.miss(&plane.settings, is_broad)
-            {
-                self.due.push(head);
+            if risk.anywhere.is_harmful() || chart.is_some_and(Chart::has_many_misfits) {
+                self.due.extend(sheet.miss(plane, head, cost).then_some(head));
+                self.credit += if sheet.is_due { cost } else { 0 };
             }
             self.open.extend(is_open.then_some((head, id, risk)));
         }

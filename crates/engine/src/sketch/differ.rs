@@ -5,7 +5,7 @@ use hopcheck_model::{Action, SwitchId};
 use super::step::is_on_both_sides;
 use super::{Sketcher, flag};
 use crate::store::{ActionId, Plane, Sided, View};
-use crate::walk::Fans;
+use crate::walk::{Fans, Twins};
 
 impl Sketcher {
     /// Whether only ports of the switch changed, and none of its actions does anything new.
@@ -20,12 +20,7 @@ impl Sketcher {
         if !delta.refiltered.is_empty() || !delta.regrouped.is_empty() || !config.u_turns {
             return false;
         }
-        let changed: Vec<&str> = delta
-            .reported
-            .iter()
-            .filter(|(own, _)| *own == switch)
-            .map(|(_, port)| port.as_str())
-            .collect();
+        let twins = Twins::new(views, switch);
         let steering = config
             .acls()
             .filter(|acl| !acl.only_denies)
@@ -34,12 +29,14 @@ impl Sketcher {
         plane.actions.of_switch(switch).map(|id| plane.actions.get(id)).chain(steering).all(
             |action| {
                 let ports = views.after.ports_of(switch, action);
-                !ports.is_some_and(|ports| ports.iter().any(|port| changed.contains(&port))) || {
-                    let leads =
-                        Sided::from_fn(|side| fans.of_action(views[side], switch, action, None));
-                    leads.before == leads.after
-                        && !self.ports_differ(views, switch, Sided::from_fn(|_| action))
-                }
+                !ports.is_some_and(|ports| twins.may_lead_elsewhere(ports) || twins.may_gain(ports))
+                    || {
+                        let leads = Sided::from_fn(|side| {
+                            fans.of_action(views[side], switch, action, None)
+                        });
+                        leads.before == leads.after
+                            && !self.ports_differ(views, switch, Sided::from_fn(|_| action))
+                    }
             },
         )
     }

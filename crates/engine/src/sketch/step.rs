@@ -237,7 +237,11 @@ impl Sketcher {
                 .all(|&side| plane.view(side).config(switch).plain_doors);
             let changed_doors = flags & flag::ARRIVALS != 0 || !plain;
             self.step.with_changed_doors.extend(changed_doors.then_some(switch));
-            for cell in areas.iter().flat_map(|&area| leaves.column_within(switch, area)) {
+            for cell in areas
+                .iter()
+                .flat_map(|&area| leaves.column_within(switch, area))
+                .filter(|it| it.mask != 0)
+            {
                 let mut mask = 0;
                 for leaf in cell.leaves().filter(|_| flags & flag::FORWARDS_OTHERWISE != 0) {
                     let action = leaves.get(leaf).rules.get(switch);
@@ -252,7 +256,14 @@ impl Sketcher {
                     *self.step.changed_leaves.entry(cell.block).or_default() |= mask;
                 }
 
-                digests.forget(if changed_doors { cell } else { Cell { mask, ..cell } });
+                // A door matters only to the leaves whose own paths come to it.
+                if changed_doors {
+                    let is_known =
+                        digests.is_fresh(Cell { mask: 0, ..cell }) && !plane.delta.edited;
+                    let entering = is_known.then(|| digests.get(cell.block).entering(switch));
+                    mask |= entering.unwrap_or(u64::MAX) & cell.mask;
+                }
+                digests.forget(Cell { mask, ..cell });
             }
         }
     }

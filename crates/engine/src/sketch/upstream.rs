@@ -60,6 +60,13 @@ impl Sketch<'_> {
             if losses.is_empty() {
                 break;
             }
+            // Where losses don't count, a packet that goes nowhere from its entry meets no dead end.
+            if self.unwanted
+                && self.sketcher.flags[switch.index()] == flag::OPEN_ENTRY
+                && self.class.action(Side::Before, switch).is_none()
+            {
+                continue;
+            }
             // An entry behind filters of its own costs more, and seldom has what no other has.
             if self.detail != Detail::Rough
                 || self.sketcher.flags[switch.index()] & flag::OPEN_ENTRY != 0

@@ -29,6 +29,7 @@ mod rewrite;
 mod spokes;
 mod trace;
 mod tunnel;
+mod twins;
 mod union;
 mod witness;
 
@@ -43,6 +44,7 @@ pub(crate) use guard::{GuardId, Guards};
 pub(crate) use mask::{Mask, Masked};
 pub(crate) use trace::Tracer;
 pub(crate) use tunnel::{Ends, Search, Tunnels};
+pub(crate) use twins::Twins;
 
 use crate::chart::Charts;
 use crate::sets::Bdd;
