@@ -18,7 +18,9 @@ Reading the code for an argument found two more that no seed had shown:
   that order, and the other order loops. The loop can hide a standing fault, which is then new again.
 - **"Idle" was false too.** The flag came from whether a sketch saw an outcome change. But a sketch ignores the losses
   of unwanted headers, and most new denies are cleared with no sketch of the changed door. A test that holds the flag
-  against the exact core failed on dozens of the first thousand seeds. Both now count as stirs.
+  against the exact core failed on dozens of the first thousand seeds. A filter now counts as a stir. So did an unwanted
+  header at first, but most of a rack's prefix is unwanted, and that left few steps idle. Now it is the step that may
+  make the header wanted that keeps the others from being inert.
 
 ## What can be promised
 

@@ -36,7 +36,7 @@ mod walk;
 
 pub use audit::Audit;
 pub use diff::Diff;
-pub use doubt::{Among, Doubt, Effort, Flow, NewFindings, Spread, Standing};
+pub use doubt::{Among, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
 pub use engine::Engine;
 pub use settings::Settings;
 pub use stats::{Hits, Stats};

@@ -9,6 +9,9 @@
 //! beyond it is the same in every cut, so its outcomes turn on its own tables alone, and each
 //! version of those was found to give what the one before gave. Findings follow from outcomes. So
 //! an inert step brings no finding, and alters none of another step's, wherever it is put.
+//!
+//! An idle step may move the losses of a header that no rule delivers. So no step is inert if one
+//! that isn't idle may make it wanted, wherever that one is.
 
 use foldhash::HashMap;
 use hopcheck_engine::{Engine, Flow};
@@ -33,9 +36,8 @@ pub(crate) struct Mix<'a> {
 pub(crate) struct Stretch<'a> {
     pub steps: Vec<&'a Past>,
     part: Part,
-    /// Whether it runs to the end of the log. Otherwise its late steps were judged on cuts that
-    /// hold steps outside it, and say nothing.
-    is_whole: bool,
+    /// A late step that was placed after this time was judged with steps outside the stretch.
+    to_us: u64,
 }
 
 impl<'a> Mix<'a> {
@@ -51,8 +53,7 @@ impl<'a> Mix<'a> {
         }
     }
 
-    /// The steps between two times, and the late ones that those were judged without. `u64::MAX`
-    /// stands for the end of the log.
+    /// The steps between two times, and the late ones that those were judged without.
     pub fn stretch(&mut self, own: &Past, part: Part, from_us: u64, to_us: u64) -> Stretch<'a> {
         let steps = self.steps;
         let (first, end) = (
@@ -61,21 +62,39 @@ impl<'a> Mix<'a> {
         );
         let late = self.late.iter().take_while(|&&index| index < first).map(|&index| &steps[index]);
         let all = late.filter(|past| past.stamp.as_of_us() >= from_us).chain(&steps[first..end]);
-        let mut stretch = Stretch::of(all, part, to_us == u64::MAX, &mut self.looks);
+        let mut stretch = Stretch::of(all, part, to_us, &mut self.looks);
         stretch.steps.retain(|past| reach::overlap(&past.reach, &own.reach));
         stretch
     }
 
+    /// Likewise, but it goes on to where the last of those late steps was placed. They then say as
+    /// much as the others.
+    pub fn whole_stretch(
+        &mut self,
+        own: &Past,
+        part: Part,
+        from_us: u64,
+        to_us: u64,
+    ) -> Stretch<'a> {
+        let stretch = self.stretch(own, part, from_us, to_us);
+        let placed_us = stretch.steps.iter().map(|past| past.stamp.as_of_us()).max();
+        let Some(placed_us) = placed_us.filter(|&it| it > to_us) else { return stretch };
+        let mut stretch = self.stretch(own, part, from_us, placed_us);
+        stretch.steps.retain(|past| past.stamp.as_of_us() <= placed_us);
+        stretch
+    }
+
     pub fn narrowed(&mut self, stretch: &Stretch<'a>, part: Part) -> Stretch<'a> {
-        Stretch::of(stretch.steps.iter().copied(), part, stretch.is_whole, &mut self.looks)
+        Stretch::of(stretch.steps.iter().copied(), part, stretch.to_us, &mut self.looks)
     }
 
     /// Whether one of the stretch's steps is inert in it, for the headers that it is about.
     pub fn is_inert(&mut self, own: &Past, stretch: &Stretch) -> bool {
-        let (Some(flow), part) = (self.flow.as_mut(), stretch.part) else { return false };
-        let stirs = |flow: &mut Flow, past: &Past| {
-            (!past.was_idle || past.stamp.is_late() && !stretch.is_whole)
-                && (flow.may_act(part, &past.step) || flow.may_act(part, &past.undo))
+        let Some(flow) = self.flow.as_mut() else { return false };
+        let region = flow.region(stretch.part.0, stretch.part.1);
+        let stirs = |flow: &Flow, past: &Past| {
+            (!past.was_idle || past.stamp.as_of_us() > stretch.to_us)
+                && (flow.may_act(region, &past.step) || flow.may_act(region, &past.undo))
         };
         if stirs(flow, own) {
             return false;
@@ -83,24 +102,26 @@ impl<'a> Mix<'a> {
         self.looks += stretch.steps.len();
         let starts: Vec<SwitchId> = sites(own, self.network).map(|(site, _)| site).collect();
         let is_below = |flow: &mut Flow, site| {
-            starts.iter().any(|&start| start == site || flow.leads(part, start, site))
+            starts.iter().any(|&start| start == site || flow.leads(region, start, site))
         };
         let mut writers: HashMap<SwitchId, SwitchId> = HashMap::default();
         for past in &stretch.steps {
+            let stirs = stirs(flow, past);
             for (site, writer) in sites(past, self.network) {
                 // Two switches' steps on one's states give it versions that were never judged.
                 let is_shared = *writers.entry(site).or_insert(writer) != writer;
-                if (is_shared || stirs(flow, past)) && is_below(flow, site) {
+                if (stirs || is_shared) && (flow.may_deliver(region, site) || is_below(flow, site))
+                {
                     return false;
                 }
             }
         }
         let several = writers.len() > 1;
         let cyclic: Vec<SwitchId> =
-            writers.into_keys().filter(|&site| several && flow.leads(part, site, site)).collect();
+            writers.into_keys().filter(|&site| several && flow.leads(region, site, site)).collect();
         cyclic.iter().enumerate().all(|(index, &site)| {
             let is_mutual =
-                |&it: &SwitchId| flow.leads(part, it, site) && flow.leads(part, site, it);
+                |&it: &SwitchId| flow.leads(region, it, site) && flow.leads(region, site, it);
             !(cyclic[..index].iter().any(is_mutual) && is_below(flow, site))
         })
     }
@@ -110,7 +131,7 @@ impl<'a> Stretch<'a> {
     fn of(
         steps: impl Iterator<Item = &'a Past>,
         part @ (vrf, prefix): Part,
-        is_whole: bool,
+        to_us: u64,
         looks: &mut usize,
     ) -> Self {
         let (range, headers) = (KeyRange::of(vrf, prefix), [Match::route(vrf, prefix)]);
@@ -119,7 +140,7 @@ impl<'a> Stretch<'a> {
             past.hull.is_some_and(|hull| hull.intersection(&range).is_some())
                 && reach::overlap(&past.reach, &headers)
         };
-        Self { steps: steps.filter(touches).collect(), part, is_whole }
+        Self { steps: steps.filter(touches).collect(), part, to_us }
     }
 }
 

@@ -14,8 +14,10 @@ mod rewind;
 mod verdict;
 mod window;
 
+use std::collections::BTreeMap;
+
 use hopcheck_engine::Engine;
-use hopcheck_model::{Judgement, Position, Scope};
+use hopcheck_model::{Judgement, Key, KeyRange, Position, Scope};
 use hopcheck_order::review::{Found, Review, Task};
 
 pub use history::History;
@@ -25,7 +27,7 @@ impl History {
     /// Answers for the steps that this shard has. Those that it has forgotten are left out.
     pub fn review(&self, engine: &mut Engine, review: &Review) -> Vec<Found> {
         match &review.task {
-            Task::Weigh(positions) => self.weigh(engine, review, positions),
+            Task::Weigh(steps) => self.weigh(engine, review, steps),
             Task::Rewind { late, again, fresh } => {
                 let mut found = self.rewind_for_reports(engine, review, late, again);
                 found.extend(self.rewind_for_close_steps(engine, review, fresh));
@@ -37,33 +39,37 @@ impl History {
         }
     }
 
-    fn weigh(&self, engine: &mut Engine, review: &Review, positions: &[Position]) -> Vec<Found> {
-        let accused: Vec<_> = positions
-            .iter()
-            .filter_map(|&position| self.get(position))
-            .filter(|it| !it.was_safe)
-            .collect();
-        let Some(earliest_us) = accused.iter().map(|it| it.frontier_us).min() else {
-            return Vec::new();
-        };
-        let scope = reach::scope_of(accused.iter().map(|it| it.unpack()), engine);
-        let is_accused =
-            |position| accused.binary_search_by_key(&position, |it| it.position).is_ok();
-        let mut replay = Replay::new(
-            self.since(earliest_us, review),
-            &scope,
-            Order::Positions,
-            review,
-            is_accused,
-            engine,
-        );
+    fn weigh(
+        &self,
+        engine: &mut Engine,
+        review: &Review,
+        steps: &[(Position, Option<Judgement>)],
+    ) -> Vec<Found> {
+        let mut accused = BTreeMap::new();
+        for (position, first) in steps {
+            let Some(record) = self.get(*position).filter(|it| !it.was_safe) else { continue };
+            let (scope, known) = match first {
+                Some(first) => own_part(first, engine),
+                None => {
+                    (reach::scope_of([record.unpack()], engine), self.alarms.get(position).cloned())
+                }
+            };
+            if !scope.ranges().is_empty() {
+                accused.insert(*position, (record.frontier_us, scope, known));
+            }
+        }
+        let Some(earliest_us) = accused.values().map(|it| it.0).min() else { return Vec::new() };
+        let scope = accused.values().flat_map(|it| it.1.ranges().iter().copied()).collect();
+        let (records, is_accused) =
+            (self.since(earliest_us, review), |it| accused.contains_key(&it));
+        let mut replay = Replay::new(records, &scope, Order::Positions, review, is_accused, engine);
         let mut found = Vec::new();
         while let Some(index) = replay.upcoming() {
-            let position = replay.steps[index].position;
-            if is_accused(position) {
-                found.extend(verdict::judge(&mut replay, &scope, self.alarms.get(&position)));
-            } else {
-                replay.pass();
+            match accused.get(&replay.steps[index].position) {
+                Some((_, scope, known)) => {
+                    found.extend(verdict::judge(&mut replay, scope, known.as_ref()))
+                }
+                None => replay.pass(),
             }
         }
         found
@@ -108,4 +114,14 @@ impl History {
         });
         Found::merge(found)
     }
+}
+
+/// The witnesses that are for this shard's addresses, and those addresses.
+fn own_part(judgement: &Judgement, engine: &Engine) -> (Scope, Option<Judgement>) {
+    let own = judgement.violations.iter().filter_map(|witness| {
+        let key = Key::of(&witness.header.resolve(engine.network())?);
+        engine.scope().holds(key).then(|| (KeyRange { first: key, last: key }, witness.clone()))
+    });
+    let (addresses, violations): (Vec<_>, _) = own.unzip();
+    (addresses.into_iter().collect(), Some(Judgement { violations, ..Judgement::default() }))
 }

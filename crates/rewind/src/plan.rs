@@ -96,7 +96,8 @@ impl<'a> Planner<'a> {
     fn ask_late(&mut self, own: &'a Past, part: Part) {
         let at_us = own.stamp.at_us;
         let from_us = at_us.saturating_sub(self.review.look_back_us());
-        let stretch = self.mix.stretch(own, part, from_us, u64::MAX);
+        let to_us = own.stamp.as_of_us() + self.review.look_ahead_us();
+        let stretch = self.mix.whole_stretch(own, part, from_us, to_us);
         if stretch.steps.len() == 1 || self.mix.is_inert(own, &stretch) {
             return;
         }

@@ -14,6 +14,8 @@ use crate::replay::{Order, Replay, keep_switch_order};
 use crate::window::Window;
 use crate::{reach, verdict};
 
+const RECENT_US: u64 = 500_000;
+
 impl History {
     pub(crate) fn rewind_for_reports(
         &self,
@@ -67,6 +69,21 @@ impl History {
                 ..Found::new(position, Judgement::default())
             })
             .collect();
+        // Many recent steps and a few old ones mustn't take each other's headers far back.
+        let at_us = |position| self.get(position).map_or(0, |record| record.at_us);
+        let latest_us = jobs.keys().map(|&position| at_us(position)).max().unwrap_or(0);
+        let (recent, old) = jobs.into_iter().partition(|it| at_us(it.0) + RECENT_US >= latest_us);
+        found.extend([old, recent].iter().flat_map(|jobs| self.carry_out(engine, review, jobs)));
+        found
+    }
+
+    fn carry_out(
+        &self,
+        engine: &mut Engine,
+        review: &Review,
+        jobs: &BTreeMap<Position, Job>,
+    ) -> Vec<Found> {
+        let mut found = Vec::new();
         let scopes = |job: &Job| {
             let all = job.doubts.iter().map(|it| &it.scope).chain([&job.by_clocks]);
             all.flat_map(|scope| scope.ranges().iter().copied()).collect::<Vec<_>>()

@@ -45,7 +45,7 @@ pub(super) fn all_switches(class: &Class, first: &[SwitchId]) -> Vec<SwitchId> {
 }
 
 pub(super) struct Firm<'a> {
-    /// Of all switches.
+    /// With only some switches, fewer headers are firmly wanted, and causes mean nothing.
     comparison: &'a Comparison<'a>,
     mask: Mask,
     after: Masked<'a>,

@@ -4,7 +4,9 @@
 //! each rule. Denies and ports that are down count for nothing. So it may find a way that no packet
 //! has, and never misses one. No rule may rewrite.
 
-use foldhash::{HashMap, HashSet};
+use std::rc::Rc;
+
+use foldhash::HashMap;
 use hopcheck_model::{Action, Match, Name, Op, Port, PortSet, Prefix, Step, SwitchId, VrfId};
 use smallvec::SmallVec;
 
@@ -13,15 +15,21 @@ use crate::store::{ActionId, ClassId, Dest, Plane, Side};
 use crate::walk::Class;
 
 /// A prefix with more routes inside it than this is taken to lead from any switch to any other.
-const MOST_ROUTES_INSIDE: usize = 30_000;
+const MOST_ROUTES_INSIDE: usize = 60_000;
 
 /// Each with its id, if it is a route's of the present tables.
 type Actions<'a> = SmallVec<[(Option<ActionId>, &'a Action); 4]>;
 
 pub struct Flow<'a> {
     rules: Rules<'a>,
-    prefixes: HashMap<Dest, Option<Ways<'a>>>,
+    regions: Vec<Ways<'a>>,
+    /// The place in `regions` of each prefix that has been asked about, if it has one.
+    places: HashMap<Dest, Option<usize>>,
 }
+
+/// A prefix that holds one which was asked about, and that many others in it can share.
+#[derive(Clone, Copy)]
+pub struct Region(Option<usize>);
 
 /// The tables, with every version of what the steps write.
 struct Rules<'a> {
@@ -29,7 +37,7 @@ struct Rules<'a> {
     routes: HashMap<SwitchId, Vec<(Dest, Option<&'a Action>)>>,
     steering: HashMap<SwitchId, Vec<(&'a Match, &'a Action)>>,
     groups: HashMap<(SwitchId, &'a Name), Vec<&'a PortSet>>,
-    peers_by_action: HashMap<ActionId, Vec<SwitchId>>,
+    hops_by_action: HashMap<ActionId, Rc<Hop>>,
 }
 
 /// What is known of one prefix.
@@ -37,15 +45,24 @@ struct Ways<'a> {
     class: Class<'a>,
     /// The routes for longer prefixes, sorted.
     inside: Vec<(SwitchId, ActionId)>,
+    hops: HashMap<SwitchId, Rc<Hop>>,
     is_reached: HashMap<SwitchId, bool>,
-    downstream: HashMap<SwitchId, HashSet<SwitchId>>,
+    /// A bit for each switch.
+    downstream: HashMap<SwitchId, Vec<u64>>,
+}
+
+/// All that a switch may do with some packets.
+#[derive(Default)]
+struct Hop {
+    peers: Vec<SwitchId>,
+    delivers: bool,
 }
 
 impl Engine {
     /// `steps` are the steps with their inverses. The tables may be at any mix of them.
     pub fn flow<'a>(&'a self, steps: impl Iterator<Item = &'a Step>) -> Flow<'a> {
-        let (routes, steering, groups, peers_by_action) = Default::default();
-        let mut rules = Rules { plane: &self.plane, routes, steering, groups, peers_by_action };
+        let (routes, steering, groups, hops_by_action) = Default::default();
+        let mut rules = Rules { plane: &self.plane, routes, steering, groups, hops_by_action };
         for (switch, op) in steps.flat_map(Step::ops) {
             match op {
                 Op::SetRoute { vrf, dst, action } => {
@@ -64,36 +81,54 @@ impl Engine {
                 _ => {}
             }
         }
-        Flow { rules, prefixes: HashMap::default() }
+        Flow { rules, regions: Vec::new(), places: HashMap::default() }
     }
 }
 
-impl<'a> Flow<'a> {
-    /// Whether a packet for the prefix may go from one switch to the other, over one link or more.
-    pub fn leads(&mut self, part: (VrfId, Prefix), from: SwitchId, to: SwitchId) -> bool {
-        let (ways, rules) = self.ways(part);
-        ways.is_none_or(|ways| ways.is_reached(rules, to) && ways.leads(rules, from, to))
+impl Flow<'_> {
+    /// The longest widely routed prefix that holds this one, unless there is too much in that.
+    pub fn region(&mut self, vrf: VrfId, prefix: Prefix) -> Region {
+        let dest = Dest { vrf, prefix };
+        if let Some(&known) = self.places.get(&dest) {
+            return Region(known);
+        }
+        let levels = Class::over(self.rules.plane, dest).levels;
+        let around = levels.iter().find(|level| level.rules.is_many()).map(|level| level.dest);
+        let place = around.into_iter().chain([dest]).find_map(|dest| {
+            *self.places.entry(dest).or_insert_with(|| {
+                self.regions.push(Ways::of(self.rules.plane, dest)?);
+                Some(self.regions.len() - 1)
+            })
+        });
+        self.places.insert(dest, place);
+        Region(place)
     }
 
-    /// False if the step writes only routes and groups that never act on the prefix.
-    pub fn may_act(&mut self, part: (VrfId, Prefix), step: &Step) -> bool {
-        let (Some(ways), rules) = self.ways(part) else { return true };
+    /// Whether a packet may go from one switch to the other, over one link or more.
+    pub fn leads(&mut self, Region(place): Region, from: SwitchId, to: SwitchId) -> bool {
+        let Some(ways) = place.map(|place| &mut self.regions[place]) else { return true };
+        ways.is_reached(&mut self.rules, to) && ways.leads(&mut self.rules, from, to)
+    }
+
+    pub fn may_deliver(&mut self, Region(place): Region, switch: SwitchId) -> bool {
+        place.is_none_or(|place| self.regions[place].hop(&mut self.rules, switch).delivers)
+    }
+
+    /// False if the step writes only routes and groups that never act there.
+    pub fn may_act(&self, Region(place): Region, step: &Step) -> bool {
+        let Some(ways) = place.map(|place| &self.regions[place]) else { return true };
         step.ops().any(|(switch, op)| match op {
             &Op::SetRoute { vrf, dst, .. } | &Op::DeleteRoute { vrf, dst } => {
-                ways.may_act(Dest { vrf, prefix: dst }, ways.floor(rules, switch))
+                let route = Dest { vrf, prefix: dst };
+                ways.class.dest.contains(route)
+                    || ways.may_act(route, ways.floor(&self.rules, switch))
             }
             Op::SetGroup { id, .. } | Op::DeleteGroup { id } => {
-                let mut actions = ways.actions(rules, switch).into_iter();
+                let mut actions = ways.actions(&self.rules, switch).into_iter();
                 actions.any(|(_, action)| matches!(action, Action::Group(own) if own == id))
             }
             _ => true,
         })
-    }
-
-    fn ways(&mut self, (vrf, prefix): (VrfId, Prefix)) -> (Option<&mut Ways<'a>>, &mut Rules<'a>) {
-        let (dest, plane) = (Dest { vrf, prefix }, self.rules.plane);
-        let ways = self.prefixes.entry(dest).or_insert_with(|| Ways::of(plane, dest));
-        (ways.as_mut(), &mut self.rules)
     }
 }
 
@@ -113,43 +148,59 @@ impl<'a> Ways<'a> {
         }
         inside.sort_unstable_by_key(|&(switch, action)| (switch, action.index()));
         inside.dedup();
-        Some(Self { class, inside, is_reached: HashMap::default(), downstream: HashMap::default() })
+        let (hops, is_reached, downstream) = Default::default();
+        Some(Self { class, inside, hops, is_reached, downstream })
     }
 
     /// Most switches are sent only a few prefixes, and their peers alone can tell.
     fn is_reached(&mut self, rules: &mut Rules<'a>, switch: SwitchId) -> bool {
         self.is_reached.get(&switch).copied().unwrap_or_else(|| {
             let peers = &rules.plane.view(Side::After).config(switch).peers;
-            let is_reached = peers.iter().any(|&peer| {
-                let mut sends = false;
-                self.next(rules, peer, |next| sends |= next.contains(&switch));
-                sends
-            });
+            let is_reached = peers.iter().any(|&it| self.hop(rules, it).peers.contains(&switch));
             *self.is_reached.entry(switch).or_insert(is_reached)
         })
     }
 
     fn leads(&mut self, rules: &mut Rules<'a>, from: SwitchId, to: SwitchId) -> bool {
+        let bit = |switch: SwitchId| (switch.index() / 64, 1 << (switch.index() % 64));
         if !self.downstream.contains_key(&from) {
-            let (mut seen, mut open) = (HashSet::default(), vec![from]);
+            let mut seen = vec![0; rules.plane.network().switch_slots().div_ceil(64)];
+            let mut open = vec![from];
             while let Some(switch) = open.pop() {
-                self.next(rules, switch, |next| {
-                    open.extend(next.iter().filter(|&&it| seen.insert(it)))
-                });
+                for &peer in &self.hop(rules, switch).peers {
+                    let (word, bit) = bit(peer);
+                    open.extend((seen[word] & bit == 0).then_some(peer));
+                    seen[word] |= bit;
+                }
             }
             self.downstream.insert(from, seen);
         }
-        self.downstream[&from].contains(&to)
+        let (word, bit) = bit(to);
+        self.downstream[&from][word] & bit != 0
     }
 
-    /// Visits the peers that the switch may send some of the prefix to.
-    fn next(&self, rules: &mut Rules<'a>, switch: SwitchId, mut visit: impl FnMut(&[SwitchId])) {
-        for (id, action) in self.actions(rules, switch) {
-            match id {
-                Some(id) => visit(rules.peers_of_route(switch, id)),
-                None => visit(&rules.peers(switch, action)),
-            }
+    fn hop(&mut self, rules: &mut Rules<'a>, switch: SwitchId) -> &Hop {
+        if !self.hops.contains_key(&switch) {
+            let hop = match self.actions(rules, switch)[..] {
+                [(Some(id), action)] => rules.hop_of_route(switch, id, action),
+                ref several => {
+                    let mut all = Hop::default();
+                    for &(id, action) in several {
+                        let own = match id {
+                            Some(id) => rules.hop_of_route(switch, id, action),
+                            None => Rc::new(rules.hop(switch, action)),
+                        };
+                        all.peers.extend(&own.peers);
+                        all.delivers |= own.delivers;
+                    }
+                    all.peers.sort_unstable();
+                    all.peers.dedup();
+                    Rc::new(all)
+                }
+            };
+            self.hops.insert(switch, hop);
         }
+        &self.hops[&switch]
     }
 
     /// All that the switch may do with some of the prefix, but for filters that only permit or deny.
@@ -191,26 +242,29 @@ impl<'a> Ways<'a> {
 }
 
 impl Rules<'_> {
-    fn peers_of_route(&mut self, switch: SwitchId, action: ActionId) -> &[SwitchId] {
-        if !self.peers_by_action.contains_key(&action) {
-            let peers = self.peers(switch, self.plane.actions.get(action));
-            self.peers_by_action.insert(action, peers);
-        }
-        &self.peers_by_action[&action]
+    fn hop_of_route(&mut self, switch: SwitchId, id: ActionId, action: &Action) -> Rc<Hop> {
+        self.hops_by_action.get(&id).cloned().unwrap_or_else(|| {
+            let hop = Rc::new(self.hop(switch, action));
+            self.hops_by_action.entry(id).or_insert(hop).clone()
+        })
     }
 
-    fn peers(&self, switch: SwitchId, action: &Action) -> Vec<SwitchId> {
+    fn hop(&self, switch: SwitchId, action: &Action) -> Hop {
         let view = self.plane.view(Side::After);
-        let (present, written) = match action {
-            Action::Ports(ports) => (Some(ports), None),
-            Action::Group(id) => (view.group(switch, id), self.groups.get(&(switch, id))),
-            _ => (None, None),
+        let written = match action {
+            Action::Group(id) => self.groups.get(&(switch, id)),
+            _ => None,
         };
-        let ports = present.into_iter().chain(written.into_iter().flatten().copied());
-        let peer = |port| match view.network.switch(switch).ports.get(port)? {
-            Port::Link { peer, .. } => Some(*peer),
-            Port::Edge => None,
-        };
-        ports.flat_map(|ports| ports.iter()).filter_map(peer).collect()
+        let sets =
+            view.ports_of(switch, action).into_iter().chain(written.into_iter().flatten().copied());
+        let mut hop = Hop { peers: Vec::new(), delivers: *action == Action::Deliver };
+        for port in sets.flat_map(|ports| ports.iter()) {
+            match view.network.switch(switch).ports.get(port) {
+                Some(Port::Link { peer, .. }) => hop.peers.push(*peer),
+                Some(Port::Edge) => hop.delivers = true,
+                None => {}
+            }
+        }
+        hop
     }
 }

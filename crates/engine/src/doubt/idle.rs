@@ -1,13 +1,15 @@
 //! Whether a step is *idle*: each state has the same outcome on both sides, and no changed one loops.
+//! Of a header that no rule would deliver, only loops and dead ends count.
 
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Step};
+use hopcheck_model::{Action, Filter, Port, Step, SwitchId};
 
+use super::firm::all_switches;
 use crate::Engine;
 use crate::judge::{areas, changed_switches};
 use crate::sets::Set;
-use crate::store::{Door, FilterEdit, Plane, Sided};
+use crate::store::{Door, FilterEdit, Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Ending, Vertex, Walker};
 
 impl Engine {
@@ -44,6 +46,7 @@ fn is_idle(walker: &mut Walker, class: &Class) -> bool {
     walker.tidy(&class.plane.settings);
     walker.bdd.allow(u64::MAX);
     let views = Sided::from_fn(|side| class.plane.view(side));
+    let is_wanted = all_switches(class, &[]).into_iter().any(|switch| may_deliver(class, switch));
     changed_switches(class).into_iter().all(|switch| {
         let arrivals = Sided::from_fn(|side| &views[side].config(switch).arrivals);
         arrivals.before.pairs(arrivals.after).into_iter().all(|indexes| {
@@ -53,8 +56,11 @@ fn is_idle(walker: &mut Walker, class: &Class) -> bool {
                 let id = analysis.graph.id(root);
                 let stuck = analysis.graph.ending_in(&mut walker.bdd, Ending::is_stuck)[id];
                 let fate = analysis.fate(id);
-                let ends = [fate.delivered, fate.denied, fate.lost, fate.looping, stuck];
-                (ends, analysis.losses(&mut walker.bdd, &[id]))
+                let mut losses = analysis.losses(&mut walker.bdd, &[id]);
+                losses.retain(|finding, _| is_wanted || !finding.needs_wanted());
+                let [denied, lost] =
+                    [fate.denied, fate.lost].map(|it| if is_wanted { it } else { Set::NONE });
+                ([fate.delivered, denied, lost, fate.looping, stuck], losses)
             });
             let causes = before.1.keys().chain(after.1.keys()).map(|cause| {
                 [&before.1, &after.1].map(|it| it.get(cause).copied().unwrap_or_default()).into()
@@ -64,5 +70,16 @@ fn is_idle(walker: &mut Walker, class: &Class) -> bool {
                 [lost, gained].into_iter().all(|set| class.pick(&mut walker.bdd, set).is_none())
             })
         })
+    })
+}
+
+fn may_deliver(class: &Class, switch: SwitchId) -> bool {
+    let (plane, view) = (class.plane, class.plane.view(Side::After));
+    let filters = plane.tables(switch).filters.values();
+    let filters = filters.filter(|it| class.restrict(&it.matching).is_some()).map(|it| &it.action);
+    let route = class.action(Side::After, switch).map(|id| plane.actions.get(id));
+    filters.chain(route).any(|action| {
+        *action == Action::Deliver
+            || view.live_ports(switch, action, None).any(|(_, faces)| faces == Some(&Port::Edge))
     })
 }

@@ -19,7 +19,7 @@ use crate::store::{Dest, Plane};
 use crate::walk::{Class, Finding, Walker};
 use crate::{Engine, judge::Comparison};
 use firm::{Firm, all_switches};
-pub use flow::Flow;
+pub use flow::{Flow, Region};
 pub(crate) use idle::note_filters;
 pub use lasting::{Among, NewFindings, Standing};
 pub use spread::Spread;

@@ -1,6 +1,6 @@
 //! Looks for firm witnesses of the open step's new findings.
 
-use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, Violation};
+use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, SwitchId, Violation};
 
 use super::Doubt;
 use super::firm::{Firm, all_switches, mask};
@@ -45,7 +45,11 @@ pub(super) fn weigh(
         }
         let known = scales.firm.len();
         let mut others = std::mem::replace(&mut scales.kinds, vec![witness.kind]);
-        scales.class(&Class::over(plane, Dest::host(Key::of(&header))).only(&header));
+        let class = Class::over(plane, Dest::host(Key::of(&header))).only(&header);
+        // The witness's own entry usually has a firm one too, which spares a walk from every other.
+        let start = witness.hops().next().and_then(|hop| plane.network().switch_id(&hop.switch));
+        start.into_iter().for_each(|start| scales.class(&class, Some(start)));
+        scales.class(&class, None);
         for firm in &mut scales.firm[known..] {
             firm.addresses.clone_from(&witness.addresses);
         }
@@ -104,7 +108,7 @@ impl Scales<'_> {
             }
             if may_gain(self.walker, &class, &self.kinds) {
                 comparisons -= 1;
-                self.class(&class);
+                self.class(&class, None);
             }
         }
     }
@@ -156,14 +160,16 @@ impl Scales<'_> {
         denials_in_doubt || analysis.masked(walker, &mask).unsure.iter().any(|set| !set.is_empty())
     }
 
-    fn class(&mut self, class: &Class) {
+    /// With `only`, it looks at the findings of that switch's entries alone.
+    fn class(&mut self, class: &Class, only: Option<SwitchId>) {
         if self.kinds.is_empty() {
             return;
         }
         let walker = &mut *self.walker;
         walker.tidy(&self.plane.settings);
         walker.bdd.allow(self.plane.settings.work_limit);
-        let switches = all_switches(class, &changed_switches(class));
+        let switches =
+            only.map_or_else(|| all_switches(class, &changed_switches(class)), |it| vec![it]);
         let comparison = Comparison::new(walker, class, &switches);
         let mut firm = Firm::new(walker, &comparison, self.doubts);
         let mut found: Vec<Violation> = Vec::new();
@@ -172,7 +178,9 @@ impl Scales<'_> {
             let unexpected =
                 !class.set_of(&mut walker.bdd, expected.map(|expect| &expect.matching));
             let mut new = comparison.new_from_entries(&mut walker.bdd, kind, Set::ALL);
-            new.extend(comparison.new_causes(walker, kind, Set::ALL));
+            if only.is_none() {
+                new.extend(comparison.new_causes(walker, kind, Set::ALL));
+            }
             let mut unwanted = Set::NONE;
             found.extend(new.into_iter().find_map(|(finding, set)| {
                 let mut set = firm.holding(walker, &finding, set);

@@ -97,7 +97,7 @@ impl Sketch<'_> {
                 self.add_gains(switch, place, &mut suspects);
             }
         }
-        self.sketcher.stirred += u64::from(suspects.stirred || self.unwanted || self.gave_up());
+        self.sketcher.stirred += u64::from(suspects.stirred || self.gave_up());
         suspects
     }
 

@@ -42,8 +42,9 @@ impl Review {
 /// Each list is in position order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
-    /// Judge these steps again on their own cuts, and tell firm witnesses from suspected ones.
-    Weigh(Vec<Position>),
+    /// Judge these steps again on their own cuts, and tell firm witnesses from suspected ones. Where
+    /// they come with their judgements, only the addresses of those witnesses are looked at.
+    Weigh(Vec<(Position, Option<Judgement>)>),
     /// Judge in time order: the `late` steps, whatever overtook them on the same headers, and the
     /// steps in `again`. Judge those, and the `fresh` steps, in every order with close ones too.
     Rewind { late: Vec<Position>, again: Vec<Position>, fresh: Range<Position> },

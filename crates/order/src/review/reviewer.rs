@@ -13,7 +13,7 @@ use super::{Found, Memory, Recall, Review, Task};
 use crate::{Sequencer, Settings, Stamp};
 
 /// Rewinds start no more often than this, so that each serves many late reports.
-const REWIND_EVERY_US: u64 = 100_000;
+const REWIND_EVERY_US: u64 = 200_000;
 /// Audits get one part in this many of the time.
 const AUDIT_SHARE: u64 = 20;
 /// A late finding spells out a whole cut, so a flood of them is spread out.
@@ -161,7 +161,7 @@ impl Reviewer {
         judged: Position,
     ) -> Option<Action> {
         if self.actions.is_empty() && !self.is_idle(sequencer) {
-            self.ask_to_weigh(sequencer);
+            self.ask_to_weigh(sequencer, network);
             if self.recalled {
                 // A step's verdict must be known before anything more is said about it.
                 let unruled =
@@ -225,11 +225,12 @@ impl Reviewer {
         self.questions
     }
 
-    fn ask_to_weigh<T>(&mut self, sequencer: &Sequencer<T>) {
-        if let Some(batch) = self.weighing.take_ready(self.questions + 1, sequencer, &self.settings)
+    fn ask_to_weigh<T>(&mut self, sequencer: &Sequencer<T>, network: &Network) {
+        if let Some(batch) =
+            self.weighing.take_ready(self.questions + 1, sequencer, &self.settings, network)
         {
             self.ask(
-                self.review(sequencer, Task::Weigh(batch.positions), batch.latest_us),
+                self.review(sequencer, Task::Weigh(batch.steps), batch.latest_us),
                 batch.footprint,
             );
         }

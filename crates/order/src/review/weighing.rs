@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Footprint, Judgement, Position, Reason, Step, SwitchId};
+use hopcheck_model::{Footprint, Judgement, Network, Position, Prefix, Reason, Step, SwitchId};
 
 use super::Found;
 use crate::{Sequencer, Settings, Stamp, Timing};
@@ -18,11 +18,13 @@ struct Accused {
     judgement: Judgement,
     /// On the steady clock. It isn't delayed past this for reports that may never come.
     deadline_us: u64,
+    /// Its first witnesses have proved doubtful. Until then only their shards are asked, about them.
+    needs_search: bool,
 }
 
 /// Steps that are ready, to be asked about together.
 pub(super) struct Batch {
-    pub positions: Vec<Position>,
+    pub steps: Vec<(Position, Option<Judgement>)>,
     pub footprint: Footprint,
     pub latest_us: u64,
 }
@@ -43,10 +45,9 @@ impl Weighing {
         deadline_us: u64,
     ) {
         let switch = step.changes.first().map(|change| change.switch);
-        self.waiting.insert(
-            position,
-            Accused { stamp, switch, footprint: step.footprint(), judgement, deadline_us },
-        );
+        let (footprint, needs_search) = (step.footprint(), false);
+        let accused = Accused { stamp, switch, footprint, judgement, deadline_us, needs_search };
+        self.waiting.insert(position, accused);
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -68,6 +69,7 @@ impl Weighing {
         id: u64,
         sequencer: &Sequencer<T>,
         settings: &Settings,
+        network: &Network,
     ) -> Option<Batch> {
         if self.asked.len() >= MOST_IN_FLIGHT {
             return None;
@@ -88,16 +90,22 @@ impl Weighing {
         let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_ready).collect();
         let latest_us = ready.values().map(|accused| accused.stamp.as_of_us()).max()?;
         let routes = ready.values().map(|accused| match &accused.footprint {
-            Footprint::Routes(routes) => Some(routes.iter().copied()),
+            _ if !accused.needs_search => {
+                let headers =
+                    accused.judgement.violations.iter().map(|it| it.header.resolve(network));
+                headers.map(|it| it.map(|it| (it.vrf, Prefix::host(it.family, it.dst)))).collect()
+            }
+            Footprint::Routes(routes) => Some(routes.to_vec()),
             Footprint::Everything => None,
         });
-        let routes: Option<Vec<_>> = routes.collect();
+        let routes: Option<Vec<Vec<_>>> = routes.collect();
         let footprint = routes.map_or(Footprint::Everything, |all| {
             Footprint::Routes(all.into_iter().flatten().collect())
         });
-        let positions = ready.keys().copied().collect();
+        let known = |it: &Accused| (!it.needs_search).then(|| it.judgement.clone());
+        let steps = ready.iter().map(|(&position, accused)| (position, known(accused))).collect();
         self.asked.insert(id, ready);
-        Some(Batch { positions, footprint, latest_us })
+        Some(Batch { steps, footprint, latest_us })
     }
 
     /// The final judgements of the steps in question `id`, if that was a weighing.
@@ -107,6 +115,11 @@ impl Weighing {
         let rule = |(position, accused): (Position, Accused)| {
             let mut ruling =
                 found.remove(&position).unwrap_or(Found::new(position, Judgement::default()));
+            let is_firm = ruling.judgement.violations.len() >= accused.judgement.violations.len();
+            if !is_firm && !accused.needs_search {
+                self.waiting.insert(position, Accused { needs_search: true, ..accused });
+                return None;
+            }
             // Whatever no shard could weigh stays a suspicion. No kind is ever dropped here.
             let Judgement { violations, unexpected, mut suspected, doubt } = accused.judgement;
             suspected.extend(violations);
@@ -115,8 +128,8 @@ impl Weighing {
             if !ruling.judgement.suspected.is_empty() {
                 ruling.judgement.doubt.get_or_insert(Reason::Stale);
             }
-            (accused.stamp, ruling)
+            Some((accused.stamp, ruling))
         };
-        Some(asked.into_iter().map(rule).collect())
+        Some(asked.into_iter().filter_map(rule).collect())
     }
 }

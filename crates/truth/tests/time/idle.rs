@@ -1,7 +1,7 @@
 //! Rewinds skip steps that the engine's shortcuts call idle, so those must really be.
 
 use hopcheck_compare::{Features, random_case};
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Engine, Settings};
 use hopcheck_model::{KeyRange, Step};
 use rayon::prelude::*;
 
@@ -10,8 +10,10 @@ fn a_step_that_stirs_nothing_leaves_every_outcome_as_it_is() {
     let idle_steps = |seed: u64| {
         let features = Features { no_intents: true, no_edits: true, ..Features::default() };
         let case = random_case(seed, features);
+        let settings = if seed.is_multiple_of(2) { Settings::tiny() } else { Settings::default() };
         let [mut quick, mut exact] = [(); 2].map(|()| {
-            let mut engine = Engine::new(case.network.clone(), KeyRange::ALL.into());
+            let mut engine =
+                Engine::with_settings(case.network.clone(), KeyRange::ALL.into(), settings);
             case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
             engine.finish_load();
             engine

@@ -29,6 +29,7 @@ fn trace(seed: u64, gap_us: u64, error_us: i64) -> Trace {
         base: case.base,
         intents: case.intents.into(),
         cuts: if rewrites { Vec::new() } else { case.cuts },
+        sizes: if seed % 4 < 2 { hopcheck_engine::Settings::tiny() } else { Default::default() },
         skews_us: skews_us.collect(),
         ..Trace::default()
     };

@@ -29,6 +29,7 @@ pub struct Trace {
     pub intents: Arc<[Intent]>,
     /// Each with its true time, in true order. Times count from the start, as in a trace file.
     pub changes: Vec<(Change, u64)>,
+    pub sizes: hopcheck_engine::Settings,
     /// Where the shards are cut.
     pub cuts: Vec<Key>,
     /// How far each switch's progress reports are off, if at all.
@@ -194,7 +195,7 @@ impl<'a> Service<'a> {
 
 impl Trace {
     fn engine(&self, range: KeyRange) -> Engine {
-        let mut engine = Engine::new(self.network.clone(), range.into());
+        let mut engine = Engine::with_settings(self.network.clone(), range.into(), self.sizes);
         self.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
         engine.finish_load();
         engine.apply(&Step { intents: Some(self.intents.clone()), ..Step::default() });

@@ -1,8 +1,8 @@
 //! Puts reviews to the shards.
 //!
 //! Unlike other questions, a review can be answered at any position past its own. So each shard is
-//! asked, and asked again, on its own. A weighing holds up a verdict, and goes to every replica.
-//! A rewind may be long, and goes to one while the others keep judging.
+//! asked, and asked again, on its own. A review goes to one replica, while the others keep judging.
+//! A weighing holds up a verdict, so it goes to the freest, and to the others too if that is slow.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use crate::message::Question;
 
 /// Sets their ids on the wire apart from those of other questions.
 const WIRE_BIT: u64 = 1 << 63;
+const WEIGHING_PATIENCE_US: u64 = 25_000;
 
 #[derive(Default)]
 pub struct Reviews(BTreeMap<u64, Open>);
@@ -28,6 +29,7 @@ struct Open {
     /// The shards that have yet to answer, each with the replicas that have been asked. `None`
     /// until the shards are chosen.
     awaited: Option<BTreeMap<ShardId, Vec<(Name, LinkId)>>>,
+    asked_us: u64,
     found: Vec<Found>,
 }
 
@@ -52,7 +54,13 @@ impl Fleet {
     pub fn ask_review(&mut self, id: u64, review: Review, footprint: Footprint) {
         self.reviews.0.insert(
             id,
-            Open { review: review.into(), footprint, awaited: None, found: Vec::new() },
+            Open {
+                review: review.into(),
+                footprint,
+                awaited: None,
+                asked_us: 0,
+                found: Vec::new(),
+            },
         );
     }
 
@@ -74,10 +82,13 @@ impl Fleet {
                 let touches = |range: KeyRange| open.footprint.touches(&Scope::from(range));
                 let shards =
                     self.shards.iter().filter(|it| it.duty == Duty::Serving && touches(it.range));
+                open.asked_us = self.now_us;
                 open.awaited = Some(shards.map(|shard| (shard.id, Vec::new())).collect());
             }
+            let is_urgent = matches!(open.review.task, Task::Weigh(_))
+                && self.now_us >= open.asked_us + WEIGHING_PATIENCE_US;
             for (&shard, asked) in open.awaited.iter_mut().flatten() {
-                self.put_review(id | WIRE_BIT, &open.review, shard, asked, outbox);
+                self.put_review(id | WIRE_BIT, (&open.review, is_urgent), shard, asked, outbox);
             }
         }
         self.reviews = reviews;
@@ -86,7 +97,7 @@ impl Fleet {
     fn put_review(
         &mut self,
         wire_id: u64,
-        review: &Arc<Review>,
+        (review, is_urgent): (&Arc<Review>, bool),
         shard: ShardId,
         asked: &mut Vec<(Name, LinkId)>,
         outbox: &mut Outbox,
@@ -105,13 +116,17 @@ impl Fleet {
                 && self.is_up(&replica.verifier)
                 && asked.iter().all(|(name, _)| *name != replica.verifier)
         };
-        let wanted = if matches!(review.task, Task::Weigh(_)) {
-            usize::MAX
-        } else {
-            usize::from(asked.is_empty())
-        };
+        let is_weighing = matches!(review.task, Task::Weigh(_));
+        let wanted = if is_urgent { usize::MAX } else { usize::from(asked.is_empty()) };
         let mut chosen: Vec<usize> = (0..replicas.len()).filter(is_free).collect();
-        chosen.sort_by_key(|&it| replicas[it].cursor.as_ref().map(|it| it.debt_us(self.now_us)));
+        // Rewinds keep to one replica. If they took turns, each would be catching up on one while
+        // the other did the next.
+        let is_reviewer = |place: usize| place == index % replicas.len();
+        let debt_us = |place: usize| {
+            let cursor = replicas[place].cursor.as_ref().filter(|_| is_weighing);
+            cursor.map(|it| it.debt_us(self.now_us))
+        };
+        chosen.sort_by_key(|&place| (debt_us(place), !is_reviewer(place)));
         chosen.truncate(wanted);
         let shard = &mut self.shards[index];
         for &place in &chosen {
