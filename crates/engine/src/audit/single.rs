@@ -28,23 +28,20 @@ impl Auditor<'_> {
         let mut survey = self.survey(class, variant);
         let open = self.open_leads(&survey, self.enough_addresses);
         self.probe_leads(class, &open, &mut Vec::new());
-        let unknown = self.open_leads(&survey, 1);
-        let parts = distinct(unknown.parts_of(class));
-        if !unknown.anywhere && parts.len() <= MOST_LEADS {
-            // A cause that isn't known yet stands only for headers of its own leads.
-            self.walker.hits.audited_by_lead += parts.len() as u64;
-            parts.iter().for_each(|part| self.exactly(part));
-        } else {
-            survey = self.survey(class, Variant { detail: Detail::OwnClass, ..variant });
-            if survey.gave_up {
-                return self.exactly(class);
-            }
-            let (mut probed, mut settled) = (Vec::new(), Vec::new());
-            for (cause, leads) in &survey.causes {
-                if !self.witnesses.contains_key(cause) {
-                    self.probe_leads(class, leads, &mut probed);
-                    self.settle(class, cause, leads, &mut settled);
+        let mut settled = Vec::new();
+        if !self.follow_leads(class, &survey, &mut settled, MOST_LEADS) {
+            let own = self.survey(class, Variant { detail: Detail::OwnClass, ..variant });
+            if !own.gave_up {
+                let mut probed = Vec::new();
+                for (cause, leads) in &own.causes {
+                    if !self.witnesses.contains_key(cause) {
+                        self.probe_leads(class, leads, &mut probed);
+                        self.settle(class, cause, leads, &mut settled);
+                    }
                 }
+                survey = own;
+            } else if !self.follow_leads(class, &survey, &mut settled, usize::MAX) {
+                return self.exactly(class);
             }
         }
         if let Some(cycles) = survey.cycles {
@@ -52,6 +49,32 @@ impl Auditor<'_> {
             if cycles.are_hidden {
                 self.hidden_cycles(class, &cycles.switches);
             }
+        }
+    }
+
+    /// Looks at the headers of each lead to a cause that isn't known yet, which stands for no others.
+    /// `false` if there are no such leads to go by, or after too many showed nothing.
+    fn follow_leads(&mut self, class: &Class, survey: &Survey, settled: &mut Vec<Part>, mut in_vain: usize) -> bool {
+        'leads: loop {
+            let (unknown, known) = (self.open_leads(survey, 1), self.witnesses.len());
+            if unknown.anywhere {
+                return false;
+            }
+            let mut parts = distinct(unknown.parts_of(class));
+            parts.retain(|part| !settled.contains(&(part.dest, part.focus)));
+            for part in parts {
+                if in_vain == 0 {
+                    return false;
+                }
+                self.walker.hits.audited_by_lead += 1;
+                settled.push((part.dest, part.focus));
+                self.exactly(&part);
+                if self.witnesses.len() > known {
+                    continue 'leads;
+                }
+                in_vain -= 1;
+            }
+            return true;
         }
     }
 
