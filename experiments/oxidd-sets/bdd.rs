@@ -105,11 +105,11 @@ impl Bdd {
         let (handles, variables, operations, nodes, freed, exhausted) = Default::default();
         let mut bdd =
             Self { handles, variables, manager, operations, nodes, freed, limit: 0, exhausted };
-        bdd.clear();
+        bdd.clear(0);
         bdd
     }
 
-    pub fn clear(&mut self) {
+    pub fn clear(&mut self, _room: usize) {
         *self.handles.get_mut() = Handles::default();
         self.variables.clear();
         let none = self.manager.with_manager_shared(|manager| {

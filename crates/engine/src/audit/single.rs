@@ -54,7 +54,13 @@ impl Auditor<'_> {
 
     /// Looks at the headers of each lead to a cause that isn't known yet, which stands for no others.
     /// `false` if there are no such leads to go by, or after too many showed nothing.
-    fn follow_leads(&mut self, class: &Class, survey: &Survey, settled: &mut Vec<Part>, mut in_vain: usize) -> bool {
+    fn follow_leads(
+        &mut self,
+        class: &Class,
+        survey: &Survey,
+        settled: &mut Vec<Part>,
+        mut in_vain: usize,
+    ) -> bool {
         'leads: loop {
             let (unknown, known) = (self.open_leads(survey, 1), self.witnesses.len());
             if unknown.anywhere {

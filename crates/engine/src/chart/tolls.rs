@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::gates::count_through;
 use super::within::{MOST_MATCHES, Within};
 use crate::Settings;
-use crate::sketch::covers;
+use crate::sketch::{ByMatch, covers};
 use crate::store::Acl;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -47,7 +47,7 @@ pub(super) struct Tolls {
     /// By serial, and whether denies inside the fence are left out.
     lists: HashMap<(u64, bool), List>,
     /// A match, and whether it is denied.
-    terms: IndexSet<(Match, bool)>,
+    terms: IndexSet<(ByMatch, bool)>,
     /// A shorter opening and the next term. Opening 0 is the empty one.
     openings: IndexSet<(u32, u32)>,
     /// An opening, and for each other term how many of the opening's come before it.
@@ -94,7 +94,8 @@ impl Tolls {
         let kept = acl.filters.iter().take(count).filter(|filter| !is_moot(filter));
         let acl = Acl::new(acl.serial, kept.cloned().collect());
         let terms = acl.filters.iter().map(|filter| {
-            self.terms.insert_full((filter.matching, filter.action == Action::Deny)).0 as Term
+            self.terms.insert_full((ByMatch(filter.clone()), filter.action == Action::Deny)).0
+                as Term
         });
         let terms: Box<[u32]> = terms.collect();
         let longer = acl.wide_ranks().iter().scan(0, |opening, &rank| {
@@ -177,7 +178,7 @@ impl Tolls {
         self.strike(&mut terms, |term| struck.contains(&term));
         let (mut key, mut wide) = (vec![0], 0);
         for &term in &terms {
-            if self.terms[term as usize].0.dst.is_none_or(|dst| dst.mask == 0) {
+            if self.terms[term as usize].0.0.matching.dst.is_none_or(|dst| dst.mask == 0) {
                 key[0] = self.openings.insert_full((key[0], term)).0 as u32 + 1;
                 wide += 1;
             } else {
@@ -200,7 +201,7 @@ impl Tolls {
             }
             [&mut a, &mut b].into_iter().for_each(|it| self.strike(it, |term| odd.contains(&term)));
         }
-        let matches = odd.iter().map(|&term| self.terms[term as usize].0);
+        let matches = odd.iter().map(|&term| self.terms[term as usize].0.0.matching);
         if a == b { Within::Matches(matches.collect()) } else { Within::Anywhere }
     }
 }

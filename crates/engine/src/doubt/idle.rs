@@ -37,7 +37,7 @@ pub(crate) fn note_filters(plane: &Plane, walker: &mut Walker) {
             (it.stage == own.stage && it.priority <= own.priority)
                 && (it.action != Action::Permit && it.matching.overlaps(&own.matching))
         };
-        own.action != Action::Permit || plane.tables(*switch).filters.values().any(is_overridden)
+        own.action != Action::Permit || plane.filters(*switch).iter().any(is_overridden)
     };
     walker.sketcher.stirred += u64::from(plane.delta.filters.iter().any(acts));
 }

@@ -36,7 +36,7 @@ impl Engine {
                 let mut written: Vec<_> = own.filter_map(|(_, op)| op.route()).collect();
                 written.sort_unstable();
                 written.dedup();
-                let mut filters = self.plane.tables(switch).filters.values();
+                let mut filters = self.plane.filters(switch).iter();
                 users > written.len() || filters.any(|filter| filter.action == action)
             }
             Op::SetPort { .. } | Op::Clear => true,

@@ -54,7 +54,6 @@ const TERMINAL: Node = Node { level: Level::MAX, low: Set::NONE, high: Set::NONE
 /// Bounds the stack. A header has only 302 bits, but a sketch may have any number of variables.
 const MOST_DEPTH: u32 = 4000;
 const FIRST_TABLE_SIZE: usize = 1 << 10;
-const MOST_KEPT_SLOTS: usize = 1 << 19;
 
 pub(crate) struct Bdd {
     nodes: Vec<Node>,
@@ -88,10 +87,10 @@ impl Bdd {
         }
     }
 
-    /// Frees every node. All handles but the two constants become invalid. The memory of ordinary
-    /// work is kept, since the first touch of fresh memory can take milliseconds.
-    pub fn clear(&mut self) {
-        if self.unique.len() > MOST_KEPT_SLOTS {
+    /// Frees every node. All handles but the two constants become invalid. Memory for up to
+    /// `room` nodes is kept, since the first touch of fresh memory can take milliseconds.
+    pub fn clear(&mut self, room: usize) {
+        if self.unique.capacity() > 2 * room.next_power_of_two().max(FIRST_TABLE_SIZE) {
             *self = Self { steps: self.steps, ..Self::new() };
         }
         self.nodes.truncate(1);

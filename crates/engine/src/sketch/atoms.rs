@@ -31,7 +31,7 @@ pub(super) type AtomId = u32;
 
 /// Equal to any filter with the same match.
 #[derive(Clone)]
-pub(super) struct ByMatch(pub Arc<Filter>);
+pub(crate) struct ByMatch(pub Arc<Filter>);
 
 impl PartialEq for ByMatch {
     fn eq(&self, other: &Self) -> bool {

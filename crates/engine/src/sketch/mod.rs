@@ -36,7 +36,7 @@ mod wanted;
 
 use hopcheck_model::SwitchId;
 
-pub(crate) use atoms::{Leads, MOST_LEADS};
+pub(crate) use atoms::{ByMatch, Leads, MOST_LEADS};
 pub(crate) use changes::Changes;
 pub(crate) use digest::Digests;
 pub(crate) use eval::{Sketch, Variant};

@@ -62,6 +62,9 @@ pub(super) struct Outcomes {
     choices: HashMap<(OutcomeId, OutcomeId, Set), OutcomeId>,
 }
 
+/// Enough for all but an audit's sketches.
+const KEPT_NODES: usize = 1 << 18;
+
 impl Outcomes {
     pub fn new() -> Self {
         let (ids, joins, choices) = Default::default();
@@ -73,7 +76,7 @@ impl Outcomes {
 
     /// Leaves only the constants, and keeps the memory.
     pub fn clear(&mut self) {
-        self.bdd.clear();
+        self.bdd.clear(KEPT_NODES);
         self.outcomes.clear();
         self.traits.clear();
         self.ids.clear();

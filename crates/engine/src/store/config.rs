@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Name, Stage, Switch, SwitchId, Tables};
+use hopcheck_model::{Action, Filter, Name, Stage, Switch, SwitchId};
 
 use super::doors::{Doors, Doorway};
-use super::{Acl, Dest, FilterEdit};
+use super::{Acl, Dest, FilterEdit, Filters};
 
 /// Each edit copies its lists, so with more than these it is quicker to build them afresh.
 const MOST_EDITS: usize = 32;
@@ -55,10 +55,9 @@ impl Default for Config {
 
 impl Config {
     /// Takes up the switch's filters and ports afresh.
-    pub fn build_doors(&mut self, switch: &Switch, tables: &Tables, serials: &mut u64) {
-        let mut filters: Vec<&Arc<Filter>> = tables.filters.values().collect();
-        // The sort is stable and the map is in order of id, which breaks ties.
-        filters.sort_by_key(|filter| Reverse(filter.priority));
+    pub fn build_doors(&mut self, switch: &Switch, filters: &Filters, serials: &mut u64) {
+        let mut filters: Vec<&Arc<Filter>> = filters.iter().collect();
+        filters.sort_unstable_by_key(|filter| (Reverse(filter.priority), &filter.id));
         let (arriving, leaving): (Vec<_>, Vec<_>) =
             filters.into_iter().partition(|filter| filter.stage == Stage::In);
         let mut arrivals = Doors::new(&arriving, &self.arrivals, serials);

@@ -2,7 +2,7 @@
 
 use hopcheck_model::{Change, Edit, Name, Network, Op, Seq, Step, SwitchId, Tables};
 
-use super::{Dest, Plane};
+use super::{Dest, Filters, Plane};
 
 impl Plane {
     /// Restores whatever the step writes, as far as this shard holds it.
@@ -23,15 +23,15 @@ impl Plane {
     fn restoring(&self, switch: SwitchId, op: &Op) -> Vec<Op> {
         let empty = Tables::default();
         let tables = self.tables.get(switch.index()).unwrap_or(&empty);
+        let filters = self.filters.get(switch.index());
         let set_route = |dest: Dest, action| Op::SetRoute {
             vrf: dest.vrf,
             dst: dest.prefix,
             action: self.actions.get(action).clone(),
         };
         let filter = |id: &Name| {
-            tables
-                .filters
-                .get(id)
+            filters
+                .and_then(|filters| filters.get(id))
                 .cloned()
                 .map_or(Op::DeleteFilter { id: id.clone() }, Op::SetFilter)
         };
@@ -63,7 +63,9 @@ impl Plane {
             Op::Clear => {
                 let routes =
                     self.routes.of_switch(switch).map(|(dest, action)| set_route(dest, action));
-                return tables.to_ops().into_iter().chain(routes).collect();
+                let filters =
+                    filters.into_iter().flat_map(Filters::iter).cloned().map(Op::SetFilter);
+                return tables.to_ops().into_iter().chain(filters).chain(routes).collect();
             }
         }]
     }

@@ -12,7 +12,7 @@ use hopcheck_model::{
 
 use super::config::entry_ports;
 use super::doors::Doorway;
-use super::{ActionId, Actions, Config, Dest, Door, Rewrites, Routes, Rules, Stacks};
+use super::{ActionId, Actions, Config, Dest, Door, Filters, Rewrites, Routes, Rules, Stacks};
 use crate::{Settings, Stats};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -132,8 +132,10 @@ pub(crate) struct Plane {
     pub mirrored: Targets,
     pub delta: Delta,
     pub(super) networks: Sided<Arc<Network>>,
-    /// By switch, and without routes. They hold only the filters that can match in the scope.
+    /// By switch, and without routes or filters.
     pub(super) tables: Vec<Tables>,
+    /// By switch, those that can match in the scope.
+    pub(super) filters: Vec<Filters>,
     pub(super) configs: Sided<Vec<Config>>,
     pub filter_count: usize,
     pub(super) serials: u64,
@@ -155,6 +157,7 @@ impl Plane {
             stacks: Stacks::default(),
             mirrored: Targets::default(),
             delta: Delta::default(),
+            filters: vec![Filters::default(); network.switch_slots()],
             tables: vec![Tables::default(); network.switch_slots()],
             configs: Sided::from_fn(|_| vec![Config::default(); network.switch_slots()]),
             networks: Sided::from_fn(|_| network.clone()),
@@ -189,7 +192,12 @@ impl Plane {
         &self.networks.after
     }
 
-    /// A switch's groups, filters, unmodelled rules and port states after the open step.
+    /// A switch's filters after the open step.
+    pub fn filters(&self, switch: SwitchId) -> &Filters {
+        &self.filters[switch.index()]
+    }
+
+    /// A switch's groups, unmodelled rules and port states after the open step.
     pub fn tables(&self, switch: SwitchId) -> &Tables {
         &self.tables[switch.index()]
     }

@@ -123,9 +123,8 @@ impl Rules {
 
     pub fn shrink_to_fit(&mut self) {
         if let Self::Many(packed) = self {
-            let packed = Arc::make_mut(packed);
-            packed.words.shrink_to_fit();
-            packed.actions.shrink_to_fit();
+            // A copy, since the allocator would leave a list that shrinks a little where it is.
+            *packed = Packed::clone(packed).into();
         }
     }
 }

@@ -37,9 +37,11 @@ impl<T: Default> Slab<T> {
     }
 }
 
-/// Lets a list that has just been loaded grow by a half. Copying it later would hold a step up.
+/// Lets a list that has just been loaded grow by a quarter. Copying it later would hold a step up.
 pub(crate) fn make_room<T>(list: &mut Vec<T>) {
-    list.reserve_exact(list.len() / 2);
+    let mut roomy = Vec::with_capacity(list.len() + list.len() / 4);
+    roomy.append(list);
+    *list = roomy;
 }
 
 impl<T> Index<u32> for Slab<T> {

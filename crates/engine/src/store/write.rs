@@ -123,6 +123,7 @@ impl Plane {
         let network = Arc::make_mut(&mut self.networks.after);
         network.apply(edit).expect("a step's edits are checked before it gets a position");
         self.tables.resize_with(network.switch_slots(), Default::default);
+        self.filters.resize_with(network.switch_slots(), Default::default);
         self.configs.before.resize_with(network.switch_slots(), Config::default);
         self.configs.after.resize_with(network.switch_slots(), Config::default);
         if let Edit::AddVrf { id, .. } = edit {
@@ -231,11 +232,7 @@ impl Plane {
     }
 
     fn write_filter(&mut self, switch: SwitchId, id: &Name, new: Option<Arc<Filter>>) {
-        let filters = &mut self.tables[switch.index()].filters;
-        let old = match &new {
-            Some(filter) => filters.insert(id.clone(), filter.clone()),
-            None => filters.remove(id),
-        };
+        let old = self.filters[switch.index()].put(id, new.clone());
         if old != new {
             self.filter_count =
                 self.filter_count + usize::from(new.is_some()) - usize::from(old.is_some());
@@ -264,7 +261,7 @@ impl Plane {
             None => self.routes.of_switch(switch).map(|(dest, _)| dest).collect(),
         };
         dests.into_iter().for_each(|dest| self.write_route(switch, dest.vrf, dest.prefix, None));
-        let ids: Vec<Name> = self.tables[switch.index()].filters.keys().cloned().collect();
+        let ids: Vec<Name> = self.filters(switch).iter().map(|it| it.id.clone()).collect();
         ids.iter().for_each(|id| self.write_filter(switch, id, None));
         let tables = &mut self.tables[switch.index()];
         let groups = std::mem::take(&mut tables.groups).into_iter();
@@ -335,9 +332,9 @@ impl Plane {
                 (&self.configs.before[switch.index()], &mut self.configs.after[switch.index()]);
             let edits = self.delta.filters_of(switch);
             if self.delta.edited || config.edit_doors(edits, &mut self.serials).is_none() {
-                let (ports, tables) =
-                    (self.networks.after.switch(switch), &self.tables[switch.index()]);
-                config.build_doors(ports, tables, &mut self.serials);
+                let (ports, filters) =
+                    (self.networks.after.switch(switch), &self.filters[switch.index()]);
+                config.build_doors(ports, filters, &mut self.serials);
             }
             if !config.departures.same_ports(&old.departures)
                 || !config.departures.same_guarded(&old.departures)

@@ -62,6 +62,35 @@ pub(crate) struct Walker {
     pub digests: Digests,
     pub charts: Charts,
     pub hits: Hits,
+    room: Room,
+}
+
+/// How much the exact core may cache. Most shards need it seldom, and then for other classes each
+/// time, so it gets its full share only while its caches fill quickly.
+#[derive(Default)]
+struct Room {
+    /// Both are counted in steps, down to 0.
+    filled_lately: u32,
+    stays_large: u32,
+}
+
+impl Room {
+    const LATELY: u32 = 200;
+
+    fn items(&self, settings: &Settings) -> usize {
+        if self.stays_large > 0 { settings.cache_items } else { settings.cache_items / 8 }
+    }
+
+    fn note_filled(&mut self) {
+        self.stays_large =
+            if self.filled_lately > 0 { 10 * Self::LATELY } else { self.stays_large };
+        self.filled_lately = Self::LATELY;
+    }
+
+    fn note_step(&mut self) {
+        self.filled_lately = self.filled_lately.saturating_sub(1);
+        self.stays_large = self.stays_large.saturating_sub(1);
+    }
 }
 
 impl Walker {
@@ -75,6 +104,7 @@ impl Walker {
             digests: Digests::default(),
             charts: Charts::default(),
             hits: Hits::default(),
+            room: Room::default(),
         }
     }
 
@@ -93,15 +123,22 @@ impl Walker {
     pub fn forget(&mut self, closed: &Closed) {
         self.tunnels.forget();
         self.fans.forget(closed);
+        self.room.note_step();
     }
 
     /// Empties the caches that have grown too large. No set, guard or fan may be held across it.
     pub fn tidy(&mut self, settings: &Settings) {
-        if self.bdd.exhausted() || self.bdd.node_count() > settings.cache_items / 2 {
-            self.bdd.clear();
+        let room = self.room.items(settings);
+        let (has_many_sets, has_many_guards) =
+            (self.bdd.node_count() > room / 2, self.guards.items() > room / 12);
+        if has_many_sets || has_many_guards {
+            self.room.note_filled();
+        }
+        if self.bdd.exhausted() || has_many_sets {
+            self.bdd.clear(room);
             self.guards.forget_sets();
         }
-        if self.guards.items() > settings.cache_items / 12 {
+        if has_many_guards {
             self.guards = Guards::new();
         }
         if self.fans.limit_actions(settings.cache_items / 2) {
