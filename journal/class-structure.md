@@ -39,12 +39,9 @@ of a switch is immutable and shared, in two arrays that differ only while a step
 The estimate leaves out the sketches' caches. A counting allocator gave 1,249 MB of live heap for `larkspur` in one engine, and
 1,275 MB after 12 s of the wave. One shard with 14 of the 100 pods' IPv4 addresses held 179 MB, and 209 MB after 15 s. So shards
 together need more than one engine. Each keeps every filter that may match in its range, 94,000 of the 421,000 here, and its own
-actions and fans. The largest single item was 48 MB of fans, at 24 bytes a spoke. Packing a spoke into 8 bytes, and sharing filters
-among the shards of one process, are the next things to try.
+actions and fans. [A shard's memory](memory.md) follows that up.
 
-Under churn, classes, actions and blocks are freed by count, and ids are reused. Fans, guards, diagram nodes and atoms are
-caches that are thrown away whole at a fixed size. That avoids reference counts on the hot path, at the price of a slower
-step or two afterwards.
+Under churn, classes, actions and blocks are freed by count, and ids are reused.
 
 ## Time goes to cache misses
 

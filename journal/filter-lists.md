@@ -37,7 +37,19 @@ filters' variables. They are now values of one selector.
 
 `oxidd` was the planned library. The engine has about 200 lines of its own instead, for three needs: a limit counted in steps,
 inside the recursion; throwing all nodes away at once with no reference counts; and any number of variables, added on top as
-lists arrive. I didn't measure the two against each other.
+lists arrive. `experiments/oxidd-sets` puts `oxidd` 0.13 behind the same interface. One run of each, side by side, in single shards:
+
+| | our own | `oxidd` |
+|---|---|---|
+| `larkspur`: indexing, 10,000 steps, an audit | 2.7 s, 0.21 s, 2.5 s | 3.9 s, 0.27 s, 2.5 s |
+| The same, peak resident memory | 254 MB | 284 MB |
+| `wan`: nine unsafe wide filters | 163 ms | 779 ms |
+| `wan`: the two safe groups that touch the shard | 108 and 118 ms | 373 and 2,982 ms |
+
+Where sketches settle nearly everything, it makes little difference. On `wan`, 77% of all time was inside `oxidd`'s own operations and
+collections, and 2% in taking its locks, so the adapter isn't what lost. The 2,982 ms may be a sketch that ours would have cut off: `oxidd`
+can be stopped only between operations. It also starts two threads for each manager, and can add variables only at the bottom, so
+262,144 had to be made in advance. Ours stays.
 
 The limit is 4 million steps for one class. Reaching it took about 1 s on the busy machine. A list that passes it on its own is
 remembered, so later changes that need it are refused at once.

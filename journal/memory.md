@@ -1,0 +1,81 @@
+# A shard's memory, and its pauses
+
+Figures are from `experiments/shard-upkeep` on full-size `larkspur` in 15 shards, unless a cluster is named. Times are thread CPU
+time, on a 32-core virtual machine at load 30 to 80.
+
+## The problem
+
+One copy of the verifiers took 2.70 GiB after loading and 3.5 GiB after two minutes of the wave. The target is 2 GiB, and 1.2 times
+the first figure after 45 million operations. Trivial steps sometimes took 20 to 130 ms.
+
+## Where the bytes were
+
+The shards held 2,297 MB of live heap after an audit. By `heaptrack`, one of the ten shards with IPv4 hosts had 150 MB:
+
+| what | MB | change |
+|---|---|---|
+| Fans, at 24 bytes a spoke | 49 | 4 bytes a spoke: the switch's number, or a place in a table of the unusual ones |
+| Leaves, their routes and their columns | 26 | None |
+| Actions: their text, a table by id, and a map for each switch | 18 | The maps hold ids, not a second copy |
+| Filters | 11 | One pool for the process, since every shard has those that leave `dst` open |
+| Filters by id, in a B-tree for each switch | 4, and 10 in an IPv6 shard | A hash table of pointers |
+| Trunks' routes | 4, and 16 in an IPv6 shard | None. Two bytes a route would save about 60 MB in all |
+
+The first, third and fourth took that shard to 105 MB. Side by side with the old build, its broad steps also took about 40% less
+time, since a wide fan is now a few cache lines. [Charts](broad-changes.md) then added 30 MB or more to an IPv6 shard. A third of
+that was a copy of every filter's match, which is now a pointer.
+
+## The allocator
+
+Ten shards on ten threads of one process, with 976 to 994 MB live:
+
+| mimalloc | resident MB |
+|---|---|
+| As it comes | 1,312 to 1,353 |
+| No huge pages | 1,185 |
+| No huge pages, and freed memory returned at once | 1,088 |
+| **No 4 MiB pages for objects of 84 to 512 KiB** | **1,162** |
+| The same, and freed memory never returned | 1,187 |
+| The same, and freed memory returned at once | 1,114 |
+
+An array with an entry for each of 6,000 switches falls in that range, each in a size class of its own, and huge pages made the unused
+rest of its page resident. Turning huge pages off saves as much, but made narrow routes 1.45 to 1.7 times slower and broad steps 1.4
+to 1.9 times. Returning memory at once causes the pauses below, and never returning it would keep a moved shard's memory for good.
+
+## What grew
+
+| what | was | is |
+|---|---|---|
+| Fans | Emptied whole at 1.5 times their loaded size, after which every action was resolved again | Counted. A freed fan's id and span go to the next of its width |
+| Atoms of deleted filters, and the filters that they hold | Kept until all lists were learnt again, in one step | Marked and freed, 16 switches or 128 atoms after each filter step |
+| The filter pool | Swept whole | Swept in 4,096 parts |
+| Sketches' caches | 500,000 items | 125,000. On 100,000 steps, 60,000 items were within the noise of 500,000 |
+| The exact core's caches | 250,000 nodes, 11 MB | An eighth of that, and the whole only while they fill within 200 steps |
+
+Counting each atom's lists would have been simpler than marking, but costs a pass over a list of 1,000 for each edit.
+
+Two shards took all their steps of a wave of 45 million changes, with the broad ones applied but not judged. This was before charts, and
+before the last row above. In MB of live heap, at each million of the shard's own steps:
+
+| shard | loaded | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|---|
+| IPv4 | 105 | 122 | 124 | 125 | 126 | 127 | 127 | 128 |
+| IPv6 | 115 | 132 | 140 | 140 | 142 | 142 | 143 | 144 |
+
+## The pauses
+
+The first touch of a fresh 2 MiB page took 0.08 ms at the median, and 5.6 ms at the 99th percentile. The slow ones are probably
+pages that the virtual machine had given back to its host. mimalloc returns freed memory after a second, so a cache that was dropped
+and doubled its way back touched several such pages in one step, at a different step in each run.
+
+So caches keep their memory when they are emptied, the long lists get room to grow after loading, and the large hash tables grow in 64
+parts. A replica's report of its size also visited every switch twice a second, for an estimate of bytes that nothing read.
+
+With steps only applied, none of 297,000 narrow ones then took over 0.4 ms. A port or a group of the busiest switch still takes up to
+7 ms to apply, which goes to finding the leaves that it changes.
+
+## What bounds it
+
+A shard's share of the routes is about 30 MB. The rest is what it keeps for each of the 6,000 switches: actions, fans, filter lists
+and what is worked out from them. That goes down only with fewer shards, or with one copy for a process, which would put a lock or an
+atomic count on every write. So 1 GiB is out of this design's reach at 15 shards.
