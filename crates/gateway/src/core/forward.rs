@@ -10,9 +10,9 @@ use super::answers::Final;
 use super::call::Ask;
 use super::{CallId, Core, Mode};
 
-/// A message to the leader has about this many lines at most, and one call gives it a quarter.
-const MESSAGE_LINES: usize = 1024;
-const TURN_LINES: usize = MESSAGE_LINES / 4;
+/// A message to the leader has about this many lines at most, and one call gives it half.
+const MESSAGE_LINES: usize = 512;
+const TURN_LINES: usize = MESSAGE_LINES / 2;
 /// Long lines make a turn and a message shorter, so that neither keeps the leader busy for long.
 const BYTES_A_LINE: usize = 1 << 10;
 /// Progress reports are gathered for this long, as there may be 300,000 a second.

@@ -32,8 +32,10 @@ impl Lane {
     }
 
     pub fn answer(&mut self, seq: Seq, ticket: Ticket, verdict: Option<Verdict>) {
-        let place = match self.slots.front() {
-            Some((first, _)) if *first == (seq, ticket) => 0,
+        // A switch's `seq`s seldom have gaps, and a search of a hot one's lane misses the cache.
+        let guess = self.slots.front().map_or(0, |((first, _), _)| seq.0.wrapping_sub(first.0));
+        let place = match self.slots.get(guess as usize) {
+            Some((key, _)) if *key == (seq, ticket) => guess as usize,
             _ => self.place_of(seq, ticket),
         };
         let slot = Slot::Answered(verdict);

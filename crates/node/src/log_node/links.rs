@@ -26,8 +26,8 @@ pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
     office.send(Event::Gateway(id, link.peer.into(), queue)).await?;
     let read = async {
-        while let Ok(message) = link.receiver.recv().await
-            && office.changes.send((id, message)).await.is_ok()
+        while let Ok(frame) = link.receiver.recv_frame().await
+            && office.changes.send((id, frame)).await.is_ok()
         {}
     };
     relay(&office, id, read, write(link.sender, queued)).await

@@ -1,9 +1,10 @@
 //! How other tasks reach the leader, which one task owns.
 
-use hopcheck_cluster::message::{FromVerifier, Report, ToGateway, ToLeader, ToVerifier};
+use hopcheck_cluster::message::{FromVerifier, Report, ToGateway, ToVerifier};
 use hopcheck_cluster::{Leader, LinkId};
 use hopcheck_log::{Deposed, Term};
 use hopcheck_model::Name;
+use hopcheck_net::Frame;
 use tokio::sync::{mpsc, oneshot};
 
 /// Tried after each round of events, until it returns true.
@@ -25,8 +26,9 @@ pub struct Office {
     pub term: Term,
     pub desk: std::sync::Arc<Desk>,
     pub events: mpsc::Sender<Event>,
-    /// Apart from the events, since the leader stops taking these when it is full.
-    pub changes: mpsc::Sender<(LinkId, ToLeader)>,
+    /// Apart from the events, since the leader stops taking these when it is full. Each is
+    /// decoded only when its turn comes, so that its changes are still in the cache when placed.
+    pub changes: mpsc::Sender<(LinkId, Frame)>,
 }
 
 /// What the tasks of one term share, beside the leader.

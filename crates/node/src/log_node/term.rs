@@ -1,6 +1,6 @@
 //! Drives the leader through one term.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
@@ -12,7 +12,7 @@ use hopcheck_cluster::{Leader, LinkId, Output, Settings, reads};
 use hopcheck_ledger::{Entry, Error, Ledger};
 use hopcheck_log::{Deposed, Proposal, Term};
 use hopcheck_model::Network;
-use hopcheck_net::Role;
+use hopcheck_net::{Frame, Role};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
 use tokio::time::sleep_until;
@@ -65,6 +65,7 @@ struct Driver<'a> {
     proposals: VecDeque<Proposal>,
     gateways: BTreeMap<LinkId, mpsc::Sender<ToGateway>>,
     verifiers: BTreeMap<LinkId, mpsc::Sender<ToVerifier>>,
+    garbled: BTreeSet<LinkId>,
     calls: Vec<Call>,
 }
 
@@ -85,6 +86,7 @@ impl<'a> Driver<'a> {
             proposals: VecDeque::new(),
             gateways: BTreeMap::new(),
             verifiers: BTreeMap::new(),
+            garbled: BTreeSet::new(),
             calls: Vec::new(),
         };
         node.office.send_replace(Some(driver.office.clone()));
@@ -112,11 +114,9 @@ impl<'a> Driver<'a> {
                 while taken < CHANGES_PER_ROUND
                     && (taken == 0 || clock.now_us() < driver.leader.now_us() + 4 * ROUND_US)
                     && driver.leader.wants_changes()
-                    && let Poll::Ready(Some((link, message))) = queued_changes.poll_recv(context)
+                    && let Poll::Ready(Some((link, frame))) = queued_changes.poll_recv(context)
                 {
-                    taken +=
-                        if let ToLeader::Submit(changes) = &message { changes.len() } else { 1 };
-                    driver.leader.handle_gateway(link, message);
+                    taken += driver.handle_gateway(link, &frame);
                     busy = true;
                 }
                 if busy { Poll::Ready(Ok::<_, Ended>(taken)) } else { Poll::Pending }
@@ -151,6 +151,26 @@ impl<'a> Driver<'a> {
             Event::Failed(error) => return Err(error.into()),
         }
         Ok(())
+    }
+
+    /// Returns how many changes the message counts as.
+    fn handle_gateway(&mut self, link: LinkId, frame: &Frame) -> usize {
+        // Nothing that follows a message which can't be read may be taken.
+        if self.garbled.contains(&link) {
+            return 1;
+        }
+        let Ok(message) = frame.decode() else {
+            self.garbled.insert(link);
+            self.close(link);
+            return 1;
+        };
+        let count = match &message {
+            ToLeader::Submit(changes) => changes.len(),
+            ToLeader::IfSafe(changes) => changes.len(),
+            _ => 1,
+        };
+        self.leader.handle_gateway(link, message);
+        count.max(1)
     }
 
     fn finish_round(&mut self) {
