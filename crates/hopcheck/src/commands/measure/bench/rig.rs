@@ -27,7 +27,7 @@ use tokio::runtime::Runtime;
 
 pub const POLL: Duration = Duration::from_millis(100);
 /// What one thread of simulated switches sends with time to spare.
-const RATE_PER_THREAD: f64 = 25_000.0;
+const RATE_PER_THREAD: f64 = 6_000.0;
 /// Late findings come within a second of the last report.
 const LATE_FINDINGS_DUE: Duration = Duration::from_secs(2);
 
