@@ -123,7 +123,7 @@ searches led the profile of unsafe default routes. But side by side in one shard
 
 **Blaming the allocator for stalls.** A trivial step sometimes takes 20 to 80 ms, and two timings of one wave
 stalled at different steps, so a cache that fills is unlikely to be the whole cause. Keeping freed memory
-(`MIMALLOC_PURGE_DELAY=-1`) gave 63 ms above, which is too close to the other runs to tell. [The cause](memory.md#the-pauses) was both.
+(`MIMALLOC_PURGE_DELAY=-1`) gave 63 ms above, which is too close to the other runs to tell. [The likely cause](memory.md#the-pauses) is the two together.
 
 ## What bounds it now
 

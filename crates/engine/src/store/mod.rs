@@ -14,6 +14,7 @@ mod leaves;
 mod plane;
 mod pool;
 mod ranked;
+mod rewire;
 mod rewrites;
 mod routes;
 mod rows;
