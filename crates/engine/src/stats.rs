@@ -120,6 +120,8 @@ denied_inside_the_fence,
     intent_cannot_hit,
     /// The change lay outside an intent's range.
     intent_out_of_range,
+    /// An intent was spared a class whose fate moves only on switches that its packets never come to.
+    intent_moved_elsewhere,
     /// One sketch showed all intents that a group of classes is delivered as it was.
     intent_family_unmoved,
     /// No changed state was worse off for an intent.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use hopcheck_model::{Action, Must, Port, PortSet, SwitchId};
 
+use super::places::Share;
 use super::range::Range;
 use super::set::Watched;
 use crate::judge::{Area, areas};
@@ -26,6 +27,12 @@ impl Ranges {
     /// `None` for `spread`, too.
     pub fn of(&self, watched: &Watched) -> Option<&Range> {
         self.ranges.get(watched.number).filter(|_| watched.intent.must != Must::Spread)
+    }
+
+    /// False only if none of the intent's packets starts at the switch or is acted on by it.
+    pub fn may_meet(&self, watched: &Watched, switch: SwitchId) -> bool {
+        self.of(watched).is_none_or(|range| range.has(switch))
+            || watched.from.share(switch) != Share::Nothing
     }
 
     /// Call it once a step is open.

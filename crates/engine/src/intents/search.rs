@@ -83,6 +83,11 @@ impl Search<'_> {
                     && numbers.binary_search(&watched.number).is_ok()
                     && !search.is_settled(watched)
                 {
+                    // An entry is worse off only by way of a state that its packets come to.
+                    if !moves.switches.iter().any(|&it| plane.intents.ranges.may_meet(watched, it)) {
+                        search.walker.hits.intent_moved_elsewhere += 1;
+                        continue;
+                    }
                     let own = part.first_class(plane);
                     if own.id == class.id {
                         search.class(&own, watched);

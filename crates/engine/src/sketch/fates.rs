@@ -1,5 +1,7 @@
 //! Whether a step alters what is delivered, as intents ask it.
 
+use hopcheck_model::SwitchId;
+
 use super::{Changes, Leads, Sketch, Sketcher};
 use crate::sets::Set;
 use crate::store::Sided;
@@ -11,17 +13,21 @@ pub(crate) struct Moves {
     pub worse: Option<Leads>,
     /// For the first time some path is delivered.
     pub better: Option<Leads>,
+    /// The switches that have such a state.
+    pub switches: Vec<SwitchId>,
 }
 
 impl Sketch<'_> {
     /// Like `changes`, it leaves out a door that has no link and only denies more.
     pub fn moves(&mut self, changes: &Changes) -> Moves {
         let (mut worse, mut better) = (Set::NONE, Set::NONE);
+        let mut switches = Vec::new();
         for &(switch, place) in &changes.places {
             let values = Sided::from_fn(|side| self.value_at(side, switch, place));
             if values.before.outcome == values.after.outcome {
                 continue;
             }
+            switches.push(switch);
             let fates = Sided::from_fn(|side| self.outcome(values[side]).fate);
             let bdd = &mut self.sketcher.outcomes.bdd;
             let strays = Sided::from_fn(|side| {
@@ -36,10 +42,13 @@ impl Sketch<'_> {
             add(&mut better, fates.after.delivered, fates.before.delivered);
         }
         let Sketcher { outcomes, labels, .. } = &mut *self.sketcher;
+        if outcomes.bdd.exhausted() {
+            switches = changes.places.iter().map(|&(switch, _)| switch).collect();
+        }
         let [worse, better] = [worse, better].map(|set| {
             let set = if outcomes.bdd.exhausted() { Set::ALL } else { set };
             (!set.is_empty()).then(|| labels.leads(&outcomes.bdd, &[set]))
         });
-        Moves { worse, better }
+        Moves { worse, better, switches }
     }
 }
