@@ -122,6 +122,8 @@ denied_inside_the_fence,
     intent_out_of_range,
     /// An intent was spared a class whose fate moves only on switches that its packets never come to.
     intent_moved_elsewhere,
+    /// An audit showed an intent to hold in a class from its own rules and the prefix around it.
+    intent_held_as_around,
     /// One sketch showed all intents that a group of classes is delivered as it was.
     intent_family_unmoved,
     /// No changed state was worse off for an intent.

@@ -12,7 +12,8 @@
 //! | `range`, `ranges` | where an intent's packets may go at all, kept from step to step |
 //! | `moved` | the classes in which a step may alter what is delivered |
 //! | `sift` | which of those two spares an intent how much |
-//! | `search` | which intents and classes a step or an audit has to look at |
+//! | `search` | which intents and classes a step has to look at |
+//! | `standing` | the same for an audit |
 
 mod findings;
 mod header;
@@ -26,14 +27,16 @@ mod search;
 mod set;
 mod sift;
 mod spread;
+mod standing;
 
 use hopcheck_model::Step;
 
 pub(crate) use header::{blast, faults_of};
 pub(crate) use listed::{Breach, Breaches};
 pub(crate) use moved::moved_classes;
-pub(crate) use search::{audit, judge};
+pub(crate) use search::judge;
 pub(crate) use set::Intents;
+pub(crate) use standing::audit;
 
 use crate::store::{Plane, Side};
 use crate::walk::Fans;

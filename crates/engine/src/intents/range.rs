@@ -9,7 +9,7 @@ use hopcheck_model::{Action, Match, Must, Name, SwitchId};
 use super::places::Share;
 use super::set::Watched;
 use crate::judge::Area;
-use crate::store::{Acl, ActionId, Dest, Door, Plane, Rule, Rules, Side, View};
+use crate::store::{Acl, ActionId, ClassId, Dest, Door, Plane, Rule, Rules, Side, View};
 use crate::walk::{Class, FanId, Fans, Target};
 
 /// With more trunks than this inside an intent's prefix, or more that most switches have, its range is
@@ -73,6 +73,7 @@ impl Range {
         let view = plane.view(Side::After);
         let may_grow = |&&(switch, may_deliver): &&(SwitchId, bool)| {
             self.has(switch)
+                && !watched.excepts(dest)
                 && view.network.has_switch(switch)
                 && (may_deliver || !view.config(switch).peers.iter().all(|&peer| self.has(peer)))
         };
@@ -85,14 +86,15 @@ impl Range {
         }
         let mut growth = Growth::new(plane, fans, watched, self);
         picked().for_each(|&switch| growth.enter_from(switch));
-        let Some(routes) = Routes::new(plane, dest) else { return growth.give_up() };
+        let Some(routes) = Routes::new(plane, dest, watched) else { return growth.give_up() };
         known.into_iter().for_each(|switch| growth.expand(switch, std::slice::from_ref(&routes)));
         growth.finish();
     }
 }
 
-/// The routes that hold any address of a prefix.
+/// The routes that hold any address of a prefix, less those inside an intent's exceptions.
 struct Routes<'a> {
+    watched: &'a Watched,
     around: Class<'a>,
     /// Those of the trunks inside that aren't listed.
     trunks: Vec<&'a Rules>,
@@ -102,24 +104,31 @@ struct Routes<'a> {
 
 impl<'a> Routes<'a> {
     /// `None` if they are too many.
-    fn new(plane: &'a Plane, dest: Dest) -> Option<Self> {
-        let trunks = plane.routes.trunks_in(dest).map(|id| &plane.routes.trunk(id).rules);
+    fn new(plane: &'a Plane, dest: Dest, watched: &'a Watched) -> Option<Self> {
+        let trunks = plane.routes.trunks_in(dest).map(|id| plane.routes.trunk(id));
+        let trunks = trunks.filter(|it| !watched.excepts(it.dest)).map(|it| &it.rules);
         let trunks: Vec<_> = trunks.take(MOST_TRUNKS + 1).collect();
         let dense = trunks.iter().filter(|rules| rules.is_many()).count();
         (trunks.len() <= MOST_TRUNKS && dense <= MOST_DENSE_TRUNKS).then(|| Self {
+            watched,
             around: Class::over(plane, dest),
             trunks,
             listed: None,
         })
     }
 
+    fn rules_of(&self, id: ClassId) -> Option<&'a Rules> {
+        let (dest, rules) = self.around.plane.routes.dest_and_rules(id);
+        (!self.watched.excepts(dest)).then_some(rules)
+    }
+
     fn list(&mut self) {
         let (leaves, dest) = (self.around.plane.routes.leaves(), self.around.dest);
         if leaves.ranks_between(dest.first(), dest.last()).len() <= MOST_LISTED_BLOCKS {
             let inside = leaves.between(dest.first(), dest.last()).flat_map(|cell| cell.leaves());
-            let sparse = self.trunks.extract_if(.., |rules| !rules.is_many());
-            let all = inside.map(|leaf| &leaves.get(leaf).rules).chain(sparse);
-            let mut rules: Vec<Rule> = all.flat_map(Rules::iter).collect();
+            let inside = inside.filter_map(|leaf| self.rules_of(ClassId::Leaf(leaf)));
+            let mut rules: Vec<Rule> = inside.flat_map(Rules::iter).collect();
+            rules.extend(self.trunks.extract_if(.., |it| !it.is_many()).flat_map(Rules::iter));
             rules.sort_unstable_by_key(|rule| rule.switch);
             self.listed = Some(rules);
         }
@@ -134,7 +143,7 @@ impl<'a> Routes<'a> {
         }
         let leaves = self.around.plane.routes.leaves();
         let own = leaves.column_within(switch, self.around.dest).flat_map(|cell| cell.leaves());
-        actions.extend(own.filter_map(|leaf| leaves.get(leaf).rules.get(switch)));
+        actions.extend(own.filter_map(|leaf| self.rules_of(ClassId::Leaf(leaf))?.get(switch)));
     }
 }
 
@@ -174,7 +183,8 @@ impl<'a> Growth<'a> {
         }
         let plane = self.view.plane;
         let areas = Area::of(plane, &self.watched.intent.matching);
-        let routes: Option<Vec<Routes>> = areas.map(|area| Routes::new(plane, area.dest)).collect();
+        let routes: Option<Vec<Routes>> =
+            areas.map(|area| Routes::new(plane, area.dest, self.watched)).collect();
         let Some(mut routes) = routes else { return self.give_up() };
         let mut is_listed = false;
         while let Some(switch) = self.open.pop() {

@@ -1,18 +1,16 @@
-//! Goes through the intents and classes that a step, or an audit, has to look at.
+//! Goes through the intents and classes that a step has to look at.
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Fault, Intent, Judgement, Kind, Match, Must, Name, Step, Violation};
+use hopcheck_model::{Intent, Judgement, Kind, Must, Name, Step, Violation};
 
 use super::findings::{Case, Sought};
 use super::moved::{may_meet, moved_classes};
 use super::ranges::acting_switches;
 use super::set::Watched;
 use super::sift::{Look, sift};
-use crate::Audit;
 use crate::hurry::Pace;
-use crate::judge::{Area, areas, blame, changed_switches, clip};
-use crate::sets::Set;
+use crate::judge::{Area, areas, blame, changed_switches};
 use crate::store::{Dest, Plane};
 use crate::walk::{Class, Walker};
 
@@ -84,7 +82,8 @@ impl Search<'_> {
                     && !search.is_settled(watched)
                 {
                     // An entry is worse off only by way of a state that its packets come to.
-                    if !moves.switches.iter().any(|&it| plane.intents.ranges.may_meet(watched, it)) {
+                    if !moves.switches.iter().any(|&it| plane.intents.ranges.may_meet(watched, it))
+                    {
                         search.walker.hits.intent_moved_elsewhere += 1;
                         continue;
                     }
@@ -137,62 +136,4 @@ impl Search<'_> {
             self.judgement.unexpected |= unexpected;
         }
     }
-}
-
-/// Adds one fault for each intent that is broken in the scope.
-pub(crate) fn audit(plane: &Plane, walker: &mut Walker, audit: &mut Audit) {
-    if plane.intents.is_empty() {
-        return;
-    }
-    let mut witnesses: BTreeMap<&Name, Violation> = BTreeMap::new();
-    for area in clip(plane, Area::of(plane, &Match::ANY).collect()) {
-        for (watched, part) in plane.intents.within(area) {
-            let id = &watched.intent.id;
-            if !witnesses.contains_key(id) && may_be_broken(plane, walker, watched, part) {
-                let standing = |class| standing(walker, &class, watched, &mut audit.too_complex);
-                witnesses.extend(part.classes(plane).find_map(standing).map(|it| (id, it)));
-            }
-        }
-    }
-    audit.faults.extend(witnesses.into_values().map(fault));
-}
-
-fn may_be_broken(plane: &Plane, walker: &mut Walker, watched: &Watched, part: Area) -> bool {
-    match watched.intent.must {
-        Must::Reach => true,
-        Must::Spread if plane.settings.shortcuts && plane.rewrites.is_empty() => {
-            super::spread::may_find(plane, walker, (watched, part), watched.from.switches(), false)
-        }
-        _ => plane.intents.ranges.of(watched).is_none_or(|range| range.may_hit),
-    }
-}
-
-pub(super) fn fault(witness: Violation) -> Fault {
-    let cause = format!("the intent {} is broken", witness.intent.as_deref().unwrap_or_default());
-    Fault { witness, cause }
-}
-
-fn standing(
-    walker: &mut Walker,
-    class: &Class,
-    watched: &Watched,
-    too_complex: &mut Vec<String>,
-) -> Option<Violation> {
-    let plane = class.plane;
-    walker.tidy(&plane.settings);
-    walker.bdd.allow(plane.settings.work_limit);
-    let any = watched.headers(&mut walker.bdd, class);
-    let case = Case { class, watched, only_new: false };
-    let found = class
-        .pick(&mut walker.bdd, any)
-        .and_then(|_| case.standing(walker, Sought { any, preferred: Set::NONE }));
-    if walker.bdd.exhausted() {
-        too_complex.push(format!(
-            "{} in {}",
-            class.dest.prefix,
-            plane.network().vrf_name(class.dest.vrf)
-        ));
-        return None;
-    }
-    found.map(|(witness, _)| witness)
 }

@@ -25,6 +25,11 @@ pub(super) struct Watched {
 }
 
 impl Watched {
+    /// Whether one of its exceptions holds a whole prefix, whose routes then never act on its packets.
+    pub fn excepts(&self, dest: Dest) -> bool {
+        self.intent.except.iter().any(|it| it.covers(&Match::route(dest.vrf, dest.prefix)))
+    }
+
     /// The class's headers that the intent is about.
     pub fn headers(&self, bdd: &mut Bdd, class: &Class) -> Set {
         let matched = class.set_of(bdd, [&self.intent.matching]);

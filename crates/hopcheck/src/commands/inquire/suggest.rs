@@ -64,16 +64,10 @@ impl Args {
 
         let spinner = progress::spinner("checking the drafts");
         let drafts: Vec<[Intent; 3]> = owned.iter().map(|it| it.drafts(&network)).collect();
-        surveyed.apply(&Step { intents: Some(drafts.concat().into()), ..Step::default() });
-        let Audit { faults, too_complex } = surveyed.engine.audit_intents();
+        let mut broken = surveyed.broken(drafts.iter().flat_map(|it| &it[..2]))?;
+        let pings = drafts.iter().filter(|it| broken.contains(&it[1].id)).map(|it| &it[2]);
+        broken.extend(surveyed.broken(pings)?);
         drop(spinner);
-        anyhow::ensure!(
-            too_complex.is_empty(),
-            "{} is too complex to check; leave it out with --dst",
-            too_complex[0]
-        );
-        let broken: BTreeSet<Name> =
-            faults.into_iter().filter_map(|it| it.witness.intent).collect();
         let mut unreached = 0;
         for [owner, reach, ping] in &drafts {
             let holds = |draft: &&Intent| !broken.contains(&draft.id);
@@ -92,6 +86,19 @@ impl Args {
 }
 
 impl Surveyed {
+    /// The ids of those that don't hold.
+    fn broken<'a>(
+        &mut self,
+        drafts: impl Iterator<Item = &'a Intent>,
+    ) -> anyhow::Result<BTreeSet<Name>> {
+        self.apply(&Step { intents: Some(drafts.cloned().collect()), ..Step::default() });
+        let Audit { faults, too_complex } = self.engine.audit_intents();
+        if let Some(prefix) = too_complex.first() {
+            anyhow::bail!("{prefix} is too complex to check; leave it out with --dst");
+        }
+        Ok(faults.into_iter().filter_map(|it| it.witness.intent).collect())
+    }
+
     fn owners(&self) -> BTreeMap<Dest, BTreeSet<SwitchId>> {
         let mut owners = BTreeMap::<Dest, BTreeSet<SwitchId>>::new();
         for (&switch, tables) in &self.delivering {

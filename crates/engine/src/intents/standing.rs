@@ -1,0 +1,126 @@
+//! The intents that are broken now.
+
+use std::collections::BTreeMap;
+
+use hopcheck_model::{Fault, Match, Must, Name, Violation};
+
+use super::findings::{Case, Sought};
+use super::paths::Paths;
+use super::set::Watched;
+use crate::Audit;
+use crate::judge::{Area, clip};
+use crate::sets::Set;
+use crate::store::{Door, Plane, Side};
+use crate::walk::{Class, Vertex, Walker};
+
+/// Adds one fault for each intent that is broken in the scope.
+pub(crate) fn audit(plane: &Plane, walker: &mut Walker, audit: &mut Audit) {
+    if plane.intents.is_empty() {
+        return;
+    }
+    let mut witnesses: BTreeMap<&Name, Violation> = BTreeMap::new();
+    for area in clip(plane, Area::of(plane, &Match::ANY).collect()) {
+        for (watched, part) in plane.intents.within(area) {
+            let id = &watched.intent.id;
+            if !witnesses.contains_key(id) && may_be_broken(plane, walker, watched, part) {
+                let found = in_part(plane, walker, watched, part, &mut audit.too_complex);
+                witnesses.extend(found.map(|it| (id, it)));
+            }
+        }
+    }
+    audit.faults.extend(witnesses.into_values().map(fault));
+}
+
+pub(super) fn fault(witness: Violation) -> Fault {
+    let cause = format!("the intent {} is broken", witness.intent.as_deref().unwrap_or_default());
+    Fault { witness, cause }
+}
+
+fn may_be_broken(plane: &Plane, walker: &mut Walker, watched: &Watched, part: Area) -> bool {
+    match watched.intent.must {
+        Must::Reach => true,
+        Must::Spread if plane.settings.shortcuts && plane.rewrites.is_empty() => {
+            super::spread::may_find(plane, walker, (watched, part), watched.from.switches(), false)
+        }
+        _ => plane.intents.ranges.of(watched).is_none_or(|range| range.may_hit),
+    }
+}
+
+fn in_part(
+    plane: &Plane,
+    walker: &mut Walker,
+    watched: &Watched,
+    part: Area,
+    too_complex: &mut Vec<String>,
+) -> Option<Violation> {
+    let (head, mut holds_by_head) = (part.first_class(plane), None);
+    part.classes(plane).find_map(|class| {
+        // A path follows the head's routes until it comes to a switch with a longer one. So if the
+        // intent holds on those routes for the whole prefix, only the paths from there can break it.
+        if class.id != head.id
+            && *holds_by_head.get_or_insert_with(|| holds_on_routes_of(walker, &head, watched))
+            && is_kept_from_own_rules(walker, &class, head.levels.len(), watched)
+        {
+            walker.hits.intent_held_as_around += 1;
+            return None;
+        }
+        standing(walker, &class, watched).unwrap_or_else(|TooComplex| {
+            let vrf = plane.network().vrf_name(class.dest.vrf);
+            too_complex.push(format!("{} in {vrf}", class.dest.prefix));
+            None
+        })
+    })
+}
+
+/// Whether the intent would hold for all of the class's prefix, if it had no longer routes.
+fn holds_on_routes_of(walker: &mut Walker, head: &Class, watched: &Watched) -> bool {
+    let (plane, whole) = (head.plane, Class { is_whole_prefix: true, ..head.clone() });
+    plane.settings.shortcuts
+        && plane.rewrites.is_empty()
+        && !matches!(watched.intent.must, Must::Agree | Must::Spread)
+        && matches!(standing(walker, &whole, watched), Ok(None))
+}
+
+/// Whether no path breaks the intent from a switch with a route in the levels before the last `shared`.
+fn is_kept_from_own_rules(
+    walker: &mut Walker,
+    class: &Class,
+    shared: usize,
+    watched: &Watched,
+) -> bool {
+    let (headers, view) = (begin(walker, class, watched), class.plane.view(Side::After));
+    let own = class.levels[..class.levels.len() - shared].iter().flat_map(|it| it.rules.iter());
+    let switches = own.map(|rule| rule.switch).filter(|&it| view.network.has_switch(it));
+    let doors = switches.flat_map(|switch| {
+        let indexes = 0..view.config(switch).arrivals.ways.len();
+        indexes.map(move |index| Vertex::Door(Door { switch, index: index as _ }))
+    });
+    let doors: Vec<Vertex> = doors.filter(|_| !headers.is_empty()).collect();
+    let paths = Paths::new(walker, view, class, watched, doors.iter().copied());
+    let failing = if watched.intent.must == Must::Reach { &paths.strays } else { &paths.hits };
+    let bdd = &mut walker.bdd;
+    doors.iter().all(|&door| bdd.and(failing[paths.id(door)], headers).is_empty())
+        && !bdd.exhausted()
+}
+
+/// Starts on a class, and returns its headers that the intent is about.
+fn begin(walker: &mut Walker, class: &Class, watched: &Watched) -> Set {
+    walker.tidy(&class.plane.settings);
+    walker.bdd.allow(class.plane.settings.work_limit);
+    watched.headers(&mut walker.bdd, class)
+}
+
+struct TooComplex;
+
+fn standing(
+    walker: &mut Walker,
+    class: &Class,
+    watched: &Watched,
+) -> Result<Option<Violation>, TooComplex> {
+    let any = begin(walker, class, watched);
+    let case = Case { class, watched, only_new: false };
+    let found = class
+        .pick(&mut walker.bdd, any)
+        .and_then(|_| case.standing(walker, Sought { any, preferred: Set::NONE }));
+    if walker.bdd.exhausted() { Err(TooComplex) } else { Ok(found.map(|(witness, _)| witness)) }
+}
