@@ -8,6 +8,7 @@ mod map;
 pub mod message;
 pub mod reads;
 mod replica;
+mod touched;
 
 pub use leader::{
     Bucket, EditId, EditOutcome, Inheritance, Leader, LinkId, Output, QuestionId, Responses,

@@ -6,7 +6,7 @@ use hopcheck_model::{End, Reachability, Scope, Shift, Step, SwitchId, VrfId};
 
 use crate::Engine;
 use crate::intents::moved_classes;
-use crate::judge::{Comparison, areas, changed_pairs, changed_switches};
+use crate::judge::{Area, Comparison, areas, changed_pairs, changed_switches};
 use crate::sets::Set;
 use crate::store::{Side, Sided};
 use crate::walk::{Analysis, Class, Tracer, Walker};
@@ -115,26 +115,32 @@ impl Engine {
     pub fn diff(&mut self, step: &Step, scope: &Scope, diff: &mut Diff) {
         self.across_within(step, Some(scope), |plane, walker| {
             let delta = &plane.delta;
-            // Sketches take a rewrite for a delivery, and pass over some changes of entries.
+            // Sketches take a rewrite for a delivery. They also pass over an entry that only denies
+            // more, so what the changed filters match is gone through class by class.
             let can_sketch = plane.settings.shortcuts
                 && plane.rewrites.is_empty()
-                && delta.refiltered.is_empty()
                 && !delta.entangled
                 && !delta.edited;
+            let mut seen = foldhash::HashSet::default();
+            let mut look_at = |walker: &mut Walker, class: &Class| {
+                let is_new = seen.insert(class.dest);
+                !is_new || diff.look_at(walker, class)
+            };
             for area in areas(plane) {
-                if can_sketch {
-                    let mut seen = foldhash::HashSet::default();
-                    moved_classes(
-                        walker,
-                        &Class::over(plane, area.dest),
-                        &mut |walker, class, _| {
-                            if seen.insert(class.dest) {
-                                diff.look_at(walker, class);
-                            }
-                        },
-                    );
-                } else {
-                    area.classes(plane).find(|class| !diff.look_at(walker, class));
+                if !can_sketch {
+                    area.classes(plane).find(|class| !look_at(walker, class));
+                    continue;
+                }
+                let whole = Class::over(plane, area.dest);
+                moved_classes(walker, &whole, &mut |walker, class, _| {
+                    look_at(walker, &Class { focus: area.focus, ..class.clone() });
+                });
+                for filtered in delta.matches.iter().flat_map(|it| Area::of(plane, it)) {
+                    let inner = [(area.dest, filtered.dest), (filtered.dest, area.dest)];
+                    let Some((_, dest)) = inner.into_iter().find(|it| it.0.contains(it.1)) else {
+                        continue;
+                    };
+                    Area { dest, ..area }.classes(plane).find(|class| !look_at(walker, class));
                 }
             }
         });

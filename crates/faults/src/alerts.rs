@@ -19,7 +19,8 @@ pub struct Notification {
 
 impl Register {
     /// The alerts that begin or end now, and with `repeat`, those that go on. A fault fires once it
-    /// has stood for `after_ms`, unless it is expected or one of the waivers in force covers it.
+    /// has stood for `after_ms`, unless it is expected or one of the waivers in force covers it. It
+    /// is resolved only once an audit has confirmed that it cleared.
     pub fn due_alerts(
         &self,
         after_ms: u64,
@@ -29,7 +30,7 @@ impl Register {
     ) -> Option<Notification> {
         let fires = |record: &Record| {
             let tracked = &record.tracked;
-            tracked.cleared.is_none()
+            (tracked.cleared.is_none() || record.firing && self.is_unconfirmed(record))
                 && (record.firing || tracked.opened.unix_ms.saturating_add(after_ms) <= now_ms)
                 && !tracked.expected
                 && record.waiver(waivers).is_none()
@@ -40,6 +41,11 @@ impl Register {
             due.map(|(record, fires)| (record.tracked.clone(), fires)).collect();
         alerts.sort_by_key(|&(_, fires)| fires);
         (!alerts.is_empty()).then_some(Notification { alerts, now_ms })
+    }
+
+    /// Whether an alert waits for an audit, to be resolved.
+    pub fn holds_an_alert(&self) -> bool {
+        self.cleared.iter().any(|record| record.firing && self.is_unconfirmed(record))
     }
 
     /// The webhook has taken it.
@@ -95,7 +101,8 @@ impl Notification {
             "opened": tracked.opened.to_string(),
         });
         tracked.blast.iter().for_each(|blast| annotations["blast"] = blast.to_string().into());
-        tracked.cleared.iter().for_each(|at| annotations["cleared"] = at.to_string().into());
+        let cleared = tracked.cleared.iter().filter(|_| !fires);
+        cleared.for_each(|at| annotations["cleared"] = at.to_string().into());
         let ended_ms = tracked.cleared.as_ref().map_or(self.now_ms, |at: &Moment| at.unix_ms);
         json!({
             "labels": labels,

@@ -1,9 +1,9 @@
 //! Follows faults from opening to clearing, behind the verdicts and away from the shards.
 //!
-//! A [`Tracker`] replays the ledger's steps on an engine of its own. Where the tables are small it
-//! audits them after every step. Otherwise it holds the rules of a few *probes* only: the headers of
-//! unsafe verdicts' witnesses and of open faults. A fault is then open while some probe shows it,
-//! and an audit by the shards corrects whatever the probes have missed.
+//! A [`Tracker`] replays the ledger's steps on an engine of its own. While they are few it *surveys*
+//! them, with an audit of what each touches. Otherwise it holds the rules of a few *probes* only: the
+//! headers of unsafe verdicts' witnesses and of open faults. A fault is then open while some probe
+//! shows it, and an audit by the shards corrects whatever the probes have missed.
 //!
 //! All that must last is in the [`Register`]. This crate reads files, but has no socket or clock.
 
@@ -15,4 +15,5 @@ mod tracker;
 
 pub use alerts::Notification;
 pub use register::Register;
+pub use survey::Limits;
 pub use tracker::Tracker;

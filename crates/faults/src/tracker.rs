@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Head, Ledger, Placed};
-use hopcheck_model::{Header, Judgement, Moment, Name, Network, Position, Prefix, Violation};
+use hopcheck_model::{
+    Fault, Header, Judgement, Moment, Name, Network, Position, Prefix, Scope, Violation,
+};
 
 use crate::probes::{PROBES_PER_FAULT, Replay, Seen};
 use crate::register::{Register, id_of};
-use crate::survey::{Survey, survey};
+use crate::survey::{Limits, Survey, has_at_most};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.
 const MOST_WORK: usize = 3_000_000;
@@ -16,6 +18,7 @@ const MOST_WORK: usize = 3_000_000;
 #[derive(Clone, Default)]
 pub struct Tracker {
     pub register: Register,
+    pub limits: Limits,
     seen: Seen,
     is_large: bool,
 }
@@ -41,12 +44,18 @@ pub(crate) fn moment_of(placed: &Placed, network: &Network, unix_ms: u64) -> Mom
 impl Tracker {
     pub fn new(register: Register) -> Self {
         let probes = register.open.values().flat_map(|record| &record.probes);
-        Self { seen: probes.map(|&header| (header, None)).collect(), register, is_large: false }
+        Self { seen: probes.map(|&header| (header, None)).collect(), register, ..Self::default() }
     }
 
     /// Whether an audit by the shards takes long.
     pub fn is_large(&self) -> bool {
         self.is_large
+    }
+
+    /// Whether an audit could correct it: some step, or the base, hasn't been looked at in full.
+    pub fn is_in_doubt(&self) -> bool {
+        let register = &self.register;
+        !register.is_complete() || register.cleared.iter().any(|it| register.is_unconfirmed(it))
     }
 
     /// Whether [`Self::advance`] has anything to do.
@@ -57,23 +66,35 @@ impl Tracker {
             || self.seen.values().any(Option::is_none)
     }
 
-    /// Follows the steps through `to`, whose verdicts must be stored.
-    pub fn advance(&mut self, ledger: &Ledger, to: Position, now_ms: u64) -> Result<(), Error> {
+    /// Follows the steps through `to`, whose verdicts must be stored. It surveys them until it
+    /// `is_late`, and follows probes through the rest.
+    pub fn advance(
+        &mut self,
+        ledger: &Ledger,
+        to: Position,
+        now_ms: u64,
+        is_late: &dyn Fn() -> bool,
+    ) -> Result<(), Error> {
         let base = ledger.head().base;
         if self.register.base != base {
-            *self = Self::new(Register { base, ..Register::default() });
+            *self =
+                Self { limits: self.limits, ..Self::new(Register { base, ..Register::default() }) };
         }
         if self.register.through < ledger.oldest() {
             self.register.through = ledger.oldest();
+            self.register.lose_sight();
             self.seen.values_mut().for_each(|faults| *faults = None);
         }
-        let to = to.max(self.register.through);
-        if !self.is_large {
-            match survey(&mut self.register, ledger, to, now_ms)? {
-                Survey::Done => return self.choose_probes(ledger, now_ms),
-                Survey::TooManySteps => {}
-                Survey::TooLarge => self.is_large = true,
-            }
+        let (from, to) = (self.register.through, to.max(self.register.through));
+        self.is_large =
+            self.is_large || !has_at_most(ledger, &Scope::everything(), from, self.limits.whole)?;
+        let most_rules = self.is_large.then_some(self.limits.touched);
+        let seen = Survey::run(&mut self.register, ledger, (to, now_ms), most_rules, is_late)?;
+        if self.register.through > from || !seen.is_empty() {
+            self.choose_probes(ledger, now_ms, |id| seen.contains(id))?;
+        }
+        if self.register.through < to {
+            self.register.lose_sight();
         }
         self.follow_probes(ledger, to, now_ms)?;
         self.register.through = to;
@@ -84,16 +105,19 @@ impl Tracker {
     pub fn reconcile(&mut self, ledger: &Ledger, audit: &Audit, now_ms: u64) -> Result<(), Error> {
         let to = self.register.through;
         let from = self.register.audited.unwrap_or_default().max(ledger.oldest());
-        self.register.take_audit(
-            &audit.faults,
-            audit.too_complex.is_empty(),
-            &before(to, now_ms),
-            false,
-        );
-        self.register.audited = Some(to);
         let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
+        let is_unseen = |fault: &&Fault| {
+            let probes = self.register.open.get(&id_of(fault)).map(|record| &record.probes);
+            let header = fault.witness.header.resolve(&network);
+            probes.zip(header).is_none_or(|(probes, header)| !probes.contains(&header))
+        };
+        let unseen: BTreeSet<Name> = audit.faults.iter().filter(is_unseen).map(id_of).collect();
+        self.register.take_audit(&audit.faults, audit.too_complex.is_empty(), &before(to, now_ms));
+        self.register.audited = Some(to);
         let undated = self.register.open.values().map(|record| &record.tracked);
-        let undated = undated.filter(|it| it.opened.or_before && it.opened.position > from);
+        // A header that wasn't followed may have had the fault before the ones that were.
+        let undated = undated.filter(|it| it.opened.or_before || unseen.contains(&it.id));
+        let undated = undated.filter(|it| it.opened.position > from);
         let undated: BTreeMap<Name, Header> = undated
             .filter_map(|it| Some((it.id.clone(), it.fault.witness.header.resolve(&network)?)))
             .take(MOST_WORK / network.switch_slots().max(1))
@@ -107,7 +131,7 @@ impl Tracker {
             let dated = undated.keys().filter_map(|id| past.open.get(id));
             dated.for_each(|record| self.register.backdate(&record.tracked));
         }
-        self.choose_probes(ledger, now_ms)
+        self.choose_probes(ledger, now_ms, |_| true)
     }
 
     fn follow_probes(&mut self, ledger: &Ledger, to: Position, now_ms: u64) -> Result<(), Error> {
@@ -141,35 +165,39 @@ impl Tracker {
         Ok(())
     }
 
-    /// Gives each open fault probes from its audited witness, and works out its blast radius.
-    fn choose_probes(&mut self, ledger: &Ledger, now_ms: u64) -> Result<(), Error> {
+    /// Gives some open faults probes from their audited witnesses, and works out their blast radius.
+    fn choose_probes(
+        &mut self,
+        ledger: &Ledger,
+        now_ms: u64,
+        is_chosen: impl Fn(&Name) -> bool,
+    ) -> Result<(), Error> {
         let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
         let mut candidates: Vec<(usize, Header)> = Vec::new();
-        for record in self.register.open.values_mut() {
+        for (_, record) in self.register.open.iter_mut().filter(|(id, _)| is_chosen(id)) {
             let own = headers_like(&record.tracked.fault.witness, &network);
             candidates.extend(own.chain(std::mem::take(&mut record.probes)).enumerate());
         }
         // Every fault's own header comes before any fault's second.
         candidates.sort_by_key(|&(rank, _)| rank);
         let most = MOST_WORK / network.switch_slots().max(1);
-        self.seen = candidates.iter().take(most).map(|&(_, header)| (header, None)).collect();
-        if self.seen.is_empty() {
+        let mut seen: Seen =
+            candidates.iter().take(most).map(|&(_, header)| (header, None)).collect();
+        if seen.is_empty() {
+            self.drop_spare_probes();
             return Ok(());
         }
         let is_probed = |witness: &Violation| {
-            witness.header.resolve(&network).is_some_and(|it| self.seen.contains_key(&it))
+            witness.header.resolve(&network).is_some_and(|it| seen.contains_key(&it))
         };
         let faults = self.register.open.values().map(|record| &record.tracked.fault);
         let probed: Vec<Name> = faults.filter(|it| is_probed(&it.witness)).map(id_of).collect();
         let position = self.register.through;
-        let mut replay = Replay::new(
-            ledger,
-            position,
-            (&mut self.register, &mut self.seen),
-            std::iter::empty(),
-        )?;
+        let mut replay =
+            Replay::new(ledger, position, (&mut self.register, &mut seen), std::iter::empty())?;
         replay.look_at_new(&before(position, now_ms));
         probed.iter().for_each(|id| replay.measure(id));
+        self.seen.append(&mut seen);
         self.drop_spare_probes();
         Ok(())
     }

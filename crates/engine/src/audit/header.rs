@@ -1,14 +1,19 @@
 //! The faults of one header, and how many entries each affects. Both take one pass over the network.
 
-use hopcheck_model::{Blast, End, Fault, Header, Key, Violation};
+use hopcheck_model::{Blast, End, Fault, Header, Key, Scope, Step, Violation};
 
 use super::causes::Standing;
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Analysis, Class, Ending, State, Walker};
-use crate::{Engine, intents};
+use crate::{Audit, Engine, intents};
 
 impl Engine {
+    /// The faults that stand in a part of the scope.
+    pub fn audit_within(&mut self, part: &Scope) -> Audit {
+        self.across_within(&Step::default(), Some(part), super::audit)
+    }
+
     /// The lines that an audit would have if there were no other header. It must be in the scope.
     pub fn faults_of(&mut self, header: &Header) -> Vec<Fault> {
         let (plane, walker) = (&self.plane, &mut self.walker);

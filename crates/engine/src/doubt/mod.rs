@@ -60,7 +60,7 @@ impl Engine {
 
     /// A firm witness for each root cause in `scope` whose header in the audit has one.
     pub fn firm_faults(&mut self, scope: &Scope, doubts: &[Doubt]) -> Vec<Violation> {
-        let audit = self.across_within(&Step::default(), Some(scope), crate::audit::audit);
+        let audit = self.audit_within(scope);
         let firm_witness = |witness: Violation| {
             let (header, kind) = (witness.header.resolve(self.network())?, witness.kind);
             self.with_firm(&header, doubts, |walker, comparison, firm| {

@@ -59,7 +59,7 @@ fn in_part(
         // intent holds on those routes for the whole prefix, only the paths from there can break it.
         if class.id != head.id
             && *holds_by_head.get_or_insert_with(|| holds_on_routes_of(walker, &head, watched))
-            && is_kept_from_own_rules(walker, &class, head.levels.len(), watched)
+            && is_kept_from(walker, &class, watched, own_doors(&class, head.levels.len()))
         {
             walker.hits.intent_held_as_around += 1;
             return None;
@@ -74,28 +74,37 @@ fn in_part(
 
 /// Whether the intent would hold for all of the class's prefix, if it had no longer routes.
 fn holds_on_routes_of(walker: &mut Walker, head: &Class, watched: &Watched) -> bool {
-    let (plane, whole) = (head.plane, Class { is_whole_prefix: true, ..head.clone() });
+    let (plane, view) = (head.plane, head.plane.view(Side::After));
+    let switches = watched.from.switches().filter(|&it| view.network.has_switch(it));
+    let entries = switches.flat_map(|switch| {
+        view.config(switch).entries.iter().map(move |&(index, _)| Door { switch, index })
+    });
     plane.settings.shortcuts
         && plane.rewrites.is_empty()
         && !matches!(watched.intent.must, Must::Agree | Must::Spread)
-        && matches!(standing(walker, &whole, watched), Ok(None))
+        && is_kept_from(walker, &Class { is_whole_prefix: true, ..head.clone() }, watched, entries)
 }
 
-/// Whether no path breaks the intent from a switch with a route in the levels before the last `shared`.
-fn is_kept_from_own_rules(
+/// The doors of the switches that have a route in the class's levels before the last `shared`.
+fn own_doors(class: &Class, shared: usize) -> impl Iterator<Item = Door> {
+    let view = class.plane.view(Side::After);
+    let own = class.levels[..class.levels.len() - shared].iter().flat_map(|it| it.rules.iter());
+    let switches = own.map(|rule| rule.switch).filter(move |&it| view.network.has_switch(it));
+    switches.flat_map(move |switch| {
+        let indexes = 0..view.config(switch).arrivals.ways.len();
+        indexes.map(move |index| Door { switch, index: index as _ })
+    })
+}
+
+/// Whether no path from these doors breaks the intent, for any address of the class's prefix.
+fn is_kept_from(
     walker: &mut Walker,
     class: &Class,
-    shared: usize,
     watched: &Watched,
+    doors: impl Iterator<Item = Door>,
 ) -> bool {
     let (headers, view) = (begin(walker, class, watched), class.plane.view(Side::After));
-    let own = class.levels[..class.levels.len() - shared].iter().flat_map(|it| it.rules.iter());
-    let switches = own.map(|rule| rule.switch).filter(|&it| view.network.has_switch(it));
-    let doors = switches.flat_map(|switch| {
-        let indexes = 0..view.config(switch).arrivals.ways.len();
-        indexes.map(move |index| Vertex::Door(Door { switch, index: index as _ }))
-    });
-    let doors: Vec<Vertex> = doors.filter(|_| !headers.is_empty()).collect();
+    let doors: Vec<Vertex> = doors.take_while(|_| !headers.is_empty()).map(Vertex::Door).collect();
     let paths = Paths::new(walker, view, class, watched, doors.iter().copied());
     let failing = if watched.intent.must == Must::Reach { &paths.strays } else { &paths.hits };
     let bdd = &mut walker.bdd;

@@ -21,9 +21,16 @@ const BLOB: &str = "faults";
 /// A round is followed by a pause this many times as long, within these bounds.
 const PAUSE_FACTOR: u32 = 4;
 const PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(10)];
-/// The shards are audited once the log has been quiet for this long, with small and large tables.
-const QUIET: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
-/// And this often if it never is.
+/// How long a round may survey steps one by one.
+const SURVEY: Duration = Duration::from_secs(10);
+/// The log is calm while it has fewer steps than this a second.
+const CALM_RATE: f64 = 200.0;
+/// A tracker in doubt has the shards audited once the log has been calm for this long: if that is
+/// quick or an alert waits for it, and otherwise.
+const CALM: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
+/// But no sooner after the last audit than this many times as long as it took.
+const AUDIT_PAUSE_FACTOR: u32 = 10;
+/// And this often if the log is never calm.
 const AUDIT_EVERY: Duration = Duration::from_secs(600);
 /// With no news, the register is still stored after this many steps, to bound a new leader's replay.
 const STORE_STEPS: u64 = 200_000;
@@ -74,23 +81,31 @@ pub async fn run(node: std::sync::Arc<super::LogNode>) {
 }
 
 async fn track(serving: &Background<'_>) {
-    let (mut pause, mut audited_at) = (PAUSES[0], Instant::now());
-    let mut quiet = (Default::default(), Instant::now());
+    let (mut pause, mut audited_at, mut audit_time) = (PAUSES[0], Instant::now(), Duration::ZERO);
+    let (mut last, mut calm_since) = (Default::default(), Instant::now());
     loop {
         sleep(pause).await;
         let mut state = lock(serving).await;
         let (head, started) = (serving.node.ledger.head(), Instant::now());
-        if (head.base, head.position) != quiet.0 {
-            quiet = ((head.base, head.position), started);
+        let (base, position) = std::mem::replace(&mut last, (head.base, head.position));
+        let steps = head.position.0.saturating_sub(position.0);
+        if base != head.base || steps as f64 > CALM_RATE * pause.as_secs_f64() {
+            calm_since = started;
         }
         let tracker = &state.0;
-        if tracker.register.audited == Some(tracker.register.through) && !tracker.is_behind(&head) {
-            audited_at = started;
+        if !tracker.is_in_doubt() {
+            audited_at = audited_at.max(started - audit_time * AUDIT_PAUSE_FACTOR);
         }
-        let is_quiet = started - quiet.1 >= QUIET[usize::from(tracker.is_large())];
-        let round = match audited_at < started && is_quiet || started - audited_at >= AUDIT_EVERY {
+        let can_wait = tracker.is_large() && !tracker.register.holds_an_alert();
+        let is_calm = started - calm_since >= CALM[usize::from(can_wait)];
+        let is_due = started - audited_at
+            >= if is_calm { audit_time * AUDIT_PAUSE_FACTOR } else { AUDIT_EVERY };
+        let round = match tracker.is_in_doubt() && is_due {
             _ if head.is_loading() => Ok(()),
-            true => audit(serving, &mut state).await.map(|_| audited_at = Instant::now()),
+            true => audit(serving, &mut state).await.map(|_| {
+                (audited_at, audit_time) =
+                    (Instant::now(), started.elapsed().min(AUDIT_EVERY / AUDIT_PAUSE_FACTOR));
+            }),
             false if tracker.is_behind(&head) => {
                 advance(serving, &mut state, head.stored, None).await
             }
@@ -146,7 +161,8 @@ async fn advance<S: Sync>(
 ) -> Result<(), Stop> {
     let (mut tracker, now_ms) = (state.0.clone(), in_force(serving).await?.1);
     let advanced = serving.read(move |ledger| {
-        tracker.advance(ledger, to, now_ms)?;
+        let started = Instant::now();
+        tracker.advance(ledger, to, now_ms, &|| started.elapsed() > SURVEY)?;
         audit.iter().try_for_each(|audit| tracker.reconcile(ledger, audit, now_ms))?;
         Ok(tracker)
     });

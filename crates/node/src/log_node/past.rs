@@ -5,7 +5,7 @@ use hopcheck_cluster::reads;
 use hopcheck_engine::Diff;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Footprint, Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, json,
+    Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, json,
 };
 use hopcheck_oracle::Oracle;
 
@@ -66,12 +66,7 @@ pub fn diff(
     let held = within.ranges().iter().chain(mirrored.ranges()).copied().collect();
     let mut step = joined(ledger, (from, to), &last, &held)?;
     step.entangled = targets.is_written_by(&step);
-    let touched = match step.footprint() {
-        Footprint::Everything => Scope::everything(),
-        Footprint::Routes(routes) => {
-            routes.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst)).collect()
-        }
-    };
+    let touched = reads::touched(ledger, from, [&step].into_iter())?.remove(0);
     let scope: Scope = touched.ranges().iter().flat_map(|&range| within.within(range)).collect();
     let buckets = ledger.histogram(&scope, from, PARTS)?;
     let is_large = buckets.iter().map(|bucket| bucket.rules).sum::<u64>() > RULES_IN_ONE_PART;

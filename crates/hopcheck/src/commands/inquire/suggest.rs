@@ -64,9 +64,13 @@ impl Args {
 
         let spinner = progress::spinner("checking the drafts");
         let drafts: Vec<[Intent; 3]> = owned.iter().map(|it| it.drafts(&network)).collect();
-        let mut broken = surveyed.broken(drafts.iter().flat_map(|it| &it[..2]))?;
-        let pings = drafts.iter().filter(|it| broken.contains(&it[1].id)).map(|it| &it[2]);
-        broken.extend(surveyed.broken(pings)?);
+        // Few filters bear on ICMP, so it is quick to check, and it rules out many a `reach`.
+        let mut broken =
+            surveyed.broken(drafts.iter().flat_map(|[owner, _, ping]| [owner, ping]))?;
+        let (unpinged, pinged): (Vec<_>, Vec<_>) =
+            drafts.iter().partition(|it| broken.contains(&it[2].id));
+        broken.extend(unpinged.iter().map(|[_, reach, _]| reach.id.clone()));
+        broken.extend(surveyed.broken(pinged.iter().map(|[_, reach, _]| reach))?);
         drop(spinner);
         let mut unreached = 0;
         for [owner, reach, ping] in &drafts {

@@ -1,0 +1,112 @@
+//! The tracker's history against an audit of all tables after every step, on random networks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hopcheck_cluster::reads;
+use hopcheck_compare::{Case, Features, Way, random_case};
+use hopcheck_engine::{Audit, Engine};
+use hopcheck_faults::{Limits, Tracker};
+use hopcheck_ledger::{Batch, Entry, LedgerMachine, Placed, Rules, Settings};
+use hopcheck_log::Machine;
+use hopcheck_model::{Position, Scope, Seq, Targets, TrackedFault};
+use rayon::prelude::*;
+
+/// A cause, and the positions at which it opened and cleared.
+type Life = (String, u64, Option<u64>);
+
+/// The ledger's entries, and an audit at each position.
+fn play(case: &Case) -> (Vec<Entry>, Vec<Audit>) {
+    let (mut rules, mut targets) = (Rules::default(), Targets::default());
+    let mut engine = Engine::new(case.network.clone(), Scope::everything());
+    for line in &case.base {
+        line.ops.iter().for_each(|op| rules.push(line.switch, op));
+        targets.note(&line.ops);
+        engine.load(line.switch, &line.ops);
+    }
+    engine.finish_load();
+    let start = [Entry::Start(case.network.clone()), Entry::BaseBegin { load: 1 }];
+    let mut entries = [start, [Entry::BaseRules(rules), Entry::BaseDone]].concat();
+    let turns = case.turns.iter().filter(|it| it.way != Way::DryRun).map(|it| it.step.clone());
+    let (mut audits, mut seq) = (vec![engine.audit()], 0);
+    for (position, mut step) in
+        (1..).map(Position).zip(case.intents_step().into_iter().chain(turns))
+    {
+        for change in &mut step.changes {
+            seq += 1;
+            change.seq = Seq(seq);
+        }
+        step.entangled = targets.note_step(&step);
+        let exceptions = Some((position, engine.judge(&step))).filter(|it| !it.1.is_safe());
+        audits.push(engine.audit());
+        let steps = vec![Placed { position, step: Arc::new(step), stamp: None }];
+        entries.push(Entry::Batch(Batch { unix_us: 0, steps }));
+        entries.push(Entry::Verdicts { through: position, exceptions: Vec::from_iter(exceptions) });
+    }
+    (entries, audits)
+}
+
+fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
+    let (mut open, mut lives) = (BTreeMap::<String, u64>::new(), BTreeSet::new());
+    for (position, audit) in (0..).zip(audits) {
+        let causes: BTreeSet<_> = audit.faults.iter().map(|it| it.cause.clone()).collect();
+        let ended = open.extract_if(.., |cause, _| !causes.contains(cause));
+        lives.extend(ended.map(|(cause, opened)| (cause, opened, Some(position))));
+        causes.into_iter().for_each(|cause| _ = open.entry(cause).or_insert(position));
+    }
+    lives.extend(open.into_iter().map(|(cause, opened)| (cause, opened, None)));
+    lives
+}
+
+/// The tracker takes up to three steps a round, and the shards' audits at the start and the end.
+fn check(seed: u64, limits: Limits) -> usize {
+    let (entries, audits) =
+        play(&random_case(seed, Features { no_edits: true, ..Default::default() }));
+    let dir = tempfile::tempdir().unwrap();
+    let mut machine = LedgerMachine::open(dir.path(), Settings::default()).unwrap();
+    machine.restore(None).unwrap();
+    (1..).zip(entries).for_each(|(index, entry)| machine.apply(index, entry.encode()).unwrap());
+    let (ledger, last, mut tracker) = (machine.ledger(), audits.len() - 1, Tracker::default());
+    tracker.limits = limits;
+    for to in (0..last).step_by(seed as usize % 3 + 1).chain([last]) {
+        tracker.advance(&ledger, Position(to as u64), 0, &|| false).unwrap();
+        if to == 0 || to == last {
+            tracker.reconcile(&ledger, &audits[to], 0).unwrap();
+        }
+    }
+    // In large tables, a cause that stands in the base or after a broad step has no known extent.
+    let steps: Vec<_> = ledger.steps(Position(0)).map(|it| it.unwrap().step).collect();
+    let touched = reads::touched(&ledger, Position(0), steps.iter().map(|it| &**it)).unwrap();
+    let is_broad = |at: usize| at == 0 || touched[at - 1] == Scope::everything();
+    let wide = (0..=last).filter(|&at| limits.whole == 0 && is_broad(at));
+    let wide: BTreeSet<_> = wide.flat_map(|at| &audits[at].faults).map(|it| &it.cause).collect();
+    let life = |it: TrackedFault| {
+        let is_vague = it.opened.or_before || it.cleared.as_ref().is_some_and(|at| at.or_before);
+        assert!(!is_vague, "seed {seed}: {it:?}");
+        (it.fault.cause, it.opened.position.0, it.cleared.map(|at| at.position.0))
+    };
+    let mut faults =
+        [tracker.register.open_faults(&[]), tracker.register.cleared_faults()].concat();
+    faults.retain(|it| !wide.contains(&it.fault.cause));
+    let (tracked, mut lives) =
+        (BTreeSet::from_iter(faults.into_iter().map(life)), true_lives(&audits));
+    lives.retain(|life| !wide.contains(&life.0));
+    let (extra, missed) = (Vec::from_iter(&tracked - &lives), Vec::from_iter(&lives - &tracked));
+    assert!(tracked == lives, "seed {seed}: {extra:?} instead of {missed:?}");
+    lives.iter().filter(|life| life.1 > 0 && life.2.is_some()).count()
+}
+
+fn check_many(limits: Limits) {
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(100, |it| it.parse().unwrap());
+    assert!((0..seeds).into_par_iter().map(|seed| check(seed, limits)).sum::<usize>() > 50);
+}
+
+#[test]
+fn small_tables_have_the_history_of_an_audit_after_every_step() {
+    check_many(Limits::default());
+}
+
+#[test]
+fn in_large_tables_so_have_the_faults_of_narrow_steps() {
+    check_many(Limits { whole: 0, ..Limits::default() });
+}
