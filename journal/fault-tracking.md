@@ -33,14 +33,27 @@ construction, and the tracker only has to supply history.
 - Background audits wait for a quiet minute on large tables. The first idea was to audit right after a load, to find the
   base's faults, but that is exactly when a wave begins.
 
-## What it gives up
+## Exact history in large tables
 
-On large tables the history is only as good as the probes. A fault with more than eight destinations can seem to clear
-early, and an alert can then be resolved and fire again after the next audit. Small tables get an audit after every step
-instead, since that is where people try the feature by hand and expect it to be exact.
+At first only tables of up to 20,000 rules got an audit after every step. In larger ones a fault with more than eight
+destinations could seem to clear early, and its alert was resolved and fired again.
 
-A confirming audit before each clearing would close the gap. It needs an audit that can be asked about one cause, and
-that is cheap enough to run a few times a second.
+| option | outcome |
+|---|---|
+| Let unsafe verdicts name the openings | Not enough: a safe change can open a cause, and so can a header that becomes wanted |
+| Confirm each clearing with an audit of one cause, from its switch's own rules | Not built. A deny on a switch with 700 denies has 700 places to look, and the wave clears dozens of faults a second |
+| A second full engine on the leader | Not built. It is over a gigabyte and half a minute of a core, just when a wave begins, and a broad step still needs a whole audit |
+| Audit only what each step touches, and clear a cause when no probe shows it elsewhere | Built. On 1,500 random networks at least 8 had a wrong history: a cause stood, unprobed, outside what the round touched |
+| **The same, with an extent for each fault: the destinations of the steps after which it was seen** | Chosen. On 1,000 random networks every fault of narrow steps has exactly the history of an audit after each step |
+
+A step changes causes only where it touches, so a survey's cost follows the change and not the tables. The extent is loaded
+with the step's own destinations, and a cause that stands nowhere in it is gone.
+
+A fault of the base has no extent, since an audit lists only some of its addresses. Nor does one of a broad step, or any after a
+burst. Those clear on the evidence at hand, and an alert's resolution waits for the shards' audit. No design was found that is exact at
+the wave's pace: each of 20 broad steps a second can end or open a cause anywhere, and an audit takes all shards seconds.
+
+The test of this found a fault in a new shortcut of the intents' audit that 3,000 seeds of the random comparison had not.
 
 ## Waivers
 

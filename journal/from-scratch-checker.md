@@ -34,12 +34,42 @@ verdicts but the tables.
 The lists are opaque variables because compiling every list is what costs. A difference that is empty over opaque variables
 is empty for real headers, so a list is compiled only when a difference is left. That is sound in the one direction needed.
 
-The comparison from the changed switches is the only saving that takes an argument: a new finding needs a path through a
-changed switch. It is used only above 100 switches and without rewrites, and the random comparison runs without it. So the
-engine is tested against the definition, and not against a second copy of its own idea.
+The comparison from the changed states is the only saving that takes an argument: a new finding needs a path through a
+state whose moves differ. It is used only above 100 switches, and the random comparison runs without it. So the engine is
+tested against the definition, and not against a second copy of its own idea. The shortcut has a test of its own against
+the definition, kind by kind, which 3,000 seeds passed.
 
-The wrong guess was that cores alone would carry broad changes. They don't, and the benchmark decides most broad verdicts
-over sampled blocks of addresses, exactly within each. That is weaker than was wanted, and docs/performance.md says so.
+## 1,000 verdicts in seconds
+
+The wrong guess was that cores alone would carry broad changes. With the versions above, no full-size benchmark ever finished
+its recheck: it took over 150 s even with broad verdicts decided over sampled addresses, and one whole took over 400 s.
+
+| cost | change |
+|---|---|
+| The base went into 6,000 B-trees on one core | Each switch's lines are applied in parallel: 12 s on 4 threads |
+| Each case copied the whole table of every switch that changed after it | Routes are in shared pages of up to 128. A persistent map from a library would do too, but the one at hand has 16 keys to a node and another licence, and wasn't timed |
+| Each question scanned all tables three times for its slices, and all filters for rewrites | Slices are worked out once, and not at all for one address. A safe narrow verdict went from 0.3 s or more to 50 ms |
+| The longest route was looked up once for each prefix length (17% of the recheck) | A search from the route that sorts before: 1 to 60 ms |
+| A new group counted as touching everything | Only if a rule names it on both sides |
+| Every state of a changed switch was compared, for all headers | Only states whose moves differ, for the headers that differ and that a neighbour can send. A wide deny needs no walk at all |
+| Unused addresses under an aggregate left nearly every block in doubt | A black hole's doubt is dropped where no rule delivers |
+| An unsafe verdict needed the whole network in every block | Confirmed witnesses settle their kinds, and only the others are ruled out |
+
+A full-size `larkspur` recheck then took 25 s, and about 400 core-seconds, on the 19 cores that it got. With 10,000 intents it
+took 37 s. Both had only two broad verdicts, since one over a rack's default or port is 60 to 100 ms for each of some thousand blocks.
+
+Three things were tried on those, at a tenth of full size:
+
+| try | result |
+|---|---|
+| Blocks of 512 slices instead of 2,048 | Slower: 18.0 s against 12.0 s for a port |
+| A union of all a node's moves in one descent, with no diagrams for its parts | 11% fewer samples, together with the faster route search. Dropped |
+| Keeping at each node only the slices that can come to it, which takes the racks' defaults out of the graph | Kept. Not timed alone |
+
+What is left is the diagrams' own hashing, about a third of the time. Sampling addresses was removed instead: a verdict
+counts only if it was decided over all headers, and one that needs the whole network in more than eight blocks is reported as
+given up, after the addresses in doubt have been judged. Those are mostly faults on one of several paths, where only the entries
+upstream can tell that another kind isn't new.
 
 ## The random comparison
 

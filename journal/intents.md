@@ -52,5 +52,28 @@ the same time, every answer checked against its label. Where intents seem to gai
 | all 59,850 changes | 13.8 s | 12.6 s |
 
 Four fifths of these intents have one source switch, so ranges rule most changes out. Intents from every entry leave
-more to the shared pass, which then costs about as much again as the engine's own; that wasn't measured. An audit has no
-shared pass yet: an intent from every entry that holds is proved one class at a time.
+more to the shared pass, which then costs about as much again as the engine's own; that wasn't measured. 
+## Under the whole wave
+
+Those runs were too short to meet the worst case. On the cluster, with broad changes, 10,000 intents gave a p99 of 1.2 s.
+Timing the search by its reasons showed one sort of step: a rack that loses all uplinks. Its aggregation switches change too, and
+are in the range of every intent for the pod, so the rack's worse fate sent 4,000 to 9,000 classes to the exact core: 1.3 to 2.9 s,
+nearly all in one shard. A sketch now says on which switches fates move, and an intent whose range has none of them is spared.
+The p99 went to 229 ms, on a machine so loaded that the wave without intents had had 145 ms.
+
+Skipping the shared pass when the engine's own sketches found nothing stirred was considered, and dropped. It would save about
+3 ms a shard on a spine's default, and would tie intents to what every other shortcut promises.
+
+## Audits and drafts
+
+An audit proved an intent one class at a time, each with a pass over the network. `intents suggest` on `larkspur` at a tenth of
+full size hadn't finished after 77 s of CPU.
+
+- Ranges ignored `except`. A prefix with one moved host could then be delivered elsewhere, so its ownership draft went class by
+  class, in audits and on every broad step. Ranges now leave out the routes inside an exception.
+- A path follows the outer prefix's routes until it meets a longer one. So one pass checks the outer routes for the whole prefix,
+  and each class inside is walked only from its own switches. The first version asked for a witness of the outer class, and a
+  witness is drawn only from that class's own addresses, so a fault wholly inside a longer prefix was missed.
+- Checking drafts on all cores was tried, and dropped: the store has a one-entry cache that makes it unshareable.
+
+With the first two, the same run took 33 s of CPU, load included.

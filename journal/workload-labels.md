@@ -58,9 +58,5 @@ checker kept filters on destinations out of its symbolic work, 50 narrow verdict
 after 100 s. After that, 1,000 would still have taken about ten minutes.
 
 Samples now run on all cores, each on a copy-on-write clone of the tables. A clone keeps alive the old
-table of every switch that changes after it. By estimate, samples 2,400 changes apart would each pin
-over a thousand tables, or half a gigabyte, so they are drawn from eight stretches of 15,000 positions.
-
-A broad verdict over all 2.5 million classes costs minutes of CPU, so two are decided whole, and the
-rest over a random sample of addresses. The sample can miss a wrong `safe`. The label can't, and every
-answer is compared with its label.
+routes of every page that changes after it, so samples are drawn from eight stretches of 15,000 positions.
+[The checker's file](from-scratch-checker.md) has how they came to take seconds.
