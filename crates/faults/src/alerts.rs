@@ -120,3 +120,41 @@ fn status(fires: bool) -> &'static str {
 fn time(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
 }
+
+#[cfg(test)]
+mod tests {
+    use hopcheck_model::{Family, Fault, Header, Network, Position, Violation, VrfId};
+
+    use super::*;
+    use crate::register::id_of;
+    use crate::tracker::before;
+
+    /// Sends what is due, and returns whether each alert fires.
+    fn send(register: &mut Register) -> Vec<bool> {
+        let Some(due) = register.due_alerts(0, &[], false, 0) else { return Vec::new() };
+        register.note_sent(&due);
+        due.alerts.iter().map(|alert| alert.1).collect()
+    }
+
+    #[test]
+    fn an_alert_outlasts_clearings_that_no_audit_has_confirmed() {
+        let mut network = Network::default();
+        network.add_vrf("default").unwrap();
+        let header = Header::to(VrfId(0), Family::V4, 0).named(&network);
+        let fault = Fault {
+            witness: Violation::new(Kind::Loop, header, Vec::new()),
+            cause: "a loop".into(),
+        };
+        let (mut register, at) = (Register::default(), |position| before(Position(position), 0));
+        register.sight(&fault, &at(1), false);
+        assert_eq!(send(&mut register), [true]);
+        for position in [2, 4] {
+            register.sight(&fault, &at(position - 1), false);
+            register.clear(&id_of(&fault), &at(position));
+            assert!(send(&mut register).is_empty() && register.holds_an_alert());
+        }
+        register.audited = Some(Position(4));
+        assert_eq!(send(&mut register), [false]);
+        assert!(send(&mut register).is_empty() && !register.holds_an_alert());
+    }
+}

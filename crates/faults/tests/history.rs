@@ -9,7 +9,7 @@ use hopcheck_engine::{Audit, Engine};
 use hopcheck_faults::{Limits, Tracker};
 use hopcheck_ledger::{Batch, Entry, LedgerMachine, Placed, Rules, Settings};
 use hopcheck_log::Machine;
-use hopcheck_model::{Position, Scope, Seq, Targets, TrackedFault};
+use hopcheck_model::{Op, Position, Scope, Seq, Targets, TrackedFault};
 use rayon::prelude::*;
 
 /// A cause, and the positions at which it opened and cleared.
@@ -60,8 +60,16 @@ fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
 
 /// The tracker takes up to three steps a round, and the shards' audits at the start and the end.
 fn check(seed: u64, limits: Limits) -> usize {
-    let (entries, audits) =
-        play(&random_case(seed, Features { no_edits: true, ..Default::default() }));
+    let mut case = random_case(seed, Features { no_edits: true, ..Default::default() });
+    // In every other case no step is broad, or few faults would be left that none has touched.
+    for step in case.turns.iter_mut().map(|turn| &mut turn.step).filter(|_| seed % 2 == 1) {
+        let is_narrow = |op: &Op| {
+            op.route().is_some() || matches!(op, Op::SetFilter(_) | Op::DeleteFilter { .. })
+        };
+        step.changes.iter_mut().for_each(|change| change.ops.retain(is_narrow));
+        step.intents = None;
+    }
+    let (entries, audits) = play(&case);
     let dir = tempfile::tempdir().unwrap();
     let mut machine = LedgerMachine::open(dir.path(), Settings::default()).unwrap();
     machine.restore(None).unwrap();
@@ -97,7 +105,7 @@ fn check(seed: u64, limits: Limits) -> usize {
 }
 
 fn check_many(limits: Limits) {
-    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(100, |it| it.parse().unwrap());
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(150, |it| it.parse().unwrap());
     assert!((0..seeds).into_par_iter().map(|seed| check(seed, limits)).sum::<usize>() > 50);
 }
 

@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn many_pages_agree_with_one_map_and_a_copy_stays_as_it_was() {
         let (mut routes, mut map, vrf) = (Routes::default(), BTreeMap::new(), VrfId(0));
-        let prefix = |n: u128| Prefix::new(Family::V4, (n * 7919 % 1024) << 96, 32 - n as u8 % 7);
+        let prefix = |n: u128| Prefix::new(Family::V4, (n * 7919 % 1024) << 96, 32 - (n % 7) as u8);
         let mut copies = Vec::new();
         for n in 0..9000 {
             if n < 3000 || n % 50 == 0 {

@@ -36,13 +36,16 @@ fn assert_faults_are_the_audit(cluster: &Cluster) {
     assert_eq!(causes("faults"), causes("audit"));
 }
 
-/// `ballast` healthy prefixes make the tables too large to be audited after every step.
+/// `ballast` healthy prefixes make the tables too large for the tracker to hold.
 fn faults_keep_their_history(ballast: u32) {
     let mut cluster = Cluster::fabric(&[]);
     let mut base = crate::harness::base() + &null("spine2", 0, "10.1.1.99");
-    let deliver = |it| json!({"op": "set_route", "dst": format!("2001:db8:{it:x}::/48"), "action": "deliver"});
-    for switch in ["tor1", "tor2"] {
-        base += &change(switch, 0, &(0..ballast).map(deliver).collect::<Vec<_>>());
+    for thousand in 0..ballast / 1000 {
+        let dst = |it| format!("2001:db8:{thousand:x}:{it:x}::/64");
+        let deliver = |it| json!({"op": "set_route", "dst": dst(it), "action": "deliver"});
+        for switch in ["tor1", "tor2"] {
+            base += &change(switch, 0, &(0..1000).map(deliver).collect::<Vec<_>>());
+        }
     }
     cluster.run("load", &["-"], &base).exits(0);
     let script = [
@@ -98,7 +101,7 @@ fn faults_in_small_tables_keep_their_history_through_failures() {
 
 #[test]
 fn faults_in_large_tables_keep_their_history_through_failures() {
-    faults_keep_their_history(11_000);
+    faults_keep_their_history(126_000);
 }
 
 /// A webhook on loopback, which refuses its first post. It passes on the others' bodies.
