@@ -44,7 +44,7 @@ destinations could seem to clear early, and its alert was resolved and fired aga
 | Confirm each clearing with an audit of one cause, from its switch's own rules | Not built. A deny on a switch with 700 denies has 700 places to look, and the wave clears dozens of faults a second |
 | A second full engine on the leader | Not built. It is over a gigabyte and half a minute of a core, just when a wave begins, and a broad step still needs a whole audit |
 | Audit only what each step touches, and clear a cause when no probe shows it elsewhere | Built. On 1,500 random networks at least 8 had a wrong history: a cause stood, unprobed, outside what the round touched |
-| **The same, with an extent for each fault: the destinations of the steps after which it was seen** | Chosen. On 1,000 random networks every fault of narrow steps has exactly the history of an audit after each step |
+| **The same, with an extent for each fault: the destinations of the steps after which it was seen** | Chosen. On 1,500 random networks every fault of narrow steps has exactly the history of an audit after each step |
 
 A step changes causes only where it touches, so a survey's cost follows the change and not the tables. The extent is loaded
 with the step's own destinations, and a cause that stands nowhere in it is gone.
