@@ -66,6 +66,8 @@ hits! {
     misfit_steady,
     /// A chart ruled some kinds out for such an address.
     misfit_kinds,
+    /// A `deliver` at an address's home was judged only from upstream of the denies inside the fence.
+    misfit_opens_the_fence,
     /// A sketch of one class ruled out every kind.
     sketched_class,
     /// Some of the ports that a route kept already led to all that those that came or went do.

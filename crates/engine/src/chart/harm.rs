@@ -48,6 +48,10 @@ impl Harm {
         self.0 & other.0 == other.0
     }
 
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     pub fn when(self, holds: bool) -> Self {
         if holds { self } else { Self::NONE }
     }
@@ -164,6 +168,21 @@ impl Reach<'_> {
     /// Of the defects that a path from the switch may meet.
     #[inline]
     pub fn below(&mut self, chart: &Chart, switch: SwitchId) -> Risk {
+        self.below_by(chart, switch, Self::may_reach)
+    }
+
+    /// Likewise, for a class that has no paths of its own.
+    pub fn straight_below(&mut self, chart: &Chart, switch: SwitchId) -> Risk {
+        self.below_by(chart, switch, Self::may_descend)
+    }
+
+    #[inline]
+    fn below_by(
+        &mut self,
+        chart: &Chart,
+        switch: SwitchId,
+        leads: impl Fn(&mut Self, &Chart, SwitchId, SwitchId, SwitchId) -> bool,
+    ) -> Risk {
         if chart.inner_defects == 0 && !chart.has_defect(switch) {
             return Risk::NONE;
         }
@@ -171,7 +190,7 @@ impl Reach<'_> {
         let are_few = chart.inner_defects <= MOST_DISTANCE_TABLES / 4;
         gather(chart, switch, |point, defect| {
             let centre = if are_few { defect.switch } else { point };
-            self.may_reach(chart, point, defect.switch, centre)
+            leads(self, chart, point, defect.switch, centre)
         })
     }
 

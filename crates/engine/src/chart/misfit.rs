@@ -3,27 +3,37 @@
 //! A faulty address differs from its region at a few switches. With those taken as defects of its
 //! own, the chart's claims hold for it too. Its own paths, if it has any, are just more such defects.
 
-use hopcheck_model::SwitchId;
+use foldhash::HashMap;
+use hopcheck_model::{End, SwitchId};
 use smallvec::SmallVec;
 
 use super::Charts;
-use super::colours::Colour;
+use super::absorb::Spot;
 use super::fit::Fitting;
+use super::gates::steering;
 use super::harm::{Harm, Reach};
 use super::marks::{Chart, Defect, Ending};
 use crate::sketch::Sketcher;
-use crate::store::{Dest, Door, Plane, Side, Sided};
-use crate::walk::{Class, Fans, Spoke, Target};
+use crate::store::{Dest, Plane, Side};
+use crate::walk::{Class, FanId, Fans, Target};
 
-/// The lists that deny inside the fence are remembered for this many addresses.
+/// Veils are remembered for this many addresses.
 const MOST_VEILED: usize = 256;
+
+/// For a few addresses, their *veils*: the switches whose links may deny some of them inside the
+/// fence. Tolls leave those denies out, which is right only for a tail that denies it all.
+pub(super) type Veils = HashMap<Dest, Box<[SwitchId]>>;
 
 /// What the open step may do to one address.
 pub(crate) enum Outlook {
+    /// No state takes other steps.
+    Unchanged,
     /// Every state keeps its outcome.
     Steady,
     /// By kind, whether it may have any finding after the step.
     Kinds([bool; 3]),
+    /// It can have no finding but an inconsistency, from an entry of one of these switches.
+    MixedFrom(Vec<SwitchId>),
 }
 
 type Defects = SmallVec<[Defect; 2]>;
@@ -31,42 +41,18 @@ type Defects = SmallVec<[Defect; 2]>;
 impl Charts {
     /// The class must be a single address.
     pub fn outlook(&mut self, class: &Class, fans: &mut Fans, sketcher: &Sketcher) -> Outlook {
-        let (plane, id) = (class.plane, self.heads.over(class.dest));
-        let (delta, is_mended) = (&plane.delta, self.mended.contains(&(id, class.dest)));
-        let switches = crate::judge::own_changed_switches(class);
-        let mut veiled = std::mem::take(&mut self.veiled);
-        let (mut fitting, sheet, distances) = self.fitting(plane, fans, id);
-        let mut outlook = Outlook::Kinds([true; 3]);
-        if let Some(chart) = sheet.chart.as_ref().filter(|_| !delta.edited) {
-            let mut reach = Reach { view: fitting.view, distances };
-            let defects = fitting.defects_of(chart, class, is_mended);
-            let is_one_route = delta.routes.len() == 1
-                && delta.refiltered.is_empty()
-                && !delta.everywhere
-                && !is_mended;
-            let is_steady = is_one_route && switches.len() == 1 && {
-                if veiled.len() > MOST_VEILED {
-                    veiled.clear();
-                }
-                let has_odd_tail = defects.iter().any(|it| chart.style(it.switch).is_end);
-                let veils: &[SwitchId] = match has_odd_tail && chart.is_fenced {
-                    true => {
-                        veiled.entry(class.dest).or_insert_with(|| fitting.veils(class, sketcher))
-                    }
-                    false => &[],
-                };
-                let mut spot =
-                    Spot { dest: class.dest, chart, reach: &mut reach, defects: &defects, veils };
-                spot.absorbs(fitting.fans, class, switches[0])
-            };
-            outlook = match is_steady {
-                true => Outlook::Steady,
-                false => {
-                    Outlook::Kinds(harm(chart, &mut reach, class.dest, &defects, &switches).kinds())
-                }
-            };
-        }
-        self.veiled = veiled;
+        let id = self.heads.over(class.dest);
+        let is_mended = self.mended.contains(&(id, class.dest));
+        let mut veils = std::mem::take(&mut self.veils);
+        let (fitting, sheet, distances) = self.fitting(class.plane, fans, id);
+        let outlook = match sheet.chart.as_ref().filter(|_| !class.plane.delta.edited) {
+            None => Outlook::Kinds([true; 3]),
+            Some(chart) => {
+                let reach = Reach { view: fitting.view, distances };
+                Address { class, chart, fitting, reach, sketcher, is_mended }.outlook(&mut veils)
+            }
+        };
+        self.veils = veils;
         outlook
     }
 
@@ -74,129 +60,158 @@ impl Charts {
     pub(super) fn forget_veils(&mut self, plane: &Plane) {
         let mut matches = plane.delta.matches.iter();
         if matches.any(|matching| self.fence.iter().any(|it| it.overlaps(matching))) {
-            self.veiled.clear();
+            self.veils.clear();
         }
     }
 }
 
-/// A new finding is had from upstream of a changed switch, and needs a defect of its kind below that.
-fn harm(
-    chart: &Chart,
-    reach: &mut Reach,
-    dest: Dest,
-    defects: &[Defect],
-    changed: &[SwitchId],
-) -> Harm {
-    // Whether the address is wanted, and so whether null routes and denies count, may have changed.
-    let mut harm = (Harm::LOSS | Harm::MIXED).when(chart.ending == Ending::Nowhere);
-    defects.iter().for_each(|defect| harm |= defect.harm);
-    let ends = defects.iter().flat_map(|defect| defect.climbs.iter().chain([&defect.switch]));
-    for &switch in changed.iter().chain(ends) {
-        if !harm.has(Harm::ALL) {
-            harm |= reach.around(chart, switch).at(dest);
-        }
-    }
-    harm | Harm::MIXED.when(harm.has(Harm::RETOLLED))
+struct Address<'a> {
+    class: &'a Class<'a>,
+    chart: &'a Chart,
+    fitting: Fitting<'a>,
+    reach: Reach<'a>,
+    sketcher: &'a Sketcher,
+    /// Whether the open step made it fit again.
+    is_mended: bool,
 }
 
-impl Fitting<'_> {
+impl Address<'_> {
+    fn outlook(mut self, veils: &mut Veils) -> Outlook {
+        let (class, chart, delta) = (self.class, self.chart, &self.class.plane.delta);
+        let changed = crate::judge::own_changed_switches(class);
+        if changed.is_empty() {
+            return Outlook::Unchanged;
+        }
+        let defects = self.defects();
+        let is_one_route =
+            delta.routes.len() == 1 && delta.refiltered.is_empty() && !delta.everywhere;
+        if let [switch] = changed[..]
+            && is_one_route
+            && !self.is_mended
+            && chart.ending == Ending::Home
+            && !chart.style(switch).is_end
+        {
+            let has_odd_tail = defects.iter().any(|it| chart.style(it.switch).is_end);
+            let veils = if has_odd_tail && chart.is_fenced { self.veils(veils) } else { &[] };
+            let (dest, reach) = (class.dest, &mut self.reach);
+            let mut spot = Spot { dest, chart, reach, defects: &defects, veils };
+            if spot.absorbs(self.fitting.fans, class, switch) {
+                return Outlook::Steady;
+            }
+        }
+        let around = self.harm_around(&defects, &changed);
+        if !around.is_some()
+            && self.only_opens_the_fence(&defects)
+            && let Some(switches) = self.upstream_of(self.veils(veils))
+        {
+            return Outlook::MixedFrom(switches);
+        }
+        Outlook::Kinds((around | self.own_harm(&defects)).kinds())
+    }
+
+    fn fan_at(&mut self, switch: SwitchId) -> FanId {
+        self.fitting.fans.of_route(
+            self.fitting.view,
+            switch,
+            self.class.action(Side::After, switch),
+        )
+    }
+
     /// Where the address doesn't fit after the step, apart from the chart's own defects.
-    fn defects_of(&mut self, chart: &Chart, class: &Class, is_mended: bool) -> Defects {
-        let mut defects = Defects::new();
-        let (head, is_unfit) = (self.head, |dest: Dest| chart.misfits.contains(&dest));
-        let is_in_a_misfit = class.levels[1..].iter().any(|level| is_unfit(level.dest));
+    fn defects(&mut self) -> Defects {
+        let (levels, view, head) = (&self.class.levels, self.fitting.view, self.fitting.head);
+        let is_in_a_misfit =
+            levels[1..].iter().any(|level| self.chart.misfits.contains(&level.dest));
         // Once it is mended its own paths are sound, unless a prefix around it spoils them.
-        let unknown = if is_in_a_misfit { class.levels.len() } else { usize::from(!is_mended) };
-        for level in class.levels[..unknown].iter().take_while(|level| level.dest != head) {
-            for rule in level.rules.iter().filter(|it| self.view.network.has_switch(it.switch)) {
-                let fan = self.fans.of_route(self.view, rule.switch, Some(rule.action));
-                let defect = self.route_defect(chart, rule.switch, fan);
+        let unknown = if is_in_a_misfit { levels.len() } else { usize::from(!self.is_mended) };
+        let mut defects = Defects::new();
+        for level in levels[..unknown].iter().take_while(|level| level.dest != head) {
+            for rule in level.rules.iter().filter(|it| view.network.has_switch(it.switch)) {
+                let fan = self.fitting.fans.of_route(view, rule.switch, Some(rule.action));
+                let defect = self.fitting.route_defect(self.chart, rule.switch, fan);
                 defects.extend(defect.harm.is_some().then_some(defect));
             }
         }
         defects
     }
 
-    /// The switches whose links may deny some of the address inside the fence. Tolls leave that out,
-    /// which is right only for a tail that denies it all.
-    fn veils(&self, class: &Class, sketcher: &Sketcher) -> Box<[SwitchId]> {
-        let is_veiled = |&switch: &SwitchId| {
-            let gate = self.gates.get(switch);
-            let mut lists = gate.arriving.iter().chain(&gate.leaving).flatten();
-            lists.any(|acl| sketcher.may_deny_inside_the_fence(acl, class))
-        };
-        let all = (0..self.view.network.switch_slots() as u32).map(SwitchId);
-        all.filter(|&switch| !self.gates.is_plain(switch)).filter(is_veiled).collect()
-    }
-}
-
-/// One address in a chart.
-struct Spot<'a, 'r> {
-    dest: Dest,
-    chart: &'a Chart,
-    reach: &'a mut Reach<'r>,
-    defects: &'a [Defect],
-    veils: &'a [SwitchId],
-}
-
-impl Spot<'_, '_> {
-    /// Whether the switch is on no cycle, and each port that came or went fares as one that stays.
-    ///
-    /// From a clean spoke all paths pay its colour's tolls and come to the home's route. Whatever
-    /// that does, it does alike to all of them.
-    fn absorbs(&mut self, fans: &mut Fans, class: &Class, switch: SwitchId) -> bool {
-        if self.chart.ending != Ending::Home
-            || !self.reach.view.config(switch).u_turns
-            || self.may_be_on_a_cycle(switch)
-        {
-            return false;
+    /// A new finding is had from upstream of a changed switch, and needs a defect of its kind below
+    /// that. These are the chart's.
+    fn harm_around(&mut self, defects: &[Defect], changed: &[SwitchId]) -> Harm {
+        let ends = defects.iter().flat_map(|defect| defect.climbs.iter().chain([&defect.switch]));
+        let mut harm = Harm::NONE;
+        for &switch in changed.iter().chain(ends) {
+            if !harm.has(Harm::ALL) {
+                harm |= self.reach.around(self.chart, switch).at(self.class.dest);
+            }
         }
-        let fan =
-            |side: Side| fans.of_route(class.plane.view(side), switch, class.action(side, switch));
-        let Sided { before, after } = Sided::from_fn(fan);
-        let (kept, differing) = fans.compare(before, after);
-        let mut covered = None;
-        !kept.is_empty()
-            && differing.into_iter().all(|spoke| {
-                let look = self.look(spoke).filter(|_| self.is_clean(switch, spoke));
-                look.is_some()
-                    && (std::mem::replace(&mut covered, look) == look
-                        || kept
-                            .iter()
-                            .any(|&it| self.look(it) == look && self.is_clean(switch, it)))
-            })
+        harm | Harm::MIXED.when(harm.has(Harm::RETOLLED))
     }
 
-    /// Clean spokes that look alike have the same outcome.
-    fn look(&self, spoke: Spoke) -> Option<(Option<Door>, Colour)> {
-        let Target::Door(door) = spoke.to else { return None };
-        Some((spoke.departure, self.chart.colour(door)))
+    fn own_harm(&mut self, defects: &[Defect]) -> Harm {
+        let mut harm = defects.iter().fold(Harm::NONE, |harm, defect| harm | defect.harm);
+        // No cycle goes up to a switch at which all paths end.
+        if defects.iter().flat_map(|it| &it.climbs).all(|&climbed| self.ends_at(climbed)) {
+            harm = harm.without(Harm::LOOP);
+        }
+        // The address may be wanted, and then null routes and denies count.
+        if self.chart.ending == Ending::Nowhere {
+            harm |= Harm::MIXED.when(self.chart.has_stray_delivery);
+            for &end in &self.chart.ends {
+                harm |= Harm::LOSS
+                    .when(self.is_steered(end) || self.fan_at(end).end() == Some(End::Discard));
+            }
+        }
+        harm
     }
 
-    /// A cycle has a climb, from which it comes to each of its switches by actions that fit, or by
-    /// another climb.
-    fn may_be_on_a_cycle(&mut self, switch: SwitchId) -> bool {
-        let (chart, reach) = (self.chart, &mut *self.reach);
-        reach.below(chart, switch).at(self.dest).has(Harm::LOOP)
-            || self.defects.iter().flat_map(|defect| &defect.climbs).any(|&climbed| {
-                reach.may_descend(chart, climbed, switch, climbed)
-                    || reach.below(chart, climbed).at(self.dest).has(Harm::LOOP)
-            })
+    fn is_steered(&self, switch: SwitchId) -> bool {
+        steering(self.fitting.view.config(switch), self.class.dest).next().is_some()
     }
 
-    /// Whether all that acts beyond the spoke fits, up to the home's route.
-    fn is_clean(&mut self, from: SwitchId, spoke: Spoke) -> bool {
-        let Target::Door(door) = spoke.to else { return false };
-        let (chart, next) = (self.chart, door.switch);
-        let is_tail = |it: &&Defect| chart.style(it.switch).is_end;
-        let unfit = self.defects.iter().filter(|it| !is_tail(it)).map(|defect| &defect.switch);
-        // One list on all the home's links is a part of the tail.
-        let view = self.reach.view;
-        let is_met_by_all = |it: SwitchId| chart.style(it).is_end && view.has_one_link_door(it);
-        let mut obstacles = unfit.chain(self.veils.iter().filter(|&&it| !is_met_by_all(it)));
-        !chart.style(next).is_source
-            && chart.style(next).rank < chart.style(from).rank
-            && !self.reach.below(chart, next).at(self.dest).is_some()
-            && !obstacles.any(|&obstacle| self.reach.may_descend(chart, next, obstacle, obstacle))
+    fn ends_at(&mut self, switch: SwitchId) -> bool {
+        let fan = self.fan_at(switch);
+        !self.is_steered(switch)
+            && self.fitting.fans.spokes(fan).all(|spoke| !matches!(spoke.to, Target::Door(_)))
+    }
+
+    /// Whether all that is odd is a `deliver` at the home. Paths then differ only by their veils.
+    fn only_opens_the_fence(&mut self, defects: &[Defect]) -> bool {
+        let [Defect { switch, .. }] = *defects else { return false };
+        self.chart.ending == Ending::Home
+            && self.chart.style(switch).is_end
+            && self.fan_at(switch).end() == Some(End::Delivered)
+    }
+
+    /// The switches that may lead to one of these by actions that fit. `None` if they are many.
+    fn upstream_of(&self, switches: &[SwitchId]) -> Option<Vec<SwitchId>> {
+        let (chart, view) = (self.chart, self.fitting.view);
+        let most = (view.network.switch_slots() / 8).max(view.plane.settings.fewest_together * 8);
+        let mut found: indexmap::IndexSet<SwitchId> = switches.iter().copied().collect();
+        let mut next = 0;
+        while let Some(&switch) = found.get_index(next) {
+            let (style, peers) = (chart.style(switch), view.config(switch).peers.iter());
+            found
+                .extend(peers.filter(|&&it| !style.is_source && chart.style(it).rank > style.rank));
+            next += 1;
+            (found.len() <= most).then_some(())?;
+        }
+        Some(found.into_iter().collect())
+    }
+
+    fn veils<'v>(&self, known: &'v mut Veils) -> &'v [SwitchId] {
+        if known.len() > MOST_VEILED {
+            known.clear();
+        }
+        let Fitting { gates, view, .. } = self.fitting;
+        let is_veiled = |&switch: &SwitchId| {
+            let gate = gates.get(switch);
+            let mut lists = gate.arriving.iter().chain(&gate.leaving).flatten();
+            lists.any(|acl| self.sketcher.may_deny_inside_the_fence(acl, self.class))
+        };
+        known.entry(self.class.dest).or_insert_with(|| {
+            let all = (0..view.network.switch_slots() as u32).map(SwitchId);
+            all.filter(|&switch| !gates.is_plain(switch)).filter(is_veiled).collect()
+        })
     }
 }

@@ -21,8 +21,9 @@
 //! | `sheet` | when a chart is worth drawing again |
 //! | `touch`, `upkeep` | what a step does to which chart, and what follows from that |
 //! | `harm`, `within` | which defects a switch's packets, or those upstream of it, may meet |
-//! | `misfit` | what can still be said of an address that doesn't fit |
+//! | `misfit`, `absorb` | what can still be said of an address that doesn't fit |
 
+mod absorb;
 mod colours;
 mod draw;
 mod fit;
@@ -40,8 +41,7 @@ mod touch;
 mod upkeep;
 mod within;
 
-use foldhash::HashMap;
-use hopcheck_model::{Match, SwitchId};
+use hopcheck_model::Match;
 
 use crate::Hits;
 use crate::sketch::Sketcher;
@@ -83,8 +83,7 @@ pub(crate) struct Charts {
     open: Vec<(Dest, ChartId, Risk)>,
     /// Misfits that the open step mended. They count until it is closed.
     mended: Vec<(ChartId, Dest)>,
-    /// For a few addresses, the switches whose links deny some of them inside the fence.
-    veiled: HashMap<Dest, Box<[SwitchId]>>,
+    veils: misfit::Veils,
     /// The charts that are worth drawing again.
     due: Vec<Dest>,
     /// Steps earn this, and drawing spends it.

@@ -35,7 +35,7 @@ impl<'a> Judge<'a> {
             self.search.kinds = suspect.kinds;
             self.covered.clear();
             let _ = self.suspect(&first, suspect, is_foreseen && probes.next().is_some());
-            self.search.kinds = [true; 3];
+            (self.search.kinds, self.walker.sketcher.only_from) = ([true; 3], None);
             if self.search.is_over() || self.walker.sketcher.pace == Pace::Left {
                 return Break(());
             }
@@ -53,15 +53,26 @@ impl<'a> Judge<'a> {
     /// Keeps the kinds that the charts leave room for at one address, and says whether any is sought.
     fn narrow_for_host(&mut self, host: &Class, kinds: &mut [bool; 3]) -> bool {
         let Walker { charts, fans, sketcher, hits, .. } = &mut *self.walker;
-        let Outlook::Kinds(room) = charts.outlook(host, fans, sketcher) else {
-            hits.misfit_steady += 1;
-            return false;
+        let room = match charts.outlook(host, fans, sketcher) {
+            Outlook::Unchanged => return false,
+            Outlook::Steady => {
+                hits.misfit_steady += 1;
+                return false;
+            }
+            Outlook::Kinds(room) => room,
+            Outlook::MixedFrom(switches) => {
+                hits.misfit_opens_the_fence += 1;
+                let room = [false, false, !switches.is_empty()];
+                sketcher.only_from = Some(switches);
+                room
+            }
         };
         let had = *kinds;
         *kinds = std::array::from_fn(|kind| had[kind] && room[kind]);
         hits.misfit_kinds += u64::from(had != *kinds);
         let is_settled = self.search.has_settled(*kinds);
         sketcher.stirred += u64::from(is_settled);
+        sketcher.only_from.take_if(|_| is_settled);
         !is_settled
     }
 

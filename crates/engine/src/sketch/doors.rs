@@ -1,5 +1,6 @@
 //! The part of a sketch's walk that passes filters.
 
+use foldhash::HashMap;
 use hopcheck_model::{Action, Stage};
 
 use super::atoms::FENCED;
@@ -11,17 +12,39 @@ use crate::audit::Denier;
 use crate::sets::Set;
 use crate::store::{Acl, Door, Side};
 
+/// What one sketch has found out about doors that the step left alone. Many fans lead to one door.
+#[derive(Default)]
+pub(super) struct Passed {
+    /// Labels that only deny, and that no glance gives.
+    denied: HashMap<(Stage, Door), Set>,
+    parts_of_fence: HashMap<(Stage, Door), Option<Set>>,
+}
+
+impl Passed {
+    pub fn clear(&mut self) {
+        self.denied.clear();
+        self.parts_of_fence.clear();
+    }
+}
+
 impl<'a> Sketch<'a> {
     pub(super) fn label(&mut self, side: Side, stage: Stage, door: Door) -> Label {
         let (view, acl) = (self.views[side], self.acl(side, stage, door));
-        let Sketcher { labels, outcomes, glances, .. } = &mut *self.sketcher;
+        let Sketcher { labels, outcomes, glances, passed, .. } = &mut *self.sketcher;
 
         let label = acl
             .map(|acl| labels.label(&mut outcomes.bdd, acl, self.class, self.detail))
             .unwrap_or_default();
-        if self.detail == Detail::Rough
-            && view.plane.delta.refiltered.binary_search(&door.switch).is_err()
+        if view.plane.delta.refiltered.binary_search(&door.switch).is_ok() {
+            return label;
+        }
+        if label.others.is_empty()
+            && label.denied != Set::ALL
+            && (stage == Stage::Out || door.index == 0)
         {
+            passed.denied.insert((stage, door), label.denied);
+        }
+        if self.detail == Detail::Rough {
             glances.learn(stage, door, || {
                 acl.map_or(Glance::new(Set::NONE, std::iter::empty()), |acl| labels.glance(acl))
             });
@@ -35,6 +58,7 @@ impl<'a> Sketch<'a> {
             .glances
             .label(stage, door, self.packed_prefix)
             .filter(|_| self.detail == Detail::Rough)
+            .or_else(|| self.sketcher.passed.denied.get(&(stage, door)).copied())
     }
 
     /// Of the states behind an arrival door.
@@ -74,8 +98,10 @@ impl<'a> Sketch<'a> {
         if unfenced != fenced && value.outcome != self.denied {
             if self.sketcher.outcomes.denies_the_fence(value.outcome) {
                 denied = unfenced;
-            } else if fenced != Set::ALL {
-                denied = self.with_own_part_of_fence(side, stage, door, unfenced).unwrap_or(denied);
+            } else if fenced != Set::ALL
+                && let Some(part) = self.own_part_of_fence(side, stage, door)
+            {
+                denied = self.sketcher.outcomes.bdd.or(unfenced, part);
             }
         }
         let denier = if stage == Stage::In { Denier::InFilter } else { Denier::OutFilter };
@@ -83,23 +109,23 @@ impl<'a> Sketch<'a> {
         Value { outcome: self.sketcher.outcomes.choose(denied, denial, value.outcome), ..value }
     }
 
-    /// Adds what the door denies of the fence in this class. `None` if that isn't cheap to tell.
+    /// What the door denies of the fence in this class. `None` if that isn't cheap to tell.
     #[cold]
-    fn with_own_part_of_fence(
-        &mut self,
-        side: Side,
-        stage: Stage,
-        door: Door,
-        unfenced: Set,
-    ) -> Option<Set> {
-        let Some(acl) = self.acl(side, stage, door) else { return Some(unfenced) };
-        let Sketcher { labels, outcomes, .. } = &mut *self.sketcher;
-        if !labels.fences_off_some(acl, self.class) {
-            return Some(unfenced);
+    fn own_part_of_fence(&mut self, side: Side, stage: Stage, door: Door) -> Option<Set> {
+        if let Some(&known) = self.sketcher.passed.parts_of_fence.get(&(stage, door)) {
+            return known;
         }
-        let is_cheap = self.detail == Detail::Rough && self.class.dest.is_host();
-        let part = is_cheap.then(|| labels.fenced_part(&mut outcomes.bdd, acl, self.class))??;
-        Some(outcomes.bdd.or(unfenced, part))
+        let (acl, class) = (self.acl(side, stage, door), self.class);
+        let Sketcher { labels, outcomes, passed, .. } = &mut *self.sketcher;
+        let part = match acl.filter(|acl| labels.fences_off_some(acl, class)) {
+            None => Some(Set::NONE),
+            Some(_) if self.detail != Detail::Rough || !class.dest.is_host() => None,
+            Some(acl) => labels.fenced_part(&mut outcomes.bdd, acl, class),
+        };
+        if class.plane.delta.refiltered.binary_search(&door.switch).is_err() {
+            passed.parts_of_fence.insert((stage, door), part);
+        }
+        part
     }
 
     fn acl(&self, side: Side, stage: Stage, door: Door) -> Option<&'a Acl> {

@@ -14,7 +14,7 @@ use super::outline::{
 };
 use super::sweep::Sweep;
 use crate::sets::{Bdd, Set};
-use crate::store::{Acl, Dest, Plane, steers};
+use crate::store::{Acl, Dest, Plane, count_while, steers};
 use crate::walk::Class;
 
 /// What a filter list does within a class and all the classes inside it.
@@ -270,7 +270,7 @@ impl Labels {
     pub fn fences_off_some(&self, acl: &Acl, class: &Class) -> bool {
         self.outlines.get(&acl.serial).is_none_or(|outline| {
             let (prefixes, own) = (&outline.fenced_prefixes, class.dest.prefix);
-            let next = prefixes.partition_point(|&prefix| prefix < own);
+            let next = count_while(prefixes, |&prefix| prefix < own);
             prefixes[next.saturating_sub(1)..].iter().take(2).any(|prefix| prefix.overlaps(own))
                 || outline.fenced_others.iter().any(|matching| names(class, matching))
         })

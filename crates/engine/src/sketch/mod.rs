@@ -85,6 +85,9 @@ mod flag {
 pub(crate) struct Sketcher {
     labels: Labels,
     glances: glance::Glances,
+    passed: doors::Passed,
+    /// If set, only entries of these switches can have a new finding in the class at hand.
+    pub only_from: Option<Vec<SwitchId>>,
     outcomes: Outcomes,
     marks: marks::Marks,
     /// How many atoms and variables there were when all lists were last learnt.
@@ -130,6 +133,8 @@ impl Sketcher {
             flags: Vec::new(),
             visited: Vec::new(),
             glances: Default::default(),
+            passed: Default::default(),
+            only_from: None,
             memos: Vec::new(),
             on_cycles: Vec::new(),
         }
@@ -164,6 +169,7 @@ impl Sketcher {
             (self.epoch, self.memos) = (0, Vec::new());
         }
         self.epoch += 2;
+        self.passed.clear();
         if self.outcomes.bdd.exhausted() {
             self.forget_sets();
         }

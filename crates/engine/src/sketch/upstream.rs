@@ -16,7 +16,8 @@ impl Sketch<'_> {
     /// Narrows the suspects to what some entry really gains.
     pub(super) fn look_upstream(&mut self, changes: &Changes, suspects: &mut Suspects) {
         let all = (0..self.class.plane.network().switch_slots() as u32).map(SwitchId);
-        let upstream = self.gainers(changes, suspects.open_rows());
+        let upstream =
+            self.sketcher.only_from.clone().or_else(|| self.gainers(changes, suspects.open_rows()));
         let exact = self.detail != Detail::Rough;
         let entries = match &upstream {
             Some(switches) => self.entry_outcomes(switches.iter().copied(), exact),

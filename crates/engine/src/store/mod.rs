@@ -37,6 +37,7 @@ pub(crate) use rewrites::{Rewrites, Tie};
 pub(crate) use routes::{ClassId, Routes, Trunk, TrunkId};
 pub(crate) use rows::RowId;
 pub(crate) use rules::{Rule, Rules, ones};
+pub(crate) use search::count_while;
 pub(crate) use slab::{Slab, make_room};
 pub(crate) use stacks::{Stack, StackId, Stacks};
 pub(crate) use write::Closed;

@@ -5,7 +5,7 @@ const WAYS: usize = 8;
 /// Like [`slice::partition_point`]. It tries several places in each round, so that it waits for
 /// memory a third as often.
 #[inline]
-pub(super) fn count_while<T>(sorted: &[T], holds: impl Fn(&T) -> bool) -> usize {
+pub(crate) fn count_while<T>(sorted: &[T], holds: impl Fn(&T) -> bool) -> usize {
     let (mut start, mut len) = (0, sorted.len());
     while len >= WAYS {
         let stride = len / WAYS;
