@@ -1,7 +1,7 @@
 //! Times each sort of broad change of a full-size wave in some of 15 shards, and checks its kinds
 //! against the generator's labels as far as those shards can.
 //!
-//! `cargo run --release -- [mesh|peer] [default-route|wide-acl] [bound] [steps] SECONDS SHARD...`
+//! `cargo run --release -- [mesh|peer|five-regions] [default-route|wide-acl] [bound] [steps] SECONDS SHARD...`
 
 use std::collections::BTreeMap;
 use std::ffi::CString;
@@ -22,14 +22,15 @@ const CLASS_WEIGHT: u64 = 16;
 fn main() {
     let words: Vec<String> = std::env::args().skip(1).collect();
     let has = |word: &str| words.iter().any(|it| it == word);
-    let (shape, shard_count) = match () {
-        () if has("mesh") => (Shape::Mesh, 15),
-        () if has("peer") => (Shape::Peer, 1),
-        () => (Shape::Larkspur, 15),
+    let (shape, scale, shard_count) = match () {
+        () if has("mesh") => (Shape::Mesh, 1.0, 15),
+        () if has("peer") => (Shape::Peer, 1.0, 1),
+        () if has("five-regions") => (Shape::FiveRegions, 0.2, 15),
+        () => (Shape::Larkspur, 1.0, 15),
     };
     let numbers: Vec<usize> = words.iter().filter_map(|word| word.parse().ok()).collect();
     let (seconds, shards) = numbers.split_first().expect("give the seconds and the shards");
-    let workload = Workload::new(Spec { shape, scale: 1.0, seed: 1 });
+    let workload = Workload::new(Spec { shape, scale, seed: 1 });
     let mut scenario = Scenario::wave(*seconds as f64);
     scenario.storms.extend(has("default-route").then_some((Storm::DefaultRoute, 0.0)));
     scenario.storms.extend(has("wide-acl").then_some((Storm::WideAcl, 0.0)));
@@ -54,7 +55,7 @@ fn main() {
             if !step.footprint().touches(engine.scope()) {
                 continue;
             }
-            let had = event.broad.then(|| engine.hits().named());
+            let had = has("steps").then(|| engine.hits().named());
             let sort = sort_of(event);
             name_thread(&sort);
             let (ms, judgement) = timed(|| engine.judge(&step));
@@ -63,7 +64,7 @@ fn main() {
                 has("bound")
                     || judgement.violations.iter().all(|it| event.kinds.contains(&it.kind))
             );
-            if let Some(had) = had.filter(|_| has("steps")) {
+            if let Some(had) = had.filter(|_| event.broad || ms > 2.0) {
                 let hits = engine.hits().named().into_iter().zip(had);
                 let hits = hits.filter(|(now, had)| now != had);
                 let hits: Vec<_> = hits.map(|(a, b)| format!("{}={}", a.0, a.1 - b.1)).collect();
