@@ -48,6 +48,8 @@ hits! {
     charted_retolled,
     /// A chart gave a switch a toll and a colour for each door.
     charted_by_door,
+    /// A prefix fitted a chart although its tail lets the fence through.
+    charted_unfenced,
     /// A leaf fitted a chart by paths of its own.
     charted_own_paths,
     /// A step left a longer prefix that doesn't fit its chart.

@@ -5,7 +5,6 @@ use hopcheck_model::{End, SwitchId};
 
 use super::fit::{Fit, Fitting};
 use super::harm::Harm;
-use super::heads::is_crowded;
 use super::marks::{Chart, Defect, Ending, Part};
 use super::paint::Outline;
 use super::ranks::Ranks;
@@ -38,6 +37,12 @@ impl Fitting<'_> {
             hits.charted_odd_denies += 1;
             chart = self.paint(&outline, &odd)?.0;
         }
+        let is_as_painted = |this: &Self, switch: SwitchId| {
+            let gate = this.gates.get(switch);
+            odd.is_empty()
+                && gate.arriving.len().max(gate.leaving.len()) <= 1
+                && this.view.config(switch).plain_doors
+        };
         let mut fitted = None;
         for (switch, _) in network.switches() {
             let style = *chart.style(switch);
@@ -48,7 +53,7 @@ impl Fitting<'_> {
                 fitted = key.filter(|_| !defect.harm.is_some() && !style.is_end);
                 chart.defects.extend(defect.harm.is_some().then_some(defect));
             }
-            if !self.gates.is_plain(switch) || chart.style(switch).is_end {
+            if style.is_end || !self.gates.is_plain(switch) && !is_as_painted(self, switch) {
                 let defect = self.filter_defect(&chart, switch);
                 chart.defects.extend(defect.harm.is_some().then_some(defect));
             }
@@ -98,7 +103,7 @@ impl Fitting<'_> {
                 if chart.is_overrun() || self.prefix(chart, ClassId::Trunk(id)) != Fit::Misfit {
                     return true;
                 }
-                if !is_crowded(plane, trunk) {
+                if !self.heads.deserves_a_chart(plane, trunk, new_heads.len()) {
                     return chart.misfits.insert(trunk.dest);
                 }
                 new_heads.push(trunk.dest);
@@ -110,6 +115,7 @@ impl Fitting<'_> {
             (!chart.is_overrun()).then_some(())?;
             match self.prefix(chart, ClassId::Leaf(leaf)) {
                 Fit::Plain => {}
+                Fit::Unfenced => hits.charted_unfenced += 1,
                 Fit::ByOwnPaths => hits.charted_own_paths += 1,
                 Fit::Misfit => _ = chart.misfits.insert(plane.routes.leaves().get(leaf).dest),
             }

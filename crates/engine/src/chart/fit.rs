@@ -18,6 +18,11 @@ use super::within::Within;
 use crate::store::{Acl, ActionId, ClassId, Dest, Rule, Rules, TrunkId, View};
 use crate::walk::{FanId, Fans, Spoke, Target};
 
+/// Each takes a look at every list on a link.
+const MOST_UNFENCED: usize = 64;
+/// A switch with more steering filters than this for one region keeps its routes in them.
+const MOST_STEERING: usize = 128;
+
 /// What it takes to try things against one chart.
 pub(super) struct Fitting<'a> {
     pub view: View<'a>,
@@ -37,6 +42,8 @@ pub(super) enum Fit {
     Plain,
     /// Its routes take over from the chart, and lead to a tail of their own.
     ByOwnPaths,
+    /// Either, but with a tail that lets the fence through.
+    Unfenced,
     Misfit,
 }
 
@@ -185,8 +192,12 @@ impl Fitting<'_> {
             defect.harm |= Harm::MIXED | Harm::LOSS.when(!config.u_turns);
             defect.within = Within::Anywhere;
         }
+        let mut room = 0..MOST_STEERING;
         for filter in steering(config, self.head) {
             if meets_region(self.heads, self.id, &filter.matching) {
+                if room.next().is_none() {
+                    return Defect::new(switch, Part::Filters, Harm::UNCHARTED);
+                }
                 let fan = self.fans.of_action(self.view, switch, &filter.action, None);
                 let others = std::mem::take(&mut defect.harm);
                 self.add_harm(chart, fan, &mut defect);
@@ -208,7 +219,36 @@ impl Fitting<'_> {
     }
 
     /// Of a longer prefix in the region.
+    ///
+    /// A tail that lets the fence through, as a switch's own address does, fits all the same if no
+    /// link denies any of the prefix inside the fence: the tolls then leave nothing out.
     pub fn prefix(&mut self, chart: &mut Chart, class: ClassId) -> Fit {
+        let (dest, _) = self.view.plane.routes.dest_and_rules(class);
+        let fit = self.routes_of(chart, class);
+        let was_unfenced = !chart.unfenced.is_empty() && chart.unfenced.remove(&dest);
+        if fit != Fit::Misfit
+            || !chart.is_fenced
+            || chart.ending == Ending::Anycast
+            || chart.unfenced.len() >= MOST_UNFENCED
+        {
+            return fit;
+        }
+        chart.is_fenced = false;
+        let fit = self.routes_of(chart, class);
+        chart.is_fenced = true;
+        let switches = (0..self.view.network.switch_slots() as u32).map(SwitchId);
+        let mut gates =
+            switches.filter(|&it| !self.gates.is_plain(it)).map(|it| self.gates.get(it));
+        // The open step's filters may be looked at only later.
+        let is_known = was_unfenced && self.view.plane.delta.refiltered.is_empty();
+        if fit == Fit::Misfit || !is_known && gates.any(|gate| gate.veils(self.fence, dest)) {
+            return Fit::Misfit;
+        }
+        chart.unfenced.insert(dest);
+        Fit::Unfenced
+    }
+
+    fn routes_of(&mut self, chart: &mut Chart, class: ClassId) -> Fit {
         let (view, (dest, rules)) = (self.view, self.view.plane.routes.dest_and_rules(class));
         rules.iter().for_each(|rule| chart.note_longer_route(rule.switch));
         if !rules.any(|rule| !self.fits(view, chart, rule)) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hopcheck_model::{Action, Filter, Match, Port, SwitchId};
 use smallvec::SmallVec;
 
-use crate::sketch::Sketcher;
+use crate::sketch::{Sketcher, covers};
 use crate::store::{Acl, Config, Dest, Doors, View, steers};
 
 /// Distinct lists. `None` is for ports without filters.
@@ -54,6 +54,15 @@ impl Gate {
         gate
     }
 
+    /// Whether one of its links may deny some of the prefix inside the fence.
+    pub fn veils(&self, fence: &[Match], dest: Dest) -> bool {
+        self.arriving.iter().chain(&self.leaving).flatten().any(|acl| {
+            let ranks = acl.specific_ranks(dest.prefix).chain(acl.wide_ranks().iter().copied());
+            let mut filters = ranks.map(|rank| &acl.filters[rank as usize]);
+            filters.any(|filter| is_fenced_deny(fence, filter) && names(dest, &filter.matching))
+        })
+    }
+
     pub fn acls(&self) -> impl Iterator<Item = &Arc<Acl>> {
         self.arriving.iter().chain(&self.leaving).chain(&self.delivering).flatten()
     }
@@ -68,6 +77,10 @@ pub(super) fn names(dest: Dest, matching: &Match) -> bool {
     matching.vrf.is_none_or(|vrf| vrf == dest.vrf)
         && matching.family().is_none_or(|family| family == dest.family())
         && matching.dst.is_none_or(|dst| dst.overlaps(dest.prefix.into()))
+}
+
+pub(super) fn is_fenced_deny(fence: &[Match], filter: &Filter) -> bool {
+    filter.action == Action::Deny && fence.iter().any(|it| covers(it, &filter.matching))
 }
 
 fn steering_lists(config: &Config) -> impl Iterator<Item = &Arc<Acl>> {

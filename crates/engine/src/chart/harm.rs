@@ -34,6 +34,8 @@ impl Harm {
     pub const RETOLLED: Self = Self(16);
     /// The same goes only for those that the head's route takes.
     pub const BY_HEAD_ALONE: Self = Self(32);
+    /// Too much to go through. The chart is given up.
+    pub const UNCHARTED: Self = Self(64);
 
     /// Whether it can make a finding of some kind.
     pub fn is_harmful(self) -> bool {
@@ -221,9 +223,17 @@ impl Reach<'_> {
         let (other, links) =
             (if centre == from { to } else { from }, high.rank.saturating_sub(low.rank));
         from == to
-            || !low.is_source
-                && links > 0
-                && self.distances.are_within(self.view, centre, other, links.into())
+            || !low.is_source && links > 0 && {
+                let links = usize::from(high.rank - low.rank);
+                let is_near = links > 2 && self.is_below_sources_alone(chart, to);
+                self.distances.are_within(self.view, centre, other, if is_near { 1 } else { links })
+            }
+    }
+
+    /// Whether nothing comes down to the switch from further away than its peers.
+    fn is_below_sources_alone(&self, chart: &Chart, switch: SwitchId) -> bool {
+        let (rank, peers) = (chart.style(switch).rank, &self.view.config(switch).peers);
+        peers.iter().map(|&peer| chart.style(peer)).all(|peer| peer.rank <= rank || peer.is_source)
     }
 
     fn may_share_a_start(&mut self, chart: &Chart, a: SwitchId, b: SwitchId) -> bool {

@@ -17,7 +17,7 @@ pub(super) fn is_widely_routed(plane: &Plane, rules: &Rules) -> bool {
 }
 
 /// Whether so many classes follow the trunk's few routes that it needs a chart if they don't fit.
-pub(super) fn is_crowded(plane: &Plane, trunk: &Trunk) -> bool {
+fn is_crowded(plane: &Plane, trunk: &Trunk) -> bool {
     let switches = plane.network().switch_slots();
     let fewest = plane.settings.fewest_together.max(switches / 64);
     let cells = plane.routes.leaves().between(trunk.dest.first(), trunk.dest.last());
@@ -29,7 +29,8 @@ pub(super) fn is_crowded(plane: &Plane, trunk: &Trunk) -> bool {
 }
 
 pub(super) fn is_worth_keeping(plane: &Plane, trunk: &Trunk) -> bool {
-    is_widely_routed(plane, &trunk.rules) || !trunk.rules.is_empty() && is_crowded(plane, trunk)
+    trunk.rules.is_many() && !plane.routes.is_full_table(&plane.settings)
+        || !trunk.rules.is_empty() && is_crowded(plane, trunk)
 }
 
 struct Head {
@@ -56,6 +57,14 @@ impl Heads {
 
     pub fn find(&self, dest: Dest) -> Option<ChartId> {
         self.order.get(&dest).copied()
+    }
+
+    /// Whether a trunk that doesn't fit the chart around it should have its own, as a pod's aggregate
+    /// in a large network does. Such charts may take a few times what the routes do, but no more.
+    pub fn deserves_a_chart(&self, plane: &Plane, trunk: &Trunk, coming: usize) -> bool {
+        let marks = (self.order.len() + coming) * plane.network().switch_slots();
+        is_crowded(plane, trunk)
+            || is_worth_keeping(plane, trunk) && marks <= 8 * plane.routes.rule_count()
     }
 
     /// In address order.

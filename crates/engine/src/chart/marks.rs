@@ -104,6 +104,9 @@ pub(super) struct Chart {
     pub has_stray_delivery: bool,
     /// The longer prefixes that don't fit. The chart says nothing of what is inside them.
     pub misfits: BTreeSet<Dest>,
+    /// Those that fit only as long as no link denies any of them inside the fence.
+    pub unfenced: BTreeSet<Dest>,
+    is_riddled: bool,
     /// Whether a leaf that another prefix can come to lie inside has had paths of its own.
     pub has_wide_own_paths: bool,
     /// The sum over the defects of their switch and harm, and the number of misfits, when drawn.
@@ -129,6 +132,8 @@ impl Chart {
             inner_defects: 0,
             has_stray_delivery: false,
             misfits: BTreeSet::new(),
+            unfenced: BTreeSet::new(),
+            is_riddled: false,
             has_wide_own_paths: false,
             as_drawn: (0, 0),
         }
@@ -202,7 +207,12 @@ impl Chart {
     pub fn sum_up_defects(&mut self) {
         self.defects.iter().for_each(|defect| self.marks[defect.switch.index()] |= HAS_DEFECT);
         let is_inner = |switch| !self.style(switch).is_source || self.is_on_own_path(switch);
-        self.inner_defects = self.defects.iter().filter(|it| is_inner(it.switch)).count();
+        let inner_defects = self.defects.iter().filter(|it| is_inner(it.switch)).count();
+        let broad = self.defects.iter().filter(|it| it.within == Within::Anywhere);
+        self.is_riddled = self.defects.len() > (self.marks.len() / 8).max(64)
+            || broad.filter(|it| is_inner(it.switch)).count() > (self.marks.len() / 32).max(16)
+            || self.defects.iter().any(|defect| defect.harm.has(Harm::UNCHARTED));
+        self.inner_defects = inner_defects;
         self.has_stray_delivery = self.defects.iter().any(|defect| defect.harm.has(Harm::DELIVERS));
     }
 
@@ -223,7 +233,7 @@ impl Chart {
 
     /// Whether so little fits that the chart isn't worth its upkeep.
     pub fn is_overrun(&self) -> bool {
-        self.misfits.len() > MOST_MISFITS || self.defects.len() > (self.marks.len() / 8).max(64)
+        self.misfits.len() > MOST_MISFITS || self.is_riddled
     }
 
     pub fn has_many_misfits(&self) -> bool {

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashSet;
-use hopcheck_model::SwitchId;
+use hopcheck_model::{Action, SwitchId};
 
 use super::colours::{Colour, Colours};
 use super::fit::Fitting;
-use super::gates::Lists;
+use super::gates::{Lists, is_fenced_deny};
 use super::marks::{Chart, Ending, MOST_STYLES, Style};
 use super::ported::{Ported, toll_at};
 use super::ranks::Ranks;
@@ -89,6 +89,13 @@ impl Fitting<'_> {
         let by_door = (!gates.is_plain(switch) && !style.is_source && !is_home)
             .then(|| self.door_tolls(switch, is_fenced, struck))
             .flatten();
+        // A list with such a deny has a toll in every region, and which it is won't be asked.
+        let is_untold = (style.is_source || is_home)
+            && !gates.is_plain(switch)
+            && gates.get(switch).arriving.iter().flatten().any(|acl| {
+                let mut wide = acl.wide_ranks().iter().map(|&rank| &acl.filters[rank as usize]);
+                wide.any(|it| it.action == Action::Deny && !is_fenced_deny(self.fence, it))
+            });
         let mut toll = |lists: &Lists| {
             let toll = lists.first().map_or(Toll::FREE, |acl| self.toll(acl, is_fenced));
             self.tolls.without(toll, struck)
@@ -98,7 +105,8 @@ impl Fitting<'_> {
         }
         if !gates.is_plain(switch) && by_door.is_none() {
             let gate = gates.get(switch);
-            (style.arriving, style.leaving) = (toll(&gate.arriving), toll(&gate.leaving));
+            style.arriving = if is_untold { Toll::UNTOLD } else { toll(&gate.arriving) };
+            style.leaving = toll(&gate.leaving);
         }
         if style.arriving != Toll::FREE && (style.is_source || is_home) {
             style.arriving = Toll::UNTOLD;

@@ -48,13 +48,17 @@ impl Charts {
                 if plane.network().has_switch(switch) {
                     let what = if is_head { What::Route } else { What::Edit(place) };
                     self.touches.push(Touch { chart, switch, what });
-                    // One whose own route the step has written is touched for that.
-                    let heirs = self.heads.heirs(dest, switch);
-                    self.touches.extend(heirs.map(|chart| Touch {
-                        chart,
-                        switch,
-                        what: What::Route,
-                    }));
+                    // One with a longer route that the step has written is touched for that.
+                    for chart in self.heads.heirs(dest, switch).collect::<Vec<_>>() {
+                        let own = self.heads.trunk(plane, chart);
+                        let trunks =
+                            std::iter::successors(own, |&id| plane.routes.trunk(id).parent);
+                        let between = trunks.skip(1).map(|id| plane.routes.trunk(id));
+                        let mut between = between.take_while(|trunk| trunk.dest != dest);
+                        if between.all(|trunk| trunk.rules.get(switch).is_none()) {
+                            self.touches.push(Touch { chart, switch, what: What::Route });
+                        }
+                    }
                 }
             }
         }

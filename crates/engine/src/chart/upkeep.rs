@@ -180,6 +180,11 @@ impl Fitting<'_> {
                 self.follow_route(chart, touch, mended, hits);
                 let defect = self.filter_defect(chart, switch);
                 chart.note(defect);
+                if denies_otherwise {
+                    let is_veiled = |dest: &Dest| self.gates.get(switch).veils(self.fence, *dest);
+                    let veiled = chart.unfenced.extract_if(.., is_veiled);
+                    chart.misfits.extend(veiled);
+                }
                 !style.is_end && !(denies_otherwise && (is_own || style.arriving == Toll::UNTOLD))
             }
             What::Class(class) => {
@@ -198,6 +203,7 @@ impl Fitting<'_> {
                 let is_plain = fits(Side::After, edit.after)
                     && !is_own
                     && !chart.has_wide_own_paths
+                    && (chart.unfenced.is_empty() || !chart.unfenced.contains(&edit.dest))
                     && (chart.misfits.is_empty() || !chart.misfits.contains(&edit.dest));
                 if is_plain {
                     return !style.is_end;
@@ -271,6 +277,7 @@ impl Fitting<'_> {
         let (dest, _) = self.view.plane.routes.dest_and_rules(class);
         let fit = self.prefix(chart, class);
         hits.charted_own_paths += u64::from(fit == Fit::ByOwnPaths);
+        hits.charted_unfenced += u64::from(fit == Fit::Unfenced);
         if fit == Fit::Misfit {
             hits.chart_misfit += 1;
             chart.misfits.insert(dest);
