@@ -134,7 +134,7 @@ impl Distances {
         if links <= 2 {
             let [near, far] = [centre, other].map(|switch| &view.config(switch).peers);
             return links >= 1 && near.binary_search(&other).is_ok()
-                || links == 2 && near.iter().any(|peer| far.binary_search(peer).is_ok());
+                || links == 2 && have_one_in_common(near, far);
         }
         if let Some(table) = self.0.get(&other) {
             return usize::from(table[centre.index()]) <= links;
@@ -159,6 +159,18 @@ impl Distances {
         });
         usize::from(table[other.index()]) <= links
     }
+}
+
+/// Of two sorted lists.
+fn have_one_in_common<'a>(mut a: &'a [SwitchId], mut b: &'a [SwitchId]) -> bool {
+    while let (Some(&first), Some(&other)) = (a.first(), b.first()) {
+        if first == other {
+            return true;
+        }
+        a = &a[a.partition_point(|&it| it < other)..];
+        (a, b) = (b, a);
+    }
+    false
 }
 
 pub(super) struct Reach<'a> {

@@ -35,7 +35,7 @@ impl Sketch<'_> {
         if differing.is_empty() && self.is_unreached(switch) {
             return true;
         }
-        let mut needed = Value::default();
+        let (mut needed, mut hides_a_cycle) = (Value::default(), false);
         for spoke in differing {
             let value = self.settled(|sketch| sketch.spoke(Side::After, spoke));
             needed = self.joined(needed, value);
@@ -43,10 +43,14 @@ impl Sketch<'_> {
         // A new port beside an old one to the same door adds no spoke, but may be a cycle's new step.
         for spoke in self.gained_spokes(switch, Sided { before, after }) {
             let value = self.settled(|sketch| sketch.spoke(Side::After, spoke));
+            hides_a_cycle |= !self.outcome(value).hidden.is_empty();
             needed = needed.merged(value, needed.outcome);
         }
+        // A cycle that doesn't pass the switch has the steps that it had, and a start on it has them.
+        hides_a_cycle |= !self.outcome(needed).hidden.is_empty();
+        self.sketcher.stirred += u64::from(needed.cyclic);
         let (mut had, mut kept) = (Value::default(), kept.into_iter());
-        while !(needed.disturbed || needed.cyclic || had.disturbed || self.gave_up()) {
+        while !(needed.disturbed || hides_a_cycle || had.disturbed || self.gave_up()) {
             if self.joined(had, needed).outcome == had.outcome {
                 // Other classes' routes here are compared with the switch's whole outcome.
                 self.visit(switch);

@@ -23,6 +23,7 @@ mod indifference;
 mod kin;
 mod labels;
 mod leaks;
+mod learn;
 mod marks;
 mod memo;
 mod outcome;

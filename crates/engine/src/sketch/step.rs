@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use hopcheck_model::{Key, Name, Port, SwitchId};
 
 use super::fence::find_fence;
-use super::labels::Relation;
+use super::learn::Relation;
 use super::{Digests, Sketcher, flag};
 use crate::store::{ActionId, Cell, ClassId, Config, Dest, LeafId, Plane, Side, Sided, View};
 use crate::walk::{Fans, Spoke};
