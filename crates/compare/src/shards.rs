@@ -97,13 +97,22 @@ impl Shards {
     }
 }
 
-/// As a replica does that leaves slow steps, and then has to go back for them.
+/// As a replica does that leaves slow steps, and then has to go back for them. It also screens
+/// the step first, as for the gate.
 fn judge_in_a_hurry(engine: &mut Engine, step: &Step) -> Judgement {
     let inverse = engine.inverse(step);
-    engine.judge_if_quick(step).unwrap_or_else(|| {
+    let (screened, _) = engine.judge_and_meet(step, hopcheck_engine::Depth::Alarm, &[]);
+    engine.apply(&inverse);
+    let judgement = engine.judge_if_quick(step).unwrap_or_else(|| {
         engine.apply(&inverse);
         engine.judge(step)
-    })
+    });
+    let is_decided = screened.doubt.is_none() && judgement.doubt.is_none();
+    assert!(
+        !is_decided || screened.unexpected == judgement.unexpected,
+        "screening differs: {step:?}"
+    );
+    judgement
 }
 
 /// Mirrors all that the engine needs for the step. `supply` gives it the whole of the tables again.

@@ -38,5 +38,6 @@ pub use audit::Audit;
 pub use diff::Diff;
 pub use doubt::{Among, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
 pub use engine::Engine;
+pub use meet::Depth;
 pub use settings::Settings;
 pub use stats::{Hits, Stats};

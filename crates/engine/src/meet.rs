@@ -13,6 +13,16 @@ use crate::{Engine, Spread};
 /// A step that touches more classes than this is taken to meet any switch, as it nearly always does.
 const MOST_CLASSES: usize = 512;
 
+/// How much of a judgement is wanted. More may be given.
+#[derive(Clone, Copy)]
+pub enum Depth<'a> {
+    Verdict,
+    /// One unexpected finding, if there is any.
+    Alarm,
+    /// The same, for a part of the engine's scope.
+    AlarmWithin(&'a Scope),
+}
+
 impl Engine {
     /// Holds every destination in the scope that the step may bear on, whatever other switches'
     /// tables are. Ask before applying it.
@@ -31,20 +41,27 @@ impl Engine {
         dests.flat_map(|dest| self.scope().within(KeyRange::of(dest.vrf, dest.prefix))).collect()
     }
 
-    /// Applies the step, and judges it at least for `scope`, which is the engine's by default or a
-    /// part of it. If it passes, also names one of `switches` (which are sorted)
+    /// Applies and judges the step. If it passes, also names one of `switches` (which are sorted)
     /// that an affected header visits from a changed state, before the step or after it.
     pub fn judge_and_meet(
         &mut self,
         step: &Step,
-        scope: Option<&Scope>,
+        depth: Depth,
         switches: &[SwitchId],
     ) -> (Judgement, Option<SwitchId>) {
         let own =
             step.changes.iter().map(|it| it.switch).find(|it| switches.binary_search(it).is_ok());
         let rewrites = self.has_rewrites() || step.ops().any(|(_, op)| op.rewrite().is_some());
-        self.across_within(step, scope.filter(|_| !rewrites), |plane, walker| {
+        let scope = match depth {
+            Depth::AlarmWithin(scope) if !rewrites => Some(scope),
+            _ => None,
+        };
+        self.across_within(step, scope, |plane, walker| {
+            // Whether an unmodelled rule leaves a doubt depends on the expected findings too.
+            let is_modelled = plane.unmodelled.is_empty() && !plane.delta.remodelled;
+            walker.seeks_one_alarm = is_modelled && !matches!(depth, Depth::Verdict);
             let judgement = judge(plane, walker, step);
+            walker.seeks_one_alarm = false;
             let matters = !switches.is_empty()
                 && (judgement.is_safe() || judgement.is_expected())
                 && walker.sketcher.pace != Pace::Left;

@@ -14,7 +14,7 @@ use super::GateMode;
 pub struct Trial {
     /// They follow the question's position, each on top of those before it whatever their verdicts.
     pub steps: Vec<(Packed, Role)>,
-    /// What other steps may have altered since the [`Role::Rejudged`] ones were last judged.
+    /// What other steps may have altered since the [`Role::Rescreened`] ones were last judged.
     pub intruded: Scope,
     /// The switches whose tables aren't known, in id order.
     pub blind: Arc<[SwitchId]>,
@@ -28,8 +28,10 @@ pub enum Role {
     /// It is only applied.
     Given,
     Judged(usize),
-    /// It is judged only where that can come out otherwise than the last time.
-    Rejudged(usize),
+    /// It is judged only as far as it takes to tell whether it has an unexpected finding.
+    Screened(usize),
+    /// The same, but only where that can come out otherwise than the last time.
+    Rescreened(usize),
     /// It isn't applied, although it was the last time.
     Dropped,
 }
@@ -81,8 +83,8 @@ impl Trial {
         for ((_, role), so_far) in own().zip(1..) {
             match role {
                 Role::Dropped => is_doubted = true,
-                Role::Judged(_) => count = so_far,
-                Role::Rejudged(_) if is_doubted => count = so_far,
+                Role::Judged(_) | Role::Screened(_) => count = so_far,
+                Role::Rescreened(_) if is_doubted => count = so_far,
                 _ => {}
             }
         }
@@ -94,9 +96,12 @@ impl Trial {
         })
     }
 
-    /// How many steps are to be judged in full.
+    /// How many steps are to be judged for all their headers.
     pub fn work(&self) -> usize {
-        self.steps.iter().filter(|(_, role)| matches!(role, Role::Judged(_))).count()
+        self.steps
+            .iter()
+            .filter(|(_, role)| matches!(role, Role::Judged(_) | Role::Screened(_)))
+            .count()
     }
 }
 

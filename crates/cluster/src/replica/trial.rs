@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Depth, Engine};
 use hopcheck_model::{Judgement, Network, Step, SwitchId};
 
 use crate::message::{Packed, Response, Role, Trial, Tried};
@@ -39,8 +39,8 @@ impl Ahead {
         let mut count = 0;
         for (packed, role) in &trial.steps {
             let id = match *role {
-                Role::Judged(id) => Some(id),
-                Role::Rejudged(id) if !doubted.ranges().is_empty() => Some(id),
+                Role::Judged(id) | Role::Screened(id) => Some(id),
+                Role::Rescreened(id) if !doubted.ranges().is_empty() => Some(id),
                 _ => None,
             };
             let is_given = id.is_none() && !matches!(role, Role::Dropped);
@@ -66,11 +66,15 @@ impl Ahead {
                 engine.apply(step);
                 continue;
             };
-            let scope = matches!(role, Role::Rejudged(_)).then_some(&doubted);
+            let depth = match role {
+                Role::Judged(_) => Depth::Verdict,
+                Role::Rescreened(_) => Depth::AlarmWithin(&doubted),
+                _ => Depth::Alarm,
+            };
             let known = trial.reveals.get(&id).map_or(&[][..], Vec::as_slice);
             let is_blind = |switch: &SwitchId| known.binary_search(switch).is_err();
             let blind: Vec<_> = trial.blind.iter().copied().filter(is_blind).collect();
-            let judge = |engine: &mut Engine| engine.judge_and_meet(step, scope, &blind);
+            let judge = |engine: &mut Engine| engine.judge_and_meet(step, depth, &blind);
             let judged = if is_hurried { engine.if_quick(judge) } else { Some(judge(engine)) };
             let Some((judgement, met)) = judged else { return Response::Left };
             tried.blinded.extend(met.map(|switch| (id, switch)));

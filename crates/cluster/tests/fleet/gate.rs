@@ -42,12 +42,14 @@ fn play(world: &mut World, case: &Case, ungated: f64) {
     for tick in 0.. {
         assert!(tick < 100_000, "{:#?}", world.leader.status());
         for _ in 0..world.rng.random_range(0..8).min(CHANGES - drawn) {
-            let Change { switch, ops, .. } = (*pool.choose(&mut world.rng).unwrap()).clone();
+            let Change { switch, ops, expect, .. } =
+                (*pool.choose(&mut world.rng).unwrap()).clone();
             let seq =
                 seqs.entry(switch).and_modify(|it: &mut Seq| *it = it.next()).or_insert(Seq(1));
+            let change = Change { expect, ..Change::new(switch, *seq, ops) };
             match world.rng.random_bool(ungated) {
-                true => world.submit(Change::new(switch, *seq, ops)),
-                false => world.submit_if_safe(Change::new(switch, *seq, ops)),
+                true => world.submit(change),
+                false => world.submit_if_safe(change),
             }
             drawn += 1;
         }

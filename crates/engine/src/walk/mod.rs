@@ -62,6 +62,8 @@ pub(crate) struct Walker {
     pub digests: Digests,
     pub charts: Charts,
     pub hits: Hits,
+    /// Judging passes over expected findings, and ends at the first other one.
+    pub seeks_one_alarm: bool,
     room: Room,
 }
 
@@ -104,6 +106,7 @@ impl Walker {
             digests: Digests::default(),
             charts: Charts::default(),
             hits: Hits::default(),
+            seeks_one_alarm: false,
             room: Room::default(),
         }
     }

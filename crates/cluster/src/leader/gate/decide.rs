@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Judgement, Reason, Seq, Step, SwitchId, Verdict};
+use hopcheck_model::{Judgement, Reason, SwitchId, Verdict};
 
 use super::line::Entry;
 use super::{Asker, Candidate};
@@ -56,7 +56,10 @@ impl Leader {
             let is_due = self.sequencer.can_place(&candidate.step.changes).is_ok();
             let is_copy = self.gate.memory.was_turned_down(candidate.attempt);
             if is_due && passes(judgement) && blind.is_none() && !is_copy {
-                self.place_candidate(entry.candidate, Some(entry.judgement));
+                // Screening passes over what is expected.
+                let is_whole =
+                    candidate.is_thorough || candidate.step.expectations().next().is_none();
+                self.place_candidate(entry.candidate, is_whole.then_some(entry.judgement));
                 continue;
             }
             self.gate.line.note_dropped(&entry);
@@ -69,10 +72,7 @@ impl Leader {
             again.extend(self.drop_followers());
         }
         self.gate.queue.put_back(again);
-        if !answers.is_empty() {
-            let entries = self.gate.memory.take_entries();
-            self.tell_once_logged(entries, answers);
-        }
+        self.tell_turned_down(answers);
         if self.gate.line.is_closed && self.gate.line.entries.len() < count {
             self.settle();
         }
@@ -100,11 +100,18 @@ impl Leader {
         followers
     }
 
-    /// The answer for one that can't pass, unless it is to wait for a blind switch.
+    /// The answer for one that can't pass, unless it has to wait for a blind switch or for its verdict.
     fn keep_back(&mut self, entry: Entry, is_copy: bool) -> Option<(Asker, Vec<Verdict>)> {
-        let Entry { mut candidate, judgement, blind, .. } = entry;
+        let Entry { mut candidate, judgement, blind, packed, .. } = entry;
+        let (position, seq_of) = (self.sequencer.position(), |it| self.sequencer.placed_seq(it));
         let verdict = match blind {
-            _ if !passes(&judgement) => self.unrecorded(&candidate.step, judgement),
+            _ if !passes(&judgement) && !candidate.is_thorough => {
+                self.explain(candidate, packed);
+                return None;
+            }
+            _ if !passes(&judgement) => {
+                self.unrecorded(&candidate.step, judgement, position, seq_of)
+            }
             Some(switch) => {
                 let since_us = *candidate.blinded_us.get_or_insert(self.now_us);
                 if self.now_us < since_us + BLIND_US && !is_copy {
@@ -113,7 +120,7 @@ impl Leader {
                 }
                 let doubt = Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() };
                 let detail = Some(self.describe_blind(switch));
-                Verdict { detail, ..self.unrecorded(&candidate.step, doubt) }
+                Verdict { detail, ..self.unrecorded(&candidate.step, doubt, position, seq_of) }
             }
             None => Verdict {
                 recorded: Some(false),
@@ -143,14 +150,11 @@ impl Leader {
         self.place(Placed { position, step, stamp }, waiters, judgement);
     }
 
-    /// The verdict of a step that would have come next.
-    fn unrecorded(&self, step: &Step, mut judgement: Judgement) -> Verdict {
-        judgement.fill_seqs(|name| {
-            let Some(switch) = self.network.past_switch_id(name) else { return Seq(0) };
-            let own = step.changes.iter().rfind(|change| change.switch == switch);
-            own.map_or(self.sequencer.placed_seq(switch), |change| change.seq)
-        });
-        Verdict { recorded: Some(false), ..Verdict::of_step(self.sequencer.position(), judgement) }
+    pub(super) fn tell_turned_down(&mut self, answers: Vec<(Asker, Vec<Verdict>)>) {
+        if !answers.is_empty() {
+            let entries = self.gate.memory.take_entries();
+            self.tell_once_logged(entries, answers);
+        }
     }
 }
 

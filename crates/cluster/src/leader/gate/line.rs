@@ -21,12 +21,12 @@ pub struct Entry {
     pub candidate: Candidate,
     pub packed: Packed,
     pub footprint: Footprint,
-    /// Once nothing is awaited, and until it is doubted, these two are exact.
+    /// Once nothing is awaited, and until it is doubted, these two say whether it passes.
     pub judgement: Judgement,
     pub blind: Option<SwitchId>,
     /// The rounds that have yet to answer for it.
     awaited: SmallVec<[u64; 2]>,
-    /// Several rounds each speak for some of its headers. That can show only that it is safe.
+    /// Several rounds each speak for some of its headers. That can show only that it passes.
     is_patched: bool,
     is_unjudged: bool,
 }
@@ -111,17 +111,19 @@ impl Line {
                 cast.push((packed, Role::Dropped));
             }
             let is_doubted = self.doubted.meets(&entry.footprint);
-            let role = if entry.is_unjudged || is_doubted && !entry.is_plainly_safe() {
-                (entry.is_unjudged, entry.is_patched) = (false, false);
-                entry.awaited = SmallVec::from_slice(&[round]);
-                Role::Judged(entry.id)
-            } else if is_doubted {
-                entry.is_patched = true;
-                entry.awaited.push(round);
-                Role::Rejudged(entry.id)
-            } else {
-                Role::Given
-            };
+            let is_thorough = entry.candidate.is_thorough;
+            let role =
+                if entry.is_unjudged || is_doubted && (is_thorough || !entry.is_plainly_safe()) {
+                    (entry.is_unjudged, entry.is_patched) = (false, false);
+                    entry.awaited = SmallVec::from_slice(&[round]);
+                    if is_thorough { Role::Judged(entry.id) } else { Role::Screened(entry.id) }
+                } else if is_doubted {
+                    entry.is_patched = true;
+                    entry.awaited.push(round);
+                    Role::Rescreened(entry.id)
+                } else {
+                    Role::Given
+                };
             cast.push((entry.packed.clone(), role));
         }
         self.forget_doubts();
@@ -145,6 +147,10 @@ impl Line {
             entry.judgement = outcomes.judgements.remove(&entry.id).unwrap_or_default();
             entry.blind = outcomes.blinded.remove(&entry.id);
             entry.is_unjudged |= entry.is_patched && !entry.is_plainly_safe();
+            // An expected finding in another shard may outweigh a doubt.
+            if entry.judgement.doubt.is_some() && !entry.candidate.is_thorough {
+                (entry.candidate.is_thorough, entry.is_unjudged) = (true, true);
+            }
         }
     }
 

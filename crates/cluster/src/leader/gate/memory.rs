@@ -75,10 +75,18 @@ impl Memory {
 
     /// Returns the verdict to give, which for a copy is the first one.
     pub fn turn_down(&mut self, attempt: u64, verdict: Verdict) -> Verdict {
+        self.verdict_of(attempt).unwrap_or_else(|| {
+            self.close(attempt);
+            self.unlogged_verdicts.push((attempt, verdict.clone()));
+            verdict
+        })
+    }
+
+    /// From now on no copy of the attempt passes.
+    pub fn close(&mut self, attempt: u64) {
         if !self.turned_down.insert(attempt) {
-            return self.verdict_of(attempt).unwrap_or(verdict);
+            return;
         }
-        self.unlogged_verdicts.push((attempt, verdict.clone()));
         if self.pages.back().is_none_or(|(_, attempts)| attempts.len() == PAGE_ATTEMPTS) {
             self.pages
                 .push_back((self.pages.back().map_or(0, |(number, _)| number + 1), Vec::new()));
@@ -90,7 +98,6 @@ impl Memory {
         let (number, attempts) = self.pages.back_mut().expect("there is a page with room");
         attempts.push(attempt);
         self.unlogged_pages.insert(*number);
-        verdict
     }
 
     /// The entries that record the attempts turned down since the last call.

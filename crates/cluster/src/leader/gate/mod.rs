@@ -11,6 +11,7 @@ mod blind;
 mod decide;
 mod dry_run;
 mod edit;
+mod explain;
 mod fence;
 mod line;
 mod memory;
@@ -28,6 +29,7 @@ use smallvec::SmallVec;
 use self::blind::Blind;
 use self::dry_run::DryRun;
 pub use self::edit::{EditId, EditOutcome};
+use self::explain::Explanation;
 use self::fence::Fence;
 use self::line::Line;
 use self::memory::Memory;
@@ -47,6 +49,14 @@ struct Candidate {
     attempt: u64,
     /// When a blind switch first kept it from passing.
     blinded_us: Option<u64>,
+    /// It is judged in full in the line, and not just screened for one unexpected finding.
+    is_thorough: bool,
+}
+
+impl Candidate {
+    fn new(step: Step, asker: Asker, attempt: u64) -> Self {
+        Self { step: Arc::new(step), asker, attempt, blinded_us: None, is_thorough: false }
+    }
 }
 
 /// Who is told what became of a step.
@@ -61,6 +71,7 @@ pub struct Gate {
     queue: Queue,
     line: Line,
     rounds: Rounds,
+    explanations: Vec<Explanation>,
     fence: Fence,
     /// Messages that came while the fence was up, and how many changes they have. Leaving them in
     /// the links' short queues would let only a few into each round.
@@ -81,6 +92,7 @@ impl Gate {
             queue: Queue::default(),
             line: Line::default(),
             rounds: Rounds::default(),
+            explanations: Vec::new(),
             fence: Fence::default(),
             deferred: VecDeque::new(),
             deferred_changes: 0,
@@ -151,7 +163,7 @@ impl Leader {
         } else if mode == GateMode::DryRun {
             self.start_dry_run(asker, step, atomic);
         } else {
-            self.enqueue(Candidate { step: Arc::new(step), asker, attempt, blinded_us: None });
+            self.enqueue(Candidate::new(step, asker, attempt));
         }
     }
 
@@ -159,9 +171,7 @@ impl Leader {
         let (step, asker) = (Step::from(change), Asker::Gateway(SmallVec::from_buf([tag])));
         match self.problem_with(&step) {
             Some(problem) => self.refuse_asker(asker, problem),
-            None => {
-                self.enqueue(Candidate { step: Arc::new(step), asker, attempt, blinded_us: None })
-            }
+            None => self.enqueue(Candidate::new(step, asker, attempt)),
         }
     }
 
@@ -178,6 +188,7 @@ impl Leader {
     pub(super) fn advance_gate(&mut self) {
         self.finish_rounds();
         self.decide();
+        self.finish_explanations();
         // A fence also falls when no candidate is left for the round that it went up for.
         for _ in 0..2 {
             self.take_deferred();

@@ -98,7 +98,10 @@ impl Leader {
         self.entangle_trial(candidates.iter_mut().map(|candidate| &mut candidate.step));
         self.gate.line.is_closed =
             candidates.iter().any(|it| self.must_settle(&it.step) || is_large(&it.step));
-        candidates.into_iter().for_each(|candidate| self.gate.line.push(candidate));
+        for mut candidate in candidates {
+            candidate.is_thorough |= self.gate.line.is_closed;
+            self.gate.line.push(candidate);
+        }
         true
     }
 
@@ -118,7 +121,8 @@ impl Leader {
         (rounds.started, rounds.started_us) = (number, self.now_us);
     }
 
-    fn uncommitted(&mut self) -> Vec<(Packed, Role)> {
+    /// The steps between the committed cut and the line.
+    pub(super) fn uncommitted(&mut self) -> Vec<(Packed, Role)> {
         let (committed, placed) = (self.committed(), &mut self.gate.rounds.placed);
         while placed.pop_front_if(|(position, _)| *position <= committed).is_some() {}
         let known = placed.back().map_or(committed, |&(position, _)| position);

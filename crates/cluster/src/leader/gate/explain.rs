@@ -1,0 +1,81 @@
+//! Works out the verdict of a candidate that is turned down, while the line moves on.
+//!
+//! One unexpected finding closes the gate. The verdict needs every kind too, and proving that a kind
+//! is absent can take a hundred times as long.
+
+use hopcheck_model::{Judgement, Position, Seq, Step, SwitchId, Verdict};
+
+use super::Candidate;
+use super::decide::Outcomes;
+use crate::leader::{Leader, QuestionId, Responses};
+use crate::message::{Packed, Question, Role, Trial};
+
+pub struct Explanation {
+    question: QuestionId,
+    committed: Position,
+    candidate: Candidate,
+    /// The cut that it would have followed.
+    position: Position,
+    seqs: Vec<Seq>,
+}
+
+impl Leader {
+    /// For one that would have come next.
+    pub(super) fn explain(&mut self, candidate: Candidate, packed: Packed) {
+        // No copy may pass meanwhile.
+        self.gate.memory.close(candidate.attempt);
+        let mut steps = self.uncommitted();
+        steps.push((packed, Role::Judged(0)));
+        let switches = (0..self.network.switch_slots() as u32).map(SwitchId);
+        self.gate.explanations.push(Explanation {
+            question: self.fleet.ask_urgently(Question::Try(Trial { steps, ..Trial::default() })),
+            committed: self.committed(),
+            candidate,
+            position: self.sequencer.position(),
+            seqs: switches.map(|switch| self.sequencer.placed_seq(switch)).collect(),
+        });
+    }
+
+    pub(super) fn finish_explanations(&mut self) {
+        let (mut again, mut answers) = (Vec::new(), Vec::new());
+        for explanation in std::mem::take(&mut self.gate.explanations) {
+            let Some(Responses { position, parts }) =
+                self.fleet.take_responses(explanation.question)
+            else {
+                self.gate.explanations.push(explanation);
+                continue;
+            };
+            let outcomes = Outcomes::join(parts).ok().filter(|_| position == explanation.committed);
+            let Explanation { candidate, position, seqs, .. } = explanation;
+            let Some(judgement) = outcomes.and_then(|mut it| it.judgements.remove(&0)) else {
+                // A failure has made the shards pass that cut.
+                again.push(Candidate { is_thorough: true, ..candidate });
+                continue;
+            };
+            let seq_of = |switch: SwitchId| seqs.get(switch.index()).copied().unwrap_or_default();
+            let verdict = self.unrecorded(&candidate.step, judgement, position, seq_of);
+            answers.push((
+                candidate.asker,
+                vec![self.gate.memory.turn_down(candidate.attempt, verdict)],
+            ));
+        }
+        self.gate.queue.put_back(again);
+        self.tell_turned_down(answers);
+    }
+
+    /// The verdict of a step that would have followed the cut at `position`.
+    pub(super) fn unrecorded(
+        &self,
+        step: &Step,
+        mut judgement: Judgement,
+        position: Position,
+        seq_of: impl Fn(SwitchId) -> Seq,
+    ) -> Verdict {
+        judgement.fill_seqs(|name| {
+            let Some(switch) = self.network.past_switch_id(name) else { return Seq(0) };
+            let own = step.changes.iter().rfind(|change| change.switch == switch);
+            own.map_or_else(|| seq_of(switch), |change| change.seq)
+        });
+        Verdict { recorded: Some(false), ..Verdict::of_step(position, judgement) }
+    }
+}
