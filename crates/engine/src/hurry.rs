@@ -63,13 +63,8 @@ impl Engine {
     /// Applies the step. Says what [`Engine::judge`] would, unless that needs the exact core or more
     /// than [`Settings::quick_visits`](crate::Settings::quick_visits).
     pub fn judge_if_quick(&mut self, step: &Step) -> Option<Judgement> {
-        self.if_quick(|engine| engine.judge(step))
-    }
-
-    /// The same, for any way of judging one step.
-    pub fn if_quick<T>(&mut self, judge: impl FnOnce(&mut Self) -> T) -> Option<T> {
         self.walker.sketcher.pace = Pace::Hurried { visits_left: self.plane.settings.quick_visits };
-        let judgement = judge(self);
+        let judgement = self.judge(step);
         let is_left = std::mem::take(&mut self.walker.sketcher.pace) == Pace::Left;
         self.walker.hits.left_step += u64::from(is_left);
         (!is_left).then_some(judgement)

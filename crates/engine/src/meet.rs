@@ -3,7 +3,6 @@
 
 use hopcheck_model::{Judgement, KeyRange, Match, Op, Scope, Step, SwitchId};
 
-use crate::hurry::Pace;
 use crate::judge::{Area, areas, changed_pairs, changed_switches, judge};
 use crate::sets::Set;
 use crate::store::{Plane, Side};
@@ -62,9 +61,7 @@ impl Engine {
             walker.seeks_one_alarm = is_modelled && !matches!(depth, Depth::Verdict);
             let judgement = judge(plane, walker, step);
             walker.seeks_one_alarm = false;
-            let matters = !switches.is_empty()
-                && (judgement.is_safe() || judgement.is_expected())
-                && walker.sketcher.pace != Pace::Left;
+            let matters = !switches.is_empty() && (judgement.is_safe() || judgement.is_expected());
             (judgement, matters.then(|| own.or_else(|| meet(plane, walker, switches))).flatten())
         })
     }

@@ -133,14 +133,12 @@ pub enum Question {
     Try(super::Trial),
     /// Gets [`Response::Audit`].
     AuditIntents,
-    /// For a replica whose partner has the same trial in full.
-    TryIfQuick(super::Trial),
 }
 
 impl Question {
     pub fn trial(&self) -> Option<&super::Trial> {
         match self {
-            Question::Try(trial) | Question::TryIfQuick(trial) => Some(trial),
+            Question::Try(trial) => Some(trial),
             _ => None,
         }
     }
@@ -162,6 +160,4 @@ pub enum Response {
     /// The text is for the user.
     Failed(String),
     Tried(super::Tried),
-    /// The trial isn't quick, so the partner's response is the one to wait for.
-    Left,
 }

@@ -137,8 +137,7 @@ impl Replica {
                 Response::Review(self.history.review(&mut self.engine, review))
             }
             Question::AuditIntents => Response::Audit(self.engine.audit_intents()),
-            Question::Try(trial) => self.ahead.run(&mut self.engine, trial, false),
-            Question::TryIfQuick(trial) => self.ahead.run(&mut self.engine, trial, true),
+            Question::Try(trial) => self.ahead.run(&mut self.engine, trial),
             Question::Audit => Response::Audit(self.engine.audit()),
         });
         self.drop_mirrors_of_trial();

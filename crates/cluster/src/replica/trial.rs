@@ -32,8 +32,7 @@ impl Ahead {
         self.keep(0, engine);
     }
 
-    /// In a hurry, it gives up at the first step that isn't quick.
-    pub fn run(&mut self, engine: &mut Engine, trial: &Trial, is_hurried: bool) -> Response {
+    pub fn run(&mut self, engine: &mut Engine, trial: &Trial) -> Response {
         let (mut tried, mut doubted) = (Tried::default(), trial.intruded.clone());
         // How many of the steps that are applied are known to be the trial's.
         let mut count = 0;
@@ -74,9 +73,7 @@ impl Ahead {
             let known = trial.reveals.get(&id).map_or(&[][..], Vec::as_slice);
             let is_blind = |switch: &SwitchId| known.binary_search(switch).is_err();
             let blind: Vec<_> = trial.blind.iter().copied().filter(is_blind).collect();
-            let judge = |engine: &mut Engine| engine.judge_and_meet(step, depth, &blind);
-            let judged = if is_hurried { engine.if_quick(judge) } else { Some(judge(engine)) };
-            let Some((judgement, met)) = judged else { return Response::Left };
+            let (judgement, met) = engine.judge_and_meet(step, depth, &blind);
             tried.blinded.extend(met.map(|switch| (id, switch)));
             if judgement != Judgement::default() {
                 tried.exceptions.push((id, judgement));

@@ -40,13 +40,7 @@ pub(crate) use upstream::Upstream;
 pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgement {
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();
     let search = Search::new(step, walker.seeks_one_alarm);
-    let mut judge = Judge {
-        plane,
-        walker,
-        search,
-        shown: None,
-        covered: HashMap::default(),
-    };
+    let mut judge = Judge { plane, walker, search, shown: None, covered: HashMap::default() };
     let mut areas = reach::own_areas(plane);
     if let Some(leaks) = plane
         .settings

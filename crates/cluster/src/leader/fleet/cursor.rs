@@ -69,8 +69,8 @@ impl Cursor {
     }
 
     pub fn note_asked(&mut self, question: &Question, now_us: u64) {
-        let is_quick = matches!(question, Question::TryIfQuick(_));
-        let work_us = if is_quick { JUDGE_US } else { QUESTION_US };
+        let steps = question.trial().map_or(0, |trial| trial.work());
+        let work_us = QUESTION_US + steps as u64 * JUDGE_US;
         self.push(None, Burden { work_us, ..Burden::default() }, now_us);
     }
 

@@ -8,17 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Name, Position};
 
-use smallvec::SmallVec;
-
 use super::Fleet;
 use super::shard::{Duty, Shard};
 use crate::ShardId;
 use crate::leader::LinkId;
 use crate::message::{Question, Response};
-
-/// A replica with less than this to do also judges what is quick of a short trial that isn't its own.
-const FREE_US: u64 = 2_000;
-const HEDGED_STEPS: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QuestionId(u64);
@@ -35,7 +29,7 @@ pub struct Responses {
 pub struct Questions {
     ids: u64,
     unasked: Vec<(QuestionId, Question)>,
-    /// These go to whichever replicas are free, and each shard's first response counts.
+    /// These go to whichever replica is free.
     urgent: BTreeSet<QuestionId>,
     /// By the id on the wire, which is new for each try.
     tries: BTreeMap<u64, Try>,
@@ -53,7 +47,7 @@ struct Part {
     shard: ShardId,
     verifier: Name,
     link: LinkId,
-    /// The shard's other replicas may leave the question to this one.
+    /// Others wait for it, so it goes to another replica as soon as this one falls silent.
     is_relied_on: bool,
     response: Option<Response>,
 }
@@ -61,15 +55,11 @@ struct Part {
 impl Questions {
     pub fn handle_response(&mut self, wire_id: u64, shard: ShardId, response: Option<Response>) {
         let Some(attempt) = self.tries.get_mut(&wire_id) else { return };
-        match response {
-            None => return self.restart(wire_id),
-            Some(Response::Left) => return,
-            Some(_) => {}
+        if response.is_none() {
+            return self.restart(wire_id);
         }
-        if let Some(first) = attempt.parts.iter().position(|part| part.shard == shard) {
-            attempt.parts[first].response = response;
-            let mut seen = false;
-            attempt.parts.retain(|part| part.shard != shard || !std::mem::replace(&mut seen, true));
+        if let Some(part) = attempt.parts.iter_mut().find(|part| part.shard == shard) {
+            part.response = response;
         }
         if attempt.parts.iter().all(|part| part.response.is_some()) {
             let Try { id, position, parts, .. } = self.tries.remove(&wire_id).expect("just seen");
@@ -111,8 +101,7 @@ impl Fleet {
         id
     }
 
-    /// For a short question that others wait for. It goes to the replica with least to do, and
-    /// any other that is free answers it too if that is quick.
+    /// For a short question that others wait for. It goes to the replica with least to do.
     pub fn ask_urgently(&mut self, question: Question) -> QuestionId {
         let id = self.ask(question);
         self.questions.urgent.insert(id);
@@ -151,7 +140,7 @@ impl Fleet {
             let (wire_id, mut parts) = (self.questions.ids, Vec::new());
             for &index in &serving {
                 if let Some(own) = question.within(self.shards[index].range) {
-                    self.put(index, wire_id, own, self.questions.urgent.contains(&id), &mut parts);
+                    parts.push(self.put(index, wire_id, own, self.questions.urgent.contains(&id)));
                 }
             }
             if parts.is_empty() {
@@ -163,40 +152,20 @@ impl Fleet {
     }
 
     /// Puts a question to the shard with this index.
-    fn put(
-        &mut self,
-        index: usize,
-        wire_id: u64,
-        question: Question,
-        is_urgent: bool,
-        parts: &mut Vec<Part>,
-    ) {
-        let (shard, now_us) = (&self.shards[index], self.now_us);
-        let respondents: SmallVec<[usize; 3]> = self.respondents(shard).collect();
-        let freest = shard.freest(wire_id, now_us, |cursor| cursor.is_well);
-        let thorough = freest.filter(|place| is_urgent && respondents.contains(place));
+    fn put(&mut self, index: usize, wire_id: u64, question: Question, is_urgent: bool) -> Part {
+        let shard = &self.shards[index];
+        let freest = shard.freest(wire_id, self.now_us, |cursor| cursor.is_well);
+        let freest = freest.filter(|&it| is_urgent && self.respondents(shard).any(|own| own == it));
+        let place = freest.or(self.respondents(shard).next()).expect("every shard has one");
         let shard = &mut self.shards[index];
-        for &place in respondents.iter().take(if is_urgent { usize::MAX } else { 1 }) {
-            let own = match &question {
-                _ if thorough.is_none_or(|thorough| thorough == place) => question.clone(),
-                Question::Try(trial)
-                    if trial.work() <= HEDGED_STEPS
-                        && shard.cursor_mut(place).debt_us(now_us) < FREE_US =>
-                {
-                    Question::TryIfQuick(trial.clone())
-                }
-                _ => continue,
-            };
-            let cursor = shard.cursor_mut(place);
-            cursor.questions.push_back((wire_id, self.marks.committed, own));
-            let link = cursor.link;
-            parts.push(Part {
-                shard: shard.id,
-                verifier: shard.replicas[place].verifier.clone(),
-                link,
-                is_relied_on: thorough == Some(place),
-                response: None,
-            });
+        let cursor = shard.cursor_mut(place);
+        cursor.questions.push_back((wire_id, self.marks.committed, question));
+        Part {
+            link: cursor.link,
+            shard: shard.id,
+            verifier: shard.replicas[place].verifier.clone(),
+            is_relied_on: freest.is_some(),
+            response: None,
         }
     }
 

@@ -12,7 +12,7 @@ use crate::message::Response;
 
 /// How long a candidate waits for a blind switch, and how often it is tried meanwhile.
 const BLIND_US: u64 = 1_000_000;
-const BLIND_RETRY_US: u64 = 50_000;
+const RETRY_US: u64 = 50_000;
 
 /// What all the shards made of a trial.
 #[derive(Default)]
@@ -55,6 +55,12 @@ impl Leader {
             let Entry { candidate, judgement, blind, .. } = &entry;
             let is_due = self.sequencer.can_place(&candidate.step.changes).is_ok();
             let is_copy = self.gate.memory.was_turned_down(candidate.attempt);
+            if is_due && self.is_being_explained(candidate.attempt) {
+                // It is a copy, and may pass only if the original isn't turned down.
+                self.gate.line.note_dropped(&entry);
+                self.gate.queue.rest(entry.candidate, self.now_us + RETRY_US);
+                continue;
+            }
             if is_due && passes(judgement) && blind.is_none() && !is_copy {
                 // Screening passes over what is expected.
                 let is_whole =
@@ -68,7 +74,7 @@ impl Leader {
                 false => again.push(entry.candidate),
             }
         }
-        if self.gate.line.has_dropped() {
+        if self.gate.line.has_dropped() || !again.is_empty() {
             again.extend(self.drop_followers());
         }
         self.gate.queue.put_back(again);
@@ -90,7 +96,8 @@ impl Leader {
         for entry in std::mem::take(&mut self.gate.line.entries) {
             let changes = &entry.candidate.step.changes;
             if self.sequencer.can_place_after(&assumed, changes).is_ok() {
-                assumed.extend(changes.iter().map(|change| (change.switch, change.seq)));
+                let counted_on = changes.iter().filter(|_| !entry.is_suspect);
+                assumed.extend(counted_on.map(|change| (change.switch, change.seq)));
                 self.gate.line.entries.push_back(entry);
             } else {
                 self.gate.line.note_dropped(&entry);
@@ -102,10 +109,10 @@ impl Leader {
 
     /// The answer for one that can't pass, unless it has to wait for a blind switch or for its verdict.
     fn keep_back(&mut self, entry: Entry, is_copy: bool) -> Option<(Asker, Vec<Verdict>)> {
-        let Entry { mut candidate, judgement, blind, packed, .. } = entry;
+        let Entry { mut candidate, judgement, blind, packed, is_suspect, .. } = entry;
         let (position, seq_of) = (self.sequencer.position(), |it| self.sequencer.placed_seq(it));
         let verdict = match blind {
-            _ if !passes(&judgement) && !candidate.is_thorough => {
+            _ if is_suspect => {
                 self.explain(candidate, packed);
                 return None;
             }
@@ -115,7 +122,7 @@ impl Leader {
             Some(switch) => {
                 let since_us = *candidate.blinded_us.get_or_insert(self.now_us);
                 if self.now_us < since_us + BLIND_US && !is_copy {
-                    self.gate.queue.rest(candidate, self.now_us + BLIND_RETRY_US);
+                    self.gate.queue.rest(candidate, self.now_us + RETRY_US);
                     return None;
                 }
                 let doubt = Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() };
@@ -158,6 +165,6 @@ impl Leader {
     }
 }
 
-fn passes(judgement: &Judgement) -> bool {
+pub fn passes(judgement: &Judgement) -> bool {
     judgement.is_safe() || judgement.is_expected()
 }

@@ -1,12 +1,12 @@
-//! Works out the verdict of a candidate that is turned down, while the line moves on.
+//! Works out the verdict of a suspect, while the line moves on.
 //!
-//! One unexpected finding closes the gate. The verdict needs every kind too, and proving that a kind
+//! One unexpected finding makes a suspect. The verdict needs every kind too, and proving that a kind
 //! is absent can take a hundred times as long.
 
 use hopcheck_model::{Judgement, Position, Seq, Step, SwitchId, Verdict};
 
 use super::Candidate;
-use super::decide::Outcomes;
+use super::decide::{Outcomes, passes};
 use crate::leader::{Leader, QuestionId, Responses};
 use crate::message::{Packed, Question, Role, Trial};
 
@@ -22,8 +22,6 @@ pub struct Explanation {
 impl Leader {
     /// For one that would have come next.
     pub(super) fn explain(&mut self, candidate: Candidate, packed: Packed) {
-        // No copy may pass meanwhile.
-        self.gate.memory.close(candidate.attempt);
         let mut steps = self.uncommitted();
         steps.push((packed, Role::Judged(0)));
         let switches = (0..self.network.switch_slots() as u32).map(SwitchId);
@@ -34,6 +32,10 @@ impl Leader {
             position: self.sequencer.position(),
             seqs: switches.map(|switch| self.sequencer.placed_seq(switch)).collect(),
         });
+    }
+
+    pub(super) fn is_being_explained(&self, attempt: u64) -> bool {
+        self.gate.explanations.iter().any(|it| it.candidate.attempt == attempt)
     }
 
     pub(super) fn finish_explanations(&mut self) {
@@ -47,8 +49,10 @@ impl Leader {
             };
             let outcomes = Outcomes::join(parts).ok().filter(|_| position == explanation.committed);
             let Explanation { candidate, position, seqs, .. } = explanation;
-            let Some(judgement) = outcomes.and_then(|mut it| it.judgements.remove(&0)) else {
-                // A failure has made the shards pass that cut.
+            let judgement = outcomes.and_then(|mut outcomes| outcomes.judgements.remove(&0));
+            let Some(judgement) = judgement.filter(|judgement| !passes(judgement)) else {
+                // It was screened on top of something that has dropped out since, or a failure has
+                // made the shards pass this cut.
                 again.push(Candidate { is_thorough: true, ..candidate });
                 continue;
             };

@@ -11,7 +11,7 @@ use hopcheck_model::{Footprint, Judgement, Seq, SwitchId};
 use smallvec::SmallVec;
 
 use super::Candidate;
-use super::decide::Outcomes;
+use super::decide::{Outcomes, passes};
 use super::touched::Touched;
 use crate::message::{Packed, Role};
 
@@ -29,6 +29,8 @@ pub struct Entry {
     /// Several rounds each speak for some of its headers. That can show only that it passes.
     is_patched: bool,
     is_unjudged: bool,
+    /// Its screening has found something. It keeps its place, but nothing is judged on top of it.
+    pub is_suspect: bool,
 }
 
 #[derive(Default)]
@@ -64,26 +66,36 @@ impl Line {
             awaited: SmallVec::new(),
             is_patched: false,
             is_unjudged: true,
+            is_suspect: false,
         });
+    }
+
+    pub fn counted_on(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| !entry.is_suspect)
     }
 
     /// Each switch's last `seq` in the line.
     pub fn seqs(&self) -> BTreeMap<SwitchId, Seq> {
-        let changes = self.entries.iter().flat_map(|entry| &entry.candidate.step.changes);
+        let changes = self.counted_on().flat_map(|entry| &entry.candidate.step.changes);
         changes.map(|change| (change.switch, change.seq)).collect()
     }
 
-    /// The first entry, if its judgement is that of the next position.
+    /// The first entry, if it is a suspect, or its judgement is that of the next position.
     pub fn pop_judged(&mut self) -> Option<Entry> {
         self.entries.pop_front_if(|first| {
-            !first.is_unjudged && first.awaited.is_empty() && !self.doubted.meets(&first.footprint)
+            first.is_suspect
+                || !first.is_unjudged
+                    && first.awaited.is_empty()
+                    && !self.doubted.meets(&first.footprint)
         })
     }
 
     /// Call this for each entry that is taken out and not placed.
     pub fn note_dropped(&mut self, entry: &Entry) {
-        self.doubted.add(&entry.footprint);
-        self.dropped.push((entry.id, entry.packed.clone()));
+        if !entry.is_suspect {
+            self.doubted.add(&entry.footprint);
+            self.dropped.push((entry.id, entry.packed.clone()));
+        }
     }
 
     pub fn has_dropped(&self) -> bool {
@@ -98,7 +110,7 @@ impl Line {
 
     /// Whether some entry waits for a round that hasn't been sent.
     pub fn needs_round(&self) -> bool {
-        self.entries.iter().any(|entry| entry.is_unjudged || self.doubted.meets(&entry.footprint))
+        self.counted_on().any(|entry| entry.is_unjudged || self.doubted.meets(&entry.footprint))
     }
 
     /// What each step is to do in a new round, in order. Nothing is doubted afterwards.
@@ -106,7 +118,7 @@ impl Line {
         let mut dropped = std::mem::take(&mut self.dropped);
         dropped.sort_unstable_by_key(|(id, _)| *id);
         let (mut dropped, mut cast) = (dropped.into_iter().peekable(), Vec::new());
-        for entry in &mut self.entries {
+        for entry in self.entries.iter_mut().filter(|entry| !entry.is_suspect) {
             while let Some((_, packed)) = dropped.next_if(|(id, _)| *id < entry.id) {
                 cast.push((packed, Role::Dropped));
             }
@@ -147,9 +159,11 @@ impl Line {
             entry.judgement = outcomes.judgements.remove(&entry.id).unwrap_or_default();
             entry.blind = outcomes.blinded.remove(&entry.id);
             entry.is_unjudged |= entry.is_patched && !entry.is_plainly_safe();
-            // An expected finding in another shard may outweigh a doubt.
-            if entry.judgement.doubt.is_some() && !entry.candidate.is_thorough {
-                (entry.candidate.is_thorough, entry.is_unjudged) = (true, true);
+            if !entry.candidate.is_thorough && !passes(&entry.judgement) {
+                entry.is_suspect = true;
+                entry.awaited.clear();
+                self.doubted.add(&entry.footprint);
+                self.dropped.push((entry.id, entry.packed.clone()));
             }
         }
     }

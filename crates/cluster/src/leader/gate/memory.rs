@@ -83,7 +83,7 @@ impl Memory {
     }
 
     /// From now on no copy of the attempt passes.
-    pub fn close(&mut self, attempt: u64) {
+    fn close(&mut self, attempt: u64) {
         if !self.turned_down.insert(attempt) {
             return;
         }

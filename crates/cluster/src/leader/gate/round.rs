@@ -13,7 +13,7 @@ const APART_US: u64 = 1_000;
 /// Small, so that a shard's replicas share a burst.
 const ROUND_STEPS: usize = 256;
 /// A candidate that drops out makes shards take back the rest of the line, and apply it again.
-const LINE_STEPS: usize = 1024;
+const LINE_STEPS: usize = 768;
 /// Past these, steps cost more to send along with each round than to wait for.
 const MOST_UNCOMMITTED: u64 = 4096;
 const LARGE_OPS: usize = 4096;
@@ -43,7 +43,7 @@ impl Leader {
             return;
         }
         let line = &self.gate.line;
-        if line.entries.iter().any(|entry| line.intruded.meets(&entry.footprint)) {
+        if line.counted_on().any(|entry| line.intruded.meets(&entry.footprint)) {
             self.gate.fence.note_conflict(self.now_us);
         }
         let mut is_needed = line.needs_round();
