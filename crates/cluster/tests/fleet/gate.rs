@@ -17,7 +17,7 @@ const CHANGES: usize = 150;
 
 #[test]
 fn every_gated_change_is_judged_on_the_cut_that_it_follows() {
-    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(40, |it| it.parse().unwrap());
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(64, |it| it.parse().unwrap());
     let (mut turned_down, mut expected) = (0, 0);
     for seed in 0..seeds {
         println!("seed {seed}");
