@@ -18,7 +18,7 @@ use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -37,6 +37,8 @@ pub struct Stage {
     is_over: Cell<bool>,
     /// For `after`: a change of each streaming switch that is sure to be sent.
     promised: RefCell<BTreeMap<String, u64>>,
+    /// Switches that are blind spots until their clients resync them.
+    clashed: RefCell<BTreeSet<String>>,
 }
 
 #[derive(Clone)]
@@ -85,6 +87,7 @@ impl Stage {
             notes: Notes { start: Instant::now(), record: Arc::default() },
             is_over: false.into(),
             promised: RefCell::default(),
+            clashed: RefCell::default(),
         })
     }
 

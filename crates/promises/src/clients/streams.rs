@@ -25,6 +25,7 @@ impl Actor<'_> {
                 let change = self.next_change(&mut authors);
                 self.send(&mut stream, change);
             }
+            self.mend_clashes(&mut stream, &mut authors);
             stream.until_unanswered(WINDOW).await?;
         }
         stream.close().await
@@ -50,6 +51,7 @@ impl Actor<'_> {
                 let which = self.rng.random_range(0..authors.len());
                 self.resync(&mut stream, &mut authors[which]).await;
             }
+            self.mend_clashes(&mut stream, &mut authors);
             stream.until_unanswered(WINDOW).await?;
         }
         stream.close().await
@@ -59,11 +61,19 @@ impl Actor<'_> {
     async fn resync(&mut self, stream: &mut Stream, (author, seq): &mut (Author, u64)) {
         self.send(stream, author.change(*seq + 2));
         self.rest(0..10).await;
-        let ops = [vec![json!({"op": "clear"})], author.switch.tables()].concat();
-        let name = author.switch.name();
-        self.send(stream, json!({"switch": name, "seq": *seq + 3, "resync": true, "ops": ops}));
+        self.send(stream, resync_of(author.switch, *seq + 3));
         self.send(stream, author.change(*seq + 1));
         *seq += 3;
+    }
+
+    /// Without this, the gate would be closed for good after the first repeat with other operations.
+    fn mend_clashes(&mut self, stream: &mut Stream, authors: &mut [(Author, u64)]) {
+        for (author, seq) in authors {
+            if self.stage.clashed.borrow_mut().remove(&author.switch.name()) {
+                *seq += 1;
+                self.send(stream, resync_of(author.switch, *seq));
+            }
+        }
     }
 
     /// Sends others' lines again: recorded ones, as they were or with other operations, and
@@ -97,6 +107,7 @@ impl Actor<'_> {
                 change.as_object_mut()?.remove("time_us");
                 if self.rng.random_ratio(1, 4) && change["switch"].as_str()?.starts_with("spine") {
                     change["ops"].as_array_mut()?.push(json!({"op": "delete_group", "id": "x"}));
+                    self.stage.clashed.borrow_mut().insert(change["switch"].as_str()?.into());
                 }
                 Some(change)
             }
@@ -123,4 +134,9 @@ impl Actor<'_> {
         promised.insert(author.switch.name(), *seq);
         change
     }
+}
+
+fn resync_of(switch: Switch, seq: u64) -> Value {
+    let ops = [vec![json!({"op": "clear"})], switch.tables()].concat();
+    json!({"switch": switch.name(), "seq": seq, "resync": true, "ops": ops})
 }

@@ -255,6 +255,12 @@ impl Leader {
         self.blind_switches().into_keys().map(spot).collect()
     }
 
+    /// A refused report takes somebody to mend it.
+    pub(super) fn may_clear_by_itself(&self, switch: SwitchId) -> bool {
+        !self.gate.blind.clashes.contains_key(&switch)
+            && self.open_gap(switch).is_none_or(|(_, cause)| cause == Cause::Held)
+    }
+
     pub(super) fn describe_blind(&self, switch: SwitchId) -> String {
         let (name, why) = (self.network.switch_name(switch), self.why_blind(switch));
         format!("the tables of {name} aren't known, since {why}")

@@ -10,9 +10,8 @@ use super::{Asker, Candidate};
 use crate::leader::Leader;
 use crate::message::Response;
 
-/// How long a candidate waits for a blind switch, and how often it is tried meanwhile.
+/// How long a candidate waits for a blind switch.
 const BLIND_US: u64 = 1_000_000;
-const RETRY_US: u64 = 50_000;
 
 /// What all the shards made of a trial.
 #[derive(Default)]
@@ -58,7 +57,7 @@ impl Leader {
             if is_due && self.is_being_explained(candidate.attempt) {
                 // It is a copy, and may pass only if the original isn't turned down.
                 self.gate.line.note_dropped(&entry);
-                self.gate.queue.rest(entry.candidate, self.now_us + RETRY_US);
+                self.gate.queue.rest(entry.candidate, None, self.now_us);
                 continue;
             }
             if is_due && passes(judgement) && blind.is_none() && !is_copy {
@@ -120,9 +119,9 @@ impl Leader {
                 self.unrecorded(&candidate.step, judgement, position, seq_of)
             }
             Some(switch) => {
-                let since_us = *candidate.blinded_us.get_or_insert(self.now_us);
-                if self.now_us < since_us + BLIND_US && !is_copy {
-                    self.gate.queue.rest(candidate, self.now_us + RETRY_US);
+                let until_us = *candidate.patient_until_us.get_or_insert(self.now_us + BLIND_US);
+                if self.now_us < until_us && self.may_clear_by_itself(switch) && !is_copy {
+                    self.gate.queue.rest(candidate, blind, self.now_us);
                     return None;
                 }
                 let doubt = Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() };

@@ -47,15 +47,15 @@ struct Candidate {
     step: Arc<Step>,
     asker: Asker,
     attempt: u64,
-    /// When a blind switch first kept it from passing.
-    blinded_us: Option<u64>,
+    /// Set when a blind switch first keeps it from passing.
+    patient_until_us: Option<u64>,
     /// It is judged in full in the line, and not just screened for one unexpected finding.
     is_thorough: bool,
 }
 
 impl Candidate {
     fn new(step: Step, asker: Asker, attempt: u64) -> Self {
-        Self { step: Arc::new(step), asker, attempt, blinded_us: None, is_thorough: false }
+        Self { step: Arc::new(step), asker, attempt, patient_until_us: None, is_thorough: false }
     }
 }
 

@@ -11,6 +11,7 @@ use crate::message::{Answer, Ticket};
 
 /// Held lines don't count toward a gateway's window, so the leader bounds them.
 const MOST_PARKED: usize = 200_000;
+const REST_US: u64 = 20_000;
 
 #[derive(Default)]
 pub struct Queue {
@@ -19,8 +20,8 @@ pub struct Queue {
     /// By the switch, and then the `seq`, of the change that they wait for.
     parked: BTreeMap<SwitchId, BTreeMap<Seq, Vec<Candidate>>>,
     parked_count: usize,
-    /// Those that a blind switch kept back, each with when to try it again.
-    resting: VecDeque<(u64, Candidate)>,
+    /// Each with when to look at it again, and the blind switch that kept it back, if one did.
+    resting: VecDeque<(u64, Option<SwitchId>, Candidate)>,
 }
 
 impl Queue {
@@ -37,8 +38,8 @@ impl Queue {
         candidates.into_iter().rev().for_each(|candidate| self.ready.push_front(candidate));
     }
 
-    pub fn rest(&mut self, candidate: Candidate, until_us: u64) {
-        self.resting.push_back((until_us, candidate));
+    pub fn rest(&mut self, candidate: Candidate, blind: Option<SwitchId>, now_us: u64) {
+        self.resting.push_back((now_us + REST_US, blind, candidate));
     }
 
     pub fn withdraw(&mut self, is_withdrawn: impl Fn(&Tag) -> bool) {
@@ -54,12 +55,7 @@ impl Queue {
 
     /// Readies those whose wait may be over. A switch's whole line is looked at again, since the
     /// first of it may take the others along into one round.
-    pub fn wake(&mut self, now_us: u64, placed: impl Fn(SwitchId) -> Seq) {
-        while let Some((_, candidate)) =
-            self.resting.pop_front_if(|(until_us, _)| *until_us <= now_us)
-        {
-            self.ready.push_back(candidate);
-        }
+    fn unpark(&mut self, placed: impl Fn(SwitchId) -> Seq) {
         let is_over = |switch: &SwitchId, by_seq: &mut BTreeMap<Seq, _>| {
             by_seq.first_key_value().is_some_and(|(seq, _)| *seq <= placed(*switch))
         };
@@ -86,9 +82,27 @@ impl Leader {
         }
     }
 
+    /// Readies those whose wait may be over. One isn't judged again while its blind switch stays so.
+    pub(super) fn wake_queue(&mut self) {
+        let (now_us, mut blind) = (self.now_us, None);
+        while let Some((_, switch, candidate)) =
+            self.gate.queue.resting.pop_front_if(|it| it.0 <= now_us)
+        {
+            let blind = blind.get_or_insert_with(|| self.blind_switches());
+            if switch.is_some_and(|it| blind.contains_key(&it))
+                && candidate.patient_until_us > Some(now_us)
+            {
+                self.gate.queue.rest(candidate, switch, now_us);
+            } else {
+                self.gate.queue.ready.push_back(candidate);
+            }
+        }
+        self.gate.queue.unpark(|switch| self.sequencer.placed_seq(switch));
+    }
+
     /// The link's gated changes that wait for another change.
     pub(in crate::leader) fn held_at_gate(&mut self, link: LinkId) -> Vec<Ticket> {
-        self.gate.queue.wake(self.now_us, |switch| self.sequencer.placed_seq(switch));
+        self.wake_queue();
         let parked = self.gate.queue.parked.values().flat_map(BTreeMap::values).flatten();
         parked.flat_map(tags).filter(|tag| tag.link == link).map(|tag| tag.ticket).collect()
     }

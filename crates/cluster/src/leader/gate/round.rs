@@ -85,7 +85,7 @@ impl Leader {
         if !(line.entries.is_empty() || is_open && is_due && room >= ROUND_STEPS / 4) {
             return false;
         }
-        self.gate.queue.wake(self.now_us, |switch| self.sequencer.placed_seq(switch));
+        self.wake_queue();
         if self.gate.queue.is_empty() {
             return false;
         }
