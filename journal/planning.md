@@ -10,12 +10,29 @@ What makes larger sets tractable is that findings are per header. Changes with d
 verdicts, so they are planned apart and their rounds are laid side by side. The minimum over the whole is then the largest
 of the parts' minima, however many parts there are.
 
-A large part is packed greedily. To join a round, a change needs every subset of the members that overlap it tried, so at
-most 8 changes for one destination share a round. That is poor for the same prefix on thousands of switches: 6,000
-changes take 750 rounds at least. The way out, worked out but not built, is an envelope: give each changed switch the union
-of its old and new ports, and if everything from those switches is still delivered, every mixture is. It needs the
-engine to answer "is all of this delivered?", and a separate argument for `agree` and `spread` intents, which aren't
-monotone.
+A large part is packed greedily. To join a round by trial, a change needs every subset of the members that overlap it tried, so
+at most 8 changes for one destination share a round, and one prefix on 6,000 switches would take 750 rounds.
+
+## The envelope
+
+The first idea was to give each changed switch the union of its old and new ports, and ask whether everything is still delivered.
+That fails on any real network, where lists deny some packets and a few faults stand. What works is equality, not
+health: if each change alone leaves its switch's ends as they were, and no changed switch is on a cycle of the union, then by
+induction every mixture has the same ends. A new prefix isn't like that, since its switches go from losing to delivering. But
+when it is their turn nothing leads to them yet, so each can affect only its own entries. `engine/src/together.rs` has both arguments.
+
+Where the union has a cycle, the changes whose new next hops are all lower in the old graph stay, and the rest wait a round.
+
+The test draws changes for the comparison's random networks, and has the from-scratch checker walk each round in random orders.
+It found two holes that the argument had hidden, and 20,000 seeds pass since:
+
+- Seed 295. The engine calls a change idle when it only moves the losses of a header that nobody delivers. Another change in the round
+  began to deliver it, and the moved loss became a new black hole.
+- Seed 4232. A switch without U-turns looks its routes up at each door, so it has several changed vertices, and I had followed one.
+
+Filters, intents and rewrites still go by subsets. So does a default route on a large network, since the union is built class by class.
+
+## Smaller things
 
 A wrong guess: the first test expected a new prefix to need three rounds, from its rack outward. The planner found two,
 and was right. Transit switches are no entries, so a spine may point at a rack that has no route yet, as long as nothing
