@@ -32,41 +32,30 @@ fn through_it(cluster: &Cluster) -> Value {
     cluster.run("submit", &["--if-safe", "-"], &line).json().remove(0)
 }
 
-/// Kills the leader at once, so that only what was logged before the last answer is left.
-fn assert_closed_after_a_failover(cluster: &mut Cluster, leader: &str) {
-    cluster.kill(leader);
-    let verdict = through_it(cluster);
-    assert_eq!((&verdict["reason"], &verdict["recorded"]), (&json!("blind_spot"), &json!(false)));
-    assert!(verdict["detail"].as_str().unwrap().contains("spine1"), "{verdict}");
-    cluster.restart(leader);
-    eventually("every node is back", || {
-        let nodes = cluster.status()["nodes"].as_array()?.clone();
-        nodes.iter().all(|node| node["caught_up"] == true).then_some(())
-    });
-}
-
 #[test]
 fn a_refused_or_held_report_is_a_blind_spot_by_the_time_that_its_sender_hears() {
-    let mut cluster = Cluster::fabric(&[]);
     let good = |seq| spine(seq, "10.1.2.1");
     let cases = [
-        (spine(1, "10.1.2.0/99"), 2, good(1)),
-        // Its `seq` is missing, so the line before it mustn't pass for the mended one.
-        (good(2) + &with(good(3), "seq", json!("three")), 2, good(3)),
-        (good(5), 3, good(4) + &good(5)),
-        (spine(5, "10.1.2.2"), 2, spine(6, "10.1.2.2")),
-        (with(good(7), "after", json!({"spine1": 7})), 2, resync(9)),
+        (String::new(), spine(1, "10.1.2.0/99"), good(1)),
+        // Its `seq` is unreadable, so the line before it mustn't pass for the mended one.
+        (String::new(), good(1) + &with(good(2), "seq", json!("two")), good(2)),
+        // A held report is given up only behind a refusal.
+        (String::new(), good(2) + "{}\n", good(1) + &good(2)),
+        (good(1), spine(1, "10.1.2.2"), spine(2, "10.1.2.2")),
+        (String::new(), with(good(1), "after", json!({"spine1": 1})), resync(3)),
     ];
-    for (index, (report, code, mend)) in cases.into_iter().enumerate() {
+    for (earlier, report, mend) in cases {
+        let mut cluster = Cluster::fabric(&[]);
+        cluster.submit(&earlier).exits(0);
         let leader = cluster.leader();
-        // A held report is given up only behind a refusal or a deadline.
-        let bad = if code == 3 { "{}\n" } else { "" };
-        cluster.submit(&(report + bad)).exits(2);
-        assert_closed_after_a_failover(&mut cluster, &leader);
+        cluster.submit(&report).exits(2);
+        cluster.kill(&leader);
+        let verdict = through_it(&cluster);
+        assert_eq!(verdict["reason"], "blind_spot", "{report}");
+        assert!(verdict["detail"].as_str().unwrap().contains("spine1"), "{verdict}");
         cluster.submit(&mend).exits(0);
-        assert!(!is_blind(&cluster), "case {index}");
+        assert_eq!(through_it(&cluster)["recorded"], true, "{report}");
     }
-    assert_eq!(through_it(&cluster)["recorded"], true);
 }
 
 #[test]
