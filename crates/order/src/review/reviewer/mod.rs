@@ -1,0 +1,258 @@
+//! Decides what to ask the shards about the past, and what to tell `watch` of their replies.
+
+mod notices;
+mod passes;
+
+use std::collections::VecDeque;
+
+use hopcheck_model::{Footprint, Judgement, Network, Notice, Outcome, Position, Seq, Step};
+
+use self::passes::Pass;
+use super::cases::{Cases, Draft};
+use super::timeline::Timeline;
+use super::weighing::Weighing;
+use super::{Found, Memory, Recall, Review, Task};
+use crate::{Sequencer, Settings, Stamp};
+
+const REMEMBER_EVERY_US: u64 = 500_000;
+/// The past is kept this much longer than the rewind window, by when a silent switch is no source.
+const MARGIN_US: u64 = 1_000_000;
+const TICK_US: u64 = 1000;
+
+/// What the leader is to do. It puts those that go in the log there in this order.
+#[derive(Debug)]
+pub enum Action {
+    /// Have each shard that `footprint` touches answer, and pass all their replies to
+    /// [`Reviewer::handle_reply`]. A weighing is brief and holds up a verdict. The other tasks may
+    /// be long, and one replica can hide them from the other's clients.
+    Ask { id: u64, review: Review, footprint: Footprint },
+    /// The final judgement of a step, to be logged before it is answered. Its hops lack their `seq`.
+    Rule { position: Position, judgement: Judgement },
+    /// To be logged after the step at its position.
+    Publish(Notice),
+    /// To be logged for the next leader.
+    Remember(Memory),
+}
+
+/// See the module's description. Tell it of every step as it is placed.
+#[derive(Debug)]
+pub struct Reviewer {
+    settings: Settings,
+    timeline: Timeline,
+    /// False until the steps of earlier leaders are in `timeline` and `cases`.
+    recalled: bool,
+    cases: Cases,
+    weighing: Weighing,
+    pass: Option<Pass>,
+    /// The last step that the last rewind knew of, and the latest time that any was about.
+    reviewed: (Position, u64),
+    /// The cut for the next audit, and the steady time by which to ask even if it isn't settled.
+    audit_cut: Option<(Position, u64, u64)>,
+    drafts: VecDeque<Draft>,
+    actions: VecDeque<Action>,
+    questions: u64,
+    crowded: u64,
+    /// On the steady clock, when each may next be done.
+    next_rewind_us: u64,
+    next_audit_us: u64,
+    next_notice_us: u64,
+    next_memory_us: u64,
+    memory: Memory,
+    sources_generation: u64,
+    /// The floor in the memory before this one, which is surely in the log.
+    history_floor: Option<Position>,
+}
+
+impl Reviewer {
+    /// Starts at the cut `seqs`. If the last leader's `memory` has a floor, the steps from there on
+    /// must be given to [`Reviewer::handle_recall`]. Only rewinds wait for that.
+    pub fn new(settings: Settings, seqs: Vec<Seq>, memory: Memory) -> Self {
+        Self {
+            settings,
+            timeline: Timeline::new(seqs),
+            recalled: memory.floor.is_none(),
+            cases: Cases::default(),
+            weighing: Weighing::default(),
+            pass: None,
+            reviewed: (Position(0), 0),
+            audit_cut: None,
+            drafts: VecDeque::new(),
+            actions: VecDeque::new(),
+            questions: 0,
+            crowded: 0,
+            next_rewind_us: 0,
+            next_audit_us: 0,
+            next_notice_us: 0,
+            next_memory_us: 0,
+            history_floor: memory.floor,
+            memory,
+            sources_generation: 0,
+        }
+    }
+
+    pub fn handle_recall(&mut self, recall: Recall) {
+        self.timeline.prepend(recall.timeline);
+        self.cases.absorb(recall.cases);
+        self.reviewed = recall.reviewed;
+        self.recalled = true;
+    }
+
+    pub fn handle_step(&mut self, position: Position, step: &Step, stamp: Option<Stamp>) {
+        self.timeline.push(position, step, stamp);
+        if let Some(stamp) = stamp {
+            self.cases.handle_step(
+                position,
+                step.changes.first().map(|change| change.switch),
+                stamp,
+            );
+        }
+    }
+
+    /// Whether a stamped step's judgement has to be weighed before it is final.
+    pub fn must_weigh(judgement: &Judgement) -> bool {
+        judgement.outcome() == Outcome::Unsafe
+    }
+
+    /// Takes the shards' joined judgement of such a step. An [`Action::Rule`] follows.
+    pub fn handle_judgement<T>(
+        &mut self,
+        position: Position,
+        step: &Step,
+        stamp: Stamp,
+        judgement: Judgement,
+        sequencer: &Sequencer<T>,
+    ) {
+        self.weighing.insert(position, step, stamp, judgement, self.deadline_us(sequencer));
+    }
+
+    pub fn handle_reply(&mut self, id: u64, replies: impl IntoIterator<Item = Found>) {
+        let mut found = Found::merge(replies);
+        if let Some(rulings) = self.weighing.rule(id, &mut found) {
+            for (stamp, Found { position, judgement, .. }) in rulings {
+                self.cases.handle_verdict(position, stamp, &judgement);
+                self.actions.push_back(Action::Rule { position, judgement });
+            }
+        } else if let Some(pass) = self.pass.as_mut().filter(|pass| pass.id == id) {
+            pass.reply = Some(found);
+        }
+    }
+
+    /// The next thing to do. Poll the sequencer until `None` first. Every step up to `judged` is
+    /// final or has been given to [`Reviewer::handle_judgement`].
+    pub fn poll<T>(
+        &mut self,
+        sequencer: &Sequencer<T>,
+        network: &Network,
+        judged: Position,
+    ) -> Option<Action> {
+        if self.actions.is_empty() && !self.is_idle(sequencer) {
+            self.ask_to_weigh(sequencer, network);
+            if self.recalled {
+                // A step's verdict must be known before anything more is said about it.
+                let unruled =
+                    self.weighing.first().map_or(judged.next(), |first| first.min(judged.next()));
+                self.finish_pass(sequencer, unruled);
+                self.begin_pass(sequencer);
+                self.publish(sequencer, network);
+                self.remember(sequencer, unruled);
+            }
+        }
+        self.actions.pop_front()
+    }
+
+    /// When to poll again, if that is sooner than the sequencer asks for.
+    pub fn next_wake_us(&self, now_us: u64) -> Option<u64> {
+        (self.weighing.is_waiting() || !self.drafts.is_empty()).then_some(now_us + TICK_US)
+    }
+
+    /// The first step that shards must be able to take back. A new replica starts before it.
+    pub fn history_floor(&self) -> Option<Position> {
+        self.history_floor
+    }
+
+    /// How many late reports, and how many suspected steps, have yet to be settled.
+    pub fn backlog(&self) -> (usize, usize) {
+        let in_pass = match self.pass.as_ref().map(|pass| &pass.review.task) {
+            Some(Task::Rewind { late: steps, .. } | Task::Audit { touched: steps, .. }) => {
+                steps.len()
+            }
+            _ => 0,
+        };
+        (
+            self.cases.late.len() + self.cases.unchecked.len() + in_pass,
+            self.cases.suspicions.len() + self.drafts.len(),
+        )
+    }
+
+    /// How often, under this leader, a step had too many close ones to try it in every order.
+    pub fn crowded(&self) -> u64 {
+        self.crowded
+    }
+
+    fn is_idle<T>(&self, sequencer: &Sequencer<T>) -> bool {
+        !sequencer.is_stamping() && self.memory.floor.is_none() && self.weighing.first().is_none()
+    }
+
+    fn deadline_us<T>(&self, sequencer: &Sequencer<T>) -> u64 {
+        sequencer.steady_us() + self.settings.patience_us() + self.settings.near_us()
+    }
+
+    /// `latest_us` is the latest time in question.
+    fn review<T>(&self, sequencer: &Sequencer<T>, task: Task, latest_us: u64) -> Review {
+        let (near_us, blur_us) = (self.settings.near_us(), self.settings.max_wait_us);
+        let unsure = sequencer.unsure(latest_us + near_us).collect();
+        Review { through: sequencer.position(), unsure, near_us, blur_us, told: Vec::new(), task }
+    }
+
+    fn ask(&mut self, review: Review, footprint: Footprint) -> u64 {
+        self.questions += 1;
+        self.actions.push_back(Action::Ask { id: self.questions, review, footprint });
+        self.questions
+    }
+
+    fn ask_to_weigh<T>(&mut self, sequencer: &Sequencer<T>, network: &Network) {
+        if let Some(batch) =
+            self.weighing.take_ready(self.questions + 1, sequencer, &self.settings, network)
+        {
+            self.ask(
+                self.review(sequencer, Task::Weigh(batch.steps), batch.latest_us),
+                batch.footprint,
+            );
+        }
+    }
+
+    fn remember<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
+        let has_news = self.sources_generation != sequencer.sources_generation()
+            || self.memory.floor.is_none();
+        if !has_news && sequencer.steady_us() < self.next_memory_us {
+            return;
+        }
+        self.sources_generation = sequencer.sources_generation();
+        self.next_memory_us = sequencer.steady_us() + REMEMBER_EVERY_US;
+        let drafts =
+            self.drafts.iter().map(|draft| (draft.origin.min(draft.position), draft.cut.1.0));
+        let needs =
+            self.cases.needs().chain(drafts).chain(self.pass.as_ref().map(|pass| pass.needs));
+        let (resume_from, earliest_us) =
+            needs.fold((unruled, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
+        let window_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
+        let Settings { max_wait_us, .. } = self.settings;
+        let look_back_us = self.settings.look_ahead_us() + self.settings.near_us() + max_wait_us;
+        self.timeline.trim(earliest_us.min(window_us).saturating_sub(look_back_us), resume_from);
+        let floor =
+            self.timeline.first_position().unwrap_or(sequencer.position().next()).min(resume_from);
+        self.cases.reported = self.cases.reported.split_off(&floor);
+        let is_over =
+            !sequencer.is_stamping() && self.backlog() == (0, 0) && self.weighing.first().is_none();
+        let memory = Memory {
+            sources: sequencer.sources(),
+            floor: (!is_over).then_some(floor),
+            resume_from,
+        };
+        self.history_floor = self.memory.floor.or(memory.floor).filter(|_| !is_over);
+        if memory != self.memory {
+            self.memory = memory.clone();
+            self.actions.push_back(Action::Remember(memory));
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Starts rewinds and audits, one at a time, and drafts notices from what they find.
+
+use std::collections::BTreeSet;
+
+use hopcheck_model::{Footprint, Position, SwitchId};
+
+use super::{MARGIN_US, Reviewer};
+use crate::review::cases::{Content, Draft, Suspicion};
+use crate::review::{Found, Review, Task};
+use crate::{Sequencer, Settings, Stamp};
+
+/// Rewinds start no more often than this, so that each serves many late reports.
+const REWIND_EVERY_US: u64 = 200_000;
+/// Audits get one part in this many of the time.
+const AUDIT_SHARE: u64 = 20;
+
+/// A rewind or an audit. There is one at a time.
+#[derive(Debug)]
+pub(super) struct Pass {
+    pub id: u64,
+    pub review: Review,
+    /// The first position and the earliest time that it is about.
+    pub needs: (Position, u64),
+    began_us: u64,
+    pub reply: Option<Vec<Found>>,
+}
+
+impl Reviewer {
+    pub(super) fn begin_pass<T>(&mut self, sequencer: &Sequencer<T>) {
+        let began_us = sequencer.steady_us();
+        if self.pass.is_some() || began_us < self.next_rewind_us {
+            return;
+        }
+        let plan = self.plan_audit(sequencer).or_else(|| self.plan_rewind(sequencer));
+        self.next_rewind_us =
+            began_us + if plan.is_some() { REWIND_EVERY_US } else { REWIND_EVERY_US / 10 };
+        if let Some((task, needs, latest_us)) = plan {
+            let mut review = self.review(sequencer, task, latest_us);
+            let since_us = needs.1.saturating_sub(review.look_ahead_us());
+            review.told = self.cases.told_since(self.timeline.first_at(since_us));
+            let id = self.ask(review.clone(), Footprint::Everything);
+            self.pass = Some(Pass { id, review, needs, began_us, reply: None });
+        }
+    }
+
+    /// The task, what it needs, and the latest time in question.
+    fn plan_rewind<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
+        let (near_us, ahead_us) = (self.settings.near_us(), self.settings.look_ahead_us());
+        // Sources that have all gone quiet never settle a time. They are then stale for it.
+        let overdue_us =
+            sequencer.now_us().saturating_sub(2 * self.settings.patience_us() + ahead_us);
+        let is_past =
+            |time_us: u64| sequencer.is_settled(time_us + ahead_us) || time_us < overdue_us;
+        self.cases.note_stragglers(self.reviewed.0, self.reviewed.1 + ahead_us);
+        let late: Vec<_> =
+            self.cases.late.extract_if(.., |_, stamp| is_past(stamp.as_of_us())).collect();
+        let mut spans: Vec<_> = late
+            .iter()
+            .map(|&(position, stamp)| (position, stamp.at_us, stamp.as_of_us()))
+            .collect();
+        let mut again = Vec::new();
+        for (&position, suspicion) in &mut self.cases.suspicions {
+            let at_us = suspicion.at_us;
+            let is_known = |&switch: &SwitchId| {
+                sequencer.known_until_us(switch).is_none_or(|known| known >= at_us + 2 * near_us)
+            };
+            let has_news = suspicion.awaited.is_empty() || suspicion.awaited.iter().any(is_known);
+            if is_past(at_us) && (has_news || has_expired(&self.settings, at_us, sequencer)) {
+                suspicion.awaited.clear();
+                again.push(position);
+                spans.push((suspicion.origin, at_us, at_us));
+            }
+        }
+        let mut fresh = Position(0)..Position(0);
+        // A time that the leader had wrong may never come.
+        let is_due = |at_us| is_past(at_us) || at_us > sequencer.now_us() + self.settings.rewind_us;
+        while let Some((position, stamp)) = self.cases.fresh.pop_front_if(|it| is_due(it.1.at_us)) {
+            fresh = if fresh.is_empty() { position } else { fresh.start }..position.next();
+            spans.push((position, stamp.at_us, stamp.at_us));
+        }
+        let (first, earliest_us, latest_us) =
+            spans.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.min(b.1), a.2.max(b.2)))?;
+        self.reviewed =
+            (sequencer.position(), self.reviewed.1.max(latest_us).min(sequencer.now_us()));
+        let late = late.into_iter().map(|(position, _)| position).collect();
+        Some((Task::Rewind { late, again, fresh }, (first, earliest_us), latest_us + near_us))
+    }
+
+    fn plan_audit<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
+        let (near_us, rewind_us) = (self.settings.near_us(), self.settings.rewind_us);
+        // Until its switch has caught up, a stale switch would bear on whatever the audit found.
+        let is_due = |&(switch, stamp): &(SwitchId, Stamp)| {
+            sequencer.stale().all(|(stale, _)| stale != switch)
+                || stamp.as_of_us() + rewind_us < sequencer.now_us()
+        };
+        let Some((at, as_of_us, deadline_us)) = self.audit_cut else {
+            let mut ends = self
+                .cases
+                .unchecked
+                .values()
+                .take(1)
+                .chain(self.cases.unchecked.values().next_back());
+            if sequencer.steady_us() >= self.next_audit_us && ends.any(is_due) {
+                self.audit_cut = Some((
+                    sequencer.position(),
+                    self.timeline.frontier_us(),
+                    self.deadline_us(sequencer),
+                ));
+            }
+            return None;
+        };
+        if !sequencer.is_settled(as_of_us + near_us) && sequencer.steady_us() < deadline_us {
+            return None;
+        }
+        self.audit_cut = None;
+        let stale: BTreeSet<_> = sequencer.stale().map(|(switch, _)| switch).collect();
+        let is_due = |_: &Position, &mut (switch, stamp): &mut (SwitchId, Stamp)| {
+            !stale.contains(&switch) || stamp.as_of_us() + rewind_us < sequencer.now_us()
+        };
+        let touched: Vec<_> =
+            self.cases.unchecked.extract_if(..=at, is_due).map(|(position, _)| position).collect();
+        let first = *touched.first()?;
+        Some((Task::Audit { touched, at, as_of_us }, (first, as_of_us), as_of_us))
+    }
+
+    pub(super) fn finish_pass<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
+        let Some(Pass { review, needs: (origin, _), began_us, reply: Some(found), .. }) =
+            self.pass.take_if(|pass| pass.reply.is_some() && pass.review.through < unruled)
+        else {
+            return;
+        };
+        let Review { through, unsure, task, .. } = review;
+        match task {
+            Task::Rewind { again, .. } => {
+                for found in &found {
+                    self.crowded += u64::from(found.is_crowded);
+                    let Some(step) = self.timeline.get(found.position) else { continue };
+                    let last = found.swap.as_ref().map_or(found.position, |swap| swap.last);
+                    let Some(last) = self.timeline.get(last) else { continue };
+                    let cut = (through, (last.at_us, last.position));
+                    let without = found.swap.iter().flat_map(|swap| swap.without.clone()).collect();
+                    let late = self.cases.handle_found(found, || {
+                        let until_us = step.at_us + 2 * self.settings.near_us();
+                        let awaited =
+                            unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect();
+                        Suspicion { at_us: step.at_us, awaited, shown: BTreeSet::new(), origin }
+                    });
+                    self.drafts.extend(late.map(|content| Draft {
+                        position: step.position,
+                        cut,
+                        without,
+                        origin,
+                        content,
+                    }));
+                }
+                for position in again {
+                    let suspicion = &self.cases.suspicions[&position];
+                    let is_open = !suspicion.awaited.is_empty();
+                    if !is_open || has_expired(&self.settings, suspicion.at_us, sequencer) {
+                        let (cut, withdrawal) =
+                            ((through, (u64::MAX, position)), self.cases.close(position, is_open));
+                        self.drafts.extend(withdrawal.map(|content| Draft {
+                            position,
+                            cut,
+                            without: Vec::new(),
+                            origin,
+                            content,
+                        }));
+                    }
+                }
+            }
+            Task::Audit { at, .. } => {
+                self.next_audit_us = began_us + (sequencer.steady_us() - began_us) * AUDIT_SHARE;
+                for Found { position, judgement, .. } in found {
+                    let violations = self.cases.report(position, &judgement.violations);
+                    if !violations.is_empty() {
+                        let content = Content::Late { violations, expected: false, audit: true };
+                        self.drafts.push_back(Draft {
+                            position,
+                            cut: (at, (u64::MAX, at)),
+                            without: Vec::new(),
+                            origin,
+                            content,
+                        });
+                    }
+                }
+            }
+            Task::Weigh(_) => unreachable!("a weighing is no pass"),
+        }
+    }
+}
+
+/// Whether the reports that could still change what happened at this time would come too late.
+fn has_expired<T>(settings: &Settings, at_us: u64, sequencer: &Sequencer<T>) -> bool {
+    at_us + settings.rewind_us + MARGIN_US < sequencer.now_us()
+}

@@ -1,0 +1,140 @@
+//! What the sequencer can tell of held changes, of its sources, and of the time.
+
+use hopcheck_model::{Change, Network, Seq, SwitchId};
+
+use super::Sequencer;
+use crate::{HeldChange, StaleSwitch, Status, Wait, WrongClock};
+
+/// How many of one switch's held changes `status` lists, and how many in all.
+const LISTED_PER_SWITCH: usize = 100;
+const LISTED: usize = 10_000;
+
+impl<T> Sequencer<T> {
+    /// What a change waits for, if `seq` or `after` holds it back. Waiting for the time of a change
+    /// to come doesn't count, since that ends by itself.
+    pub fn waits_for(&self, switch: SwitchId, seq: Seq) -> Option<Wait> {
+        let waiting = self.holds.get(switch, seq)?;
+        let first = self.holds.queue(switch).next()?;
+        if first.released && seq <= self.holds.received(switch) && waiting.change.after.is_empty() {
+            return None;
+        }
+        self.holds
+            .wait(&waiting.change)
+            .filter(|wait| self.holds.get(wait.switch, wait.seq).is_none_or(|it| !it.released))
+    }
+
+    /// The held changes with their tags, by switch and `seq`. A copy is listed like the original.
+    pub fn held(&self) -> impl Iterator<Item = (&Change, &T, Wait)> {
+        let all = self.holds.switches().flat_map(|switch| self.holds.queue(switch));
+        all.filter_map(|waiting| {
+            Some((waiting, self.waits_for(waiting.change.switch, waiting.change.seq)?))
+        })
+        .flat_map(|(waiting, wait)| {
+            [&waiting.tag]
+                .into_iter()
+                .chain(&waiting.twins)
+                .map(move |tag| (&waiting.change, tag, wait))
+        })
+    }
+
+    /// The switches that report their progress, for the next leader's [`Sequencer::resume`].
+    pub fn sources(&self) -> Vec<SwitchId> {
+        self.sources.iter().map(|(switch, _)| switch).collect()
+    }
+
+    /// Rises whenever [`Sequencer::sources`] changes.
+    pub fn sources_generation(&self) -> u64 {
+        self.sources.generation()
+    }
+
+    /// The time up to which all of a source's changes have positions. `None` for other switches,
+    /// whose tables are taken to be as reported.
+    pub fn known_until_us(&self, switch: SwitchId) -> Option<u64> {
+        let first_us = self
+            .holds
+            .queue(switch)
+            .next()
+            .and_then(|first| first.moment)
+            .map(|it| it.time_us.saturating_sub(1));
+        let reported_us = self.sources.sure_until_us(switch)?;
+        Some(first_us.map_or(reported_us, |first_us| first_us.min(reported_us)))
+    }
+
+    /// The sources that are too far behind to be waited for, each with its `known_until_us`.
+    pub fn stale(&self) -> impl Iterator<Item = (SwitchId, u64)> {
+        let due_us =
+            self.sources.now_us().saturating_sub(self.settings.unwrap_or_default().patience_us());
+        self.sources.iter().filter_map(move |(switch, reported_us)| {
+            let known_us = if self.holds.next_awaits_its_time(switch) {
+                reported_us
+            } else {
+                self.known_until_us(switch)?
+            };
+            (known_us < due_us).then_some((switch, known_us))
+        })
+    }
+
+    /// The sources whose `known_until_us` is before this time, each with it.
+    pub fn unsure(&self, time_us: u64) -> impl Iterator<Item = (SwitchId, u64)> {
+        let known = self
+            .sources
+            .iter()
+            .filter_map(|(switch, _)| Some((switch, self.known_until_us(switch)?)));
+        known.filter(move |&(_, known_us)| known_us < time_us)
+    }
+
+    /// Whether all that is going to be placed in time order up to this time has been, as of the last poll.
+    pub fn is_settled(&self, time_us: u64) -> bool {
+        self.sources.is_due(time_us)
+    }
+
+    /// Whether steps get a stamp.
+    pub fn is_stamping(&self) -> bool {
+        self.sources.is_active()
+    }
+
+    /// The time by the switches' clocks, as of the last call that was told the time.
+    pub fn now_us(&self) -> u64 {
+        self.sources.now_us()
+    }
+
+    /// Likewise, on a clock that never steps back.
+    pub(crate) fn steady_us(&self) -> u64 {
+        self.sources.steady_us()
+    }
+
+    pub fn status(&self, network: &Network) -> Status {
+        let name = |switch| network.switch_name(switch).clone();
+        let now_us = self.sources.now_us();
+        let mut stale: Vec<_> = self.stale().collect();
+        stale.sort_by_key(|&(switch, known_us)| (known_us, switch));
+        let mut status = Status { sources: self.sources.count(), ..Status::default() };
+        for (switch, known_us) in stale {
+            status.stale.push(StaleSwitch {
+                switch: name(switch),
+                behind_us: (known_us > 0).then(|| now_us - known_us),
+            });
+        }
+        for (switch, fault) in self.sources.wrong_clocks() {
+            status.wrong_clocks.push(WrongClock { switch: name(switch), fault });
+        }
+        for switch in self.holds.switches() {
+            let seqs = self.holds.queue(switch).map(|waiting| waiting.change.seq);
+            for (index, (seq, wait)) in
+                seqs.filter_map(|seq| Some((seq, self.waits_for(switch, seq)?))).enumerate()
+            {
+                status.held_count += 1;
+                if index < LISTED_PER_SWITCH && status.held.len() < LISTED {
+                    let (waits_for_switch, waits_for_seq) = (name(wait.switch), wait.seq);
+                    status.held.push(HeldChange {
+                        switch: name(switch),
+                        seq,
+                        waits_for_switch,
+                        waits_for_seq,
+                    });
+                }
+            }
+        }
+        status
+    }
+}
