@@ -1,5 +1,6 @@
 //! A shard's stamped steps, each with the step that takes it back.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -9,6 +10,7 @@ use hopcheck_order::Stamp;
 use hopcheck_order::review::Review;
 
 use crate::gather::Ties;
+use crate::inert::Stirred;
 use crate::reach::{self, Reach};
 
 /// Few steps are ever looked at again, so they are kept encoded, behind what a search needs.
@@ -59,6 +61,8 @@ pub struct History {
     records: VecDeque<Record>,
     /// The judgements that weren't safe, so that weighing one needn't work it out again.
     pub(crate) alarms: BTreeMap<Position, Judgement>,
+    /// What earlier rewinds here have found. Without it a later one only judges more.
+    pub(crate) stirred: RefCell<Stirred>,
     scratch: Vec<u8>,
 }
 
@@ -113,9 +117,8 @@ impl History {
     /// Forgets the steps before `floor`.
     pub fn trim(&mut self, floor: Position) {
         self.records.drain(..self.records.partition_point(|record| record.position < floor));
-        while let Some(first) = self.alarms.first_entry().filter(|first| *first.key() < floor) {
-            first.remove();
-        }
+        self.alarms.extract_if(..floor, |_, _| true).for_each(drop);
+        self.stirred.get_mut().extract_if(..floor, |_, _| true).for_each(drop);
     }
 
     pub(crate) fn get(&self, position: Position) -> Option<&Record> {
@@ -156,7 +159,7 @@ impl History {
 
     fn record(&mut self, engine: &Engine, position: Position, step: &Step, stamp: Option<Stamp>) {
         let Some(stamp) = stamp else {
-            (self.records, self.alarms) = Default::default();
+            (self.records, self.alarms, self.stirred) = Default::default();
             return;
         };
         let undo = engine.inverse(step);

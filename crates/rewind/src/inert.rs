@@ -13,12 +13,21 @@
 //! An idle step may move the losses of a header that no rule delivers. So no step is inert if one
 //! that isn't idle may make it wanted, wherever that one is.
 
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
 use foldhash::HashMap;
 use hopcheck_engine::{Engine, Flow};
-use hopcheck_model::{KeyRange, Match, Network, Op, Port, SwitchId};
+use hopcheck_model::{KeyRange, Match, Network, Op, Port, Position, SwitchId};
 
 use crate::history::Past;
 use crate::reach::{self, Part};
+
+/// Past this many steps at switches that lie on cycles, they aren't compared in pairs.
+const MOST_ON_CYCLES: usize = 128;
+
+/// For late steps, the prefixes outside which they are inert from their time to their position.
+pub(crate) type Stirred = BTreeMap<Position, Vec<Part>>;
 
 /// Some steps in time order, and where packets can go whichever of them are applied.
 pub(crate) struct Mix<'a> {
@@ -28,6 +37,7 @@ pub(crate) struct Mix<'a> {
     network: &'a Network,
     /// `None` if a step may alter the paths of headers that its rules don't match.
     flow: Option<Flow<'a>>,
+    pub stirred: Stirred,
     /// How many steps have been looked at so far.
     pub looks: usize,
 }
@@ -49,6 +59,7 @@ impl<'a> Mix<'a> {
             late: (0..steps.len()).filter(|&index| steps[index].stamp.is_late()).collect(),
             network: engine.network(),
             flow: is_local.then(|| engine.flow(versions)),
+            stirred: Stirred::new(),
             looks: 0,
         }
     }
@@ -90,40 +101,95 @@ impl<'a> Mix<'a> {
 
     /// Whether one of the stretch's steps is inert in it, for the headers that it is about.
     pub fn is_inert(&mut self, own: &Past, stretch: &Stretch) -> bool {
-        let Some(flow) = self.flow.as_mut() else { return false };
-        let region = flow.region(stretch.part.0, stretch.part.1);
+        self.spoilers(own, stretch, &mut |_| ControlFlow::Break(())).is_continue()
+    }
+
+    /// False if `own` is idle with `other` whenever it is without, for these headers.
+    pub fn may_rest_on(&mut self, own: &Past, other: &Past, (vrf, prefix): Part) -> bool {
+        let (Some(flow), network) = (self.flow.as_mut(), self.network) else { return true };
+        let region = flow.region(vrf, prefix);
+        sites(other, network).any(|(site, _)| {
+            flow.may_deliver(region, site)
+                || sites(own, network).any(|(own, _)| own == site || flow.leads(region, own, site))
+        })
+    }
+
+    /// Disjoint prefixes outside which the step is inert.
+    pub fn stirred_parts(&mut self, own: &Past, stretch: &Stretch) -> Vec<Part> {
+        let mut parts = Vec::new();
+        let _ = self.spoilers(own, stretch, &mut |part| {
+            parts.push(part);
+            if part == stretch.part { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        reach::outermost(parts)
+    }
+
+    /// Visits the prefixes in which something keeps the step from being inert.
+    fn spoilers(
+        &mut self,
+        own: &Past,
+        stretch: &Stretch,
+        visit: &mut dyn FnMut(Part) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        let (part, network) = (stretch.part, self.network);
+        let Some(flow) = self.flow.as_mut() else { return visit(part) };
+        let region = flow.region(part.0, part.1);
+        let overlaps = |it: &Part| it.0 == part.0 && it.1.overlaps(part.1);
         let stirs = |flow: &Flow, past: &Past| {
-            (!past.was_idle || past.stamp.as_of_us() > stretch.to_us)
-                && (flow.may_act(region, &past.step) || flow.may_act(region, &past.undo))
+            let is_idle = match past.stamp.as_of_us() <= stretch.to_us {
+                true => past.was_idle,
+                false => {
+                    self.stirred.get(&past.position).is_some_and(|it| !it.iter().any(overlaps))
+                }
+            };
+            !is_idle && (flow.may_act(region, &past.step) || flow.may_act(region, &past.undo))
         };
         if stirs(flow, own) {
-            return false;
+            return visit(part);
         }
         self.looks += stretch.steps.len();
-        let starts: Vec<SwitchId> = sites(own, self.network).map(|(site, _)| site).collect();
+        let starts: Vec<SwitchId> = sites(own, network).map(|(site, _)| site).collect();
         let is_below = |flow: &mut Flow, site| {
             starts.iter().any(|&start| start == site || flow.leads(region, start, site))
         };
-        let mut writers: HashMap<SwitchId, SwitchId> = HashMap::default();
+        // Ports come first, so that a conflict is laid to the step with the fewer headers.
+        let ports = stretch.steps.iter().flat_map(|past| sites(past, network));
+        let mut writers: HashMap<SwitchId, SwitchId> = ports.filter(|it| it.0 != it.1).collect();
         for past in &stretch.steps {
             let stirs = stirs(flow, past);
-            for (site, writer) in sites(past, self.network) {
+            for (site, writer) in sites(past, network) {
                 // Two switches' steps on one's states give it versions that were never judged.
                 let is_shared = *writers.entry(site).or_insert(writer) != writer;
                 if (stirs || is_shared) && (flow.may_deliver(region, site) || is_below(flow, site))
                 {
-                    return false;
+                    reach::parts_within(&past.reach, part).try_for_each(&mut *visit)?;
                 }
             }
         }
         let several = writers.len() > 1;
-        let cyclic: Vec<SwitchId> =
-            writers.into_keys().filter(|&site| several && flow.leads(region, site, site)).collect();
-        cyclic.iter().enumerate().all(|(index, &site)| {
-            let is_mutual =
-                |&it: &SwitchId| flow.leads(region, it, site) && flow.leads(region, site, it);
-            !(cyclic[..index].iter().any(is_mutual) && is_below(flow, site))
-        })
+        writers.retain(|&site, _| several && flow.leads(region, site, site));
+        let mut cyclic: Vec<(SwitchId, &Past)> = Vec::new();
+        for &past in stretch.steps.iter().filter(|_| writers.len() > 1) {
+            let own = sites(past, network).filter(|it| writers.contains_key(&it.0));
+            cyclic.extend(own.map(|(site, _)| (site, past)));
+        }
+        if cyclic.len() > MOST_ON_CYCLES {
+            return visit(part);
+        }
+        for (index, &(site, past)) in cyclic.iter().enumerate() {
+            for &(other, earlier) in cyclic[..index].iter().filter(|it| it.0 != site) {
+                let shared = reach::parts_within(&past.reach, part);
+                for shared in shared.flat_map(|it| reach::parts_within(&earlier.reach, it)) {
+                    if flow.leads(region, site, other)
+                        && flow.leads(region, other, site)
+                        && is_below(flow, site)
+                    {
+                        visit(shared)?;
+                    }
+                }
+            }
+        }
+        ControlFlow::Continue(())
     }
 }
 

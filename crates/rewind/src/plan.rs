@@ -19,19 +19,23 @@ use crate::reach::{self, Part};
 /// With up to this many close steps that matter to the same headers, every choice of them is tried.
 /// With more, each is tried alone.
 const MOST_RIVALS: usize = 8;
-/// A review tries at most this many other cuts, and [`CUTS_PER_STEP`] more for each step in question.
+/// A review tries at most this many other cuts, and one more for every few steps in question. Any
+/// more, and in a crowd each review would take longer than the last.
 const MOST_CUTS: usize = 4096;
-const CUTS_PER_STEP: usize = 2;
-/// And it looks at this many steps for each of those cuts.
-const LOOKS_PER_CUT: usize = 1000;
+const STEPS_PER_CUT: usize = 4;
+/// A cut counts this many times if a step that it moves touches a prefix this short.
+const BROAD_WEIGHT: usize = 8;
+const BROAD_LENGTH: u8 = 8;
+/// For each of those cuts, planning looks at this many steps.
+const LOOKS_PER_CUT: usize = 2000;
 
 /// What is to be done for one step.
 #[derive(Default)]
 pub(crate) struct Job {
     /// Where to judge it in the clocks' order.
     pub by_clocks: Scope,
-    pub doubts: Vec<Rivalry>,
-    /// It has more close steps than are tried.
+    pub rivalries: Vec<Rivalry>,
+    /// Some of its close steps were left out altogether.
     pub is_crowded: bool,
 }
 
@@ -39,8 +43,12 @@ pub(crate) struct Job {
 pub(crate) struct Rivalry {
     pub scope: Scope,
     pub rivals: Vec<Position>,
+    /// Whether the step's packets may come to any of them. If not, it is idle with all or with none.
+    pub is_below: bool,
     /// Whether to try every choice, or only one rival at a time on its other side.
     pub is_thorough: bool,
+    /// What each of its cuts counts for.
+    weight: usize,
 }
 
 impl Rivalry {
@@ -69,50 +77,53 @@ pub(crate) enum Ground {
     Suspected,
 }
 
-pub(crate) struct Planner<'a> {
+pub(crate) struct Planner<'a, 'm> {
     engine: &'a Engine,
     review: &'a Review,
-    mix: Mix<'a>,
+    mix: &'m mut Mix<'a>,
     asked: BTreeMap<Position, (&'a Past, Ground, Vec<Part>)>,
 }
 
-impl<'a> Planner<'a> {
-    /// `steps` are in time order. They are all that touch the headers in question, from
+impl<'a, 'm> Planner<'a, 'm> {
+    /// The mix has all the steps that touch the headers in question, from
     /// [`Review::look_back_us`] before the earliest step in question.
-    pub fn new(engine: &'a Engine, steps: &'a [Past], review: &'a Review) -> Self {
-        Self { engine, review, mix: Mix::new(engine, steps), asked: BTreeMap::new() }
+    pub fn new(engine: &'a Engine, mix: &'m mut Mix<'a>, review: &'a Review) -> Self {
+        Self { engine, review, mix, asked: BTreeMap::new() }
     }
 
     pub fn ask(&mut self, own: &'a Past, ground: Ground) {
-        for part in reach::parts(&own.reach, self.engine) {
-            if ground == Ground::Late {
-                self.ask_late(own, part);
-            } else {
-                self.add(own, ground, part);
-            }
+        let parts = reach::parts(&own.reach, self.engine).into_iter();
+        if ground == Ground::Late {
+            let stirred = parts.flat_map(|part| self.ask_late(own, part)).collect();
+            self.mix.stirred.insert(own.position, stirred);
+        } else {
+            parts.for_each(|part| self.add(own, ground, part));
         }
     }
 
-    fn ask_late(&mut self, own: &'a Past, part: Part) {
+    /// Returns the prefixes in which the step isn't inert.
+    fn ask_late(&mut self, own: &'a Past, part: Part) -> Vec<Part> {
         let at_us = own.stamp.at_us;
         let from_us = at_us.saturating_sub(self.review.look_back_us());
         let to_us = own.stamp.as_of_us() + self.review.look_ahead_us();
         let stretch = self.mix.whole_stretch(own, part, from_us, to_us);
-        if stretch.steps.len() == 1 || self.mix.is_inert(own, &stretch) {
-            return;
-        }
-        self.add(own, Ground::Late, part);
+        let stirred = self.mix.stirred_parts(own, &stretch);
         // It may also decide how long the findings of a step just before it stood.
+        let ahead_us = self.review.look_ahead_us();
         let is_unaware = |past: &&Past| {
             past.position < own.position
-                && past.stamp.at_us + self.review.look_ahead_us() >= at_us
+                && past.stamp.at_us + ahead_us >= at_us
                 && !past.stamp.unchecked
         };
-        for past in stretch.steps.into_iter().filter(is_unaware) {
-            for shared in reach::parts_within(&past.reach, part) {
-                self.add(past, Ground::Overtaker, shared);
+        for &part in stirred.iter().filter(|_| stretch.steps.len() > 1) {
+            self.add(own, Ground::Late, part);
+            for past in self.mix.narrowed(&stretch, part).steps.into_iter().filter(is_unaware) {
+                for shared in reach::parts_within(&past.reach, part) {
+                    self.add(past, Ground::Overtaker, shared);
+                }
             }
         }
+        stirred
     }
 
     fn add(&mut self, past: &'a Past, ground: Ground, part: Part) {
@@ -125,12 +136,12 @@ impl<'a> Planner<'a> {
     }
 
     pub fn jobs(mut self) -> BTreeMap<Position, Job> {
-        let mut cuts_left = MOST_CUTS + CUTS_PER_STEP * self.asked.len();
+        let mut cuts_left = MOST_CUTS + self.asked.len() / STEPS_PER_CUT;
         let most_looks = self.mix.looks + cuts_left * LOOKS_PER_CUT;
         let mut jobs = BTreeMap::new();
         for (position, (own, ground, parts)) in std::mem::take(&mut self.asked) {
             let job = self.job(own, ground, reach::outermost(parts), most_looks);
-            if !job.by_clocks.ranges().is_empty() || !job.doubts.is_empty() || job.is_crowded {
+            if !job.by_clocks.ranges().is_empty() || !job.rivalries.is_empty() || job.is_crowded {
                 jobs.insert(position, job);
             }
         }
@@ -138,22 +149,24 @@ impl<'a> Planner<'a> {
         let mut sizes: Vec<_> = jobs
             .iter()
             .flat_map(|(&at, job)| {
-                job.doubts.iter().enumerate().map(move |(n, it)| (it.rivals.len(), at, n))
+                job.rivalries
+                    .iter()
+                    .enumerate()
+                    .map(move |(n, it)| (it.rivals.len(), it.weight, at, n))
             })
             .collect();
         sizes.sort_unstable();
-        for (rivals, position, place) in sizes {
+        for (rivals, weight, position, place) in sizes {
             let job = jobs.get_mut(&position).expect("it was just listed");
-            let rivalry = &mut job.doubts[place];
-            rivalry.is_thorough = rivals <= MOST_RIVALS && 1 << rivals <= cuts_left;
-            job.is_crowded |= !rivalry.is_thorough;
+            let rivalry = &mut job.rivalries[place];
+            rivalry.is_thorough = rivals <= MOST_RIVALS && weight << rivals <= cuts_left;
             let cuts = if rivalry.is_thorough { (1 << rivals) - 1 } else { rivals };
-            match cuts_left.checked_sub(cuts) {
+            match cuts_left.checked_sub(weight * cuts) {
                 Some(left) => cuts_left = left,
-                None => rivalry.rivals.clear(),
+                None => (rivalry.rivals, job.is_crowded) = (Vec::new(), true),
             }
         }
-        jobs.values_mut().for_each(|job| job.doubts.retain(|it| !it.rivals.is_empty()));
+        jobs.values_mut().for_each(|job| job.rivalries.retain(|it| !it.rivals.is_empty()));
         jobs
     }
 
@@ -191,10 +204,27 @@ impl<'a> Planner<'a> {
                     reach::parts_within(&it.reach, cell).any(|it| it == cell)
                         && !self.mix.is_inert(it, &longer)
                 };
-                let rivals: Vec<_> = rivals.iter().filter(matters).map(|it| it.position).collect();
+                let rivals: Vec<_> = rivals.iter().filter(matters).collect();
+                let is_below = rivals.iter().any(|it| self.mix.may_rest_on(own, it, cell));
+                if ground == Ground::Fresh && own.was_idle && !is_below {
+                    continue;
+                }
+                let weight = match is_broad(own) || rivals.iter().any(|it| is_broad(it)) {
+                    // It will most likely prove idle, and then none of these cuts is tried.
+                    _ if own.was_idle && !is_below => 0,
+                    true => BROAD_WEIGHT,
+                    false => 1,
+                };
+                let rivals: Vec<_> = rivals.iter().map(|it| it.position).collect();
                 let scope = reach::scope_of_parts([cell], self.engine);
                 if !rivals.is_empty() && !scope.ranges().is_empty() {
-                    job.doubts.push(Rivalry { scope, rivals, is_thorough: false });
+                    job.rivalries.push(Rivalry {
+                        scope,
+                        rivals,
+                        is_below,
+                        is_thorough: false,
+                        weight,
+                    });
                 }
             }
         }
@@ -203,6 +233,10 @@ impl<'a> Planner<'a> {
         }
         job
     }
+}
+
+fn is_broad(past: &Past) -> bool {
+    past.reach.iter().any(|it| it.dst.is_none_or(|dst| dst.enclosing().length() <= BROAD_LENGTH))
 }
 
 /// Those of the steps that may have come on either side of `own`.

@@ -9,6 +9,7 @@ use hopcheck_order::review::{Found, Review};
 
 use crate::gather::gather;
 use crate::history::{History, Record};
+use crate::inert::Mix;
 use crate::plan::{Ground, Job, Planner};
 use crate::replay::{Order, Replay, keep_switch_order};
 use crate::window::Window;
@@ -62,13 +63,8 @@ impl History {
         scope: &Scope,
     ) -> Vec<Found> {
         let jobs = self.plan(engine, review, named, scope);
-        let crowded = jobs.iter().filter(|(_, job)| job.is_crowded);
-        let mut found: Vec<Found> = crowded
-            .map(|(&position, _)| Found {
-                is_crowded: true,
-                ..Found::new(position, Judgement::default())
-            })
-            .collect();
+        let left_out = jobs.iter().filter(|(_, job)| job.is_crowded);
+        let mut found: Vec<Found> = left_out.map(|(&position, _)| crowded(position)).collect();
         // Many recent steps and a few old ones mustn't take each other's headers far back.
         let at_us = |position| self.get(position).map_or(0, |record| record.at_us);
         let latest_us = jobs.keys().map(|&position| at_us(position)).max().unwrap_or(0);
@@ -85,7 +81,7 @@ impl History {
     ) -> Vec<Found> {
         let mut found = Vec::new();
         let scopes = |job: &Job| {
-            let all = job.doubts.iter().map(|it| &it.scope).chain([&job.by_clocks]);
+            let all = job.rivalries.iter().map(|it| &it.scope).chain([&job.by_clocks]);
             all.flat_map(|scope| scope.ranges().iter().copied()).collect::<Vec<_>>()
         };
         let scope: Scope = jobs.values().flat_map(scopes).collect();
@@ -98,17 +94,24 @@ impl History {
                 replay.pass();
                 continue;
             };
-            let mut known = Vec::new();
+            let (mut known, mut is_idle) = (Vec::new(), false);
             if job.by_clocks.ranges().is_empty() {
                 replay.pass();
-            } else if let Some(own) = verdict::judge(&mut replay, &job.by_clocks, None) {
-                known.clone_from(&own.judgement.violations);
-                found.push(own);
+            } else {
+                let stirs = replay.engine().0.stirs();
+                let own = verdict::judge(&mut replay, &job.by_clocks, None);
+                is_idle = stirs.is_some() && stirs == replay.engine().0.stirs();
+                known.extend(own.iter().flat_map(|it| &it.judgement.violations).cloned());
+                found.extend(own);
             }
-            if !job.doubts.is_empty() {
+            let mut rivalries =
+                job.rivalries.iter().filter(|it| it.is_below || !is_idle).peekable();
+            if rivalries.peek().is_some() {
                 let (engine, steps) = replay.engine();
+                let is_crowded = rivalries.clone().any(|it| !it.is_thorough);
+                found.extend(is_crowded.then(|| crowded(steps[index].position)));
                 let mut window = Window::new(engine, steps, index, review);
-                found.extend(job.doubts.iter().flat_map(|it| window.try_rivalry(it, &mut known)));
+                found.extend(rivalries.flat_map(|it| window.try_rivalry(it, &mut known)));
             }
         }
         found
@@ -129,10 +132,18 @@ impl History {
         keep_switch_order(&mut steps);
         steps.sort_by_key(|past| past.stamp.at_us);
         let places: BTreeMap<_, _> = steps.iter().map(|past| (past.position, past)).collect();
-        let mut planner = Planner::new(engine, &steps, review);
+        let mut mix = Mix::new(engine, &steps);
+        mix.stirred = self.stirred.take();
+        let mut planner = Planner::new(engine, &mut mix, review);
         for (record, ground) in named {
             places.get(&record.position).into_iter().for_each(|past| planner.ask(past, *ground));
         }
-        planner.jobs()
+        let jobs = planner.jobs();
+        self.stirred.replace(mix.stirred);
+        jobs
     }
+}
+
+fn crowded(position: Position) -> Found {
+    Found { is_crowded: true, ..Found::new(position, Judgement::default()) }
 }

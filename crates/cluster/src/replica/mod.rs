@@ -169,7 +169,10 @@ impl Replica {
         }
         self.ahead.take_back(&mut self.engine);
         let judgement = if position <= self.stored {
-            self.history.apply(&mut self.engine, position, step, stamp);
+            match stamp {
+                Some(_) => _ = self.history.judge_if_quick(&mut self.engine, position, step, stamp),
+                None => self.history.apply(&mut self.engine, position, step, stamp),
+            }
             None
         } else if share == Share::All && self.backlog.is_empty() {
             Some(self.history.judge(&mut self.engine, position, step, stamp))

@@ -1,18 +1,18 @@
 //! Where packets may go in any mix of some steps, each of them applied or not.
 //!
 //! It looks at switches, not states, and joins all the headers of a prefix and all the versions of
-//! each rule. Denies and ports that are down count for nothing. So it may find a way that no packet
+//! each rule. Denies count for nothing, nor does a step that takes a port down. So it may find a way that no packet
 //! has, and never misses one. No rule may rewrite.
 
 use std::rc::Rc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Action, Match, Name, Op, Port, PortSet, Prefix, Step, SwitchId, VrfId};
 use smallvec::SmallVec;
 
 use crate::Engine;
 use crate::store::{ActionId, ClassId, Dest, Plane, Side};
-use crate::walk::Class;
+use crate::walk::{Class, FanId, Fans, Target};
 
 /// A prefix with more routes inside it than this is taken to lead from any switch to any other.
 const MOST_ROUTES_INSIDE: usize = 60_000;
@@ -34,9 +34,12 @@ pub struct Region(Option<usize>);
 /// The tables, with every version of what the steps write.
 struct Rules<'a> {
     plane: &'a Plane,
+    fans: &'a Fans,
     routes: HashMap<SwitchId, Vec<(Dest, Option<&'a Action>)>>,
     steering: HashMap<SwitchId, Vec<(&'a Match, &'a Action)>>,
     groups: HashMap<(SwitchId, &'a Name), Vec<&'a PortSet>>,
+    /// The switches at either end of a link that the steps take up or down.
+    replugged: HashSet<SwitchId>,
     hops_by_action: HashMap<ActionId, Rc<Hop>>,
 }
 
@@ -61,8 +64,9 @@ struct Hop {
 impl Engine {
     /// `steps` are the steps with their inverses. The tables may be at any mix of them.
     pub fn flow<'a>(&'a self, steps: impl Iterator<Item = &'a Step>) -> Flow<'a> {
-        let (routes, steering, groups, hops_by_action) = Default::default();
-        let mut rules = Rules { plane: &self.plane, routes, steering, groups, hops_by_action };
+        let (routes, steering, groups, replugged, hops_by_action) = Default::default();
+        let (plane, fans) = (&self.plane, &self.walker.fans);
+        let mut rules = Rules { plane, fans, routes, steering, groups, replugged, hops_by_action };
         for (switch, op) in steps.flat_map(Step::ops) {
             match op {
                 Op::SetRoute { vrf, dst, action } => {
@@ -77,6 +81,14 @@ impl Engine {
                 }
                 Op::SetGroup { id, ports } => {
                     rules.groups.entry((switch, id)).or_default().push(ports)
+                }
+                Op::SetPort { port, .. } => {
+                    rules.replugged.insert(switch);
+                    if let Some(Port::Link { peer, .. }) =
+                        plane.network().switch(switch).ports.get(port)
+                    {
+                        rules.replugged.insert(*peer);
+                    }
                 }
                 _ => {}
             }
@@ -244,9 +256,23 @@ impl<'a> Ways<'a> {
 impl Rules<'_> {
     fn hop_of_route(&mut self, switch: SwitchId, id: ActionId, action: &Action) -> Rc<Hop> {
         self.hops_by_action.get(&id).cloned().unwrap_or_else(|| {
-            let hop = Rc::new(self.hop(switch, action));
+            let is_steady = !self.replugged.contains(&switch)
+                && !matches!(action, Action::Group(id) if self.groups.contains_key(&(switch, id)));
+            let hop =
+                Rc::new(match self.fans.known(id).filter(|it| is_steady && it.end().is_none()) {
+                    Some(fan) => self.hop_of_fan(fan),
+                    None => self.hop(switch, action),
+                });
             self.hops_by_action.entry(id).or_insert(hop).clone()
         })
+    }
+
+    fn hop_of_fan(&self, fan: FanId) -> Hop {
+        let peers = self.fans.spokes(fan).filter_map(|spoke| match spoke.to {
+            Target::Door(door) => Some(door.switch),
+            Target::Edge(_) | Target::Unlinked(_) => None,
+        });
+        Hop { peers: peers.collect(), delivers: self.fans.delivers(fan) }
     }
 
     fn hop(&self, switch: SwitchId, action: &Action) -> Hop {

@@ -214,6 +214,11 @@ impl Fans {
         }
     }
 
+    /// A route's fan between steps, if it has been worked out.
+    pub fn known(&self, action: ActionId) -> Option<FanId> {
+        self.of_route.get(action.index()).copied().filter(|&known| known != FanId::UNKNOWN)
+    }
+
     /// The route's fan, if it is known to be short.
     #[inline(always)]
     pub fn short(&self, view: View, switch: SwitchId, action: Option<ActionId>) -> Option<Short> {
