@@ -46,7 +46,7 @@ Two wrong guesses. Halving the number of sketches saved only a fifth, because re
 walking it again. And I took a parallel port that comes up for a change of nothing. It is a new step if its link lies on a
 standing cycle, so it still costs a pass over the families.
 
-## What bounds it
+## What bounded it
 
 At full size the means are 44 ms for a safe default route, 114 ms for removing a wide deny, 142 ms for a group, 231 ms for a
 parallel port that comes up, and 407 ms for all uplinks of a rack. The longest of 239 broad changes took 425 ms. Over nine shards
@@ -55,11 +55,7 @@ that is 5 to 45 ms, where checking in order allows about 5.
 The profile is flat: each family costs some tens of microseconds of cold memory, between its routes, its
 digests and its trunks. A default route rolled over all switches in 10 s needs about three times less, with nine shards.
 
-What I would try next:
-
-1. A summary for each family of the switches at which any child has an open route, so that most digests aren't read.
-2. Keeping each family's outcome at its wide fans between steps. The difficulty is knowing cheaply when one is stale.
-3. An index of the classes that have a cycle. A new parallel port, and most changes that only drop ports, would then need no pass.
+[Charts](charts.md) now stand in front of all this, and it judges only what they leave.
 
 Checking on a snapshot was not built. The engine's two sides last for one step, and a snapshot would need copy-on-write in every
 table. Sharing the work between replicas needs nothing of the kind, and is what the cluster does.

@@ -3,8 +3,9 @@
 
 use hopcheck_model::{End, SwitchId};
 
-use super::fit::{Fit, Fitting};
+use super::fit::Fitting;
 use super::harm::Harm;
+use super::longer::Fit;
 use super::marks::{Chart, Defect, Ending, Part};
 use super::paint::Outline;
 use super::ranks::Ranks;

@@ -15,7 +15,7 @@
 //! | `heads` | which prefixes have charts, and which chart speaks for an address |
 //! | `marks` | what one chart holds |
 //! | `gates`, `tolls` | the filters that paths meet at a switch, and an id for what they deny |
-//! | `fit` | whether an action, a switch's filters or a longer prefix fits |
+//! | `fit`, `longer` | whether an action, a switch's filters or a longer prefix fits |
 //! | `colours`, `ported` | an id for the tolls of a whole path, and switches whose links differ in them |
 //! | `draw`, `ranks`, `paint` | make a chart from the tables |
 //! | `sheet` | when a chart is worth drawing again |
@@ -30,6 +30,7 @@ mod fit;
 mod gates;
 mod harm;
 mod heads;
+mod longer;
 mod marks;
 mod misfit;
 mod paint;

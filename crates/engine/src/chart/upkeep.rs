@@ -8,9 +8,10 @@ use hopcheck_model::SwitchId;
 use smallvec::SmallVec;
 
 use super::Charts;
-use super::fit::{Fit, Fitting};
+use super::fit::Fitting;
 use super::harm::{Harm, Reach, Risk};
 use super::heads::ChartId;
+use super::longer::Fit;
 use super::marks::{Chart, Ending};
 use super::sheet::BROAD_MISS;
 use super::tolls::Toll;
