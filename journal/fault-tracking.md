@@ -61,3 +61,9 @@ A waiver could be looked up by each shard, or applied to a finished verdict. The
 and on when a replica heard of it. The second can't work: `expected` needs a proof that *every* new finding is covered,
 and a verdict has one witness. So the leader copies the waivers in force into each step's `expect`. Only those that
 overlap the step's routes are copied, since 100 waivers of 60 bytes on 20,000 steps a second would be 120 MB/s.
+
+## `diff`
+
+At full size, the diff of one deny for a /22 on one rack hadn't ended after 40 s, and that of 26 changes to host routes was too complex.
+Every class that shifted was compared from all 6,000 switches, through all their lists. It is now compared only from the switches
+whose packets can come to a changed one.

@@ -76,4 +76,5 @@ full size hadn't finished after 77 s of CPU.
   witness is drawn only from that class's own addresses, so a fault wholly inside a longer prefix was missed.
 - Checking drafts on all cores was tried, and dropped: the store has a one-entry cache that makes it unshareable.
 
-With the first two, the same run took 33 s of CPU, load included.
+With the first two, the same run took 33 s of CPU, load included. Checking ICMP first, which rules out the costlier `reach` drafts
+where it fails, made that 12 s, with the same output.

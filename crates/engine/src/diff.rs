@@ -6,7 +6,7 @@ use hopcheck_model::{End, Reachability, Scope, Shift, Step, SwitchId, VrfId};
 
 use crate::Engine;
 use crate::intents::moved_classes;
-use crate::judge::{Area, Comparison, areas, changed_pairs, changed_switches};
+use crate::judge::{Area, Comparison, Upstream, areas, changed_pairs, changed_switches};
 use crate::sets::Set;
 use crate::store::{Side, Sided};
 use crate::walk::{Analysis, Class, Tracer, Walker};
@@ -56,9 +56,9 @@ impl Diff {
 
     fn compare(&mut self, walker: &mut Walker, class: &Class) {
         let network = class.plane.network();
-        let switches: Vec<SwitchId> = (0..network.switch_slots() as u32).map(SwitchId).collect();
-        self.work += 2 * switches.len();
+        let switches = switches_that_may_shift(walker, class);
         let Comparison { sides, entries, .. } = Comparison::new(walker, class, &switches);
+        self.work += switches.len() + sides.before.graph.len() + sides.after.graph.len();
         let bdd = &mut walker.bdd;
         for reachability in [Reachability::Lost, Reachability::Gained] {
             let (mut from, mut example, mut partly) = (BTreeSet::new(), None, false);
@@ -121,20 +121,19 @@ impl Engine {
                 && plane.rewrites.is_empty()
                 && !delta.entangled
                 && !delta.edited;
-            let mut seen = foldhash::HashSet::default();
-            let mut look_at = |walker: &mut Walker, class: &Class| {
-                let is_new = seen.insert(class.dest);
-                !is_new || diff.look_at(walker, class)
-            };
             for area in areas(plane) {
+                let (head, mut seen) = (area.first_class(plane), foldhash::HashSet::default());
+                let mut look_at = |walker: &mut Walker, class: &Class| {
+                    let own =
+                        if class.id == head.id { head.clone() } else { head.inside(class.id) };
+                    !seen.insert(own.dest) || diff.look_at(walker, &own)
+                };
                 if !can_sketch {
                     area.classes(plane).find(|class| !look_at(walker, class));
                     continue;
                 }
                 let whole = Class::over(plane, area.dest);
-                moved_classes(walker, &whole, &mut |walker, class, _| {
-                    look_at(walker, &Class { focus: area.focus, ..class.clone() });
-                });
+                moved_classes(walker, &whole, &mut |walker, class, _| _ = look_at(walker, class));
                 for filtered in delta.matches.iter().flat_map(|it| Area::of(plane, it)) {
                     let inner = [(area.dest, filtered.dest), (filtered.dest, area.dest)];
                     let Some((_, dest)) = inner.into_iter().find(|it| it.0.contains(it.1)) else {
@@ -145,6 +144,22 @@ impl Engine {
             }
         });
     }
+}
+
+/// Only an entry whose packets can come to a changed switch fares otherwise than it did.
+fn switches_that_may_shift(walker: &mut Walker, class: &Class) -> Vec<SwitchId> {
+    let plane = class.plane;
+    if !plane.settings.shortcuts
+        || !plane.rewrites.is_empty()
+        || plane.delta.entangled
+        || plane.delta.edited
+    {
+        return (0..plane.network().switch_slots() as u32).map(SwitchId).collect();
+    }
+    let mut upstream = Upstream::of(&changed_switches(class));
+    upstream.extend(walker, class, usize::MAX);
+    upstream.switches.sort_unstable();
+    upstream.switches
 }
 
 /// No entry's deliveries differ unless some changed state's do.

@@ -16,6 +16,7 @@ const MOST_PATHS: u32 = 100_000;
 const MOST_OPS: usize = 3_000_000;
 /// It goes through the tables in this many parts, if they are large.
 const PARTS: usize = 16;
+const PARTS_AT_ONCE: usize = 4;
 const RULES_IN_ONE_PART: u64 = 2_000_000;
 
 pub fn trace(
@@ -71,10 +72,20 @@ pub fn diff(
     let buckets = ledger.histogram(&scope, from, PARTS)?;
     let is_large = buckets.iter().map(|bucket| bucket.rules).sum::<u64>() > RULES_IN_ONE_PART;
     let mut diff = Diff::default();
-    for range in KeyRange::cut_at(buckets.iter().map(|bucket| bucket.first).filter(|_| is_large)) {
+    let ranges = KeyRange::cut_at(buckets.iter().map(|bucket| bucket.first).filter(|_| is_large));
+    let load = |range| {
         let part: Scope = scope.within(range).collect();
-        let mut engine = reads::engine_at(ledger, from, &part, &targets, |_| true)?;
-        engine.diff(&step, &part, &mut diff);
+        reads::engine_at(ledger, from, &part, &targets, |_| true).map(|engine| (engine, part))
+    };
+    for ranges in ranges.chunks(PARTS_AT_ONCE) {
+        let parts: Vec<_> = std::thread::scope(|threads| {
+            let loads: Vec<_> = ranges.iter().map(|&it| threads.spawn(move || load(it))).collect();
+            loads.into_iter().map(|it| it.join().expect("a panic ends the process")).collect()
+        });
+        for part in parts {
+            let (mut engine, part) = part?;
+            engine.diff(&step, &part, &mut diff);
+        }
         if diff.is_spent() {
             break;
         }
