@@ -7,8 +7,11 @@ use rayon::prelude::*;
 
 #[test]
 fn random_networks_get_the_same_answers_and_reach_every_shortcut() {
-    let tally =
-        compare_seeds(0..600, Features::default()).unwrap_or_else(|failure| panic!("{failure}"));
+    // Few networks have a list that counts as a table. One of the later seeds does.
+    let [early, later] = [0..600, 900..1000].map(|seeds| {
+        compare_seeds(seeds, Features::default()).unwrap_or_else(|failure| panic!("{failure}"))
+    });
+    let tally = early.merge(later);
     assert_eq!(tally.never_reached(), [""; 0], "\n{tally}");
     for name in
         ["verdicts: safe", "verdicts: expected", "new: loop", "new: inconsistent", "new: intent"]
