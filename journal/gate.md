@@ -10,40 +10,68 @@ commit alone takes about a millisecond, so even one switch's changes must be pip
 fails on the footprints: a filter replaces whatever had its id, so without the tables it overlaps everything, and one
 change in twenty is a filter.
 
-So candidates go in rounds. The shards judge a whole round in order, as if every candidate passed, and take it back. The
-leader then places each candidate whose assumptions came true, and puts the rest into the next round. A turned-down
-candidate voids only the later ones that overlap it or wait for its `seq`.
+So candidates go in rounds, and the shards judge each as if every candidate before it had passed.
 
-## The two designs
+## The first two designs
 
-**Check, then admit.** The round is judged on the latest committed cut while other changes go on being placed. A candidate
-that overlaps one of those is void. After such a conflict, rounds go behind a fence for a second: nothing else gets a
-position until the round is decided.
+**Check, then admit.** A round is judged on the latest committed cut and taken back. A candidate that overlaps a step placed
+meanwhile is void, and after such a conflict rounds go behind a fence: nothing else gets a position until the round is decided.
+**Decide in order** fenced every round. On `peer` at scale 0.1 with safe changes only, they were level: over three alternating runs
+with everything gated, p50 was 8.8 to 9.7 ms against 11.0 to 13.2, and p99 13 to 32 ms against 15 to 23.
 
-**Decide in order** (`experiments/gate-decides-in-order`). Every round is fenced, so a gated change is judged exactly at its
-turn, and the order waits for the outcome. This stands in for a conditional log entry, and differs from one in that only
-the outcome is logged. A true conditional entry would make every cut depend on the shards' answers, and so would need
-verifiers that talk to each other, or a leader that can't name a cut until they have. We didn't build that.
+On full-size `larkspur` the first had a p99 of 89 ms with no broad changes, and with them it fell behind (16,000 a second, p50 893 ms).
+A change waited for the round before its own, for that round's commit, for its own round, for its own commit, and then to be judged again.
 
-`hopcheck bench peer --scale 0.1 --seconds 5 --if-safe --gate-one-in N`, at ddfd1e1, on a 32-core virtual machine with nothing
-else running: 20,000 Zipf changes a second with the default share of broad ones, all safe, every answer checked against its
-label. Three alternating runs of each, in ms, over gated and ungated changes together:
+## The line
 
-| switches gated | check, then admit: p50 | p99 | decide in order: p50 | p99 |
-|---|---|---|---|---|
-| all | 9.7, 8.9, 8.8 | 32.4, 13.0, 23.4 | 11.0, 11.0, 13.2 | 15.2, 15.8, 22.8 |
-| one in 2 | 7.5, 7.6, 6.4 | 13.6, 12.3, 11.3 | 7.5, 7.7, 12.7 | 12.7, 12.5, 28.2 |
-| one in 200 | 3.2, 3.0, 3.7 | 5.9, 5.2, 6.7 | 3.3, 5.9, 3.8 | 5.8, 19.7, 7.8 |
+A conditional log entry would give a change its place at once, have the shards judge it there, and drop it if it fails. Logging the
+condition buys nothing, though: the wait is a commit and a judgement in either order, and an undecided change may be forgotten. It would
+also make every cut wait for the shards. So the order of undecided changes lives in the leader's memory, as a *line*:
 
-The host took CPU away in four of the six runs, and the p99s follow that more than the design. In the two quiet runs the first
-design is 2 ms faster with everything gated, because a fenced round must first wait for the log to drain. With half gated the
-two are the same, as they should be: conflicts are constant, so the first design is fenced nearly all the time. We kept it
-for the small gain, and because a slow candidate holds up other senders only once it has really lost a race.
+- Rounds overlap. Each spells out the uncommitted steps and the line before it, so it needs no commit and no earlier round.
+  A replica keeps what it has applied, as a cache, and the feed then only confirms it.
+- A change that passed is answered at its commit. No shard judges it again.
+- When one drops out, the rest keep their order, and are judged again only for the headers that it reaches.
+- The line only *screens*: it passes over expected findings and stops at the first other one. The verdict of a change that fails is worked
+  out beside the line, on the cut that it would have followed.
 
-These runs have conflicts between gated and ungated changes, but no unsafe candidate. Those are covered for correctness by the
-race test, the simulation and the promise check, and were not timed.
+These are from `hopcheck bench larkspur --if-safe --recheck 0`, one run each, with the variants of `experiments/gate-designs`. The wave has its
+broad and its unsafe changes. Each unsafe one is turned down and sent again with `expect`, while its switch's later changes are held.
+Every answer matched its label. The machine had a load average of 65 to 90 from other work, which was kept to 12 of its 32 cores.
 
-## A wrong guess
+| design | scale 0.25, 4 s: p50 | p99 | half gated: p50 | p99 | full size, 6 s: p50 | p99 |
+|---|---|---|---|---|---|---|
+| **the line** | 5.1 ms | 23.8 | 5.2 | 21.2 | 5.7 | 77 |
+| check, then admit | 13.0 | 49.9 | 9.8 | 42.1 | 232 | 1,546, and it fell behind |
+| one fenced round at a time, ahead of the log | 4.8 | 25.7 | | | | |
+| overlapping rounds that all start over | 4.8 | 28.0 | | | 5.1 | 91 |
+| the line without screening | 4.9 | 24.8 | | | | |
+
+Not waiting for the log, and not judging twice, is the clear gain. At these sizes single runs can't tell the other refinements apart. They were
+built with a slower engine, when the wave was near the gate's capacity. The engine was getting faster meanwhile, so this is a history
+and not a comparison:
+
+| full size | answered a second | p50 |
+|---|---|---|
+| Overlapping rounds of 4,096 that all start over | 783 | none |
+| A line of 1,024, judged again only where it must be | 11,976 | 956 ms |
+| With screening | 13,377 | 711 ms |
+| Nothing is built on a suspect, and only one replica is asked | 19,921 | 10 ms |
+
+The first collapsed because each of 30 refusals a second threw away up to 32,000 judgements. In the third, a trace showed one unsafe default route screened
+five times, once for each refusal ahead of it, and partners spending 8 to 15 ms before they gave up a step as slow.
+
+### What bounds it
+
+Decisions are in order, so a step that is slow to prove safe holds up every gated change, where ungated it holds up one switch. Ungated, the same
+build had a p99 of 10 ms and a longest broad wait of 38 ms. In a trace of an earlier build, the line stood still for over 16 ms 58 times in 6 s, and
+the dearest screenings were port and route changes that passed, at up to 59 ms.
+
+Letting others overtake a slow step wasn't built. It would then have to be judged again for all that overtook it, and in the traces judging
+a broad step for part of its headers cost about as much as for all. One way out is that a narrow change which alters no ends, and is safe both with and
+without the slow step, can't make that step unsafe. That needs two states on a replica.
+
+## A wrong guess about the fence
 
 At first the leader just stopped reading from gateways while the fence was up, on the idea that the links' queues would hold
 what came. Those queues have 16 messages, and each gated change is a message. So a round took in 16 changes, and a half-gated
@@ -61,6 +89,27 @@ A candidate uses up nothing until it is placed, so a new leader can forget it. T
 
 ## Blind spots
 
-The engine answers whether an altered path meets a blind switch by walking each touched class, before and after. Past 512
-classes it says yes without looking. With about 50 stale switches at any moment, as in the timed wave, a broad change would
-meet one anyway. How often the gate closes under that wave is not measured: the timed wave doesn't keep up at full size.
+The engine answers whether an altered path meets a blind switch by walking each touched class, before and after, in the pass that judges
+the step. Past 512 classes it says yes without looking.
+
+Going through every way that a report can be refused found five holes. A repeat with other operations made no blind spot, nor did a refusal during a load
+or after an edit. A malformed line overtook the good line before it, which then passed for the mended one. A resync below a held report cleared the
+switch. And a refusal was answered up to 100 ms before it was logged, so a failover forgot it.
+
+A repeat with other operations leaves no gap, so the switch's next change proves nothing: an agent that restarts its numbers has five reports
+refused and the sixth accepted. The switch stays blind until those operations are recorded, or it resyncs. That promptly closed the gate for good in
+the promise check, whose clients had never mended such a report, and its client with a 60 ms deadline never heard why, since the gate
+waited a second first. The gate now waits only for what can clear by itself.
+
+**How often it closes.** Full-size `larkspur` ran the timed wave's stalls, with the other changes at 2,000 a second. Forty random switches were
+taken out of the trace, and sent their changes of the untimed wave through the gate, one at a time. `status` listed 34 to 65 blind spots. Of 90 changes, 50 were
+answered `blind_spot`, 30 passed after more than 150 ms, and 10 passed sooner. That is a small sample from a busy machine, so some of the 30 were merely slow. The cause
+is plain, though: a route over all uplinks has hundreds of switches on its paths, and about one switch in 120 is stale.
+
+## Dry runs
+
+99,674 lines of the wave, with 99 broad and 158 unsafe, took 1.76, 2.00 and 2.10 s on full-size `larkspur` on that busy machine, and all matched their labels. A long run
+goes to one replica of each shard, and is taken back only after it has been answered.
+
+With 300 short ones a second the wave's p99 was 10.5 ms, against 10.2 ms without, and their own was 11.1 ms. Another run had 97 ms, and so did its commits. A base
+was being written to the same disk at about that time, which may be why.
