@@ -96,6 +96,9 @@ Going through every way that a report can be refused found five holes. A repeat 
 or after an edit. A malformed line overtook the good line before it, which then passed for the mended one. A resync below a held report cleared the
 switch. And a refusal was answered up to 100 ms before it was logged, so a failover forgot it.
 
+The promise check then showed an older hole of the same sort: a change was refused as skipped by a resync that a failover lost, and a copy
+of it was recorded. Such refusals now wait for the log too.
+
 A repeat with other operations leaves no gap, so the switch's next change proves nothing: an agent that restarts its numbers has five reports
 refused and the sixth accepted. The switch stays blind until those operations are recorded, or it resyncs. That promptly closed the gate for good in
 the promise check, whose clients had never mended such a report, and its client with a 60 ms deadline never heard why, since the gate

@@ -168,7 +168,7 @@ impl Leader {
                 return Some((tag, change));
             }
             Whereabouts::Skipped => {
-                self.refuse(tag, Refusal::Skipped);
+                self.refuse_once_logged(tag, Refusal::Skipped);
                 return None;
             }
         };
@@ -176,7 +176,7 @@ impl Leader {
         let Some(index) = self.window.index_of_repeat(position, &change) else {
             match is_report {
                 true => self.refuse_unordered(tag, &change, Refusal::OtherOps),
-                false => self.refuse(tag, Refusal::OtherOps),
+                false => self.refuse_once_logged(tag, Refusal::OtherOps),
             }
             return None;
         };
@@ -188,10 +188,6 @@ impl Leader {
             self.outbox.answer(tag, Answer::Acked(position));
         }
         None
-    }
-
-    fn refuse(&mut self, tag: Tag, refusal: Refusal) {
-        self.outbox.answer(tag, Answer::Refused(refusal.to_string()));
     }
 
     pub(super) fn fill_order_status(&self, status: &mut Status) {

@@ -138,10 +138,16 @@ impl Leader {
         let refusal = Verdict::refused(None, Some(change.seq), why);
         match why {
             // The resync that skipped it has all that the switch has.
-            Refusal::Skipped => self.outbox.answer(tag, Answer::Refused(why.to_string())),
+            Refusal::Skipped => self.refuse_once_logged(tag, why),
             Refusal::OtherOps => self.refuse_clash(tag, self.repeat_of(change), refusal),
             _ => self.refuse_report(tag, change.switch, refusal),
         }
+    }
+
+    /// For a refusal that rests on a step which a failover could still lose.
+    pub(in crate::leader) fn refuse_once_logged(&mut self, tag: Tag, why: Refusal) {
+        let refusal = Verdict::refused(None, None, why);
+        self.gate.blind.untold.push((Asker::Gateway(smallvec![tag]), vec![refusal]));
     }
 
     /// The ledger will be asked whether the report repeats what was recorded.
