@@ -54,9 +54,9 @@ fn play(world: &mut World, case: &Case, ungated: f64) {
             drawn += 1;
         }
         followed_up.resize(world.sent.len(), false);
-        for ticket in 0..followed_up.len() {
+        for (ticket, is_followed_up) in followed_up.iter_mut().enumerate() {
             let (change, answers) = &world.sent[ticket];
-            if unrecorded(answers).is_some() && !std::mem::replace(&mut followed_up[ticket], true) {
+            if unrecorded(answers).is_some() && !std::mem::replace(is_followed_up, true) {
                 let mut change = change.clone();
                 let kinds = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
                 match world.rng.random_bool(0.6) && change.expect.is_empty() {
