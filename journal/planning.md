@@ -21,10 +21,13 @@ health: if each change alone leaves its switch's ends as they were, and no chang
 induction every mixture has the same ends. A new prefix isn't like that, since its switches go from losing to delivering. But
 when it is their turn nothing leads to them yet, so each can affect only its own entries. `engine/src/together.rs` has both arguments.
 
+A switch that no entry leads to can be changed freely too, unless it leads to a cycle. On `peer` at scale 0.03, a new prefix on all
+switches (1,218 changes) went from 153 rounds to 22, and to 4 with that. Dropping one next hop on 1,124 switches went from 141 rounds to 2.
+
 Where the union has a cycle, the changes whose new next hops are all lower in the old graph stay, and the rest wait a round.
 
 The test draws changes for the comparison's random networks, and has the from-scratch checker walk each round in random orders.
-It found two holes that the argument had hidden, and 20,000 seeds pass since:
+It found two holes that the argument had hidden, and thousands of seeds pass since:
 
 - Seed 295. The engine calls a change idle when it only moves the losses of a header that nobody delivers. Another change in the round
   began to deliver it, and the moved loss became a new black hole.

@@ -9,9 +9,11 @@
 //! - Its switch is a *source*, which no link leads to in the envelope, and the new action leads to
 //!   no loss and no cycle. Then only the switch's own entries can have a new finding, and all that
 //!   lies downstream keeps its ends, so they have just what they have when the change is alone.
+//! - No entry leads to its switch in the envelope, and it leads to no cycle. Then it has no part in any
+//!   finding.
 //!
-//! An idle change may still move the losses of a header that isn't wanted, and a source could make
-//! it wanted. So a class has no sources if one of its idle changes leads to a loss.
+//! An idle change may still move the losses of a header that isn't wanted, and the others could make
+//! it wanted. So a class has none of those if one of its idle changes leads to a loss.
 //!
 //! Leaving a change out only takes arcs away, so it can't spoil the argument for the others.
 
@@ -40,7 +42,7 @@ impl Engine {
         }
         let undo = self.inverse(step);
         let left_out = self.across(step, |plane, walker| {
-            let (starts, switches) = (starts(plane), plane.network().switch_slots());
+            let (starts, switches) = (Starts::of(plane), plane.network().switch_slots());
             let areas = areas(plane);
             let classes = || areas.iter().flat_map(|area| area.classes(plane));
             if classes().nth(MOST_WORK / switches.max(1)).is_some() {
@@ -56,19 +58,31 @@ impl Engine {
     }
 }
 
-fn starts(plane: &Plane) -> Vec<Vertex> {
-    let all = (0..plane.network().switch_slots() as u32).map(SwitchId);
-    let switches = all.filter(|&switch| plane.network().has_switch(switch));
-    let mut entries = Vec::new();
-    switches.clone().for_each(|switch| entry_doors(plane, switch, &mut entries));
-    let doors = entries.into_iter().filter_map(|(_, doors)| doors.after);
-    doors.chain(switches.map(|switch| Door { switch, index: 0 })).map(Vertex::Door).collect()
+struct Starts {
+    all: Vec<Vertex>,
+    /// How many at the front are entries.
+    entries: usize,
+}
+
+impl Starts {
+    fn of(plane: &Plane) -> Self {
+        let all = (0..plane.network().switch_slots() as u32).map(SwitchId);
+        let switches = all.filter(|&switch| plane.network().has_switch(switch));
+        let mut entries = Vec::new();
+        switches.clone().for_each(|switch| entry_doors(plane, switch, &mut entries));
+        let doors: Vec<_> = entries.into_iter().filter_map(|(_, doors)| doors.after).collect();
+        let others = switches.map(|switch| Door { switch, index: 0 });
+        Self {
+            entries: doors.len(),
+            all: doors.into_iter().chain(others).map(Vertex::Door).collect(),
+        }
+    }
 }
 
 fn sift(
     walker: &mut Walker,
     class: &Class,
-    starts: &[Vertex],
+    starts: &Starts,
     stirring: &HashSet<SwitchId>,
     left_out: &mut HashSet<SwitchId>,
 ) -> Option<()> {
@@ -84,7 +98,7 @@ fn sift(
         pairs.into_iter().map(move |pair| (switch, pair.after))
     };
     let lookups: Vec<(SwitchId, Vertex)> = changed.iter().flat_map(lookups_of).collect();
-    let roots = || starts.iter().copied().chain(lookups.iter().map(|&(_, lookup)| lookup));
+    let roots = || starts.all.iter().copied().chain(lookups.iter().map(|&(_, lookup)| lookup));
     let Sided { before, after } =
         Sided::from_fn(|side| Graph::explore(walker, class.plane.view(side), class, roots()));
     if walker.bdd.exhausted() {
@@ -98,7 +112,9 @@ fn sift(
         arrivals.filter_map(|arc| envelope.vertex(arc.to()).switch()).collect();
     let losses = after.endings().iter().filter(|ending| ending.end.is_lost());
     let loses: HashSet<_> = losses.map(|ending| ending.vertex).collect();
-    let faulty = envelope.leads_to_faults();
+    let faulty = envelope.leads_to_faults(|ending| ending.end.is_lost());
+    let looping = envelope.leads_to_faults(|_| false);
+    let entered = envelope.reached_from(&starts.all[..starts.entries]);
     let is_idle = |switch: &SwitchId| !stirring.contains(switch);
     let is_faulty = |lookup: Vertex| faulty[before.id(lookup)];
     let admits_sources = !lookups.iter().any(|(switch, it)| is_idle(switch) && is_faulty(*it));
@@ -109,6 +125,7 @@ fn sift(
         let (old_height, on_old_cycle) = old_heights[id];
         let falls = !on_old_cycle && onward.clone().all(|to| old_heights[to].0 < old_height);
         let is_calm = is_idle(&switch)
+            || admits_sources && !entered[id] && !looping[id]
             || admits_sources
                 && !led_to.contains(&switch)
                 && !loses.contains(&new)

@@ -2,7 +2,7 @@
 
 use super::cycles::Components;
 use super::graph::Arrow;
-use super::{Graph, Vertex, VertexId};
+use super::{Ending, Graph, Vertex, VertexId};
 use crate::sets::Set;
 
 impl Graph {
@@ -30,8 +30,7 @@ impl Graph {
             }
         }
         union.arc_starts.push(union.arcs.len() as u32);
-        let theirs =
-            other.endings.iter().map(|&it| super::Ending { vertex: ids[it.vertex] as _, ..it });
+        let theirs = other.endings.iter().map(|&it| Ending { vertex: ids[it.vertex] as _, ..it });
         union.endings = self.endings.iter().copied().chain(theirs).collect();
         union.endings.sort_by_key(|ending| ending.vertex);
         union.components = Components::of(&union);
@@ -49,10 +48,22 @@ impl Graph {
         heights
     }
 
-    /// For each vertex, whether it leads to a loss or a cycle.
-    pub fn leads_to_faults(&self) -> Vec<bool> {
+    /// For each vertex, whether one of these leads to it.
+    pub fn reached_from(&self, roots: &[Vertex]) -> Vec<bool> {
+        let mut reached = vec![false; self.len()];
+        let mut open: Vec<VertexId> = roots.iter().map(|&root| self.id(root)).collect();
+        while let Some(id) = open.pop() {
+            if !std::mem::replace(&mut reached[id], true) {
+                open.extend(self.arcs(id).iter().map(|arc| arc.to()));
+            }
+        }
+        reached
+    }
+
+    /// For each vertex, whether it leads to a cycle, or to one of the chosen endings.
+    pub fn leads_to_faults(&self, chosen: impl Fn(&Ending) -> bool) -> Vec<bool> {
         let mut leads = vec![false; self.len()];
-        self.endings.iter().filter(|it| it.end.is_lost()).for_each(|it| leads[it.vertex] = true);
+        self.endings.iter().filter(|it| chosen(it)).for_each(|it| leads[it.vertex] = true);
         for (members, is_cycle) in self.components.iter() {
             let is_faulty =
                 |id: VertexId| leads[id] || self.arcs(id).iter().any(|it| leads[it.to()]);
