@@ -66,4 +66,5 @@ overlap the step's routes are copied, since 100 waivers of 60 bytes on 20,000 st
 
 At full size, the diff of one deny for a /22 on one rack hadn't ended after 40 s, and that of 26 changes to host routes was too complex.
 Every class that shifted was compared from all 6,000 switches, through all their lists. It is now compared only from the switches
-whose packets can come to a changed one.
+whose packets can come to a changed one, and the two take 1.1 s and 0.6 s. The diff of one downed uplink reads all tables, and still
+hadn't ended after 40 s, with four parts loaded at a time. It wasn't profiled.
