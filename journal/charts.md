@@ -55,6 +55,10 @@ Totals are for the broad steps of four shards.
 | Below a stray deny, each rack has paths of two colours, so every host route there was a misfit | Such a rack has one defect for all routes | 3,230 ms |
 | A stray deny still sent its whole family to the sketches. So did a deny on all of a rack's uplinks. And the exact core ran on a /0 that had no address in the shard | Defects name their matches. Up to 16 odd denies are left out of the colours. A switch that nothing enters may change its tolls | 918 ms |
 
+After the table above was measured, the order of suspects changed. Unsafe default routes took 20 to 34 ms in some shards, and I
+first blamed a second fault. In fact a faulty host was tried before any healthy one, and what was new in it showed only from the
+whole network. With healthy hosts first, the longest of those steps in four such shards is 7.4 ms.
+
 Three shapes that the wave lacks would have lost most of the gain.
 
 - **Lists bound to ports.** A list on the uplinks alone made each such switch a defect. Those switches now have a colour for each
@@ -81,7 +85,8 @@ usual random networks have too many. `hopcheck-compare --tiers` starts from a fa
 
 - **Witnesses.** One header through the exact core costs 1 to 2 ms for each kind, mostly in cutting long lists down to it. Every
   shard that has the fault finds its own.
-- **Two faults at once.** If nearby entries already have the finding, the core widens to the whole network: 20 to 34 ms.
+- **A finding that names no entry** needs the whole network. Removing a wide deny takes 18 to 22 ms in one shard for that.
+- **Two faults at once.** Mending one of them while the other stands nearby sketches a dozen families: 6 to 14 ms.
 - **A pass over the charts** for a group or a port, at 1 to 3 µs each. That is 4.6 ms in a shard with 2,000.
 - **Indexing** a shard takes 2 to 4 s, and 5 to 17 s on five regions at scale 0.2. Tolls are the largest part.
 - **Memory.** In a network of five regions a chart is larger than its head's routes. Most of its marks equal those of other charts,

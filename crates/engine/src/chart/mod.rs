@@ -56,6 +56,9 @@ use sheet::Sheet;
 use within::Within;
 
 const MOST_DRAWN_AT_ONCE: usize = 4;
+/// A misfit often has the foreseen fault already, and what is new in it then shows only from the whole
+/// network. More than one region goes first, since the first is often a /0 with no address here.
+const MOST_BEFORE_MISFITS: usize = 3;
 
 /// A prefix in which the open step may make findings of these kinds new. Charts inside it speak for
 /// themselves.
@@ -238,7 +241,7 @@ impl Charts {
         }
         let (mut suspects, whole): (Vec<_>, Vec<_>) =
             regions.into_iter().partition(|it: &Suspect| it.kinds != [true; 3]);
-        let later = suspects.split_off(suspects.len().min(1));
+        let later = suspects.split_off(suspects.len().min(MOST_BEFORE_MISFITS));
         [suspects, misfits, later, whole].concat()
     }
 }

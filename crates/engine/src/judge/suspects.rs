@@ -6,11 +6,11 @@ use super::{Area, Judge};
 use crate::chart::{Outlook, Suspect};
 use crate::hurry::Pace;
 use crate::sets::Set;
-use crate::store::ClassId;
+use crate::store::{ClassId, LeafId};
 use crate::walk::{Class, Walker};
 
-/// A fault that a chart foresees usually shows in any class. So for this many suspects, a class or
-/// two are tried before the whole family is.
+/// A fault that a chart foresees usually shows in any class. So for this many suspects, as many
+/// hosts are tried before the whole family is.
 const MOST_PROBED: usize = 4;
 
 impl<'a> Judge<'a> {
@@ -89,8 +89,13 @@ impl<'a> Judge<'a> {
             self.probe_glaring(first)?;
         }
         let cells = probes.then(|| plane.routes.leaves().between(dest.first(), dest.last()));
-        let mut ends = cells.into_iter().flatten().filter_map(|cell| cell.leaves().next());
-        for leaf in ends.next().into_iter().chain(ends.last()) {
+        let is_own = |leaf: &LeafId| {
+            let own = plane.routes.leaves().get(*leaf).dest;
+            own.is_host() && self.walker.charts.is_one_region(own, dest)
+        };
+        let firsts = cells.into_iter().flatten().filter_map(|cell| cell.leaves().next());
+        let hosts: Vec<LeafId> = firsts.filter(is_own).take(MOST_PROBED).collect();
+        for leaf in hosts {
             self.probe_glaring(&first.inside(ClassId::Leaf(leaf)))?;
         }
         if plane.routes.is_full_table(&plane.settings) {
