@@ -108,6 +108,8 @@ kin_changed_leaf,
 routed_alike,
 /// Such a sketch stood for a class with a few more routes.
 routed_nearly_alike,
+/// It left out the filters for one of its classes, which was judged by itself.
+routed_alike_but_named,
 /// A step only denied what most edge ports deny anyway, and was judged just where that leaks.
 denied_inside_the_fence,
 /// A leaf fitted no group.

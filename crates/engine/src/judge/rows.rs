@@ -11,7 +11,7 @@ use hopcheck_model::Prefix;
 
 use super::Judge;
 use crate::sketch::{Changes, Detail, Suspicion, Variant};
-use crate::store::{ActionId, ClassId, Dest, Plane, RowId, Rules, Sided};
+use crate::store::{ActionId, ClassId, Dest, Plane, RowId, Rules, Side, Sided};
 use crate::walk::Class;
 
 /// By switch, the route that acts.
@@ -65,10 +65,17 @@ impl<'a> Judge<'a> {
             let is_plain = !is_edited && (rules.row().is_some() || !self.leads_elsewhere(rules));
             sorter.add(id, dest, rules, is_plain);
         }
-        sorter.groups.iter().try_for_each(|group| self.group(head, group))
+        let is_large = |group: &Group| group.alike.len() > 2 * plane.settings.fewest_together;
+        let named = (head.focus.is_none() && sorter.groups.iter().any(is_large))
+            .then(|| named_by_filters(head));
+        sorter.groups.iter().try_for_each(|group| {
+            self.group(head, group, named.as_deref().filter(|_| is_large(group)).unwrap_or(&[]))
+        })
     }
 
-    fn group(&mut self, head: &Class<'a>, group: &Group) -> ControlFlow<()> {
+    /// The sketch leaves out the filters for the prefixes `apart`, whose hundreds of variables would
+    /// make it give up. It then stands for no class that overlaps one of them.
+    fn group(&mut self, head: &Class<'a>, group: &Group, apart: &[Dest]) -> ControlFlow<()> {
         let first =
             if group.alike[0] == head.id { head.clone() } else { head.inside(group.alike[0]) };
         if group.alike.len() + group.near.len() == 1 {
@@ -80,22 +87,28 @@ impl<'a> Judge<'a> {
         if changes.is_empty() {
             return Continue(());
         }
-        let (suspicion, unfit) = self.sketch_group(&widened, &changes, &group.near);
+        let (suspicion, unfit) = self.sketch_group(&widened, &changes, &group.near, apart);
         self.walker.sketcher.pace.allow(1)?;
         self.walker.hits.routed_alike += group.alike.len() as u64 - 1;
         self.walker.hits.routed_nearly_alike += unfit.iter().filter(|&&it| !it).count() as u64;
-        if self.still_sought(&first, &suspicion).iter().any(|leads| leads.may_name(first.dest)) {
+        let routes = &self.plane.routes;
+        let is_apart = |dest: Dest| {
+            let next = apart.partition_point(|&it| it < dest);
+            apart[next.saturating_sub(1)..].iter().take(2).any(|it| it.prefix.overlaps(dest.prefix))
+        };
+        let open = self.still_sought(&first, &suspicion);
+        if is_apart(first.dest) || open.iter().any(|leads| leads.may_name(first.dest)) {
             self.single(&first)?;
         }
-        let near = |wanted: bool| {
-            group.near.iter().zip(&unfit).filter(move |it| *it.1 == wanted).map(|(near, _)| near.0)
-        };
-        self.suspects_among(
-            &widened,
-            &suspicion,
-            group.alike[1..].iter().copied().chain(near(false)),
-        )?;
-        near(true).try_for_each(|id| self.single(&head.inside(id)))
+        let alike = group.alike[1..].iter().map(|&id| (id, false));
+        let (mut together, mut alone) = (Vec::new(), Vec::new());
+        for (id, is_unfit) in alike.chain(group.near.iter().map(|near| near.0).zip(unfit)) {
+            let is_named = !apart.is_empty() && is_apart(routes.dest_and_rules(id).0);
+            self.walker.hits.routed_alike_but_named += u64::from(is_named);
+            if is_unfit || is_named { &mut alone } else { &mut together }.push(id);
+        }
+        self.suspects_among(&widened, &suspicion, together.into_iter())?;
+        alone.into_iter().try_for_each(|id| self.single(&head.inside(id)))
     }
 
     /// What a sketch suspects, and for each of the classes `near`, whether its routes matter to that.
@@ -104,10 +117,12 @@ impl<'a> Judge<'a> {
         widened: &Class,
         changes: &Changes,
         near: &[(ClassId, Option<usize>)],
+        apart: &[Dest],
     ) -> (Suspicion, Vec<bool>) {
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, widened);
-        // A focus leaves out nearly every filter.
-        let detail = if widened.focus.is_some() { Detail::Without(&[]) } else { Detail::Rough };
+        // A focus leaves out nearly every filter too.
+        let is_precise = widened.focus.is_some() || !apart.is_empty();
+        let detail = if is_precise { Detail::Without(apart) } else { Detail::Rough };
         let (sought, routes) = (self.sought_kinds(widened), &self.plane.routes);
         let mut sketch =
             self.new_sketch(widened, changes, Variant { unwanted, detail, ..Variant::default() });
@@ -118,6 +133,20 @@ impl<'a> Judge<'a> {
         }
         (suspicion, unfit)
     }
+}
+
+/// The outermost prefixes strictly inside the head that some filter's `dst` lies in, sorted.
+fn named_by_filters(head: &Class) -> Vec<Dest> {
+    let view = head.plane.view(Side::After);
+    let filters = view.network.switches().flat_map(|(switch, _)| head.plane.filters(switch).iter());
+    let own = filters.filter(|it| it.matching.vrf.is_none_or(|vrf| vrf == head.dest.vrf));
+    let named =
+        own.filter_map(|it| Some(Dest { prefix: it.matching.dst?.enclosing(), ..head.dest }));
+    let mut named: Vec<Dest> =
+        named.filter(|&it| it != head.dest && head.dest.contains(it)).collect();
+    named.sort_unstable();
+    named.dedup_by(|inside, around| around.contains(*inside));
+    named
 }
 
 impl<'a> Sorter<'a> {
