@@ -65,22 +65,25 @@ impl<'a> Judge<'a> {
             let is_plain = !is_edited && (rules.row().is_some() || !self.leads_elsewhere(rules));
             sorter.add(id, dest, rules, is_plain);
         }
-        let is_large = |group: &Group| group.alike.len() > 2 * plane.settings.fewest_together;
-        let named = (head.focus.is_none() && sorter.groups.iter().any(is_large))
-            .then(|| named_by_filters(head));
-        sorter.groups.iter().try_for_each(|group| {
-            self.group(head, group, named.as_deref().filter(|_| is_large(group)).unwrap_or(&[]))
-        })
+        let mut apart = None;
+        for group in &sorter.groups {
+            let mut members =
+                group.alike.iter().copied().chain(group.near.iter().map(|near| near.0));
+            if group.alike.len() + group.near.len() <= plane.settings.fewest_together {
+                members.try_for_each(|id| self.single(&class_of(head, id)))?;
+            } else if head.focus.is_some() {
+                self.group(head, group, &[])?;
+            } else {
+                self.group(head, group, apart.get_or_insert_with(|| named_by_filters(head)))?;
+            }
+        }
+        Continue(())
     }
 
     /// The sketch leaves out the filters for the prefixes `apart`, whose hundreds of variables would
     /// make it give up. It then stands for no class that overlaps one of them.
     fn group(&mut self, head: &Class<'a>, group: &Group, apart: &[Dest]) -> ControlFlow<()> {
-        let first =
-            if group.alike[0] == head.id { head.clone() } else { head.inside(group.alike[0]) };
-        if group.alike.len() + group.near.len() == 1 {
-            return self.single(&first);
-        }
+        let first = class_of(head, group.alike[0]);
         self.walker.sketcher.pace.allow(1)?;
         let widened = Class { dest: group.around, ..first.clone() };
         let changes = self.walker.sketcher.changes(&mut self.walker.fans, &widened);
@@ -133,6 +136,10 @@ impl<'a> Judge<'a> {
         }
         (suspicion, unfit)
     }
+}
+
+fn class_of<'a>(head: &Class<'a>, id: ClassId) -> Class<'a> {
+    if id == head.id { head.clone() } else { head.inside(id) }
 }
 
 /// The outermost prefixes strictly inside the head that some filter's `dst` lies in, sorted.
