@@ -24,3 +24,8 @@ sketch then carried a mark for each null route past every list, and gave up, and
 I guessed that the entries' own filters made the formulas large. Leaving those out is sound, and is kept, but the sketch still gave up
 (6.0 s). Two changes brought it to 0.6 s. A class that only filters deliver is audited as unwanted, apart from those filters' headers.
 And when a precise sketch of a family gives up, the rough one is used, in judging too.
+
+## Other seeds
+
+On a cluster, seed 108's audit took 2.6 s. All 15 shards of six more workloads were then audited, with nothing too complex. The slowest
+shard took 2.1 and 2.7 s on `larkspur`, 1.6 s on `mesh`, 2.2 s on `ipv6-only`, 3.3 s on `no-aggregates` and 3.8 s on `many-vrfs`.

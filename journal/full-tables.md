@@ -29,5 +29,19 @@ joins the group of the prefix around it, if the sketch is indifferent to those r
 | The longest safe group | 126 to 154 ms | 110 to 118 ms |
 | The longest default route | 27 to 30 ms | 34 ms |
 
-Groups and default routes gain little. Sorting costs about 80 ns a prefix, and a group's time goes to diagrams: a sketch for prefixes
-from all over the address space has a variable for every narrow filter.
+## Ports
+
+That seed had no port change that mattered. On a cluster, another seed's wave fell seconds behind, and a port took 450 to 900 ms in each
+shard. A sketch for prefixes from all over the address space has a variable for every narrow filter, so it gave up, and each prefix was
+judged alone. In shard 0, over 8 s of the wave:
+
+| a group of prefixes is | six unsafe ports | the longest | six safe groups |
+|---|---|---|---|
+| Sketched whole, with all filters | 3,852 ms | 836 ms | 434 ms |
+| Halved while its sketch suspects too much | Stopped, after 148 s for two shards | | |
+| Sketched without the narrow filters, if large. The prefixes that those name are judged alone | 571 ms | 144 ms | 132 ms |
+| **The same, and judged class by class if it has eight or fewer** | 345 ms | 68 ms | 102 ms |
+
+I had expected halves to meet few enough filters. They went on giving up, at 100,000 steps each time.
+
+What is left of any broad step is the sorting, at 6 to 20 ms a shard.

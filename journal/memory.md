@@ -25,6 +25,9 @@ The first, third and fourth took that shard to 105 MB. Side by side with the old
 time, since a wide fan is now a few cache lines. [Charts](broad-changes.md) then added 30 MB or more to an IPv6 shard. A third of
 that was a copy of every filter's match, which is now a pointer.
 
+On a cluster, one copy then took 1.90 GiB after loading, and 1.94 GiB after 1.2 million changes with broad ones among them
+(`hopcheck bench larkspur --job churn --rate 60000 --seed 211 --recheck 0`, stopped early).
+
 ## The allocator
 
 Ten shards on ten threads of one process, with 976 to 994 MB live:
