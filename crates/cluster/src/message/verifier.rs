@@ -120,7 +120,7 @@ pub struct Usage {
     /// The share of one core.
     pub load: f32,
     /// Prefixes in key order that each stand for an equal share of the recent narrow steps. Empty
-    /// if there were few.
+    /// until there have been enough.
     pub spread: Vec<KeyRange>,
 }
 

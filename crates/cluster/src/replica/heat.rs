@@ -3,7 +3,7 @@
 use hopcheck_model::{Footprint, KeyRange};
 
 const SAMPLES: usize = 512;
-/// With fewer narrow steps than this between two reports, they aren't what keeps a replica busy.
+/// With fewer samples than this, the last spread stands. A replica that is very busy takes few steps.
 const ENOUGH: usize = 128;
 const SHARES: usize = 24;
 
@@ -14,6 +14,7 @@ pub struct Heat {
     seen: u64,
     /// One step in two to this power is kept.
     thinning: u32,
+    spread: Vec<KeyRange>,
 }
 
 impl Heat {
@@ -37,13 +38,14 @@ impl Heat {
         }
     }
 
-    /// Prefixes in key order that each stand for an equal share of the steps, if there were enough.
-    pub fn take_spread(&mut self) -> Vec<KeyRange> {
-        let mut samples = std::mem::take(self).samples;
-        if samples.len() < ENOUGH {
-            return Vec::new();
+    /// Prefixes in key order that each stand for an equal share of the recent steps.
+    pub fn spread(&mut self) -> Vec<KeyRange> {
+        if self.samples.len() >= ENOUGH {
+            let mut samples = std::mem::take(self).samples;
+            samples.sort_unstable();
+            let middle_of = |share| samples[(2 * share + 1) * samples.len() / (2 * SHARES)];
+            self.spread = (0..SHARES).map(middle_of).collect();
         }
-        samples.sort_unstable();
-        (0..SHARES).map(|share| samples[(2 * share + 1) * samples.len() / (2 * SHARES)]).collect()
+        self.spread.clone()
     }
 }

@@ -154,7 +154,7 @@ impl Replica {
         if size.abs_diff(self.middle.1) > self.middle.1 / 4 {
             self.middle = (self.engine.split_keys(2).first().copied(), size);
         }
-        let spread = self.heat.take_spread();
+        let spread = self.heat.spread();
         FromReplica::Usage(Usage { rules, classes, middle: self.middle.0, load, spread })
     }
 
