@@ -7,21 +7,25 @@
 //! many-machines SERVER CREDENTIAL SHAPE SCALE I N THREADS START_UNIX_S BROAD RATE:SECONDS...
 //! ```
 //!
+//! Each switch has a connection, or with `POOLED=1` each thread has one for all its switches.
 //! It prints a line of JSON for each second, with histograms that can be added up over machines.
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use clap::ValueEnum;
 use hopcheck_client::replay::{Replay, Trace};
-use hopcheck_client::{Client, Target};
+use hopcheck_client::{Client, Event, SessionOptions, Target};
 use hopcheck_model::input::Input;
 use hopcheck_model::json::Json;
 use hopcheck_model::{Outcome, Verdict};
 use hopcheck_workload::{Kinds, Scenario, Shape, Spec, Workload};
 use serde::Serialize;
+use tokio::time::{Instant, sleep_until, timeout};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,7 +33,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PATIENCE_US: i64 = 8_000_000;
 
 struct Label {
-    second: u64,
+    at_us: u64,
     kinds: Kinds,
     is_broad: bool,
 }
@@ -47,7 +51,11 @@ struct Second {
 impl Second {
     fn note(&mut self, label: &Label, verdict: &Verdict) {
         let result = if label.kinds.is_empty() { Outcome::Safe } else { Outcome::Unsafe };
-        self.wrong += u64::from(verdict.result != result || verdict.kinds() != label.kinds);
+        if verdict.result != result || verdict.kinds() != label.kinds {
+            self.wrong += 1;
+            let Verdict { switch, seq, result, reason, .. } = verdict;
+            eprintln!("wrong: {switch:?} {seq:?} is {result:?} {reason:?}, not {:?}", label.kinds);
+        }
         let since = |us: Option<u64>| Some(us?.saturating_sub(verdict.at_us?).max(1));
         let (wait_us, ack_us) = (since(verdict.answered_us), since(verdict.acked_us));
         for (histogram, us) in [(&mut self.waits, wait_us), (&mut self.acks, ack_us)] {
@@ -76,7 +84,8 @@ fn main() -> anyhow::Result<()> {
     };
     let (index, count, threads): (usize, usize, usize) =
         (index.parse()?, count.parse()?, threads.parse()?);
-    let mut shares: Vec<(Trace, Vec<Label>)> = (0..threads).map(|_| Default::default()).collect();
+    let mut shares: Vec<(Vec<Bytes>, Vec<Label>)> =
+        (0..threads).map(|_| Default::default()).collect();
     let (mut wave, mut offset_us) = (workload.wave(), 0);
     for stage in stages {
         let (rate, seconds) = stage.split_once(':').context("a stage is RATE:SECONDS")?;
@@ -86,12 +95,12 @@ fn main() -> anyhow::Result<()> {
             for mut event in wave.run(&second) {
                 let switch = event.change.switch.index();
                 if switch % count == index {
-                    let (trace, labels) = &mut shares[switch / count % threads];
+                    let (lines, labels) = &mut shares[switch / count % threads];
                     event.change.at_us = event.change.at_us.map(|at_us| at_us + offset_us);
                     let line = Json(workload.network(), &event.change).to_string();
-                    trace.push(labels.len() as u64, line.into_bytes().into_boxed_slice().into())?;
-                    let second = offset_us / 1_000_000;
-                    labels.push(Label { second, kinds: event.kinds, is_broad: event.broad });
+                    lines.push(line.into_bytes().into_boxed_slice().into());
+                    let at_us = event.change.at_us.unwrap_or_default();
+                    labels.push(Label { at_us, kinds: event.kinds, is_broad: event.broad });
                 }
             }
             offset_us += 1_000_000;
@@ -100,11 +109,12 @@ fn main() -> anyhow::Result<()> {
     let start_us = start_s.parse::<i64>()? * 1_000_000;
     let end_us = start_us + offset_us as i64 + PATIENCE_US;
     std::thread::scope(|scope| {
-        let play = |(trace, labels)| {
+        let play = |(thread, (lines, labels))| {
             let target = &target;
-            scope.spawn(move || play(target, trace, labels, start_us, end_us))
+            let home = std::env::var_os("POOLED").map(|_| index * threads + thread);
+            scope.spawn(move || play(target, lines, labels, home, start_us..end_us))
         };
-        let playing: Vec<_> = shares.into_iter().map(play).collect();
+        let playing: Vec<_> = shares.into_iter().enumerate().map(play).collect();
         playing.into_iter().try_for_each(|it| it.join().unwrap())
     })
 }
@@ -113,32 +123,87 @@ fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
 
+/// `home` is the gateway for a pooled connection.
 fn play(
     target: &Target,
-    trace: Trace,
+    lines: Vec<Bytes>,
     labels: Vec<Label>,
-    start_us: i64,
-    end_us: i64,
+    home: Option<usize>,
+    span_us: Range<i64>,
 ) -> anyhow::Result<()> {
     let mut seconds = BTreeMap::<u64, Second>::new();
-    labels.iter().for_each(|label| seconds.entry(label.second).or_default().sent += 1);
+    labels.iter().for_each(|label| seconds.entry(label.at_us / 1_000_000).or_default().sent += 1);
+    let mut note = |id: u64, verdict: Verdict| {
+        let label = &labels[id as usize];
+        seconds.entry(label.at_us / 1_000_000).or_default().note(label, &verdict);
+    };
+    let check_early = |now_us: i64| {
+        ensure!(now_us < span_us.start, "ready {} ms late", (now_us - span_us.start) / 1000);
+        Ok(Duration::from_micros((span_us.end - now_us) as u64))
+    };
     runtime()?.block_on(async {
-        let replay = Replay::connect(&Client::new(target), trace, Default::default()).await?;
-        let now_us = replay.service_time_us();
-        ensure!(now_us < start_us, "ready {} ms after the start", (now_us - start_us) / 1000);
-        eprintln!("ready {} s early", (start_us - now_us) / 1_000_000);
-        let running = replay.run(start_us, |id, verdict| {
-            let label = &labels[id as usize];
-            seconds.entry(label.second).or_default().note(label, &verdict);
-            Ok(())
-        });
-        let limit = Duration::from_micros((end_us - now_us) as u64);
-        Ok(tokio::time::timeout(limit, running).await.unwrap_or(Ok(()))?)
+        let client = Client::new(target);
+        if let Some(home) = home {
+            let now_us = client.clock_offset_us().await?.0 + hopcheck_api::unix_us();
+            let limit = check_early(now_us)?;
+            let start = Instant::now() + Duration::from_micros((span_us.start - now_us) as u64);
+            let running = pool(&client, home, lines, &labels, start, note);
+            return anyhow::Ok(timeout(limit, running).await.unwrap_or(()));
+        }
+        let mut trace = Trace::default();
+        (0..).zip(lines).try_for_each(|(id, line)| trace.push(id, line))?;
+        let replay = Replay::connect(&client, trace, Default::default()).await?;
+        let limit = check_early(replay.service_time_us())?;
+        let running = replay.run(span_us.start, |id, verdict| Ok(note(id, verdict)));
+        Ok(timeout(limit, running).await.unwrap_or(Ok(()))?)
     })?;
     for second in seconds {
         println!("{}", serde_json::to_string(&second)?);
     }
     Ok(())
+}
+
+/// Sends what is due every millisecond or so.
+async fn pool(
+    client: &Client,
+    home: usize,
+    lines: Vec<Bytes>,
+    labels: &[Label],
+    start: Instant,
+    mut note: impl FnMut(u64, Verdict),
+) {
+    let (tell, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let options = SessionOptions { acks: true, own_connection: Some(home), ..Default::default() };
+    let (session, driver) = client.session(options, move |event| drop(tell.send(event)));
+    tokio::spawn(driver);
+    session.sync().await;
+    let now_us = || start.elapsed().as_micros() as u64;
+    let send = async {
+        let mut lines = (0..).zip(lines).peekable();
+        while let Some(&(next, _)) = lines.peek() {
+            sleep_until(start + Duration::from_micros(labels[next as usize].at_us)).await;
+            let now_us = now_us();
+            let is_due = |(id, _): &(u64, Bytes)| labels[*id as usize].at_us <= now_us;
+            session.send_all(std::iter::from_fn(|| lines.next_if(is_due)));
+        }
+    };
+    let receive = async {
+        let (mut acked_us, mut left) = (vec![None; labels.len()], labels.len());
+        while left > 0 {
+            match events.recv().await.expect("the session lasts") {
+                Event::Held { .. } => {}
+                Event::Acked { id, .. } => acked_us[id as usize] = Some(now_us()),
+                Event::Answered { id, mut verdict } => {
+                    verdict.at_us = Some(labels[id as usize].at_us);
+                    verdict.answered_us = Some(now_us());
+                    verdict.acked_us = acked_us[id as usize].or(verdict.answered_us);
+                    note(id, verdict);
+                    left -= 1;
+                }
+            }
+        }
+    };
+    tokio::join!(send, receive);
 }
 
 fn load(target: &Target, workload: Workload) -> anyhow::Result<()> {

@@ -8,14 +8,14 @@ use super::shard::{Replica, Shard};
 
 /// The share of a core, for each replica, past which a shard is relieved. Much more, and two
 /// replicas' work would be too much for the one that is left after a failure.
-const HOT_LOAD: f32 = 0.45;
+const HOT_LOAD: f32 = 0.35;
 /// It must also be this much busier than the average thread. Otherwise there is no idle thread to
 /// give its work to, and building replicas would only take cores from a cluster that is short.
 const UNEVEN: f32 = 1.3;
 /// And it must have been busy for this long. A burst is over before new replicas could help.
 const LASTING_US: u64 = 2_500_000;
 /// What each replica should be left with.
-const EASY_LOAD: f32 = 0.3;
+const EASY_LOAD: f32 = 0.22;
 const MOST_PARTS: usize = 4;
 /// What was made for a load is kept this long, in case the load returns.
 pub const KEEP_US: u64 = 60_000_000;
