@@ -12,6 +12,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinError;
 use tokio::time::Instant;
 
+/// It gets a tenth of a core that another thread wants too.
+const BACKGROUND_NICENESS: i32 = 10;
+
 /// Starts to listen for SIGTERM and SIGINT. The future ends at the first.
 pub fn stop_signal() -> std::io::Result<BoxFuture<'static, ()>> {
     if simulation::is_active() {
@@ -82,6 +85,24 @@ pub fn start_runtime(name: &str) -> std::io::Result<(Handle, oneshot::Sender<()>
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(dropped))?;
     Ok((handle, keep))
+}
+
+/// Runs a task that computes for long stretches on a thread that gives way to the others.
+pub async fn in_background<T: Send + 'static>(
+    name: String,
+    stack_bytes: usize,
+    task: impl Future<Output = T> + Send + 'static,
+) -> Option<T> {
+    let (tell, told) = tokio::sync::oneshot::channel();
+    let task = async move {
+        // Only Linux has a priority for each thread. It can't be raised again.
+        if cfg!(target_os = "linux") && !simulation::is_active() {
+            _ = rustix::process::nice(BACKGROUND_NICENESS);
+        }
+        drop(tell.send(task.await));
+    };
+    spawn_thread(name, stack_bytes, task).ok()?;
+    told.await.ok()
 }
 
 /// This process's resident memory, or 0 where the system doesn't tell.

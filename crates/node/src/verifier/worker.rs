@@ -4,15 +4,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use hopcheck_cluster::message::{Assignment, FromReplica, FromVerifier, ToReplica};
 use hopcheck_cluster::{Replica, ShardId};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::fetch::{CaughtUp, Fetcher};
-use crate::process::{spawn_thread, thread_time};
+use crate::process::{in_background, spawn_thread, thread_time};
 
+const STACK_BYTES: usize = 64 << 20;
 const USAGE: Duration = Duration::from_millis(500);
 
 pub enum Order {
@@ -30,7 +30,7 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// The replica is built once one of `builders` is free, if there are any.
+    /// With `builders`, the replica waits for one of them, and is built in the background.
     pub fn start(
         assignment: Assignment,
         fetcher: Fetcher,
@@ -40,7 +40,7 @@ impl Worker {
         let dropped = Arc::<AtomicBool>::default();
         let fetcher = fetcher.until(dropped.clone());
         let task = async move { _ = run(assignment, fetcher, builders, queued).await };
-        spawn_thread(format!("shard-{}", assignment.shard.0), 64 << 20, task)?;
+        spawn_thread(format!("shard-{}", assignment.shard.0), STACK_BYTES, task)?;
         Ok(Self { assignment, orders, dropped })
     }
 
@@ -84,9 +84,14 @@ async fn run(
     mut orders: mpsc::UnboundedReceiver<Order>,
 ) -> Option<()> {
     let mut upstream = Upstream { shard: assignment.shard, leader: None, must_follow: true };
-    let builder = OptionFuture::from(builders.map(Semaphore::acquire_owned)).await;
-    let mut replica = fetcher.build(assignment).await?;
-    drop(builder);
+    let mut replica = match builders {
+        None => fetcher.build(assignment).await?,
+        Some(builders) => {
+            let (_permit, fetcher) = (builders.acquire().await, fetcher.clone());
+            let build = async move { fetcher.build(assignment).await };
+            in_background(format!("build-{}", assignment.shard.0), STACK_BYTES, build).await??
+        }
+    };
     let mut meter = Meter::start();
     let mut usage_due = std::pin::pin!(sleep(USAGE));
     loop {

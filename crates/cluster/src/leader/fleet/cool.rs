@@ -6,8 +6,8 @@ use hopcheck_model::{Key, KeyRange};
 use super::Fleet;
 use super::shard::{Replica, Shard};
 
-/// The share of a core, for each replica, past which a shard is relieved. Much more, and two
-/// replicas' work would be too much for the one that is left after a failure.
+/// The share of a core, for each replica, past which a shard is relieved. That leaves room for the
+/// load to grow while new replicas are built, and for one replica to do the work of two.
 const HOT_LOAD: f32 = 0.35;
 /// It must also be this much busier than the average thread. Otherwise there is no idle thread to
 /// give its work to, and building replicas would only take cores from a cluster that is short.

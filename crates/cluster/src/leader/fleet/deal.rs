@@ -36,7 +36,10 @@ impl Fleet {
                 let shard = &self.shards[index];
                 let replica = &shard.replicas[place];
                 let Some(cursor) = &replica.cursor else { continue };
-                let can_work = !self.is_silent(&replica.verifier)
+                // A partner that is far behind would be no quicker, and going back is more work.
+                let partners = shard.cursors().filter(|other| other.id != cursor.id);
+                let patience_us = partners.map(|it| it.debt_us(self.now_us)).min().unwrap_or(0);
+                let can_work = self.silence_us(&replica.verifier) < SILENT_US + patience_us
                     && !self.questions.occupies(cursor.link, shard.id);
                 let cursor = self.shards[index].cursor_mut(place);
                 cursor.chase(foremost.unwrap_or_default(), self.now_us);

@@ -236,29 +236,20 @@ impl Fleet {
             .collect()
     }
 
-    /// The cost of each verifier's replicas, for each of its threads.
+    /// The cost of each verifier's replicas, for each of its threads. A shard that is being
+    /// replaced counts, since its verifiers are the last that can spare time to build others.
     fn burdens(&self, costs: &[f32]) -> BTreeMap<Name, f32> {
         let mut burdens: BTreeMap<_, _> =
             self.verifiers.keys().map(|it| (it.clone(), 0.0)).collect();
-        for (shard, cost) in self.shards.iter().zip(costs).filter(|(it, _)| !self.is_going(it)) {
+        for (shard, cost) in
+            self.shards.iter().zip(costs).filter(|(it, _)| it.duty != Duty::Retiring)
+        {
             for replica in shard.replicas.iter().filter(|replica| !replica.leaving) {
                 let name = &replica.verifier;
                 *burdens.entry(name.clone()).or_default() += cost / self.threads(name) as f32;
             }
         }
         burdens
-    }
-
-    /// Whether other shards are taking over from it.
-    fn is_going(&self, shard: &Shard) -> bool {
-        let replaces = |new: &Shard| {
-            new.duty == Duty::Building && new.range.intersection(&shard.range).is_some()
-        };
-        match shard.duty {
-            Duty::Building => false,
-            Duty::Serving => self.shards.iter().any(replaces),
-            Duty::Retiring => true,
-        }
     }
 
     /// The machines that the shard's replicas stay on, leaving one verifier's out.
