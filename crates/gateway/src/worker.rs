@@ -1,12 +1,14 @@
 //! One thread of the gateway: a core, its link to the leader, and the connections dealt to it.
 
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::future::select;
 use hopcheck_cluster::message::{GATEWAY_SERVICE, ToGateway, ToLeader};
 use hopcheck_net::{Config, Transport};
 use hopcheck_uplink::{BEAT, Directory, Event, Uplink};
@@ -49,18 +51,27 @@ impl Worker {
         config: &Config,
     ) -> std::io::Result<(Arc<Self>, oneshot::Sender<()>)> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let worker = Self::start_on(runtime.handle(), transport, config);
+        let (worker, uplink) = Self::new(runtime.handle(), transport, config);
+        let relay = worker.clone().relay(uplink);
         let (keep, dropped) = oneshot::channel();
         let thread = std::thread::Builder::new().name(format!("gateway-{index}"));
-        thread.spawn(move || runtime.block_on(dropped))?;
+        // As the runtime's own future it runs every few tasks, not once in a round of them all.
+        thread.spawn(move || runtime.block_on(async { _ = select(pin!(relay), dropped).await }))?;
         Ok((worker, keep))
     }
 
     pub fn start_on(runtime: &Handle, transport: Transport, config: &Config) -> Arc<Self> {
-        let uplink = {
-            let _inside = runtime.enter();
-            Uplink::open(transport, config, GATEWAY_SERVICE)
-        };
+        let (worker, uplink) = Self::new(runtime, transport, config);
+        runtime.spawn(worker.clone().relay(uplink));
+        worker
+    }
+
+    fn new(
+        runtime: &Handle,
+        transport: Transport,
+        config: &Config,
+    ) -> (Arc<Self>, Uplink<ToLeader, ToGateway>) {
+        let uplink = Uplink::open(transport, config, GATEWAY_SERVICE);
         let worker = Arc::new(Self {
             state: Mutex::default(),
             stirred: Notify::new(),
@@ -70,8 +81,7 @@ impl Worker {
             started: Instant::now(),
             leader_trusted_until_us: AtomicU64::new(0),
         });
-        runtime.spawn(worker.clone().relay(uplink));
-        worker
+        (worker, uplink)
     }
 
     pub fn now_us(&self) -> u64 {

@@ -149,37 +149,19 @@ impl LinkSender {
         self.flush().await
     }
 
-    /// Hands this half to a task that writes whatever is queued, in as few writes as it can.
-    /// The queue closes when the link fails, and the task ends when the queue is dropped.
-    pub fn into_queue<T: Serialize + Send + 'static>(self, capacity: usize) -> mpsc::Sender<T> {
-        self.spawn_writer(capacity, |sender, message| sender.feed(message))
-    }
-
-    /// Like [`Self::into_queue`], for messages that are already encoded.
-    pub fn into_frame_queue(self, capacity: usize) -> mpsc::Sender<Frame> {
-        self.spawn_writer(capacity, Self::feed_frame)
-    }
-
-    fn spawn_writer<T: Send + 'static>(
-        mut self,
-        capacity: usize,
-        feed: fn(&mut Self, &T),
-    ) -> mpsc::Sender<T> {
-        let (queue, mut queued) = mpsc::channel(capacity);
-        tokio::spawn(async move {
-            while let Some(first) = queued.recv().await {
-                feed(&mut self, &first);
-                while self.buffer.len() < GATHER_BYTES
-                    && let Ok(next) = queued.try_recv()
-                {
-                    feed(&mut self, &next);
-                }
-                if self.flush().await.is_err() {
-                    return;
-                }
+    /// Writes whatever is queued, in as few writes as it can, until the queue ends or the link fails.
+    pub async fn drain<T: Serialize>(mut self, mut queued: mpsc::Receiver<T>) {
+        while let Some(first) = queued.recv().await {
+            self.feed(&first);
+            while self.buffer.len() < GATHER_BYTES
+                && let Ok(next) = queued.try_recv()
+            {
+                self.feed(&next);
             }
-        });
-        queue
+            if self.flush().await.is_err() {
+                return;
+            }
+        }
     }
 }
 

@@ -3,8 +3,8 @@
 use std::fs;
 
 use hopcheck_net::{
-    Access, Authority, Config, Credential, Frame, LOG_SERVICE, Link, LinkError, Listener, Node,
-    Role, Transport,
+    Access, Authority, Config, Credential, LOG_SERVICE, Link, LinkError, Listener, Node, Role,
+    Transport,
 };
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
@@ -49,9 +49,10 @@ async fn messages_arrive_whole_and_in_order_with_and_without_tls() {
         assert_eq!((&*accepted.peer, &*accepted.service), ("v1", "feed"));
 
         let messages = [0, 1, 70_000, 9 << 20, 3].map(|length| "x".repeat(length));
-        let queue = link.sender.into_frame_queue(8);
+        let (queue, queued) = tokio::sync::mpsc::channel(8);
+        tokio::spawn(link.sender.drain(queued));
         for message in &messages {
-            queue.send(Frame::encode(message)).await.unwrap();
+            queue.send(message.clone()).await.unwrap();
         }
         for message in &messages {
             assert!(accepted.receiver.recv::<String>().await.unwrap() == *message);

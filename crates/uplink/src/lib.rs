@@ -4,13 +4,18 @@
 //! office, with no search and no timeout on the old one. A link serves at most one term: a node
 //! that stops leading closes it. Nothing said in one term can therefore be read in another.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use hopcheck_net::{Config, Link, LinkError, Node, Role, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 /// How often a log node says that it is there.
@@ -49,7 +54,7 @@ pub enum Event<Up, Down> {
     Lost,
 }
 
-/// What the task for one log node passes on.
+/// What the dialer of one log node passes on.
 enum Heard<Up, Down> {
     Lead { term: u64, members: Vec<Node>, sender: mpsc::Sender<Up>, keep: oneshot::Sender<()> },
     Message(Down),
@@ -70,7 +75,8 @@ pub struct Uplink<Up, Down> {
     transport: Transport,
     service: &'static str,
     nodes: Vec<Node>,
-    dialers: JoinSet<()>,
+    /// Not tasks of their own: on a busy thread, each hand-over between tasks waits a whole round.
+    dialers: FuturesUnordered<BoxFuture<'static, ()>>,
     tell: mpsc::Sender<(usize, Heard<Up, Down>)>,
     heard: mpsc::Receiver<(usize, Heard<Up, Down>)>,
     followed: Option<Followed>,
@@ -82,14 +88,14 @@ where
     Up: Serialize + Send + 'static,
     Down: DeserializeOwned + Send + 'static,
 {
-    /// Starts to dial the log nodes, and goes on until it is dropped.
+    /// It dials, reads and writes only while [`Self::next`] is being called.
     pub fn open(transport: Transport, config: &Config, service: &'static str) -> Self {
         let (tell, heard) = mpsc::channel(QUEUED_MESSAGES);
         let mut uplink = Self {
             transport,
             service,
             nodes: Vec::new(),
-            dialers: JoinSet::new(),
+            dialers: FuturesUnordered::new(),
             tell,
             heard,
             followed: None,
@@ -107,7 +113,14 @@ where
     /// The next event. Can be cancelled, as in `select!`, and loses nothing.
     pub async fn next(&mut self) -> Event<Up, Down> {
         loop {
-            let (dialer, heard) = self.heard.recv().await.expect("the uplink holds a sender");
+            let (dialer, heard) = poll_fn(|context| {
+                if self.heard.is_empty() {
+                    // No dialer ever ends. What they hear is taken at once, below.
+                    _ = self.dialers.poll_next_unpin(context);
+                }
+                self.heard.try_recv().map_or(Poll::Pending, Poll::Ready)
+            })
+            .await;
             let is_followed = self.followed.as_ref().is_some_and(|it| it.dialer == dialer);
             match heard {
                 Heard::Lead { term, members, sender, keep }
@@ -154,7 +167,7 @@ where
                     service: self.service,
                     tell: self.tell.clone(),
                 };
-                self.dialers.spawn(dialer.run());
+                self.dialers.push(dialer.run().boxed());
                 self.nodes.push(node.clone());
             }
         }
@@ -201,21 +214,24 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
             }
         };
         let (keep, mut dropped) = oneshot::channel();
-        let sender = sender.into_queue(QUEUED_MESSAGES);
-        self.pass(Heard::Lead { term, members, sender, keep }).await;
+        let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
+        let mut writing = pin!(sender.drain(queued).fuse());
+        self.pass(Heard::Lead { term, members, sender: queue, keep }).await;
         loop {
             tokio::select! {
+                biased;
+                _ = &mut dropped => return Ok(()),
+                () = &mut writing => {}
                 heard = next() => match heard? {
                     Downward::Message(message) => self.pass(Heard::Message(message)).await,
                     Downward::Beat | Downward::Lead { .. } | Downward::Members(_) => self.pass(Heard::Beat).await,
                 },
-                _ = &mut dropped => return Ok(()),
             }
         }
     }
 
     async fn pass(&self, heard: Heard<Up, Down>) {
-        // Fails only once the uplink is gone, which also ends this task.
+        // Fails only once the uplink is gone, which also ends this dialer.
         drop(self.tell.send((self.index, heard)).await);
     }
 }
