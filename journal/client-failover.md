@@ -27,6 +27,15 @@ Three rules keep it from flapping:
 Longest waits at load 25 to 30, with 175 ms of silence as the limit: paused gateway 285 ms, killed gateway
 109 ms, paused leader 276 ms, killed leader 167 ms. The limit is now 125 ms.
 
+That was not enough under overload. At 500,000 changes a second on a starved machine, clients took a gateway for silent
+16 times in 3 s, and the trace showed changes being answered twice. A gap between pulses of 100 to 750 ms now earns a
+gateway twice that much patience, which wears off in a few seconds. A longer gap was an outage, and earns none. At 1.2
+million a second it then happened 6 times in 10 s.
+
+Longest waits with that rule, on `peer --scale 0.3 --broad 0` at 20,000 a second: a paused gateway, 185 to 202 ms in six
+runs on a quiet machine. With `nft` dropping a node's connections to the others for 1.5 s, one run each on a busy one: the
+leader 192 ms, a gateway 186 ms, a verifier 17 ms.
+
 ## Moving
 
 I expected new connections to be too slow, and built the move as new streams on a connection that is

@@ -35,10 +35,37 @@ and parsed again if a new leader needs it, which saves a copy of every change.
   on a thread, a yield lasts a whole round of them, which capped the thread's rate. It now works for as
   long as its last break took. Together with the next item, p99 went from 411 to 57 ms at 500,000 a second,
   and from 2,512 to 727 ms at a million (one pair of runs each, load 16 to 23).
-- **An acknowledgement had a write of its own.** It now waits for its verdict, for 2 ms, or longer on a busy thread.
+- **An acknowledgement had a write of its own.** It now waits for its verdict, [at the leader](commit-path.md).
 - **Every new link and every question began by encoding and decoding the network**, all 200,000 links of it,
   which lay on the path of each failover. A process now remembers the last one as bytes. `hopcheck status`
   took 174 ms before (load 85) and 34 ms after (load 100), of which 10 is starting the program.
+
+## Half a million a second with real verdicts
+
+`peer --scale 0.3 --broad 0` at 500,000 a second had a p99 of 410 to 460 ms on a quiet machine, and no process looked
+full. A trace of each stage at 300,000, on 20 cores of a busy one, had under 20 ms of 300 in the log. The rest was 20 to
+50 ms at *every* hand-over between two tasks of a client or a gateway. A busy thread batches by falling behind, until a
+round of its connections is long enough to be cheap, and each hand-over then waits a whole round. There were about twelve.
+
+Wrong guesses, one run each at 300,000 on the busy machine, where the same build's p99 ranged from 574 to 1,430 ms:
+
+| | p99 |
+|---|---|
+| Poll the sockets only when no task is ready | 615 ms |
+| Tokio's other scheduler, which runs a woken task next | 992 ms; 1,024 with the above |
+| Reno for BBR, in case pacing held the links | 414 ms, with the same stages. `ss` showed the log's links unhindered |
+| No huge pages, and no memory given back | 1,019 ms |
+
+What worked, on the quiet machine. Each pair is three alternating runs of 2 or 3 s:
+
+| | rate | p50 before, after | p99 before | after |
+|---|---|---|---|---|
+| A switch's own connection leaves HTTP/2 out, and is one task at each end | 350,000 | 113, 61 ms | 206, 242, 254 | 123, 137, 144 |
+| | 500,000 | 287, 188 | 615, 623, 2,264 | 1,114, 1,609, 1,682 |
+| The leader decodes a message when it places it, not 16 messages earlier | 500,000 | 107, 92 | 223, 227, 1,029 | 190, 196, 253 |
+@@ROW
+The second row is the leader's one thread being full on a slower host: it answered 431,000 to 455,000 a second, and the
+queue then falls unevenly on the gateways' threads. The bare connection also took a gateway from 155 to 100 MiB.
 
 ## Progress reports
 
@@ -59,9 +86,17 @@ of that is the flood's window, which waits in the leader's queue. Held lines are
 file in reverse order would never finish.
 
 With every verifier paused and 3 million changes offered, each gateway grew to 575 MB, and all were answered
-afterwards. Most of that is HTTP/2's receive windows, which were 2 MiB a call and are now 1. It is the weak
-bound: thousands of calls can each fill one. A small window would starve the hottest switch, and not reading
-the socket would also stop its pings.
+afterwards. Most of that was HTTP/2's receive windows, and thousands of calls could each fill one. The options, on paper:
+
+| | |
+|---|---|
+| Small windows | They starve the hottest switch, and `hyper` can't resize one |
+| Never read a connection whose calls are full | That stops its pings too, so a slow reader would be cut off |
+| **The same, but only once all connections' backlogs pass 128 MiB** | Chosen. A body says when it is behind by standing in for its task's waker |
+| Make large messages wait for memory | Half-read ones would wait for each other. **They are refused**, and clients try again |
+
+Offered 1.2 million a second for 4 s, on the busy machine, the cluster answered 490,000 a second until all 4.8 million
+were done, with gateways of 723 and 706 MiB and a leader of 597.
 
 ## Loading
 

@@ -60,8 +60,8 @@ The second run also had two relay threads in place of 32.
 ## The second: too many threads
 
 Each node began with a runtime thread for every core. At 20,000 changes a second, a verifier's relay threads used 9 µs a
-change, mostly in waking each other, against 12 µs for the replicas on those trivial changes. A verifier now has one,
-and a log node four.
+change, mostly in waking each other, against 12 µs for the replicas on those trivial changes. A verifier now has one.
+A log node has four for requests, and [one for the leader and its links](commit-path.md).
 
 The first commit that did the whole job (`baseline`) against both changes, in alternating runs on the quiet machine, with the same command as above and no fault.
 The engine also got faster between the two, so the last two rows are not the hub's gain alone.
