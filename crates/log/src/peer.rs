@@ -107,6 +107,15 @@ impl Peer {
         Ok(reply)
     }
 
+    /// Returns once there is no link that has been kept, as when the peer has stopped.
+    pub async fn hung_up(&mut self) {
+        if let Some(link) = &mut self.idle {
+            // It has been asked nothing, so whatever comes is the end.
+            drop(link.receiver.recv_frame().await);
+            self.idle = None;
+        }
+    }
+
     async fn send_snapshot(
         &mut self,
         vote: Vote,

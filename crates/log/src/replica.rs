@@ -33,7 +33,8 @@ pub(crate) struct Replica {
     pub snapshots: Snapshots,
     pub shared: Arc<Shared>,
     /// The latest report of each peer, and when it came. All were made after this node started.
-    pub reports: watch::Sender<BTreeMap<NodeId, (Instant, Report)>>,
+    /// The time is taken away once the peer's link has failed.
+    pub reports: watch::Sender<BTreeMap<NodeId, (Option<Instant>, Report)>>,
     /// No entry that this node may have acknowledged before it started is later than this.
     pub floor: Mutex<Option<LogId>>,
     /// Set once its own log has reached the floor.
@@ -80,7 +81,7 @@ impl Replica {
         }
         let reports = self.reports.borrow();
         let (at, report) = reports.get(&id)?;
-        (at.elapsed() < RECENT.max(2 * self.election_timeout())).then(|| report.clone())
+        ((*at)?.elapsed() < RECENT.max(2 * self.election_timeout())).then(|| report.clone())
     }
 
     /// This node's own report and the last of each peer, however old.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::peer::Peer;
 use crate::raft::{Member, Members, NodeId};
@@ -48,7 +48,9 @@ async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) {
         match peer.ask(Request::Report).await {
             Ok(report) => {
                 was_reachable = true;
-                replica.reports.send_modify(|all| _ = all.insert(id, (Instant::now(), report)));
+                replica
+                    .reports
+                    .send_modify(|all| _ = all.insert(id, (Some(Instant::now()), report)));
             }
             Err(error) if std::mem::take(&mut was_reachable) || error.needs_an_operator() => {
                 tracing::warn!(peer = name, %error, "can't reach a log node");
@@ -58,6 +60,13 @@ async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) {
             }
             Err(_) => {}
         }
-        sleep(interval(&replica)).await;
+        let due = Instant::now() + interval(&replica);
+        // A rolling restart goes by `status`, which mustn't show a stopped node as caught up.
+        if timeout_at(due, peer.hung_up()).await.is_ok() {
+            replica.reports.send_if_modified(|all| {
+                all.get_mut(&id).is_some_and(|(heard_at, _)| heard_at.take().is_some())
+            });
+            sleep_until(due).await;
+        }
     }
 }
