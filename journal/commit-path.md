@@ -63,8 +63,9 @@ On a quiet machine, `peer --scale 0.3 --broad 0`, three alternating runs of 4 or
 | the above | 2.78-2.84 | 4.27, 4.35, 4.68 | 1.25 | 1.06 |
 | the same, on a slower host | 3.00-3.15 | 4.65, 4.68, 6.88 | 1.30 | 1.13 |
 | there, with switches [on bare sockets](gateway-path.md) | 2.88-3.02 | 4.23, 4.24, 4.47 | 1.29 | 0.94 |
+| a third host, with a gateway's link served first, and three threads of switches | 2.55-2.84 | 3.65, 3.86, 4.13 | 1.20 | 0.90 |
 
-The median hardly moved, and the aim of 4 ms is just missed. The leader's thread is three quarters busy at this rate,
+The median hardly moved, and the p99 is about at its aim of 4 ms. The leader's thread is three quarters busy at this rate,
 with a write and a wake-up for nearly every answer.
 
 ## The long tail was elsewhere

@@ -63,9 +63,16 @@ What worked, on the quiet machine. Each pair is three alternating runs of 2 or 3
 | A switch's own connection leaves HTTP/2 out, and is one task at each end | 350,000 | 113, 61 ms | 206, 242, 254 | 123, 137, 144 |
 | | 500,000 | 287, 188 | 615, 623, 2,264 | 1,114, 1,609, 1,682 |
 | The leader decodes a message when it places it, not 16 messages earlier | 500,000 | 107, 92 | 223, 227, 1,029 | 190, 196, 253 |
-@@ROW
+| A gateway thread serves its link every few tasks, with no hand-overs on it | 375,000 | 53, 40 | 97, 119, 176 | 88, 93, 100 |
+| | 500,000 | 132, 72 | 272, 610, 873 | 164, 185, 456 |
+
 The second row is the leader's one thread being full on a slower host: it answered 431,000 to 455,000 a second, and the
 queue then falls unevenly on the gateways' threads. The bare connection also took a gateway from 155 to 100 MiB.
+
+So 375,000 a second holds at 100 ms, just, and 500,000 doesn't. There the simulated switches have 7 cores, the gateways 5,
+the verifiers 7 and the log 3, and I take the leader's thread to be nearly full, at about 2 µs a change. A third gateway
+gave a p99 of 112, 113 and 187 ms at 400,000, before the last row. Next I would have gateways send a step's encoding and footprint,
+so that the leader never decodes it.
 
 ## Progress reports
 
