@@ -160,7 +160,7 @@ fn a_clock_an_hour_ahead_is_named_and_holds_nothing_up() {
 fn progress_reports_go_by_datagram() {
     let cluster = Cluster::fabric(&[]);
     let trace = timed("tor2", 1, 3_000_000, 3001, route("10.1.1.0/24", &["up2"]));
-    cluster.run("replay", &["--json", "-"], &trace).exits(0);
+    cluster.run("replay", &["-"], &trace).exits(0);
     let datagrams = |gateway: &str| {
         let mut socket = std::net::TcpStream::connect(gateway).unwrap();
         write!(socket, "GET /metrics HTTP/1.0\r\nHost: {gateway}\r\n\r\n").unwrap();
