@@ -79,6 +79,25 @@ On 8,000 random traces (62,133 violations), misses in true order went from 5 to 
   the same change sets, which the engine can tell from its count of each action's users.
 - **Judging twice.** A replica now keeps its unsafe judgements, and a weighing starts from them.
 
-A rewind still judges again every overtaken step on the late report's headers. On the hottest prefix that is about 7% of
-the wave over a stall of up to 5 s, for each stalled switch that touched it. Skipping the steps whose paths never reach the
-stale switch is the next thing to try.
+## Keeping reviews out of the verdicts' way
+
+`bench larkspur --timed` at full size for 10 or 12 s, one run each, with builds on the same machine. The engine got faster
+between the first two rows. Time in rewinds is by the wall clock, over all shards.
+
+| version | verdict p50 / p99 | acknowledged p99 | time in rewinds |
+|---|---|---|---|
+| [inert steps](close-changes.md) skipped; an unwanted header counts as a stir | 3,604 ms / endless | endless | 326 s |
+| unwanted headers idle; one graph for a whole rack's prefix | 594 / 5,144 ms | 210 ms | 88 s |
+| rewinds keep to one replica; alarms weighed at their witnesses first | 45 / 169 ms | 139 ms | 51 s |
+| a late step stirs only where something below it does | 43 / 131 ms | 65 ms | 31 s |
+
+- **Giving a rewind to the freest replica was the worst cost.** That is the one that has kept up, so after a long rewind
+  each replica was either rewinding or catching up.
+- **A replica that lagged got slower.** It only applied the steps whose verdicts were stored, so it knew none to be idle.
+- **A busy machine makes reports late.** Stalls account for under 1% of the wave, but shards were given 7 to 20% as late in
+  runs whose acknowledgements were slow. Rewinds then fall seconds behind. In the third row's run one loop had no late finding
+  two seconds after the wave, with the hottest shard's rewinds taking 3 to 5 s each. That is the likely cause, and it wasn't confirmed.
+
+What is left is mostly broad steps. A rewind of one address takes back every default route, port and wide filter since
+the late report's time, and the engine keeps all its prefixes' charts in step with that. One rewind with 41 steps to judge
+took 1.6 s, over 8.5 s of the log. Next to try: leave the charts outside the rewind's scope alone.

@@ -84,6 +84,12 @@ by up to 30 ms, load about 20).
 A report names its switch's last `seq`, so it is true on any connection. On a machine too small for a
 message each, `replay` sends them together and says so. `bench` never does, since real switches can't.
 
+The same fact lets a report go with no connection at all. Each is now a signed datagram of 40 bytes, from a socket
+of the switch's own, and one a second goes on the stream to learn whether the rest arrive. On the full timed wave the
+gateways then used 1.2 to 2.6 cores in all, changes included, and none was dropped with a 4 MiB buffer. Two other ways
+weren't built. A bare TCP stream for reports keeps a read and a wake-up for each, and doubles the connections. Reporting
+every 30 ms saves only a third, and leaves nothing of the 50 ms wait for a report's own delay.
+
 ## Push-back
 
 A call is read only while it has room, and calls take turns of 256 lines towards the leader. A lone client
