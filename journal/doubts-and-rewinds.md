@@ -98,6 +98,20 @@ between the first two rows. Time in rewinds is by the wall clock, over all shard
   runs whose acknowledgements were slow. Rewinds then fall seconds behind. In the third row's run one loop had no late finding
   two seconds after the wave, with the hottest shard's rewinds taking 3 to 5 s each. That is the likely cause, and it wasn't confirmed.
 
+On a quiet machine, one run each:
+
+| run | verdict p50 / p99 | faults answered `unsafe` | phantoms, missed | longest to a late finding |
+|---|---|---|---|---|
+| 12 s | 38 / 59 ms | 371 of 371 | 0, 0 | |
+| 30 s | 41 / 179 ms | 892 of 894 | 0, 0 | 4.0 s |
+| 12 s, no broad changes | 38 / 58 ms | 319 of 319 | 0, 0 | 0.4 s |
+| 12 s, the leader killed | 38 / 200 ms | 356 of 356 | 0, 0 | |
+| 18 s, a verifier killed | 51 / 1,170 ms | 532 of 536 | 0, 0 | 1.9 s |
+| 10 s, clocks ±50 ms and the setting to match | 92 / 191 ms | | the check didn't end in 50 s | |
+
+The last column may include a wait for another stale switch. The 30 s run's slow seconds weren't looked into. With a
+verifier dead, some shards have one replica, and their verdicts wait for its rewinds.
+
 What is left is mostly broad steps. A rewind of one address takes back every default route, port and wide filter since
 the late report's time, and the engine keeps all its prefixes' charts in step with that. One rewind with 41 steps to judge
 took 1.6 s, over 8.5 s of the log. Next to try: leave the charts outside the rewind's scope alone.
