@@ -3,6 +3,10 @@
 Nothing on this page was built. Measured figures come from [leader-as-hub.md](leader-as-hub.md) and
 [shard-map.md](shard-map.md), and the rest is arithmetic on them.
 
+Later runs are in [five-regions.md](five-regions.md). They bear out both limits, with one change: a replica now drops a foreign filter
+in 0.2 µs, so what bounds the rate is the leader's sending of them. Broad steps bound five regions first. The third item below is built, as
+[dealing](dealing.md).
+
 ## The next limit: what every shard is sent
 
 Routes divide among shards. Filters, groups and ports don't, because a filter replaces whatever had its id and only the

@@ -23,11 +23,14 @@ as debt, and the next chunk goes elsewhere. A chunk keeps its judge unless that 
 | the same wave, one run each, beside other work | p50 | p99 | answered a second |
 |---|---|---|---|
 | turns by hash | 2,568 ms | 5,770 ms | 33,558 |
-| dealt chunks, with the balancer below | 243 ms | 860 ms | 58,534 |
+| dealt chunks, and no such move | 243 ms | 860 ms | 58,534 |
 
 With work that follows the free replica, two more things become possible. A hot prefix, which no cut divides, can be given
 more replicas. And a busy verifier sheds work to its partners with no move at all, so new replicas are placed to give each
 verifier as many partners as possible, and a move for load needs a verifier that is over half busy.
+
+The first rule split any shard whose smoothed load was high, and a drain of 2 s set off twenty builds that slowed the wave after it. Load
+must now last for 2.5 s. With a verifier paused for 2 s of a wave with no broad changes, the worst second had a p99 of 24 ms, and it was before the pause.
 
 ## Snapshots, built at last
 
@@ -65,7 +68,8 @@ Measured with the engine alone, over 5 s of `larkspur` on 15 shards at 0218aa1, 
 **Footprints for filters and groups at the leader.** They go to every shard, and are over half of all that shards are sent. That
 looked like the limit on scaling. But the engine drops a foreign filter in 0.2 µs, and to know better the leader would have to
 keep every filter's match and every group's users, and read them back at each failover. A foreign group was dear only because the
-engine copied the switch's groups, and that was mended there.
+engine copied the switch's groups, and that was mended there. On 32 machines, though, sending them does
+[limit the leader](five-regions.md).
 
 **Interleaved ranges**, so that the first cut is even without knowing the traffic. With 8 slices for each shard, the busiest shard
 still had 15,051 routes against a mean of 6,150 (19,914 with one range). A few prefixes carry the imbalance, and no cut made

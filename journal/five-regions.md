@@ -1,0 +1,79 @@
+# Five regions, and more verifier machines
+
+**Both targets were missed.** Five regions load and run, but not at five times the wave, and the rate grows far less than
+the number of verifiers. Each figure is one run.
+
+## Method
+
+The machines are virtual, with processors that differ by up to a factor of two and hosts that are sometimes busy. All traffic
+has TLS and goes through user-space tunnels, which use the machines' own cores. That puts 10 to 20 ms into the median wait,
+so a p99 of 10 ms can't be shown here. `experiments/many-machines` played the switches, open loop, on machines of their own.
+It checked every answer against its label. None was decided again from scratch.
+
+## One region on 32 cores
+
+Three log nodes of 3 cores, two gateways of 4 and three verifiers of 5, with a connection for each switch. The whole `larkspur` wave ran for
+120 s. All 2,399,376 answers were right. p50 was 19.7 ms and p99 59 ms, of which the acknowledgement had 46 ms. The longest broad wait was
+319 ms. The verifiers used under 2 cores in all, and the tunnels about 3.5.
+
+## Five regions on 160 cores
+
+Three log nodes of 8 cores, ten gateways of 4, and twelve verifiers of 8, with 48 shards. Eight more machines held a connection for each of
+the 30,000 switches. The 241 million rules loaded in 136 to 158 s through one more gateway, and a replica took 16 to 32 s to build after a restart.
+0.1% of the changes were broad.
+
+| changes a second | p99, earlier engine | p99 at 58d62c0 | acknowledged, p99 | longest broad |
+|---|---|---|---|---|
+| 20,000 | 352 ms | 40 ms | 32 ms | 124 ms |
+| 40,000 | 285 ms | | | |
+| 50,000 | | 1,077 ms | 61 ms | 1,265 ms |
+| 100,000 | 6% unanswered | 59% unanswered | | over 10 s |
+
+Each lower rate ran for 10 s, and the highest for 20 and 40 s. At 50,000, one safe change got `too_complex`. No other answer differed from its label.
+
+- **Capacity isn't the limit.** Between stalls at 100,000 a second, most replicas were 10 to 30% busy, the leader used 2 to 2.5 cores,
+  and a gateway 0.4.
+- **Single steps are.** Now and then dozens of replicas are busy for seconds at once, as only a broad step makes them. In the last run
+  several reported nothing for the last 20 s. The steps weren't identified. The exact core's cost grows with the switches, and every
+  shard meets all 100 broad changes a second, so five regions are up to 25 times the broad work for each shard. Only
+  [cutting by region](a-hundred-larkspurs.md) divides that.
+- **A stall looks like load.** Shards were split after such steps, which can't help, and building kept the followers busy.
+- **Memory is 1.7 times as much for each replica**: 369 MiB after the load, against 219 MiB in one region, whose replicas had more rules each
+  (6.9 million against 5.0). The part that every shard must copy wasn't measured apart.
+- A first run ended in a p99 of seconds at 20,000 a second, on an earlier engine still and with one machine's switches missing. The leader
+  also lost and regained its office three times near the end of that load, which went on unharmed.
+
+## More verifier machines
+
+`larkspur` at scale 0.25 with no broad changes, on verifiers of one core, whose tunnel and relay leave about 0.6 of it to replicas. The log
+nodes had 8 cores, and the switches shared 16 connections to ten gateways. The rate rose by a fifth every 5 s or more, on one
+cluster for each size, so the leader had to reshape as it went.
+
+| verifiers | highest rate with a p99 under 100 ms | its p99 | share of linear | at the next rate |
+|---|---|---|---|---|
+| 2 | 36,000 | 78 ms | | 128 ms |
+| 4 | 36,000 | 43 ms | 50% | 345 ms |
+| 8 | 86,000 | 69 ms | 60% | 946 ms |
+| 16 | 150,000 | 96 ms | 52% | 421 ms |
+| 32 | 150,000 | 54 ms | 26% | 78 ms, then 129 ms |
+
+The 16 had 133 ms for 5 s at 120,000, on the way up. Earlier runs on 4 and 8, which began at 40,000 and 60,000, failed at 52,000 and 60,000:
+a cluster that starts out overloaded reshapes slowly. No answer was wrong.
+
+**What the first runs on 32 machines showed.** They fell seconds behind at 160,000 a second with most machines a third busy. The new
+halves of hot shards were built on the very machines that ran those shards, because a shard that is being replaced was left out of its
+verifiers' burden. That had been done on purpose, for a cluster of four. The builds then took half of a core that was needed. Now
+such a shard counts, builds run at a low priority, and a silent replica keeps its chunks while its partner is as far behind. After
+that the same cluster had a p99 of 135 ms at 216,000 a second, and 123 ms of it came before the acknowledgement.
+
+**More shards made it worse.** With 32 shards on the 32 machines, in place of 16, the acknowledgement alone had a p99 of 0.9 s at 150,000 a second
+(one of the eight machines' answers was lost). The replicas were under 30% busy. So the limit is the leader's sending, here through one tunnel: every
+batch means a message to each replica, with all of its filters and groups. [Dealing](dealing.md) found those nearly free for the replica, and
+concluded too soon that they needn't be routed.
+
+**With few machines the shards are too coarse.** Four machines start with two shards, one of which has most of the traffic. Cutting it gives six
+replicas for four cores. And the low priority has a price: on a machine with no time to spare, a replica was still
+unbuilt 15 s later, so that split never came.
+
+To try next: send a replica the chunks that it only applies in fewer, later messages; send a verifier each filter and group once for
+all its replicas; and cut all shards afresh by load in one round, where now each round takes about 5 s and splits only the hottest.
