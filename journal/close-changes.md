@@ -50,3 +50,9 @@ doesn't call it late, so the reviewer has to. A scripted test caught that.
 
 Each of two changes that make a fault together is now blamed. Telling that the neighbour's alarm shows the very same
 finding would need the published witness in the shard, and either may really be the cause.
+
+## The limit on cuts
+
+With one limit for all sizes, and a broad change's cut counting eight times, a large share of the dense random traces
+met it, and 2 of 19,691 violations were missed (seeds 20741 and 22391). On a few switches nearly every change is broad,
+and no cut is dear. The limit now grows as the network shrinks, and both are found.

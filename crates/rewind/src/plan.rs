@@ -23,6 +23,9 @@ const MOST_RIVALS: usize = 8;
 /// more, and in a crowd each review would take longer than the last.
 const MOST_CUTS: usize = 4096;
 const STEPS_PER_CUT: usize = 4;
+/// With fewer switches than this a cut costs less, and up to so many times as many are tried.
+const LARGE_NETWORK: usize = 1000;
+const MOST_CHEAPNESS: usize = 32;
 /// A cut counts this many times if a step that it moves touches a prefix this short.
 const BROAD_WEIGHT: usize = 8;
 const BROAD_LENGTH: u8 = 8;
@@ -136,7 +139,9 @@ impl<'a, 'm> Planner<'a, 'm> {
     }
 
     pub fn jobs(mut self) -> BTreeMap<Position, Job> {
-        let mut cuts_left = MOST_CUTS + self.asked.len() / STEPS_PER_CUT;
+        let cheapness = LARGE_NETWORK / self.engine.network().switch_slots().max(1);
+        let mut cuts_left =
+            MOST_CUTS * cheapness.clamp(1, MOST_CHEAPNESS) + self.asked.len() / STEPS_PER_CUT;
         let most_looks = self.mix.looks + cuts_left * LOOKS_PER_CUT;
         let mut jobs = BTreeMap::new();
         for (position, (own, ground, parts)) in std::mem::take(&mut self.asked) {

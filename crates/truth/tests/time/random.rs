@@ -204,6 +204,12 @@ fn nor_in_the_traces_that_once_had_a_miss() {
     assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
 }
 
+#[test]
+fn nor_in_crowds_of_broad_changes_on_a_small_network() {
+    let counts = run([20741, 22391], 700, 1000);
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+}
+
 /// Two changes 0.5 ms apart, the first at `a` and the second at `b`, whose clocks swap them.
 fn swapped(base: [&str; 2], actions: [&str; 2]) -> Trace {
     let network = json::parse_network(br#"{"switches": [{"name": "a"}, {"name": "b"}]}"#).unwrap();
