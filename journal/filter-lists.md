@@ -53,3 +53,19 @@ can be stopped only between operations. It also starts two threads for each mana
 
 The limit is 4 million steps for one class. Reaching it took about 1 s on the busy machine. A list that passes it on its own is
 remembered, so later changes that need it are refused at once.
+
+## Lists that forward
+
+Stanford's loop trace gives each port a filter for every route, up to 900 of them. It was in the tests from the start, but
+nobody had timed it: `check` took 65 s, or 8 ms a change, against 0.3 s for the same routes without those filters. Each edit
+built all of a switch's lists again, and outlined each in quadratic time, since a short prefix's atom names every longer one.
+
+| version, on a busy machine | the whole trace |
+|---|---|
+| As it was | 65 s |
+| Lists edited in place, and a *table* outlined only for the class at hand | 24 s |
+| A sketch gives up on a prefix for which that is still a table | 8.2 s |
+| Searches upstream and for the rule that acts use the list's index | 4.8 s |
+
+Giving up sends a prefix's classes to be judged one by one. With a fixed threshold of 16 filters, a few dozen redirects on
+one switch would have done that to 2 million classes, so a table must also have a filter for one class in 64.

@@ -84,3 +84,10 @@ The bugs that it found in the tunnel work are listed in [tunnels.md](tunnels.md)
 A later soak of the engine found two wrong `safe` verdicts that the usual 600 seeds had missed. One was a
 switch that is removed and comes back with a loop among its own ports, about 3,800 seeds in. The other was a deny inside the
 fence for an address that only a `decap` route delivers. Both seeds are now tests.
+
+## Probing
+
+A random step has up to four changes of up to four operations, on a network that may be broken already, so a fault that the
+engine misses in one class is often hidden by one that it finds in another. `--probing` starts from sound networks and tries
+four single operations, as dry runs, in each state. On the build with the charts' first two bugs it failed after 47, 128, 334
+and 519 seeds, or 6 to 41 s of one core. The plain comparison took about 5,000 seeds for each failure.
