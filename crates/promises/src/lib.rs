@@ -27,19 +27,27 @@ pub struct Remote {
     pub credential: Option<PathBuf>,
 }
 
+/// What the clients do, and for how long.
+#[derive(Clone, Copy)]
+pub struct Load {
+    pub seed: u64,
+    pub length: Duration,
+    /// Streams send this many times as much, and gated clients rest that much less.
+    pub haste: usize,
+}
+
 /// Starts a cluster in the empty folder `dir`, on 50 ports from `port`, and records it under
-/// faults for `length`, or until each kind of fault has happened if that takes longer.
+/// faults for the load's length, or until each kind of fault has happened if that takes longer.
 pub async fn record_local(
     hopcheck: &Path,
     dir: &Path,
     port: u16,
-    seed: u64,
-    length: Duration,
+    load: Load,
 ) -> anyhow::Result<Record> {
     let mut cluster = faults::Local::start(hopcheck, dir, port).await?;
-    let stage = Stage::new(&Remote { server: cluster.server(), credential: None }, seed)?;
+    let stage = Stage::new(&Remote { server: cluster.server(), credential: None }, load)?;
     stage.load().await.context("can't load the base")?;
-    stage.perform(faults::inflict(&mut cluster, &stage, length)).await?;
+    stage.perform(faults::inflict(&mut cluster, &stage, load.length)).await?;
     // What is read back has to have come from the disks.
     cluster.restart_all(&stage).await?;
     stage.read_back().await;
@@ -47,12 +55,12 @@ pub async fn record_local(
     Ok(stage.into_record())
 }
 
-/// Records a cluster whose faults someone else causes, and ends within two minutes after `length`.
-pub async fn record_remote(remote: &Remote, seed: u64, length: Duration) -> anyhow::Result<Record> {
-    let stage = Stage::new(remote, seed)?;
+/// Records a cluster whose faults someone else causes, and ends within two minutes after the load.
+pub async fn record_remote(remote: &Remote, load: Load) -> anyhow::Result<Record> {
+    let stage = Stage::new(remote, load)?;
     stage.load().await.context("can't load the base")?;
     let wait = async {
-        tokio::time::sleep(length).await;
+        tokio::time::sleep(load.length).await;
         Ok(())
     };
     stage.perform(wait).await?;

@@ -1,7 +1,9 @@
 //! The promise check's command line.
 
 use clap::{Parser, Subcommand};
-use hopcheck_promises::{Record, Remote, check, network_file, record_local, record_remote, tamper};
+use hopcheck_promises::{
+    Load, Record, Remote, check, network_file, record_local, record_remote, tamper,
+};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -56,6 +58,9 @@ struct Settings {
     /// Decides the changes and the faults, though not their timing
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Multiplies the rate of untimed changes
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    haste: u8,
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -75,12 +80,12 @@ async fn run(command: Command) -> anyhow::Result<bool> {
         Command::Run { hopcheck, port, run } => {
             let beside = std::env::current_exe()?.with_file_name("hopcheck");
             let hopcheck = hopcheck.unwrap_or(beside);
-            let length = run.begin()?;
-            run.keep(record_local(&hopcheck, &run.dir, port, run.seed, length).await?)?
+            let load = run.begin()?;
+            run.keep(record_local(&hopcheck, &run.dir, port, load).await?)?
         }
         Command::Remote { server, credential, run } => {
-            let length = run.begin()?;
-            run.keep(record_remote(&Remote { server, credential }, run.seed, length).await?)?
+            let load = run.begin()?;
+            run.keep(record_remote(&Remote { server, credential }, load).await?)?
         }
         Command::Check { record } => Record::read(&record)?,
         Command::Network => {
@@ -101,10 +106,11 @@ async fn run(command: Command) -> anyhow::Result<bool> {
 }
 
 impl Settings {
-    fn begin(&self) -> anyhow::Result<Duration> {
+    fn begin(&self) -> anyhow::Result<Load> {
         anyhow::ensure!(!self.dir.exists(), "{} exists; name a new folder", self.dir.display());
         std::fs::create_dir_all(&self.dir)?;
-        Ok(Duration::from_secs(self.seconds))
+        let length = Duration::from_secs(self.seconds);
+        Ok(Load { seed: self.seed, length, haste: self.haste.into() })
     }
 
     fn keep(&self, record: Record) -> anyhow::Result<Record> {

@@ -38,6 +38,8 @@ pub enum Event {
     Hurt(String, String),
     /// The shards are now other ones, or on other verifiers.
     Moved(String),
+    /// How many of something the relays have passed on.
+    Relayed(String, usize),
     /// Something didn't end, failed for good, or stopped by itself.
     Trouble(String),
 }

@@ -90,6 +90,7 @@ pub(crate) fn check_some(
             Event::Trouble(text) => findings.fail(Promise::OnlyTime, index, text),
             Event::Hurt(fault, _) => findings.count(format!("fault: {fault}"), 1),
             Event::Moved(_) => findings.count("fault: shards moved", 1),
+            Event::Relayed(what, count) => findings.count(format!("relayed: {what}"), *count),
             _ => {}
         }
     }

@@ -15,7 +15,7 @@ impl Actor<'_> {
     pub(super) async fn gate(mut self, switch: Switch, is_hurried: bool) -> Result<(), Error> {
         let mut stream = self.open(Mode::Gated, is_hurried.then_some(DEADLINE_MS));
         let (mut author, mut seq) = (Author::new(switch, &mut self.rng), 1);
-        while self.rest(0..20).await {
+        while self.rest(0..20_u64.div_ceil(self.stage.haste as u64)).await {
             let change =
                 if self.rng.random_bool(0.5) { author.detour(seq) } else { author.change(seq) };
             let verdict = loop {

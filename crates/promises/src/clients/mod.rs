@@ -6,9 +6,9 @@ mod readers;
 mod streams;
 mod timed;
 
-use crate::Remote;
 use crate::record::{Event, Id, Mode, Record, Request, Way};
 use crate::world::{self, Switch::Leaf, Switch::Spine};
+use crate::{Load, Remote};
 use futures::FutureExt;
 use hopcheck_client::{Client, Error, Session, SessionOptions, Target};
 use hopcheck_model::input::Input;
@@ -35,6 +35,9 @@ pub struct Stage {
     rng: RefCell<ChaCha8Rng>,
     notes: Notes,
     is_over: Cell<bool>,
+    haste: usize,
+    /// Counts sessions, from the seed. Each is of another sort than the last.
+    sessions: Cell<u64>,
     /// For `after`: a change of each streaming switch that is sure to be sent.
     promised: RefCell<BTreeMap<String, u64>>,
     /// Switches that are blind spots until their clients resync them.
@@ -70,7 +73,7 @@ struct Stream {
 }
 
 impl Stage {
-    pub fn new(remote: &Remote, seed: u64) -> anyhow::Result<Stage> {
+    pub fn new(remote: &Remote, Load { seed, haste, .. }: Load) -> anyhow::Result<Stage> {
         let mut servers: Vec<&str> = remote.server.split(',').collect();
         let mut targets = Vec::new();
         for _ in 0..servers.len() {
@@ -86,6 +89,8 @@ impl Stage {
             rng: ChaCha8Rng::seed_from_u64(seed).into(),
             notes: Notes { start: Instant::now(), record: Arc::default() },
             is_over: false.into(),
+            haste,
+            sessions: seed.into(),
             promised: RefCell::default(),
             clashed: RefCell::default(),
         })
@@ -214,7 +219,9 @@ impl Actor<'_> {
 
     fn open(&self, mode: Mode, deadline_ms: Option<u64>) -> Stream {
         let (if_safe, deadline) = (mode == Mode::Gated, deadline_ms.map(Duration::from_millis));
-        let options = SessionOptions { if_safe, deadline, acks: true, own_connection: None };
+        let number = self.stage.sessions.replace(self.stage.sessions.get().wrapping_add(1));
+        let (acks, own_connection) = (!number.is_multiple_of(5), (number % 3 > 0).then_some(0));
+        let options = SessionOptions { if_safe, deadline, acks, own_connection };
         let ((tell, verdicts), notes) = (mpsc::unbounded_channel(), self.stage.notes.clone());
         let (session, driver) = self.client.session(options, move |event| match event {
             hopcheck_client::Event::Held { .. } => {}

@@ -21,12 +21,12 @@ impl Actor<'_> {
         let mut authors = self.authors(switches);
         while self.rest(2..25).await {
             let burst = if self.rng.random_ratio(1, 60) { 60 } else { 1 };
-            for _ in 0..burst {
+            for _ in 0..burst * self.stage.haste {
                 let change = self.next_change(&mut authors);
                 self.send(&mut stream, change);
             }
             self.mend_clashes(&mut stream, &mut authors);
-            stream.until_unanswered(WINDOW).await?;
+            stream.until_unanswered(WINDOW * self.stage.haste).await?;
         }
         stream.close().await
     }

@@ -16,7 +16,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
-/// The nodes listen this far above the ports that `up` gave them, which the proxy takes.
+/// Log nodes and verifiers listen this far above the ports that `up` gave them, which the proxy takes.
 const BEHIND: u16 = 24;
 pub const FIRST_SHARDS: usize = 3;
 
@@ -48,7 +48,15 @@ impl Local {
         let path = folder.join("cluster.toml");
         let mut config = Config::load(&path)?;
         for (node, port) in config.nodes.iter_mut().zip(port + BEHIND..) {
-            let behind = node.listen.insert(format!("127.0.0.1:{port}"));
+            // Clients send datagrams only to a gateway whose own port is the one that they dialled.
+            let is_gateway = node.role == Role::Gateway;
+            let behind = node.listen.insert(match is_gateway {
+                true => node.address.replace("127.0.0.1:", "127.0.0.2:"),
+                false => format!("127.0.0.1:{port}"),
+            });
+            if is_gateway {
+                proxy.front_datagrams(&node.name, &node.address, behind).await?;
+            }
             proxy.front(&node.name, &node.address, behind).await?;
             node.threads = Some(2);
         }
@@ -106,6 +114,9 @@ impl Local {
 
     pub async fn stop(mut self, stage: &Stage) {
         self.note_deaths(stage);
+        for (what, count) in self.proxy.counts() {
+            stage.note(Event::Relayed(what.into(), count));
+        }
         for child in self.nodes.iter_mut().filter_map(|node| node.child.as_mut()) {
             _ = child.kill().await;
         }

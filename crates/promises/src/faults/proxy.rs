@@ -1,14 +1,17 @@
 //! A relay in front of each node, which can hold up what one node sends to another.
 //!
 //! Bytes that are held up arrive when the cut heals, as they do over TCP, unless the connection is
-//! reset then. So a cut also makes old messages turn up late.
+//! reset then. So a cut also makes old messages turn up late. Datagrams are held up alike, and some
+//! are lost or overtaken.
 
+use hopcheck_api::bare::PREFACE;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -25,22 +28,31 @@ struct Weather {
     resets: u64,
 }
 
+#[derive(Default)]
+struct Counts {
+    bare_connections: AtomicUsize,
+    datagrams: AtomicUsize,
+}
+
 /// Dropping it closes every connection.
 pub struct Proxy {
     weather: watch::Sender<Weather>,
     names: Arc<[String]>,
     listeners: JoinSet<()>,
+    counts: Arc<Counts>,
 }
 
 impl Proxy {
     pub fn new(names: Vec<String>) -> Proxy {
-        Proxy { weather: watch::Sender::default(), names: names.into(), listeners: JoinSet::new() }
+        let (weather, listeners, counts) = Default::default();
+        Proxy { weather, names: names.into(), listeners, counts }
     }
 
     /// Passes on what comes to `address`, to the node that listens at `behind`.
     pub async fn front(&mut self, node: &str, address: &str, behind: &str) -> io::Result<()> {
         let listener = TcpListener::bind(address).await?;
-        let door = Door { node: node.into(), behind: behind.into(), names: self.names.clone() };
+        let (names, counts) = (self.names.clone(), self.counts.clone());
+        let door = Door { node: node.into(), behind: behind.into(), names, counts };
         let weather = self.weather.subscribe();
         self.listeners.spawn(async move {
             let mut connections = JoinSet::new();
@@ -52,6 +64,41 @@ impl Proxy {
             }
         });
         Ok(())
+    }
+
+    /// The same for clients' datagrams.
+    pub async fn front_datagrams(
+        &mut self,
+        node: &str,
+        address: &str,
+        behind: &str,
+    ) -> io::Result<()> {
+        let (socket, behind) = (UdpSocket::bind(address).await?, behind.to_owned());
+        let (direction, counts) = ((CLIENTS.into(), node.into()), self.counts.clone());
+        let mut weather = self.weather.subscribe();
+        self.listeners.spawn(async move {
+            let (mut buffer, mut old) = ([0; 256], Vec::new());
+            loop {
+                let Ok(length) = socket.recv(&mut buffer).await else { continue };
+                _ = weather.wait_for(|weather| !weather.cut.contains(&direction)).await;
+                match counts.datagrams.fetch_add(1, Relaxed) % 23 {
+                    0 => {
+                        let late = std::mem::replace(&mut old, buffer[..length].to_vec());
+                        _ = socket.send_to(&late, &behind).await;
+                    }
+                    1 => {}
+                    _ => _ = socket.send_to(&buffer[..length], &behind).await,
+                }
+            }
+        });
+        Ok(())
+    }
+
+    pub fn counts(&self) -> [(&'static str, usize); 2] {
+        [
+            ("connections without HTTP/2", self.counts.bare_connections.load(Relaxed)),
+            ("datagrams", self.counts.datagrams.load(Relaxed)),
+        ]
     }
 
     pub fn cut(&self, directions: impl IntoIterator<Item = Direction>) {
@@ -71,6 +118,7 @@ struct Door {
     node: String,
     behind: String,
     names: Arc<[String]>,
+    counts: Arc<Counts>,
 }
 
 impl Door {
@@ -91,6 +139,7 @@ impl Door {
     async fn caller(&self, socket: &TcpStream) -> io::Result<String> {
         let mut start = [0; 128];
         let length = socket.peek(&mut start).await?;
+        self.counts.bare_connections.fetch_add(start.starts_with(PREFACE).into(), Relaxed);
         let start = String::from_utf8_lossy(&start[..length]);
         let mut others = self.names.iter().filter(|name| **name != self.node);
         Ok(others.find(|name| start.contains(*name)).map_or(CLIENTS, String::as_str).into())
