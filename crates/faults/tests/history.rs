@@ -59,10 +59,10 @@ fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
 }
 
 /// The tracker takes up to three steps a round, and the shards' audits at the start and the end.
-fn check(seed: u64, limits: Limits) -> usize {
+fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
     let mut case = random_case(seed, Features { no_edits: true, ..Default::default() });
-    // In every other case no step is broad, or few faults would be left that none has touched.
-    for step in case.turns.iter_mut().map(|turn| &mut turn.step).filter(|_| seed % 2 == 1) {
+    // With broad steps, few faults are left that none has touched.
+    for step in case.turns.iter_mut().map(|turn| &mut turn.step).filter(|_| only_narrow) {
         let is_narrow = |op: &Op| {
             op.route().is_some() || matches!(op, Op::SetFilter(_) | Op::DeleteFilter { .. })
         };
@@ -106,7 +106,8 @@ fn check(seed: u64, limits: Limits) -> usize {
 
 fn check_many(limits: Limits) {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(150, |it| it.parse().unwrap());
-    assert!((0..seeds).into_par_iter().map(|seed| check(seed, limits)).sum::<usize>() > 50);
+    let both = |seed| check(seed, false, limits) + check(seed, true, limits);
+    assert!((0..seeds).into_par_iter().map(both).sum::<usize>() > 50);
 }
 
 #[test]

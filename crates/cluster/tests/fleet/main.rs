@@ -8,6 +8,7 @@ mod world;
 use std::collections::BTreeSet;
 
 use hopcheck_cluster::message::{Answer, Question, Response, Status};
+use hopcheck_model::{Change, Meta};
 use rand::Rng;
 
 use self::ring::Ring;
@@ -259,6 +260,25 @@ fn a_full_leader_stops_reading_and_then_recovers() {
     world.log_is_stalled = false;
     world.run_until("all is answered", World::is_answered);
     assert!(world.sent.iter().all(|(_, answers)| matches!(answers[..], [Answer::Safe(_)])));
+}
+
+#[test]
+fn so_does_one_that_holds_64_mib_of_steps_without_verdicts() {
+    let (mut world, mut ring) = start(14, &THREE[..2], Some(1));
+    let pause = |world: &mut World, paused| {
+        world.verifiers.values_mut().for_each(|verifier| verifier.paused = paused);
+    };
+    pause(&mut world, true);
+    let padding = format!("\"{}\"", "x".repeat(1 << 20));
+    for _ in 0..3 * 64 {
+        let meta = Some(Meta::parse(&padding).unwrap());
+        world.submit(Change { meta, ..ring.change_of(1) });
+        world.tick();
+    }
+    let taken = world.sent.len() - world.waiting.len();
+    assert!((60..=66).contains(&taken), "it took {taken}");
+    pause(&mut world, false);
+    ring.check(&mut world);
 }
 
 #[test]

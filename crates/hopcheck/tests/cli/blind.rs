@@ -52,8 +52,11 @@ fn a_refused_or_held_report_is_a_blind_spot_by_the_time_that_its_sender_hears() 
         cluster.kill(&leader);
         let verdict = through_it(&cluster);
         assert_eq!(verdict["reason"], "blind_spot", "{report}");
+        assert_eq!(verdict["recorded"], false, "{report}");
         assert!(verdict["detail"].as_str().unwrap().contains("spine1"), "{verdict}");
+        cluster.restart(&leader);
         cluster.submit(&mend).exits(0);
+        assert!(!is_blind(&cluster), "{report}");
         assert_eq!(through_it(&cluster)["recorded"], true, "{report}");
     }
 }
