@@ -16,6 +16,10 @@ pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) ->
     let mut trials: BTreeMap<Id, Vec<(usize, usize, &Verdict)>> = BTreeMap::new();
     for (event, what) in history.record.iter() {
         match what {
+            // It has no cut. The check of answers demands its ground.
+            Event::Answered(id, _, verdict)
+                if verdict.result == Outcome::Refused
+                    && history.record.request(*id).way.mode() == Some(Mode::Gated) => {}
             Event::Answered(id, line, verdict) if verdict.recorded == Some(false) => {
                 trials.entry(*id).or_default().push((*line, event, verdict));
             }

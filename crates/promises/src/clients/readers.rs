@@ -3,6 +3,7 @@
 use super::Actor;
 use super::admin::insist;
 use crate::record::{Event, Id, Mode, Way};
+use crate::world::Switch::Leaf;
 use hopcheck_api::{FaultsRequest, TablesRequest, TablesResponse};
 use hopcheck_client::{Error, Watched};
 use hopcheck_model::Position;
@@ -30,8 +31,8 @@ impl Actor<'_> {
                     let from = Position(at.0.saturating_sub(self.rng.random_range(0..40)));
                     self.watch(Way::Watch { from, until: Some(at) }, from, Some(at)).await?;
                 }
-                1 => self.tables(at).await?,
-                _ => self.cut(at).await?,
+                1 => _ = self.tables(at).await,
+                _ => _ = self.cut(at).await,
             }
         }
         Ok(())
@@ -40,9 +41,9 @@ impl Actor<'_> {
     pub(super) async fn audit(mut self) -> Result<(), Error> {
         while self.rest(30..200).await {
             match self.rng.random_ratio(1, 4) {
-                true => self.list_faults().await?,
-                false => self.audit_once().await?,
-            }
+                true => self.list_faults().await,
+                false => self.audit_once().await,
+            };
         }
         Ok(())
     }
@@ -78,17 +79,34 @@ impl Actor<'_> {
             }
             self.rest(100..101).await;
         }
+        self.leave_a_loop().await?;
         // Every late finding stands before this step, and is durable once it is.
         self.edit(Mode::Plain, json!([{"op": "add_vrf", "vrf": "end"}])).await?;
         Ok(())
     }
 
+    /// Any other audit may be of a cut that has no fault, so only the last shows that none is left out.
+    async fn leave_a_loop(&self) -> Result<(), Error> {
+        let last = Position(self.status().await?["position"].as_u64().unwrap_or_default());
+        let cut: Value = insist(|| self.client.cut(last)).await?.parse()?;
+        let mut stream = self.open(Mode::Plain, None);
+        for switch in [Leaf(6).name(), Leaf(7).name()] {
+            let seq = cut["seqs"][&switch].as_u64().unwrap_or_default() + 1;
+            let op =
+                json!({"op": "set_route", "dst": "172.16.0.0/16", "action": {"ports": ["side"]}});
+            self.send(&mut stream, json!({"switch": switch, "seq": seq, "ops": [op]}));
+        }
+        stream.close().await
+    }
+
     pub(super) async fn read_back(self) -> Result<(), Error> {
         let last = Position(self.status().await?["position"].as_u64().unwrap_or_default());
         self.watch(Way::History, Position(0), Some(last)).await?;
-        self.cut(last).await?;
-        self.tables(last).await?;
-        self.audit_once().await
+        while !self.cut(last).await {}
+        while !self.tables(last).await {}
+        while !self.audit_once().await {}
+        while !self.list_faults().await {}
+        Ok(())
     }
 
     async fn status(&self) -> Result<Value, Error> {
@@ -111,12 +129,12 @@ impl Actor<'_> {
         Ok(())
     }
 
-    async fn cut(&self, at: Position) -> Result<(), Error> {
+    async fn cut(&self, at: Position) -> bool {
         let (id, _) = self.begin(Way::Cut(at), Vec::new());
         self.end(id, self.client.cut(at).await.map(|line| Event::Replied(id, vec![line])))
     }
 
-    async fn tables(&self, at: Position) -> Result<(), Error> {
+    async fn tables(&self, at: Position) -> bool {
         let (id, mut lines) = self.begin(Way::Tables(at), Vec::new());
         let take = |response: TablesResponse| {
             if response.position.is_some() {
@@ -130,25 +148,26 @@ impl Actor<'_> {
         self.end(id, ended.map(|()| Event::Replied(id, lines)))
     }
 
-    async fn audit_once(&self) -> Result<(), Error> {
+    async fn audit_once(&self) -> bool {
         let (id, _) = self.begin(Way::Audit, Vec::new());
         self.end(id, self.client.audit().await.map(|faults| Event::Audited(id, faults)))
     }
 
     /// The open faults are an audit's lines, with more fields.
-    async fn list_faults(&self) -> Result<(), Error> {
+    async fn list_faults(&self) -> bool {
         let (id, _) = self.begin(Way::Faults, Vec::new());
         let lines = self.client.lines(async |mut stub| stub.faults(FaultsRequest::default()).await);
         self.end(id, lines.await.map(|lines| Event::Replied(id, lines)))
     }
 
-    /// Only an outage excuses a question from being answered.
-    fn end(&self, id: Id, ended: Result<Event, Error>) -> Result<(), Error> {
+    /// Only an outage excuses a question from being answered, and only then does this give `false`.
+    fn end(&self, id: Id, ended: Result<Event, Error>) -> bool {
+        let is_settled = !matches!(ended, Err(Error::Unreachable(_)));
         self.stage.note(match ended {
             Ok(event) => event,
             Err(Error::Unreachable(_)) => Event::Unreachable(id),
             Err(error) => Event::Trouble(format!("request {id} failed: {error}")),
         });
-        Ok(())
+        is_settled
     }
 }
