@@ -220,7 +220,8 @@ impl Actor<'_> {
     fn open(&self, mode: Mode, deadline_ms: Option<u64>) -> Stream {
         let (if_safe, deadline) = (mode == Mode::Gated, deadline_ms.map(Duration::from_millis));
         let number = self.stage.sessions.replace(self.stage.sessions.get().wrapping_add(1));
-        let (acks, own_connection) = (!number.is_multiple_of(5), (number % 3 > 0).then_some(0));
+        let (acks, own_connection) =
+            (!number.is_multiple_of(5), (!number.is_multiple_of(3)).then_some(0));
         let options = SessionOptions { if_safe, deadline, acks, own_connection };
         let ((tell, verdicts), notes) = (mpsc::unbounded_channel(), self.stage.notes.clone());
         let (session, driver) = self.client.session(options, move |event| match event {
