@@ -1,3 +1,5 @@
+//! How gRPC messages are encoded.
+
 use std::marker::PhantomData;
 
 use prost::Message;

@@ -1,3 +1,5 @@
+//! The ways in which a call fails, and which of them are worth another try.
+
 use hopcheck_model::input::ReadError;
 use hopcheck_net::TlsError;
 use tonic::{Code, Status};

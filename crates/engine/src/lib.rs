@@ -15,6 +15,8 @@
 //! | `intents` | the findings of declared intents |
 //! | `overlay` | which classes a step bears on by way of tunnels and other rewrites |
 //! | `audit` | what stands, by root cause |
+//! | `hurry` | judging a step only if that is quick |
+//! | `meet`, `together`, `diff` | what the gate, plans and `diff` ask |
 
 mod audit;
 mod chart;

@@ -1,3 +1,5 @@
+//! What this process uses of the machine.
+
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};

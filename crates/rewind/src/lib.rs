@@ -2,6 +2,14 @@
 //! and answers the leader's [`Review`]s by undoing some of them and doing them again.
 //!
 //! The engine is in the same state after a review as before it.
+//!
+//! | module | job |
+//! |---|---|
+//! | `history`, `reach` | the recent steps, and the headers that each may alter |
+//! | `plan`, `inert` | which steps to judge again, for which headers and on which cuts |
+//! | `rewind` | carries such a plan out |
+//! | `gather`, `replay`, `window` | take steps back and do them again, in one order or in several |
+//! | `verdict`, `doubts` | judge one step on the way, and tell firm witnesses from suspected ones |
 
 mod doubts;
 mod gather;

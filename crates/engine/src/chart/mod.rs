@@ -10,6 +10,21 @@
 //! whole region, and a *misfit* if it is a longer prefix's. Charts only rule findings out. Those that
 //! they leave room for are the [`Suspect`]s.
 //!
+//! A chart is drawn from the tables, and is not a sketch's cache. It asks the [`Sketcher`] only
+//! about the fence and the open step. `judge` hands the suspects on to the sketches.
+//!
+//! | word | meaning |
+//! |---|---|
+//! | end, home | a switch at which the head's paths are meant to end; the only one, if it delivers |
+//! | tail | what its last switch does to a class |
+//! | toll | what one filter list denies in the region, fenced denies apart |
+//! | colour | the tolls of every path from some point to the tail |
+//! | source | a switch that no route of the head leads to |
+//! | climb | a link that an action takes against the ranks |
+//! | own paths | those of a leaf whose routes take over from the head's, as a moved host's do |
+//! | veil | a switch whose links deny some of an address inside the fence |
+//! | gate | the filter lists on one switch's ports. It has nothing to do with gated changes |
+//!
 //! | module | job |
 //! |---|---|
 //! | `heads` | which prefixes have charts, and which chart speaks for an address |

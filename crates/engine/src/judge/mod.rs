@@ -1,10 +1,11 @@
 //! Decides which findings a step makes new.
 //!
 //! [`reach`] finds the areas that the step may touch. The charts clear most of them, and
-//! [`suspects`] goes through the rest. [`family`] covers each one's classes with a
-//! few sketches, and [`single`] takes the classes that those leave open. Only what a sketch can't
-//! rule out comes to the exact core: [`gains`] looks downstream of the changed states, and [`exact`]
-//! compares findings. [`search`] keeps the witnesses, and knows when no more can be learnt.
+//! [`suspects`] goes through the rest. [`family`] covers each one's classes with a few sketches, or
+//! [`rows`] does in a full table, and [`single`] takes the classes that those leave open. Only what
+//! a sketch can't rule out comes to the exact core: [`gains`] looks downstream of the changed
+//! states, and [`exact`] compares findings. [`rewritten`] is a second pass, for tunnels and other
+//! rewrites. [`search`] keeps the witnesses, and knows when no more can be learnt.
 
 mod blame;
 mod clip;

@@ -5,7 +5,17 @@
 //!
 //! Since `dst` is then just one more thing that it doesn't know, one sketch of a prefix also stands
 //! for the classes inside it whose own routes make no difference to any outcome. That is what keeps
-//! a broad change from visiting its classes one by one.
+//! a broad change from visiting its classes one by one where no [chart](crate::chart) clears it.
+//!
+//! | module | job |
+//! |---|---|
+//! | `atoms`, `outline`, `learn`, `labels`, `glance`, `sweep` | filter lists as formulas, and their upkeep |
+//! | `fence`, `leaks` | what most edge ports deny, and where that is delivered all the same |
+//! | `step`, `changes`, `differ` | what the open step changed: at each switch, for a class, for an action |
+//! | `eval`, `doors`, `memo`, `outcome`, `ends`, `marks` | the walk, and what it gives for a state |
+//! | `suspect`, `upstream`, `absorb`, `wanted` | which kinds a step may make new |
+//! | `kin`, `digest`, `indifference`, `home` | which classes one sketch stands for |
+//! | `survey`, `fates` | what audits and intents ask |
 
 mod absorb;
 mod atoms;

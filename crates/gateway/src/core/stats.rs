@@ -1,3 +1,5 @@
+//! The counters behind a gateway's metrics.
+
 use hopcheck_api::Outcome;
 
 /// The upper bounds of the buckets of [`Stats::waits`], which has one more for the rest.

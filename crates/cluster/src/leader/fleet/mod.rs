@@ -3,6 +3,13 @@
 //! The serving shards cover every key exactly once, and a step waits for each one that it touches
 //! when it is routed. So `safe` is said only once answers cover the step's whole footprint,
 //! however the shards are moved or cut afterwards.
+//!
+//! | module | job |
+//! |---|---|
+//! | `routes`, `shard` | which shards a step goes to, and what each still owes |
+//! | `chunks`, `cursor`, `deal` | a shard's feed, how far each replica has got, and who judges what |
+//! | `questions`, `reviews` | what is asked of the shards besides verdicts |
+//! | `reshape`, `cool`, `place` | where the keys are cut, and which verifiers run the replicas |
 
 mod chunks;
 mod cool;

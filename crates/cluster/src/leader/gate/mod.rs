@@ -5,6 +5,9 @@
 //! is judged behind a `fence`, which keeps those out. Its first candidate is then always decided, so
 //! nothing starves.
 //!
+//! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. One
+//! that relies on a `blind` switch doesn't pass. A `dry_run` is judged like a line, but never placed.
+//!
 //! A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
 
 mod blind;

@@ -1,4 +1,4 @@
-//! The destinations that some steps may have altered.
+//! The union of some steps' footprints, which tells the candidates that must be judged again.
 
 use std::collections::BTreeMap;
 

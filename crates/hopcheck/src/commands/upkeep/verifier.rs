@@ -40,7 +40,7 @@ enum Action {
         /// Replicas of a shard are kept on different machines [default: the host of --address]
         #[arg(long, value_name = "NAME")]
         machine: Option<String>,
-        /// How many replicas it can keep busy [default: by the machine's cores, at most 8]
+        /// How many replicas it can keep busy [default: by the machine's cores, at most 10]
         #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
         threads: Option<u16>,
     },

@@ -1,3 +1,5 @@
+//! The summary of waits that a replay ends with.
+
 use hdrhistogram::Histogram;
 use hopcheck_model::{Outcome, Verdict};
 use std::fmt;
