@@ -1,10 +1,14 @@
-# A review by a reader who wrote none of it
+# Reviews by a reader who wrote none of it
+
+[What is left](#left) of both is at the end.
+
+## At 0.1.0
 
 One model read the product at 0.1.0 in about twenty minutes, with debug builds on a busy machine. It read the gateway's
 core, server and gRPC service and a good part of the command line closely. The engine, the log, the ledger and most of the
 cluster got only the mechanical checks below, so this says nothing of their design beyond those.
 
-## What was tried
+### What was tried
 
 - The README's `check`, `up`, `load`, `submit` and `plan` lines, and the commands for the gate, faults, waivers, traces,
   exports and HTTP, on the example network.
@@ -19,7 +23,7 @@ cluster got only the mechanical checks below, so this says nothing of their desi
 
 Not tried: systemd, containers, a browser, the agent, several real machines, and of the Python client all but its example.
 
-## Mended
+### Mended
 
 | found | now |
 |---|---|
@@ -34,7 +38,7 @@ Not tried: systemd, containers, a browser, the agent, several real machines, and
 | Five unused dependencies; six arguments with no help | Gone; written |
 | Nothing to install on a machine without Rust | `scripts/package.sh` |
 
-### Refusing by an old network
+#### Refusing by an old network
 
 A gateway parses with the last network that the leader sent. A client that has just had an edit answered can reach
 another gateway, or another thread of the same one, first. The refusal is final, and can make the switch a blind spot.
@@ -49,12 +53,57 @@ The third was built, and the others only reasoned about. The leader sends an edi
 barrier's answer. The call's later lines wait meanwhile, so its order holds. Every refusal by the gateway takes this path,
 not only those for unknown names, so that an atomic step is never half refused when it is put back.
 
+## At 0.2.0
+
+Another model read what had been added since bc156b4, in about twenty minutes. Product code was frozen for measurement, so it changed
+only comments, docs and one line of help. This was a reading for design. It doesn't show that the charts' arguments are sound.
+
+| | |
+|---|---|
+| Read | All of the engine's `chart`, and where `judge` and `sketch` meet it. The gate's line, rounds, queue and memory, and a replica's trials. The fleet's dealing. Bare connections, datagrams and the gateway's inflow. `rewind`'s planning and inert steps |
+| Only by scripts | The rest of `sketch`; `walk`, `store`, `doubt` and `audit`; blind spots; `rewind`'s windows; `order`, `faults`, the from-scratch checker, `bench`, the log and the ledger |
+| The scripts | Repeated code, unused public items and dependencies, the crates' dependencies against the architecture page, links, and the docs' flags and metrics against the program |
+| Run, with the release build on two cores | The README's commands. Those for the gate, plans, undo, edits, intents, faults, waivers, alerts, HTTP and Python's example. A verifier joining and retiring. Imports in all five formats. Nine nodes with TLS on loopback, with client credentials, a restart, a backup and a restore |
+| Not run | The tests, the simulation, `bench`, installing or packaging, systemd, containers, a browser, the agent, `log recover` and an alert's delivery. The experiments in Rust were compiled, but for the two on `fjall` and the one on `oxidd`, and none was run |
+
+Every command did what its page says. No source file has over 400 lines, no public item or dependency is unused, and no crate
+depends on one that it must not know. Of 14 new pairs of repeated lines, none is logic that two parts of the product share. The
+repeats under "Left" are of another sort, which only reading finds.
+
+**The charts made no part of the sketches dead**, as far as callers and counters show. The sketches are what a network falls back on when
+its charts are given up, audits use them, and the random comparison asserts that each shortcut is still reached.
+
+| found | now |
+|---|---|
+| `chart` has about twenty words of its own, defined in a dozen files. `sketch` had 27 modules and no map | A glossary, and maps there and in `rewind` and the fleet |
+| The security page promised TLS 1.3, but a gateway also takes 1.2 | The page says so |
+| Two pages described an upgrade, and only one said when every node must stop | One page |
+| The engine's page said that no result depends on where shards are cut, and that only contrived masks are too complex | It states both exceptions |
+| The patch for judging on arrival no longer applied, and the experiments had no index | Mended; written |
+
 ## Left
 
-- **A gateway's memory under overload has a bound for each call, but none for the sum.** Most of it is HTTP/2's receive
-  window, so a true bound means smaller windows, which needs measuring.
+Most costly first.
+
+- **One counter carries a promise.** Whether a step was idle, and so whether a rewind may skip it or a plan put it in any round, is told by `Sketcher::stirred` staying
+  the same. Eight places in `chart`, `sketch`, `judge` and `doubt` must remember to raise it, and a new shortcut that forgets can hide
+  a late finding or spoil a plan. A test holds it against the exact core. Judging should return it, with "stirred" as the default.
+- **Two approximations of one core.** `chart` and `sketch` have 7,800 lines, and each has its own form of a filter list (tolls, labels)
+  and its own argument for a change of ports (both `absorb.rs`). They prove different things, so neither can go. But `Sketcher` has
+  become the engine's scratch space: the open step, the fence, the pace and `only_from` are not about sketches, and the last is an argument passed
+  by setting a field.
+- **Logic written more than once.** "A deny inside the fence" is in `chart/gates.rs` and again in `chart/tolls.rs`. Whether a switch
+  veils a prefix is worked out from the filters in `Gate::veils`, and from the sketches' labels in `misfit.rs`. The walk up a
+  trunk's parents is spelt out five times. `look_ahead_us` is in both `order::Settings` and `Review`.
+- **Words with two meanings.** [The architecture page](../docs/architecture.md#words-with-two-meanings) lists five. There are also two
+  `Outline`s in the engine, a `Term` that isn't Raft's, and in `cluster` two `Packed`s, two `Entry`s and two `touched.rs`. The cheapest
+  renames are the chart's `Gate` and `Term`, and the gate's `Fence`.
+- **Sets of kinds have no type.** They are `[bool; 3]` on 36 lines of 13 files. `Harm` is a set of flags by hand, which `bitflags` does.
+- **`Leader` is a hub in all but lines.** It has 22 fields and `impl` blocks in 17 files. The fleet is a type of its own, but the
+  gate's rounds, queue and decisions are methods of `Leader`, and can reach all of it.
+- **`gateway/src/inflow` has two jobs**, the backlog and uploads, which share only a pool.
+- **Two statics in state machines.** The engine's pool of filters and the cluster's last packed network are shared by a whole process. Both
+  are caches that alter no answer.
+- A gated change whose `seq` an ungated, held one has taken is told that it "waits for" its own switch and `seq`.
 - `/metrics` on a cluster without TLS answers under any host name, unlike the API. It gives counts only.
 - `import` overwrites its output folder's files without asking.
-- Five files are a little over 400 lines, and the longest has 450. None was split.
-- Of 62 pairs of repeated lines, 53 are boilerplate. The eight that were listed first are runs in the `.proto`, argument
-  lists and short stretches of at most 18 lines. None was merged.

@@ -1,6 +1,6 @@
 # The promise check
 
-Written by someone who wrote none of the cluster. The simulation already runs the real nodes under faults, but it was
+A model that wrote none of the cluster wrote this check. The simulation already runs the real nodes under faults, but it was
 written with them, has no sockets, disks or real client, and shares their assumptions. The question here was what a
 user sees. `docs/promises.md` lists the checks. All runs are debug builds, and those on loopback shared a 32-core
 machine whose load average was 20 to 100.

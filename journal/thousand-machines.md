@@ -82,4 +82,4 @@ five busiest were all gateways, at 84 to 86%. That is more than their own kernel
 - The service's clocks drifted apart by up to 5 ms in two minutes. Each switch machine follows its own first gateway,
   so the waits carry an error of a few milliseconds.
 - `bench` ignores `HOPCHECK_CREDENTIAL`, and needs `--credential`.
-- Starting the machines took 13 minutes and most of the budget, so the large run was made only once.
+- Starting the machines took 13 minutes, so the large run was made only once.
