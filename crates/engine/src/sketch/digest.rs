@@ -146,6 +146,8 @@ impl Digests {
 impl Sketch<'_> {
     /// The sketch must be of the leaf's own routes alone, so that falling back shows as a loss.
     fn digest(&mut self, leaf: LeafId, digest: &mut Digest) {
+        // A digest is forgotten only when something changes at a switch with one of the leaf's routes.
+        self.keeps_to_routes = true;
         let (bit, view) = (1 << leaf.slot, self.views.after);
         let rules = self.class.levels[0].rules;
         let mut candidates: SmallVec<[(Rule, Value, bool); 16]> = SmallVec::new();

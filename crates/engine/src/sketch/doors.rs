@@ -65,7 +65,9 @@ impl<'a> Sketch<'a> {
     #[inline]
     pub(super) fn door(&mut self, side: Side, door: Door) -> Value {
         let flags = self.sketcher.flags[door.switch.index()];
-        if door.index == 0 && flags & (flag::GUARDED | flag::ARRIVALS) == 0 {
+        if door.index == 0 && flags & (flag::GUARDED | flag::ARRIVALS) == 0
+            || self.keeps_to_routes && self.class.action(side, door.switch).is_none()
+        {
             return self.routes(side, door.switch);
         }
         match self.glance(Stage::In, door) {

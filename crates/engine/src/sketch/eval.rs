@@ -54,6 +54,8 @@ pub(crate) struct Sketch<'a> {
     pub(super) home: Option<Home>,
     /// Rises whenever a switch is first visited, or first entered.
     pub(super) visited_count: usize,
+    /// Whether a switch with no route loses the class whatever its filters do.
+    pub(super) keeps_to_routes: bool,
     /// Whether any walk has come to a cycle.
     pub(super) has_cycles: bool,
     /// Whether every entry has been walked from.
@@ -120,6 +122,7 @@ impl<'a> Sketch<'a> {
             fenced: variant.fenced,
             home: None,
             visited_count: 0,
+            keeps_to_routes: false,
             has_cycles: false,
             is_whole: false,
             counts_on_others: false,
