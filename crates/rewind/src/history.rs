@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use hopcheck_engine::{Engine, Spread};
 use hopcheck_model::{Judgement, KeyRange, Position, Step};
-use hopcheck_order::Stamp;
 use hopcheck_order::review::Review;
+use hopcheck_order::{Stamp, Timing};
 
 use crate::gather::Ties;
 use crate::inert::Stirred;
@@ -26,6 +26,8 @@ pub(crate) struct Record {
     pub was_safe: bool,
     /// On its own cut, every state kept its outcome.
     pub was_idle: bool,
+    /// It has a time of its own, so it may have come on either side of a close step.
+    pub is_timed: bool,
     pub ties: Ties,
     packed: Box<[u8]>,
 }
@@ -176,6 +178,7 @@ impl History {
             hull: reach::hull(step, &undo, spread),
             was_safe: false,
             was_idle: false,
+            is_timed: stamp.timing != Timing::Untimed,
             ties: Ties::of(step, spread),
             packed: self.scratch.as_slice().into(),
         });

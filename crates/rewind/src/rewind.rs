@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Judgement, Position, Scope};
+use hopcheck_model::{Judgement, KeyRange, Position, Scope};
 use hopcheck_order::review::{Found, Review};
 
 use crate::gather::gather;
@@ -40,17 +40,23 @@ impl History {
         review: &Review,
         fresh: &Range<Position>,
     ) -> Vec<Found> {
-        let (mut named, mut ranges) = (Vec::new(), Vec::new());
-        for own in self.between(fresh) {
+        // Thousands of steps can be close, so only the longest range from each key is kept.
+        let (mut named, mut lasts) = (Vec::new(), BTreeMap::new());
+        for own in self.between(fresh).filter(|own| own.is_timed) {
             let others = self.around(own.at_us, review.near_us);
             let shared = others.filter(|other| other.position != own.position);
-            let known = ranges.len();
-            ranges.extend(shared.filter_map(|other| other.hull?.intersection(&own.hull?)));
-            if ranges.len() > known {
-                named.push((own, Ground::Fresh));
+            let mut is_shared = false;
+            for range in shared.filter_map(|other| other.hull?.intersection(&own.hull?)) {
+                let last = lasts.entry(range.first).or_insert(range.last);
+                (*last, is_shared) = (range.last.max(*last), true);
+                if own.hull == Some(range) {
+                    break;
+                }
             }
+            named.extend(is_shared.then_some((own, Ground::Fresh)));
         }
-        let scope = ranges.into_iter().flat_map(|range| engine.scope().within(range)).collect();
+        let ranges = lasts.into_iter().map(|(first, last)| KeyRange { first, last });
+        let scope = ranges.flat_map(|range| engine.scope().within(range)).collect();
         self.rewind(engine, review, &named, &scope)
     }
 
