@@ -42,6 +42,7 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
     let plain =
         Features { no_rewrites: true, no_intents: true, no_edits: true, ..Features::default() };
     let probing = Features { probing: true, ..plain };
+    let tiers = Features { tiers: true, ..Features::default() };
     for (seed, features, what) in [
         (103_793, Features::default(), "a switch comes back with a loop of its own"),
         (7_204_128, Features::default(), "a new link closes a loop of filters"),
@@ -50,6 +51,7 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
         (10_158_966, Features::default(), "the same, with an expected kind"),
         (10_121_027, Features::default(), "a fenced deny before a null route, beside a delivery"),
         (11_530_066, probing, "a deny hides that a leaf's own path leaves its routes"),
+        (12_080_775, tiers, "a filter for one address of a leaf makes its digest stale"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),
     ] {
         compare_seeds(seed..seed + 1, features)

@@ -159,7 +159,9 @@ impl Sketcher {
             self.glances.forget_all();
         }
         if !self.step.switches.is_empty() {
-            self.mark_leaves(plane, fans, digests, &areas());
+            let mut areas: Vec<Dest> = areas().into_iter().map(|it| with_leaf(plane, it)).collect();
+            areas.dedup();
+            self.mark_leaves(plane, fans, digests, &areas);
         }
     }
 
@@ -266,6 +268,15 @@ impl Sketcher {
                 digests.forget(Cell { mask, ..cell });
             }
         }
+    }
+}
+
+/// The area, or the leaf that it is a part of. A digest speaks for all of a leaf's addresses, so a
+/// filter for just one of them makes it stale. No other leaf can overlap the area but lie outside it.
+fn with_leaf(plane: &Plane, area: Dest) -> Dest {
+    match plane.routes.class_over(area).0 {
+        ClassId::Leaf(leaf) => plane.routes.leaves().get(leaf).dest,
+        ClassId::Trunk(_) => area,
     }
 }
 
