@@ -91,3 +91,17 @@ usual random networks have too many. `hopcheck-compare --tiers` starts from a fa
 - **Indexing** a shard takes 2 to 4 s, and 5 to 17 s on five regions at scale 0.2. Tolls are the largest part.
 - **Memory.** In a network of five regions a chart is larger than its head's routes. Most of its marks equal those of other charts,
   so sharing pages of them is the thing to try.
+
+## A step of 17 seconds
+
+Short waves looked fine, and the first of 120 s on the final code had a broad change that waited 18 s. Judging that wave
+(`larkspur`, seed 25141) in each of 15 shards found it: step 2,352,999, a wide `in` deny on one aggregation switch, took 16.6 s in
+the shard with that switch's pod. The same sort of step took 230 to 570 ms ten other times.
+
+That pod's hosts have no rack prefix. They hang under the null-routed aggregate, each with its own paths and one route far away.
+The deny takes "delivered" from a state on those paths, so where a loop or a loss stands nearby, the chart can't rule out
+`cuts off`, and the family is sketched. Usually about 250 hosts fit no group, and each costs a sketch from every entry, 1 to 2 ms.
+In that step 19,195 fitted none. Why was not found. The guess is that a standing loop made every far route matter.
+
+It isn't mended. The stalls on [five regions](five-regions.md) may be the same thing. To try: prove "no `cuts off`" on the chart,
+by showing that every source keeps a path of the same colour round the switch.
