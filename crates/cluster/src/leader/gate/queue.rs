@@ -12,6 +12,9 @@ use crate::message::{Answer, Ticket};
 /// Held lines don't count toward a gateway's window, so the leader bounds them.
 const MOST_PARKED: usize = 200_000;
 const REST_US: u64 = 20_000;
+/// Attempts for one `seq` are judged one at a time. If every look for others went past all of them,
+/// a client that retries would add them faster than they were decided.
+const MOST_PASSED_OVER: usize = 64;
 
 #[derive(Default)]
 pub struct Queue {
@@ -112,6 +115,7 @@ impl Leader {
         let (mut chosen, mut later, mut assumed) = (Vec::new(), Vec::new(), self.gate.line.seqs());
         // An edit that isn't gated is placed here, and the shards must have it before any round.
         while chosen.len() < most
+            && later.len() < MOST_PASSED_OVER
             && self.is_settled()
             && let Some(mut candidate) = self.gate.queue.ready.pop_front()
         {
