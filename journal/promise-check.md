@@ -2,8 +2,8 @@
 
 A model that wrote none of the cluster wrote this check. The simulation already runs the real nodes under faults, but it was
 written with them, has no sockets, disks or real client, and shares their assumptions. The question here was what a
-user sees. `docs/promises.md` lists the checks. All runs are debug builds, and those on loopback shared a 32-core
-machine whose load average was 20 to 100.
+user sees. `docs/promises.md` lists the checks. The runs for 0.1.0 are debug builds, and those on loopback
+shared a 32-core machine whose load average was 20 to 100.
 
 ## Choices
 
@@ -75,15 +75,84 @@ the same headers, even when both are safe. [It is now done](doubts-and-rewinds.m
 The random test of close changes allowed one miss in a thousand for this, and had none: 0 of 1,068 violations on its own
 seeds, and 0 of 10,439 on 1,350 others. It now allows none, and a test of its own holds the case above.
 
-The truth checker also counts a violation as reported when a change within twice the clock error has an alarm of the
-same kind for a header that it touches. It doesn't ask that the finding be the same. Without that allowance the counts
-were 0 of 1,068 and 7 of 10,439. Those seven weren't looked into: each may be the same fault under another witness, or
-the gap above.
+The truth checker also counted a violation as reported when a change within twice the clock error had an alarm of the
+same kind for a header that it touched. It didn't ask that the finding be the same. Without that allowance the counts
+were 0 of 1,068 and 7 of 10,439. The allowance [has since gone](close-changes.md).
+
+## Again for 0.2.0
+
+The checker had again written none of the product. These are release builds.
+
+The check had missed the two new ways in. Its sessions all shared connections, and clients send no datagrams to a relay
+whose port isn't the gateway's. Now two sessions in three have their own connection, gateways listen on their relay's port
+at 127.0.0.2, and the test fails if no such connection or datagram passes. On real machines 99% of progress reports came
+as datagrams.
+
+Two failures were the check's own:
+
+| seen | cause | what was done |
+|---|---|---|
+| Emptying every list of faults wasn't caught | That record had four lists, two of which took 10 and 15 s, and some cut in the time of each had no fault | A loop is left standing, and the last audit and list must show it |
+| A gated change's refusal "names no cut" | An overdue attempt had rightly taken its `seq` | It is judged by its ground, like any refusal |
+
+### Tests that had changed
+
+| change | judged |
+|---|---|
+| Push-back was tested at a gateway's window, in place of the leader's 64 MiB | Looser: that limit had no test left. It has one again, in `cluster` |
+| Half of the tracker's seeds lost their broad steps | Looser. Each seed now runs both ways |
+| The failover of blind spots got a cluster for each case | Looser: it no longer looked at `recorded` or `status`, or restarted the leader. Those are back. The old form passed 17 of 17 times |
+| Overtaken steps are counted one by one, and not by runs | It guards the test's set-up, and runs are now chunks. What is then demanded is the same |
+| Clients resync a switch after a repeat with other operations | No check changed. Without it, nearly every gated change meets a blind spot |
+| The truth checker accepts no blame on a neighbour, and tries more headers. One script expects a late finding more | Stricter |
+
+### Runs
+
+| where | seeds, `--haste` | positions | result |
+|---|---|---|---|
+| Loopback, 120 s | 31, 33 and 35 at 1; 32 at 3; 34 and 36 at 8 | 68,117 to 237,284 | Every promise held, and all 27 lies were caught in seed 31 |
+| The same, after the first fix below | 37 at 1; 38 at 8 | 64,231 and 273,149 | The same, with seed 37 |
+| Simulation | 400 seeds, and 240 after that fix | | None failed |
+| Nine machines, 230 s | 41 at 2 | 180,079 | Every promise held |
+| Nine machines, 130 s | 42 at 20 | 430,719 | **Failed**: every verifier ran out of memory |
+| The same, after the first fix | 42 at 20 | 426,898 | **Failed**: the gate was still behind two minutes after the last fault |
+| Loopback, 120 s, after two fixes to the engine | 39 at 1; 40 at 4 | 67,122 and 148,900 | Every promise held, and all lies were caught in both |
+| The same, after the second fix below | 43 at 1; 44 at 4 | 66,418 and 147,389 | Every promise held |
+| Nine machines, after the second fix | 42 at 20 | 421,577 | **Failed**: 8 of 1,405 timed violations were never reported. All else held |
+
+The machines were as before, with packets of 1,500 bytes. Both seeds had power losses of each log node, of all three, of a
+verifier, a gateway and everything; partitions, the leader's too; an empty disk; and an old disk while one peer was cut
+off and the other lost power. Seed 41 also had one-way partitions, and lost, repeated and reordered packets. Seed 42 had
+about 5,000 changes a second, which is more than those verifiers can judge on this network: they fell 46,000 steps behind.
+
+**Memory.** The search for close steps kept a range for every pair of steps within 2 ms, untimed ones too. A backlog
+that is placed at once has thousands, and verifiers with 664 rules passed 8 GB. Each restart met the same rewind. The
+search now starts from timed steps only, and keeps one range for each key. On the very same log, verifiers then peaked at
+0.73 GB and caught up. The first guess, that replicas repeated their answers, was wrong: a profile of page faults showed
+the place. No test in CI would see this come back.
+
+**The gate.** One client tried again every 60 ms, when its deadline passed, and so had 3,828 attempts for one `seq`, and
+copies of them. Those are judged one at a time, and each look for other candidates went past them all. The leader's
+thread was always busy, and edits, and gated changes behind those, waited. It looked like a deadlock, but cleared by
+itself some eight minutes after the last fault. A look now ends after 64 of them. The next run then
+got to reading its history 108 s after the load ended, so recovery is still slow. Attempts whose sender has gone are still judged.
+
+**The misses are open.** Four of the eight were looked into. Each was a loop of 26 to 113 ms, installed within a second of a
+failover or of a gateway's restart. Each was `unknown` (`clock`), although no other change to its prefix was within 6 ms,
+and was then withdrawn. That is how a change with a guessed time looks. The likely cause, from reading and not yet
+reproduced: when a backlog delays every source's reports, they outvote the leader's clock and move the time back. The
+first fresh reports then look like clocks that are ahead, and count as installed on arrival. That code is as in 0.1.0.
+The first fix isn't ruled out either, since no run at this load got so far without it.
+
+Seed 42's first failure also had 219 misses and 797 open suspicions. Its history was read when the verifiers had only
+just come back, and 1,700 late reports had been waiting for them.
 
 ## What it doesn't reach
 
-- About 500 changes a second on 700 rules. Overload, back-pressure, checkpoints of large tables, retention, and the
-  engine's shortcuts for large families are left to other tests.
+- It has only 700 rules. Checkpoints of large tables, retention, and the engine's shortcuts for large families are left to
+  other tests.
+- The network has rewrites and mostly intents, which turn off the skipping of inert steps, and nothing counts whether
+  charts are used. No client sends gated changes without waiting, except when a deadline has passed.
 - Waivers are granted, but never expire or are withdrawn. Reports are never older than the rewind window.
 - `blind_spot` is accepted whenever the gate says it, and nothing here shows that the gate should have said it.
 - An audit's witnesses and kinds are checked, but not that every root cause has a line.
