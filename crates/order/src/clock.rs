@@ -43,6 +43,10 @@ impl Clock {
         *vote = (*vote).max(difference(time_us, self.steady_us));
     }
 
+    pub fn wall_us(&self) -> u64 {
+        self.wall_us
+    }
+
     pub fn steady_us(&self) -> u64 {
         self.steady_us
     }

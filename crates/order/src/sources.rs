@@ -211,8 +211,13 @@ impl Sources {
     }
 
     /// A time later than this is taken for a wrong clock.
+    ///
+    /// A backlog delays every source's reports, and they then outvote a wall clock that is right. So
+    /// a time up to that clock's is believed, if it is no further ahead than a report can be late.
     pub fn horizon_us(&self) -> u64 {
-        self.clock.now_us() + self.settings.near_us() + self.settings.max_wait_us
+        let now_us = self.clock.now_us();
+        let latest_us = self.clock.wall_us().clamp(now_us, now_us + self.settings.rewind_us);
+        latest_us + self.settings.near_us() + self.settings.max_wait_us
     }
 
     pub fn count(&self) -> usize {
@@ -342,5 +347,45 @@ impl Sources {
         take_back(&mut self.watermark_us);
         take_back(&mut self.latest_heard_us);
         self.heard.retain(|&(_, time_us)| time_us <= horizon_us);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_US: u64 = 1_800_000_000_000_000;
+    const SECOND_US: u64 = 1_000_000;
+
+    /// Five sources report for three seconds, each this far behind. Returns the wall time then.
+    fn lag(sources: &mut Sources, behind_us: u64) -> u64 {
+        let end_us = START_US + 3 * SECOND_US;
+        for wall_us in (START_US..=end_us).step_by(20_000) {
+            sources.handle_wall_time(wall_us);
+            for switch in (0..5).map(SwitchId) {
+                let time_us = wall_us - behind_us;
+                let report = Progress { switch, time_us, last_seq: Seq(0), sign_off: false };
+                sources.handle_progress(report, Seq(0));
+            }
+            sources.advance();
+        }
+        assert_eq!(sources.now_us(), end_us - behind_us);
+        end_us
+    }
+
+    #[test]
+    fn the_first_fresh_change_after_a_backlog_keeps_its_time() {
+        let mut sources = Sources::new(Settings::default());
+        let time_us = lag(&mut sources, 5 * SECOND_US) - 1000;
+        let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1));
+        assert_eq!((moment.time_us, moment.timing), (time_us, Timing::Reported));
+    }
+
+    #[test]
+    fn a_clock_that_is_as_far_ahead_as_the_leaders_is_still_wrong() {
+        let mut sources = Sources::new(Settings::default());
+        let time_us = lag(&mut sources, 3600 * SECOND_US);
+        let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1));
+        assert_eq!(moment.timing, Timing::Guessed);
     }
 }
