@@ -119,6 +119,8 @@ Two failures were the check's own:
 | Loopback, 120 s, after two fixes to the engine | 39 at 1; 40 at 4 | 67,122 and 148,900 | Every promise held, and all lies were caught in both |
 | The same, after the second fix below | 43 at 1; 44 at 4 | 66,418 and 147,389 | Every promise held |
 | Nine machines, after the second fix | 42 at 20 | 421,577 | **Failed**: 8 of 1,405 timed violations were never reported. All else held |
+| Loopback, 100 s, after the fix to the clock | 51 at 1; 52 at 8 | 64,638 and 262,114 | Every promise held, and all lies were caught in seed 51 |
+| Nine machines, after it | 42 at 20 | 507,818 | Every promise held, with 1,403 timed violations |
 
 The machines were as before, with packets of 1,500 bytes. Both seeds had power losses of each log node, of all three, of a
 verifier, a gateway and everything; partitions, the leader's too; an empty disk; and an old disk while one peer was cut
@@ -137,12 +139,15 @@ thread was always busy, and edits, and gated changes behind those, waited. It lo
 itself some eight minutes after the last fault. A look now ends after 64 of them. The next run then
 got to reading its history 108 s after the load ended, so recovery is still slow. Attempts whose sender has gone are still judged.
 
-**The misses are open.** Four of the eight were looked into. Each was a loop of 26 to 113 ms, installed within a second of a
+**The misses.** Four of the eight were looked into. Each was a loop of 26 to 113 ms, installed within a second of a
 failover or of a gateway's restart. Each was `unknown` (`clock`), although no other change to its prefix was within 6 ms,
-and was then withdrawn. That is how a change with a guessed time looks. The likely cause, from reading and not yet
-reproduced: when a backlog delays every source's reports, they outvote the leader's clock and move the time back. The
-first fresh reports then look like clocks that are ahead, and count as installed on arrival. That code is as in 0.1.0.
-The first fix isn't ruled out either, since no run at this load got so far without it.
+and was then withdrawn. That is how a change with a guessed time looks. When a backlog delays every source's
+reports, they outvote the leader's clock and move the time back. The first fresh reports then look like clocks that are ahead,
+and count as installed on arrival. That code was as in 0.1.0. A unit test reproduced it, and a time up to the leader's own is now believed.
+
+The last run supports that fix without proving it. Another checker rebuilt its faults from a log, with no old disk, and the
+verifiers were seen 17,604 steps behind where they had been 46,000. That checker also read the two changes to the check. The
+standing loop is stricter. A gated refusal's position is no longer looked at, which is slightly looser.
 
 Seed 42's first failure also had 219 misses and 797 open suspicions. Its history was read when the verifiers had only
 just come back, and 1,700 late reports had been waiting for them.
