@@ -92,9 +92,8 @@ Most costly first.
   and its own argument for a change of ports (both `absorb.rs`). They prove different things, so neither can go. But `Sketcher` has
   become the engine's scratch space: the open step, the fence, the pace and `only_from` are not about sketches, and the last is an argument passed
   by setting a field.
-- **Logic written more than once.** "A deny inside the fence" is in `chart/gates.rs` and again in `chart/tolls.rs`. Whether a switch
-  veils a prefix is worked out from the filters in `Gate::veils`, and from the sketches' labels in `misfit.rs`. The walk up a
-  trunk's parents is spelt out five times. `look_ahead_us` is in both `order::Settings` and `Review`.
+- **Logic written more than once.** Whether a switch veils a prefix is worked out from the filters in `Gate::veils`, and from
+  the sketches' labels in `misfit.rs`. `look_ahead_us` is in both `order::Settings` and `Review`.
 - **Words with two meanings.** [The architecture page](../docs/architecture.md#words-with-two-meanings) lists five. There are also two
   `Outline`s in the engine, a `Term` that isn't Raft's, and in `cluster` two `Packed`s, two `Entry`s and two `touched.rs`. The cheapest
   renames are the chart's `Gate` and `Term`, and the gate's `Fence`.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use hopcheck_model::{End, Match, SwitchId};
 use smallvec::SmallVec;
 
-use super::gates::{Gates, Lists, names, steering};
+use super::gates::{Gates, Lists, steering};
 use super::harm::Harm;
 use super::heads::{ChartId, Heads};
 use super::marks::{Chart, Defect, Ending, Part};
@@ -36,7 +36,7 @@ pub(super) struct Fitting<'a> {
 
 fn meets_region(heads: &Heads, id: ChartId, matching: &Match) -> bool {
     let head = heads.dest(id);
-    names(head, matching)
+    head.is_named_by(matching)
         && matching.dst.map(|dst| dst.enclosing()).is_none_or(|prefix| {
             prefix.length() <= head.prefix.length() || heads.over(Dest { prefix, ..head }) == id
         })
@@ -47,8 +47,7 @@ impl Fitting<'_> {
     #[inline]
     pub fn head_route(&self, switch: SwitchId) -> Option<ActionId> {
         let routes = &self.view.plane.routes;
-        std::iter::successors(self.trunk, |&id| routes.trunk(id).parent)
-            .find_map(|id| routes.trunk(id).rules.get(switch))
+        routes.outward(self.trunk).find_map(|id| routes.trunk(id).rules.get(switch))
     }
 
     /// What a list denies in the region.

@@ -57,9 +57,10 @@ impl Gate {
     /// Whether one of its links may deny some of the prefix inside the fence.
     pub fn veils(&self, fence: &[Match], dest: Dest) -> bool {
         self.arriving.iter().chain(&self.leaving).flatten().any(|acl| {
-            let ranks = acl.specific_ranks(dest.prefix).chain(acl.wide_ranks().iter().copied());
+            let ranks = acl.ranks_near(dest.prefix);
             let mut filters = ranks.map(|rank| &acl.filters[rank as usize]);
-            filters.any(|filter| is_fenced_deny(fence, filter) && names(dest, &filter.matching))
+            filters
+                .any(|filter| is_fenced_deny(fence, filter) && dest.is_named_by(&filter.matching))
         })
     }
 
@@ -70,13 +71,6 @@ impl Gate {
 
 fn serial(acl: &Option<Arc<Acl>>) -> Option<u64> {
     acl.as_ref().map(|acl| acl.serial)
-}
-
-/// Whether the match's VRF, family and `dst` take in some of a prefix.
-pub(super) fn names(dest: Dest, matching: &Match) -> bool {
-    matching.vrf.is_none_or(|vrf| vrf == dest.vrf)
-        && matching.family().is_none_or(|family| family == dest.family())
-        && matching.dst.is_none_or(|dst| dst.overlaps(dest.prefix.into()))
 }
 
 pub(super) fn is_fenced_deny(fence: &[Match], filter: &Filter) -> bool {
@@ -97,7 +91,7 @@ pub(super) fn steering(config: &Config, dest: Dest) -> impl Iterator<Item = &Fil
         let indexed = is_indexed.then(|| acl.specific_ranks(dest.prefix)).into_iter().flatten();
         listed.iter().copied().chain(indexed).map(|rank| &*acl.filters[rank as usize])
     });
-    filters.filter(move |filter| steers(filter) && names(dest, &filter.matching))
+    filters.filter(move |filter| steers(filter) && dest.is_named_by(&filter.matching))
 }
 
 /// How many filters there are up to the last that passes the test.

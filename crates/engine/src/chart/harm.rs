@@ -10,7 +10,6 @@ use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 use smallvec::{SmallVec, smallvec};
 
-use super::gates::names;
 use super::marks::{Chart, Defect};
 use super::within::Within;
 use crate::store::{Dest, View};
@@ -113,7 +112,9 @@ impl Risk {
     /// For the headers of one prefix.
     pub fn at(&self, dest: Dest) -> Harm {
         match &self.within {
-            Within::Matches(matches) if !matches.iter().any(|it| names(dest, it)) => self.anywhere,
+            Within::Matches(matches) if !matches.iter().any(|it| dest.is_named_by(it)) => {
+                self.anywhere
+            }
             _ => self.in_all,
         }
     }

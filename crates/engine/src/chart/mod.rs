@@ -246,7 +246,7 @@ impl Charts {
             if let Within::Matches(matches) = &risk.within
                 && risk.in_all.kinds() != risk.anywhere.kinds()
             {
-                for &matching in matches.iter().filter(|it| gates::names(dest, it)) {
+                for &matching in matches.iter().filter(|it| dest.is_named_by(it)) {
                     let prefix = matching.dst.map_or(dest.prefix, |dst| dst.enclosing());
                     let dest = Some(Dest { prefix, ..dest }).filter(|&it| dest.contains(it));
                     let whole = Suspect { named: Some(matching), ..suspect(risk.in_all) };

@@ -9,10 +9,10 @@ use foldhash::HashMap;
 use hopcheck_model::{Action, Filter, Match, Prefix};
 use smallvec::SmallVec;
 
-use super::gates::count_through;
+use super::gates::{count_through, is_fenced_deny};
 use super::within::{MOST_MATCHES, Within};
 use crate::Settings;
-use crate::sketch::{ByMatch, covers};
+use crate::sketch::ByMatch;
 use crate::store::Acl;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -87,9 +87,7 @@ impl Tolls {
 
     #[cold]
     fn list(&mut self, acl: &Acl, fence: &[Match]) -> List {
-        let is_moot = |filter: &Filter| {
-            filter.action == Action::Deny && fence.iter().any(|it| covers(it, &filter.matching))
-        };
+        let is_moot = |filter: &Filter| is_fenced_deny(fence, filter);
         let count = count_through(acl, |filter| filter.action == Action::Deny && !is_moot(filter));
         let kept = acl.filters.iter().take(count).filter(|filter| !is_moot(filter));
         let acl = Acl::new(acl.serial, kept.cloned().collect());

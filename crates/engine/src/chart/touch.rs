@@ -51,8 +51,7 @@ impl Charts {
                     // One with a longer route that the step has written is touched for that.
                     for chart in self.heads.heirs(dest, switch).collect::<Vec<_>>() {
                         let own = self.heads.trunk(plane, chart);
-                        let trunks =
-                            std::iter::successors(own, |&id| plane.routes.trunk(id).parent);
+                        let trunks = plane.routes.outward(own);
                         let between = trunks.skip(1).map(|id| plane.routes.trunk(id));
                         let mut between = between.take_while(|trunk| trunk.dest != dest);
                         if between.all(|trunk| trunk.rules.get(switch).is_none()) {
@@ -151,7 +150,7 @@ impl Charts {
     ) {
         let routes = &plane.routes;
         let (first, trunk) = routes.class_over(area);
-        let around = std::iter::successors(Some(trunk), |&id| routes.trunk(id).parent);
+        let around = routes.outward(Some(trunk));
         let leaves = routes.leaves().column_within(switch, area).flat_map(|cell| cell.leaves());
         let trunks = around.chain(routes.trunks_in(area)).map(ClassId::Trunk);
         for class in [first].into_iter().chain(trunks).chain(leaves.map(ClassId::Leaf)) {

@@ -213,7 +213,7 @@ impl Fitting<'_> {
                 if chart.has_wide_own_paths && edit.before.is_none() {
                     // The prefix around it may have been a leaf until now.
                     let routes = &plane.routes;
-                    let around = std::iter::successors(Some(trunk), |&id| routes.trunk(id).parent);
+                    let around = routes.outward(Some(trunk));
                     for id in around.take_while(|&id| Some(id) != self.trunk).collect::<Vec<_>>() {
                         self.refit(chart, ClassId::Trunk(id), mended, hits);
                     }

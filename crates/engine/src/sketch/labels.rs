@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::atoms::{Atoms, FENCED, Leads};
 use super::glance::Glance;
-use super::outline::{Fenced, Outline, Quick, Role, add_filters, names, takes_all};
+use super::outline::{Fenced, Outline, Quick, Role, add_filters, takes_all};
 use super::sweep::Sweep;
 use crate::sets::{Bdd, Set};
 use crate::store::{Acl, Dest, Plane, count_while, steers};
@@ -129,7 +129,7 @@ impl Labels {
             let (prefixes, own) = (&outline.fenced_prefixes, class.dest.prefix);
             let next = count_while(prefixes, |&prefix| prefix < own);
             prefixes[next.saturating_sub(1)..].iter().take(2).any(|prefix| prefix.overlaps(own))
-                || outline.fenced_others.iter().any(|matching| names(class, matching))
+                || outline.fenced_others.iter().any(|matching| class.dest.is_named_by(matching))
         })
     }
 
@@ -139,7 +139,9 @@ impl Labels {
         let roles = &self.outlines.get(&acl.serial)?.roles;
         let ranks = acl.wide_ranks().iter().copied().chain(acl.specific_ranks(class.dest.prefix));
         let atoms = ranks.filter_map(|rank| match roles[rank as usize] {
-            Role::Fenced(atom) if names(class, &acl.filters[rank as usize].matching) => Some(atom),
+            Role::Fenced(atom) if class.dest.is_named_by(&acl.filters[rank as usize].matching) => {
+                Some(atom)
+            }
             _ => None,
         });
         Some(Fenced::part(&mut self.atoms, atoms.collect()).set(bdd))
@@ -209,7 +211,7 @@ impl Labels {
         let detail = if detail == Detail::Rough { Detail::Without(&[]) } else { detail };
         let (mut bearing, mut steering) = (Vec::new(), 0);
         for filter in ranks.into_iter().map(|rank| &acl.filters[rank as usize]) {
-            if !names(class, &filter.matching) || detail.hides(class, &filter.matching) {
+            if !class.dest.is_named_by(&filter.matching) || detail.hides(class, &filter.matching) {
                 continue;
             }
             let is_last = takes_all(&filter.matching, class);

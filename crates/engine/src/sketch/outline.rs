@@ -133,7 +133,7 @@ impl Outline {
         let meeting = meeting.filter(|(filter, _)| !detail.hides(class, &filter.matching));
         let meeting = meeting.inspect(|(filter, role)| {
             if let Role::Fenced(atom) = role
-                && names(class, &filter.matching)
+                && class.dest.is_named_by(&filter.matching)
             {
                 inside.push(*atom);
             }
@@ -177,8 +177,8 @@ pub(super) fn add_filters<'a>(
     label: &mut Label,
 ) {
     let mut denies: SmallVec<[Level; 8]> = SmallVec::new();
-    filters.filter(|(filter, _)| names(class, &filter.matching)).for_each(|(filter, role)| {
-        match role {
+    filters.filter(|(filter, _)| class.dest.is_named_by(&filter.matching)).for_each(
+        |(filter, role)| match role {
             Role::Idle | Role::Fenced(_) => {}
             Role::Shared(atom) => denies.push(atoms.level(atom)),
             Role::Alone(_, level, whole) => {
@@ -192,8 +192,8 @@ pub(super) fn add_filters<'a>(
                     )),
                 }
             }
-        }
-    });
+        },
+    );
     if !denies.is_empty() {
         denies.sort_unstable();
         denies.dedup();
@@ -202,20 +202,12 @@ pub(super) fn add_filters<'a>(
     }
 }
 
-/// Whether the match's VRF, family and `dst` take in some of the class's prefix.
-#[inline]
-pub(super) fn names(class: &Class, matching: &Match) -> bool {
-    matching.vrf.is_none_or(|vrf| vrf == class.dest.vrf)
-        && matching.family().is_none_or(|family| family == class.dest.family())
-        && matching.dst.is_none_or(|dst| dst.overlaps(class.dest.prefix.into()))
-}
-
 /// Whether it takes every header to the destinations that it names.
 pub(super) fn is_blunt(matching: &Match) -> bool {
     matching.intervals() == Match::ANY.intervals() && matching.src.is_none_or(|src| src.mask == 0)
 }
 
-/// Whether a match that [`names`] the class takes all of its prefix.
+/// Whether a match that names the class takes all of its prefix.
 pub(super) fn takes_all(matching: &Match, class: &Class) -> bool {
     is_blunt(matching) && matching.dst.is_none_or(|dst| dst.mask & !class.dest.prefix.mask() == 0)
 }

@@ -1,6 +1,6 @@
 //! A prefix in a VRF.
 
-use hopcheck_model::{Family, Key, KeyRange, Prefix, VrfId};
+use hopcheck_model::{Family, Key, KeyRange, Match, Prefix, VrfId};
 
 /// Ordered like [`Key`], with each prefix right before those inside it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +34,14 @@ impl Dest {
 
     pub fn is_host(self) -> bool {
         self.prefix.length() == self.family().width()
+    }
+
+    /// Whether the match's VRF, family and `dst` take in some of it.
+    #[inline]
+    pub fn is_named_by(self, matching: &Match) -> bool {
+        matching.vrf.is_none_or(|vrf| vrf == self.vrf)
+            && matching.family().is_none_or(|family| family == self.family())
+            && matching.dst.is_none_or(|dst| dst.overlaps(self.prefix.into()))
     }
 
     /// Whether `other` is this prefix or lies inside it.

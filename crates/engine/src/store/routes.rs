@@ -104,6 +104,12 @@ impl Routes {
         &self.trunks[id]
     }
 
+    /// The trunk and those around it, longest first.
+    #[inline]
+    pub fn outward(&self, from: Option<TrunkId>) -> impl Iterator<Item = TrunkId> {
+        std::iter::successors(from, |&id| self.trunk(id).parent)
+    }
+
     pub fn rule_count(&self) -> usize {
         self.rule_count
     }

@@ -68,7 +68,7 @@ impl<'a> Class<'a> {
             ClassId::Trunk(trunk) => plane.routes.trunk(trunk).parent,
             ClassId::Leaf(_) => Some(plane.routes.trunk_over(dest)),
         };
-        let above = std::iter::successors(above, |&trunk| plane.routes.trunk(trunk).parent);
+        let above = plane.routes.outward(above);
         let levels =
             [id].into_iter().chain(above.map(ClassId::Trunk)).map(|id| Level::new(plane, id));
         Self { plane, id, dest, focus: None, is_whole_prefix: false, levels: levels.collect() }
