@@ -7,7 +7,7 @@
 
 use std::io;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use hopcheck_net::{Config, Transport};
 use openraft::LogIdOptionExt;
@@ -87,7 +87,10 @@ impl StoppedNode {
         records.iter().for_each(|record| drop(contents.apply(record)));
         let last = contents.last_id();
         // The clock puts this above generations that a backup, or a lagging disk, never heard of.
-        let now_s = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |now| now.as_secs());
+        // Waiting for the next second puts it above one that was chosen a moment ago, too.
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now_s = now.as_secs() + 1;
+        std::thread::sleep(Duration::from_secs(now_s) - now);
         let of_last = last.map_or(0, |last| last.leader_id.term >> GENERATION_SHIFT);
         let generation = now_s.max(generation(contents.head.vote).max(of_last) + 1);
         let vote = Vote::new(generation << GENERATION_SHIFT, node_id(&self.folder.owner.name));
