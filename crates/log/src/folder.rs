@@ -31,8 +31,9 @@ pub(crate) struct Folder {
     pub owner: Owner,
     pub host: SharedHost,
     pub segment_bytes: u64,
-    /// Held while old segments are deleted, since emptying the folder numbers them afresh.
-    pub times_emptied: Arc<Mutex<u64>>,
+    /// Counts the times that the segments were opened or set aside. It is held while old ones are
+    /// deleted in the background, and raising it calls off the deletions that haven't begun.
+    pub epoch: Arc<Mutex<u64>>,
     _lock: Arc<File>,
 }
 
@@ -65,7 +66,7 @@ impl Folder {
             owner: Owner { cluster: config.cluster.clone(), name: name.into() },
             host,
             segment_bytes: SEGMENT_BYTES.min(config.log.snapshot_after_kib << 8),
-            times_emptied: Arc::default(),
+            epoch: Arc::default(),
             _lock: Arc::new(lock),
         })
     }
@@ -80,6 +81,13 @@ impl Folder {
 
     pub fn snapshots(&self) -> PathBuf {
         self.root.join("snapshots")
+    }
+
+    /// Returns once nothing that was queued earlier can touch the segments.
+    pub fn begin_epoch(&self) -> u64 {
+        let mut epoch = self.epoch.lock();
+        *epoch += 1;
+        *epoch
     }
 
     pub fn check_owner(&self, found: &Owner) -> io::Result<()> {
@@ -131,7 +139,7 @@ impl Folder {
     /// Empties the folder. What it held replaces the last thing set aside, in case an operator
     /// finds that no better copy is left.
     pub fn set_aside(&self) -> io::Result<()> {
-        *self.times_emptied.lock() += 1;
+        self.begin_epoch();
         let aside = self.fresh_aside()?;
         // Snapshots first: without them the segments count as damaged, so a crash here is safe.
         for part in ["snapshots", "segments"] {

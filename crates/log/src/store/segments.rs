@@ -78,13 +78,14 @@ pub(crate) struct Segments {
     live: Segment,
     head: Head,
     write: Vec<u8>,
-    /// What `Folder::times_emptied` was when these were opened.
-    emptied: u64,
+    /// The folder's epoch that began when these were opened.
+    epoch: u64,
 }
 
 impl Segments {
     /// Reads the log back, cutting it at a torn write or at damage, and begins a new segment.
     pub fn open(folder: &Folder, zeroed_bytes: u64) -> io::Result<(Self, Contents)> {
+        let epoch = folder.begin_epoch();
         fs::create_dir_all(folder.segments())?;
         folder.host.sync_path(folder.root())?;
         let mut contents = Contents::default();
@@ -132,8 +133,7 @@ impl Segments {
         let number = sealed.back().map_or(0, |(last, _)| last + 1);
         let live = Segment::create(folder, number, zeroed_bytes)?;
         let (folder, head) = (folder.clone(), contents.head);
-        let emptied = *folder.times_emptied.lock();
-        let mut segments = Self { folder, sealed, live, head, write: Vec::new(), emptied };
+        let mut segments = Self { folder, sealed, live, head, write: Vec::new(), epoch };
         segments.append(&[])?;
         Ok((segments, contents))
     }
@@ -185,10 +185,10 @@ impl Segments {
         let count = self.sealed.iter().take_while(|(_, end)| *end <= purged_end).count();
         let Some((last, _)) = self.sealed.drain(..count).next_back() else { return };
         let folder = self.folder.clone();
-        let emptied = self.emptied;
+        let queued_in = self.epoch;
         drop(self.folder.host.offload(Lane::Background, move || {
-            let times_emptied = folder.times_emptied.lock();
-            let is_due = |number: &u64| *number <= last && *times_emptied == emptied;
+            let epoch = folder.epoch.lock();
+            let is_due = |number: &u64| *number <= last && *epoch == queued_in;
             for number in numbers(&folder.segments())?.into_iter().take_while(is_due) {
                 fs::remove_file(segment_path(&folder, number))?;
                 folder.host.sync_path(&folder.segments())?;

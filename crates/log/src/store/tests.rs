@@ -147,6 +147,29 @@ fn a_missing_segment_is_damage() {
 }
 
 #[test]
+fn a_deletion_that_an_earlier_opening_queued_leaves_the_files_alone() {
+    // With one blocking thread, background jobs wait behind the first until it is let go.
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.max_blocking_threads(1).build().unwrap();
+    let _inside = runtime.enter();
+    let (release, released) = std::sync::mpsc::channel();
+    runtime.spawn_blocking(move || released.recv());
+    let data_dir = TempDir::new().unwrap();
+    let folder = folder(data_dir.path());
+    // A sealed segment with no entries is due for deletion, so the second opening queues one.
+    (0..2).for_each(|_| drop(Segments::open(&folder, 0).unwrap()));
+    let listing = runtime.spawn_blocking({
+        let segments = folder.segments();
+        move || segments::numbers(&segments).unwrap()
+    });
+    let _open = Segments::open(&folder, 0).unwrap();
+    release.send(()).unwrap();
+    assert_eq!(runtime.block_on(listing).unwrap(), [0, 1, 2]);
+    runtime.block_on(runtime.spawn_blocking(|| ())).unwrap();
+    assert_eq!(segments::numbers(&folder.segments()).unwrap(), [2]);
+}
+
+#[test]
 fn a_later_format_is_refused_and_left_alone() {
     in_new_folder(|folder, segments| {
         let mut later = Vec::new();
