@@ -46,12 +46,12 @@ pub(crate) fn gather(records: Vec<&Record>, scope: &Scope) -> Vec<Past> {
     }
     let in_scope =
         |record: &Record| record.hull.is_some_and(|hull| scope.within(hull).next().is_some());
-    let unpacked: Vec<Option<Past>> =
-        records.iter().map(|record| in_scope(record).then(|| record.unpack())).collect();
+    let unpacked: Vec<Past> =
+        records.iter().filter(|record| in_scope(record)).map(|record| record.unpack()).collect();
     let touches =
         |op: &Op| reach::of_op(op).is_some_and(|matching| reach::touches(&[matching], scope));
     let (mut keys, mut cleared) = (HashSet::default(), HashSet::default());
-    for past in unpacked.iter().flatten().filter(|past| reach::touches(&past.reach, scope)) {
+    for past in unpacked.iter().filter(|past| reach::touches(&past.reach, scope)) {
         for (switch, op) in past.step.ops().chain(past.undo.ops()) {
             let is_group = matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. });
             if is_group || touches(op) {
@@ -67,7 +67,9 @@ pub(crate) fn gather(records: Vec<&Record>, scope: &Scope) -> Vec<Past> {
         Ties::One(key) => keys.contains(&key),
         ties => ties == Ties::Several,
     };
-    let steps = records.into_iter().zip(unpacked).filter_map(|(record, past)| {
+    let mut unpacked = unpacked.into_iter().peekable();
+    let steps = records.into_iter().filter_map(|record| {
+        let past = unpacked.next_if(|past| past.position == record.position);
         let mut past = past.or_else(|| is_tied(record).then(|| record.unpack()))?;
         let changes = past.step.changes.iter_mut().chain(&mut past.undo.changes);
         for change in changes.filter(|change| !cleared.contains(&change.switch)) {

@@ -148,15 +148,14 @@ impl<'a> Ways<'a> {
     fn of(plane: &'a Plane, dest: Dest) -> Option<Self> {
         let (class, routes, mut inside) = (Class::over(plane, dest), &plane.routes, Vec::new());
         if !dest.is_host() {
-            let leaves = routes.leaves().between(dest.first(), dest.last());
-            let leaves = leaves.flat_map(|cell| cell.leaves()).map(ClassId::Leaf);
-            let classes = routes.trunks_in(dest).map(ClassId::Trunk).chain(leaves);
-            for (_, rules) in
-                classes.filter(|&id| id != class.id).map(|id| routes.dest_and_rules(id))
-            {
-                (inside.len() + rules.len() <= MOST_ROUTES_INSIDE).then_some(())?;
-                inside.extend(rules.iter().map(|rule| (rule.switch, rule.action)));
-            }
+            let longer = || {
+                let leaves = routes.leaves().between(dest.first(), dest.last());
+                let leaves = leaves.flat_map(|cell| cell.leaves()).map(ClassId::Leaf);
+                let classes = routes.trunks_in(dest).map(ClassId::Trunk).chain(leaves);
+                classes.filter(|&id| id != class.id).map(|id| routes.dest_and_rules(id).1)
+            };
+            longer().try_fold(MOST_ROUTES_INSIDE, |room, rules| room.checked_sub(rules.len()))?;
+            longer().for_each(|rules| inside.extend(rules.iter().map(|it| (it.switch, it.action))));
         }
         inside.sort_unstable_by_key(|&(switch, action)| (switch, action.index()));
         inside.dedup();
