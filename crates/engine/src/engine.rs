@@ -84,7 +84,12 @@ impl Engine {
         let Walker { sketcher, fans, digests, charts, hits, .. } = &mut self.walker;
         self.plane.routes.take_altered().for_each(|cell| digests.forget(cell));
         sketcher.open(&self.plane, fans, digests, || {
-            judge::areas(&self.plane).iter().map(|area| area.dest).collect()
+            let areas = self
+                .plane
+                .detour
+                .iter()
+                .fold(judge::areas(&self.plane), |areas, scope| judge::clip_to(scope, areas));
+            areas.iter().map(|area| area.dest).collect()
         });
         charts.open(&self.plane, fans, sketcher, hits);
         crate::intents::open(&mut self.plane, &mut self.walker.fans);

@@ -109,9 +109,7 @@ impl History {
             engine,
         );
         let witnesses = verdict::standing(&mut replay, &scope, as_of_us);
-        while replay.upcoming().is_some() {
-            replay.pass();
-        }
+        drop(replay);
         let found = witnesses.into_iter().filter_map(|witness| {
             let header = witness.header.resolve(engine.network())?;
             let cause =

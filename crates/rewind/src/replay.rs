@@ -57,6 +57,9 @@ impl<'a> Replay<'a> {
             .enumerate()
             .take_while(|&(index, &place)| index == place && !is_named(steps[place].position))
             .count();
+        if steps.iter().all(|past| past.is_local) {
+            engine.begin_detour(scope);
+        }
         let mut replay =
             Self { engine, review, order, steps: Vec::new(), next: kept, passed: Step::default() };
         for past in steps[kept..].iter().rev() {
@@ -101,6 +104,16 @@ impl<'a> Replay<'a> {
             self.engine.apply(&self.passed);
             self.passed.changes.clear();
         }
+    }
+}
+
+impl Drop for Replay<'_> {
+    /// Does the steps that are left, which brings the engine back to the present.
+    fn drop(&mut self) {
+        while self.upcoming().is_some() {
+            self.pass();
+        }
+        self.engine.end_detour();
     }
 }
 

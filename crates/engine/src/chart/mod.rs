@@ -167,7 +167,7 @@ impl Charts {
         // A few at a time, so that drawing takes only a part of the shard's time.
         let price = 4 * plane.settings.fewest_together;
         self.credit = (self.credit + 1).min(MOST_DRAWN_AT_ONCE * price);
-        while let Some(head) = self.due.pop_if(|_| self.credit >= price) {
+        while let Some(head) = self.due.pop_if(|_| self.credit >= price && plane.detour.is_none()) {
             self.credit -= price;
             self.redraw(plane, fans, head, hits);
             hits.chart_redrawn += 1;

@@ -4,6 +4,7 @@
 //! uses none of their rules or ports, nor does some path that makes its header wanted, nor, for
 //! `cuts off`, any path from its entry.
 
+mod detour;
 mod firm;
 mod flow;
 mod idle;

@@ -30,7 +30,7 @@ use crate::walk::Walker;
 use search::Search;
 
 pub(crate) use blame::blame;
-pub(crate) use clip::clip;
+pub(crate) use clip::{clip, clip_to};
 pub(crate) use exact::Comparison;
 pub(crate) use gains::changed_pairs;
 pub(crate) use gains::may_gain;

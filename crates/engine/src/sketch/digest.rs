@@ -92,28 +92,39 @@ fn add_leaf(list: &mut Vec<Exit>, switch: SwitchId, bit: u64) {
     }
 }
 
-/// By block.
 #[derive(Default)]
-pub(crate) struct Digests(Vec<Digest>);
+pub(crate) struct Digests {
+    by_block: Vec<Digest>,
+    /// On a detour, the leaves that have been digested in a state that passes.
+    passing: Option<Vec<Cell>>,
+}
 
 impl Digests {
+    pub fn begin_detour(&mut self) {
+        self.passing = Some(Vec::new());
+    }
+
+    pub fn end_detour(&mut self) {
+        self.passing.take().into_iter().flatten().for_each(|cell| self.forget(cell));
+    }
+
     pub fn get(&self, block: u32) -> &Digest {
-        &self.0[block as usize]
+        &self.by_block[block as usize]
     }
 
     pub fn forget(&mut self, cell: Cell) {
-        if let Some(digest) = self.0.get_mut(cell.block as usize) {
+        if let Some(digest) = self.by_block.get_mut(cell.block as usize) {
             digest.fresh &= !cell.mask;
         }
     }
 
     #[inline]
     pub fn is_fresh(&self, cell: Cell) -> bool {
-        self.0.get(cell.block as usize).is_some_and(|digest| cell.mask & !digest.fresh == 0)
+        self.by_block.get(cell.block as usize).is_some_and(|digest| cell.mask & !digest.fresh == 0)
     }
 
     pub fn forget_all(&mut self) {
-        self.0.clear();
+        self.by_block.clear();
     }
 
     /// Makes the digest true of these leaves, after the open step. It says nothing true of others.
@@ -121,12 +132,14 @@ impl Digests {
         if self.is_fresh(cell) {
             return;
         }
-        if cell.block as usize >= self.0.len() {
-            self.0.resize_with(cell.block as usize + 1, Digest::default);
+        if cell.block as usize >= self.by_block.len() {
+            self.by_block.resize_with(cell.block as usize + 1, Digest::default);
         }
-        let digest = &mut self.0[cell.block as usize];
+        let digest = &mut self.by_block[cell.block as usize];
         digest.keep_fresh();
-        for leaf in (Cell { mask: cell.mask & !digest.fresh, ..cell }).leaves() {
+        let stale = Cell { mask: cell.mask & !digest.fresh, ..cell };
+        self.passing.iter_mut().for_each(|passing| passing.push(stale));
+        for leaf in stale.leaves() {
             let rules = plane.routes.leaves().get(leaf).rules.len();
             if rules >= FEWEST_BULKY_RULES && rules * 2 > plane.network().switch_slots() {
                 digest.bulky |= 1 << leaf.slot;

@@ -120,6 +120,8 @@ pub(crate) struct Plane {
     pub scope: Scope,
     /// `scope` is only a part of the shard's, while one step is looked at.
     pub narrowed: bool,
+    /// The only addresses whose charts and digests are kept up, while steps are taken back.
+    pub detour: Option<Scope>,
     /// The switches that have unmodelled rules.
     pub unmodelled: BTreeSet<SwitchId>,
     pub intents: crate::intents::Intents,
@@ -148,6 +150,7 @@ impl Plane {
         Self {
             scope,
             narrowed: false,
+            detour: None,
             unmodelled: BTreeSet::new(),
             intents: Default::default(),
             settings,

@@ -1,5 +1,6 @@
 //! Time order, doubts and rewinds together, held against what really happened.
 
+mod detour;
 mod idle;
 mod random;
 mod scripts;
