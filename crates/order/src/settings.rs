@@ -36,15 +36,20 @@ impl Settings {
         2 * self.clock_error_us
     }
 
-    /// How far past a change the others may bear on how long its findings stood. Its cut may hold
-    /// one that is near, a finding must outlast those near that one, and any near those may come first.
-    pub fn look_ahead_us(&self) -> u64 {
-        3 * self.near_us()
-    }
-
     /// How long a source may take to reach a time. One whose clock is slow gets there later
     /// through no fault of its connection.
     pub fn patience_us(&self) -> u64 {
         self.max_wait_us + self.clock_error_us
     }
+}
+
+/// How far past a change the others may bear on how long its findings stood. Its cut may hold one
+/// that is near, a finding must outlast those near that one, and any near those may come first.
+pub(crate) fn look_ahead_us(near_us: u64) -> u64 {
+    3 * near_us
+}
+
+/// How long before a late step the cuts that it bears on may differ.
+pub(crate) fn look_back_us(near_us: u64) -> u64 {
+    look_ahead_us(near_us) + near_us
 }

@@ -5,6 +5,8 @@ use std::ops::Range;
 use hopcheck_model::{Judgement, Kind, Name, Position, SwitchId, Violation};
 use serde::{Deserialize, Serialize};
 
+use crate::settings;
+
 /// It can be answered by a replica that has reached `through`, however far past it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Review {
@@ -23,14 +25,14 @@ pub struct Review {
 }
 
 impl Review {
-    /// See [`Settings::look_ahead_us`](crate::Settings::look_ahead_us).
+    /// How far past a step the others may bear on how long its findings stood.
     pub fn look_ahead_us(&self) -> u64 {
-        3 * self.near_us
+        settings::look_ahead_us(self.near_us)
     }
 
     /// How long before a late step the cuts that it bears on may differ.
     pub fn look_back_us(&self) -> u64 {
-        self.look_ahead_us() + self.near_us
+        settings::look_back_us(self.near_us)
     }
 
     /// Whether the step already has an alarm of the witness's topic.
@@ -50,6 +52,13 @@ pub enum Task {
     Rewind { late: Vec<Position>, again: Vec<Position>, fresh: Range<Position> },
     /// List the faults that stand at `at`, which shows the time `as_of_us`, in what these steps touch.
     Audit { touched: Vec<Position>, at: Position, as_of_us: u64 },
+}
+
+impl Task {
+    /// Whether it only tries witnesses that are at hand, which takes about a millisecond.
+    pub fn is_brief(&self) -> bool {
+        matches!(self, Self::Weigh(steps) if steps.iter().all(|(_, known)| known.is_some()))
+    }
 }
 
 /// A step that isn't safe. The others are left out.

@@ -7,7 +7,7 @@ use hopcheck_model::{Footprint, Judgement, Network, Position, Prefix, Reason, St
 use super::Found;
 use crate::{Sequencer, Settings, Stamp, Timing};
 
-/// More would only queue up in the shards, where each would rewind on its own.
+/// Of searches, and of the others. More would only queue up in the shards, where each would rewind on its own.
 const MOST_IN_FLIGHT: usize = 4;
 
 #[derive(Debug)]
@@ -71,10 +71,11 @@ impl Weighing {
         settings: &Settings,
         network: &Network,
     ) -> Option<Batch> {
-        if self.asked.len() >= MOST_IN_FLIGHT {
-            return None;
-        }
-        let is_ready = |_: &Position, accused: &mut Accused| {
+        let has_room = |needs_search| {
+            let firsts = self.asked.values().filter_map(|steps| steps.values().next());
+            firsts.filter(|it| it.needs_search == needs_search).count() < MOST_IN_FLIGHT
+        };
+        let is_ready = |accused: &Accused| {
             let as_of_us = accused.stamp.as_of_us();
             let near_us =
                 if accused.stamp.timing == Timing::Untimed { 0 } else { settings.near_us() };
@@ -87,7 +88,14 @@ impl Weighing {
                 || (sequencer.is_settled(as_of_us + near_us)
                     && own_us.is_none_or(|own_us| own_us >= as_of_us))
         };
-        let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_ready).collect();
+        // A search may be long, so the others don't go with it.
+        let needs_search = self
+            .waiting
+            .values()
+            .find(|it| has_room(it.needs_search) && is_ready(it))?
+            .needs_search;
+        let is_taken = |_: &_, it: &mut Accused| it.needs_search == needs_search && is_ready(it);
+        let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_taken).collect();
         let latest_us = ready.values().map(|accused| accused.stamp.as_of_us()).max()?;
         let routes = ready.values().map(|accused| match &accused.footprint {
             _ if !accused.needs_search => {

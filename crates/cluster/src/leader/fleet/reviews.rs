@@ -2,13 +2,13 @@
 //!
 //! Unlike other questions, a review can be answered at any position past its own. So each shard is
 //! asked, and asked again, on its own. A review goes to one replica, while the others keep judging.
-//! A weighing holds up a verdict, so it goes to the freest, and to the others too if that is slow.
+//! A brief one holds up a verdict, so it goes to the freest, and to the others too if that is slow.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{Footprint, KeyRange, Name, Scope};
-use hopcheck_order::review::{Found, Review, Task};
+use hopcheck_order::review::{Found, Review};
 
 use super::Fleet;
 use super::shard::Duty;
@@ -85,8 +85,8 @@ impl Fleet {
                 open.asked_us = self.now_us;
                 open.awaited = Some(shards.map(|shard| (shard.id, Vec::new())).collect());
             }
-            let is_urgent = matches!(open.review.task, Task::Weigh(_))
-                && self.now_us >= open.asked_us + WEIGHING_PATIENCE_US;
+            let is_urgent =
+                open.review.task.is_brief() && self.now_us >= open.asked_us + WEIGHING_PATIENCE_US;
             for (&shard, asked) in open.awaited.iter_mut().flatten() {
                 self.put_review(id | WIRE_BIT, (&open.review, is_urgent), shard, asked, outbox);
             }
@@ -116,14 +116,14 @@ impl Fleet {
                 && self.is_up(&replica.verifier)
                 && asked.iter().all(|(name, _)| *name != replica.verifier)
         };
-        let is_weighing = matches!(review.task, Task::Weigh(_));
+        let is_brief = review.task.is_brief();
         let wanted = if is_urgent { usize::MAX } else { usize::from(asked.is_empty()) };
         let mut chosen: Vec<usize> = (0..replicas.len()).filter(is_free).collect();
-        // Rewinds keep to one replica. If they took turns, each would be catching up on one while
-        // the other did the next.
+        // Long reviews keep to one replica. If they took turns, each would be catching up on one
+        // while the other did the next.
         let is_reviewer = |place: usize| place == index % replicas.len();
         let debt_us = |place: usize| {
-            let cursor = replicas[place].cursor.as_ref().filter(|_| is_weighing);
+            let cursor = replicas[place].cursor.as_ref().filter(|_| is_brief);
             cursor.map(|it| it.debt_us(self.now_us))
         };
         chosen.sort_by_key(|&place| (debt_us(place), !is_reviewer(place)));

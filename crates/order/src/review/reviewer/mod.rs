@@ -12,6 +12,7 @@ use super::cases::{Cases, Draft};
 use super::timeline::Timeline;
 use super::weighing::Weighing;
 use super::{Found, Memory, Recall, Review, Task};
+use crate::settings::look_back_us;
 use crate::{Sequencer, Settings, Stamp};
 
 const REMEMBER_EVERY_US: u64 = 500_000;
@@ -23,8 +24,8 @@ const TICK_US: u64 = 1000;
 #[derive(Debug)]
 pub enum Action {
     /// Have each shard that `footprint` touches answer, and pass all their replies to
-    /// [`Reviewer::handle_reply`]. A weighing is brief and holds up a verdict. The other tasks may
-    /// be long, and one replica can hide them from the other's clients.
+    /// [`Reviewer::handle_reply`]. A weighing holds up a verdict. A task that isn't
+    /// [brief](Task::is_brief) may take long, and one replica can hide it from the other's clients.
     Ask { id: u64, review: Review, footprint: Footprint },
     /// The final judgement of a step, to be logged before it is answered. Its hops lack their `seq`.
     Rule { position: Position, judgement: Judgement },
@@ -236,9 +237,8 @@ impl Reviewer {
         let (resume_from, earliest_us) =
             needs.fold((unruled, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
         let window_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
-        let Settings { max_wait_us, .. } = self.settings;
-        let look_back_us = self.settings.look_ahead_us() + self.settings.near_us() + max_wait_us;
-        self.timeline.trim(earliest_us.min(window_us).saturating_sub(look_back_us), resume_from);
+        let before_us = look_back_us(self.settings.near_us()) + self.settings.max_wait_us;
+        self.timeline.trim(earliest_us.min(window_us).saturating_sub(before_us), resume_from);
         let floor =
             self.timeline.first_position().unwrap_or(sequencer.position().next()).min(resume_from);
         self.cases.reported = self.cases.reported.split_off(&floor);

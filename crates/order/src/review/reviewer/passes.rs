@@ -7,6 +7,7 @@ use hopcheck_model::{Footprint, Position, SwitchId};
 use super::{MARGIN_US, Reviewer};
 use crate::review::cases::{Content, Draft, Suspicion};
 use crate::review::{Found, Review, Task};
+use crate::settings::look_ahead_us;
 use crate::{Sequencer, Settings, Stamp};
 
 /// Rewinds start no more often than this, so that each serves many late reports.
@@ -45,7 +46,8 @@ impl Reviewer {
 
     /// The task, what it needs, and the latest time in question.
     fn plan_rewind<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
-        let (near_us, ahead_us) = (self.settings.near_us(), self.settings.look_ahead_us());
+        let near_us = self.settings.near_us();
+        let ahead_us = look_ahead_us(near_us);
         // Sources that have all gone quiet never settle a time. They are then stale for it.
         let overdue_us =
             sequencer.now_us().saturating_sub(2 * self.settings.patience_us() + ahead_us);
