@@ -181,11 +181,13 @@ impl<'a> Rig<'a> {
         let network = self.workload.network();
         checked.add_order(network, &events, &answers);
         if scenario.timing.is_some() {
+            let reviewed_after = self.await_reviews()?;
             let notices =
                 self.notices(answers.iter().filter_map(|answer| answer.position).min())?;
             let oracle =
                 self.rechecker.as_mut().expect("timed waves keep it").before_wave().clone();
-            checked.add_timed(oracle, &events, &answers, &notices, args.wave.clock_error_us);
+            let told = (&notices[..], reviewed_after);
+            checked.add_timed(oracle, &events, &answers, told, args.wave.clock_error_us);
         } else {
             checked.add_labels(network, &events, &answers);
         }
@@ -236,10 +238,25 @@ impl<'a> Rig<'a> {
         }
     }
 
+    /// How long the last late report or suspicion stays under review. Waiting for that tells a
+    /// late finding that is overdue from one that is lost.
+    fn await_reviews(&self) -> anyhow::Result<Duration> {
+        let _spinner = progress::spinner("waiting for late findings");
+        let (start, mut busy_for) = (Instant::now(), Duration::ZERO);
+        while start.elapsed() < LATE_FINDINGS_DUE + busy_for
+            && busy_for.as_secs() < self.args.patience_s.into()
+        {
+            let status = self.runtime.block_on(status(&self.client))?;
+            std::thread::sleep(POLL);
+            if status.late_reports + status.suspicions > 0 {
+                busy_for = start.elapsed();
+            }
+        }
+        Ok(busy_for)
+    }
+
     /// The late findings and withdrawals since a position.
     fn notices(&self, from: Option<Position>) -> anyhow::Result<Vec<Notice>> {
-        let _spinner = progress::spinner("reading the late findings");
-        std::thread::sleep(LATE_FINDINGS_DUE);
         let until = Some(self.runtime.block_on(status(&self.client))?.position);
         let mut notices = Vec::new();
         self.runtime.block_on(self.client.watch(from, until, |entries| {

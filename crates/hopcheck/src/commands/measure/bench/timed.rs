@@ -11,6 +11,7 @@ use hopcheck_workload::Event;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
 
 /// What became of the changes that were unsafe in true order.
 #[derive(Default, Serialize)]
@@ -22,6 +23,8 @@ pub struct Timed {
     /// From a stalled report to its late finding, which may also wait for another stale switch.
     pub late_median_ms: u64,
     pub late_longest_ms: u64,
+    /// From the last answer until no late report or suspicion was under review.
+    pub reviewed_after_ms: u64,
     /// Not reported, having stood for less than four times the clock error.
     pub too_brief: usize,
     pub missed: usize,
@@ -29,13 +32,13 @@ pub struct Timed {
 }
 
 impl Checked {
-    /// `oracle` holds the state before the wave.
+    /// `oracle` holds the state before the wave, and `reviewed_after` counts from the last answer.
     pub fn add_timed(
         &mut self,
         oracle: Oracle,
         events: &[Event],
         answers: &[Answer],
-        notices: &[Notice],
+        (notices, reviewed_after): (&[Notice], Duration),
         clock_error_us: u64,
     ) {
         let _spinner = progress::spinner("looking for phantoms and misses");
@@ -50,6 +53,7 @@ impl Checked {
             notices.iter().filter(|it| it.late).filter_map(|it| Some((blamed(it)?, it))).collect();
 
         let mut timed = Timed { late_findings: late.len(), ..Timed::default() };
+        timed.reviewed_after_ms = reviewed_after.as_millis() as u64;
         timed.withdrawals = notices.iter().filter(|notice| !notice.late).count();
         for (event, answer) in events.iter().zip(answers) {
             let counts = !event.kinds.is_empty() && !event.stalled;
@@ -128,7 +132,9 @@ impl Display for Timed {
             "of {faults_outside_stalls} faults outside a stall, {answered_unsafe} were answered unsafe; \
              {missed} missed, {too_brief} too brief to count, {phantoms} phantoms\n  \
              {late_findings} late findings, {late_median_ms} ms after a stalled report (at most \
-             {late_longest_ms}); {withdrawals} suspicions withdrawn"
+             {late_longest_ms}); {withdrawals} suspicions withdrawn; reviews ended {} ms after the \
+             last answer",
+            self.reviewed_after_ms,
         )
     }
 }
