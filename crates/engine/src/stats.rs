@@ -96,6 +96,8 @@ audited_as_kin,
 audited_by_lead,
 /// An audit cut a class in two, since the whole took too much symbolic work.
 audited_in_halves,
+    /// A survey had fewer leads without the lists that were known causes already.
+    audited_without_known_lists,
 /// The atom of a filter that had gone was freed.
 freed_atom,
 /// Only filters deliver a class, and an audit took the rest of it as unwanted.
@@ -104,6 +106,10 @@ audited_where_filters_deliver,
 kin_changed_leaf,
 /// A suspected group's class was cleared, since no filter that the suspicion rests on names it.
     kin_off_the_leads,
+    /// A filter was judged only where it overrides later ones, since the rest of its list does the same.
+    redundant_filter,
+    /// A suspicion was dropped for a class, since no real header of it meets the formula.
+    suspicion_unreal,
     /// A class shared the sketch of another for which every switch has the same route.
 routed_alike,
 /// Such a sketch stood for a class with a few more routes.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Header, Kind, Network, Port, Row, SwitchId, Violation};
+use hopcheck_model::{End, Header, Kind, Network, Port, Row, Stage, SwitchId, Violation};
 
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Side};
@@ -28,6 +28,12 @@ pub(crate) enum Denier {
     InFilter,
     Route,
     OutFilter,
+}
+
+impl Denier {
+    pub fn at(stage: Stage) -> Self {
+        if stage == Stage::In { Denier::InFilter } else { Denier::OutFilter }
+    }
 }
 
 impl Cause {

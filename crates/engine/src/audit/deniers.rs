@@ -35,13 +35,7 @@ impl Deniers {
 
     /// The causes that filters with this match can be, or `None` for one that steers packets.
     pub fn causes(&self, matching: &Match) -> impl Iterator<Item = Option<Cause>> {
-        self.0.get(&FixedState::default().hash_one(matching)).into_iter().flatten().map(
-            |&(switch, stage)| {
-                Some(Cause::Deny(
-                    switch,
-                    if stage? == Stage::In { Denier::InFilter } else { Denier::OutFilter },
-                ))
-            },
-        )
+        let filters = self.0.get(&FixedState::default().hash_one(matching)).into_iter().flatten();
+        filters.map(|&(switch, stage)| Some(Cause::Deny(switch, Denier::at(stage?))))
     }
 }

@@ -1,9 +1,8 @@
 //! Audits a prefix together with the classes inside it, as a step is judged over a family.
 
 use foldhash::HashSet;
-use hopcheck_model::Match;
 
-use super::{Auditor, Deniers};
+use super::Auditor;
 use crate::sets::Set;
 use crate::sketch::{Kin, Leads, MOST_LEADS, Question, Survey, Variant, classes_of};
 use crate::store::{Cell, ClassId, Side};
@@ -67,7 +66,8 @@ impl<'a> Auditor<'a> {
         };
         let question =
             Question { rerouted: &[], ask: &|sketch| sketch.survey(), is_doubtful: &is_doubtful };
-        self.walker.sketch_kin(head, Variant { surveys: true, ..variant }, &question, kin)
+        let excused = &self.excused(self.excuses, self.enough_addresses);
+        self.walker.sketch_kin(head, Variant { surveys: true, excused, ..variant }, &question, kin)
     }
 
     /// Audits those of a survey's classes in which it leaves room for something worth knowing,
@@ -103,31 +103,6 @@ impl<'a> Auditor<'a> {
                 self.walker.hits.audited_as_kin += 1;
             }
         }
-    }
-
-    /// The headers for which the survey has a cause with fewer than `enough` addresses, cycles apart.
-    pub(super) fn open_leads(&mut self, survey: &Survey, enough: usize) -> Leads {
-        let mut open = Leads { anywhere: survey.gave_up, ..Leads::default() };
-        for (_, leads) in
-            survey.causes.iter().filter(|(cause, _)| self.addresses_of(cause) < enough)
-        {
-            open.anywhere |= leads.anywhere;
-            open.matches.extend(&leads.matches);
-        }
-        if let Some(leads) = &survey.inconsistent {
-            // A filter that makes a header inconsistent does so with all other denies gone too. So
-            // each has a lead of its own, unless something else steers or denies the header.
-            let deniers = self.deniers.take().unwrap_or_else(|| Deniers::new(self.plane));
-            let is_open = |matching: &&Match| {
-                deniers
-                    .causes(matching)
-                    .any(|cause| cause.is_none_or(|cause| self.addresses_of(&cause) < enough))
-            };
-            open.anywhere |= leads.anywhere || leads.fenced;
-            open.matches.extend(leads.matches.iter().filter(is_open));
-            self.deniers = Some(deniers);
-        }
-        open
     }
 
     /// Two of a survey's classes with the same answer here have the same cycles.

@@ -8,6 +8,7 @@ mod deniers;
 mod family;
 mod header;
 mod single;
+mod survey;
 
 use std::collections::BTreeMap;
 
@@ -46,6 +47,7 @@ pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
         witnesses: BTreeMap::new(),
         enough_addresses,
         deniers: None,
+        excuses: false,
         too_complex: Vec::new(),
     };
     for area in clip(plane, Area::of(plane, &Match::ANY).collect()) {
@@ -82,6 +84,8 @@ struct Auditor<'a> {
     witnesses: BTreeMap<Cause, Violation>,
     enough_addresses: usize,
     deniers: Option<Deniers>,
+    /// Whether the last class to be surveyed both ways had fewer leads without the known deniers.
+    excuses: bool,
     too_complex: Vec<String>,
 }
 

@@ -4,7 +4,7 @@ use hopcheck_model::{Match, SwitchId};
 
 use super::{Auditor, Cause, Sought, Standing};
 use crate::sets::Set;
-use crate::sketch::{Detail, Leads, MOST_LEADS, Sketch, Survey, Variant};
+use crate::sketch::{Detail, Leads, MOST_LEADS, Variant};
 use crate::store::{Dest, Side};
 use crate::walk::{Class, Walker};
 
@@ -25,11 +25,11 @@ impl Auditor<'_> {
         // Outside those parts there can be only cycles and dead ends.
         let unwanted = delivered.is_some();
         let variant = Variant { unwanted, surveys: true, ..Variant::default() };
-        let mut survey = self.survey(class, variant);
-        let open = self.open_leads(&survey, self.enough_addresses);
+        let (mut survey, open) = self.best_survey(class, variant, self.enough_addresses);
         self.probe_leads(class, &open, &mut Vec::new());
         let mut settled = Vec::new();
-        if !self.follow_leads(class, &survey, &mut settled, MOST_LEADS) {
+        let has_leads = open.anywhere || !open.matches.is_empty();
+        if has_leads && !self.follow_leads(class, variant, &mut settled, MOST_LEADS) {
             let own = self.survey(class, Variant { detail: Detail::OwnClass, ..variant });
             if !own.gave_up {
                 let mut probed = Vec::new();
@@ -40,7 +40,7 @@ impl Auditor<'_> {
                     }
                 }
                 survey = own;
-            } else if !self.follow_leads(class, &survey, &mut settled, usize::MAX) {
+            } else if !self.follow_leads(class, variant, &mut settled, usize::MAX) {
                 return self.exactly(class);
             }
         }
@@ -57,12 +57,17 @@ impl Auditor<'_> {
     fn follow_leads(
         &mut self,
         class: &Class,
-        survey: &Survey,
+        variant: Variant,
         settled: &mut Vec<Part>,
         mut in_vain: usize,
     ) -> bool {
+        let mut probed = Vec::new();
         'leads: loop {
-            let (unknown, known) = (self.open_leads(survey, 1), self.witnesses.len());
+            let (unknown, known) = (self.best_survey(class, variant, 1).1, self.witnesses.len());
+            self.probe_leads(class, &unknown, &mut probed);
+            if self.witnesses.len() > known {
+                continue;
+            }
             if unknown.anywhere {
                 return false;
             }
@@ -141,13 +146,6 @@ impl Auditor<'_> {
                 self.probe(part);
             }
         }
-    }
-
-    fn survey(&mut self, class: &Class, variant: Variant) -> Survey {
-        self.walker.tidy(&self.plane.settings);
-        let Walker { sketcher, fans, .. } = &mut *self.walker;
-        sketcher.tidy(&self.plane.settings);
-        Sketch::new(sketcher, fans, class, &[], variant).survey()
     }
 
     /// Records the causes of one header of the class.

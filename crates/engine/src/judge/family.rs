@@ -86,6 +86,7 @@ impl<'a> Judge<'a> {
         changes: &Changes,
         mut kin: Kin,
     ) -> ControlFlow<(), Vec<TrunkId>> {
+        self.unreal.begin_family(head);
         let variant = self.walker.sketcher.first_variant(&mut self.walker.fans, head);
         self.walker.hits.kin_by_home += u64::from(variant.home.is_some());
         let (suspicion, plain) = self.sketch_kin(head, changes, variant, &mut kin);
@@ -151,7 +152,7 @@ impl<'a> Judge<'a> {
                 break;
             }
             let (dest, _) = self.plane.routes.dest_and_rules(id);
-            if open.iter().any(|leads| leads.may_name(dest)) {
+            if open.iter().any(|leads| leads.may_name(dest) && self.is_real(leads, head, dest)) {
                 self.single(&head.inside(id))?;
                 open = self.still_sought(head, suspicion);
             } else {

@@ -13,11 +13,13 @@ mod exact;
 mod family;
 mod gains;
 mod reach;
+mod redundant;
 mod rewritten;
 mod rows;
 mod search;
 mod single;
 mod suspects;
+mod unreal;
 mod upstream;
 
 use std::ops::ControlFlow;
@@ -41,7 +43,8 @@ pub(crate) use upstream::Upstream;
 pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgement {
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();
     let search = Search::new(step, walker.seeks_one_alarm);
-    let mut judge = Judge { plane, walker, search, shown: None, covered: HashMap::default() };
+    let (covered, unreal) = Default::default();
+    let mut judge = Judge { plane, walker, search, shown: None, covered, unreal };
     let mut areas = reach::own_areas(plane);
     if let Some(leaks) = plane
         .settings
@@ -51,6 +54,14 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgemen
     {
         judge.walker.hits.denied_inside_the_fence += 1;
         areas = reach::narrowed_to(plane, &areas, &leaks);
+    }
+    let is_narrow = areas.iter().all(|area| area.dest.is_host());
+    if plane.settings.shortcuts
+        && !is_narrow
+        && let Some(overridden) = redundant::overridden(plane)
+    {
+        judge.walker.hits.redundant_filter += 1;
+        areas = reach::narrowed_to(plane, &areas, &overridden);
     }
     if areas.iter().try_for_each(|area| judge.area(area)).is_continue() {
         let _ = judge.rewritten(&areas);
@@ -73,6 +84,7 @@ struct Judge<'a> {
     shown: Option<String>,
     /// By block, the changed leaves that their family's sketch stood for.
     covered: HashMap<u32, u64>,
+    unreal: unreal::Unreal<'a>,
 }
 
 impl Judge<'_> {

@@ -90,6 +90,7 @@ impl<'a> Judge<'a> {
         if changes.is_empty() {
             return Continue(());
         }
+        self.unreal.begin_family(&widened);
         let (suspicion, unfit) = self.sketch_group(&widened, &changes, &group.near, apart);
         self.walker.sketcher.pace.allow(1)?;
         self.walker.hits.routed_alike += group.alike.len() as u64 - 1;

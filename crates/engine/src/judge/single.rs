@@ -107,6 +107,9 @@ impl<'a> Judge<'a> {
         unwanted: bool,
         rough: &Suspicion,
     ) -> ControlFlow<()> {
+        let rough = &rough
+            .each_ref()
+            .map(|leads| leads.as_ref().filter(|it| self.is_real(it, class, class.dest)).cloned());
         if rough.iter().all(Option::is_none) {
             return Continue(());
         }
@@ -122,6 +125,7 @@ impl<'a> Judge<'a> {
         if self.still_sought(class, rough).is_empty() {
             return Continue(());
         }
+        self.unreal.note_unconfirmed();
         let suspicion = self.sketch(
             class,
             changes,

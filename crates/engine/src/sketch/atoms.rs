@@ -15,6 +15,7 @@ use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Filter, Match};
 use smallvec::SmallVec;
 
+use super::real::Formula;
 use crate::sets::{Bdd, Level, Set};
 use crate::store::{Dest, Index, Slab};
 use crate::walk::Class;
@@ -74,12 +75,17 @@ pub(crate) struct Leads {
     pub matches: Vec<Match>,
     /// Some of those are the fence's.
     pub fenced: bool,
+    pub(super) formula: Option<Formula>,
 }
 
 /// With more leads than this, one exact look at a whole class is cheaper than one at each.
 pub(crate) const MOST_LEADS: usize = 16;
 
 impl Leads {
+    pub fn anywhere_if(anywhere: bool) -> Self {
+        Self { anywhere, ..Self::default() }
+    }
+
     pub fn may_name(&self, dest: Dest) -> bool {
         let names = |matching: &Match| {
             matching.vrf.is_none_or(|vrf| vrf == dest.vrf)
@@ -166,6 +172,12 @@ impl Atoms {
         if (number as usize) < self.members.bound() { &self.members[number] } else { &[] }
     }
 
+    /// The filters of each atom that a variable stands for. `None` if it stands for no atoms.
+    pub fn keys_of(&self, level: Level) -> Option<impl Iterator<Item = &[ByMatch]>> {
+        let members = Some(self.members(level)).filter(|members| !members.is_empty())?;
+        Some(members.iter().map(|&atom| &self.atoms[atom].key[..]))
+    }
+
     /// A variable for just these atoms, which must be sorted.
     pub fn union(&mut self, atoms: &[AtomId]) -> Level {
         self.unions.get(atoms).copied().unwrap_or_else(|| {
@@ -208,21 +220,20 @@ impl Atoms {
         }
     }
 
-    /// For the union of the sets. `fence` is what [`FENCED`] stands for. With `longer_than`,
-    /// only matches whose `dst` is a longer prefix than that may be leads.
+    /// For the union of the sets, within `dest`. `fence` is what [`FENCED`] stands for. If they must be
+    /// `narrow`, only matches whose `dst` is a longer prefix may be leads.
     pub fn leads(
         &self,
         bdd: &Bdd,
         sets: &[Set],
         fence: &[Match],
-        longer_than: Option<u8>,
+        dest: Dest,
+        narrow: bool,
     ) -> Leads {
-        let is_specific = |&atom: &AtomId| {
-            let dst = self.atoms[atom].matching().dst;
-            longer_than.is_none() || dst.map(|dst| dst.enclosing().length()) > longer_than
-        };
-        let (mut leads, mut seen, mut blamed) =
-            (Leads::default(), HashSet::default(), HashSet::default());
+        let is_narrow =
+            |it: &Match| it.dst.is_some_and(|dst| dst.enclosing().length() > dest.prefix.length());
+        let (mut leads, mut seen, mut is_lead) =
+            (Leads::default(), HashSet::default(), HashMap::default());
         let mut open = sets.to_vec();
         while let Some(set) = open.pop() {
             leads.anywhere |= set == Set::ALL;
@@ -232,21 +243,24 @@ impl Atoms {
             let level = bdd.level(set);
             let (low, high) = bdd.branches(set, level);
             open.push(low);
-            let members = self.members(level);
-            let is_lead = if level == FENCED {
-                longer_than.is_none()
-            } else {
-                !members.is_empty() && members.iter().all(is_specific)
-            };
-            if !is_lead {
-                open.push(high);
-            } else if !high.is_empty() && blamed.insert(level) {
-                leads
-                    .matches
-                    .extend(self.members(level).iter().map(|&atom| *self.atoms[atom].matching()));
-                leads.matches.extend(if level == FENCED { fence } else { &[] });
-                leads.fenced |= level == FENCED;
+            if high.is_empty() {
+                continue;
             }
+            let is_lead = *is_lead.entry(level).or_insert_with(|| {
+                let members = self.members(level);
+                let matches = members.iter().map(|&atom| self.atoms[atom].matching());
+                let named = matches.filter(|it| dest.is_named_by(it));
+                if level == FENCED && !narrow {
+                    leads.matches.extend(fence);
+                    leads.fenced = true;
+                } else if !members.is_empty() && (!narrow || named.clone().all(is_narrow)) {
+                    leads.matches.extend(named);
+                } else {
+                    return false;
+                }
+                true
+            });
+            open.extend((!is_lead).then_some(high));
         }
         leads
     }

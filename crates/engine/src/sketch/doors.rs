@@ -94,6 +94,10 @@ impl<'a> Sketch<'a> {
         {
             surveyed.doors.push((stage, door));
         }
+        let denier = Denier::at(stage);
+        if self.is_excused(door, denier) {
+            return value;
+        }
         let (unfenced, fenced) = self.sketcher.outcomes.bdd.branches(denied, FENCED);
         // Many lists deny only parts of the fence, each its own. That is moot if the far end denies
         // it all, and otherwise worth a closer look, since it gives each list a variable.
@@ -106,9 +110,13 @@ impl<'a> Sketch<'a> {
                 denied = self.sketcher.outcomes.bdd.or(unfenced, part);
             }
         }
-        let denier = if stage == Stage::In { Denier::InFilter } else { Denier::OutFilter };
         let denial = if denied.is_empty() { self.denied } else { self.denial(door.switch, denier) };
         Value { outcome: self.sketcher.outcomes.choose(denied, denial, value.outcome), ..value }
+    }
+
+    #[inline]
+    fn is_excused(&self, door: Door, denier: Denier) -> bool {
+        self.excused.binary_search(&(door.switch, denier)).is_ok()
     }
 
     /// What the door denies of the fence in this class. `None` if that isn't cheap to tell.
@@ -141,7 +149,7 @@ impl<'a> Sketch<'a> {
         let Label { denied, others } = self.label(side, Stage::In, door);
         let barred = view.doorway(door).barred.as_ref();
         let mut value = Value::default();
-        if denied != Set::ALL {
+        if denied != Set::ALL || self.is_excused(door, Denier::InFilter) {
             if others.iter().all(|(_, set)| *set != Set::ALL) {
                 value = match barred.and(self.class.action(side, switch)) {
                     Some(route) => {

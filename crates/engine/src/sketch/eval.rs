@@ -15,6 +15,7 @@ use super::outcome::{Outcome, OutcomeId};
 use super::survey::Cycles;
 use super::{MOST_STEPS, Sketcher, flag};
 
+use crate::audit::Denier;
 use crate::sets::Set;
 use crate::store::{Door, Rule, Side, Sided, View};
 use crate::walk::{Class, FanId, Fans, Spoke, Target};
@@ -38,6 +39,8 @@ pub(crate) struct Variant<'a> {
     pub detail: Detail<'a>,
     /// Tell ends apart as an audit does, and note where cycles lie.
     pub surveys: bool,
+    /// Sorted. These lists are taken to deny nothing, which leaves every other cause standing.
+    pub excused: &'a [(SwitchId, Denier)],
 }
 
 pub(crate) struct Sketch<'a> {
@@ -70,6 +73,7 @@ pub(crate) struct Sketch<'a> {
 
     /// In a survey, the cycles met so far.
     pub(super) surveyed: Option<Cycles>,
+    pub(super) excused: &'a [(SwitchId, Denier)],
     /// How many of the fans that the walk is inside have been guessed at.
     pub(super) guesses_open: u32,
     /// Whether the action being followed is a filter's.
@@ -132,6 +136,7 @@ impl<'a> Sketch<'a> {
             rerouted_count: rerouted.len(),
             detours: variant.detours,
             surveyed: variant.surveys.then(Cycles::default),
+            excused: variant.excused,
             guesses_open: 0,
             by_filter: false,
             packed_prefix: pack(class.dest.prefix),

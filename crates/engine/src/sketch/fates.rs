@@ -47,7 +47,7 @@ impl Sketch<'_> {
         }
         let [worse, better] = [worse, better].map(|set| {
             let set = if outcomes.bdd.exhausted() { Set::ALL } else { set };
-            (!set.is_empty()).then(|| labels.leads(&outcomes.bdd, &[set]))
+            (!set.is_empty()).then(|| labels.leads(&outcomes.bdd, &[set], self.class.dest))
         });
         Moves { worse, better, switches }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hopcheck_model::{Filter, Match, Prefix};
+use hopcheck_model::{Filter, Match};
 use smallvec::SmallVec;
 
 use super::atoms::{Atoms, FENCED, Leads};
@@ -93,14 +93,14 @@ impl Labels {
         if self.fence.is_empty() { Set::NONE } else { bdd.variable(FENCED) }
     }
 
-    pub fn leads(&self, bdd: &Bdd, sets: &[Set]) -> Leads {
-        self.atoms.leads(bdd, sets, &self.fence, None)
+    pub fn leads(&self, bdd: &Bdd, sets: &[Set], dest: Dest) -> Leads {
+        self.atoms.leads(bdd, sets, &self.fence, dest, false)
     }
 
     /// Leads that name a few of a prefix's addresses, if there are such: they clear more of its classes.
-    pub fn narrowest_leads(&self, bdd: &Bdd, set: Set, prefix: Prefix) -> Leads {
-        let narrow = self.atoms.leads(bdd, &[set], &self.fence, Some(prefix.length()));
-        if narrow.anywhere { self.leads(bdd, &[set]) } else { narrow }
+    pub fn narrowest_leads(&self, bdd: &Bdd, set: Set, dest: Dest) -> Leads {
+        let narrow = self.atoms.leads(bdd, &[set], &self.fence, dest, true);
+        if narrow.anywhere { self.leads(bdd, &[set], dest) } else { narrow }
     }
 
     pub fn forget_sets(&mut self) {

@@ -14,6 +14,7 @@
 //! | `step`, `changes`, `differ` | what the open step changed: at each switch, for a class, for an action |
 //! | `eval`, `doors`, `memo`, `outcome`, `ends`, `marks` | the walk, and what it gives for a state |
 //! | `suspect`, `upstream`, `absorb`, `wanted` | which kinds a step may make new |
+//! | `real` | whether any real header meets a suspicion |
 //! | `kin`, `digest`, `indifference`, `home` | which classes one sketch stands for |
 //! | `survey`, `fates` | what audits and intents ask |
 
@@ -38,6 +39,7 @@ mod marks;
 mod memo;
 mod outcome;
 mod outline;
+mod real;
 mod step;
 mod survey;
 mod suspect;
@@ -55,6 +57,7 @@ pub(crate) use fates::Moves;
 pub(crate) use fence::covers;
 pub(crate) use kin::{Kin, Question, classes_of};
 pub(crate) use labels::Detail;
+pub(crate) use real::Meanings;
 pub(crate) use survey::Survey;
 pub(crate) use suspect::Suspicion;
 

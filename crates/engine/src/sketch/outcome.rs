@@ -53,6 +53,7 @@ struct Traits {
 
 pub(super) struct Outcomes {
     pub bdd: Bdd,
+    pub clearings: u64,
     outcomes: Vec<Outcome>,
     /// By outcome: what walks ask most, kept small.
     traits: Vec<Traits>,
@@ -67,9 +68,9 @@ const KEPT_NODES: usize = 1 << 18;
 
 impl Outcomes {
     pub fn new() -> Self {
-        let (ids, joins, choices) = Default::default();
+        let (clearings, outcomes, traits, ids, joins, choices) = Default::default();
         let mut outcomes =
-            Self { bdd: Bdd::new(), outcomes: Vec::new(), traits: Vec::new(), ids, joins, choices };
+            Self { bdd: Bdd::new(), clearings, outcomes, traits, ids, joins, choices };
         outcomes.clear();
         outcomes
     }
@@ -77,6 +78,7 @@ impl Outcomes {
     /// Leaves only the constants, and keeps the memory.
     pub fn clear(&mut self) {
         self.bdd.clear(KEPT_NODES);
+        self.clearings += 1;
         self.outcomes.clear();
         self.traits.clear();
         self.ids.clear();

@@ -36,7 +36,7 @@ pub(crate) struct Survey {
 impl Sketch<'_> {
     /// The sketch must be of a variant that `surveys`. It visits every switch.
     pub fn survey(&mut self) -> Survey {
-        let view = self.views.after;
+        let (view, dest) = (self.views.after, self.class.dest);
         let switches = || (0..view.network.switch_slots() as u32).map(SwitchId);
         // An entry's own denies make no fault, and joining them in would multiply the formulas.
         let entries = self.entry_outcomes(switches(), false);
@@ -85,7 +85,7 @@ impl Sketch<'_> {
                 .into_iter()
                 .map(|(set, fenced)| if fenced { bdd.branch(FENCED, Set::NONE, set) } else { set })
                 .collect();
-            (cause, labels.leads(bdd, &sets))
+            (cause, labels.leads(bdd, &sets, dest))
         });
         let causes = causes.collect();
         cycles.switches.sort_unstable();
@@ -95,7 +95,8 @@ impl Sketch<'_> {
         cycles.are_hidden = !looping.hidden.is_empty();
         Survey {
             causes,
-            inconsistent: (!inconsistent.is_empty()).then(|| labels.leads(bdd, &inconsistent)),
+            inconsistent: (!inconsistent.is_empty())
+                .then(|| labels.leads(bdd, &inconsistent, dest)),
             cycles: (!looping.fate.looping.is_empty()).then_some(cycles),
             gave_up: bdd.exhausted(),
         }

@@ -8,6 +8,7 @@ use hopcheck_model::{Action, Kind, Row, Stage, SwitchId};
 use super::changes::Place;
 use super::memo::Value;
 use super::outcome::Outcome;
+use super::real::Formula;
 use super::{Changes, Leads, Sketch, Sketcher};
 use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
@@ -132,8 +133,10 @@ impl Sketch<'_> {
         ];
         std::array::from_fn(|kind| {
             let set = if outcomes.bdd.exhausted() { Set::ALL } else { sets[kind] };
-            (sought[kind] && !set.is_empty())
-                .then(|| labels.narrowest_leads(&outcomes.bdd, set, self.class.dest.prefix))
+            (sought[kind] && !set.is_empty()).then(|| Leads {
+                formula: Some(Formula { set, clearings: outcomes.clearings }),
+                ..labels.narrowest_leads(&outcomes.bdd, set, self.class.dest)
+            })
         })
     }
 
