@@ -16,21 +16,30 @@ use rustix::time::{ClockId, clock_gettime};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const THREADS: usize = 4;
+const THREADS: usize = 5;
 const CLASS_WEIGHT: u64 = 16;
 
 fn main() {
     let words: Vec<String> = std::env::args().skip(1).collect();
     let has = |word: &str| words.iter().any(|it| it == word);
+    let setting = |name: &str| -> Option<f64> {
+        words.iter().find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok())
+    };
     let (shape, scale, shard_count) = match () {
         () if has("mesh") => (Shape::Mesh, 1.0, 15),
         () if has("peer") => (Shape::Peer, 1.0, 1),
         () if has("five-regions") => (Shape::FiveRegions, 0.2, 15),
+        () if has("many-vrfs") => (Shape::ManyVrfs, 1.0, 15),
+        () if has("wan") => (Shape::Wan, 1.0, 15),
         () => (Shape::Larkspur, 1.0, 15),
     };
     let numbers: Vec<usize> = words.iter().filter_map(|word| word.parse().ok()).collect();
     let (seconds, shards) = numbers.split_first().expect("give the seconds and the shards");
-    let workload = Workload::new(Spec { shape, scale, seed: 1 });
+    let shard_count = setting("of").map_or(shard_count, |it| it as u64);
+    let all: Vec<usize> = (0..shard_count as usize).collect();
+    let shards = if shards.is_empty() { &all } else { shards };
+    let (scale, seed) = (setting("scale").unwrap_or(scale), setting("seed").unwrap_or(1.0) as u64);
+    let workload = Workload::new(Spec { shape, scale, seed });
     let mut scenario = Scenario::wave(*seconds as f64);
     scenario.storms.extend(has("default-route").then_some((Storm::DefaultRoute, 0.0)));
     scenario.storms.extend(has("wide-acl").then_some((Storm::WideAcl, 0.0)));
@@ -43,6 +52,7 @@ fn main() {
     let ranges = KeyRange::cut_at(cuts(base.iter().flat_map(|it| &it.ops), shard_count));
     let network = Arc::new(workload.network().clone());
 
+    let (over, setting_step) = (setting("over"), setting("step").map(|it| it as usize));
     let timings = in_parallel(shards.len(), |place| {
         let shard = shards[place];
         let mut engine = Engine::new(network.clone(), ranges[shard].into());
@@ -55,17 +65,17 @@ fn main() {
             if !step.footprint().touches(engine.scope()) {
                 continue;
             }
-            let had = has("steps").then(|| engine.hits().named());
+            let had = engine.hits();
             let sort = sort_of(event);
-            name_thread(&sort);
+            name_thread(if setting_step == Some(number) { "chosen" } else { &sort });
             let (ms, judgement) = timed(|| engine.judge(&step));
             name_thread("between");
             assert!(
                 has("bound")
                     || judgement.violations.iter().all(|it| event.kinds.contains(&it.kind))
             );
-            if let Some(had) = had.filter(|_| event.broad || ms > 2.0) {
-                let hits = engine.hits().named().into_iter().zip(had);
+            if over.is_some_and(|over| ms > over) {
+                let hits = engine.hits().named().into_iter().zip(had.named());
                 let hits = hits.filter(|(now, had)| now != had);
                 let hits: Vec<_> = hits.map(|(a, b)| format!("{}={}", a.0, a.1 - b.1)).collect();
                 let (name, found) =
