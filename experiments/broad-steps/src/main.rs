@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Action, Change, Filter, Key, KeyRange, Network, Op, PortSet, Stage, Step};
+use hopcheck_model::{
+    Action, Change, Filter, Key, KeyRange, Network, Op, PortSet, Scope, Stage, Step,
+};
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -45,18 +47,27 @@ fn main() {
     scenario.storms.extend(has("wide-acl").then_some((Storm::WideAcl, 0.0)));
     let mut events = workload.wave().run(&scenario);
     events.retain(|event| event.installed_us < *seconds as u64 * 1_000_000);
-    let mut base = in_parallel(workload.base_parts(), |part| workload.base_part(part)).concat();
-    if has("bound") {
-        base.iter_mut().for_each(|change| bind_to_uplinks(workload.network(), change));
-    }
-    let ranges = KeyRange::cut_at(cuts(base.iter().flat_map(|it| &it.ops), shard_count));
+    let ranges = KeyRange::cut_at(cuts(&workload, shard_count));
+    let scopes: Vec<Scope> = shards.iter().map(|&shard| ranges[shard].into()).collect();
+    let is_needed = |(vrf, dst)| scopes.iter().any(|scope| scope.touches(vrf, dst));
+    let base = in_parallel(workload.base_parts(), |part| {
+        let mut changes = workload.base_part(part);
+        for change in &mut changes {
+            change.ops =
+                change.ops.iter().filter(|op| op.route().is_none_or(is_needed)).cloned().collect();
+            if has("bound") {
+                bind_to_uplinks(workload.network(), change);
+            }
+        }
+        changes
+    });
     let network = Arc::new(workload.network().clone());
 
     let (over, setting_step) = (setting("over"), setting("step").map(|it| it as usize));
     let timings = in_parallel(shards.len(), |place| {
         let shard = shards[place];
         let mut engine = Engine::new(network.clone(), ranges[shard].into());
-        base.iter().for_each(|change| engine.load(change.switch, &change.ops));
+        base.iter().flatten().for_each(|change| engine.load(change.switch, &change.ops));
         name_thread("indexing");
         eprintln!("shard {shard}: indexed in {:.0} ms", timed(|| engine.finish_load()).0);
         let mut times = BTreeMap::<String, Vec<f64>>::new();
@@ -65,15 +76,26 @@ fn main() {
             if !step.footprint().touches(engine.scope()) {
                 continue;
             }
+            if setting_step.is_some_and(|chosen| number > chosen) {
+                break;
+            }
             let had = engine.hits();
             let sort = sort_of(event);
-            name_thread(if setting_step == Some(number) { "chosen" } else { &sort });
+            let is_named = event.broad || setting_step == Some(number) || has("narrow");
+            if is_named {
+                name_thread(if setting_step == Some(number) { "chosen" } else { &sort });
+            }
             let (ms, judgement) = timed(|| engine.judge(&step));
-            name_thread("between");
+            if is_named {
+                name_thread("between");
+            }
             assert!(
                 has("bound")
                     || judgement.violations.iter().all(|it| event.kinds.contains(&it.kind))
             );
+            if judgement.doubt.is_some() {
+                println!("step {number} shard {shard} {ms:.2} too complex");
+            }
             if over.is_some_and(|over| ms > over) {
                 let hits = engine.hits().named().into_iter().zip(had.named());
                 let hits = hits.filter(|(now, had)| now != had);
@@ -139,9 +161,23 @@ fn in_parallel<T: Send>(count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T
 }
 
 /// Cuts as the leader does.
-fn cuts<'a>(ops: impl Iterator<Item = &'a Op>, shards: u64) -> Vec<Key> {
+fn cuts(workload: &Workload, shards: u64) -> Vec<Key> {
+    let parts = workload.base_parts();
+    let counts = in_parallel(THREADS, |first| {
+        let mut counts = foldhash::HashMap::<_, u64>::default();
+        for change in (first..parts).step_by(THREADS).flat_map(|part| workload.base_part(part)) {
+            change
+                .ops
+                .iter()
+                .filter_map(Op::route)
+                .for_each(|it| *counts.entry(it).or_default() += 1);
+        }
+        counts
+    });
     let mut weights = foldhash::HashMap::default();
-    ops.filter_map(Op::route).for_each(|route| *weights.entry(route).or_insert(CLASS_WEIGHT) += 1);
+    for (route, count) in counts.into_iter().flatten() {
+        *weights.entry(route).or_insert(CLASS_WEIGHT) += count;
+    }
     let mut weights: Vec<_> =
         weights.into_iter().map(|((vrf, dst), it)| (KeyRange::of(vrf, dst).first, it)).collect();
     weights.sort_unstable();
