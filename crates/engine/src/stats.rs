@@ -56,6 +56,10 @@ hits! {
     chart_misfit,
     /// A prefix with few routes got a chart, for the sake of the leaves inside it.
     chart_for_a_crowd,
+    /// Loops and losses were looked for only from the entries upstream of a chart's defects.
+    charted_faulty_entries,
+    /// A step that only took ports down wasn't searched for inconsistencies.
+    only_fewer_paths,
     /// A chart was drawn after loading.
     chart_redrawn,
     /// A class's routes, ports and filters turned out to be what they were.

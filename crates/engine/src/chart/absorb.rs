@@ -54,7 +54,7 @@ impl Spot<'_, '_> {
         let (chart, reach) = (self.chart, &mut *self.reach);
         reach.straight_below(chart, switch).at(self.dest).has(Harm::LOOP)
             || self.defects.iter().flat_map(|defect| &defect.climbs).any(|&climbed| {
-                reach.may_descend(chart, climbed, switch, climbed)
+                reach.may_descend(chart, climbed, switch, switch)
                     || reach.straight_below(chart, climbed).at(self.dest).has(Harm::LOOP)
             })
     }
@@ -72,6 +72,6 @@ impl Spot<'_, '_> {
         !chart.style(next).is_source
             && chart.style(next).rank < chart.style(from).rank
             && !self.reach.straight_below(chart, next).at(self.dest).is_some()
-            && !obstacles.any(|&obstacle| self.reach.may_descend(chart, next, obstacle, obstacle))
+            && !obstacles.any(|&obstacle| self.reach.may_descend(chart, next, obstacle, next))
     }
 }

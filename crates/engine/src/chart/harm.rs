@@ -3,18 +3,15 @@
 //! A chart makes three claims, and each defect says which it breaks. Paths that meet no defect of
 //! one sort have no fault of that kind, whatever other defects they meet.
 
-use std::collections::VecDeque;
 use std::ops::{BitOr, BitOrAssign};
 
-use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 use smallvec::{SmallVec, smallvec};
 
+use super::distances::{Distances, MOST_TABLES};
 use super::marks::{Chart, Defect};
 use super::within::Within;
 use crate::store::{Dest, View};
-
-const MOST_DISTANCE_TABLES: usize = 64;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Harm(u8);
@@ -111,67 +108,13 @@ impl Risk {
 
     /// For the headers of one prefix.
     pub fn at(&self, dest: Dest) -> Harm {
-        match &self.within {
-            Within::Matches(matches) if !matches.iter().any(|it| dest.is_named_by(it)) => {
-                self.anywhere
-            }
-            _ => self.in_all,
-        }
+        if self.within.may_name(dest) { self.in_all } else { self.anywhere }
     }
 
     pub fn join(&mut self, other: &Self) {
         self.anywhere |= other.anywhere;
         self.add(other.in_all, &other.within);
     }
-}
-
-/// For a few switches, the fewest links to each other one, whether they are up or not.
-#[derive(Default)]
-pub(super) struct Distances(HashMap<SwitchId, Box<[u8]>>);
-
-impl Distances {
-    /// Whether two distinct switches may be at most this many links apart.
-    fn are_within(&mut self, view: View, centre: SwitchId, other: SwitchId, links: usize) -> bool {
-        if links <= 2 {
-            let [near, far] = [centre, other].map(|switch| &view.config(switch).peers);
-            return links >= 1 && near.binary_search(&other).is_ok()
-                || links == 2 && have_one_in_common(near, far);
-        }
-        if let Some(table) = self.0.get(&other) {
-            return usize::from(table[centre.index()]) <= links;
-        }
-        if self.0.len() > MOST_DISTANCE_TABLES {
-            self.0.clear();
-        }
-        let table = self.0.entry(centre).or_insert_with(|| {
-            let mut table = vec![u8::MAX; view.network.switch_slots()];
-            let mut open = VecDeque::from([centre]);
-            table[centre.index()] = 0;
-            while let Some(switch) = open.pop_front() {
-                let next = table[switch.index()].saturating_add(1);
-                for &peer in view.config(switch).peers.iter() {
-                    if next < table[peer.index()] {
-                        table[peer.index()] = next;
-                        open.push_back(peer);
-                    }
-                }
-            }
-            table.into()
-        });
-        usize::from(table[other.index()]) <= links
-    }
-}
-
-/// Of two sorted lists.
-fn have_one_in_common<'a>(mut a: &'a [SwitchId], mut b: &'a [SwitchId]) -> bool {
-    while let (Some(&first), Some(&other)) = (a.first(), b.first()) {
-        if first == other {
-            return true;
-        }
-        a = &a[a.partition_point(|&it| it < other)..];
-        (a, b) = (b, a);
-    }
-    false
 }
 
 pub(super) struct Reach<'a> {
@@ -202,7 +145,7 @@ impl Reach<'_> {
             return Risk::NONE;
         }
         // Measuring from a few defects serves every later step too.
-        let are_few = chart.inner_defects <= MOST_DISTANCE_TABLES / 4;
+        let are_few = chart.inner_defects <= MOST_TABLES / 4;
         gather(chart, switch, |point, defect| {
             let centre = if are_few { defect.switch } else { point };
             leads(self, chart, point, defect.switch, centre)
@@ -211,9 +154,13 @@ impl Reach<'_> {
 
     /// Of those that a path may meet from anywhere upstream of the switch.
     pub fn around(&mut self, chart: &Chart, switch: SwitchId) -> Risk {
+        let are_few = chart.defects.len() <= MOST_TABLES / 4;
         gather(chart, switch, |point, defect| {
             let mut others = defect.climbs.iter().chain([&defect.switch]);
-            others.any(|&other| self.may_share_a_start(chart, point, other))
+            others.any(|&other| match are_few {
+                true => self.may_share_a_start(chart, other, point),
+                false => self.may_share_a_start(chart, point, other),
+            })
         })
     }
 
@@ -249,6 +196,7 @@ impl Reach<'_> {
         peers.iter().map(|&peer| chart.style(peer)).all(|peer| peer.rank <= rank || peer.is_source)
     }
 
+    /// It measures from `a`.
     fn may_share_a_start(&mut self, chart: &Chart, a: SwitchId, b: SwitchId) -> bool {
         let styles = [a, b].map(|switch| chart.style(switch));
         if a != b && (chart.is_on_own_path(a) || chart.is_on_own_path(b)) {
@@ -304,7 +252,7 @@ fn gather(
                 }
             }
             risk.add(harm, &defect.within);
-            if points.len() > MOST_DISTANCE_TABLES / 4 {
+            if points.len() > MOST_TABLES / 4 {
                 return Risk::of(Harm::ALL);
             }
         }

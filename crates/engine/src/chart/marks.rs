@@ -109,7 +109,7 @@ pub(super) struct Chart {
     is_riddled: bool,
     /// Whether a leaf that another prefix can come to lie inside has had paths of its own.
     pub has_wide_own_paths: bool,
-    /// The sum over the defects of their switch and harm, and the number of misfits, when drawn.
+    /// The sum over the defects for all headers of their switch and harm, and the number of misfits, when drawn.
     as_drawn: (u64, usize),
 }
 
@@ -218,7 +218,9 @@ impl Chart {
 
     fn wear(&self) -> (u64, usize) {
         let weight = |it: &Defect| (u64::from(it.switch.0) + 1) * u64::from(it.harm.bits());
-        (self.defects.iter().map(weight).sum(), self.misfits.len())
+        let broad =
+            self.defects.iter().filter(|it| it.harm.is_harmful() && it.within == Within::Anywhere);
+        (broad.map(weight).sum(), self.misfits.len())
     }
 
     pub fn finish(&mut self) {

@@ -13,6 +13,7 @@ use super::fit::Fitting;
 use super::gates::steering;
 use super::harm::{Harm, Reach};
 use super::marks::{Chart, Defect, Ending};
+use super::upstream::upstream_of;
 use crate::sketch::Sketcher;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Class, FanId, Fans, Target};
@@ -102,7 +103,7 @@ impl Address<'_> {
         let around = self.harm_around(&defects, &changed);
         if !around.is_some()
             && self.only_opens_the_fence(&defects)
-            && let Some(switches) = self.upstream_of(self.veils(veils))
+            && let Some(switches) = upstream_of(self.fitting.view, chart, self.veils(veils))
         {
             return Outlook::MixedFrom(switches);
         }
@@ -181,22 +182,6 @@ impl Address<'_> {
         self.chart.ending == Ending::Home
             && self.chart.style(switch).is_end
             && self.fan_at(switch).end() == Some(End::Delivered)
-    }
-
-    /// The switches that may lead to one of these by actions that fit. `None` if they are many.
-    fn upstream_of(&self, switches: &[SwitchId]) -> Option<Vec<SwitchId>> {
-        let (chart, view) = (self.chart, self.fitting.view);
-        let most = (view.network.switch_slots() / 8).max(view.plane.settings.fewest_together * 8);
-        let mut found: indexmap::IndexSet<SwitchId> = switches.iter().copied().collect();
-        let mut next = 0;
-        while let Some(&switch) = found.get_index(next) {
-            let (style, peers) = (chart.style(switch), view.config(switch).peers.iter());
-            found
-                .extend(peers.filter(|&&it| !style.is_source && chart.style(it).rank > style.rank));
-            next += 1;
-            (found.len() <= most).then_some(())?;
-        }
-        Some(found.into_iter().collect())
     }
 
     fn veils<'v>(&self, known: &'v mut Veils) -> &'v [SwitchId] {

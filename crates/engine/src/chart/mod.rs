@@ -35,11 +35,13 @@
 //! | `draw`, `ranks`, `paint` | make a chart from the tables |
 //! | `sheet` | when a chart is worth drawing again |
 //! | `touch`, `upkeep` | what a step does to which chart, and what follows from that |
-//! | `harm`, `within` | which defects a switch's packets, or those upstream of it, may meet |
+//! | `harm`, `within`, `distances` | which defects a switch's packets, or those upstream of it, may meet |
+//! | `upstream` | the few switches from which packets may meet a fault |
 //! | `misfit`, `absorb` | what can still be said of an address that doesn't fit |
 
 mod absorb;
 mod colours;
+mod distances;
 mod draw;
 mod fit;
 mod gates;
@@ -55,6 +57,7 @@ mod sheet;
 mod tolls;
 mod touch;
 mod upkeep;
+mod upstream;
 mod within;
 
 use hopcheck_model::Match;
@@ -71,6 +74,8 @@ use sheet::Sheet;
 use within::Within;
 
 const MOST_DRAWN_AT_ONCE: usize = 4;
+/// No more charts are drawn after a step once their regions have had this many blocks of leaves.
+const MOST_BLOCKS_AT_ONCE: usize = 32;
 /// A misfit often has the foreseen fault already, and what is new in it then shows only from the whole
 /// network. More than one region goes first, since the first is often a /0 with no address here.
 const MOST_BEFORE_MISFITS: usize = 3;
@@ -85,6 +90,8 @@ pub(crate) struct Suspect {
     pub named: Option<Match>,
     /// No longer prefix lies in it, other than in those charts.
     pub is_bare: bool,
+    /// A path can go wrong only at one of the chart's defects. Misfits are suspects of their own.
+    needs_a_defect: bool,
 }
 
 #[derive(Default)]
@@ -94,7 +101,7 @@ pub(crate) struct Charts {
     sheets: Vec<Sheet>,
     gates: gates::Gates,
     tolls: tolls::Tolls,
-    distances: harm::Distances,
+    distances: distances::Distances,
     /// What `gates` and `tolls` take to be denied at the far end.
     fence: Vec<Match>,
     touches: Vec<touch::Touch>,
@@ -167,8 +174,18 @@ impl Charts {
         // A few at a time, so that drawing takes only a part of the shard's time.
         let price = 4 * plane.settings.fewest_together;
         self.credit = (self.credit + 1).min(MOST_DRAWN_AT_ONCE * price);
-        while let Some(head) = self.due.pop_if(|_| self.credit >= price && plane.detour.is_none()) {
+        if plane.detour.is_some() {
+            return;
+        }
+        let mut blocks = 0;
+        while let Some(head) =
+            self.due.pop_if(|_| self.credit >= price && blocks < MOST_BLOCKS_AT_ONCE)
+        {
+            if self.heads.find(head).is_some_and(|id| self.sheets[id].is_as_drawn()) {
+                continue;
+            }
             self.credit -= price;
+            blocks += plane.routes.leaves().ranks_between(head.first(), head.last()).len();
             self.redraw(plane, fans, head, hits);
             hits.chart_redrawn += 1;
         }
@@ -204,7 +221,7 @@ impl Charts {
         plane: &'a Plane,
         fans: &'a mut Fans,
         id: ChartId,
-    ) -> (Fitting<'a>, &'a mut Sheet, &'a mut harm::Distances) {
+    ) -> (Fitting<'a>, &'a mut Sheet, &'a mut distances::Distances) {
         let trunk = self.heads.trunk(plane, id);
         let Self { heads, sheets, gates, tolls, fence, distances, .. } = self;
         let (view, head) = (plane.view(Side::After), heads.dest(id));
@@ -235,13 +252,21 @@ impl Charts {
         let (mut misfits, mut regions) = (Vec::new(), Vec::new());
         for (head, id, risk) in around.map(|place| &self.open[place]).into_iter().chain(inside) {
             let (dest, Sheet { chart, is_bare, .. }) = (area.max(*head), &self.sheets[*id]);
-            let suspect =
-                |harm: Harm| Suspect { dest, kinds: harm.kinds(), named: None, is_bare: *is_bare };
+            let unfit = Suspect {
+                dest,
+                kinds: [true; 3],
+                named: None,
+                is_bare: *is_bare,
+                needs_a_defect: false,
+            };
+            // A stray delivery, on either side, makes losses of the null routes at a chart's ends.
+            let needs_a_defect = !risk.anywhere.has(Harm::DELIVERS);
+            let suspect = |harm: Harm| Suspect { kinds: harm.kinds(), needs_a_defect, ..unfit };
             let Some(few) = chart.as_ref().and_then(|chart| chart.few_misfits(plane, dest)) else {
-                regions.push(suspect(Harm::ALL));
+                regions.push(unfit);
                 continue;
             };
-            misfits.extend(few.into_iter().map(|dest| Suspect { dest, ..suspect(Harm::ALL) }));
+            misfits.extend(few.into_iter().map(|dest| Suspect { dest, ..unfit }));
             regions.extend(risk.anywhere.is_harmful().then(|| suspect(risk.anywhere)));
             if let Within::Matches(matches) = &risk.within
                 && risk.in_all.kinds() != risk.anywhere.kinds()
@@ -249,7 +274,8 @@ impl Charts {
                 for &matching in matches.iter().filter(|it| dest.is_named_by(it)) {
                     let prefix = matching.dst.map_or(dest.prefix, |dst| dst.enclosing());
                     let dest = Some(Dest { prefix, ..dest }).filter(|&it| dest.contains(it));
-                    let whole = Suspect { named: Some(matching), ..suspect(risk.in_all) };
+                    let others = risk.in_all.without(risk.anywhere);
+                    let whole = Suspect { named: Some(matching), ..suspect(others) };
                     regions.push(dest.map_or(whole, |dest| Suspect { dest, ..whole }));
                 }
             }

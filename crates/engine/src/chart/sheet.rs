@@ -21,7 +21,7 @@ pub(super) struct Sheet {
 impl Sheet {
     /// Counts a step that the chart didn't clear, and says whether that makes it due.
     pub fn miss(&mut self, plane: &Plane, head: Dest, cost: usize) -> bool {
-        if self.is_due || self.chart.as_ref().is_some_and(|chart| !chart.has_drifted()) {
+        if self.is_due || self.is_as_drawn() {
             return false;
         }
         self.misses += cost;
@@ -34,6 +34,20 @@ impl Sheet {
             self.misses >= (blocks * together / 4) << backoff
         };
         self.is_due
+    }
+
+    /// Whether the chart has only the faults that it was drawn with. If so its misses are forgiven: the
+    /// faults that caused them have been mended.
+    pub fn is_as_drawn(&mut self) -> bool {
+        let is_as_drawn = self.chart.as_ref().is_some_and(|chart| !chart.has_drifted());
+        if is_as_drawn {
+            (self.misses, self.is_due) = (0, false);
+        }
+        is_as_drawn
+    }
+
+    pub fn has_missed(&self) -> bool {
+        self.misses > 0
     }
 
     pub fn renew(&mut self, chart: Option<Chart>, is_bare: bool) {

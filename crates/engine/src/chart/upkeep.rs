@@ -85,6 +85,8 @@ impl Charts {
             if risk.anywhere.is_harmful() || chart.is_some_and(Chart::has_many_misfits) {
                 self.due.extend(sheet.miss(plane, head, cost).then_some(head));
                 self.credit += if sheet.is_due { cost } else { 0 };
+            } else if sheet.has_missed() && !sheet.is_due {
+                sheet.is_as_drawn();
             }
             self.open.extend(is_open.then_some((head, id, risk)));
         }
@@ -123,7 +125,7 @@ impl Charts {
             // Once anything delivers a class, it matters where each path ends, and whether it is denied.
             let is_wanted =
                 chart.ending == Ending::Nowhere && (had_stray_delivery || chart.has_stray_delivery);
-            risk = Risk::of((Harm::LOSS | Harm::MIXED).when(is_wanted));
+            risk = Risk::of((Harm::LOSS | Harm::MIXED | Harm::DELIVERS).when(is_wanted));
             for (switch, mut below) in belows {
                 below.join(&reach.below(chart, switch));
                 if below.in_all.is_some() || !keeps_tails {

@@ -2,6 +2,8 @@
 
 use hopcheck_model::Match;
 
+use crate::store::Dest;
+
 /// With more than this, judging the whole region is cheaper than judging each.
 pub(super) const MOST_MATCHES: usize = 16;
 
@@ -16,6 +18,14 @@ impl Within {
 
     pub fn is_nowhere(&self) -> bool {
         matches!(self, Self::Matches(matches) if matches.is_empty())
+    }
+
+    /// Whether it may hold some header of the prefix.
+    pub fn may_name(&self, dest: Dest) -> bool {
+        match self {
+            Self::Anywhere => true,
+            Self::Matches(matches) => matches.iter().any(|it| dest.is_named_by(it)),
+        }
     }
 
     pub fn add(&mut self, other: &Self) {

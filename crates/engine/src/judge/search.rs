@@ -40,8 +40,13 @@ impl<'a> Search<'a> {
         !passes_over && self.judgement.violations.is_empty() && self.kinds == [true; 3]
     }
 
+    /// Those of these kinds that aren't settled.
+    pub fn unsettled(&self, kinds: [bool; 3]) -> [bool; 3] {
+        std::array::from_fn(|place| kinds[place] && !self.is_settled(KINDS[place]))
+    }
+
     pub fn has_settled(&self, kinds: [bool; 3]) -> bool {
-        KINDS.into_iter().zip(kinds).all(|(kind, asked)| !asked || self.is_settled(kind))
+        self.unsettled(kinds) == [false; 3]
     }
 
     pub fn is_over(&self) -> bool {

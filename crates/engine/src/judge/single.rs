@@ -10,6 +10,8 @@ use crate::sketch::{Changes, Detail, MOST_LEADS, Sketch, Suspicion, Variant};
 use crate::walk::{Class, Walker};
 
 const MOST_PROBED_FILTERS: usize = 2;
+/// A fault that looks glaring, but isn't new, usually looks so in many classes.
+const MOST_PROBES_IN_VAIN: usize = 3;
 
 impl<'a> Judge<'a> {
     pub(super) fn single(&mut self, class: &Class<'a>) -> ControlFlow<()> {
@@ -22,12 +24,17 @@ impl<'a> Judge<'a> {
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, class);
         let (variant, sought) =
             (Variant { unwanted, ..Variant::default() }, self.sought_kinds(class));
-        let first =
-            self.new_sketch(class, &changes, variant).suspicion_unless_glaring(&changes, sought);
+        let first = match self.probes_in_vain < MOST_PROBES_IN_VAIN {
+            true => {
+                self.new_sketch(class, &changes, variant).suspicion_unless_glaring(&changes, sought)
+            }
+            false => Ok(self.sketch(class, &changes, variant)),
+        };
         let suspicion = match first {
             Ok(suspicion) => suspicion,
             Err(glaring) => {
                 self.probe_nearby(class, glaring)?;
+                self.probes_in_vain += usize::from(self.search.unsettled(glaring) == glaring);
                 self.sketch(class, &changes, variant)
             }
         };

@@ -2,25 +2,48 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use hopcheck_model::Action;
+
 use super::{Area, Judge};
 use crate::chart::{Outlook, Suspect};
 use crate::hurry::Pace;
 use crate::sets::Set;
-use crate::store::{ClassId, LeafId};
+use crate::store::{ClassId, LeafId, Plane, Side};
 use crate::walk::{Class, Walker};
 
 /// A fault that a chart foresees usually shows in any class. So for this many suspects, as many
 /// hosts are tried before the whole family is.
 const MOST_PROBED: usize = 4;
 
+/// Such a step leaves no path that is delivered or denied but those that were, so it makes nothing
+/// inconsistent.
+fn only_takes_ports_down(plane: &Plane) -> bool {
+    let (delta, view) = (&plane.delta, plane.view(Side::After));
+    !delta.edited
+        && delta.routes.is_empty()
+        && delta.refiltered.is_empty()
+        && delta.regrouped.is_empty()
+        && delta.reported.iter().all(|(switch, port)| {
+            let action = Action::Ports([port].into_iter().collect());
+            !view.network.has_switch(*switch)
+                || view.live_ports(*switch, &action, None).next().is_none()
+        })
+}
+
 impl<'a> Judge<'a> {
     pub(super) fn suspects_in(&mut self, area: &Area) -> ControlFlow<()> {
         if self.walker.sketcher.step.is_empty() && self.plane.delta.routes.is_empty() {
             return Continue(());
         }
-        let mut probes = 0..MOST_PROBED;
+        let (mut probes, only_cuts_paths) = (0..MOST_PROBED, only_takes_ports_down(self.plane));
         for mut suspect in self.walker.charts.suspects(self.plane, area.dest) {
-            if self.search.has_settled(suspect.kinds) {
+            let is_foreseen = suspect.kinds != [true; 3] || suspect.named.is_some();
+            if only_cuts_paths && std::mem::take(&mut suspect.kinds[2]) {
+                self.walker.hits.only_fewer_paths += 1;
+                self.walker.sketcher.stirred += 1;
+            }
+            suspect.kinds = self.search.unsettled(suspect.kinds);
+            if suspect.kinds == [false; 3] {
                 continue;
             }
             let first = Area { dest: suspect.dest, ..*area }.first_class(self.plane);
@@ -31,7 +54,10 @@ impl<'a> Judge<'a> {
             if suspect.dest.is_host() && !self.narrow_for_host(&first, &mut suspect.kinds) {
                 continue;
             }
-            let is_foreseen = suspect.kinds != [true; 3] || suspect.named.is_some();
+            if let Some(switches) = self.walker.charts.faulty_entries(self.plane, &suspect) {
+                self.walker.hits.charted_faulty_entries += 1;
+                self.walker.sketcher.only_from = Some(switches);
+            }
             self.search.kinds = suspect.kinds;
             self.covered.clear();
             let _ = self.suspect(&first, suspect, is_foreseen && probes.next().is_some());
