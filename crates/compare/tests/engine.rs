@@ -30,6 +30,13 @@ fn fabrics_that_nearly_work_get_the_same_answers() {
 }
 
 #[test]
+fn handovers_in_any_order_get_the_same_answers() {
+    let handovers = Features { handovers: true, ..Features::default() };
+    let tally = compare_seeds(0..100, handovers).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(tally.get("engine: misfit_handed_over") > 50, "{tally}");
+}
+
+#[test]
 fn single_operations_on_nearly_sound_networks_get_the_same_answers() {
     let probing = Features { probing: true, no_rewrites: true, ..Features::default() };
     let tally = compare_seeds(0..100, probing).unwrap_or_else(|failure| panic!("{failure}"));

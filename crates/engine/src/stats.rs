@@ -74,6 +74,8 @@ hits! {
     misfit_kinds,
     /// A `deliver` at an address's home was judged only from upstream of the denies inside the fence.
     misfit_opens_the_fence,
+    /// The same, with a `deliver` just before the home too.
+    misfit_handed_over,
     /// A sketch of one class ruled out every kind.
     sketched_class,
     /// Some of the ports that a route kept already led to all that those that came or went do.
@@ -152,6 +154,8 @@ denied_inside_the_fence,
     nearby_entries,
     /// The entries upstream of the change settled a class.
     upstream_entries,
+    /// No state of a changed switch had had a finding that names it, so no other entry was asked.
+    new_to_its_switch,
     /// A step was applied in a hurry, and left unjudged.
     left_step,
     /// A class was analysed over the whole network.

@@ -40,6 +40,9 @@ pub struct Features {
     /// Start from sound networks, and try several dry runs in each state that they drift into
     #[arg(long)]
     pub probing: bool,
+    /// As with `--tiers`, and half of the changes hand one address back and forth near its home
+    #[arg(long)]
+    pub handovers: bool,
 }
 
 const PROBES: usize = 4;
@@ -61,6 +64,8 @@ struct Draw {
     /// Whether it has what `kept` adds.
     is_well_kept: bool,
     has_tiers: bool,
+    /// The address that is handed back and forth.
+    handed_over: Option<Destination>,
     network: Network,
     destinations: Vec<Destination>,
     /// Matches that recur, as they do when one ACL is rolled out.
@@ -71,6 +76,7 @@ struct Draw {
 }
 
 pub fn random_case(seed: u64, features: Features) -> Case {
+    let features = Features { tiers: features.tiers || features.handovers, ..features };
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (intending, editing) = (rng.random_ratio(1, 4), rng.random_ratio(1, 4));
     let mut draw = Draw {
@@ -79,6 +85,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         filtering: [0.0, 0.1, 0.2, 0.5][rng.random_range(0..4)],
         rewriting: (rng.random_ratio(1, 4) || features.only_rewrites) && !features.no_rewrites,
         has_tiers: features.tiers,
+        handed_over: None,
         is_well_kept: seed % 3 == 2 || features.probing && seed % 3 == 1,
         rng,
         network: Network::default(),
@@ -94,6 +101,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     if features.tiers {
         (draw.chaos, draw.rewriting, draw.is_well_kept) = (0.0, false, true);
         draw.tiers();
+        draw.handed_over = features.handovers.then(|| draw.spare_address());
     } else {
         draw.topology();
         draw.destinations();
@@ -237,6 +245,9 @@ impl Draw {
         let repair =
             repair.filter(|(switch, ops)| self.network.has_switch(*switch) && self.fit(ops));
         let (switch, ops) = repair.unwrap_or_else(|| {
+            if let Some(address) = self.handed_over.filter(|_| self.chance(0.6)) {
+                return self.hand_over(address);
+            }
             let (switch, most) = (self.switch(), if self.chance(0.15) { 4 } else { 1 });
             let ops = self.several(1, most, |draw| match draw.chance(draw.chaos.max(0.1)) {
                 _ if draw.has_tiers => draw.tiers_op(switch),

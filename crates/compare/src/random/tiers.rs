@@ -183,6 +183,34 @@ impl Draw {
         }
     }
 
+    /// One in a rack's prefix.
+    pub(super) fn spare_address(&mut self) -> Destination {
+        let racks: Vec<_> =
+            self.destinations.iter().filter(|it| it.prefix.length() == 16).copied().collect();
+        let rack = self.one_of(&racks);
+        let address =
+            Destination { prefix: prefix((rack.prefix.bits() >> 96) as u32 | 0xff01, 32), ..rack };
+        self.destinations.push(address);
+        address
+    }
+
+    /// A step of a handover, in any order: the home or a neighbour delivers, lets go, or passes it on.
+    pub(super) fn hand_over(&mut self, address: Destination) -> (SwitchId, Vec<Op>) {
+        let Destination { vrf, prefix: dst, owner } = address;
+        let distances = self.distances(owner).into_iter();
+        let near: Vec<SwitchId> = distances.filter(|it| it.1 == 1).map(|it| it.0).collect();
+        let neighbour = self.one_of(&near);
+        let back = Action::Ports(self.ports_where(owner, |peer| peer == Some(neighbour)));
+        let (switch, action) = match self.below(7) {
+            0 | 1 => (owner, Some(Action::Deliver)),
+            2 => (owner, Some(back)),
+            3 | 4 => (neighbour, Some(Action::Deliver)),
+            _ => (neighbour, None),
+        };
+        let set = |action| Op::SetRoute { vrf, dst, action };
+        (switch, vec![action.map_or(Op::DeleteRoute { vrf, dst }, set)])
+    }
+
     pub(super) fn tiers_op(&mut self, switch: SwitchId) -> Op {
         let known =
             self.tables.entry(switch).or_default().routes.keys().choose(&mut self.rng).copied();

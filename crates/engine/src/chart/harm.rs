@@ -5,12 +5,12 @@
 
 use std::ops::{BitOr, BitOrAssign};
 
-use hopcheck_model::SwitchId;
+use hopcheck_model::{Match, SwitchId};
 use smallvec::{SmallVec, smallvec};
 
 use super::distances::{Distances, MOST_TABLES};
 use super::marks::{Chart, Defect};
-use super::within::Within;
+use super::within::{MOST_MATCHES, Within};
 use crate::store::{Dest, View};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -119,10 +119,27 @@ impl Risk {
 
 pub(super) struct Reach<'a> {
     pub view: View<'a>,
-    pub distances: &'a mut Distances,
+    distances: &'a mut Distances,
+    /// If the step changes only these headers, the defects for others don't count.
+    among: Option<&'a [Match]>,
 }
 
-impl Reach<'_> {
+impl<'a> Reach<'a> {
+    pub fn new(view: View<'a>, distances: &'a mut Distances) -> Self {
+        let delta = &view.plane.delta;
+        let only_filters =
+            delta.routes.is_empty() && delta.replugged.is_empty() && !delta.everywhere;
+        let among = Some(&delta.matches[..]).filter(|it| only_filters && it.len() <= MOST_MATCHES);
+        Self { view, distances, among }
+    }
+
+    /// Leaves out the defects for other headers than these.
+    pub fn among<'b>(&'b mut self, within: &'b Within) -> Reach<'b> {
+        let among =
+            if let Within::Matches(matches) = within { Some(&matches[..]) } else { self.among };
+        Reach { view: self.view, distances: self.distances, among }
+    }
+
     /// Of the defects that a path from the switch may meet.
     #[inline]
     pub fn below(&mut self, chart: &Chart, switch: SwitchId) -> Risk {
@@ -146,7 +163,7 @@ impl Reach<'_> {
         }
         // Measuring from a few defects serves every later step too.
         let are_few = chart.inner_defects <= MOST_TABLES / 4;
-        gather(chart, switch, |point, defect| {
+        gather(chart, switch, self.among, |point, defect| {
             let centre = if are_few { defect.switch } else { point };
             leads(self, chart, point, defect.switch, centre)
         })
@@ -155,7 +172,7 @@ impl Reach<'_> {
     /// Of those that a path may meet from anywhere upstream of the switch.
     pub fn around(&mut self, chart: &Chart, switch: SwitchId) -> Risk {
         let are_few = chart.defects.len() <= MOST_TABLES / 4;
-        gather(chart, switch, |point, defect| {
+        gather(chart, switch, self.among, |point, defect| {
             let mut others = defect.climbs.iter().chain([&defect.switch]);
             others.any(|&other| match are_few {
                 true => self.may_share_a_start(chart, other, point),
@@ -221,6 +238,7 @@ impl Reach<'_> {
 fn gather(
     chart: &Chart,
     start: SwitchId,
+    among: Option<&[Match]>,
     mut bears: impl FnMut(SwitchId, &Defect) -> bool,
 ) -> Risk {
     let mut points: SmallVec<[SwitchId; 8]> = smallvec![start];
@@ -235,7 +253,7 @@ fn gather(
             } else if risk.anywhere.has(harm) && defect.climbs.is_empty() {
                 continue;
             }
-            if !bears(point, defect) {
+            if among.is_some_and(|among| !defect.within.overlaps(among)) || !bears(point, defect) {
                 continue;
             }
             if harm.has(Harm::RETOLLED) {

@@ -13,10 +13,11 @@ use super::fit::Fitting;
 use super::gates::steering;
 use super::harm::{Harm, Reach};
 use super::marks::{Chart, Defect, Ending};
+use super::tolls::Toll;
 use super::upstream::upstream_of;
 use crate::sketch::Sketcher;
-use crate::store::{Dest, Plane, Side};
-use crate::walk::{Class, FanId, Fans, Target};
+use crate::store::{Dest, Door, Plane, Side};
+use crate::walk::{Class, FanId, Fans, Spoke, Target};
 
 /// Veils are remembered for this many addresses.
 const MOST_VEILED: usize = 256;
@@ -34,7 +35,7 @@ pub(crate) enum Outlook {
     /// By kind, whether it may have any finding after the step.
     Kinds([bool; 3]),
     /// It can have no finding but an inconsistency, from an entry of one of these switches.
-    MixedFrom(Vec<SwitchId>),
+    MixedFrom { switches: Vec<SwitchId>, is_handed_over: bool },
 }
 
 type Defects = SmallVec<[Defect; 2]>;
@@ -49,7 +50,7 @@ impl Charts {
         let outlook = match sheet.chart.as_ref().filter(|_| !class.plane.delta.edited) {
             None => Outlook::Kinds([true; 3]),
             Some(chart) => {
-                let reach = Reach { view: fitting.view, distances };
+                let reach = Reach::new(fitting.view, distances);
                 Address { class, chart, fitting, reach, sketcher, is_mended }.outlook(&mut veils)
             }
         };
@@ -105,7 +106,7 @@ impl Address<'_> {
             && self.only_opens_the_fence(&defects)
             && let Some(switches) = upstream_of(self.fitting.view, chart, self.veils(veils))
         {
-            return Outlook::MixedFrom(switches);
+            return Outlook::MixedFrom { switches, is_handed_over: defects.len() > 1 };
         }
         Outlook::Kinds((around | self.own_harm(&defects)).kinds())
     }
@@ -176,12 +177,41 @@ impl Address<'_> {
             && self.fitting.fans.spokes(fan).all(|spoke| !matches!(spoke.to, Target::Door(_)))
     }
 
-    /// Whether all that is odd is a `deliver` at the home. Paths then differ only by their veils.
+    /// Whether all that is odd is a `deliver` at the home or just before it, as when an address is handed
+    /// over. Paths then differ only by their veils.
     fn only_opens_the_fence(&mut self, defects: &[Defect]) -> bool {
-        let [Defect { switch, .. }] = *defects else { return false };
-        self.chart.ending == Ending::Home
-            && self.chart.style(switch).is_end
-            && self.fan_at(switch).end() == Some(End::Delivered)
+        let chart = self.chart;
+        let Some(home) = defects.iter().find(|it| chart.style(it.switch).is_end) else {
+            return false;
+        };
+        let style = chart.style(home.switch);
+        let others_deliver = defects.iter().filter(|it| it.switch != home.switch).all(|it| {
+            style.arriving == Toll::FREE
+                && chart.style(it.switch).is_last
+                && self.delivers(it.switch)
+        });
+        chart.ending == Ending::Home
+            && others_deliver
+            && (self.delivers(home.switch) || defects.len() == 2 && self.hands_over(home.switch))
+    }
+
+    fn delivers(&mut self, switch: SwitchId) -> bool {
+        self.fan_at(switch).end() == Some(End::Delivered)
+    }
+
+    /// Whether the home sends the address back to one switch, which delivers it. Paths by the home pay
+    /// that switch's toll once more, but any entry with a path straight to it pays that on all of them.
+    fn hands_over(&mut self, home: SwitchId) -> bool {
+        let (chart, view, fan) = (self.chart, self.fitting.view, self.fan_at(home));
+        let spokes: SmallVec<[Spoke; 2]> = self.fitting.fans.spokes(fan).collect();
+        let [Spoke { to: Target::Door(Door { switch: next, .. }), .. }] = spokes[..] else {
+            return false;
+        };
+        chart.style(home).leaving == Toll::FREE
+            && !chart.style(next).is_source
+            && view.has_one_link_door(next)
+            && !self.is_steered(next)
+            && self.delivers(next)
     }
 
     fn veils<'v>(&self, known: &'v mut Veils) -> &'v [SwitchId] {

@@ -110,7 +110,7 @@ impl Charts {
         sheet.is_bare &= !touches.iter().any(|touch| matches!(touch.what, What::Edit(_)));
         let (mut risk, mut is_stirred) = (Risk::of(Harm::ALL), false);
         if let Some(chart) = sheet.chart.as_mut().filter(|_| fitting.trunk.is_some()) {
-            let mut reach = Reach { view: fitting.view, distances };
+            let mut reach = Reach::new(fitting.view, distances);
             let mut belows: SmallVec<[(SwitchId, Risk); 2]> = SmallVec::new();
             for &Touch { switch, .. } in touches {
                 if belows.last().is_none_or(|last| last.0 != switch) {
@@ -129,15 +129,16 @@ impl Charts {
             for (switch, mut below) in belows {
                 below.join(&reach.below(chart, switch));
                 if below.in_all.is_some() || !keeps_tails {
-                    let mut around = reach.around(chart, switch);
                     if keeps_tails && !below.anywhere.is_some() {
                         // It is steady for all other headers.
-                        around = Risk { anywhere: Harm::NONE, in_all: around.in_all, ..below };
-                        is_stirred |= !around.in_all.is_harmful();
+                        let in_all = reach.among(&below.within).around(chart, switch).in_all;
+                        is_stirred |= !in_all.is_harmful();
+                        risk.join(&Risk { anywhere: Harm::NONE, in_all, ..below });
                     } else {
+                        let around = reach.around(chart, switch);
                         is_stirred |= !around.anywhere.is_harmful();
+                        risk.join(&around);
                     }
-                    risk.join(&around);
                 }
             }
             hits.charted_steady += u64::from(!risk.in_all.is_some() && !is_stirred);

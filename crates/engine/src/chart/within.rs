@@ -28,6 +28,15 @@ impl Within {
         }
     }
 
+    pub fn overlaps(&self, others: &[Match]) -> bool {
+        match self {
+            Self::Anywhere => true,
+            Self::Matches(matches) => {
+                matches.iter().any(|it| others.iter().any(|other| it.overlaps(other)))
+            }
+        }
+    }
+
     pub fn add(&mut self, other: &Self) {
         match other {
             Self::Anywhere => *self = Self::Anywhere,

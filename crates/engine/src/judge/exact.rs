@@ -155,7 +155,8 @@ impl Judge<'_> {
                 let all = upstream.extend(self.walker, class, most);
                 let extent = if all { Extent::AllUpstream } else { Extent::SomeUpstream };
                 if all || most == settings.fewest_together {
-                    self.compare(class, &upstream.switches, extent, &mut suspects);
+                    let switches = self.with_home(class, &upstream, kinds);
+                    self.compare(class, &switches, extent, &mut suspects);
                 }
                 if self.narrow_down(class, &mut suspects) {
                     self.walker.hits.upstream_entries += u64::from(all);
@@ -182,12 +183,16 @@ impl Judge<'_> {
     pub(super) fn nearby(&mut self, class: &Class, changed: &[SwitchId], kinds: [bool; 3]) {
         let mut upstream = Upstream::of(changed);
         upstream.extend(self.walker, class, self.plane.settings.fewest_together);
-        self.compare(
-            class,
-            &upstream.switches,
-            Extent::SomeUpstream,
-            &mut Suspects::ALL.of_kinds(kinds),
-        );
+        let switches = self.with_home(class, &upstream, kinds);
+        self.compare(class, &switches, Extent::SomeUpstream, &mut Suspects::ALL.of_kinds(kinds));
+    }
+
+    /// If the change's own packets are all lost, the switch that delivers the class shows that it is wanted.
+    fn with_home(&mut self, class: &Class, upstream: &Upstream, kinds: [bool; 3]) -> Vec<SwitchId> {
+        let Walker { sketcher, fans, .. } = &mut *self.walker;
+        let home = kinds[1].then(|| sketcher.first_variant(fans, class).home).flatten();
+        let home = home.filter(|home| !upstream.switches.contains(home));
+        upstream.switches.iter().copied().chain(home).collect()
     }
 
     /// Keeps the suspects that are sought and really in the class, and says whether none are left.
@@ -222,14 +227,19 @@ impl Judge<'_> {
                 // A start that isn't among these may yet deliver them.
                 *among = unwanted;
             }
-            if extent == Extent::SomeUpstream || self.search.is_settled(kind) {
+            if self.search.is_settled(kind) {
                 continue;
             }
             let among = &mut suspects.causes[place];
             let found = comparison.new_causes(self.walker, kind, *among);
             if extent == Extent::Whole {
                 self.take(&comparison, found);
-            } else {
+                continue;
+            }
+            let surely_new = gains::had_by_no_state(self.walker, class, &found);
+            self.take(&comparison, surely_new);
+            self.walker.hits.new_to_its_switch += u64::from(self.search.is_settled(kind));
+            if extent == Extent::AllUpstream {
                 // Another entry may have had these all along.
                 *among =
                     self.walker.bdd.union(&found.iter().map(|&(_, set)| set).collect::<Vec<_>>());

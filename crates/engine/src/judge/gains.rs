@@ -21,6 +21,9 @@ pub(crate) type Pair = Sided<Vertex>;
 /// cheaper to suspect them all.
 const MOST_PAIRS_FOR_CAUSES: usize = 8;
 
+/// Each takes a walk, and one witness is enough.
+const MOST_TRIED_AT_A_SWITCH: usize = 2;
+
 /// For each kind, headers outside which it has no new finding.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Suspects {
@@ -175,6 +178,34 @@ pub(super) fn causes(
         Kind::BlackHole => analysis.losses(&mut walker.bdd, roots),
         Kind::Inconsistent | Kind::Intent => BTreeMap::new(),
     }
+}
+
+/// Of findings that name a changed switch, the headers for which no state of that switch had them
+/// before the step. No start had them then, however far away.
+pub(super) fn had_by_no_state(
+    walker: &mut Walker,
+    class: &Class,
+    found: &[(Finding, Set)],
+) -> Vec<(Finding, Set)> {
+    if found.is_empty() || !class.plane.rewrites.is_empty() {
+        return Vec::new();
+    }
+    let (view, changed) = (class.plane.view(Side::Before), super::changed_switches(class));
+    let own = found.iter().filter_map(|(finding, set)| match *finding {
+        Finding::On(switch, _) | Finding::At(switch) => Some((switch, finding, *set)),
+        _ => None,
+    });
+    let own = own.filter(|(switch, ..)| changed.contains(switch)).take(MOST_TRIED_AT_A_SWITCH);
+    own.map(|(switch, finding, set)| {
+        let indexes = 0..view.config(switch).arrivals.ways.len() as u32;
+        let doors = indexes.map(|index| Vertex::Door(Door { switch, index }));
+        let before = Analysis::new(walker, view, class, doors.clone());
+        let roots: Vec<VertexId> = doors.map(|door| before.graph.id(door)).collect();
+        let had = causes(walker, &before, finding.kind(), &roots).remove(finding);
+        (finding.clone(), walker.bdd.minus(set, had.unwrap_or_default()))
+    })
+    .filter(|(_, set)| !set.is_empty())
+    .collect()
 }
 
 fn add_excess(bdd: &mut Bdd, total: &mut Set, set: Set, less: Set) {

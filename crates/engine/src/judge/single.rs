@@ -11,7 +11,15 @@ use crate::walk::{Class, Walker};
 
 const MOST_PROBED_FILTERS: usize = 2;
 /// A fault that looks glaring, but isn't new, usually looks so in many classes.
-const MOST_PROBES_IN_VAIN: usize = 3;
+const MOST_PROBES_IN_VAIN: usize = 4;
+
+/// In a full table, the filters for the longer prefixes would make a rough sketch of a /0 give up.
+fn first_detail(class: &Class) -> Detail<'static> {
+    match class.dest.is_root() && class.plane.routes.is_full_table(&class.plane.settings) {
+        true => Detail::OwnClass,
+        false => Detail::Rough,
+    }
+}
 
 impl<'a> Judge<'a> {
     pub(super) fn single(&mut self, class: &Class<'a>) -> ControlFlow<()> {
@@ -22,8 +30,10 @@ impl<'a> Judge<'a> {
             return Continue(());
         }
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, class);
-        let (variant, sought) =
-            (Variant { unwanted, ..Variant::default() }, self.sought_kinds(class));
+        let (variant, sought) = (
+            Variant { unwanted, detail: first_detail(class), ..Variant::default() },
+            self.sought_kinds(class),
+        );
         let first = match self.probes_in_vain < MOST_PROBES_IN_VAIN {
             true => {
                 self.new_sketch(class, &changes, variant).suspicion_unless_glaring(&changes, sought)
@@ -34,7 +44,6 @@ impl<'a> Judge<'a> {
             Ok(suspicion) => suspicion,
             Err(glaring) => {
                 self.probe_nearby(class, glaring)?;
-                self.probes_in_vain += usize::from(self.search.unsettled(glaring) == glaring);
                 self.sketch(class, &changes, variant)
             }
         };
@@ -65,14 +74,19 @@ impl<'a> Judge<'a> {
 
     /// Settles the kinds that are plain to see, so that the head's family needn't be searched for them.
     pub(super) fn probe_glaring(&mut self, head: &Class) -> ControlFlow<()> {
+        if self.probes_in_vain >= MOST_PROBES_IN_VAIN {
+            return Continue(());
+        }
         let changes = self.walker.sketcher.changes(&mut self.walker.fans, head);
         if changes.is_empty() {
             return Continue(());
         }
         self.walker.sketcher.pace.allow_family(self.plane, head.dest)?;
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, head);
-        let variant = Variant { unwanted, ..Variant::default() };
+        let variant = Variant { unwanted, detail: first_detail(head), ..Variant::default() };
         let glaring = self.new_sketch(head, &changes, variant).glaring(&changes);
+        let sought = self.sought_kinds(head);
+        let glaring = std::array::from_fn(|kind| glaring[kind] && sought[kind]);
         self.probe_nearby(head, glaring)
     }
 
@@ -92,6 +106,8 @@ impl<'a> Judge<'a> {
                 })?;
             }
         }
+        self.probes_in_vain +=
+            usize::from(kinds.contains(&true) && self.search.unsettled(kinds) == kinds);
         Continue(())
     }
 

@@ -86,7 +86,8 @@ impl<'a> Judge<'a> {
                 return false;
             }
             Outlook::Kinds(room) => room,
-            Outlook::MixedFrom(switches) => {
+            Outlook::MixedFrom { switches, is_handed_over } => {
+                hits.misfit_handed_over += u64::from(is_handed_over);
                 hits.misfit_opens_the_fence += 1;
                 let room = [false, false, !switches.is_empty()];
                 sketcher.only_from = Some(switches);

@@ -72,6 +72,8 @@ use outcome::Outcomes;
 
 /// What one sketch may spend. Realistic ones take a few hundred steps.
 const MOST_STEPS: u64 = 100_000;
+/// One from every entry of a large network takes more, and the exact core would take far more still.
+const MOST_STEPS_FOR_A_SWITCH: u64 = 32;
 
 /// What a walk must know of a switch, kept in one byte so that most switches cost no other look-up.
 mod flag {
@@ -187,7 +189,7 @@ impl Sketcher {
         if self.outcomes.bdd.exhausted() {
             self.forget_sets();
         }
-        self.outcomes.bdd.allow(MOST_STEPS);
+        self.outcomes.bdd.allow(MOST_STEPS.max(self.flags.len() as u64 * MOST_STEPS_FOR_A_SWITCH));
     }
 
     fn forget_sets(&mut self) {
