@@ -50,7 +50,7 @@ impl Spot<'_, '_> {
 
     /// A cycle has a climb, from which it comes to each of its switches by actions that fit, or by
     /// another climb.
-    fn may_be_on_a_cycle(&mut self, switch: SwitchId) -> bool {
+    pub fn may_be_on_a_cycle(&mut self, switch: SwitchId) -> bool {
         let (chart, reach) = (self.chart, &mut *self.reach);
         reach.straight_below(chart, switch).at(self.dest).has(Harm::LOOP)
             || self.defects.iter().flat_map(|defect| &defect.climbs).any(|&climbed| {

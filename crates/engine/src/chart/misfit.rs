@@ -4,7 +4,7 @@
 //! own, the chart's claims hold for it too. Its own paths, if it has any, are just more such defects.
 
 use foldhash::HashMap;
-use hopcheck_model::{End, SwitchId};
+use hopcheck_model::{End, Match, SwitchId};
 use smallvec::SmallVec;
 
 use super::Charts;
@@ -19,8 +19,8 @@ use crate::sketch::Sketcher;
 use crate::store::{Dest, Door, Plane, Side};
 use crate::walk::{Class, FanId, Fans, Spoke, Target};
 
-/// Veils are remembered for this many addresses.
-const MOST_VEILED: usize = 256;
+/// Veils are remembered for this many addresses. Every tunnel end may have some.
+const MOST_VEILED: usize = 16_384;
 
 /// For a few addresses, their *veils*: the switches whose links may deny some of them inside the
 /// fence. Tolls leave those denies out, which is right only for a tail that denies it all.
@@ -60,9 +60,10 @@ impl Charts {
 
     /// Call it for each step that writes filters.
     pub(super) fn forget_veils(&mut self, plane: &Plane) {
-        let mut matches = plane.delta.matches.iter();
-        if matches.any(|matching| self.fence.iter().any(|it| it.overlaps(matching))) {
-            self.veils.clear();
+        for matching in &plane.delta.matches {
+            if self.fence.iter().any(|it| it.overlaps(matching)) {
+                self.veils.retain(|dest, _| !dest.is_named_by(matching));
+            }
         }
     }
 }
@@ -85,30 +86,50 @@ impl Address<'_> {
             return Outlook::Unchanged;
         }
         let defects = self.defects();
-        let is_one_route =
-            delta.routes.len() == 1 && delta.refiltered.is_empty() && !delta.everywhere;
-        if let [switch] = changed[..]
-            && is_one_route
+        let is_one_route = delta.routes.len() == 1 && !delta.everywhere && changed.len() == 1;
+        if (is_one_route || delta.routes.is_empty())
+            && delta.refiltered.is_empty()
             && !self.is_mended
             && chart.ending == Ending::Home
-            && !chart.style(switch).is_end
         {
             let has_odd_tail = defects.iter().any(|it| chart.style(it.switch).is_end);
             let veils = if has_odd_tail && chart.is_fenced { self.veils(veils) } else { &[] };
-            let (dest, reach) = (class.dest, &mut self.reach);
-            let mut spot = Spot { dest, chart, reach, defects: &defects, veils };
-            if spot.absorbs(self.fitting.fans, class, switch) {
+            if changed.iter().all(|&it| self.keeps_its_outcome(it, &defects, veils)) {
                 return Outlook::Steady;
             }
         }
         let around = self.harm_around(&defects, &changed);
-        if !around.is_some()
-            && self.only_opens_the_fence(&defects)
-            && let Some(switches) = upstream_of(self.fitting.view, chart, self.veils(veils))
-        {
-            return Outlook::MixedFrom { switches, is_handed_over: defects.len() > 1 };
+        if !around.is_some() && self.only_opens_the_fence(&defects) {
+            let is_met = |fenced: &Match| class.restrict(fenced).is_some();
+            let veils = if self.fitting.fence.iter().any(is_met) { self.veils(veils) } else { &[] };
+            if let Some(switches) = upstream_of(self.fitting.view, chart, veils) {
+                return Outlook::MixedFrom { switches, is_handed_over: defects.len() > 1 };
+            }
         }
         Outlook::Kinds((around | self.own_harm(&defects)).kinds())
+    }
+
+    /// For a switch whose route, groups or live ports changed.
+    fn keeps_its_outcome(
+        &mut self,
+        switch: SwitchId,
+        defects: &[Defect],
+        veils: &[SwitchId],
+    ) -> bool {
+        let (class, chart) = (self.class, self.chart);
+        let is_replugged = class.plane.delta.routes.is_empty();
+        if is_replugged && (self.is_steered(switch) || !self.fitting.view.config(switch).u_turns) {
+            return false;
+        }
+        let (view, route) = (class.plane.view(Side::Before), class.action(Side::Before, switch));
+        let leads_as_it_did =
+            is_replugged && self.fitting.fans.of_route(view, switch, route) == self.fan_at(switch);
+        let mut spot = Spot { dest: class.dest, chart, reach: &mut self.reach, defects, veils };
+        match leads_as_it_did {
+            // On a cycle, a port beside a parallel one is a new step.
+            true => !spot.may_be_on_a_cycle(switch),
+            false => !chart.style(switch).is_end && spot.absorbs(self.fitting.fans, class, switch),
+        }
     }
 
     fn fan_at(&mut self, switch: SwitchId) -> FanId {
@@ -218,11 +239,13 @@ impl Address<'_> {
         if known.len() > MOST_VEILED {
             known.clear();
         }
-        let Fitting { gates, view, .. } = self.fitting;
+        let Fitting { gates, view, fence, .. } = self.fitting;
         let is_veiled = |&switch: &SwitchId| {
             let gate = gates.get(switch);
             let mut lists = gate.arriving.iter().chain(&gate.leaving).flatten();
+            // The first test is far quicker, but knows nothing of VRFs.
             lists.any(|acl| self.sketcher.may_deny_inside_the_fence(acl, self.class))
+                && gate.veils(fence, self.class.dest)
         };
         known.entry(self.class.dest).or_insert_with(|| {
             let all = (0..view.network.switch_slots() as u32).map(SwitchId);
