@@ -9,7 +9,7 @@ use hopcheck_model::{End, Fields, Key, Rewrite, SwitchId};
 
 use crate::judge::Upstream;
 use crate::store::{Dest, Side};
-use crate::walk::{Class, Target, Walker};
+use crate::walk::{Class, Landing, Target, Walker};
 
 /// The most switches upstream, and the most steps from each. A loop runs into it.
 const MOST_SWITCHES: usize = 32;
@@ -78,15 +78,15 @@ fn through_tunnel(
     let [outer] = &rewrite.encap[..] else { return None };
     let only_encaps = !rewrite.decap && rewrite.set == Fields::default() && rewrite.then.is_none();
     (only_encaps && view.network.has_vrf(outer.vrf)).then_some(())?;
-    let focus = plane.rewrites.outer_fields(outer.family);
-    let underlay = Class { focus, ..Class::over(plane, Dest::host(Key::of(outer))) };
+    let underlay = Class::of_tunnels_to(plane, Dest::host(Key::of(outer)));
     let fan = walker.fans.of_route(view, from, underlay.action(Side::After, from));
     fan.end().is_none().then_some(())?;
     let [(far, End::Delivered)] = walker.tunnel_ends(view, &underlay, fan)?[..] else {
         return None;
     };
-    match plane.actions.get(underlay.action(Side::After, far)?).rewrite() {
-        Some(rewrite) => rewrite.only_decaps().then_some(Next::Switch(far)),
-        None => Some(Next::Done),
+    match Landing::at(&underlay, Side::After, far) {
+        Landing::Plain => Some(Next::Done),
+        Landing::Decap(_) => Some(Next::Switch(far)),
+        Landing::OtherRewrite => None,
     }
 }

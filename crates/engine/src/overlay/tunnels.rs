@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::Harm;
 use crate::judge::{Upstream, changed_pairs, own_changed_switches, suspected_kinds};
 use crate::store::{Dest, Door, Plane, Side, Sided};
-use crate::walk::{Class, Ending, Ends, FanId, Graph, Search, Spoke, Target, Walker};
+use crate::walk::{Class, Ending, Ends, FanId, Graph, Landing, Search, Spoke, Target, Walker};
 
 /// With more switches upstream of a change than this, all tunnels are taken to pass it.
 const MOST_INGRESS: usize = 64;
@@ -33,8 +33,7 @@ impl Underlay {
         if plane.delta.edited || !plane.settings.shortcuts {
             return Some(Harm::ANY);
         }
-        let focus = plane.rewrites.outer_fields(end.family());
-        let class = Class { focus, ..Class::over(plane, end) };
+        let class = Class::of_tunnels_to(plane, end);
         let changed = own_changed_switches(&class);
         if changed.is_empty() || !plane.network().has_vrf(end.vrf) {
             return None;
@@ -158,9 +157,8 @@ fn compare(walker: &mut Walker, class: &Class, changed: &[SwitchId]) -> [bool; 3
     });
     // Each way of being delivered: a switch, and whether it decapsulates.
     let exit = |side: Side, ending: &Ending| {
-        let action = class.action(side, ending.switch).filter(|_| !ending.by_filter);
-        let is_route = graphs[side].vertex(ending.vertex).switch().is_some();
-        let decaps = is_route && action.is_some_and(|it| plane.actions.get(it).rewrite().is_some());
+        let is_route = !ending.by_filter && graphs[side].vertex(ending.vertex).switch().is_some();
+        let decaps = is_route && Landing::at(class, side, ending.switch) != Landing::Plain;
         (ending.end == End::Delivered).then_some((ending.switch, decaps))
     };
     let exits = [Side::Before, Side::After]

@@ -10,7 +10,7 @@ use super::cycles::Components;
 use super::fan::Spoke;
 use super::graph::Arrow;
 use super::rewrite::{Effect, Packet};
-use super::{Class, Ending, FanId, Graph, GuardId, Spot, Target, Vertex, Walker};
+use super::{Class, Ending, FanId, Graph, GuardId, Landing, Spot, Target, Vertex, Walker};
 use crate::sets::Set;
 use crate::store::{ActionId, Door, StackId, View};
 
@@ -162,15 +162,12 @@ impl<'p> Builder<'_, 'p> {
     fn abridge(&mut self, stack: StackId, packet: &Packet, fan: FanId) -> Option<()> {
         let underlay = packet.underlay().filter(|_| self.walker.tunnels.abridged)?;
         let (view, ends) = (self.view, self.walker.tunnel_ends(self.view, underlay, fan)?);
-        let rewrite_at = |switch| {
-            let action = view.plane.actions.get(underlay.action(view.side, switch)?);
-            Some((action, action.rewrite()?.only_decaps()))
-        };
-        ends.iter().all(|&(switch, _)| rewrite_at(switch).is_none_or(|it| it.1)).then_some(())?;
+        let landing = |switch| Landing::at(underlay, view.side, switch);
+        ends.iter().all(|&(switch, _)| landing(switch) != Landing::OtherRewrite).then_some(())?;
         for (switch, end) in ends {
-            match rewrite_at(switch) {
-                Some((decap, _)) => self.act(stack, switch, decap, None, Set::ALL),
-                None => self.end(switch, end, Set::ALL),
+            match landing(switch) {
+                Landing::Decap(route) => self.route(stack, switch, Some(route), Set::ALL),
+                _ => self.end(switch, end, Set::ALL),
             }
         }
         self.walker.hits.abridged_tunnel += 1;

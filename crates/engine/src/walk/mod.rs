@@ -43,7 +43,7 @@ pub(crate) use graph::{Ending, Graph, Spot, Vertex, VertexId};
 pub(crate) use guard::{GuardId, Guards};
 pub(crate) use mask::{Mask, Masked};
 pub(crate) use trace::Tracer;
-pub(crate) use tunnel::{Ends, Search, Tunnels};
+pub(crate) use tunnel::{Ends, Landing, Search, Tunnels};
 pub(crate) use twins::Twins;
 
 use crate::chart::Charts;

@@ -14,7 +14,7 @@ use smallvec::{SmallVec, smallvec};
 use super::{Class, GuardId, Walker};
 use crate::judge::Area;
 use crate::sets::{Bdd, Set};
-use crate::store::{ActionId, Dest, Door, Side, Stack, StackId, View};
+use crate::store::{ActionId, Dest, Door, Plane, Side, Stack, StackId, View};
 
 /// A class's packets under one stack, as rules see them.
 pub(crate) struct Packet<'p> {
@@ -39,10 +39,9 @@ impl<'p> Packet<'p> {
         let stack = plane.stacks.get(stack);
         if let Some(outer) = stack.outer.last() {
             // Most ACLs let all outer headers pass, and that is then worked out once for all.
-            let focus = plane.rewrites.outer_fields(outer.family);
-            let seen = Class::over(plane, Dest::host(Key::of(outer)));
+            let seen = Class::of_tunnels_to(plane, Dest::host(Key::of(outer)));
             // A header that was changed in the tunnel may be unlike all that were put on.
-            let focus = focus.filter(|focus| focus.holds(outer));
+            let focus = seen.focus.filter(|focus| focus.holds(outer));
             let fixed = Some(Fields::of(outer));
             return Self {
                 seen: Class { focus, ..seen },
@@ -129,6 +128,11 @@ impl<'p> Packet<'p> {
 }
 
 impl<'p> Class<'p> {
+    /// All the outer headers that rules put on for one tunnel end.
+    pub fn of_tunnels_to(plane: &'p Plane, end: Dest) -> Self {
+        Self { focus: plane.rewrites.outer_fields(end.family()), ..Self::over(plane, end) }
+    }
+
     /// The class of the outermost header, unless a VRF lookup has spread the packets over several.
     pub fn under(&self, stack: StackId) -> Option<Cow<'_, Class<'p>>> {
         if stack == StackId::PLAIN {

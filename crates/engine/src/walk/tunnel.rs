@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::{Class, FanId, GuardId, Spoke, Target, Walker};
 use crate::judge::hull;
-use crate::store::{Acl, Dest, Door, Side, View};
+use crate::store::{Acl, ActionId, Dest, Door, Side, View};
 
 /// A search that goes deeper than this has probably met a loop.
 const MOST_HOPS: u32 = 200;
@@ -79,6 +79,27 @@ impl Walker {
             let ends = only_links.then(|| search.beyond(self, spokes)).flatten();
             self.tunnels.known.entry(key).or_insert(ends).clone()
         })
+    }
+}
+
+/// What the route does to an outer header at a switch where its paths end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Landing {
+    /// It is no rewrite, so the packet ends with its header.
+    Plain,
+    /// It takes the header off, and does nothing else.
+    Decap(ActionId),
+    OtherRewrite,
+}
+
+impl Landing {
+    pub fn at(underlay: &Class, side: Side, switch: SwitchId) -> Self {
+        let route = underlay.action(side, switch);
+        match route.and_then(|id| Some((id, underlay.plane.actions.get(id).rewrite()?))) {
+            None => Self::Plain,
+            Some((id, rewrite)) if rewrite.only_decaps() => Self::Decap(id),
+            Some(_) => Self::OtherRewrite,
+        }
     }
 }
 
