@@ -164,6 +164,8 @@ denied_inside_the_fence,
     active_switches,
     /// A changed state had a fault of its own, which entries nearby showed at once.
     glaring_fault,
+    /// A step that disturbs no switch got no second pass.
+    overlay_undisturbed,
     /// A class with rewrites was judged for a change to its own packets' states.
     overlay_class,
     /// A list that forwards many destinations was cut down to one class.

@@ -10,6 +10,8 @@ use crate::walk::{Class, Finding, Tracer};
 
 /// What it costs, in visits, to follow a tunnel to its ends.
 const TUNNEL_VISITS: usize = 100;
+/// And to see whether a step bears on the tunnels to one end.
+const END_VISITS: usize = 20;
 
 impl Judge<'_> {
     /// Whether the second pass looks at every class of the area that the step touches.
@@ -22,22 +24,43 @@ impl Judge<'_> {
             && rewrites.prefixes_meeting(area.dest).any(|prefix| prefix.covers(area.dest.prefix))
     }
 
+    /// Whether no state takes other steps for any header, apart from entries that only deny more.
+    fn is_idle(&self) -> bool {
+        let delta = &self.plane.delta;
+        self.plane.settings.shortcuts
+            && !delta.edited
+            && delta.routes.is_empty()
+            && self.walker.sketcher.step.is_empty()
+    }
+
     /// `areas` are the open step's own.
     pub(super) fn rewritten(&mut self, areas: &[Area]) -> ControlFlow<()> {
         let plane = self.plane;
         if plane.rewrites.is_empty() {
             return Continue(());
         }
+        if self.is_idle() {
+            self.walker.hits.overlay_undisturbed += 1;
+            return Continue(());
+        }
         for &area in areas.iter().filter(|area| plane.rewrites.meets(area.dest)) {
-            for class in
-                direct_areas(plane, self.walker, area).iter().flat_map(|it| it.classes(plane))
-            {
+            let parts = direct_areas(plane, self.walker, area)?;
+            for class in parts.iter().flat_map(|it| it.classes(plane)) {
                 self.walker.hits.overlay_class += 1;
                 self.rewritten_class(&class, &own_changed_switches(&class), [true; 3])?;
             }
         }
         let mut underlay = Underlay::default();
-        for (dest, harm) in riders(plane, |end| underlay.harm_to(plane, self.walker, end)) {
+        if plane.delta.entangled && plane.delta.everywhere {
+            self.walker.sketcher.pace.allow(plane.rewrites.target_count() * END_VISITS)?;
+        }
+        let riders = riders(plane, |end| {
+            self.walker.sketcher.pace.allow(END_VISITS).continue_value()?;
+            self.walker.sketcher.pace.spend(END_VISITS);
+            underlay.harm_to(plane, self.walker, end)
+        });
+        self.walker.sketcher.pace.allow(0)?;
+        for (dest, harm) in riders {
             if !plane.scope.touches(dest.vrf, dest.prefix) || self.search.has_settled(harm.kinds) {
                 continue;
             }

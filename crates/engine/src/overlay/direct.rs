@@ -1,5 +1,7 @@
 //! The classes with rewrites that a step touches as their packets start.
 
+use std::ops::ControlFlow;
+
 use hopcheck_model::{Action, SwitchId};
 
 use crate::judge::Area;
@@ -18,8 +20,15 @@ fn under_rewrites(plane: &Plane, area: Area) -> impl Iterator<Item = Area> {
 
 /// Disjoint parts of one of the open step's areas, outside which no path both passes a rewrite and
 /// begins at an entry that can come to a changed state with the starting header.
-pub(crate) fn direct_areas(plane: &Plane, walker: &mut Walker, area: Area) -> Vec<Area> {
+pub(crate) fn direct_areas(
+    plane: &Plane,
+    walker: &mut Walker,
+    area: Area,
+) -> ControlFlow<(), Vec<Area>> {
     let is_many = under_rewrites(plane, area).nth(plane.settings.fewest_together * 4).is_some();
+    if is_many {
+        walker.sketcher.pace.allow_slow()?;
+    }
     let narrower = (is_many && plane.settings.shortcuts && !plane.delta.edited)
         .then(|| in_use(plane, walker, area.dest));
     let dests = narrower.flatten().inspect(|_| walker.hits.overlay_by_switch += 1);
@@ -32,7 +41,7 @@ pub(crate) fn direct_areas(plane: &Plane, walker: &mut Walker, area: Area) -> Ve
     let mut areas: Vec<Area> = parts.flat_map(|part| under_rewrites(plane, part)).collect();
     areas.sort_unstable_by_key(|area| area.dest);
     areas.dedup_by(|inside, around| around.dest.contains(inside.dest));
-    areas
+    ControlFlow::Continue(areas)
 }
 
 /// The prefixes that the step wrote, and those for which a switch with other filters or ports than it

@@ -28,6 +28,7 @@ impl Sketcher {
             .map(|filter| &filter.action);
         plane.actions.of_switch(switch).map(|id| plane.actions.get(id)).chain(steering).all(
             |action| {
+                let action = action.forwarding();
                 let ports = views.after.ports_of(switch, action);
                 !ports.is_some_and(|ports| twins.may_lead_elsewhere(ports) || twins.may_gain(ports))
                     || {

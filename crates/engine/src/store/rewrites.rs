@@ -93,6 +93,10 @@ impl Rewrites {
         self.targets.keys().copied()
     }
 
+    pub fn target_count(&self) -> usize {
+        self.targets.len()
+    }
+
     /// Counts a route in (1) or out (-1).
     pub fn count_route(&mut self, dest: Dest, action: &Action, by: i32) {
         if let Some(rewrite) = action.rewrite().filter(|it| !it.only_decaps()) {
