@@ -1,6 +1,6 @@
 //! Follows faults from opening to clearing, behind the verdicts and away from the shards.
 //!
-//! A [`Tracker`] replays the ledger's steps on an engine of its own. While they are few it *surveys*
+//! A [`Tracker`] replays the ledger's steps on an engine of its own. While it can keep up it *surveys*
 //! them, with an audit of what each touches. Otherwise it holds the rules of a few *probes* only: the
 //! headers of unsafe verdicts' witnesses and of open faults. A fault is then open while some probe
 //! shows it, and an audit by the shards corrects whatever the probes have missed.
@@ -8,6 +8,7 @@
 //! All that must last is in the [`Register`]. This crate reads files, but has no socket or clock.
 
 mod alerts;
+mod part;
 mod probes;
 mod register;
 mod survey;
@@ -15,5 +16,5 @@ mod tracker;
 
 pub use alerts::Notification;
 pub use register::Register;
-pub use survey::Limits;
+pub use survey::{Limits, STACK_BYTES};
 pub use tracker::Tracker;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopcheck_ledger::Base;
-use hopcheck_model::{Fault, Header, Moment, Name, Position, Scope, TrackedFault, Waiver};
+use hopcheck_model::{Fault, Header, Moment, Name, Position, TrackedFault, Waiver};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u8 = 1;
@@ -22,8 +22,6 @@ pub struct Register {
     pub through: Position,
     /// Where it last agreed with an audit.
     pub audited: Option<Position>,
-    /// Every step after this one was surveyed, and not just followed by probes.
-    pub(crate) surveyed_from: Option<Position>,
     pub(crate) open: BTreeMap<Name, Record>,
     /// Oldest first.
     pub(crate) cleared: VecDeque<Record>,
@@ -34,9 +32,6 @@ pub(crate) struct Record {
     pub tracked: TrackedFault,
     /// Headers that have the fault. With none, only an audit can clear it.
     pub probes: BTreeSet<Header>,
-    /// Destinations outside which it surely doesn't stand, if it has been surveyed since it opened.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub extent: Option<Scope>,
     /// The webhook has been told that it fires, and not yet that it is resolved.
     pub firing: bool,
 }
@@ -128,55 +123,17 @@ impl Register {
             // An alert that is still to be resolved has the same labels, so it goes on as this one's.
             let earlier = self.cleared.iter_mut().filter(|it| it.firing && it.tracked.id == id);
             let firing = earlier.map(|it| it.firing = false).count() > 0;
-            Record {
-                tracked: tracked(fault, moment, expected),
-                probes: BTreeSet::new(),
-                extent: None,
-                firing,
-            }
+            Record { tracked: tracked(fault, moment, expected), probes: BTreeSet::new(), firing }
         };
         Some(self.open.entry(id.clone()).or_insert_with(open))
     }
 
-    /// Whether every fault that stands is open, but for those whose clearing is unconfirmed.
-    pub(crate) fn is_complete(&self) -> bool {
-        self.audited == Some(self.through)
-            || self.surveyed_from.is_some_and(|from| Some(from) <= self.audited)
-    }
-
-    /// Steps are about to go by with no survey.
-    pub(crate) fn lose_sight(&mut self) {
-        self.surveyed_from = None;
-        self.open.values_mut().for_each(|record| record.extent = None);
-    }
-
     /// Whether it seemed to clear, but may stand where nothing has looked since.
     pub(crate) fn is_unconfirmed(&self, record: &Record) -> bool {
-        record.extent.is_none()
-            && record.tracked.cleared.as_ref().is_some_and(|at| Some(at.position) > self.audited)
+        record.tracked.cleared.as_ref().is_some_and(|at| Some(at.position) > self.audited)
     }
 
-    /// Ask only if the register is complete.
-    pub(crate) fn is_surely_absent(&self, id: &Name) -> bool {
-        let may_stand = |it: &Record| it.tracked.id == *id && self.is_unconfirmed(it);
-        !self.open.contains_key(id) && !self.cleared.iter().any(may_stand)
-    }
-
-    /// Takes back a fault's clearing after a position, since it has stood from there on.
-    pub(crate) fn reopen(&mut self, id: &Name, since: Position) {
-        let is_false = |it: &Record| {
-            it.tracked.id == *id
-                && it.tracked.cleared.as_ref().is_some_and(|at| at.position > since)
-                && self.is_unconfirmed(it)
-        };
-        let place = self.cleared.iter().rposition(is_false).filter(|_| !self.open.contains_key(id));
-        if let Some(mut record) = place.and_then(|place| self.cleared.remove(place)) {
-            record.tracked.cleared = None;
-            self.open.insert(id.clone(), record);
-        }
-    }
-
-    pub(crate) fn clear_unless(&mut self, stands: impl Fn(&Name) -> bool, moment: &Moment) {
+    fn clear_unless(&mut self, stands: impl Fn(&Name) -> bool, moment: &Moment) {
         let gone: Vec<Name> = self.open.keys().filter(|id| !stands(id)).cloned().collect();
         gone.iter().for_each(|id| self.clear(id, moment));
     }

@@ -1,48 +1,41 @@
-//! Follows steps exactly, by auditing on both sides of each the destinations that it touches.
+//! Gives each cause the history that an audit of all tables after every step would.
 //!
-//! A step opens or ends a cause only there. A fault that opens under a survey has an *extent*, the
-//! destinations of the steps after which it was seen, and it clears when it stands nowhere in that.
-//! To clear any other takes all the tables. If those are too large, it is cleared when there is no
-//! sign of it elsewhere, until an audit or a later step shows that it still stands.
+//! The destinations are cut into [`Part`]s, which follow the steps independently, a few at a time.
+//! A cause opens when it comes to its first part, and clears when it goes from its last.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::reads;
-use hopcheck_engine::{Audit, Engine};
+use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Ledger, Placed};
-use hopcheck_model::{Fault, Judgement, Key, Moment, Name, Position, Scope};
+use hopcheck_model::{Fault, Judgement, KeyRange, Name, Network, Position, Scope};
+use rayon::prelude::*;
 
+use crate::part::{Event, Part, Stretch, Trail};
 use crate::register::{Register, id_of};
-use crate::tracker::{before, moment_of};
+use crate::tracker::moment_of;
 
-/// A tracker that is further behind than this follows probes instead.
-const MOST_STEPS: u64 = 2000;
-/// An extent with more ranges is given up, so that the register stays small.
-const MOST_RANGES: usize = 256;
+const MOST_PARTS: usize = 16;
+/// Each holds one part's tables. They take at most half of the cores.
+const MOST_THREADS: usize = 8;
+/// For a thread that runs a tracker. The engine's searches are recursive.
+pub const STACK_BYTES: usize = 64 << 20;
 
-/// How many rules a survey may hold.
 #[derive(Clone, Copy)]
 pub struct Limits {
-    /// Tables with more are large.
+    /// Tables with more rules are large, and are surveyed in parts.
     pub whole: usize,
-    /// Of large tables. All filters count.
-    pub touched: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Limits { whole: 250_000, touched: 1_500_000 }
+        Limits { whole: 250_000 }
     }
 }
 
-pub(crate) fn has_at_most(
-    ledger: &Ledger,
-    scope: &Scope,
-    position: Position,
-    most: usize,
-) -> Result<bool, Error> {
+pub(crate) fn has_at_most(ledger: &Ledger, position: Position, most: usize) -> Result<bool, Error> {
     let mut count = 0;
-    for rules in ledger.tables(scope, position)? {
+    for rules in ledger.tables(&Scope::everything(), position)? {
         count += rules?.len();
         if count > most {
             return Ok(false);
@@ -51,161 +44,129 @@ pub(crate) fn has_at_most(
     Ok(true)
 }
 
-pub(crate) struct Survey<'a> {
-    engine: Engine,
-    register: &'a mut Register,
-    /// The open faults that stand outside the engine's scope, where no step changes anything.
-    elsewhere: BTreeSet<Name>,
-    /// The faults that were seen, and so have new witnesses.
-    seen: BTreeSet<Name>,
-    now_ms: u64,
+/// What stands where, at the position that the tracker has reached.
+#[derive(Clone, Default)]
+pub(crate) struct Survey {
+    /// Empty if that isn't known.
+    parts: Vec<Part>,
+    /// After this many more operations the tables may have doubled, and are cut again.
+    ops_left: usize,
 }
 
-impl Survey<'_> {
-    /// Takes the register as far towards `to` as it can, and returns the faults that it saw.
-    /// `most_rules` is `None` if the tables are small.
+/// What a survey saw of some steps.
+pub(crate) struct Report {
+    /// What stood before them.
+    pub start: Audit,
+    steps: Vec<(Placed, Judgement)>,
+    trails: Vec<Trail>,
+    /// The faults that stand after them, if it followed all.
+    standing: Vec<Fault>,
+}
+
+impl Survey {
+    /// Follows the steps between two positions until it `is_over`. `None` if that was at once.
     pub fn run(
-        register: &mut Register,
+        &mut self,
         ledger: &Ledger,
-        (to, now_ms): (Position, u64),
-        most_rules: Option<usize>,
-        is_late: &dyn Fn() -> bool,
-    ) -> Result<BTreeSet<Name>, Error> {
-        let from = register.through;
-        let is_over = |at: Position| is_late() || ledger.head().stored.0 > at.0 + MOST_STEPS;
-        if is_over(from) {
-            return Ok(BTreeSet::new());
-        }
+        (from, to): (Position, Position),
+        limits: Limits,
+        is_over: &(dyn Fn() -> bool + Sync),
+    ) -> Result<Option<Report>, Error> {
         let steps = ledger.verdicts(from).take((to.0 - from.0) as usize);
-        let steps: Vec<_> = steps.collect::<Result<_, _>>()?;
-        let mut touched = reads::touched(ledger, from, steps.iter().map(|it| &*it.0.step))?;
-        let mut scope = Scope::everything();
-        if let Some(most) = most_rules {
-            // One broad step shouldn't cost the narrow ones before it their survey.
-            loop {
-                let own = union(&touched);
-                let meets =
-                    |it: &&Scope| it.ranges().iter().any(|&it| own.within(it).next().is_some());
-                let extents = register.open.values().filter_map(|record| record.extent.as_ref());
-                scope = union(extents.filter(meets).chain([&own]));
-                if touched.is_empty() {
-                    return Ok(BTreeSet::new());
-                } else if has_at_most(ledger, &scope, from, most)? {
-                    break;
+        let mut steps: Vec<_> = steps.collect::<Result<_, _>>()?;
+        let touched = reads::touched(ledger, from, steps.iter().map(|it| &*it.0.step))?;
+        if self.parts.is_empty() || self.ops_left == 0 {
+            *self = Self::cut(ledger, from, limits)?;
+        }
+        let ops = steps.iter().map(|it| it.0.step.ops().count()).sum();
+        self.ops_left = self.ops_left.saturating_sub(ops);
+        let stretch = Stretch { from, steps: &steps, touched: &touched, is_over };
+        let mut trails = follow_in_parts(&mut self.parts, ledger, &stretch)?;
+
+        let followed = trails.iter().map(|trail| trail.followed).min().unwrap_or(0);
+        if followed < steps.len() || trails.iter().any(|trail| trail.start.is_none()) {
+            self.parts.clear();
+        }
+        steps.truncate(followed);
+        let mut start = Audit::default();
+        for trail in &mut trails {
+            let Some(own) = trail.start.take() else { return Ok(None) };
+            start.faults.extend(own.faults);
+            start.too_complex.extend(own.too_complex);
+        }
+        let standing = self.parts.iter().flat_map(Part::faults).map(|it| it.1.clone());
+        Ok(Some(Report { start, steps, trails, standing: Fault::merge(standing) }))
+    }
+
+    fn cut(ledger: &Ledger, position: Position, limits: Limits) -> Result<Self, Error> {
+        let buckets = ledger.histogram(&Scope::everything(), position, MOST_PARTS)?;
+        let rules = buckets.iter().map(|bucket| bucket.rules as usize).sum::<usize>();
+        let mut held = 0;
+        let cuts = buckets.iter().filter(|bucket| {
+            let is_full = held > 0 && held + bucket.rules as usize > limits.whole;
+            held = if is_full { 0 } else { held } + bucket.rules as usize;
+            is_full
+        });
+        let ranges = KeyRange::cut_at(cuts.map(|bucket| bucket.first));
+        let parts = ranges.into_iter().map(Part::new).collect();
+        Ok(Self { parts, ops_left: rules.max(limits.whole) })
+    }
+}
+
+fn follow_in_parts(
+    parts: &mut [Part],
+    ledger: &Ledger,
+    stretch: &Stretch,
+) -> Result<Vec<Trail>, Error> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = (cores / 2).min(MOST_THREADS).min(parts.len());
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES);
+    let follow = |part: &mut Part| part.follow(ledger, stretch);
+    match (threads > 1).then(|| pool.build().ok()).flatten() {
+        Some(pool) => pool.install(|| parts.par_iter_mut().with_max_len(1).map(follow).collect()),
+        None => parts.iter_mut().map(follow).collect(),
+    }
+}
+
+impl Report {
+    /// Takes a register that agrees with `start` through the steps. Returns the faults that have
+    /// new witnesses.
+    pub fn enter(self, register: &mut Register, network: &Network, now_ms: u64) -> BTreeSet<Name> {
+        let mut parts = BTreeMap::<Name, usize>::new();
+        self.start.faults.iter().for_each(|fault| *parts.entry(id_of(fault)).or_default() += 1);
+        let mut events: Vec<_> = self.trails.into_iter().flat_map(|it| it.events).collect();
+        events.retain(|(number, _)| *number < self.steps.len());
+        // A cause that moves from one part to another in one step has stood throughout.
+        events.sort_by_key(|(number, event)| (*number, !matches!(event, Event::Came(_))));
+        let mut seen = BTreeSet::new();
+        for (number, event) in events {
+            let (placed, judgement) = &self.steps[number];
+            let moment = moment_of(placed, network, now_ms);
+            match event {
+                Event::Came(fault) => {
+                    *parts.entry(id_of(&fault)).or_default() += 1;
+                    register.sight(&fault, &moment, judgement.is_expected());
+                    seen.insert(id_of(&fault));
                 }
-                let broad = touched.iter().position(|it| *it == Scope::everything());
-                touched.truncate(broad.unwrap_or(touched.len() / 2));
+                Event::Went(id) => {
+                    let count = parts.get_mut(&id).expect("it came before it went");
+                    *count -= 1;
+                    if *count == 0 {
+                        register.clear(&id, &moment);
+                    }
+                }
+                Event::Alarmed(id) => {
+                    register.open.entry(id).and_modify(|it| it.tracked.expected = false);
+                }
             }
         }
-        let engine = reads::engine_at(ledger, from, &scope, &ledger.head().targets, |_| true)?;
-        let (elsewhere, seen) = Default::default();
-        let mut survey = Survey { engine, register, elsewhere, seen, now_ms };
-        survey.begin();
-        for ((placed, judgement), touched) in steps.iter().zip(&touched) {
-            if is_over(survey.register.through) {
-                break;
-            }
-            survey.follow(placed, judgement, touched);
+        register.through = self.steps.last().map_or(register.through, |it| it.0.position);
+        register.audited = Some(register.through);
+        for fault in self.standing.into_iter().filter(|_| !self.steps.is_empty()) {
+            let id = id_of(&fault);
+            register.open.entry(id.clone()).and_modify(|it| it.tracked.fault = fault);
+            seen.insert(id);
         }
-        if survey.register.through > from {
-            // A fault that was last seen in a part lacks its other addresses.
-            survey.audit(&before(survey.register.through, now_ms), false);
-        }
-        Ok(survey.seen)
+        seen
     }
-
-    fn is_whole(&self) -> bool {
-        *self.engine.scope() == Scope::everything()
-    }
-
-    fn begin(&mut self) {
-        let from = self.register.through;
-        let since = *self.register.surveyed_from.get_or_insert(from);
-        if self.is_whole() && self.register.audited == Some(from) {
-            return;
-        }
-        let audit = self.engine.audit();
-        if !self.is_whole() {
-            let inside = ids(&audit);
-            let is_outside = |header| !self.engine.scope().holds(Key::of(header));
-            let open = self.register.open.iter();
-            let open =
-                open.filter(|(id, it)| !inside.contains(*id) || it.probes.iter().any(is_outside));
-            self.elsewhere = open.map(|(id, _)| id.clone()).collect();
-        }
-        // Had any step since then touched these, it would have shown them.
-        audit.faults.iter().for_each(|fault| self.register.reopen(&id_of(fault), since));
-        self.take(&audit, &before(since, self.now_ms), &before(from, self.now_ms), false);
-    }
-
-    fn follow(&mut self, placed: &Placed, judgement: &Judgement, touched: &Scope) {
-        let is_all = touched == self.engine.scope();
-        let old = (!is_all).then(|| ids(&self.engine.audit_within(touched)));
-        let is_complete = self.register.is_complete();
-        self.engine.apply(&placed.step);
-        self.register.through = placed.position;
-        let moment = moment_of(placed, self.engine.network(), self.now_ms);
-        let (new, expected) = (self.engine.audit_within(touched), judgement.is_expected());
-        let mut opening = ids(&new);
-        opening.retain(|id| is_complete && self.register.is_surely_absent(id));
-        match old {
-            None => self.take(&new, &moment, &moment, expected),
-            Some(old) if old.is_subset(&ids(&new)) => self.sight(&new.faults, &moment, expected),
-            Some(_) => self.audit(&moment, expected),
-        }
-        for id in ids(&new) {
-            let Some(record) = self.register.open.get_mut(&id) else { continue };
-            let known =
-                if opening.contains(&id) { Some(Scope::default()) } else { record.extent.take() };
-            let extent = known.map(|known| union([&known, touched]));
-            record.extent =
-                extent.filter(|it| it.ranges().len() <= MOST_RANGES && *it != Scope::everything());
-        }
-        // An alarm about a fault that was expected so far means that it has grown past that.
-        let witnesses = judgement.violations.iter().filter(|_| judgement.unexpected);
-        let headers: Vec<_> =
-            witnesses.filter_map(|it| it.header.resolve(self.engine.network())).collect();
-        let grown = headers.iter().flat_map(|header| self.engine.faults_of(header));
-        for fault in grown.filter(|it| judgement.kinds().contains(&it.witness.kind)) {
-            let record = self.register.open.get_mut(&id_of(&fault));
-            record.into_iter().for_each(|it| it.tracked.expected = false);
-        }
-    }
-
-    fn audit(&mut self, moment: &Moment, expected: bool) {
-        let audit = self.engine.audit();
-        self.take(&audit, moment, moment, expected);
-    }
-
-    /// Takes in an audit of the engine's whole scope.
-    fn take(&mut self, audit: &Audit, opened: &Moment, cleared: &Moment, expected: bool) {
-        if audit.too_complex.is_empty() {
-            let standing = ids(audit);
-            self.register
-                .clear_unless(|id| standing.contains(id) || self.elsewhere.contains(id), cleared);
-        }
-        self.sight(&audit.faults, opened, expected);
-        if self.is_whole() {
-            self.register.audited = Some(self.register.through);
-        }
-    }
-
-    fn sight(&mut self, faults: &[Fault], moment: &Moment, expected: bool) {
-        for fault in faults {
-            if let Some(record) = self.register.sight(fault, moment, expected)
-                && !self.elsewhere.contains(&record.tracked.id)
-            {
-                record.tracked.fault = fault.clone();
-                self.seen.insert(record.tracked.id.clone());
-            }
-        }
-    }
-}
-
-fn ids(audit: &Audit) -> BTreeSet<Name> {
-    audit.faults.iter().map(id_of).collect()
-}
-
-fn union<'a>(scopes: impl IntoIterator<Item = &'a Scope>) -> Scope {
-    scopes.into_iter().flat_map(Scope::ranges).copied().collect()
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Head, Ledger, Placed};
 use hopcheck_model::{
-    Fault, Header, Judgement, Moment, Name, Network, Position, Prefix, Scope, Violation,
+    Fault, Header, Judgement, Moment, Name, Network, Position, Prefix, Violation,
 };
 
 use crate::probes::{PROBES_PER_FAULT, Replay, Seen};
@@ -14,12 +14,16 @@ use crate::survey::{Limits, Survey, has_at_most};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.
 const MOST_WORK: usize = 3_000_000;
+/// A tracker that is further behind than this follows probes instead of surveying: if it has had to
+/// already, and if not.
+const MOST_STEPS: [u64; 2] = [2000, 50_000];
 
 #[derive(Clone, Default)]
 pub struct Tracker {
     pub register: Register,
     pub limits: Limits,
     seen: Seen,
+    survey: Survey,
     is_large: bool,
 }
 
@@ -54,8 +58,7 @@ impl Tracker {
 
     /// Whether an audit could correct it: some step, or the base, hasn't been looked at in full.
     pub fn is_in_doubt(&self) -> bool {
-        let register = &self.register;
-        !register.is_complete() || register.cleared.iter().any(|it| register.is_unconfirmed(it))
+        self.register.audited != Some(self.register.through)
     }
 
     /// Whether [`Self::advance`] has anything to do.
@@ -66,6 +69,14 @@ impl Tracker {
             || self.seen.values().any(Option::is_none)
     }
 
+    /// Whether it had better wait for a burst of steps to end. A survey of large tables costs much
+    /// the same for few steps as for many, and is in vain if the burst goes on.
+    pub fn can_put_off(&self, head: &Head) -> bool {
+        self.is_large
+            && self.register.base == head.base
+            && head.stored.0 <= self.register.through.0 + MOST_STEPS[1]
+    }
+
     /// Follows the steps through `to`, whose verdicts must be stored. It surveys them until it
     /// `is_late`, and follows probes through the rest.
     pub fn advance(
@@ -73,7 +84,7 @@ impl Tracker {
         ledger: &Ledger,
         to: Position,
         now_ms: u64,
-        is_late: &dyn Fn() -> bool,
+        is_late: &(dyn Fn() -> bool + Sync),
     ) -> Result<(), Error> {
         let base = ledger.head().base;
         if self.register.base != base {
@@ -82,23 +93,45 @@ impl Tracker {
         }
         if self.register.through < ledger.oldest() {
             self.register.through = ledger.oldest();
-            self.register.lose_sight();
+            self.survey = Survey::default();
             self.seen.values_mut().for_each(|faults| *faults = None);
         }
         let (from, to) = (self.register.through, to.max(self.register.through));
-        self.is_large =
-            self.is_large || !has_at_most(ledger, &Scope::everything(), from, self.limits.whole)?;
-        let most_rules = self.is_large.then_some(self.limits.touched);
-        let seen = Survey::run(&mut self.register, ledger, (to, now_ms), most_rules, is_late)?;
-        if self.register.through > from || !seen.is_empty() {
-            self.choose_probes(ledger, now_ms, |id| seen.contains(id))?;
+        self.is_large = self.is_large || !has_at_most(ledger, from, self.limits.whole)?;
+        let is_exact = from == Position(0) || !self.is_in_doubt();
+        let most_steps = MOST_STEPS[usize::from(is_exact)];
+        let is_over = || is_late() || ledger.head().stored.0 > from.0 + most_steps;
+        // Large tables wait for a step. A wave often follows a load, and would end the survey.
+        if (from < to || !self.is_large && self.is_in_doubt()) && !is_over() {
+            self.survey(ledger, to, now_ms, &is_over)?;
         }
         if self.register.through < to {
-            self.register.lose_sight();
+            self.survey = Survey::default();
         }
         self.follow_probes(ledger, to, now_ms)?;
         self.register.through = to;
         Ok(())
+    }
+
+    fn survey(
+        &mut self,
+        ledger: &Ledger,
+        to: Position,
+        now_ms: u64,
+        is_over: &(dyn Fn() -> bool + Sync),
+    ) -> Result<(), Error> {
+        let stretch = (self.register.through, to);
+        let Some(report) = self.survey.run(ledger, stretch, self.limits, is_over)? else {
+            return Ok(());
+        };
+        if self.is_in_doubt() {
+            let faults = Fault::merge(report.start.faults.iter().cloned());
+            let too_complex = report.start.too_complex.clone();
+            self.reconcile(ledger, &Audit { faults, too_complex }, now_ms)?;
+        }
+        let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
+        let seen = report.enter(&mut self.register, &network, now_ms);
+        self.choose_probes(ledger, now_ms, |id| seen.contains(id))
     }
 
     /// Takes in an audit at the position that the tracker has reached.

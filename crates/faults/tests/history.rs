@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_cluster::reads;
 use hopcheck_compare::{Case, Features, Way, random_case};
 use hopcheck_engine::{Audit, Engine};
-use hopcheck_faults::{Limits, Tracker};
+use hopcheck_faults::{Limits, Register, Tracker};
 use hopcheck_ledger::{Batch, Entry, LedgerMachine, Placed, Rules, Settings};
 use hopcheck_log::Machine;
 use hopcheck_model::{Op, Position, Scope, Seq, Targets, TrackedFault};
@@ -58,10 +57,11 @@ fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
     lives
 }
 
-/// The tracker takes up to three steps a round, and the shards' audits at the start and the end.
+/// The tracker takes up to three steps a round, and perhaps the shards' audit at the start.
+/// It may go to a new leader after each round.
 fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
     let mut case = random_case(seed, Features { no_edits: true, ..Default::default() });
-    // With broad steps, few faults are left that none has touched.
+    // Without broad steps, a part loads only a few of its routes.
     for step in case.turns.iter_mut().map(|turn| &mut turn.step).filter(|_| only_narrow) {
         let is_narrow = |op: &Op| {
             op.route().is_some() || matches!(op, Op::SetFilter(_) | Op::DeleteFilter { .. })
@@ -78,27 +78,21 @@ fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
     tracker.limits = limits;
     for to in (0..last).step_by(seed as usize % 3 + 1).chain([last]) {
         tracker.advance(&ledger, Position(to as u64), 0, &|| false).unwrap();
-        if to == 0 || to == last {
+        if to == 0 && seed.is_multiple_of(2) {
             tracker.reconcile(&ledger, &audits[to], 0).unwrap();
         }
+        if seed.is_multiple_of(5) {
+            tracker = Tracker::new(Register::decode(&tracker.register.encode()).unwrap());
+            tracker.limits = limits;
+        }
     }
-    // In large tables, a cause that stands in the base or after a broad step has no known extent.
-    let steps: Vec<_> = ledger.steps(Position(0)).map(|it| it.unwrap().step).collect();
-    let touched = reads::touched(&ledger, Position(0), steps.iter().map(|it| &**it)).unwrap();
-    let is_broad = |at: usize| at == 0 || touched[at - 1] == Scope::everything();
-    let wide = (0..=last).filter(|&at| limits.whole == 0 && is_broad(at));
-    let wide: BTreeSet<_> = wide.flat_map(|at| &audits[at].faults).map(|it| &it.cause).collect();
     let life = |it: TrackedFault| {
         let is_vague = it.opened.or_before || it.cleared.as_ref().is_some_and(|at| at.or_before);
         assert!(!is_vague, "seed {seed}: {it:?}");
         (it.fault.cause, it.opened.position.0, it.cleared.map(|at| at.position.0))
     };
-    let mut faults =
-        [tracker.register.open_faults(&[]), tracker.register.cleared_faults()].concat();
-    faults.retain(|it| !wide.contains(&it.fault.cause));
-    let (tracked, mut lives) =
-        (BTreeSet::from_iter(faults.into_iter().map(life)), true_lives(&audits));
-    lives.retain(|life| !wide.contains(&life.0));
+    let faults = [tracker.register.open_faults(&[]), tracker.register.cleared_faults()].concat();
+    let (tracked, lives) = (BTreeSet::from_iter(faults.into_iter().map(life)), true_lives(&audits));
     let (extra, missed) = (Vec::from_iter(&tracked - &lives), Vec::from_iter(&lives - &tracked));
     assert!(tracked == lives, "seed {seed}: {extra:?} instead of {missed:?}");
     lives.iter().filter(|life| life.1 > 0 && life.2.is_some()).count()
@@ -116,6 +110,6 @@ fn small_tables_have_the_history_of_an_audit_after_every_step() {
 }
 
 #[test]
-fn in_large_tables_so_have_the_faults_of_narrow_steps() {
-    check_many(Limits { whole: 0, ..Limits::default() });
+fn so_have_tables_that_are_surveyed_in_parts() {
+    check_many(Limits { whole: 0 });
 }

@@ -3,6 +3,7 @@
 use hopcheck_model::{Blast, End, Fault, Header, Key, Scope, Step, Violation};
 
 use super::causes::Standing;
+use crate::judge::areas;
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Analysis, Class, Ending, State, Walker};
@@ -12,6 +13,16 @@ impl Engine {
     /// The faults that stand in a part of the scope.
     pub fn audit_within(&mut self, part: &Scope) -> Audit {
         self.across_within(&Step::default(), Some(part), super::audit)
+    }
+
+    /// Applies the step, and returns the part of the scope in which an audit may differ for it.
+    pub fn apply_and_locate(&mut self, step: &Step) -> Scope {
+        self.across(step, |plane, _| match step.intents {
+            Some(_) => plane.scope.clone(),
+            None => {
+                areas(plane).iter().flat_map(|it| plane.scope.within(it.dest.range())).collect()
+            }
+        })
     }
 
     /// The lines that an audit would have if there were no other header. It must be in the scope.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hopcheck_cluster::message::Question;
 use hopcheck_engine::Audit;
-use hopcheck_faults::{Register, Tracker};
+use hopcheck_faults::{Register, STACK_BYTES, Tracker};
 use hopcheck_ledger::{Entry, Error};
 use hopcheck_model::Waiver;
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
@@ -16,13 +16,16 @@ use tokio::time::{Instant, sleep};
 
 use super::inquiries::{INCOMPLETE, line};
 use super::requests::{Serving, Stop};
+use crate::process::in_background;
 
 const BLOB: &str = "faults";
 /// A round is followed by a pause this many times as long, within these bounds.
 const PAUSE_FACTOR: u32 = 4;
 const PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(10)];
 /// How long a round may survey steps one by one.
-const SURVEY: Duration = Duration::from_secs(10);
+const SURVEY: Duration = Duration::from_secs(60);
+/// How long it may wait for a burst of steps to end.
+const BURST: Duration = Duration::from_secs(5);
 /// The log is calm while it has fewer steps than this a second.
 const CALM_RATE: f64 = 200.0;
 /// A tracker in doubt has the shards audited once the log has been calm for this long: if that is
@@ -83,16 +86,26 @@ pub async fn run(node: std::sync::Arc<super::LogNode>) {
 async fn track(serving: &Background<'_>) {
     let (mut pause, mut audited_at, mut audit_time) = (PAUSES[0], Instant::now(), Duration::ZERO);
     let (mut last, mut calm_since) = (Default::default(), Instant::now());
+    let mut put_off_since = None;
     loop {
         sleep(pause).await;
         let mut state = lock(serving).await;
         let (head, started) = (serving.node.ledger.head(), Instant::now());
         let (base, position) = std::mem::replace(&mut last, (head.base, head.position));
         let steps = head.position.0.saturating_sub(position.0);
-        if base != head.base || steps as f64 > CALM_RATE * pause.as_secs_f64() {
+        let is_busy = steps as f64 > CALM_RATE * pause.as_secs_f64();
+        if base != head.base || is_busy {
             calm_since = started;
         }
         let tracker = &state.0;
+        if is_busy
+            && tracker.can_put_off(&head)
+            && started - *put_off_since.get_or_insert(started) < BURST
+        {
+            pause = PAUSES[0];
+            continue;
+        }
+        put_off_since = None;
         if !tracker.is_in_doubt() {
             audited_at = audited_at.max(started - audit_time * AUDIT_PAUSE_FACTOR);
         }
@@ -160,13 +173,14 @@ async fn advance<S: Sync>(
     audit: Option<Audit>,
 ) -> Result<(), Stop> {
     let (mut tracker, now_ms) = (state.0.clone(), in_force(serving).await?.1);
-    let advanced = serving.read(move |ledger| {
-        let started = Instant::now();
+    let ledger = serving.node.ledger.clone();
+    let advanced = in_background("faults".into(), STACK_BYTES, async move {
+        let (ledger, started) = (&ledger, Instant::now());
         tracker.advance(ledger, to, now_ms, &|| started.elapsed() > SURVEY)?;
         audit.iter().try_for_each(|audit| tracker.reconcile(ledger, audit, now_ms))?;
-        Ok(tracker)
+        Ok::<_, Error>(tracker)
     });
-    let tracker = advanced.await?;
+    let tracker = advanced.await.ok_or(Stop::Retry)??;
     keep(serving, state, tracker).await
 }
 
