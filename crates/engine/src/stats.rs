@@ -118,6 +118,8 @@ kin_changed_leaf,
     suspicion_unreal,
     /// A class shared the sketch of another for which every switch has the same route.
 routed_alike,
+    /// A rough sketch cleared such classes, all but those that a filter steers.
+    routed_alike_roughly,
 /// Such a sketch stood for a class with a few more routes.
 routed_nearly_alike,
 /// It left out the filters for one of its classes, which was judged by itself.

@@ -18,6 +18,7 @@ mod rewritten;
 mod rows;
 mod search;
 mod single;
+mod sorter;
 mod suspects;
 mod unreal;
 mod upstream;

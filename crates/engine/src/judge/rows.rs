@@ -6,46 +6,13 @@
 
 use std::ops::ControlFlow::{self, Continue};
 
-use foldhash::HashMap;
-use hopcheck_model::Prefix;
+use hopcheck_model::Filter;
 
 use super::Judge;
+use super::sorter::{Group, Sorter};
 use crate::sketch::{Changes, Detail, Suspicion, Variant};
-use crate::store::{ActionId, ClassId, Dest, Plane, RowId, Rules, Side, Sided};
+use crate::store::{ClassId, Dest, Side, steers};
 use crate::walk::Class;
-
-/// By switch, the route that acts.
-type Acting = Vec<Sided<Option<ActionId>>>;
-
-/// Each list of classes is in address order.
-struct Group {
-    acting: Acting,
-    /// The classes with just these routes.
-    alike: Vec<ClassId>,
-    /// Those with a few more, each with the place here of the one around it, if that is one too.
-    near: Vec<(ClassId, Option<usize>)>,
-    /// The prefix that holds them all.
-    around: Dest,
-}
-
-struct Sorter<'a> {
-    plane: &'a Plane,
-    groups: Vec<Group>,
-    by_acting: HashMap<Acting, usize>,
-    /// By a row and the group that it falls back to.
-    by_row: HashMap<(RowId, usize), usize>,
-    /// The prefixes around the one being sorted, outermost first.
-    around: Vec<Sorted<'a>>,
-}
-
-#[derive(Clone, Copy)]
-struct Sorted<'a> {
-    dest: Dest,
-    rules: &'a Rules,
-    group: usize,
-    /// Its place among the group's `near`, if it is one of them.
-    near: Option<usize>,
-}
 
 impl<'a> Judge<'a> {
     /// Judges the head and every class inside it.
@@ -59,7 +26,8 @@ impl<'a> Judge<'a> {
             return Continue(());
         }
         self.walker.sketcher.pace.allow_family(plane, head.dest)?;
-        let mut sorter = Sorter::new(head);
+        let steered = if head.focus.is_none() { named_by(head, steers) } else { Vec::new() };
+        let mut sorter = Sorter::new(head, &steered);
         for (id, dest, rules) in plane.routes.classes_inside(head.dest) {
             let is_edited = is_edited_inside && !plane.edits_of(dest).is_empty();
             let is_plain = !is_edited && (rules.row().is_some() || !self.leads_elsewhere(rules));
@@ -73,11 +41,39 @@ impl<'a> Judge<'a> {
                 members.try_for_each(|id| self.single(&class_of(head, id)))?;
             } else if head.focus.is_some() {
                 self.group(head, group, &[])?;
-            } else {
-                self.group(head, group, apart.get_or_insert_with(|| named_by_filters(head)))?;
+            } else if !self.clears_roughly(head, group, &steered)? {
+                self.group(head, group, apart.get_or_insert_with(|| named_by(head, |_| true)))?;
             }
         }
         Continue(())
+    }
+
+    /// Says whether a rough sketch, without the filters for the `steered` prefixes, clears the group.
+    /// If so, this judges the few classes that it doesn't stand for.
+    fn clears_roughly(
+        &mut self,
+        head: &Class<'a>,
+        group: &Group,
+        steered: &[Dest],
+    ) -> ControlFlow<(), bool> {
+        self.walker.sketcher.pace.allow(1)?;
+        let widened = Class { dest: group.around, ..class_of(head, group.alike[0]) };
+        let changes = self.walker.sketcher.changes(&mut self.walker.fans, &widened);
+        if changes.is_empty() {
+            return Continue(true);
+        }
+        let (suspicion, unfit) =
+            self.sketch_group(&widened, &changes, &group.near, Detail::RoughWithout(steered));
+        self.walker.sketcher.pace.allow(1)?;
+        if suspicion.iter().any(Option::is_some) {
+            return Continue(false);
+        }
+        self.walker.hits.routed_alike_roughly += 1;
+        let unfit = group.near.iter().zip(unfit).filter(|it| it.1).map(|(near, _)| near.0);
+        unfit
+            .chain(group.marked.iter().copied())
+            .try_for_each(|id| self.single(&class_of(head, id)))?;
+        Continue(true)
     }
 
     /// The sketch leaves out the filters for the prefixes `apart`, whose hundreds of variables would
@@ -91,7 +87,10 @@ impl<'a> Judge<'a> {
             return Continue(());
         }
         self.unreal.begin_family(&widened);
-        let (suspicion, unfit) = self.sketch_group(&widened, &changes, &group.near, apart);
+        // A focus leaves out nearly every filter too.
+        let is_precise = widened.focus.is_some() || !apart.is_empty();
+        let detail = if is_precise { Detail::Without(apart) } else { Detail::Rough };
+        let (suspicion, unfit) = self.sketch_group(&widened, &changes, &group.near, detail);
         self.walker.sketcher.pace.allow(1)?;
         self.walker.hits.routed_alike += group.alike.len() as u64 - 1;
         self.walker.hits.routed_nearly_alike += unfit.iter().filter(|&&it| !it).count() as u64;
@@ -121,12 +120,9 @@ impl<'a> Judge<'a> {
         widened: &Class,
         changes: &Changes,
         near: &[(ClassId, Option<usize>)],
-        apart: &[Dest],
+        detail: Detail,
     ) -> (Suspicion, Vec<bool>) {
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, widened);
-        // A focus leaves out nearly every filter too.
-        let is_precise = widened.focus.is_some() || !apart.is_empty();
-        let detail = if is_precise { Detail::Without(apart) } else { Detail::Rough };
         let (sought, routes) = (self.sought_kinds(widened), &self.plane.routes);
         let mut sketch =
             self.new_sketch(widened, changes, Variant { unwanted, detail, ..Variant::default() });
@@ -143,11 +139,12 @@ fn class_of<'a>(head: &Class<'a>, id: ClassId) -> Class<'a> {
     if id == head.id { head.clone() } else { head.inside(id) }
 }
 
-/// The outermost prefixes strictly inside the head that some filter's `dst` lies in, sorted.
-fn named_by_filters(head: &Class) -> Vec<Dest> {
+/// The outermost prefixes strictly inside the head that the `dst` of such a filter lies in, sorted.
+fn named_by(head: &Class, counts: impl Fn(&Filter) -> bool) -> Vec<Dest> {
     let view = head.plane.view(Side::After);
     let filters = view.network.switches().flat_map(|(switch, _)| head.plane.filters(switch).iter());
-    let own = filters.filter(|it| it.matching.vrf.is_none_or(|vrf| vrf == head.dest.vrf));
+    let own =
+        filters.filter(|it| counts(it) && it.matching.vrf.is_none_or(|vrf| vrf == head.dest.vrf));
     let named =
         own.filter_map(|it| Some(Dest { prefix: it.matching.dst?.enclosing(), ..head.dest }));
     let mut named: Vec<Dest> =
@@ -155,87 +152,4 @@ fn named_by_filters(head: &Class) -> Vec<Dest> {
     named.sort_unstable();
     named.dedup_by(|inside, around| around.contains(*inside));
     named
-}
-
-impl<'a> Sorter<'a> {
-    fn new(head: &Class<'a>) -> Self {
-        let (plane, (groups, by_acting, by_row, around)) = (head.plane, Default::default());
-        let mut sorter = Self { plane, groups, by_acting, by_row, around };
-        let mut acting = vec![Sided::default(); plane.network().switch_slots()];
-        head.levels
-            .iter()
-            .rev()
-            .for_each(|level| sorter.overlay(&mut acting, level.dest, level.rules));
-        let group = sorter.group_of(acting, head.dest);
-        sorter.groups[group].alike.push(head.id);
-        sorter.around.push(Sorted {
-            dest: head.dest,
-            rules: head.levels[0].rules,
-            group,
-            near: None,
-        });
-        sorter
-    }
-
-    /// Takes the classes in address order. One is plain if the step left its own routes as they
-    /// were, or if they are a row that it didn't write to.
-    fn add(&mut self, id: ClassId, dest: Dest, rules: &'a Rules, is_plain: bool) {
-        while self.around.pop_if(|around| !around.dest.contains(dest)).is_some() {}
-        let parent = *self.around.last().expect("the head holds every class");
-        let is_near = is_plain && rules.row().is_none();
-        let key = rules
-            .row()
-            .filter(|_| is_plain && parent.near.is_none())
-            .map(|row| (row, parent.group));
-        let group = match key.and_then(|key| self.by_row.get(&key)) {
-            Some(&group) => group,
-            None if is_near => parent.group,
-            None => {
-                let mut acting = self.groups[parent.group].acting.clone();
-                let near = self.around.iter().rev().take_while(|it| it.near.is_some()).count();
-                for around in &self.around[self.around.len() - near..] {
-                    self.overlay(&mut acting, around.dest, around.rules);
-                }
-                self.overlay(&mut acting, dest, rules);
-                let group = self.group_of(acting, dest);
-                self.by_row.extend(key.map(|key| (key, group)));
-                group
-            }
-        };
-        let Group { alike, near, around, .. } = &mut self.groups[group];
-        if is_near {
-            near.push((id, parent.near))
-        } else {
-            alike.push(id)
-        }
-        if !around.contains(dest) {
-            let common = (around.prefix.bits() ^ dest.prefix.bits()).leading_zeros() as u8;
-            let length = common.min(around.prefix.length()).min(dest.prefix.length());
-            around.prefix = Prefix::new(dest.family(), dest.prefix.bits(), length);
-        }
-        if matches!(id, ClassId::Trunk(_)) {
-            self.around.push(Sorted { dest, rules, group, near: is_near.then(|| near.len() - 1) });
-        }
-    }
-
-    /// Lays a prefix's routes over those of the prefixes around it.
-    fn overlay(&self, acting: &mut Acting, dest: Dest, rules: &Rules) {
-        let edits = self.plane.edits_of(dest);
-        let before: Vec<_> =
-            edits.iter().map(|it| it.before.or(acting[it.switch.index()].before)).collect();
-        rules.iter().for_each(|it| acting[it.switch.index()] = Sided::from_fn(|_| Some(it.action)));
-        edits.iter().zip(before).for_each(|(it, before)| acting[it.switch.index()].before = before);
-    }
-
-    fn group_of(&mut self, acting: Acting, around: Dest) -> usize {
-        *self.by_acting.entry(acting).or_insert_with_key(|acting| {
-            self.groups.push(Group {
-                acting: acting.clone(),
-                alike: Vec::new(),
-                near: Vec::new(),
-                around,
-            });
-            self.groups.len() - 1
-        })
-    }
 }

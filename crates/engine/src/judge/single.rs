@@ -7,15 +7,18 @@ use hopcheck_model::SwitchId;
 use super::search::KINDS;
 use super::{Judge, changed_switches};
 use crate::sketch::{Changes, Detail, MOST_LEADS, Sketch, Suspicion, Variant};
+use crate::store::ClassId;
 use crate::walk::{Class, Walker};
 
 const MOST_PROBED_FILTERS: usize = 2;
 /// A fault that looks glaring, but isn't new, usually looks so in many classes.
 const MOST_PROBES_IN_VAIN: usize = 4;
 
-/// In a full table, the filters for the longer prefixes would make a rough sketch of a /0 give up.
+/// In a full table, the filters for the longer prefixes would make a rough sketch of a short one give up.
 fn first_detail(class: &Class) -> Detail<'static> {
-    match class.dest.is_root() && class.plane.routes.is_full_table(&class.plane.settings) {
+    match matches!(class.id, ClassId::Trunk(_))
+        && class.plane.routes.is_full_table(&class.plane.settings)
+    {
         true => Detail::OwnClass,
         false => Detail::Rough,
     }

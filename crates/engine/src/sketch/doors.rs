@@ -44,7 +44,7 @@ impl<'a> Sketch<'a> {
         {
             passed.denied.insert((stage, door), label.denied);
         }
-        if self.detail == Detail::Rough {
+        if self.detail.is_rough() {
             glances.learn(stage, door, || {
                 acl.map_or(Glance::new(Set::NONE, std::iter::empty()), |acl| labels.glance(acl))
             });
@@ -57,7 +57,7 @@ impl<'a> Sketch<'a> {
         self.sketcher
             .glances
             .label(stage, door, self.packed_prefix)
-            .filter(|_| self.detail == Detail::Rough)
+            .filter(|_| self.detail.is_rough())
             .or_else(|| self.sketcher.passed.denied.get(&(stage, door)).copied())
     }
 

@@ -27,6 +27,8 @@ pub(super) struct Label {
 pub(crate) enum Detail<'a> {
     #[default]
     Rough,
+    /// Likewise, but rare filters for these sorted, disjoint prefixes are left out.
+    RoughWithout(&'a [Dest]),
     /// Only the filters that meet the class's focus and its prefix, less these sorted, disjoint ones.
     Without(&'a [Dest]),
     /// Only those that meet the class itself.
@@ -34,16 +36,22 @@ pub(crate) enum Detail<'a> {
 }
 
 impl Detail<'_> {
+    pub(super) fn is_rough(self) -> bool {
+        matches!(self, Self::Rough | Self::RoughWithout(_))
+    }
+
     /// Whether the filter's `dst` lies in a part of the class's prefix that is of no interest.
     pub(super) fn hides(self, class: &Class, matching: &Match) -> bool {
         match self {
-            Detail::Without(holes) => matching.dst.is_some_and(|dst| {
-                let dest = Dest { prefix: dst.enclosing(), ..class.dest };
-                holes[..holes.partition_point(|&hole| hole <= dest)]
-                    .last()
-                    .is_some_and(|hole| hole.contains(dest))
-                    || class.dest.contains(dest) && class.is_elsewhere(dest)
-            }),
+            Detail::Without(holes) | Detail::RoughWithout(holes) => {
+                matching.dst.is_some_and(|dst| {
+                    let dest = Dest { prefix: dst.enclosing(), ..class.dest };
+                    holes[..holes.partition_point(|&hole| hole <= dest)]
+                        .last()
+                        .is_some_and(|hole| hole.contains(dest))
+                        || class.dest.contains(dest) && class.is_elsewhere(dest)
+                })
+            }
             _ => class.is_hidden(matching),
         }
     }
@@ -170,7 +178,7 @@ impl Labels {
             self.learn(acl);
             return self.label(bdd, acl, class, detail);
         };
-        if detail != Detail::Rough {
+        if !detail.is_rough() {
             return outline.precise_label(&mut self.atoms, bdd, acl, class, detail);
         }
         let (quick, denied) = match &outline.quick {
@@ -186,6 +194,9 @@ impl Labels {
             let ranks = quick.rare.ranks_near(class.dest.prefix);
             let filters = ranks
                 .map(|rank| (&quick.rare.filters[rank as usize], quick.rare_roles[rank as usize]));
+            let filters = filters.filter(|(filter, _)| {
+                detail == Detail::Rough || !detail.hides(class, &filter.matching)
+            });
             add_filters(&self.atoms, bdd, filters, class, &mut label);
         }
 

@@ -7,7 +7,7 @@ use super::changes::Place;
 use super::outcome::Outcome;
 use super::step::{DoorPair, door_pairs, is_on_both_sides};
 use super::suspect::Suspects;
-use super::{Changes, Detail, Sketch, flag};
+use super::{Changes, Sketch, flag};
 use crate::sets::Set;
 use crate::store::{Door, Side, Sided};
 use crate::walk::{FanId, Fate, entry_doors};
@@ -18,7 +18,7 @@ impl Sketch<'_> {
         let all = (0..self.class.plane.network().switch_slots() as u32).map(SwitchId);
         let upstream =
             self.sketcher.only_from.clone().or_else(|| self.gainers(changes, suspects.open_rows()));
-        let exact = self.detail != Detail::Rough;
+        let exact = !self.detail.is_rough();
         let entries = match &upstream {
             Some(switches) => self.entry_outcomes(switches.iter().copied(), exact),
             None if self.sketcher.pace.allow_slow().is_break() => return,
@@ -69,7 +69,7 @@ impl Sketch<'_> {
                 continue;
             }
             // An entry behind filters of its own costs more, and seldom has what no other has.
-            if self.detail != Detail::Rough
+            if !self.detail.is_rough()
                 || self.sketcher.flags[switch.index()] & flag::OPEN_ENTRY != 0
             {
                 entry_doors(self.class.plane, switch, &mut doors);
