@@ -271,7 +271,32 @@ impl<T> Holds<T> {
         self.queue(switch).next().is_some_and(|first| first.released && first.moment.is_some())
     }
 
+    /// The held changes whose `after` may lead back to this one, taking no notice of resyncs or gaps.
+    fn behind(&self, change: &Change) -> impl Iterator<Item = (SwitchId, Seq)> {
+        let (mut lowest, mut unread) = (BTreeMap::new(), Vec::new());
+        let mut last = (change.switch, change.seq);
+        std::iter::from_fn(move || {
+            let (switch, seq) = last;
+            let read_from = lowest.entry(switch).or_insert(Seq(u64::MAX));
+            if seq < *read_from {
+                let first_at = |seq| (seq, SwitchId(0), Seq(0));
+                let range = first_at(seq)..first_at(std::mem::replace(read_from, seq));
+                unread.push(self.lanes[switch.index()].waiters.range(range));
+            }
+            loop {
+                if let Some(&(_, switch, seq)) = unread.last_mut()?.next() {
+                    last = (switch, seq);
+                    return Some(last);
+                }
+                unread.pop();
+            }
+        })
+    }
+
     /// Searches from what `change` waits for, for a held change that waits for it.
+    ///
+    /// Behind a gap that is every held change, for each that arrives. So the changes behind it are
+    /// read at the same pace, and the search ends if they run out with none that it waits for.
     fn closes_cycle(&self, change: &Change) -> bool {
         let Some(own) = self.lanes.get(change.switch.index()) else { return false };
         // A cycle comes back to this switch through some `after`.
@@ -285,6 +310,10 @@ impl<T> Holds<T> {
             );
         }
         let mut followed = BTreeSet::new();
+        let ahead: BTreeSet<_> = afters(change).chain([(change.switch, change.seq)]).collect();
+        let is_ahead =
+            |it: (SwitchId, Seq)| ahead.range(it..).next().is_some_and(|at| at.0 == it.0);
+        let mut behind = Some(self.behind(change));
         while let Some((switch, seq)) = awaited.pop() {
             if (switch, seq) == (change.switch, change.seq) {
                 return true;
@@ -302,6 +331,11 @@ impl<T> Holds<T> {
             for &dependent in lane.dependent.range(lowest..=seq).rev() {
                 if !followed.insert((switch, dependent)) {
                     break;
+                }
+                match behind.as_mut().map(Iterator::next) {
+                    Some(None) => return false,
+                    Some(Some(waiter)) if is_ahead(waiter) => behind = None,
+                    _ => {}
                 }
                 awaited.extend(afters(&lane.queue[&dependent].change));
             }

@@ -75,6 +75,16 @@ fn a_resync_needs_its_clear() {
     assert_eq!(wait, Some(Wait { switch: SwitchId(0), seq: Seq(1) }));
 }
 
+/// With a search through all that is held for each pair, this would take hours.
+#[test]
+fn a_long_chain_of_afters_behind_a_gap_is_held_and_still_has_its_cycle_refused() {
+    let last = 100_000;
+    let pairs = (2..=last).map(|seq| format!("a{seq}>b{seq} b{seq}>a{} ", seq - 1));
+    let events = run(&format!("{}a1>b{last} a1 b1", pairs.collect::<String>()));
+    let placed = (2..=last).map(|seq| format!(" b{seq} a{seq}"));
+    assert!(events == format!("a1:Cycle a1 b1{}", placed.collect::<String>()));
+}
+
 #[test]
 fn the_change_that_would_close_a_cycle_is_refused_and_its_seq_stays_free() {
     assert_eq!(run("a1>b1 b1>a1 b1"), "b1:Cycle b1 a1");
