@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::sync_channel;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -67,10 +67,15 @@ pub struct Input {
 }
 
 impl Input {
-    /// `-` is standard input.
+    /// `-` is standard input. It opens only once, since a second file would pass for empty.
     pub fn open(path: impl AsRef<Path>) -> Result<Input, ReadError> {
+        static IS_STDIN_TAKEN: AtomicBool = AtomicBool::new(false);
         let path = path.as_ref();
         if path == Path::new("-") {
+            if IS_STDIN_TAKEN.swap(true, Ordering::Relaxed) {
+                let error = io::Error::other("`-` is given for two files; name one of them");
+                return Err(ReadError { file: "standard input".into(), error });
+            }
             return Input::new("standard input", io::stdin());
         }
         let name = path.display().to_string();

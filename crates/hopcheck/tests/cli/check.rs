@@ -116,6 +116,13 @@ fn an_audit_lists_what_stands_after_the_changes() {
 }
 
 #[test]
+fn standard_input_for_two_files_is_an_error_and_not_an_empty_file() {
+    let (dir, args) = (fabric(), ["check", "--network", "network.json", "--base", "-", "-"]);
+    let run = Run::new(dir.path(), &args, &crate::harness::base()).exits(2);
+    assert!(run.stderr.contains("two files"), "{run:?}");
+}
+
+#[test]
 fn a_base_with_a_bad_line_gives_no_verdicts() {
     let dir = fabric();
     std::fs::write(dir.path().join("bad.jsonl"), change("tor1", 0, &[]) + &change("tor9", 0, &[]))
