@@ -21,4 +21,5 @@ mod storage;
 mod stored_data;
 mod time;
 mod unmodelled;
+mod up;
 mod upkeep;

@@ -2,6 +2,7 @@
 
 mod layout;
 pub mod node;
+mod strays;
 mod supervisor;
 mod up;
 

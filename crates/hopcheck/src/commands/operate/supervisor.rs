@@ -1,6 +1,7 @@
 //! The processes of a cluster on loopback, and the file that lists them.
 
 use super::layout::{CLUSTER_FILE, replace_durably};
+use super::strays;
 use anyhow::Context;
 use hopcheck_net::{Config, Role};
 use nix::sys::signal::{Signal, kill};
@@ -35,7 +36,7 @@ struct Process {
 
 /// Dropping it kills the nodes.
 pub struct Supervisor {
-    list: PathBuf,
+    dir: PathBuf,
     processes: Vec<Process>,
 }
 
@@ -48,30 +49,24 @@ pub struct Ended {
 }
 
 impl Supervisor {
-    pub fn start(
+    pub async fn start(
         dir: &Path,
         config: &Config,
         first_gid: Option<u16>,
     ) -> anyhow::Result<Supervisor> {
         let (program, logs) = (std::env::current_exe()?, dir.join("logs"));
         fs::create_dir_all(&logs)?;
+        strays::kill_all(&node_arguments(dir)).await?;
         let mut processes = Vec::new();
         for node in &config.nodes {
-            let (config, name) = (dir.join(CLUSTER_FILE), node.name.clone().into());
+            let name = node.name.clone().into();
             let mut process = Process {
                 name: node.name.clone(),
                 role: node.role,
                 pid: 0,
                 address: node.address.clone(),
                 data_dir: node.data_dir.clone(),
-                command: vec![
-                    program.clone(),
-                    "node".into(),
-                    "--config".into(),
-                    config,
-                    "--name".into(),
-                    name,
-                ],
+                command: [vec![program.clone()], node_arguments(dir), vec![name]].concat(),
                 http: node.http.clone(),
                 log: logs.join(format!("{}.log", node.name)),
                 gid: first_gid.map(|first| u32::from(first) + processes.len() as u32),
@@ -80,7 +75,7 @@ impl Supervisor {
             process.spawn()?;
             processes.push(process);
         }
-        let supervisor = Supervisor { list: dir.join("nodes.json"), processes };
+        let supervisor = Supervisor { dir: dir.into(), processes };
         supervisor.write_list()?;
         Ok(supervisor)
     }
@@ -121,13 +116,18 @@ impl Supervisor {
                 child.kill().await?;
             }
         }
-        Ok(())
+        strays::kill_all(&node_arguments(&self.dir)).await
     }
 
     fn write_list(&self) -> anyhow::Result<()> {
         let text = serde_json::to_string_pretty(&self.processes)? + "\n";
-        replace_durably(&self.list, |draft| Ok(fs::write(draft, text)?))
+        replace_durably(&self.dir.join("nodes.json"), |draft| Ok(fs::write(draft, text)?))
     }
+}
+
+/// What comes between the program and the name in the command of each of a folder's nodes.
+fn node_arguments(dir: &Path) -> Vec<PathBuf> {
+    vec!["node".into(), "--config".into(), dir.join(CLUSTER_FILE), "--name".into()]
 }
 
 impl Process {

@@ -40,7 +40,7 @@ impl Args {
         let mut terminate = signal(SignalKind::terminate())?;
         let (dir, _lock) = claim(&self.dir)?;
         let config = self.layout.settle(&dir)?;
-        let mut nodes = Supervisor::start(&dir, &config, self.first_gid)?;
+        let mut nodes = Supervisor::start(&dir, &config, self.first_gid).await?;
         let result = tokio::select! {
             // Ctrl-C reaches the nodes too, and their ending is then no failure.
             biased;

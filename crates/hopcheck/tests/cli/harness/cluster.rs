@@ -91,8 +91,13 @@ impl Cluster {
             _ = node.kill();
             _ = node.wait();
         }
+        self.end_up(Signal::SIGTERM);
+    }
+
+    /// Signals `up` alone, and waits until it has ended.
+    pub fn end_up(&mut self, signal: Signal) {
         if let Some(mut up) = self.up.take() {
-            _ = kill(Pid::from_raw(up.id().cast_signed()), Signal::SIGTERM);
+            _ = kill(Pid::from_raw(up.id().cast_signed()), signal);
             _ = up.wait();
         }
     }
