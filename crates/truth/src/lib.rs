@@ -221,9 +221,11 @@ fn stood(oracle: &Oracle, installed: &[Installed], kind: Kind, span_us: u64) -> 
     [header].into_iter().chain(others.map(|(_, header)| header)).any(|header| {
         let mut findings = oracle.new_findings_of(&step, &header);
         findings.retain(|finding| finding.kind == kind);
-        states[1..].iter().all(|state| {
-            let standing = state.all_findings_of(&header);
-            findings.retain(|finding| standing.contains(finding));
+        // A look takes a tenth of a second at full size, and the last state usually settles it.
+        let (between, last) = states[1..].split_at(states.len().saturating_sub(2));
+        last.chunks(1).chain(between.chunks(rayon::current_num_threads())).all(|states| {
+            let all: Vec<_> = states.par_iter().map(|it| it.all_findings_of(&header)).collect();
+            findings.retain(|finding| all.iter().all(|standing| standing.contains(finding)));
             !findings.is_empty()
         }) && !findings.is_empty()
     })
