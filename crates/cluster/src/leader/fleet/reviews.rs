@@ -2,13 +2,13 @@
 //!
 //! Unlike other questions, a review can be answered at any position past its own. So each shard is
 //! asked, and asked again, on its own. A review goes to one replica, while the others keep judging.
-//! A brief one holds up a verdict, so it goes to the freest, and to the others too if that is slow.
+//! A brief one goes to the freest. A weighing holds up a verdict, so if it is slow the others get it too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{Footprint, KeyRange, Name, Scope};
-use hopcheck_order::review::{Found, Review};
+use hopcheck_order::review::{Found, Review, Task};
 
 use super::Fleet;
 use super::shard::Duty;
@@ -18,7 +18,9 @@ use crate::message::Question;
 
 /// Sets their ids on the wire apart from those of other questions.
 const WIRE_BIT: u64 = 1 << 63;
-const WEIGHING_PATIENCE_US: u64 = 25_000;
+const BRIEF_PATIENCE_US: u64 = 25_000;
+/// A search for a firm witness that takes longer than this is most likely behind a long rewind.
+const SEARCH_PATIENCE_US: u64 = 500_000;
 
 #[derive(Default)]
 pub struct Reviews(BTreeMap<u64, Open>);
@@ -85,8 +87,10 @@ impl Fleet {
                 open.asked_us = self.now_us;
                 open.awaited = Some(shards.map(|shard| (shard.id, Vec::new())).collect());
             }
-            let is_urgent =
-                open.review.task.is_brief() && self.now_us >= open.asked_us + WEIGHING_PATIENCE_US;
+            let patience_us =
+                if open.review.task.is_brief() { BRIEF_PATIENCE_US } else { SEARCH_PATIENCE_US };
+            let is_urgent = matches!(open.review.task, Task::Weigh(_))
+                && self.now_us >= open.asked_us + patience_us;
             for (&shard, asked) in open.awaited.iter_mut().flatten() {
                 self.put_review(id | WIRE_BIT, (&open.review, is_urgent), shard, asked, outbox);
             }
