@@ -167,7 +167,8 @@ impl<'a> Mix<'a> {
             }
         }
         let several = writers.len() > 1;
-        writers.retain(|&site, _| several && flow.leads(region, site, site));
+        writers
+            .retain(|&site, _| several && is_below(flow, site) && flow.leads(region, site, site));
         let mut cyclic: Vec<(SwitchId, &Past)> = Vec::new();
         for &past in stretch.steps.iter().filter(|_| writers.len() > 1) {
             let own = sites(past, network).filter(|it| writers.contains_key(&it.0));
@@ -180,10 +181,7 @@ impl<'a> Mix<'a> {
             for &(other, earlier) in cyclic[..index].iter().filter(|it| it.0 != site) {
                 let shared = reach::parts_within(&past.reach, part);
                 for shared in shared.flat_map(|it| reach::parts_within(&earlier.reach, it)) {
-                    if flow.leads(region, site, other)
-                        && flow.leads(region, other, site)
-                        && is_below(flow, site)
-                    {
+                    if flow.leads(region, site, other) && flow.leads(region, other, site) {
                         visit(shared)?;
                     }
                 }

@@ -119,7 +119,8 @@ impl Flow<'_> {
     /// Whether a packet may go from one switch to the other, over one link or more.
     pub fn leads(&mut self, Region(place): Region, from: SwitchId, to: SwitchId) -> bool {
         let Some(ways) = place.map(|place| &mut self.regions[place]) else { return true };
-        ways.is_reached(&mut self.rules, to) && ways.leads(&mut self.rules, from, to)
+        let is_known = ways.downstream.contains_key(&from);
+        (is_known || ways.is_reached(&mut self.rules, to)) && ways.leads(&mut self.rules, from, to)
     }
 
     pub fn may_deliver(&mut self, Region(place): Region, switch: SwitchId) -> bool {
