@@ -38,7 +38,7 @@ mod walk;
 
 pub use audit::Audit;
 pub use diff::Diff;
-pub use doubt::{Among, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
+pub use doubt::{Among, Detour, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
 pub use engine::Engine;
 pub use meet::Depth;
 pub use settings::Settings;

@@ -4,7 +4,7 @@
 //! kept, so once every step has been done again the tables are as they were.
 
 use foldhash::HashMap;
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Detour, Engine};
 use hopcheck_model::{Position, Scope, Step, SwitchId};
 use hopcheck_order::review::Review;
 
@@ -28,6 +28,7 @@ pub(crate) struct Replay<'a> {
     pub next: usize,
     /// Steps that have been passed, to be applied as one when the engine is next needed.
     passed: Step,
+    detour: Option<Detour>,
 }
 
 impl<'a> Replay<'a> {
@@ -57,11 +58,10 @@ impl<'a> Replay<'a> {
             .enumerate()
             .take_while(|&(index, &place)| index == place && !is_named(steps[place].position))
             .count();
-        if steps.iter().all(|past| past.is_local) {
-            engine.begin_detour(scope);
-        }
+        let detour = begin_detour(engine, &steps, scope);
+        let passed = Step::default();
         let mut replay =
-            Self { engine, review, order, steps: Vec::new(), next: kept, passed: Step::default() };
+            Self { engine, review, order, steps: Vec::new(), next: kept, passed, detour };
         for past in steps[kept..].iter().rev() {
             replay.queue(past.undo.clone());
         }
@@ -113,8 +113,13 @@ impl Drop for Replay<'_> {
         while self.upcoming().is_some() {
             self.pass();
         }
-        self.engine.end_detour();
+        self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
     }
+}
+
+/// For moving among these steps, unless one may bear on addresses that it doesn't name.
+pub(crate) fn begin_detour(engine: &mut Engine, steps: &[Past], scope: &Scope) -> Option<Detour> {
+    steps.iter().all(|past| past.is_local).then(|| engine.begin_detour(scope))
 }
 
 /// Stamps keep each switch's order, except where a new leader didn't know its predecessor's.

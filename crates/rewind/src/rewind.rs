@@ -116,8 +116,10 @@ impl History {
                 let (engine, steps) = replay.engine();
                 let is_crowded = rivalries.clone().any(|it| !it.is_thorough);
                 found.extend(is_crowded.then(|| crowded(steps[index].position)));
-                let mut window = Window::new(engine, steps, index, review);
-                found.extend(rivalries.flat_map(|it| window.try_rivalry(it, &mut known)));
+                for rivalry in rivalries {
+                    let mut window = Window::new(engine, steps, index, &rivalry.scope, review);
+                    found.extend(window.try_rivalry(rivalry, &mut known));
+                }
             }
         }
         found

@@ -57,8 +57,8 @@ pub(crate) fn judge(
         if doubts.has_near() && !open.is_empty() {
             reason = Reason::Clock;
             if order == Order::Time {
-                let mut window = Window::new(engine, steps, index, review);
-                open.retain(|witness| match window.outlast(witness, scope) {
+                let mut window = Window::new(engine, steps, index, scope, review);
+                open.retain(|witness| match window.outlast(witness) {
                     Ok(lasting) => {
                         firm.push(lasting);
                         false

@@ -6,7 +6,7 @@
 //! on these grounds, and one with such a way always is.
 
 use foldhash::HashSet;
-use hopcheck_engine::{Among, Doubt, Engine};
+use hopcheck_engine::{Among, Detour, Doubt, Engine};
 use hopcheck_model::{Judgement, Prefix, Reason, Scope, Step, Violation};
 use hopcheck_order::Timing;
 use hopcheck_order::review::{Found, Review, Swap};
@@ -16,6 +16,7 @@ use crate::history::Past;
 use crate::inert::Mix;
 use crate::plan::Rivalry;
 use crate::reach;
+use crate::replay::begin_detour;
 
 /// The search for a way turns back at most this often, over the number of switches.
 const MOST_DETOURS: usize = 100_000;
@@ -26,6 +27,7 @@ type Cut = Vec<bool>;
 pub(crate) struct Window<'a> {
     engine: &'a mut Engine,
     review: &'a Review,
+    scope: &'a Scope,
     /// The whole replay, in time order.
     all: &'a [Past],
     /// Those of it that a cut around `steps[own]` may hold or lack.
@@ -34,11 +36,18 @@ pub(crate) struct Window<'a> {
     applied: Cut,
     /// Where the engine was, and is put back.
     home: Cut,
+    detour: Option<Detour>,
 }
 
 impl<'a> Window<'a> {
-    /// Around `all[own]`, which the engine is just after.
-    pub fn new(engine: &'a mut Engine, all: &'a [Past], own: usize, review: &'a Review) -> Self {
+    /// Around `all[own]`, which the engine is just after, for the headers in `scope`.
+    pub fn new(
+        engine: &'a mut Engine,
+        all: &'a [Past],
+        own: usize,
+        scope: &'a Scope,
+        review: &'a Review,
+    ) -> Self {
         let at_us = all[own].stamp.at_us;
         let is_inside = |past: &&Past| {
             !reach::is_global(&past.step)
@@ -50,7 +59,8 @@ impl<'a> Window<'a> {
         let end = own + 1 + all[own + 1..].iter().take_while(is_inside).count();
         let home: Cut = (first..end).map(|index| index <= own).collect();
         let steps = &all[first..end];
-        Self { engine, review, all, steps, own: own - first, applied: home.clone(), home }
+        let (own, detour) = (own - first, begin_detour(engine, steps, scope));
+        Self { engine, review, scope, all, steps, own, applied: home.clone(), home, detour }
     }
 
     /// Judges the step with its rivals on their other sides. It keeps only findings that may have
@@ -67,7 +77,7 @@ impl<'a> Window<'a> {
             let Some(mut cut) = self.cut_with(sides) else { continue };
             self.go_to(&cut);
             let Judgement { violations: mut open, unexpected, .. } =
-                self.engine.judge_within(&own.step, &rivalry.scope);
+                self.engine.judge_within(&own.step, self.scope);
             (cut[self.own], self.applied[self.own]) = (true, true);
             open.retain(|it| {
                 !self.review.has_told(own.position, it)
@@ -75,7 +85,7 @@ impl<'a> Window<'a> {
             });
             let mut judgement = Judgement { unexpected, ..Judgement::default() };
             for witness in open {
-                match self.lasting(&cut, &witness, &rivalry.scope) {
+                match self.lasting(&cut, &witness) {
                     Ok(firm) => judgement.violations.push(firm),
                     Err(Reason::Stale) => judgement.suspected.push(witness),
                     Err(_) => {}
@@ -94,18 +104,13 @@ impl<'a> Window<'a> {
     }
 
     /// For a witness of the step, which the engine is just after: see [`Self::lasting`].
-    pub fn outlast(&mut self, witness: &Violation, scope: &Scope) -> Result<Violation, Reason> {
-        self.lasting(&self.home.clone(), witness, scope)
+    pub fn outlast(&mut self, witness: &Violation) -> Result<Violation, Reason> {
+        self.lasting(&self.home.clone(), witness)
     }
 
     /// A firm witness of the same topic whose finding is new on `cut` and may have lasted. Otherwise
     /// `Stale`, if there is one that rests on a stale switch.
-    fn lasting(
-        &mut self,
-        cut: &Cut,
-        witness: &Violation,
-        scope: &Scope,
-    ) -> Result<Violation, Reason> {
+    fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
         let own = &self.steps[self.own];
         let near_us = if own.stamp.timing == Timing::Untimed { 0 } else { self.review.near_us };
         let until_us = self.steps[last_of(cut)].stamp.at_us + near_us;
@@ -115,9 +120,8 @@ impl<'a> Window<'a> {
             return Err(Reason::Stale);
         }
         for among in [Among::ItsHeader, Among::AllHeaders] {
-            let movers = self.movers(cut, witness, among, scope);
-            let mut search =
-                |doubts| self.search(cut, (witness, among), scope, &movers, until_us, doubts);
+            let movers = self.movers(cut, witness, among);
+            let mut search = |doubts| self.search(cut, (witness, among), &movers, until_us, doubts);
             if let Some(firm) = search(&stale) {
                 return Ok(firm);
             }
@@ -129,8 +133,8 @@ impl<'a> Window<'a> {
     }
 
     /// The steps that the cut lacks and that may end one of the findings.
-    fn movers(&self, cut: &Cut, witness: &Violation, among: Among, scope: &Scope) -> Vec<usize> {
-        let own = &self.steps[self.own];
+    fn movers(&self, cut: &Cut, witness: &Violation, among: Among) -> Vec<usize> {
+        let (own, scope) = (&self.steps[self.own], self.scope);
         let header = witness.header.resolve(self.engine.network());
         let mut parts = match header.filter(|_| among == Among::ItsHeader) {
             Some(it) => vec![(it.vrf, Prefix::host(it.family, it.dst))],
@@ -157,12 +161,11 @@ impl<'a> Window<'a> {
         &mut self,
         start: &Cut,
         sought: (&Violation, Among),
-        scope: &Scope,
         movers: &[usize],
         until_us: u64,
         doubts: &[Doubt],
     ) -> Option<Violation> {
-        let (steps, own) = (self.steps, (&self.steps[self.own].step, scope));
+        let (steps, own) = (self.steps, (&self.steps[self.own].step, self.scope));
         self.go_before(start);
         let versions = steps.iter().flat_map(|past| [&past.step, &past.undo]);
         let (mut new, standing) = self.engine.new_findings(own, sought, doubts, versions);
@@ -265,6 +268,7 @@ impl Drop for Window<'_> {
     fn drop(&mut self) {
         let home = std::mem::take(&mut self.home);
         self.go_to(&home);
+        self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
     }
 }
 

@@ -7,20 +7,29 @@ use hopcheck_model::Scope;
 
 use crate::Engine;
 
+/// What to go back to at the end of a detour.
+#[must_use]
+pub struct Detour {
+    around: Option<Scope>,
+    /// How many cells had been digested on the detours around it.
+    digested: usize,
+}
+
 impl Engine {
-    /// Until [`Self::end_detour`], steps may be judged only within `scope`, and may only change tables.
-    pub fn begin_detour(&mut self, scope: &Scope) {
+    /// Until [`Self::end_detour`], steps may be judged only within `scope`, and may only change
+    /// tables. A detour inside another has a part of its scope.
+    pub fn begin_detour(&mut self, scope: &Scope) -> Detour {
+        let around = self.plane.detour.clone();
         // Rewrites and intents lead from an address to others.
-        let is_apart = !self.has_rewrites() && self.plane.intents.is_empty();
-        if is_apart && *scope != self.plane.scope {
+        if !self.has_rewrites() && self.plane.intents.is_empty() && *scope != self.plane.scope {
             self.plane.detour = Some(scope.clone());
-            self.walker.digests.begin_detour();
         }
+        Detour { around, digested: self.walker.digests.passing_count() }
     }
 
     /// The tables must be as they were when it began.
-    pub fn end_detour(&mut self) {
-        self.plane.detour = None;
-        self.walker.digests.end_detour();
+    pub fn end_detour(&mut self, Detour { around, digested }: Detour) {
+        self.plane.detour = around;
+        self.walker.digests.forget_passing(digested);
     }
 }

@@ -19,6 +19,7 @@ use crate::sets::Set;
 use crate::store::{Dest, Plane};
 use crate::walk::{Class, Finding, Walker};
 use crate::{Engine, judge::Comparison};
+pub use detour::Detour;
 use firm::{Firm, all_switches};
 pub use flow::{Flow, Region};
 pub(crate) use idle::note_filters;

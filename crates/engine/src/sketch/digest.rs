@@ -96,16 +96,17 @@ fn add_leaf(list: &mut Vec<Exit>, switch: SwitchId, bit: u64) {
 pub(crate) struct Digests {
     by_block: Vec<Digest>,
     /// On a detour, the leaves that have been digested in a state that passes.
-    passing: Option<Vec<Cell>>,
+    passing: Vec<Cell>,
 }
 
 impl Digests {
-    pub fn begin_detour(&mut self) {
-        self.passing = Some(Vec::new());
+    pub fn passing_count(&self) -> usize {
+        self.passing.len()
     }
 
-    pub fn end_detour(&mut self) {
-        self.passing.take().into_iter().flatten().for_each(|cell| self.forget(cell));
+    /// Forgets those that were digested on a detour, but for the first so many.
+    pub fn forget_passing(&mut self, kept: usize) {
+        self.passing.split_off(kept).into_iter().for_each(|cell| self.forget(cell));
     }
 
     pub fn get(&self, block: u32) -> &Digest {
@@ -138,7 +139,7 @@ impl Digests {
         let digest = &mut self.by_block[cell.block as usize];
         digest.keep_fresh();
         let stale = Cell { mask: cell.mask & !digest.fresh, ..cell };
-        self.passing.iter_mut().for_each(|passing| passing.push(stale));
+        self.passing.extend(plane.detour.is_some().then_some(stale));
         for leaf in stale.leaves() {
             let rules = plane.routes.leaves().get(leaf).rules.len();
             if rules >= FEWEST_BULKY_RULES && rules * 2 > plane.network().switch_slots() {

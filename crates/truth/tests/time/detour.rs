@@ -41,12 +41,22 @@ fn compare(seed: u64) -> [usize; 2] {
         });
         let prefixes = written.chain(routes.choose(&mut rng).copied());
         let scope: Scope = prefixes.map(|(vrf, dst)| KeyRange::of(vrf, dst)).collect();
-        for engine in &mut engines {
-            engine.begin_detour(&scope);
-            recent.iter().rev().for_each(|(_, undo)| engine.apply(undo));
+        let part: Scope = scope.ranges().iter().take(1).copied().collect();
+        let take_back = |engines: &mut [Engine; 2], steps: &[(Step, Step)]| {
+            for (_, undo) in steps.iter().rev() {
+                engines.iter_mut().for_each(|engine| engine.apply(undo));
+            }
+        };
+        let outer = engines[0].begin_detour(&scope);
+        take_back(&mut engines, recent);
+        for (index, (step, _)) in recent.iter().enumerate() {
+            counts[0] += is_unsafe(&mut engines, step, &scope);
+            let (inner, near) = (engines[0].begin_detour(&part), &recent[index / 2..=index]);
+            take_back(&mut engines, near);
+            near.iter().for_each(|(step, _)| _ = is_unsafe(&mut engines, step, &part));
+            engines[0].end_detour(inner);
         }
-        recent.iter().for_each(|(step, _)| counts[0] += is_unsafe(&mut engines, step, &scope));
-        engines.iter_mut().for_each(Engine::end_detour);
+        engines[0].end_detour(outer);
     }
     counts
 }
