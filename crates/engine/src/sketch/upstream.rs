@@ -50,14 +50,20 @@ impl Sketch<'_> {
             bdd.grow_by(&mut at, new);
         }
         // If an entry has a new black hole, the exact core is needed whatever the other rows say.
-        suspects.at = if from_entries[1] == Set::ALL { at } else { self.not_had_by_others(at) };
+        suspects.at =
+            if from_entries[1] == Set::ALL { at } else { self.not_had_by_others(changes, at) };
         suspects.from_entries = from_entries;
     }
 
     /// Those of these marked losses that no entry had before the step.
-    fn not_had_by_others(&mut self, mut losses: Set) -> Set {
-        let mut doors = Vec::new();
-        for switch in (0..self.sketcher.flags.len() as u32).map(SwitchId) {
+    ///
+    /// A switch with the same peers as a changed one most likely had them. Every other that is tried
+    /// in vain sets apart the leaves that have a route there.
+    fn not_had_by_others(&mut self, changes: &Changes, mut losses: Set) -> Set {
+        let (mut doors, view) = (Vec::new(), self.views.after);
+        let peers = |switch| view.config(switch).peers.iter().copied();
+        let near = changes.places.iter().take(1).flat_map(|it| peers(it.0).take(1)).flat_map(peers);
+        for switch in near.chain((0..self.sketcher.flags.len() as u32).map(SwitchId)) {
             if losses.is_empty() {
                 break;
             }
