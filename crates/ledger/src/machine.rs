@@ -3,7 +3,9 @@
 //! A segment holds either steps, or the network and a base: the tables at a position inside a
 //! segment are rebuilt from its steps alone.
 
+use std::fs::{self, DirBuilder};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -35,18 +37,27 @@ pub struct LedgerMachine {
 }
 
 impl LedgerMachine {
-    /// Takes over a folder, and empties it: what outlasts a restart is the log's snapshot. The two
-    /// share their files if they are on one file system.
+    /// What outlasts a restart is the log's snapshot, which shares its files with this folder if
+    /// they are on one file system.
     pub fn open(dir: &Path, settings: Settings) -> io::Result<Self> {
-        if dir.try_exists()? {
-            std::fs::remove_dir_all(dir)?;
-        }
-        std::fs::create_dir_all(dir)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         Ok(Self { ledger: Ledger::new(settings), dir: dir.to_owned(), restores: 0, session: None })
     }
 
     pub fn ledger(&self) -> Ledger {
         self.ledger.clone()
+    }
+
+    /// This waits for the first restore, since only then has the log locked the data folder and
+    /// found it to be this node's. Until then the files may be a running node's.
+    fn remove_earlier_runs(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.dir)? {
+            let entry = entry?;
+            if entry.file_name().to_str().is_some_and(|name| name.parse::<u64>().is_ok()) {
+                fs::remove_dir_all(entry.path())?;
+            }
+        }
+        Ok(())
     }
 
     fn session(&mut self) -> Result<&mut Session, Error> {
@@ -71,6 +82,9 @@ impl LedgerMachine {
 impl Machine for LedgerMachine {
     fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
         self.session = None;
+        if self.restores == 0 {
+            self.remove_earlier_runs()?;
+        }
         self.restores += 1;
         let dir = self.dir.join(self.restores.to_string());
         let store = Store::create(dir, self.ledger.progress_sender().clone())?;

@@ -9,6 +9,7 @@ use hopcheck_net::{Config, Link, Node, Role, Transport};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::folder::create_private;
 use crate::host::{RealHost, SharedHost};
 use crate::peer::{CallError, call};
 use crate::raft::Members;
@@ -72,7 +73,7 @@ impl Admin {
         };
         prepare().map_err(LogError::disk(folder))?;
         let (manifest, mut link) = self.ask_leader::<Manifest>(&Request::Backup).await?;
-        fs::create_dir(folder.join("files")).map_err(LogError::disk(folder))?;
+        create_private(&folder.join("files")).map_err(LogError::disk(folder))?;
         let (mut received, total) = (0, manifest.total_bytes());
         let count = |bytes| {
             received += bytes;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -44,6 +45,11 @@ pub(crate) struct Opened {
     pub snapshots: Snapshots,
 }
 
+/// The log has every switch's rules and the alerts' webhook, which other users may not read.
+pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
 impl Folder {
     pub fn lock(config: &Config, name: &str, host: SharedHost) -> Result<Self, LogError> {
         let node = config.node(name)?;
@@ -52,7 +58,7 @@ impl Folder {
         let root = std::path::absolute(data_dir.join("log")).map_err(LogError::disk(data_dir))?;
         let create = || {
             let existing = root.ancestors().position(Path::exists).unwrap_or(0);
-            fs::create_dir_all(&root)?;
+            create_private(&root)?;
             root.ancestors().take(existing + 1).try_for_each(|path| host.sync_path(path))?;
             File::open(&root)
         };

@@ -3,6 +3,7 @@
 use crate::harness::{Cluster, Run, change, eventually, free_ports, hopcheck, route};
 use serde_json::Value;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
 
 const CONFIG: &str = "cluster/cluster.toml";
@@ -91,6 +92,32 @@ fn a_cluster_comes_back_from_two_lost_disks_and_from_a_backup() {
     cluster.resume();
     assert_eq!(history(&cluster), backed_up);
     assert_eq!(cluster.submit(&changes(11..=11)).verdicts(), ["spine1 11 unsafe loop"]);
+}
+
+#[test]
+fn a_node_started_on_anothers_folder_leaves_its_files_alone() {
+    let cluster = Cluster::fabric(&[]);
+    let (port, _reserved) = free_ports();
+    let other = format!(
+        r#"cluster = "other"
+        network = "network.json"
+        nodes = [{{ name = "a", role = "log", address = "127.0.0.1:{port}", data_dir = "cluster/log1" }}]"#
+    );
+    fs::write(cluster.dir.path().join("other.toml"), other).unwrap();
+    let in_use = fs::read_dir(cluster.folder().join("log1/ledger")).unwrap().next().unwrap();
+    let run = Run::new(cluster.dir.path(), &["node", "--config", "other.toml", "--name", "a"], "");
+    assert!(run.exits(2).stderr.contains("in use by a running node"));
+    assert!(in_use.unwrap().path().exists());
+}
+
+#[test]
+fn other_users_can_read_neither_a_nodes_data_nor_a_backup() {
+    let cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    for folder in ["cluster/log1/log", "cluster/log1/ledger", "saved/files"] {
+        let mode = fs::metadata(cluster.dir.path().join(folder)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{folder}");
+    }
 }
 
 /// A node that `up` doesn't know of.
