@@ -1,13 +1,9 @@
 //! `hopcheck import`.
 
-use crate::output::{Escaped, Printer, progress};
-use anyhow::Context;
+use crate::output::{Escaped, Folder, Printer, progress};
 use hopcheck_feeds::Import;
 use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Seq};
-use std::fmt::Display;
-use std::fs::{self, File};
-use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 const OPS_PER_LINE: usize = 1000;
@@ -36,7 +32,7 @@ pub struct Args {
     /// A folder with a folder of dumps for each switch, and perhaps a cabling file
     #[arg(value_name = "DIR", required = true)]
     dirs: Vec<PathBuf>,
-    /// The folder to write to
+    /// The folder to write to. An earlier run's files are replaced, unless they were edited
     #[arg(long)]
     out: PathBuf,
 }
@@ -62,10 +58,15 @@ impl Args {
                     .map(|ops| Change::new(switch, Seq(0), ops.into())),
             );
         }
-        self.write("network.json", [serde_json::to_string_pretty(&Json(&network, &network))?])?;
-        self.write("base.jsonl", lines.iter().map(|line| Json(&network, line)))?;
+        let line = |change| format!("{}\n", Json(&network, change));
+        let mut out = Folder::claim(&self.out, &["network.json", "base.jsonl", "changes.jsonl"])?;
+        out.write(
+            "network.json",
+            [serde_json::to_string_pretty(&Json(&network, &network))? + "\n"],
+        )?;
+        out.write("base.jsonl", lines.iter().map(line))?;
         if dirs.len() > 1 {
-            self.write("changes.jsonl", changes.iter().map(|change| Json(&network, change)))?;
+            out.write("changes.jsonl", changes.iter().map(line))?;
         }
         drop(spinner);
         notes.iter().for_each(|note| eprintln!("note: {}", Escaped(note)));
@@ -78,20 +79,5 @@ impl Args {
             "Wrote {out}: {switches} switches, {links} links, {rules} rules, {unmodelled} unmodelled, {changes} changes."
         );
         Ok(printer.either(&json, plain)?)
-    }
-
-    fn write(
-        &self,
-        name: &str,
-        lines: impl IntoIterator<Item = impl Display>,
-    ) -> anyhow::Result<()> {
-        let path = self.out.join(name);
-        let write = || {
-            fs::create_dir_all(&self.out)?;
-            let mut file = BufWriter::new(File::create(&path)?);
-            lines.into_iter().try_for_each(|line| writeln!(file, "{line}"))?;
-            file.flush()
-        };
-        write().with_context(|| format!("can't write {}", path.display()))
     }
 }

@@ -1,9 +1,11 @@
 //! Everything that commands print, as JSON or for people, and the exit status that follows from it.
 
+mod folder;
 mod plain;
 pub mod progress;
 mod report;
 
+pub use folder::Folder;
 pub use plain::{Escaped, Plain};
 pub use report::ReportFiles;
 

@@ -142,3 +142,26 @@ fn the_other_captures_import_and_evpn_traffic_crosses_the_fabric() {
     }
     assert_eq!(import("sonic", &[&real.join("sonic")]).1["switches"], 7);
 }
+
+#[test]
+fn import_and_gen_replace_only_their_own_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |words: &str| Run::new(dir.path(), &words.split(' ').collect::<Vec<_>>(), "");
+    for (dumps, routes) in [("old/r", "blackhole 10.1.0.0/16"), ("new/r", "blackhole 10.2.0.0/16")]
+    {
+        std::fs::create_dir_all(dir.path().join(dumps)).unwrap();
+        std::fs::write(dir.path().join(dumps).join("routes.txt"), routes).unwrap();
+    }
+    run("import linux old new --out out").exits(0);
+    assert!(dir.path().join("out/changes.jsonl").exists());
+    run("import linux new --out out").exits(0);
+    assert!(!dir.path().join("out/changes.jsonl").exists(), "it leads from another base");
+
+    let (network, edited) = (dir.path().join("out/network.json"), r#"{"switches": []}"#);
+    std::fs::write(&network, edited).unwrap();
+    for again in ["import linux old --out out", "gen --scale 0 --seconds 1 --out out"] {
+        assert!(run(again).exits(2).stderr.contains("network.json was edited"));
+        assert_eq!(std::fs::read_to_string(&network).unwrap(), edited);
+        assert!(dir.path().join("out/base.jsonl").exists());
+    }
+}

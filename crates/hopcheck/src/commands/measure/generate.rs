@@ -1,8 +1,7 @@
 //! `hopcheck gen`.
 
 use super::options::{WaveOptions, WorkloadOptions};
-use crate::output::{Printer, progress};
-use anyhow::Context;
+use crate::output::{Folder, Printer, progress};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use hopcheck_model::json::Json;
@@ -10,11 +9,20 @@ use hopcheck_model::{Network, Outcome};
 use hopcheck_workload::{Event, Workload};
 use rayon::prelude::*;
 use serde::Serialize;
-use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
 
 const LINES_PER_PIECE: usize = 10_000;
+const FILES: [&str; 8] = [
+    "network.json",
+    "intents.jsonl",
+    "base.jsonl",
+    "wave.jsonl",
+    "labels.jsonl",
+    "base.jsonl.gz",
+    "wave.jsonl.gz",
+    "labels.jsonl.gz",
+];
 
 /// Write a generated network, its base, and a wave of changes with their right answers
 ///
@@ -23,7 +31,7 @@ const LINES_PER_PIECE: usize = 10_000;
 /// under a tenth of that with --gzip.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder to write to
+    /// The folder to write to. An earlier run's files are replaced, unless they were edited
     #[arg(long)]
     out: PathBuf,
     /// Compress the large files, and add .gz to their names
@@ -38,12 +46,13 @@ pub struct Args {
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let scenario = self.wave.scenario(120.0)?;
+        let mut out = Folder::claim(&self.out, &FILES)?;
         let workload = Workload::new(self.workload.spec());
         let network = workload.network();
-        self.write("network.json", [json_lines([Json(network, network)])])?;
+        out.write("network.json", [json_lines([Json(network, network)])])?;
         if self.workload.intents > 0 {
             let intents = workload.intents(self.workload.intents);
-            self.write("intents.jsonl", [json_lines(intents.iter().map(|it| Json(network, it)))])?;
+            out.write("intents.jsonl", [json_lines(intents.iter().map(|it| Json(network, it)))])?;
         }
 
         let bar = progress::bar("writing the base", workload.base_parts() as u64);
@@ -53,7 +62,7 @@ impl Args {
             (self.pack(text), lines.iter().map(|line| line.ops.len()).sum::<usize>())
         });
         let parts = bar.wrap_iter(parts).inspect(|part| rules += part.1).map(|part| part.0);
-        self.write(&self.large("base"), parts)?;
+        out.write(&self.large("base"), parts)?;
 
         let _spinner = progress::spinner("writing the wave");
         let events = workload.wave().run(&scenario);
@@ -61,9 +70,9 @@ impl Args {
             events.par_chunks(LINES_PER_PIECE).map(|piece| self.pack(text(piece))).collect()
         };
         let wave = pieces(&|piece| json_lines(piece.iter().map(|it| Json(network, &it.change))));
-        self.write(&self.large("wave"), wave)?;
+        out.write(&self.large("wave"), wave)?;
         let labels = pieces(&|piece| json_lines(piece.iter().map(|it| label(network, it))));
-        self.write(&self.large("labels"), labels)?;
+        out.write(&self.large("labels"), labels)?;
 
         let switches = network.switch_slots();
         let (changes, broad) = (events.len(), events.iter().filter(|it| it.broad).count());
@@ -90,14 +99,6 @@ impl Args {
         }
         let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
         encoder.write_all(&text).and_then(|()| encoder.finish()).expect("memory takes any write")
-    }
-
-    fn write(&self, name: &str, pieces: impl IntoIterator<Item = Vec<u8>>) -> anyhow::Result<()> {
-        let path = self.out.join(name);
-        let created = fs::create_dir_all(&self.out).and_then(|()| File::create(&path));
-        created
-            .and_then(|mut file| pieces.into_iter().try_for_each(|piece| file.write_all(&piece)))
-            .with_context(|| format!("can't write {}", path.display()))
     }
 }
 
