@@ -147,7 +147,12 @@ impl Router {
         device.add_own_addresses();
         let linked = network.switch(switch).ports.iter().filter(|(_, port)| **port != Port::Edge);
         let peers = linked.map(|(name, _)| (name.clone(), Peer::default())).collect();
-        Ok(device.tables(&Surroundings { network, peers, addresses: &BTreeSet::new() }))
+        Ok(device.tables(&Surroundings {
+            network,
+            peers,
+            addresses: &BTreeSet::new(),
+            may_lack_links: false,
+        }))
     }
 }
 

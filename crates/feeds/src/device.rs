@@ -35,6 +35,8 @@ pub struct Interface {
     /// The bond or bridge that it is a member of. It then routes nothing itself.
     pub master: Option<Name>,
     pub addresses: Vec<Address>,
+    /// The cabling shows that it leads to a neighbour with no dump.
+    pub leads_outside: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,5 +1,7 @@
 //! The dump files of one device.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -8,6 +10,8 @@ use serde::de::DeserializeOwned;
 
 pub struct Dumps {
     pub paths: Vec<PathBuf>,
+    /// The names of the files that have been read.
+    pub used: RefCell<BTreeSet<String>>,
 }
 
 /// A folder's entries in name order, less the hidden ones.
@@ -28,6 +32,12 @@ pub fn name(path: &Path) -> &str {
 /// Hands a file's text to `read`, and names the file in any error.
 pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> anyhow::Result<T> {
     let bytes = Input::open(path)?.read_all()?;
+    // Read as an empty table, it would make a switch that filters or forwards nothing.
+    anyhow::ensure!(
+        !bytes.trim_ascii().is_empty(),
+        "{} is empty; run its command again, or delete it if there is nothing to list",
+        path.display()
+    );
     let text = String::from_utf8(bytes).context("it is not UTF-8; save it as that");
     // Read as one long line, such a table would pass for its first route.
     let lines = |text: String| if text.contains('\n') { text } else { text.replace('\r', "\n") };
@@ -39,6 +49,15 @@ pub fn json<T: DeserializeOwned>(text: &str) -> anyhow::Result<T> {
 }
 
 impl Dumps {
+    pub fn read<T>(
+        &self,
+        path: &Path,
+        take: impl FnOnce(&str) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.used.borrow_mut().insert(name(path).into());
+        read(path, take)
+    }
+
     /// Reads each file that has one of these names, and says whether there was any.
     pub fn each(
         &self,
@@ -47,7 +66,7 @@ impl Dumps {
     ) -> anyhow::Result<bool> {
         let mut found = self.paths.iter().filter(|path| names.contains(&name(path))).peekable();
         let any = found.peek().is_some();
-        found.try_for_each(|path| read(path, &mut take)).map(|()| any)
+        found.try_for_each(|path| self.read(path, &mut take)).map(|()| any)
     }
 
     /// The same, for the files without which a device is no use.

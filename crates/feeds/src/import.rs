@@ -42,6 +42,13 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         dumps.push(devices);
     }
     let network = build_network(&dumps, &links)?;
+    let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();
+    let alone = dumps.iter().take(1).filter(|it| it.len() > 1).flat_map(Devices::keys);
+    note_switches(
+        "have no link, so their cabling may be missing",
+        alone.filter(|it| !linked.contains(it)),
+        &mut notes,
+    );
     let mut states = dumps.iter().map(|devices| lower(devices, &links, &network, &mut notes));
     let base = states.next().context("no folder was given")?;
     let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
@@ -91,11 +98,9 @@ fn read_devices(
         "{} has no dumps; put each switch's in a folder with its name",
         dir.display()
     );
-    for path in dumps.values().flatten().filter(|it| it.metadata().is_ok_and(|it| it.len() == 0)) {
-        notes.insert(format!("{} is empty; did its command fail?", path.display()));
-    }
     let read = |(name, paths): (Name, Vec<PathBuf>)| {
-        let (mut device, dumps) = (Device::named(name.clone()), Dumps { paths });
+        let (mut device, dumps) =
+            (Device::named(name.clone()), Dumps { paths, used: Default::default() });
         let read = match format {
             Format::Linux => linux::read,
             Format::Frr => frr::read,
@@ -106,9 +111,55 @@ fn read_devices(
         read(&mut device, &dumps)
             .and_then(|()| cabling::read_lldp(&mut device, &dumps))
             .with_context(|| format!("can't import the switch {name:?} from {}", dir.display()))?;
-        Ok((name, device))
+        Ok(((name, device), dumps))
     };
-    dumps.into_par_iter().map(read).collect()
+    let read: Vec<_> = dumps.into_par_iter().map(read).collect::<anyhow::Result<_>>()?;
+    let (devices, dumps): (Devices, Vec<Dumps>) = read.into_iter().unzip();
+    note_files(format, &devices, &dumps, notes);
+    Ok(devices)
+}
+
+/// A dump that is misnamed or missing leaves a switch without those rules, and nothing else shows it.
+fn note_files(format: Format, devices: &Devices, dumps: &[Dumps], notes: &mut BTreeSet<String>) {
+    let mut unused = BTreeSet::new();
+    for Dumps { paths, used } in dumps {
+        unused.extend(
+            paths.iter().map(|it| files::name(it)).filter(|it| !used.borrow().contains(*it)),
+        );
+    }
+    if !unused.is_empty() {
+        notes
+            .insert(format!("these files were passed over: {}", Vec::from_iter(unused).join(", ")));
+    }
+    if matches!(format, Format::Linux | Format::Frr) {
+        let lacking =
+            devices.keys().zip(dumps).filter(|(_, it)| !it.used.borrow().contains("nft.json"));
+        note_switches(
+            "have no nft.json, so they filter nothing",
+            lacking.map(|(name, _)| name),
+            notes,
+        );
+    }
+}
+
+fn note_switches<'a>(
+    what: &str,
+    switches: impl Iterator<Item = &'a Name>,
+    notes: &mut BTreeSet<String>,
+) {
+    const NAMED: usize = 5;
+    let names: Vec<&str> = switches.map(Name::as_str).collect();
+    let more = if names.len() > NAMED {
+        format!(" and {} more", names.len() - NAMED)
+    } else {
+        String::new()
+    };
+    if !names.is_empty() {
+        notes.insert(format!(
+            "these switches {what}: {}{more}",
+            names[..names.len().min(NAMED)].join(", ")
+        ));
+    }
 }
 
 /// Whether a file that lies beside other devices' can be one of this format.
@@ -179,6 +230,7 @@ fn lower(
             network,
             peers: peers.get(&device.name).cloned().unwrap_or_default(),
             addresses: &addresses,
+            may_lack_links: devices.len() > 1,
         };
         (network.id_for_switch(&device.name), device.tables(&around))
     };

@@ -1,13 +1,16 @@
 //! Turns a device's routes and filters into the model's tables.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 
 use hopcheck_model::{Action, Family, Header, Match, Name, Network, Op, PortSet, Prefix};
 use hopcheck_model::{Rewrite, Tables, Unmodelled, VrfId};
 
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, host};
+
+/// FRR gives this address to every unnumbered BGP neighbour, so it tells nothing of who that is.
+const UNNUMBERED: IpAddr = IpAddr::V4(Ipv4Addr::new(169, 254, 0, 1));
 
 /// The other end of a link.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -24,6 +27,8 @@ pub struct Surroundings<'a> {
     pub peers: BTreeMap<Name, Peer>,
     /// The addresses of all devices in the network, as far as they are known.
     pub addresses: &'a BTreeSet<IpAddr>,
+    /// Whether the links were worked out from dumps, which may not show them all.
+    pub may_lack_links: bool,
 }
 
 impl Device {
@@ -120,8 +125,18 @@ impl Device {
         }
         for hop in hops {
             let is_known = hop.gateway.is_some_and(|it| around.addresses.contains(&it));
+            let is_linked = around.peers.contains_key(&hop.interface);
+            let may_be_inside = around.may_lack_links
+                && hop.gateway == Some(UNNUMBERED)
+                && !self.interfaces.get(&hop.interface).is_some_and(|it| it.leads_outside);
             match kind(hop) {
-                InterfaceKind::Port if is_known && !around.peers.contains_key(&hop.interface) => {
+                InterfaceKind::Port if may_be_inside && !is_linked => {
+                    return Err(format!(
+                        "its next hop on {} is unnumbered, and no cabling says where that leads",
+                        hop.interface
+                    ));
+                }
+                InterfaceKind::Port if is_known && !is_linked => {
                     return Err(format!(
                         "its next hop on {} is in the network, but no link leads there",
                         hop.interface

@@ -30,7 +30,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         .iter()
         .filter(|path| files::name(path).ends_with(".json") && files::name(path) != "lldp.json")
     {
-        let dump: Database = files::read(path, files::json)?;
+        let dump: Database = dumps.read(path, files::json)?;
         match dump
             .keys()
             .any(|key| key.split(':').next().is_some_and(|table| table.ends_with("_TABLE")))
@@ -51,7 +51,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     // APPL_DB is nearer to the hardware than FRR is.
     if routes.peek().is_none() {
         ribs.into_iter()
-            .try_for_each(|path| files::read(path, |text| frr::add_routes(device, text)))?;
+            .try_for_each(|path| dumps.read(path, |text| frr::add_routes(device, text)))?;
     }
     for ((_, key), row) in routes {
         let (vrf, dst) = route_key(key).with_context(|| format!("{key:?} is not [VRF:]PREFIX"))?;

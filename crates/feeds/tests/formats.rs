@@ -5,13 +5,17 @@ use hopcheck_model::json::Json;
 use serde_json::{Value, json};
 
 fn read(format: Format, files: &[(&str, &str)]) -> Import {
+    try_read(format, files).unwrap()
+}
+
+fn try_read(format: Format, files: &[(&str, &str)]) -> anyhow::Result<Import> {
     let dir = tempfile::tempdir().unwrap();
     for (name, text) in files {
         let path = dir.path().join(name);
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(path, text).unwrap();
     }
-    import(format, &[dir.path()]).unwrap()
+    import(format, &[dir.path()])
 }
 
 /// A switch's routes, its filters from the highest priority down, and its unmodelled rules.
@@ -64,7 +68,7 @@ prohibit default dev lo metric 1024 pref medium\r
     let files = [
         ("r/routes.txt", routes),
         ("r/interfaces.txt", ADDRESSES),
-        ("s/routes.txt", "\n"),
+        ("s/route4.json", "[]"),
         ("s/interfaces.txt", peer),
     ];
     let wanted = [
@@ -85,12 +89,50 @@ prohibit default dev lo metric 1024 pref medium\r
 }
 
 #[test]
-fn lone_carriage_returns_end_lines_and_an_empty_dump_is_named() {
+fn lone_carriage_returns_end_lines() {
     let routes = "blackhole 10.1.0.0/16\rblackhole 10.2.0.0/16\r";
-    let import = read(Format::Linux, &[("r/routes.txt", routes), ("s/routes.txt", "")]);
+    let import = read(Format::Linux, &[("r/routes.txt", routes)]);
     let wanted = ["default 10.1.0.0/16 discard", "default 10.2.0.0/16 discard"];
     assert_eq!(tables(&import, "r"), wanted);
-    assert!(import.notes.iter().any(|note| note.contains("s/routes.txt is empty")));
+}
+
+#[test]
+fn an_empty_dump_is_a_failed_command_and_no_empty_table() {
+    for (format, file) in [(Format::Linux, "r/routes.txt"), (Format::Frr, "r/routes.json")] {
+        let error = try_read(format, &[(file, "\n")]).err().unwrap();
+        assert!(format!("{error:#}").contains(&format!("{file} is empty")));
+    }
+}
+
+#[test]
+fn misnamed_and_missing_dumps_are_named() {
+    let (routes, nft) = ("blackhole 10.1.0.0/16", r#"{"nftables": []}"#);
+    let files = [
+        ("r/routes.txt", routes),
+        ("r/nft.json", nft),
+        ("s/routes.txt", routes),
+        ("s/nftables.json", nft),
+    ];
+    let wanted = [
+        "these files were passed over: nftables.json",
+        "these switches have no link, so their cabling may be missing: r, s",
+        "these switches have no nft.json, so they filter nothing: s",
+    ];
+    assert_eq!(Vec::from_iter(read(Format::Linux, &files).notes), wanted);
+}
+
+#[test]
+fn an_unnumbered_neighbour_is_outside_only_if_the_cabling_says_so() {
+    let routes = "10.1.0.0/16 via 169.254.0.1 dev a onlink";
+    let with = |cables: &str| {
+        let cabling = format!(r#"{{"links": [{cables}]}}"#);
+        let files =
+            [("r/routes.txt", routes), ("s/routes.txt", routes), ("cabling.json", &cabling)];
+        tables(&read(Format::Linux, &files), "r").pop().unwrap()
+    };
+    assert_eq!(with(""), "unmodelled {vrf:default,dst:10.1.0.0/16}");
+    assert_eq!(with(r#"["r", "a", "s", "a"]"#), "default 10.1.0.0/16 {ports:[a]}");
+    assert_eq!(with(r#"["r", "a", "isp", "x"]"#), "default 10.1.0.0/16 {ports:[a]}");
 }
 
 fn nft(rules: &[(&str, Value)]) -> Vec<String> {
@@ -111,7 +153,7 @@ fn nft(rules: &[(&str, Value)]) -> Vec<String> {
     tables(
         &read(
             Format::Linux,
-            &[("r/routes.txt", "\n"), ("r/interfaces.txt", interfaces), ("r/nft.json", &ruleset)],
+            &[("r/route4.json", "[]"), ("r/interfaces.txt", interfaces), ("r/nft.json", &ruleset)],
         ),
         "r",
     )

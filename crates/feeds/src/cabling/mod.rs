@@ -57,6 +57,7 @@ pub fn links(
             if let Some((switch, port)) = found.iter().flatten().next() {
                 let other = &cable[usize::from(found[0].is_some())].0;
                 notes.insert(format!("{other} has no dump, so {switch}'s {port} is an edge port"));
+                lead_outside(devices.get_mut(switch).expect("it was found"), port);
             }
             continue;
         };
@@ -91,6 +92,15 @@ pub fn links(
     }
     join_subnets(devices, &adjacent, &mut links);
     Ok(links.links)
+}
+
+/// Marks the interfaces that route over this physical port.
+fn lead_outside(device: &mut Device, port: &Name) {
+    let bond = device.interfaces.get(port).and_then(|it| it.master.clone());
+    let carrier = bond.as_ref().unwrap_or(port);
+    for (name, interface) in &mut device.interfaces {
+        interface.leads_outside |= name == carrier || interface.parent.as_ref() == Some(carrier);
+    }
 }
 
 /// Other sources change the case of host names, add a domain, and call `Ethernet1` `eth1`.

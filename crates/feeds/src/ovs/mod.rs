@@ -18,14 +18,13 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     device.is_openflow = true;
     let find = |ending: &str| dumps.paths.iter().find(|path| files::name(path).ends_with(ending));
     let mut outputs = Outputs::default();
-    files::read(find("ports.txt").context("it has no ports.txt")?, |text| {
+    dumps.read(find("ports.txt").context("it has no ports.txt")?, |text| {
         read_ports(device, &mut outputs, text);
         Ok(())
     })?;
-    find("groups.txt")
-        .map_or(Ok(()), |path| files::read(path, |text| outputs.read_groups(text)))?;
+    find("groups.txt").map_or(Ok(()), |path| dumps.read(path, |text| outputs.read_groups(text)))?;
     let path = find("flows.txt").or(find("flows-names.txt")).context("it has no flows.txt")?;
-    let mut flows = files::read(path, |text| flow::parse(text, &outputs))?;
+    let mut flows = dumps.read(path, |text| flow::parse(text, &outputs))?;
     flows.sort_by_key(|flow| std::cmp::Reverse(flow.priority));
     let mut tables: BTreeMap<usize, Vec<Flow>> = BTreeMap::new();
     flows.into_iter().for_each(|flow| tables.entry(flow.table).or_default().push(flow));
