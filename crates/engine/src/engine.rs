@@ -120,6 +120,11 @@ impl Engine {
         audit::audit(&self.plane, &mut self.walker)
     }
 
+    /// How many switches have rules that the model can't express. Audits don't allow for them.
+    pub fn unmodelled_switches(&self) -> usize {
+        self.plane.unmodelled.len()
+    }
+
     pub fn stats(&self) -> Stats {
         Stats { symbolic_nodes: self.walker.bdd.node_count() as u64, ..self.plane.stats() }
     }

@@ -14,6 +14,9 @@ pub struct Trace {
     /// Whether `paths` has them all. If not, it still has one for each way and place of ending.
     pub complete: bool,
     pub paths: Vec<Path>,
+    /// The rules on the way that the model can't express, for people. With any, the real paths may differ.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unmodelled: Vec<String>,
 }
 
 /// Whether some path from an entry is delivered now and none was, or the reverse.

@@ -78,6 +78,11 @@ impl Oracle {
         &self.cut.network
     }
 
+    /// How many switches have rules that the model can't express. No answer allows for them.
+    pub fn unmodelled_switches(&self) -> usize {
+        self.cut.tables.iter().filter(|table| !table.unmodelled.is_empty()).count()
+    }
+
     /// Applies a line of the base.
     pub fn load(&mut self, switch: SwitchId, ops: &[Op]) {
         self.cut.apply_ops(switch, ops);

@@ -2,7 +2,7 @@
 
 use crate::routes::Routes;
 use foldhash::HashMap;
-use hopcheck_model::{Action, Filter, Name, Op, PortSet, Stage};
+use hopcheck_model::{Action, Filter, Name, Op, PortSet, Stage, Unmodelled};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -16,6 +16,8 @@ pub(crate) struct Table {
     filters: [Arc<Filters>; 2],
     pub groups: Arc<BTreeMap<Name, PortSet>>,
     pub down: BTreeSet<Name>,
+    /// They alter no path, and are kept only to be named.
+    pub unmodelled: BTreeMap<Name, Arc<Unmodelled>>,
 }
 
 #[derive(Clone, Default)]
@@ -54,7 +56,10 @@ impl Table {
                 Op::Clear => {
                     *self = Table { down: std::mem::take(&mut self.down), ..Table::default() };
                 }
-                Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => {}
+                Op::SetUnmodelled(rule) => {
+                    drop(self.unmodelled.insert(rule.id.clone(), rule.clone()))
+                }
+                Op::DeleteUnmodelled { id } => drop(self.unmodelled.remove(id)),
             }
         }
     }

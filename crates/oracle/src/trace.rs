@@ -9,6 +9,7 @@ use foldhash::{HashMap, HashSet};
 use hopcheck_model::{
     Action, End, Header, Hop, Key, KeyRange, Name, Path, Prefix, Scope, Stage, SwitchId, Trace,
 };
+use std::collections::BTreeSet;
 
 /// One way out of a state, to the state of that number or to an end.
 struct Step {
@@ -22,6 +23,7 @@ struct States {
     /// The state and step from which each was first come to.
     came_by: Vec<Option<Choice>>,
     looked_up: Vec<Key>,
+    unmodelled: BTreeSet<String>,
 }
 
 /// The numbers of a state and of one of its steps.
@@ -49,7 +51,9 @@ impl Oracle {
             ways = chosen;
         }
         let paths = ways.iter().map(|way| states.path(way)).collect();
-        let trace = Trace { position: None, header: header.named(self.network()), complete, paths };
+        let (header, unmodelled) =
+            (header.named(self.network()), Vec::from_iter(states.unmodelled));
+        let trace = Trace { position: None, header, complete, paths, unmodelled };
         (trace, states.looked_up.iter().map(|&key| KeyRange { first: key, last: key }).collect())
     }
 }
@@ -58,7 +62,12 @@ impl States {
     fn new(cut: &Cut, header: &Header, start: State) -> States {
         let mut sets = Sets::of_one(header);
         let mut hops = Hops::new(cut, &mut sets);
-        let mut states = States { steps: Vec::new(), came_by: vec![None], looked_up: Vec::new() };
+        let mut states = States {
+            steps: Vec::new(),
+            came_by: vec![None],
+            looked_up: Vec::new(),
+            unmodelled: BTreeSet::new(),
+        };
         // No state from before the first link is the same as one after it.
         let mut found = vec![(start, false)];
         let mut numbers: HashMap<(State, bool), usize> =
@@ -72,6 +81,11 @@ impl States {
                 headers: headers(&cut.network, &state, header),
                 ..Hop::default()
             };
+            let rules = cut.table(state.switch).unmodelled.values();
+            let met = rules.filter(|rule| rule.matching.holds(&outer));
+            states
+                .unmodelled
+                .extend(met.map(|it| format!("{}: {} ({})", hop.switch, it.id, it.why)));
             let mut steps = Vec::new();
             for way in hops.moves(&state) {
                 let denying = way.out.filter(|_| way.to == Err(End::Denied));

@@ -137,7 +137,10 @@ class Trace:
     paths: tuple[Path, ...]
     complete: bool
     """False if there were too many paths to list."""
+    unmodelled: tuple[str, ...] = ()
+    """Rules on the way that hopcheck can't express. With any, the real paths may differ."""
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
-        return cls(raw["position"], tuple(map(Path.from_json, raw["paths"])), raw["complete"])
+        paths = tuple(map(Path.from_json, raw["paths"]))
+        return cls(raw["position"], paths, raw["complete"], tuple(raw.get("unmodelled", ())))

@@ -24,6 +24,9 @@ pub struct Status {
     /// Summed over the shards. A rule that covers several counts in each.
     pub rules: u64,
     pub classes: u64,
+    /// How many switches have rules that the model can't express.
+    #[serde(default)]
+    pub unmodelled_switches: u64,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
     /// How many changes are held. `held` lists the first thousand.

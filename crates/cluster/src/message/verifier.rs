@@ -115,6 +115,7 @@ pub struct Judged {
 pub struct Usage {
     pub rules: u64,
     pub classes: u64,
+    pub unmodelled_switches: u64,
     /// The cut that halves the rules and classes.
     pub middle: Option<Key>,
     /// The share of one core.

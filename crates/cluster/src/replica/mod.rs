@@ -155,7 +155,15 @@ impl Replica {
             self.middle = (self.engine.split_keys(2).first().copied(), size);
         }
         let spread = self.heat.spread();
-        FromReplica::Usage(Usage { rules, classes, middle: self.middle.0, load, spread })
+        let unmodelled_switches = self.engine.unmodelled_switches() as u64;
+        FromReplica::Usage(Usage {
+            rules,
+            classes,
+            unmodelled_switches,
+            middle: self.middle.0,
+            load,
+            spread,
+        })
     }
 
     fn take_step(&mut self, placed: &Placed, share: Share) {

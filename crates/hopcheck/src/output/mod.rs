@@ -158,6 +158,16 @@ impl Printer {
         }
     }
 
+    /// For an answer that takes the tables at their word, though some switches do more than they say.
+    pub fn admit_unmodelled(&mut self, switches: usize) {
+        if switches > 0 {
+            eprintln!(
+                "unknown: this takes no account of unmodelled rules (switches that have some: {switches})"
+            );
+            self.raise(Exit::Unknown);
+        }
+    }
+
     /// Prints one of two forms of the same thing, and a line break.
     pub fn either(&mut self, json: &impl Serialize, plain: impl Display) -> io::Result<()> {
         if self.json {

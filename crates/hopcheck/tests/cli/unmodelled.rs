@@ -1,6 +1,6 @@
 //! Verdicts that depend on a rule that the model can't express.
 
-use crate::harness::{Run, base, change, fabric, route};
+use crate::harness::{Cluster, Run, base, change, eventually, fabric, route};
 use serde_json::{Value, json};
 
 fn unmodelled(dst: &str) -> Value {
@@ -56,4 +56,34 @@ fn changing_the_rule_itself_is_unknown_and_then_it_is_gone() {
         change("tor2", 1, &[route("10.1.1.0/24", &["up2"])]),
     ];
     assert_eq!(results(&check("spine1", "10.1.1.0/24", &changes)), ["safe", "unmodelled", "safe"]);
+}
+
+#[test]
+fn answers_that_take_no_account_of_it_say_so_and_exit_as_unknown() {
+    let dir = fabric();
+    let rule = change("spine1", 0, &[unmodelled("10.1.1.0/24")]);
+    std::fs::write(dir.path().join("base.jsonl"), base() + &rule).unwrap();
+    let harmless = change("tor2", 1, &[route("10.1.1.0/24", &["up1"])]);
+    for words in ["audit", "audit --from-scratch", "check --from-scratch -", "diff -"] {
+        let files = ["--network", "network.json", "--base", "base.jsonl"];
+        let run = Run::new(dir.path(), &Vec::from_iter(words.split(' ').chain(files)), &harmless);
+        assert!(run.exits(3).stderr.contains("no account of unmodelled rules"), "{words}");
+    }
+}
+
+#[test]
+fn a_cluster_says_so_too_and_a_trace_names_the_ones_that_it_meets() {
+    let cluster = Cluster::fabric(&[]);
+    cluster.submit(&change("spine1", 1, &[unmodelled("10.1.1.0/24")])).exits(3);
+    let trace = |proto| cluster.run("trace", &["--from=tor2", "--dst=10.1.1.1", proto], "");
+    assert_eq!(
+        trace("--proto=6").exits(3).json()[0]["unmodelled"],
+        json!(["spine1: nat (a NAT rule)"])
+    );
+    assert_eq!(trace("--proto=17").exits(0).json()[0].get("unmodelled"), None);
+    eventually("it is counted", || (cluster.status()["unmodelled_switches"] == 1).then_some(()));
+    for (command, args) in [("audit", &[][..]), ("faults", &[]), ("diff", &["--from=0"])] {
+        let run = cluster.run(command, args, "").exits(3);
+        assert!(run.stderr.contains("no account of unmodelled rules"), "{command}");
+    }
 }

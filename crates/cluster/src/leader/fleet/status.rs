@@ -30,6 +30,7 @@ impl Fleet {
         for usage in self.serving().filter_map(Shard::usage) {
             status.rules += usage.rules;
             status.classes += usage.classes;
+            status.unmodelled_switches = status.unmodelled_switches.max(usage.unmodelled_switches);
         }
         status.shards = self.shards.iter().map(|it| self.shard_status(it, network)).collect();
         for (name, verifier) in &self.verifiers {

@@ -40,6 +40,7 @@ impl Args {
             let request =
                 DiffRequest { from: self.from, to: self.to, proposed: proposed.collect(), within };
             let call = async |mut stub: hopcheck_client::Stub| stub.diff(request.clone()).await;
+            block_on(server.admit_unmodelled(printer))?;
             let _spinner = progress::spinner("comparing");
             super::parse_lines(block_on(async { Ok(server.connect()?.lines(call).await?) })?)?
         } else {
@@ -52,6 +53,7 @@ impl Args {
             let (mut engine, _) = self.source.load(&network, Vec::new(), empty)?;
             let (mut diff, _spinner) = (Diff::default(), progress::spinner("comparing"));
             engine.diff(&step, &scope, &mut diff);
+            printer.admit_unmodelled(engine.unmodelled_switches());
             let is_complete = diff.is_complete();
             (diff.into_shifts(), is_complete)
         };

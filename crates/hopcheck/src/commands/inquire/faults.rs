@@ -32,6 +32,9 @@ impl Args {
         if !is_complete {
             super::admit_incomplete(printer, "some destinations are too complex to audit");
         }
+        if !self.cleared {
+            self.server.admit_unmodelled(printer).await?;
+        }
         if !self.cleared && !faults.is_empty() {
             printer.raise(Exit::Unsafe);
         }

@@ -207,4 +207,8 @@ impl Checker for Surveyed {
     fn audit(&mut self) -> Audit {
         self.engine.audit()
     }
+
+    fn unmodelled_switches(&self) -> usize {
+        self.engine.unmodelled_switches()
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::source::{Source, apply_changes};
 use crate::commands::block_on;
-use crate::output::{Plain, Printer};
+use crate::output::{Escaped, Exit, Plain, Printer};
 use hopcheck_api::TraceRequest;
 use hopcheck_model::{Name, Trace, json};
 use hopcheck_oracle::Oracle;
@@ -70,6 +70,13 @@ impl Args {
                 serde_json::from_str(&lines.concat())?
             }
         };
+        for rule in &trace.unmodelled {
+            eprintln!(
+                "unknown: the real paths may differ at an unmodelled rule of {}",
+                Escaped(rule)
+            );
+            printer.raise(Exit::Unknown);
+        }
         Ok(printer.either(&trace, plain(&trace))?)
     }
 

@@ -57,6 +57,7 @@ impl Args {
             eprintln!("unknown: {destinations} is too complex to audit, and may have faults too");
             printer.raise(Exit::Unknown);
         }
+        printer.admit_unmodelled(checker.unmodelled_switches());
         Ok(printer.faults(&audit.faults)?)
     }
 }

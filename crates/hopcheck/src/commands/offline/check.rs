@@ -34,6 +34,7 @@ impl Args {
         if self.state.intents.is_some() {
             name_broken_intents(checker);
         }
+        let at_first = checker.unmodelled_switches();
         if self.atomic {
             check_atomic(network, input, checker, printer)?;
         } else {
@@ -42,6 +43,9 @@ impl Args {
                 verdicts.iter().try_for_each(|verdict| printer.verdict(verdict))?;
                 printer.flush()
             })?;
+        }
+        if self.method.from_scratch {
+            printer.admit_unmodelled(at_first.max(checker.unmodelled_switches()));
         }
         Ok(printer.summary()?)
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 pub struct Method {
     /// Use the slow from-scratch checker instead of the engine, for a second opinion
     #[arg(long)]
-    from_scratch: bool,
+    pub from_scratch: bool,
 }
 
 impl Method {
@@ -30,6 +30,7 @@ pub trait Checker {
     /// Applies the step too.
     fn judge(&mut self, step: &Step) -> Judgement;
     fn audit(&mut self) -> Audit;
+    fn unmodelled_switches(&self) -> usize;
 
     /// The part of an audit that is about intents.
     fn audit_intents(&mut self) -> Audit {
@@ -60,6 +61,10 @@ impl Checker for Engine {
         Engine::audit(self)
     }
 
+    fn unmodelled_switches(&self) -> usize {
+        Engine::unmodelled_switches(self)
+    }
+
     fn audit_intents(&mut self) -> Audit {
         Engine::audit_intents(self)
     }
@@ -82,5 +87,9 @@ impl Checker for Oracle {
 
     fn audit(&mut self) -> Audit {
         Audit { faults: Oracle::audit(self), too_complex: Vec::new() }
+    }
+
+    fn unmodelled_switches(&self) -> usize {
+        Oracle::unmodelled_switches(self)
     }
 }

@@ -64,6 +64,14 @@ pub struct Server {
 }
 
 impl Server {
+    /// For the answers that take no account of unmodelled rules.
+    pub async fn admit_unmodelled(&self, printer: &mut Printer) -> anyhow::Result<()> {
+        let status: hopcheck_cluster::message::Status =
+            serde_json::from_str(&self.connect()?.status().await?)?;
+        printer.admit_unmodelled(status.unmodelled_switches as usize);
+        Ok(())
+    }
+
     /// A client that says on standard error when it has been waiting for the cluster for a while.
     pub fn connect(&self) -> anyhow::Result<Client> {
         let mut target = Target::new(&self.server)?;

@@ -94,5 +94,6 @@ pub async fn audit(server: &Server, printer: &mut Printer) -> anyhow::Result<()>
     let spinner = progress::spinner("auditing");
     let faults = server.connect()?.audit().await?;
     drop(spinner);
-    Ok(printer.faults(&faults)?)
+    printer.faults(&faults)?;
+    server.admit_unmodelled(printer).await
 }

@@ -81,6 +81,9 @@ impl Overview<'_> {
         for it in self.0.blind_spots.iter().take(LISTED) {
             write!(f, "\n  {}: {}", Escaped(&it.switch), it.why)?;
         }
+        if let count @ 1.. = self.0.unmodelled_switches {
+            write!(f, "\nSwitches with unmodelled rules: {count}.")?;
+        }
         if !wrong_clocks.is_empty() {
             write!(f, "\nWrong clocks: {}.", wrong_clocks.len())?;
         }
