@@ -51,3 +51,20 @@ meets a later one sets its data aside. It is taken from the clock, because a bac
 
 At first a node dialled both the address in its cluster file and the one in the log, so that either could be stale. A
 copy of a cluster's folder, started on other ports, would then have reached the original. The file now wins.
+
+## Verifiers that outlive the log
+
+A restore, a recovery, or a start on three empty disks gives old positions to new steps. The manual said to restart every
+verifier afterwards, as its second step. Left running through a restore, verifiers kept a route that the backup lacked:
+one change got no answer, and the next was called `unsafe` for a black hole that only the lost route made wanted. Even
+with the manual followed, a change that came between the two steps could get such a verdict, and it was stored.
+
+| option | why not |
+|---|---|
+| Drop the replicas when the term goes back | It needn't go back. A term is the index of a leader's first entry, and in that run it rose from 40,565 to 40,570 |
+| Drop a replica that is ahead of the leader | It stops being ahead as soon as the new log has as many steps |
+| Stop the verifier, as a log node of an old generation stops | It has no disk to protect, so it may as well go on |
+
+So a leader names its lineage on each link: the log's generation, and the time of its founding, since a new log's
+generation is 0 again. A verifier that hears another drops its replicas. A log node supplies none until it has heard its
+peers. Gateways need nothing: they keep only what is unanswered, and get the network anew from each leader.

@@ -3,7 +3,7 @@
 use hopcheck_net::Node;
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{Member, Members, NodeId};
+use crate::raft::{GENERATION_SHIFT, Member, Members, NodeId};
 use crate::rejoin::latest_members;
 use crate::replica::Replica;
 use crate::{Condition, Index};
@@ -64,6 +64,11 @@ pub struct MemberStatus {
 }
 
 impl LogStatus {
+    /// Rises with each recovery or restore.
+    pub fn generation(&self) -> u64 {
+        self.term >> GENERATION_SHIFT
+    }
+
     /// All that can be told without Raft, which a rejoining node has not started yet.
     pub(crate) fn of(replica: &Replica) -> Self {
         let own = replica.report();

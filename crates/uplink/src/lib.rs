@@ -25,6 +25,15 @@ const SILENCE: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(25);
 const QUEUED_MESSAGES: usize = 1024;
 
+/// Tells a log from one that has replaced it, and gives the same positions to other steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// When it began on empty disks.
+    pub founded_us: u64,
+    /// Rises with each recovery or restore.
+    pub generation: u64,
+}
+
 /// What a log node sends down a link.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Downward<T> {
@@ -34,6 +43,7 @@ pub enum Downward<T> {
     /// have been replaced since the cluster file was written.
     Lead {
         term: u64,
+        lineage: Lineage,
         members: Vec<Node>,
     },
     Message(T),
@@ -56,7 +66,13 @@ pub enum Event<Up, Down> {
 
 /// What the dialer of one log node passes on.
 enum Heard<Up, Down> {
-    Lead { term: u64, members: Vec<Node>, sender: mpsc::Sender<Up>, keep: oneshot::Sender<()> },
+    Lead {
+        term: u64,
+        lineage: Lineage,
+        members: Vec<Node>,
+        sender: mpsc::Sender<Up>,
+        keep: oneshot::Sender<()>,
+    },
     Message(Down),
     Members(Vec<Node>),
     Beat,
@@ -80,6 +96,7 @@ pub struct Uplink<Up, Down> {
     tell: mpsc::Sender<(usize, Heard<Up, Down>)>,
     heard: mpsc::Receiver<(usize, Heard<Up, Down>)>,
     followed: Option<Followed>,
+    lineage: Lineage,
     whereabouts: watch::Sender<Whereabouts>,
 }
 
@@ -99,6 +116,7 @@ where
             tell,
             heard,
             followed: None,
+            lineage: Lineage::default(),
             whereabouts: watch::Sender::default(),
         };
         uplink.learn_members(config.nodes_with(Role::Log).cloned().collect());
@@ -108,6 +126,11 @@ where
     /// A handle for opening further links. It learns of leaders only while `next` is being called.
     pub fn directory(&self) -> Directory {
         Directory { transport: self.transport.clone(), whereabouts: self.whereabouts.subscribe() }
+    }
+
+    /// That of the last [`Event::Lead`]. What was learned under another may never have happened.
+    pub fn lineage(&self) -> Lineage {
+        self.lineage
     }
 
     /// The next event. Can be cancelled, as in `select!`, and loses nothing.
@@ -123,10 +146,11 @@ where
             .await;
             let is_followed = self.followed.as_ref().is_some_and(|it| it.dialer == dialer);
             match heard {
-                Heard::Lead { term, members, sender, keep }
+                Heard::Lead { term, lineage, members, sender, keep }
                     if self.followed.as_ref().is_none_or(|it| it.term < term) =>
                 {
                     self.followed = Some(Followed { dialer, term, _keep: keep });
+                    self.lineage = lineage;
                     self.learn_members(members);
                     let leader = self.nodes[dialer].clone();
                     tracing::info!(leader = leader.name, term, "following");
@@ -206,9 +230,9 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
         let mut next = async || -> Result<Downward<Down>, LinkError> {
             timeout(SILENCE, receiver.recv()).await.map_err(std::io::Error::from)?
         };
-        let (term, members) = loop {
+        let (term, lineage, members) = loop {
             match next().await? {
-                Downward::Lead { term, members } => break (term, members),
+                Downward::Lead { term, lineage, members } => break (term, lineage, members),
                 Downward::Members(members) => self.pass(Heard::Members(members)).await,
                 Downward::Beat | Downward::Message(_) => {}
             }
@@ -216,7 +240,7 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
         let (keep, mut dropped) = oneshot::channel();
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let mut writing = pin!(sender.drain(queued).fuse());
-        self.pass(Heard::Lead { term, members, sender: queue, keep }).await;
+        self.pass(Heard::Lead { term, lineage, members, sender: queue, keep }).await;
         loop {
             tokio::select! {
                 biased;

@@ -1,6 +1,6 @@
 //! Looking after a cluster: old and lost disks, backups, replacing a log node, and certificates.
 
-use crate::harness::{Cluster, Run, change, eventually, free_ports, hopcheck, route};
+use crate::harness::{Cluster, Run, change, eventually, fabric, free_ports, hopcheck, route};
 use serde_json::Value;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -92,6 +92,42 @@ fn a_cluster_comes_back_from_two_lost_disks_and_from_a_backup() {
     cluster.resume();
     assert_eq!(history(&cluster), backed_up);
     assert_eq!(cluster.submit(&changes(11..=11)).verdicts(), ["spine1 11 unsafe loop"]);
+}
+
+/// Stops the log nodes alone, has `replace` deal with their disks, and starts them again.
+fn replace_log(cluster: &mut Cluster, replace: impl FnOnce(&Cluster)) {
+    let logs = ["log1", "log2", "log3"];
+    logs.iter().for_each(|name| cluster.kill(name));
+    replace(cluster);
+    logs.iter().for_each(|name| cluster.restart(name));
+}
+
+#[test]
+fn verifiers_that_run_through_a_restore_forget_the_changes_that_it_lost() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.submit(&changes(1..=2)).exits(1);
+    upkeep(&cluster, "log backup saved").exits(0);
+    cluster.submit(&changes(3..=3)).exits(1);
+    replace_log(&mut cluster, |cluster| {
+        wipe(cluster, "log1");
+        upkeep(cluster, "log restore saved --name log1").exits(0);
+    });
+    // On top of the lost change, this loop wouldn't be new.
+    let again = change("spine1", 3, &[]) + &change("spine1", 4, &[route("10.1.1.0/24", &["t2"])]);
+    let run = cluster.run("submit", &["--deadline-ms", "60000", "-"], &again);
+    assert_eq!(run.verdicts(), ["spine1 3 safe", "spine1 4 unsafe loop"]);
+}
+
+#[test]
+fn verifiers_that_outlive_every_disk_forget_the_old_log() {
+    let mut cluster = Cluster::start_in(fabric(), &[]);
+    let (there, back) = (route("10.9.0.0/16", &["up1"]), route("10.9.0.0/16", &["t1"]));
+    cluster.submit(&change("tor1", 1, std::slice::from_ref(&there)));
+    cluster.submit(&change("spine1", 1, &[back]));
+    replace_log(&mut cluster, |it| ["log1", "log2", "log3"].iter().for_each(|name| wipe(it, name)));
+    let again = [change("tor1", 1, &[]), change("tor1", 2, &[]), change("tor1", 3, &[there])];
+    let run = cluster.run("submit", &["--deadline-ms", "60000", "-"], &again.concat());
+    assert_eq!(run.verdicts(), ["tor1 1 safe", "tor1 2 safe", "tor1 3 unsafe black_hole"]);
 }
 
 #[test]

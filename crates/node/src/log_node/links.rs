@@ -64,7 +64,8 @@ async fn await_office(node: &LogNode, sender: &mut LinkSender) -> anyhow::Result
             sender.send(&Downward::<()>::Members(members())).await?;
         }
     };
-    sender.send(&Downward::<()>::Lead { term: office.term.0, members: members() }).await?;
+    let lineage = super::lineage::of(node);
+    sender.send(&Downward::<()>::Lead { term: office.term.0, lineage, members: members() }).await?;
     Ok((office, LinkId(LINKS.fetch_add(1, Ordering::Relaxed))))
 }
 

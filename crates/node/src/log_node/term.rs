@@ -45,8 +45,10 @@ pub async fn lead(
 ) -> anyhow::Result<()> {
     if node.ledger.head().setup.is_none() {
         let network = network.as_ref().map_err(|error| anyhow!("{error:#}"))?;
-        if node.log.propose(term, Entry::Start(network.clone()).encode()).await.is_err() {
-            return Ok(());
+        for entry in [super::lineage::founding(), Entry::Start(network.clone())] {
+            if node.log.propose(term, entry.encode()).await.is_err() {
+                return Ok(());
+            }
         }
     }
     match Driver::run(node, term).await {

@@ -72,11 +72,18 @@ struct Verifier {
 
 impl Verifier {
     async fn run(mut self, mut uplink: Uplink<FromVerifier, ToVerifier>) -> anyhow::Result<()> {
+        let mut lineage = uplink.lineage();
         let mut report = interval(REPORT);
         report.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                event = uplink.next() => self.handle(event)?,
+                event = uplink.next() => {
+                    if std::mem::replace(&mut lineage, uplink.lineage()) != lineage {
+                        // They may have steps that a restored log has lost.
+                        self.workers.clear();
+                    }
+                    self.handle(event)?;
+                }
                 _ = report.tick() => {
                     anyhow::ensure!(self.workers.values().all(Worker::is_alive), "a replica has failed");
                     self.send_report();

@@ -75,8 +75,8 @@ struct Source {
     give_up: Vec<String>,
 }
 
-const AFTERWARDS: &str = "Start it and the other log nodes, restart every verifier and gateway, and \
-                          have each switch send its tables again with `resync`.";
+const AFTERWARDS: &str = "Start it and the other log nodes. If any change may be lost, have each \
+                          switch send its tables again with `resync`.";
 
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
