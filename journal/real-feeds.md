@@ -54,3 +54,14 @@ a refusal. On that first collision one still can, and the cut is then wrong for 
 From `ip route add` to the agent printing the verdict, on four FRR routers in namespaces, with a debug build on a machine
 whose load average was 87: p50 28 ms, p99 46 ms, longest 55 ms over 200 routes. Reports are timed, so each waits for the
 other agents' next progress reports.
+
+## Dumps that are missing
+
+A missing link is the dangerous gap, because its ports become edge ports, and an edge port delivers everything. With its
+LLDP files deleted, the Cumulus fabric imported with 7 of its 21 links and no word of it. A numbered next hop gives that
+away, since another switch has its address. An unnumbered one is always 169.254.0.1, so such a route is now unmodelled
+unless some cable accounts for its port. Refusing a switch with no link was the other option, but it would refuse a folder
+of unrelated routers, and miss a switch that has lost only some.
+
+An empty file was only a note, and its switch had no routes. It is what `command > file` leaves when the command fails,
+so it is an error. A missing `nft.json` stays a note: most captures have none, and every verdict would be `unknown`.
