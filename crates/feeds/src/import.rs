@@ -44,8 +44,8 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     let network = build_network(&dumps, &links)?;
     let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();
     let alone = dumps.iter().take(1).filter(|it| it.len() > 1).flat_map(Devices::keys);
-    note_switches(
-        "have no link, so their cabling may be missing",
+    note_some(
+        "switches have no link, so their cabling may be missing",
         alone.filter(|it| !linked.contains(it)),
         &mut notes,
     );
@@ -127,38 +127,32 @@ fn note_files(format: Format, devices: &Devices, dumps: &[Dumps], notes: &mut BT
             paths.iter().map(|it| files::name(it)).filter(|it| !used.borrow().contains(*it)),
         );
     }
-    if !unused.is_empty() {
-        notes
-            .insert(format!("these files were passed over: {}", Vec::from_iter(unused).join(", ")));
-    }
+    note_some("files were passed over", unused, notes);
     if matches!(format, Format::Linux | Format::Frr) {
         let lacking =
             devices.keys().zip(dumps).filter(|(_, it)| !it.used.borrow().contains("nft.json"));
-        note_switches(
-            "have no nft.json, so they filter nothing",
+        note_some(
+            "switches have no nft.json, so they filter nothing",
             lacking.map(|(name, _)| name),
             notes,
         );
     }
 }
 
-fn note_switches<'a>(
+fn note_some(
     what: &str,
-    switches: impl Iterator<Item = &'a Name>,
+    names: impl IntoIterator<Item = impl ToString>,
     notes: &mut BTreeSet<String>,
 ) {
     const NAMED: usize = 5;
-    let names: Vec<&str> = switches.map(Name::as_str).collect();
+    let names: Vec<String> = names.into_iter().map(|it| it.to_string()).collect();
     let more = if names.len() > NAMED {
         format!(" and {} more", names.len() - NAMED)
     } else {
         String::new()
     };
     if !names.is_empty() {
-        notes.insert(format!(
-            "these switches {what}: {}{more}",
-            names[..names.len().min(NAMED)].join(", ")
-        ));
+        notes.insert(format!("these {what}: {}{more}", names[..names.len().min(NAMED)].join(", ")));
     }
 }
 
