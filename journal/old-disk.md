@@ -68,3 +68,7 @@ with the manual followed, a change that came between the two steps could get suc
 So a leader names its lineage on each link: the log's generation, and the time of its founding, since a new log's
 generation is 0 again. A verifier that hears another drops its replicas. A log node supplies none until it has heard its
 peers. Gateways need nothing: they keep only what is unanswered, and get the network anew from each leader.
+
+With the drop taken out, the test of a restore gets `safe` for a new loop. The test of three empty disks passes even so,
+because a new log's first word to a verifier is an empty assignment. The time of founding covers that word being lost with
+its link, which no test arranges.
