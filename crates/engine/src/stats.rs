@@ -60,6 +60,8 @@ hits! {
     charted_faulty_entries,
     /// A step that only took ports down wasn't searched for inconsistencies.
     only_fewer_paths,
+    /// A step that only added or dropped parallel ports was searched for loops alone.
+    only_parallel_ports,
     /// A chart was drawn after loading.
     chart_redrawn,
     /// A class's routes, ports and filters turned out to be what they were.

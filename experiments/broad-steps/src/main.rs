@@ -32,6 +32,8 @@ fn main() {
         () if has("peer") => (Shape::Peer, 1.0, 1),
         () if has("five-regions") => (Shape::FiveRegions, 0.2, 15),
         () if has("many-vrfs") => (Shape::ManyVrfs, 1.0, 15),
+        () if has("no-aggregates") => (Shape::NoAggregates, 1.0, 15),
+        () if has("ipv6-only") => (Shape::Ipv6Only, 1.0, 15),
         () if has("wan") => (Shape::Wan, 1.0, 15),
         () => (Shape::Larkspur, 1.0, 15),
     };
@@ -43,6 +45,7 @@ fn main() {
     let (scale, seed) = (setting("scale").unwrap_or(scale), setting("seed").unwrap_or(1.0) as u64);
     let workload = Workload::new(Spec { shape, scale, seed });
     let mut scenario = Scenario::wave(*seconds as f64);
+    scenario.broad = setting("broad").unwrap_or(scenario.broad);
     scenario.storms.extend(has("default-route").then_some((Storm::DefaultRoute, 0.0)));
     scenario.storms.extend(has("wide-acl").then_some((Storm::WideAcl, 0.0)));
     let mut events = workload.wave().run(&scenario);
@@ -55,6 +58,10 @@ fn main() {
         for change in &mut changes {
             change.ops =
                 change.ops.iter().filter(|op| op.route().is_none_or(is_needed)).cloned().collect();
+            let name = &workload.network().switch(change.switch).name;
+            if has(&format!("empty={name}")) {
+                change.ops = Default::default();
+            }
             if has("bound") {
                 bind_to_uplinks(workload.network(), change);
             }
@@ -63,6 +70,7 @@ fn main() {
     });
     let network = Arc::new(workload.network().clone());
 
+    let has_labels = !has("bound") && !words.iter().any(|word| word.starts_with("empty="));
     let (over, setting_step) = (setting("over"), setting("step").map(|it| it as usize));
     let timings = in_parallel(shards.len(), |place| {
         let shard = shards[place];
@@ -90,8 +98,7 @@ fn main() {
                 name_thread("between");
             }
             assert!(
-                has("bound")
-                    || judgement.violations.iter().all(|it| event.kinds.contains(&it.kind))
+                !has_labels || judgement.violations.iter().all(|it| event.kinds.contains(&it.kind))
             );
             if judgement.doubt.is_some() {
                 println!("step {number} shard {shard} {ms:.2} too complex");

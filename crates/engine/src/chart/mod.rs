@@ -107,6 +107,9 @@ pub(crate) struct Charts {
     touches: Vec<touch::Touch>,
     /// In address order, the charts that the open step touched and that don't clear it whole.
     open: Vec<(Dest, ChartId, Risk)>,
+    /// Whether the open step only adds or drops ports beside parallel ones. All that can be new is then
+    /// a step of a cycle.
+    pub keeps_all_ends: bool,
     /// Misfits that the open step mended. They count until it is closed.
     mended: Vec<(ChartId, Dest)>,
     veils: misfit::Veils,

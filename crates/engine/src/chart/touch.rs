@@ -163,8 +163,8 @@ impl Charts {
         }
     }
 
-    /// For a switch whose groups or live ports changed.
-    pub(super) fn touch_ports(&mut self, plane: &Plane, fans: &mut Fans, switch: SwitchId) {
+    /// For a switch whose groups or live ports changed. Says whether its states lead where they did.
+    pub(super) fn touch_ports(&mut self, plane: &Plane, fans: &mut Fans, switch: SwitchId) -> bool {
         let (is_changed, grown) = changed_actions(plane, fans, switch);
         let what = match !plane.view(Side::After).config(switch).filters_forward {
             true if is_changed => What::Route,
@@ -174,7 +174,7 @@ impl Charts {
         let start = self.touches.len();
         self.touches.extend(self.heads.all().map(|chart| Touch { chart, switch, what }));
         if grown.is_empty() {
-            return;
+            return what == What::Steps && plane.view(Side::After).config(switch).u_turns;
         }
         // Usually all the routes with such an action are heads', and the others needn't be read.
         let count = |&id: &ActionId| plane.actions.find(switch, plane.actions.get(id));
@@ -188,6 +188,7 @@ impl Charts {
             let matters = |_: &Self, _, action| grown.binary_search(&action).is_ok();
             self.touch_classes(plane, switch, area.dest, matters);
         }
+        false
     }
 }
 

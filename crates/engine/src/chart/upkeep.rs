@@ -32,6 +32,7 @@ impl Charts {
         hits: &mut Hits,
     ) {
         let delta = &plane.delta;
+        self.keeps_all_ends = false;
         if !plane.settings.shortcuts {
             return;
         }
@@ -57,11 +58,13 @@ impl Charts {
                 sketcher.stirred += u64::from(denies_otherwise && !sketcher.step.is_empty());
             }
         }
+        self.keeps_all_ends =
+            delta.routes.is_empty() && delta.refiltered.is_empty() && delta.everywhere;
         for place in (0..sketcher.step.switch_count()).filter(|_| delta.everywhere) {
             let switch = sketcher.step.switch(place);
             if delta.replugged.binary_search(&switch).is_ok() && plane.network().has_switch(switch)
             {
-                self.touch_ports(plane, fans, switch);
+                self.keeps_all_ends &= self.touch_ports(plane, fans, switch);
             }
         }
 

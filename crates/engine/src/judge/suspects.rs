@@ -42,6 +42,10 @@ impl<'a> Judge<'a> {
                 self.walker.hits.only_fewer_paths += 1;
                 self.walker.sketcher.stirred += 1;
             }
+            if self.walker.charts.keeps_all_ends {
+                self.walker.hits.only_parallel_ports += 1;
+                suspect.kinds[1..].fill(false);
+            }
             suspect.kinds = self.search.unsettled(suspect.kinds);
             if suspect.kinds == [false; 3] {
                 continue;

@@ -57,13 +57,18 @@ impl Sketch<'_> {
 
     /// Those of these marked losses that no entry had before the step.
     ///
-    /// A switch with the same peers as a changed one most likely had them. Every other that is tried
-    /// in vain sets apart the leaves that have a route there.
+    /// Each entry that is asked in vain sets apart the leaves that have a route there. So those that have
+    /// losses now come first, and then the switches with the same peers as a changed one.
     fn not_had_by_others(&mut self, changes: &Changes, mut losses: Set) -> Set {
+        let likely =
+            self.sketcher.only_from.clone().filter(|_| !losses.is_empty()).unwrap_or_default();
+        // If the change lies among them, the others fare as they did, and had none.
+        let are_all = changes.places.iter().all(|(switch, _)| likely.contains(switch));
         let (mut doors, view) = (Vec::new(), self.views.after);
         let peers = |switch| view.config(switch).peers.iter().copied();
         let near = changes.places.iter().take(1).flat_map(|it| peers(it.0).take(1)).flat_map(peers);
-        for switch in near.chain((0..self.sketcher.flags.len() as u32).map(SwitchId)) {
+        let others = near.chain((0..self.sketcher.flags.len() as u32).map(SwitchId));
+        for switch in likely.into_iter().chain(others.take_while(|_| !are_all)) {
             if losses.is_empty() {
                 break;
             }
