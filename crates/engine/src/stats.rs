@@ -58,6 +58,8 @@ hits! {
     chart_for_a_crowd,
     /// Loops and losses were looked for only from the entries upstream of a chart's defects.
     charted_faulty_entries,
+    /// Some of those were left out too, since they lead to no changed switch.
+    charted_changed_entries,
     /// A step that only took ports down wasn't searched for inconsistencies.
     only_fewer_paths,
     /// A step that only added or dropped parallel ports was searched for loops alone.

@@ -3,8 +3,9 @@
 use hopcheck_model::SwitchId;
 
 use super::harm::Harm;
-use super::marks::Chart;
+use super::marks::{Chart, Defect};
 use super::{Charts, Suspect};
+use crate::sketch::{Disturbance, Entries};
 use crate::store::{Plane, Side, View};
 
 impl Charts {
@@ -13,7 +14,7 @@ impl Charts {
     ///
     /// Such a path comes, by actions that fit, to a defect of its kind or to a climb. A leaf's own
     /// paths are sound, and never return to the chart's.
-    pub fn faulty_entries(&self, plane: &Plane, suspect: &Suspect) -> Option<Vec<SwitchId>> {
+    pub fn faulty_entries(&self, plane: &Plane, step: &Disturbance, suspect: &Suspect) -> Option<Entries> {
         let chart = self.sheets[self.heads.over(suspect.dest)].chart.as_ref()?;
         let ([_, seeks_losses, seeks_mixed], view) = (suspect.kinds, plane.view(Side::After));
         if !suspect.needs_a_defect || seeks_mixed {
@@ -28,7 +29,29 @@ impl Charts {
                 faulty.push(defect.switch);
             }
         }
-        upstream_of(view, chart, &faulty)
+        let faulty = upstream_of(view, chart, &faulty)?;
+        let mut changed = faulty.clone();
+        if let Some(upstream) = upstream_of_change(view, chart, step) {
+            changed.retain(|switch| upstream.contains(switch));
+        }
+        Some(Entries { faulty, changed })
+    }
+}
+
+/// The switches that may lead to a changed one. `None` if they are many.
+fn upstream_of_change(view: View, chart: &Chart, step: &Disturbance) -> Option<Vec<SwitchId>> {
+    let disturbed = (0..step.switch_count()).map(|place| step.switch(place));
+    let mut found: Vec<SwitchId> = view.plane.delta.routes.iter().map(|edit| edit.switch).chain(disturbed).collect();
+    loop {
+        // Any switch may lead to a leaf's own paths.
+        found = upstream_of(view, chart, &found).filter(|all| !all.iter().any(|&it| chart.is_on_own_path(it)))?;
+        let climbs_in = |defect: &&Defect| {
+            defect.climbs.iter().any(|it| found.contains(it)) && !found.contains(&defect.switch)
+        };
+        match chart.defects.iter().find(climbs_in) {
+            Some(defect) => found.push(defect.switch),
+            None => return Some(found),
+        }
     }
 }
 

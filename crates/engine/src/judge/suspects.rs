@@ -8,6 +8,7 @@ use super::{Area, Judge};
 use crate::chart::{Outlook, Suspect};
 use crate::hurry::Pace;
 use crate::sets::Set;
+use crate::sketch::Entries;
 use crate::store::{ClassId, LeafId, Plane, Side};
 use crate::walk::{Class, Walker};
 
@@ -58,9 +59,11 @@ impl<'a> Judge<'a> {
             if suspect.dest.is_host() && !self.narrow_for_host(&first, &mut suspect.kinds) {
                 continue;
             }
-            if let Some(switches) = self.walker.charts.faulty_entries(self.plane, &suspect) {
-                self.walker.hits.charted_faulty_entries += 1;
-                self.walker.sketcher.only_from = Some(switches);
+            let Walker { charts, sketcher, hits, .. } = &mut *self.walker;
+            if let Some(entries) = charts.faulty_entries(self.plane, &sketcher.step, &suspect) {
+                hits.charted_faulty_entries += 1;
+                hits.charted_changed_entries += u64::from(entries.changed.len() < entries.faulty.len());
+                sketcher.only_from = Some(entries);
             }
             self.search.kinds = suspect.kinds;
             self.covered.clear();
@@ -94,7 +97,7 @@ impl<'a> Judge<'a> {
                 hits.misfit_handed_over += u64::from(is_handed_over);
                 hits.misfit_opens_the_fence += 1;
                 let room = [false, false, !switches.is_empty()];
-                sketcher.only_from = Some(switches);
+                sketcher.only_from = Some(Entries { faulty: switches.clone(), changed: switches });
                 room
             }
         };

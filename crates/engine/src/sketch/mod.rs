@@ -58,6 +58,8 @@ pub(crate) use fence::covers;
 pub(crate) use kin::{Kin, Question, classes_of};
 pub(crate) use labels::Detail;
 pub(crate) use real::Meanings;
+pub(crate) use step::Disturbance;
+pub(crate) use upstream::Entries;
 pub(crate) use survey::Survey;
 pub(crate) use suspect::Suspicion;
 
@@ -102,8 +104,8 @@ pub(crate) struct Sketcher {
     labels: Labels,
     glances: glance::Glances,
     passed: doors::Passed,
-    /// If set, only entries of these switches can have a new finding in the class at hand.
-    pub only_from: Option<Vec<SwitchId>>,
+    /// What a chart has told of the classes at hand.
+    pub only_from: Option<Entries>,
     outcomes: Outcomes,
     marks: marks::Marks,
     /// How many atoms and variables there were when all lists were last learnt.

@@ -12,12 +12,20 @@ use crate::sets::Set;
 use crate::store::{Door, Side, Sided};
 use crate::walk::{FanId, Fate, entry_doors};
 
+/// The switches whose entries matter to a search.
+pub(crate) struct Entries {
+    /// Only these can have a finding of the kinds sought, after the step.
+    pub faulty: Vec<SwitchId>,
+    /// Only these of them can have a new one.
+    pub changed: Vec<SwitchId>,
+}
+
 impl Sketch<'_> {
     /// Narrows the suspects to what some entry really gains.
     pub(super) fn look_upstream(&mut self, changes: &Changes, suspects: &mut Suspects) {
         let all = (0..self.class.plane.network().switch_slots() as u32).map(SwitchId);
-        let upstream =
-            self.sketcher.only_from.clone().or_else(|| self.gainers(changes, suspects.open_rows()));
+        let told = self.sketcher.only_from.as_ref().map(|entries| entries.changed.clone());
+        let upstream = told.or_else(|| self.gainers(changes, suspects.open_rows()));
         let exact = !self.detail.is_rough();
         let entries = match &upstream {
             Some(switches) => self.entry_outcomes(switches.iter().copied(), exact),
@@ -60,8 +68,8 @@ impl Sketch<'_> {
     /// Each entry that is asked in vain sets apart the leaves that have a route there. So those that have
     /// losses now come first, and then the switches with the same peers as a changed one.
     fn not_had_by_others(&mut self, changes: &Changes, mut losses: Set) -> Set {
-        let likely =
-            self.sketcher.only_from.clone().filter(|_| !losses.is_empty()).unwrap_or_default();
+        let told = self.sketcher.only_from.as_ref().filter(|_| !losses.is_empty());
+        let likely = told.map_or(Vec::new(), |entries| entries.faulty.clone());
         // If the change lies among them, the others fare as they did, and had none.
         let are_all = changes.places.iter().all(|(switch, _)| likely.contains(switch));
         let (mut doors, view) = (Vec::new(), self.views.after);
