@@ -57,6 +57,7 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
         (10_090_085, Features::default(), "the same, after a filter change"),
         (10_158_966, Features::default(), "the same, with an expected kind"),
         (10_121_027, Features::default(), "a fenced deny before a null route, beside a delivery"),
+        (30_511_898, Features::default(), "an edge port goes while a VRF is gone"),
         (11_530_066, probing, "a deny hides that a leaf's own path leaves its routes"),
         (12_080_775, tiers, "a filter for one address of a leaf makes its digest stale"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),

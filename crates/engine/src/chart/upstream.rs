@@ -14,7 +14,12 @@ impl Charts {
     ///
     /// Such a path comes, by actions that fit, to a defect of its kind or to a climb. A leaf's own
     /// paths are sound, and never return to the chart's.
-    pub fn faulty_entries(&self, plane: &Plane, step: &Disturbance, suspect: &Suspect) -> Option<Entries> {
+    pub fn faulty_entries(
+        &self,
+        plane: &Plane,
+        step: &Disturbance,
+        suspect: &Suspect,
+    ) -> Option<Entries> {
         let chart = self.sheets[self.heads.over(suspect.dest)].chart.as_ref()?;
         let ([_, seeks_losses, seeks_mixed], view) = (suspect.kinds, plane.view(Side::After));
         if !suspect.needs_a_defect || seeks_mixed {
@@ -41,10 +46,12 @@ impl Charts {
 /// The switches that may lead to a changed one. `None` if they are many.
 fn upstream_of_change(view: View, chart: &Chart, step: &Disturbance) -> Option<Vec<SwitchId>> {
     let disturbed = (0..step.switch_count()).map(|place| step.switch(place));
-    let mut found: Vec<SwitchId> = view.plane.delta.routes.iter().map(|edit| edit.switch).chain(disturbed).collect();
+    let mut found: Vec<SwitchId> =
+        view.plane.delta.routes.iter().map(|edit| edit.switch).chain(disturbed).collect();
     loop {
         // Any switch may lead to a leaf's own paths.
-        found = upstream_of(view, chart, &found).filter(|all| !all.iter().any(|&it| chart.is_on_own_path(it)))?;
+        found = upstream_of(view, chart, &found)
+            .filter(|all| !all.iter().any(|&it| chart.is_on_own_path(it)))?;
         let climbs_in = |defect: &&Defect| {
             defect.climbs.iter().any(|it| found.contains(it)) && !found.contains(&defect.switch)
         };

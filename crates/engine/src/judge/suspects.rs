@@ -62,7 +62,8 @@ impl<'a> Judge<'a> {
             let Walker { charts, sketcher, hits, .. } = &mut *self.walker;
             if let Some(entries) = charts.faulty_entries(self.plane, &sketcher.step, &suspect) {
                 hits.charted_faulty_entries += 1;
-                hits.charted_changed_entries += u64::from(entries.changed.len() < entries.faulty.len());
+                hits.charted_changed_entries +=
+                    u64::from(entries.changed.len() < entries.faulty.len());
                 sketcher.only_from = Some(entries);
             }
             self.search.kinds = suspect.kinds;

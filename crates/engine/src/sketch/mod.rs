@@ -59,9 +59,9 @@ pub(crate) use kin::{Kin, Question, classes_of};
 pub(crate) use labels::Detail;
 pub(crate) use real::Meanings;
 pub(crate) use step::Disturbance;
-pub(crate) use upstream::Entries;
 pub(crate) use survey::Survey;
 pub(crate) use suspect::Suspicion;
+pub(crate) use upstream::Entries;
 
 use crate::Settings;
 

@@ -1,7 +1,7 @@
 //! What the open step changed at each switch, whatever the class, and the upkeep that follows from it.
 
 use foldhash::HashMap;
-use hopcheck_model::{Key, Name, Port, SwitchId};
+use hopcheck_model::{Key, Name, Port, SwitchId, VrfId};
 
 use super::fence::find_fence;
 use super::learn::Relation;
@@ -110,6 +110,14 @@ impl Sketcher {
     ) {
         let delta = &plane.delta;
         self.wanted.note_step(plane, fans);
+        // While a VRF is gone it lies in no step's areas, so nothing keeps its digests true.
+        let networks = Sided::from_fn(|side| plane.view(side).network);
+        let mut vrfs = (0..networks.after.vrf_slots() as u32).map(VrfId);
+        if delta.edited
+            && vrfs.any(|vrf| networks.after.has_vrf(vrf) && !networks.before.has_vrf(vrf))
+        {
+            digests.forget_all();
+        }
         // A leaf that is a whole area is in no family.
         if delta.routes.len() > 1
             || delta.everywhere
