@@ -12,11 +12,20 @@ const HOT_LOAD: f32 = 0.35;
 /// It must also be this much busier than the average thread. Otherwise there is no idle thread to
 /// give its work to, and building replicas would only take cores from a cluster that is short.
 const UNEVEN: f32 = 1.3;
+/// One that is this much busier is relieved from a lower load, while building is still cheap.
+const LOPSIDED: f32 = 2.0;
+const WARM_LOAD: f32 = 0.15;
 /// And it must have been busy for this long. A burst is over before new replicas could help.
 const LASTING_US: u64 = 2_500_000;
-/// What each replica should be left with.
+/// What each replica should be left with, unless the average thread has less.
 const EASY_LOAD: f32 = 0.22;
-const MOST_PARTS: usize = 4;
+/// A part that would have less is mostly busy with what every shard is sent.
+const LEAST_LOAD: f32 = 0.06;
+const MOST_PARTS: usize = 6;
+/// Neighbours may be merged if they need less than this share of a core together, or less than so
+/// many average threads. What both are sent counts twice in that, and once in the merged shard.
+const COLD_LOAD: f32 = 0.15;
+const COLD_THREADS: f32 = 1.5;
 /// What was made for a load is kept this long, in case the load returns.
 pub const KEEP_US: u64 = 60_000_000;
 
@@ -24,43 +33,58 @@ impl Replica {
     /// Takes its share of a core since it last said.
     pub fn note_load(&mut self, load: f32, now_us: u64) {
         self.load += (load - self.load) / 4.0;
-        if load < EASY_LOAD {
-            self.easy_us = now_us;
-        }
+        let passed_us = now_us - std::mem::replace(&mut self.noted_us, now_us);
+        // Lulls count for half, so that a load which comes in waves is met too.
+        self.busy_us = match load < WARM_LOAD {
+            true => self.busy_us.saturating_sub(passed_us / 2),
+            false => (self.busy_us + passed_us.min(LASTING_US / 2)).min(2 * LASTING_US),
+        };
     }
 }
 
+impl Shard {
+    fn is_hot(&self, mean: f32) -> bool {
+        let least = (LOPSIDED * mean).clamp(WARM_LOAD, HOT_LOAD).max(UNEVEN * mean);
+        self.load() > least && self.replicas.iter().any(|replica| replica.busy_us >= LASTING_US)
+    }
+}
+
+/// Whether one shard could do the work of these, and not be cut again.
+pub fn are_cold(shards: &[Shard], mean: f32) -> bool {
+    let most = (COLD_THREADS * mean).clamp(COLD_LOAD, 2.0 * HOT_LOAD);
+    shards.iter().map(Shard::load).sum::<f32>() < most
+}
+
 impl Fleet {
-    /// The load past which a shard is hot.
-    pub(super) fn hot_load(&self) -> f32 {
+    /// The load of the average thread.
+    pub(super) fn mean_load(&self) -> f32 {
         let threads: usize = self.usable().map(|name| self.threads(name)).sum();
-        let total: f32 = self.shards.iter().map(Shard::total_load).sum();
-        let peak = self.shards.iter().map(Shard::load).fold(0.0, f32::max);
-        // One shard at its limit holds the others' load down, so those that are near it go with it.
-        let least = if peak > HOT_LOAD { peak * 0.7 } else { HOT_LOAD };
-        least.max(UNEVEN * total / threads.max(1) as f32)
+        self.shards.iter().map(Shard::total_load).sum::<f32>() / threads.max(1) as f32
     }
 
-    pub(super) fn is_hot(&self, shard: &Shard, hot_load: f32) -> bool {
-        let has_lasted = |replica: &Replica| self.now_us >= replica.easy_us + LASTING_US;
-        shard.load() > hot_load && shard.replicas.iter().any(has_lasted)
+    /// The load past which a shard is cut, if any is hot. Those that would be hot next go with it,
+    /// since each round of building takes seconds.
+    pub(super) fn cutting_load(&self, mean: f32) -> Option<f32> {
+        let hot = self.shards.iter().filter(|shard| shard.is_hot(mean));
+        let peak = hot.filter(|it| self.cool_parts(it, mean).len() > 1).map(Shard::load);
+        Some((peak.reduce(f32::max)? / 2.0).max(UNEVEN * mean))
     }
 
-    /// The parts that would share a hot shard's work out. Just its range, if there are none.
-    pub(super) fn cool_parts(&self, shard: &Shard) -> Vec<KeyRange> {
+    /// The parts that would share a busy shard's work out. Just its range, if there are none.
+    pub(super) fn cool_parts(&self, shard: &Shard, mean: f32) -> Vec<KeyRange> {
         let spread = shard.usage().map_or(&[][..], |usage| &usage.spread);
-        let parts = (shard.total_load() / self.replicas as f32 / EASY_LOAD).ceil() as usize;
-        shard.parts(cuts(spread, parts.clamp(2, MOST_PARTS)))
+        let parts = shard.total_load() / self.replicas as f32 / mean.clamp(LEAST_LOAD, EASY_LOAD);
+        shard.parts(cuts(spread, (parts.ceil() as usize).clamp(2, MOST_PARTS)))
     }
 
     /// Gives more replicas to hot shards that can't be cut, and takes back those no longer needed.
     pub(super) fn set_extra_replicas(&mut self) {
-        let (hot_load, most) = (self.hot_load(), self.usable().count());
+        let (mean, most) = (self.mean_load(), self.usable().count());
         for index in 0..self.shards.len() {
             let shard = &self.shards[index];
             let needed = ((shard.total_load() / EASY_LOAD).ceil() as usize).min(most);
             let needed = needed.saturating_sub(self.replicas);
-            let is_stuck = self.is_hot(shard, hot_load) && self.cool_parts(shard).len() == 1;
+            let is_stuck = shard.is_hot(mean) && self.cool_parts(shard, mean).len() == 1;
             let shard = &mut self.shards[index];
             if is_stuck && needed > shard.extra || self.now_us >= shard.extra_needed_us + KEEP_US {
                 shard.extra = if is_stuck { needed } else { needed.min(shard.extra) };

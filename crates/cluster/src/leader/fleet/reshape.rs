@@ -7,13 +7,15 @@
 use hopcheck_model::{Key, KeyRange};
 
 use super::Fleet;
-use super::cool::KEEP_US;
+use super::cool::{KEEP_US, are_cold};
 use super::shard::{Duty, Shard};
 
 /// A shard lighter than this isn't worth the copy of the network and filters that each one keeps.
 const LEAST_WEIGHT: u64 = 100_000;
-/// Neighbours may be merged if they need less than this share of a core together.
-const COLD_LOAD: f32 = 0.15;
+/// In fair shares of the weight: past which a shard is halved, and up to which two are merged. Two
+/// idle shards of the usual size can be, to pay for the parts of a busy one.
+const HEAVY_SHARES: f64 = 3.0;
+const MERGED_SHARES: f64 = 2.4;
 
 /// The keys from `first` up to the next bucket's, and their [`weight`].
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +27,10 @@ pub struct Bucket {
 /// A class costs as much memory as several rules, and broad changes go by classes.
 pub fn weight(rules: u64, classes: u64) -> u64 {
     rules + 16 * classes
+}
+
+fn shares(count: f64, fair: u64) -> u64 {
+    (count * fair.max(LEAST_WEIGHT) as f64) as u64
 }
 
 impl Fleet {
@@ -115,17 +121,18 @@ impl Fleet {
         let wanted = self.wanted_shards(total);
         let fair = total / wanted as u64;
         let most = 2 * wanted.max(self.fixed_shards.unwrap_or(self.busy_shards())) + 1;
-        let hot_load = self.hot_load();
+        let mean = self.mean_load();
+        let cutting_load = self.cutting_load(mean).unwrap_or(f32::INFINITY);
         let (mut count, mut ranges) = (self.shards.len(), Vec::new());
         let mut neediest_first: Vec<&Shard> = self.shards.iter().collect();
         let need =
-            |it: &Shard| (if it.load() > hot_load { it.load().to_bits() } else { 0 }, it.weight);
+            |it: &Shard| (if it.load() > cutting_load { it.load().to_bits() } else { 0 }, it.weight);
         neediest_first.sort_by_key(|it| std::cmp::Reverse(need(it)));
         for shard in neediest_first {
             let Some(usage) = shard.usage() else { continue };
-            let is_heavy = shard.weight > (2 * fair).max(2 * LEAST_WEIGHT);
-            let parts = match self.is_hot(shard, hot_load) {
-                true => self.cool_parts(shard),
+            let is_heavy = shard.weight > shares(HEAVY_SHARES, fair);
+            let parts = match shard.load() > cutting_load {
+                true => self.cool_parts(shard, mean),
                 _ if is_heavy || (count < wanted && shard.weight >= fair) => {
                     shard.parts(usage.middle)
                 }
@@ -139,23 +146,31 @@ impl Fleet {
         ranges
     }
 
-    /// Joins the lightest idle neighbours, while there are more shards than wanted.
+    /// Joins the lightest cold neighbours, until there are as many shards as wanted. Each shard has
+    /// a copy of what all must have, so this keeps the memory from growing with the load.
     fn merges(&self) -> Vec<(KeyRange, u64)> {
         let total: u64 = self.shards.iter().map(|shard| shard.weight).sum();
         let wanted = self.wanted_shards(total);
-        let is_idle = |pair: &&[Shard]| {
-            pair.iter().map(Shard::load).sum::<f32>() < COLD_LOAD
-                && pair.iter().all(|shard| self.now_us >= shard.made_us + KEEP_US)
-        };
+        if self.shards.iter().any(|shard| self.now_us < shard.made_us + KEEP_US) {
+            return Vec::new();
+        }
+        let (mean, heaviest) = (self.mean_load(), shares(MERGED_SHARES, total / wanted as u64));
         let joined = |pair: &[Shard]| {
             let range = KeyRange { first: pair[0].range.first, last: pair[1].range.last };
             (range, pair[0].weight + pair[1].weight)
         };
-        let pairs = self.shards.windows(2).filter(is_idle).map(joined);
-        let lightest = pairs.min_by_key(|&(_, weight)| weight);
-        // Well under the weight at which it would be split again.
-        let heaviest = (total / wanted as u64).max(LEAST_WEIGHT) * 3 / 2;
-        lightest.filter(|it| self.shards.len() > wanted && it.1 <= heaviest).into_iter().collect()
+        let pairs = self.shards.windows(2).filter(|pair| are_cold(pair, mean)).map(joined);
+        let mut pairs: Vec<_> = pairs.filter(|&(_, weight)| weight <= heaviest).collect();
+        pairs.sort_by_key(|&(_, weight)| weight);
+        let mut chosen: Vec<(KeyRange, u64)> = Vec::new();
+        for pair in pairs {
+            if self.shards.len() - chosen.len() > wanted
+                && chosen.iter().all(|other| other.0.intersection(&pair.0).is_none())
+            {
+                chosen.push(pair);
+            }
+        }
+        chosen
     }
 
     fn take_over(&mut self) {

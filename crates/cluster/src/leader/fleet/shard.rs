@@ -57,8 +57,9 @@ pub struct Replica {
     pub usage: Option<Usage>,
     /// Its share of a core, smoothed over a few seconds.
     pub load: f32,
-    /// When it last said that it had little to do.
-    pub easy_us: u64,
+    /// For how long it has been busy of late, and when it last told its load.
+    pub busy_us: u64,
+    pub noted_us: u64,
 }
 
 impl Replica {
@@ -70,7 +71,8 @@ impl Replica {
             built_us: None,
             usage: None,
             load: 0.0,
-            easy_us: 0,
+            busy_us: 0,
+            noted_us: 0,
         }
     }
 }
