@@ -13,6 +13,10 @@ use crate::map::MAP_BLOB;
 /// Each batch wakes every thread on its way, so the next follows before the commit only if that
 /// takes this long, as with a slow disk or a distant follower.
 const SPACING_US: u64 = 1000;
+/// It also means a message to and from every replica. So the next waits this long for each of its
+/// steps, which is nothing below 60,000 steps a second, and above that makes batches grow.
+const REST_US_A_STEP: u64 = 16;
+const LONGEST_REST_US: u64 = 5_000;
 const BATCHES_UNDER_WAY: usize = 4;
 /// A batch this large is proposed at once, so that a storm flows through every stage together.
 const FULL_STEPS: usize = 2048;
@@ -44,6 +48,7 @@ pub struct Batches {
     encoded: Vec<u8>,
     under_way: usize,
     proposed_us: u64,
+    rest_us: u64,
 }
 
 impl Batches {
@@ -55,6 +60,7 @@ impl Batches {
             encoded: Vec::new(),
             under_way: 0,
             proposed_us: 0,
+            rest_us: 0,
         }
     }
 
@@ -128,8 +134,8 @@ impl Leader {
     }
 
     pub(super) fn next_batch_us(&self) -> Option<u64> {
-        let Batches { open_steps, under_way, proposed_us, .. } = self.batches;
-        let due_us = if under_way == 0 { 0 } else { proposed_us + SPACING_US };
+        let Batches { open_steps, under_way, proposed_us, rest_us, .. } = self.batches;
+        let due_us = proposed_us + if under_way == 0 { rest_us } else { rest_us.max(SPACING_US) };
         (open_steps > 0 && under_way < BATCHES_UNDER_WAY).then_some(due_us)
     }
 
@@ -143,6 +149,9 @@ impl Leader {
         self.batches.open_bytes = 0;
         self.batches.under_way += 1;
         self.batches.proposed_us = self.now_us;
+        let rest_us = LONGEST_REST_US.min(steps as u64 * REST_US_A_STEP);
+        // A shorter rest would be over before a timer could end it.
+        self.batches.rest_us = if rest_us < SPACING_US { 0 } else { rest_us };
         self.fleet.seal();
         self.propose(entry, Proposed::Batch { through });
     }
