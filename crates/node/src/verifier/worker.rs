@@ -1,5 +1,6 @@
 //! The thread of one replica.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -94,11 +95,15 @@ async fn run(
     };
     let mut meter = Meter::start();
     let mut usage_due = std::pin::pin!(sleep(USAGE));
+    let mut ahead = VecDeque::new();
     loop {
-        let order = tokio::select! {
-            biased;
-            order = orders.recv() => Some(order?),
-            () = &mut usage_due => None,
+        let order = match ahead.pop_front() {
+            None => tokio::select! {
+                biased;
+                order = orders.recv() => Some(order?),
+                () = &mut usage_due => None,
+            },
+            order => order,
         };
         match order {
             Some(Order::Follow(leader)) => {
@@ -125,7 +130,15 @@ async fn run(
                     meter.used += used;
                 }
             }
-            Some(Order::Message(ToReplica::GoBack(positions))) => {
+            Some(Order::Message(ToReplica::GoBack(mut positions))) => {
+                // Going back costs the same for any number of steps, so once does for all that wait.
+                ahead.extend(std::iter::from_fn(|| orders.try_recv().ok()));
+                for order in &ahead {
+                    if let Order::Message(ToReplica::GoBack(more)) = order {
+                        positions.extend(more);
+                    }
+                }
+                positions.sort_unstable();
                 replica.go_back(&positions, |answer| upstream.send(answer));
             }
             Some(Order::Message(ToReplica::Behind)) => {

@@ -20,6 +20,8 @@ pub struct Chunk {
     pub through: Position,
     pub steps: Bytes,
     pub count: usize,
+    /// How many steps the shard's earlier chunks had.
+    earlier: usize,
     /// The replica that has been told, or will be, to judge all of it.
     pub judge: Option<CursorId>,
     /// Whether another has been told to judge what is quick.
@@ -62,6 +64,7 @@ impl Chunks {
             after: self.sealed.back().map_or(self.kept_after, |last| last.through),
             through,
             steps: Bytes::copy_from_slice(&self.open),
+            earlier: self.sealed.back().map_or(0, |last| last.earlier + last.count),
             count: std::mem::take(&mut self.open_count),
             judge: None,
             is_hedged: false,
@@ -87,6 +90,12 @@ impl Chunks {
             NEAR => self.sealed.partition_point(|chunk| chunk.through <= position),
             later => self.sealed.len() - later,
         }
+    }
+
+    /// How many steps a replica that has been sent those through `sent` has had since a chunk began.
+    pub fn steps_since(&self, index: usize, sent: Position) -> usize {
+        let last = self.first_after(sent).checked_sub(1).filter(|&last| last >= index);
+        last.map_or(0, |last| self[last].earlier + self[last].count - self[index].earlier)
     }
 
     pub fn get(&self, index: usize) -> Option<&Chunk> {

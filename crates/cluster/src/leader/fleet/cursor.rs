@@ -14,6 +14,11 @@ const UNANSWERED_FEEDS: usize = 256;
 /// Rough costs of a step. They only rank replicas, and one that is slower builds up more debt.
 const JUDGE_US: u64 = 20;
 const APPLY_US: u64 = 4;
+/// To take a step back and apply it again.
+const REDO_US: u64 = 12;
+/// A replica may spend one part in this many of its time going back. Two that took over each
+/// other's chunks at will would only ever go back, and each would seem stalled for it.
+const GOING_BACK_SHARE: u64 = 4;
 const QUESTION_US: u64 = 1_000;
 
 /// Tells a cursor from every other that its shard has had.
@@ -36,6 +41,9 @@ pub struct Cursor {
     progress_us: u64,
     /// A place that the foremost replica had reached, and since when this one has been after it.
     chasing: (Position, u64),
+    /// When it should be through with going back, and when it may be told to again.
+    back_us: u64,
+    rested_us: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,6 +51,11 @@ struct Burden {
     bytes: usize,
     steps: usize,
     work_us: u64,
+}
+
+/// A guess at how long it takes to go back over this many steps.
+pub fn redo_us(steps: usize) -> u64 {
+    steps as u64 * REDO_US
 }
 
 impl Cursor {
@@ -58,6 +71,8 @@ impl Cursor {
             burden: Burden::default(),
             progress_us: 0,
             chasing: (Position(0), 0),
+            back_us: 0,
+            rested_us: 0,
         }
     }
 
@@ -72,6 +87,16 @@ impl Cursor {
         let steps = question.trial().map_or(0, |trial| trial.work());
         let work_us = QUESTION_US + steps as u64 * JUDGE_US;
         self.push(None, Burden { work_us, ..Burden::default() }, now_us);
+    }
+
+    /// It has been told to go back over this many steps.
+    pub fn note_going_back(&mut self, steps: usize, now_us: u64) {
+        self.back_us = now_us + redo_us(steps);
+        self.rested_us = now_us + GOING_BACK_SHARE * redo_us(steps);
+    }
+
+    pub fn may_go_back(&self, now_us: u64) -> bool {
+        now_us >= self.rested_us
     }
 
     pub fn note_answered(&mut self, through: Position, now_us: u64) {
@@ -101,13 +126,14 @@ impl Cursor {
 
     /// For how long it has had something to answer, and hasn't.
     pub fn stalled_us(&self, now_us: u64) -> u64 {
-        if self.unanswered.is_empty() { 0 } else { now_us.saturating_sub(self.progress_us) }
+        let since_us = self.progress_us.max(self.back_us);
+        if self.unanswered.is_empty() { 0 } else { now_us.saturating_sub(since_us) }
     }
 
     /// A guess at how long it needs for what it has. A step that has been slow so far is expected
     /// to take as long again.
     pub fn debt_us(&self, now_us: u64) -> u64 {
-        self.burden.work_us + self.stalled_us(now_us)
+        self.burden.work_us + self.stalled_us(now_us) + self.back_us.saturating_sub(now_us)
     }
 
     /// Call this every few milliseconds, with how far the shard's foremost replica has answered.

@@ -4,14 +4,15 @@
 //! do when it was sent. So replicas share the work, and one that is busy with a slow step, or is
 //! paused, is passed over. A chunk that is still owed gets a new judge if its own fails or stalls,
 //! and that one goes back for it. None of this can alter a verdict, since a replica always says
-//! which steps it has left.
+//! which steps it has left. But going back costs as much as the steps that have come since, so
+//! the longer the queues, the longer a judge is waited for.
 
 use bytes::Bytes;
 use hopcheck_model::Position;
 
 use super::Fleet;
-use super::cursor::{Cursor, CursorId};
-use super::shard::{Marks, Shard};
+use super::cursor::{Cursor, CursorId, redo_us};
+use super::shard::{Marks, Replica, Shard};
 use crate::leader::Outbox;
 use crate::message::{Feed, Share, ToReplica};
 
@@ -38,14 +39,15 @@ impl Fleet {
                 let Some(cursor) = &replica.cursor else { continue };
                 // A partner that is far behind would be no quicker, and going back is more work.
                 let partners = shard.cursors().filter(|other| other.id != cursor.id);
-                let patience_us = partners.map(|it| it.debt_us(self.now_us)).min().unwrap_or(0);
+                let patience_us = partners.map(|it| it.debt_us(self.now_us)).min().unwrap_or(0)
+                    + redo_us(cursor.unanswered_steps());
                 let can_work = self.silence_us(&replica.verifier) < SILENT_US + patience_us
                     && !self.questions.occupies(cursor.link, shard.id);
                 let cursor = self.shards[index].cursor_mut(place);
                 cursor.chase(foremost.unwrap_or_default(), self.now_us);
                 cursor.is_well = can_work && self.now_us < cursor.chasing_since_us() + TRAILING_US;
             }
-            self.shards[index].adopt_orphans(outbox);
+            self.shards[index].adopt_orphans(self.now_us, outbox);
         }
     }
 
@@ -144,9 +146,10 @@ impl Shard {
     }
 
     /// Gives the foremost replica the chunks that have been sent, and have no judge that can judge.
-    fn adopt_orphans(&mut self, outbox: &mut Outbox) {
+    fn adopt_orphans(&mut self, now_us: u64, outbox: &mut Outbox) {
         let able = || self.cursors().filter(|cursor| self.can_judge(cursor));
-        let Some(heir) = able().max_by_key(|cursor| cursor.answered) else { return };
+        let heir = able().max_by_key(|cursor| cursor.answered);
+        let Some(heir) = heir.filter(|heir| heir.may_go_back(now_us)) else { return };
         let Some(first_owed) = self.first_owed() else { return };
         let sent = self.cursors().map(|cursor| cursor.sent).fold(heir.sent, Position::max);
         let begun = (self.chunks.first_after(Position(first_owed.0 - 1))..).take_while(|&index| {
@@ -157,7 +160,7 @@ impl Shard {
         let orphans = begun.filter(is_orphan).filter(|&index| {
             self.chunks[index].judge.is_some() || self.owed_in(index).any(|owed| owed <= sent)
         });
-        self.hand_over(orphans.collect(), heir.id, outbox);
+        self.hand_over(orphans.collect(), heir.id, now_us, outbox);
     }
 
     /// Takes from a replica the chunks that wait behind whatever it has stalled at.
@@ -165,24 +168,36 @@ impl Shard {
         let Some(stalled) = self.cursors().find(|it| it.stalled_us(now_us) >= STALLED_US) else {
             return;
         };
-        let is_free = |cursor: &&Cursor| cursor.is_well && cursor.debt_us(now_us) < FREE_US;
+        let is_free = |cursor: &&Cursor| {
+            cursor.is_well && cursor.debt_us(now_us) < FREE_US && cursor.may_go_back(now_us)
+        };
         let Some(heir) = self.cursors().find(is_free) else { return };
-        let sent = self.chunks.first_after(stalled.answered)..self.chunks.first_after(stalled.sent);
+        // Those that it has yet to be sent go too, or each would take another going back.
+        let sent = stalled.sent.max(heir.sent);
+        let sent = self.chunks.first_after(stalled.answered)..self.chunks.first_after(sent);
+        if stalled.stalled_us(now_us) < redo_us(self.chunks.steps_since(sent.start, heir.sent)) {
+            return;
+        }
         let own = sent.filter(|&index| self.chunks[index].judge == Some(stalled.id));
         let waiting = own
             .skip(usize::from(!stalled.is_at_a_question()))
             .filter(|&index| self.owed_in(index).next().is_some());
-        self.hand_over(waiting.collect(), heir.id, outbox);
+        self.hand_over(waiting.collect(), heir.id, now_us, outbox);
     }
 
-    fn hand_over(&mut self, chunks: Vec<usize>, heir: CursorId, outbox: &mut Outbox) {
+    fn hand_over(&mut self, chunks: Vec<usize>, heir: CursorId, now_us: u64, outbox: &mut Outbox) {
         chunks.iter().for_each(|&index| self.chunks[index].judge = Some(heir));
-        let heir = self.cursors().find(|cursor| cursor.id == heir).expect("it was just chosen");
+        let is_heir = |replica: &Replica| replica.cursor.as_ref().is_some_and(|it| it.id == heir);
+        let place = self.replicas.iter().position(is_heir).expect("it was just chosen");
+        let Cursor { sent, link, .. } = *self.cursor_mut(place);
         // The rest it will be told to judge as it is sent them.
         let owed = chunks.iter().flat_map(|&index| self.owed_in(index));
-        let passed: Vec<Position> = owed.filter(|&position| position <= heir.sent).collect();
-        if !passed.is_empty() {
-            outbox.tell_replica(heir.link, self.id, ToReplica::GoBack(passed));
+        let passed: Vec<Position> = owed.filter(|&position| position <= sent).collect();
+        if let Some(first) = passed.first() {
+            let steps =
+                self.chunks.steps_since(self.chunks.first_after(Position(first.0 - 1)), sent);
+            self.cursor_mut(place).note_going_back(steps, now_us);
+            outbox.tell_replica(link, self.id, ToReplica::GoBack(passed));
         }
     }
 }

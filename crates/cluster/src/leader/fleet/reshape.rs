@@ -125,8 +125,9 @@ impl Fleet {
         let cutting_load = self.cutting_load(mean).unwrap_or(f32::INFINITY);
         let (mut count, mut ranges) = (self.shards.len(), Vec::new());
         let mut neediest_first: Vec<&Shard> = self.shards.iter().collect();
-        let need =
-            |it: &Shard| (if it.load() > cutting_load { it.load().to_bits() } else { 0 }, it.weight);
+        let need = |it: &Shard| {
+            (if it.load() > cutting_load { it.load().to_bits() } else { 0 }, it.weight)
+        };
         neediest_first.sort_by_key(|it| std::cmp::Reverse(need(it)));
         for shard in neediest_first {
             let Some(usage) = shard.usage() else { continue };
