@@ -1,15 +1,22 @@
 //! The steps that a replica has left to its partner, and the way back to them.
+//!
+//! They are kept encoded, back to back. Few are ever read again, and by the time that a verdict is
+//! stored a decoded step has left the cache, so that even freeing it would be slow.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
+use hopcheck_ledger::Placed;
 use hopcheck_model::{Judgement, Position, Step};
+
+/// Room that a storm has needed is given back once the backlog is smaller than this.
+const KEPT_BYTES: usize = 256 << 10;
 
 struct Applied {
     position: Position,
-    step: Arc<Step>,
-    undo: Step,
+    /// Of the step as it was placed, and then its inverse.
+    bytes: usize,
     is_left: bool,
 }
 
@@ -19,14 +26,20 @@ pub struct Backlog {
     steps: VecDeque<Applied>,
     /// The positions of those that are left.
     left: VecDeque<Position>,
+    encoded: VecDeque<u8>,
+    scratch: Vec<u8>,
 }
 
 impl Backlog {
-    /// Notes a step that has just been applied.
-    pub fn push(&mut self, position: Position, step: &Arc<Step>, undo: Step, is_left: bool) {
+    /// Notes a step that has just been applied. `placed` is as the feed had it.
+    pub fn push(&mut self, position: Position, placed: &[u8], undo: &Step, is_left: bool) {
         self.left.extend(is_left.then_some(position));
         if !self.left.is_empty() {
-            self.steps.push_back(Applied { position, step: step.clone(), undo, is_left });
+            self.scratch.clear();
+            self.scratch.extend_from_slice(placed);
+            postcard::to_io(undo, &mut self.scratch).expect("a step is plain data");
+            self.encoded.extend(&self.scratch);
+            self.steps.push_back(Applied { position, bytes: self.scratch.len(), is_left });
         }
     }
 
@@ -41,7 +54,14 @@ impl Backlog {
     pub fn forget_through(&mut self, stored: Position) {
         while self.left.pop_front_if(|left| *left <= stored).is_some() {}
         let first = self.left.front().copied().unwrap_or(Position(u64::MAX));
-        while self.steps.pop_front_if(|applied| applied.position < first).is_some() {}
+        let gone = std::iter::from_fn(|| self.steps.pop_front_if(|it| it.position < first));
+        self.encoded.drain(..gone.map(|applied| applied.bytes).sum::<usize>());
+        if self.encoded.len() < KEPT_BYTES / 2 && self.encoded.capacity() > 2 * KEPT_BYTES {
+            self.encoded.shrink_to(KEPT_BYTES);
+            self.steps.shrink_to_fit();
+            self.left.shrink_to_fit();
+            self.scratch = Vec::new();
+        }
     }
 
     /// Takes steps back and applies them again, this time judging those left that are wanted.
@@ -54,16 +74,25 @@ impl Backlog {
             return Vec::new();
         };
         let start = self.steps.partition_point(|applied| applied.position < first);
-        self.steps.range(start..).rev().for_each(|applied| engine.apply(&applied.undo));
-        let again = |applied: &mut Applied| {
+        let mut rest = &*self.encoded.make_contiguous();
+        let mut undone = Vec::new();
+        for applied in self.steps.range(start..).rev() {
+            let own = rest.split_off(rest.len() - applied.bytes..).expect("each has its bytes");
+            let (placed, undo): (Placed, Step) =
+                postcard::from_bytes(own).expect("they were decoded or encoded here");
+            engine.apply(&undo);
+            undone.push(placed.step);
+        }
+        let again = |(applied, step): (&mut Applied, &Arc<Step>)| {
             if applied.is_left && is_wanted(applied.position) {
                 applied.is_left = false;
-                return Some((applied.position, engine.judge(&applied.step)));
+                return Some((applied.position, engine.judge(step)));
             }
-            engine.apply(&applied.step);
+            engine.apply(step);
             None
         };
-        let judged = self.steps.range_mut(start..).filter_map(again).collect();
+        let steps = self.steps.range_mut(start..).zip(undone.iter().rev());
+        let judged = steps.filter_map(again).collect();
         self.left.retain(|&left| !is_wanted(left));
         self.forget_through(Position(0));
         judged

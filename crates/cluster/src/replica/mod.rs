@@ -89,8 +89,10 @@ impl Replica {
         }
         let (mut rest, mut has_untold) = (&feed.steps[..], false);
         while !rest.is_empty() {
-            let placed: Placed;
-            (placed, rest) = postcard::take_from_bytes(rest).expect("a feed holds whole steps");
+            let (placed, later): (Placed, _) =
+                postcard::take_from_bytes(rest).expect("a feed holds whole steps");
+            let encoded = &rest[..rest.len() - later.len()];
+            rest = later;
             if placed.position <= self.through {
                 continue;
             }
@@ -115,7 +117,7 @@ impl Replica {
             if is_final {
                 self.judge_backlog(|_| true, &mut send);
             }
-            self.take_step(&placed, share);
+            self.take_step(&placed, encoded, share);
             has_untold = true;
         }
         self.through = self.through.max(feed.through);
@@ -166,12 +168,12 @@ impl Replica {
         })
     }
 
-    fn take_step(&mut self, placed: &Placed, share: Share) {
+    fn take_step(&mut self, placed: &Placed, encoded: &[u8], share: Share) {
         let Placed { position, ref step, stamp } = *placed;
         // A history has to see the tables from before each stamped step.
         let needs_no_look = share == Share::Nothing && stamp.is_none() && self.history.is_empty();
         if needs_no_look && let Some(undo) = self.ahead.confirm(step) {
-            self.backlog.push(position, step, undo, position > self.stored);
+            self.backlog.push(position, encoded, &undo, position > self.stored);
             self.through = position;
             return;
         }
@@ -195,7 +197,7 @@ impl Replica {
                     None
                 }
             };
-            self.backlog.push(position, step, undo, judgement.is_none());
+            self.backlog.push(position, encoded, &undo, judgement.is_none());
             judgement
         };
         self.exceptions.extend(judgement.filter(is_exception).map(|it| (position, it)));
