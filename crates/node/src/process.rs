@@ -110,6 +110,12 @@ pub fn memory_bytes() -> u64 {
     if simulation::is_active() { 0 } else { hopcheck_monitor::memory_bytes() }
 }
 
+/// The time for which the machine's cores have been idle, and that in all. Zeros where the system
+/// doesn't tell.
+pub fn machine_ticks() -> [u64; 2] {
+    if simulation::is_active() { [0; 2] } else { hopcheck_monitor::machine_ticks() }
+}
+
 /// The processor time that the calling thread has used.
 pub fn thread_time() -> Duration {
     if simulation::is_active() {

@@ -45,6 +45,8 @@ pub struct Report {
     /// How many replicas can be busy at once.
     pub threads: usize,
     pub memory_bytes: u64,
+    /// The share of its machine's cores that any process has kept busy of late. 0 if unknown.
+    pub busy: f32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

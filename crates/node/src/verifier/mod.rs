@@ -2,6 +2,7 @@
 //!
 //! It keeps nothing on disk, and goes on with the replicas that it has while there is no leader.
 
+mod cores;
 mod fetch;
 mod metrics;
 mod retire;
@@ -19,6 +20,7 @@ use hopcheck_uplink::{Event, Uplink};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{MissedTickBehavior, interval};
 
+use self::cores::Cores;
 use self::fetch::Fetcher;
 use self::metrics::Vitals;
 pub use self::retire::retire;
@@ -45,8 +47,9 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
             address: own.address.clone(),
             machine: machine(own).into(),
             threads,
-            memory_bytes: 0,
+            ..Report::default()
         },
+        cores: Cores::default(),
         fetcher: Fetcher::new(transport.clone(), uplink.directory()),
         builders: Semaphore::new(threads.div_ceil(3).max(1)).into(),
         leader: None,
@@ -62,6 +65,7 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
 
 struct Verifier {
     report: Report,
+    cores: Cores,
     fetcher: Fetcher,
     /// Bounds the replicas being built while others are at work.
     builders: Arc<Semaphore>,
@@ -128,7 +132,8 @@ impl Verifier {
     fn send_report(&mut self) {
         self.vitals.replicas.store(self.workers.len(), Relaxed);
         if let Some(leader) = &self.leader {
-            let report = Report { memory_bytes: memory_bytes(), ..self.report.clone() };
+            let busy = self.cores.busy();
+            let report = Report { memory_bytes: memory_bytes(), busy, ..self.report.clone() };
             // A full queue shows as well as a report that the verifier is alive.
             drop(leader.try_send(FromVerifier::Report(report)));
         }

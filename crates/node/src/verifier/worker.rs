@@ -139,7 +139,10 @@ async fn run(
                     }
                 }
                 positions.sort_unstable();
+                // More shards would be no help with this.
+                let before = thread_time();
                 replica.go_back(&positions, |answer| upstream.send(answer));
+                meter.used += thread_time() - before;
             }
             Some(Order::Message(ToReplica::Behind)) => {
                 if fetcher.catch_up(assignment, &mut replica).await? == CaughtUp::TooFarBehind {

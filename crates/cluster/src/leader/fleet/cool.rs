@@ -1,7 +1,7 @@
 //! Relieves shards that are busy: by cutting them where their traffic divides, or by giving more
 //! replicas to those that no cut would help.
 
-use hopcheck_model::{Key, KeyRange};
+use hopcheck_model::{Key, KeyRange, Name};
 
 use super::Fleet;
 use super::shard::{Replica, Shard};
@@ -15,6 +15,8 @@ const UNEVEN: f32 = 1.3;
 /// One that is this much busier is relieved from a lower load, while building is still cheap.
 const LOPSIDED: f32 = 2.0;
 const WARM_LOAD: f32 = 0.15;
+/// On machines that are busier than this, more replicas only add to the work.
+const FULL_MACHINES: f32 = 0.7;
 /// And it must have been busy for this long. A burst is over before new replicas could help.
 const LASTING_US: u64 = 2_500_000;
 /// What each replica should be left with, unless the average thread has less.
@@ -31,11 +33,11 @@ pub const KEEP_US: u64 = 60_000_000;
 
 impl Replica {
     /// Takes its share of a core since it last said.
-    pub fn note_load(&mut self, load: f32, now_us: u64) {
+    pub fn note_load(&mut self, load: f32, has_free_cores: bool, now_us: u64) {
         self.load += (load - self.load) / 4.0;
         let passed_us = now_us - std::mem::replace(&mut self.noted_us, now_us);
         // Lulls count for half, so that a load which comes in waves is met too.
-        self.busy_us = match load < WARM_LOAD {
+        self.busy_us = match load < WARM_LOAD || !has_free_cores {
             true => self.busy_us.saturating_sub(passed_us / 2),
             false => (self.busy_us + passed_us.min(LASTING_US / 2)).min(2 * LASTING_US),
         };
@@ -60,6 +62,13 @@ impl Fleet {
     pub(super) fn mean_load(&self) -> f32 {
         let threads: usize = self.usable().map(|name| self.threads(name)).sum();
         self.shards.iter().map(Shard::total_load).sum::<f32>() / threads.max(1) as f32
+    }
+
+    /// Whether there are cores for more replicas to use. Threads that share them don't count.
+    pub(super) fn has_free_cores(&self) -> bool {
+        let busy = |name: &Name| self.verifiers[name].report.busy * self.threads(name) as f32;
+        let threads: usize = self.usable().map(|name| self.threads(name)).sum();
+        self.usable().map(busy).sum::<f32>() < FULL_MACHINES * threads as f32
     }
 
     /// The load past which a shard is cut, if any is hot. Those that would be hot next go with it,

@@ -16,9 +16,6 @@ const JUDGE_US: u64 = 20;
 const APPLY_US: u64 = 4;
 /// To take a step back and apply it again.
 const REDO_US: u64 = 12;
-/// A replica may spend one part in this many of its time going back. Two that took over each
-/// other's chunks at will would only ever go back, and each would seem stalled for it.
-const GOING_BACK_SHARE: u64 = 4;
 const QUESTION_US: u64 = 1_000;
 
 /// Tells a cursor from every other that its shard has had.
@@ -41,9 +38,8 @@ pub struct Cursor {
     progress_us: u64,
     /// A place that the foremost replica had reached, and since when this one has been after it.
     chasing: (Position, u64),
-    /// When it should be through with going back, and when it may be told to again.
+    /// When it should be through with going back.
     back_us: u64,
-    rested_us: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -72,7 +68,6 @@ impl Cursor {
             progress_us: 0,
             chasing: (Position(0), 0),
             back_us: 0,
-            rested_us: 0,
         }
     }
 
@@ -92,11 +87,6 @@ impl Cursor {
     /// It has been told to go back over this many steps.
     pub fn note_going_back(&mut self, steps: usize, now_us: u64) {
         self.back_us = now_us + redo_us(steps);
-        self.rested_us = now_us + GOING_BACK_SHARE * redo_us(steps);
-    }
-
-    pub fn may_go_back(&self, now_us: u64) -> bool {
-        now_us >= self.rested_us
     }
 
     pub fn note_answered(&mut self, through: Position, now_us: u64) {

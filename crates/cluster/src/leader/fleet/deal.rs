@@ -47,7 +47,9 @@ impl Fleet {
                 cursor.chase(foremost.unwrap_or_default(), self.now_us);
                 cursor.is_well = can_work && self.now_us < cursor.chasing_since_us() + TRAILING_US;
             }
-            self.shards[index].adopt_orphans(self.now_us, outbox);
+            if self.shards[index].allowance.is_left(self.now_us) {
+                self.shards[index].adopt_orphans(self.now_us, outbox);
+            }
         }
     }
 
@@ -65,7 +67,9 @@ impl Shard {
                 outbox.tell_replica(cursor.link, self.id, ToReplica::Behind);
             }
         }
-        self.relieve_stalled(now_us, outbox);
+        if self.allowance.is_left(now_us) {
+            self.relieve_stalled(now_us, outbox);
+        }
         let is_due = |shard: &Self, cursor: &Cursor| {
             cursor.has_room()
                 && (!cursor.questions.is_empty()
@@ -148,8 +152,7 @@ impl Shard {
     /// Gives the foremost replica the chunks that have been sent, and have no judge that can judge.
     fn adopt_orphans(&mut self, now_us: u64, outbox: &mut Outbox) {
         let able = || self.cursors().filter(|cursor| self.can_judge(cursor));
-        let heir = able().max_by_key(|cursor| cursor.answered);
-        let Some(heir) = heir.filter(|heir| heir.may_go_back(now_us)) else { return };
+        let Some(heir) = able().max_by_key(|cursor| cursor.answered) else { return };
         let Some(first_owed) = self.first_owed() else { return };
         let sent = self.cursors().map(|cursor| cursor.sent).fold(heir.sent, Position::max);
         let begun = (self.chunks.first_after(Position(first_owed.0 - 1))..).take_while(|&index| {
@@ -168,9 +171,7 @@ impl Shard {
         let Some(stalled) = self.cursors().find(|it| it.stalled_us(now_us) >= STALLED_US) else {
             return;
         };
-        let is_free = |cursor: &&Cursor| {
-            cursor.is_well && cursor.debt_us(now_us) < FREE_US && cursor.may_go_back(now_us)
-        };
+        let is_free = |cursor: &&Cursor| cursor.is_well && cursor.debt_us(now_us) < FREE_US;
         let Some(heir) = self.cursors().find(is_free) else { return };
         // Those that it has yet to be sent go too, or each would take another going back.
         let sent = stalled.sent.max(heir.sent);
@@ -197,6 +198,7 @@ impl Shard {
             let steps =
                 self.chunks.steps_since(self.chunks.first_after(Position(first.0 - 1)), sent);
             self.cursor_mut(place).note_going_back(steps, now_us);
+            self.allowance.spend(steps, now_us);
             outbox.tell_replica(link, self.id, ToReplica::GoBack(passed));
         }
     }

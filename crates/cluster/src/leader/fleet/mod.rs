@@ -7,10 +7,11 @@
 //! | module | job |
 //! |---|---|
 //! | `routes`, `shard` | which shards a step goes to, and what each still owes |
-//! | `chunks`, `cursor`, `deal` | a shard's feed, how far each replica has got, and who judges what |
+//! | `chunks`, `cursor`, `deal`, `allowance` | a shard's feed, how far each replica has got, and who judges what |
 //! | `questions`, `reviews` | what is asked of the shards besides verdicts |
 //! | `reshape`, `cool`, `place` | where the keys are cut, and which verifiers run the replicas |
 
+mod allowance;
 mod chunks;
 mod cool;
 mod cursor;
@@ -182,6 +183,7 @@ impl Fleet {
             FromVerifier::Report(report) => return verifier.report = report,
             FromVerifier::Replica(id, message) => (id, message),
         };
+        let has_free_cores = matches!(message, FromReplica::Usage(_)) && self.has_free_cores();
         let Some(shard) = self.shards.iter_mut().find(|shard| shard.id == id) else { return };
         let Some(place) = shard.replicas.iter().position(|it| it.verifier == *name) else { return };
         let replica = &mut shard.replicas[place];
@@ -203,7 +205,7 @@ impl Fleet {
                 shard.take_answers(judged, answer);
             }
             FromReplica::Usage(usage) => {
-                replica.note_load(usage.load, self.now_us);
+                replica.note_load(usage.load, has_free_cores, self.now_us);
                 let size = weight(usage.rules, usage.classes);
                 replica.usage = Some(usage);
                 shard.weight = size;
@@ -233,8 +235,10 @@ impl Fleet {
     pub fn handle_closed(&mut self, link: LinkId) {
         let Some(name) = self.links.remove(&link) else { return };
         self.verifiers.get_mut(&name).expect("a link has its verifier").link = None;
-        for replica in self.shards.iter_mut().filter_map(|shard| shard.replica_mut(&name)) {
+        for shard in &mut self.shards {
+            let Some(replica) = shard.replica_mut(&name) else { continue };
             (replica.cursor, replica.built_us) = (None, None);
+            shard.allowance = Default::default();
         }
         self.idle_feed_us = 0;
     }

@@ -120,7 +120,7 @@ impl Fleet {
         let total: u64 = self.shards.iter().map(|shard| shard.weight).sum();
         let wanted = self.wanted_shards(total);
         let fair = total / wanted as u64;
-        let most = 2 * wanted.max(self.fixed_shards.unwrap_or(self.busy_shards())) + 1;
+        let most = wanted.max(self.fixed_shards.unwrap_or(self.busy_shards())) * 3 / 2 + 2;
         let mean = self.mean_load();
         let cutting_load = self.cutting_load(mean).unwrap_or(f32::INFINITY);
         let (mut count, mut ranges) = (self.shards.len(), Vec::new());

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use hopcheck_model::{Judgement, Key, KeyRange, Name, Position};
 
+use super::allowance::Allowance;
 use super::chunks::Chunks;
 use super::cursor::{Cursor, CursorId};
 use crate::ShardId;
@@ -38,6 +39,7 @@ pub struct Shard {
     pub chunks: Chunks,
     /// How many chunks have been dealt.
     pub deals: u64,
+    pub allowance: Allowance,
     /// The positions that wait for this shard's answer.
     owed: VecDeque<Position>,
     last_added: Position,
@@ -57,7 +59,7 @@ pub struct Replica {
     pub usage: Option<Usage>,
     /// Its share of a core, smoothed over a few seconds.
     pub load: f32,
-    /// For how long it has been busy of late, and when it last told its load.
+    /// For how long it has been busy of late while cores were free, and when it last told its load.
     pub busy_us: u64,
     pub noted_us: u64,
 }
@@ -101,6 +103,7 @@ impl Shard {
             extra_needed_us: now_us,
             chunks: Chunks::after(routed),
             deals: 0,
+            allowance: Allowance::default(),
             owed: VecDeque::new(),
             last_added: routed,
             was_judged: false,
@@ -179,6 +182,7 @@ impl Shard {
             self.chunks.seal(Position(position.0 - 1));
         }
         self.chunks.add(position, encoded);
+        self.allowance.note_new_step();
         let is_owed = self.duty == Duty::Serving && !is_judged;
         self.owed.extend(is_owed.then_some(position));
         is_owed
