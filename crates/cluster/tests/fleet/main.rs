@@ -3,6 +3,7 @@
 
 mod gate;
 mod ring;
+mod strain;
 mod world;
 
 use std::collections::BTreeSet;

@@ -25,6 +25,10 @@ pub struct Verifier {
     /// How many steps its replicas have been told to judge in full.
     pub judged: usize,
     judged_lately: BTreeMap<ShardId, usize>,
+    /// How many positions its replicas have been told to go back over.
+    pub gone_back: u64,
+    /// How busy it says that its machine is.
+    pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
     quick_visits: usize,
@@ -113,6 +117,8 @@ impl World {
             load_per_step: 0.0,
             judged: 0,
             judged_lately: BTreeMap::new(),
+            gone_back: 0,
+            busy: 0.0,
             is_slow: false,
             quick_visits: self.quick_visits,
             link: GATEWAY,
@@ -241,7 +247,7 @@ impl World {
 
 impl Verifier {
     fn report(&self) -> Report {
-        Report { machine: self.machine.clone(), threads: 2, ..Report::default() }
+        Report { machine: self.machine.clone(), threads: 2, busy: self.busy, ..Report::default() }
     }
 
     fn work(&mut self, ledger: &Ledger, rng: &mut ChaCha8Rng, now_us: u64) {
@@ -293,7 +299,10 @@ impl Verifier {
                 replica.handle_feed(&feed, send);
             }
             ToReplica::Ask { id, at, question } => send(replica.handle_question(id, at, &question)),
-            ToReplica::GoBack(positions) => replica.go_back(&positions, send),
+            ToReplica::GoBack(positions) => {
+                self.gone_back += replica.through().0.saturating_sub(positions[0].0);
+                replica.go_back(&positions, send);
+            }
             ToReplica::Behind => {
                 let need = Need::Steps(*assignment, replica.through(), Default::default());
                 let take = |supply| {

@@ -28,6 +28,7 @@ pub struct Chunk {
     pub is_hedged: bool,
 }
 
+#[derive(Default)]
 pub struct Chunks {
     sealed: VecDeque<Chunk>,
     bytes: usize,
@@ -35,20 +36,34 @@ pub struct Chunks {
     kept_after: Position,
     open: Vec<u8>,
     open_count: usize,
+    /// Steps a second, smoothed over a few seconds, and how many have come since that was worked out.
+    rate: f32,
+    unrated: usize,
 }
 
 impl Chunks {
     pub fn after(kept_after: Position) -> Self {
-        Self { sealed: VecDeque::new(), bytes: 0, kept_after, open: Vec::new(), open_count: 0 }
+        Self { kept_after, ..Self::default() }
     }
 
     pub fn kept_after(&self) -> Position {
         self.kept_after
     }
 
+    pub fn rate(&self) -> f32 {
+        self.rate
+    }
+
+    /// Call this every `period_us`.
+    pub fn update_rate(&mut self, period_us: u64) {
+        let rate = std::mem::take(&mut self.unrated) as f32 * 1e6 / period_us as f32;
+        self.rate += (rate - self.rate) / 8.0;
+    }
+
     pub fn add(&mut self, position: Position, encoded: &[u8]) {
         self.open.extend_from_slice(encoded);
         self.open_count += 1;
+        self.unrated += 1;
         if self.open_count == MOST_STEPS {
             self.seal(position);
         }

@@ -12,8 +12,11 @@ const HOT_LOAD: f32 = 0.35;
 /// It must also be this much busier than the average thread. Otherwise there is no idle thread to
 /// give its work to, and building replicas would only take cores from a cluster that is short.
 const UNEVEN: f32 = 1.3;
-/// One that is this much busier is relieved from a lower load, while building is still cheap.
+/// One that is this much busier with this many steps a second is relieved from a lower load, while
+/// building is still cheap. Among a few shards none can be that far ahead, so less will do.
 const LOPSIDED: f32 = 2.0;
+const MANY_SHARDS: f32 = 8.0;
+const MANY_STEPS: f32 = 10_000.0;
 const WARM_LOAD: f32 = 0.15;
 /// On machines that are busier than this, more replicas only add to the work.
 const FULL_MACHINES: f32 = 0.7;
@@ -44,13 +47,6 @@ impl Replica {
     }
 }
 
-impl Shard {
-    fn is_hot(&self, mean: f32) -> bool {
-        let least = (LOPSIDED * mean).clamp(WARM_LOAD, HOT_LOAD).max(UNEVEN * mean);
-        self.load() > least && self.replicas.iter().any(|replica| replica.busy_us >= LASTING_US)
-    }
-}
-
 /// Whether one shard could do the work of these, and not be cut again.
 pub fn are_cold(shards: &[Shard], mean: f32) -> bool {
     let most = (COLD_THREADS * mean).clamp(COLD_LOAD, 2.0 * HOT_LOAD);
@@ -71,10 +67,25 @@ impl Fleet {
         self.usable().map(busy).sum::<f32>() < FULL_MACHINES * threads as f32
     }
 
+    fn is_hot(&self, shard: &Shard, mean: f32) -> bool {
+        let lopsided = (1.0 + self.shards.len() as f32 / MANY_SHARDS).min(LOPSIDED) * mean;
+        let least = if shard.chunks.rate() > MANY_STEPS { WARM_LOAD } else { HOT_LOAD };
+        shard.load() > lopsided.clamp(least, HOT_LOAD).max(UNEVEN * mean)
+            && shard.replicas.iter().any(|replica| replica.busy_us >= LASTING_US)
+    }
+
+    /// Whether some verifier has two replicas for each thread while there are cores to build on.
+    pub(super) fn is_crowded(&self) -> bool {
+        let replicas = || self.shards.iter().flat_map(|shard| &shard.replicas);
+        let count = |name| replicas().filter(|replica| replica.verifier == name).count();
+        self.usable().any(|name| count(name.as_str()) >= 2 * self.threads(name))
+            && self.has_free_cores()
+    }
+
     /// The load past which a shard is cut, if any is hot. Those that would be hot next go with it,
     /// since each round of building takes seconds.
     pub(super) fn cutting_load(&self, mean: f32) -> Option<f32> {
-        let hot = self.shards.iter().filter(|shard| shard.is_hot(mean));
+        let hot = self.shards.iter().filter(|shard| self.is_hot(shard, mean));
         let peak = hot.filter(|it| self.cool_parts(it, mean).len() > 1).map(Shard::load);
         Some((peak.reduce(f32::max)? / 2.0).max(UNEVEN * mean))
     }
@@ -93,7 +104,7 @@ impl Fleet {
             let shard = &self.shards[index];
             let needed = ((shard.total_load() / EASY_LOAD).ceil() as usize).min(most);
             let needed = needed.saturating_sub(self.replicas);
-            let is_stuck = shard.is_hot(mean) && self.cool_parts(shard, mean).len() == 1;
+            let is_stuck = self.is_hot(shard, mean) && self.cool_parts(shard, mean).len() == 1;
             let shard = &mut self.shards[index];
             if is_stuck && needed > shard.extra || self.now_us >= shard.extra_needed_us + KEEP_US {
                 shard.extra = if is_stuck { needed } else { needed.min(shard.extra) };

@@ -254,7 +254,10 @@ impl Fleet {
         if self.now_us >= self.upkeep_us {
             self.upkeep_us = self.now_us + UPKEEP_US;
             self.answered = [self.answered[1], answered];
-            self.shards.iter_mut().for_each(|shard| shard.chunks.trim(self.marks.stored));
+            for shard in &mut self.shards {
+                shard.chunks.trim(self.marks.stored);
+                shard.chunks.update_rate(UPKEEP_US);
+            }
             self.reshape();
             self.place();
             self.assign(outbox);

@@ -104,12 +104,14 @@ impl Fleet {
         for &(range, weight) in &ranges {
             let mut shard = Shard::new(self.next_id(), range, duty, self.routed, self.now_us);
             shard.weight = weight;
-            let mut old =
-                self.shards.iter().filter(|it| it.duty == Duty::Serving && it.range.covers(&range));
-            shard.expected_load = old.next().map_or(0.0, |old| {
-                let parts = ranges.iter().filter(|(part, _)| old.range.covers(part)).count();
+            let overlaps = |a: &KeyRange, b: &KeyRange| a.intersection(b).is_some();
+            let old = self.shards.iter().filter(|it| it.duty == Duty::Serving);
+            let share = |old: &Shard| {
+                let parts = ranges.iter().filter(|(part, _)| overlaps(&old.range, part)).count();
                 old.total_load() / (parts * self.replicas) as f32
-            });
+            };
+            let old = old.filter(|old| overlaps(&old.range, &range));
+            shard.expected_load = old.map(share).sum();
             self.shards.push(shard);
         }
         self.moved_us = self.now_us;
@@ -152,7 +154,8 @@ impl Fleet {
     fn merges(&self) -> Vec<(KeyRange, u64)> {
         let total: u64 = self.shards.iter().map(|shard| shard.weight).sum();
         let wanted = self.wanted_shards(total);
-        if self.shards.iter().any(|shard| self.now_us < shard.made_us + KEEP_US) {
+        let is_new = self.shards.iter().any(|shard| self.now_us < shard.made_us + KEEP_US);
+        if self.shards.len() <= wanted || is_new && !self.is_crowded() {
             return Vec::new();
         }
         let (mean, heaviest) = (self.mean_load(), shares(MERGED_SHARES, total / wanted as u64));
@@ -182,6 +185,10 @@ impl Fleet {
         }
         for shard in &mut self.shards {
             let is_replaced = ranges.iter().any(|range| range.intersection(&shard.range).is_some());
+            // Its replicas have judged nothing yet, and it would seem cold.
+            if shard.duty == Duty::Building {
+                shard.replicas.iter_mut().for_each(|replica| replica.load = shard.expected_load);
+            }
             shard.duty = match shard.duty {
                 Duty::Building => Duty::Serving,
                 Duty::Serving if is_replaced => Duty::Retiring,

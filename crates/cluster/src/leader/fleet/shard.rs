@@ -31,7 +31,7 @@ pub struct Shard {
     pub made_us: u64,
     /// Its share of the rules and classes: an estimate, until a replica reports.
     pub weight: u64,
-    /// Its share of the load of the shard that it was cut from. It counts while it is being built.
+    /// Its share of the load of the shards that it was made from. It counts while it is being built.
     pub expected_load: f32,
     /// How many replicas it is to have for its load, beyond the usual, and when it last needed all.
     pub extra: usize,
