@@ -147,6 +147,26 @@ fn a_node_started_on_anothers_folder_leaves_its_files_alone() {
 }
 
 #[test]
+fn up_replaces_neither_a_deployments_cluster_file_nor_another_network() {
+    let deployed = r#"cluster = "east"
+        network = "network.json"
+        nodes = [{ name = "log1", role = "log", address = "127.0.0.1:1", data_dir = "disk" }]"#;
+    let other = r#"{"switches": [], "links": []}"#;
+    for (name, text, why) in [
+        ("cluster.toml", deployed, "wasn't written by `up`"),
+        ("network.json", other, "would be lost"),
+    ] {
+        let (dir, (port, _reserved)) = (fabric(), free_ports());
+        let file = dir.path().join("mine").join(name);
+        fs::create_dir(dir.path().join("mine")).unwrap();
+        fs::write(&file, text).unwrap();
+        let args = ["up", "--dir=mine", "--network=network.json", &format!("--port={port}")];
+        assert!(Run::new(dir.path(), &args, "").exits(2).stderr.contains(why));
+        assert_eq!(fs::read_to_string(file).unwrap(), text);
+    }
+}
+
+#[test]
 fn other_users_can_read_neither_a_nodes_data_nor_a_backup() {
     let cluster = Cluster::fabric(&[]);
     upkeep(&cluster, "log backup saved").exits(0);

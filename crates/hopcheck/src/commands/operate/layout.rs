@@ -53,6 +53,16 @@ impl Layout {
     pub fn settle(&self, dir: &Path) -> anyhow::Result<Config> {
         let path = dir.join(CLUSTER_FILE);
         let earlier = path.exists().then(|| Config::load(&path)).transpose()?;
+        let is_ours = |node: &Node| {
+            node.address.starts_with("127.0.0.1:")
+                && node.data_dir.as_ref().is_none_or(|it| *it == dir.join(&node.name))
+        };
+        ensure!(
+            earlier.iter().flat_map(|config| &config.nodes).all(is_ours),
+            "{} wasn't written by `up`, which would replace its nodes. Start them with `hopcheck \
+             node`, or choose another --dir",
+            path.display()
+        );
         self.keep_network(dir, earlier.is_some())?;
         let mut config = earlier.unwrap_or_else(|| {
             Config::new(format!("local-{:016x}", rand::random::<u64>()), NETWORK_FILE, Vec::new())
@@ -92,6 +102,14 @@ impl Layout {
                  --network to resume it, and use `hopcheck edit` to change its network",
                 dir.display(),
                 given.display()
+            );
+            return Ok(());
+        }
+        if copy.exists() {
+            ensure!(
+                json::read_network(&copy).is_ok_and(|it| it == network),
+                "{} is another network, and would be lost; choose another --dir",
+                copy.display()
             );
             return Ok(());
         }
