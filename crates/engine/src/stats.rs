@@ -170,6 +170,8 @@ denied_inside_the_fence,
     active_switches,
     /// A changed state had a fault of its own, which entries nearby showed at once.
     glaring_fault,
+    /// A class took so much work for one intent that it was cut in two.
+    intent_in_halves,
     /// A step that disturbs no switch got no second pass.
     overlay_undisturbed,
     /// A class with rewrites was judged for a change to its own packets' states.

@@ -99,33 +99,21 @@ impl Auditor<'_> {
         self.look_for(class, Sought::Everything);
     }
 
+    /// A cause stands in a class just if it does in one of its pieces.
     fn look_for(&mut self, class: &Class, sought: Sought) {
-        if !self.in_pieces(class, sought) {
-            let vrf = self.plane.network().vrf_name(class.dest.vrf);
-            self.too_complex.push(format!("{} in {vrf}", class.dest.prefix));
-        }
-    }
-
-    /// A cause stands in a class just if it does in one of its halves. `false` at the first piece
-    /// that is past the work limit.
-    fn in_pieces(&mut self, class: &Class, sought: Sought) -> bool {
-        let settings = &self.plane.settings;
-        if settings.shortcuts {
-            if self.attempt(class, sought, settings.steps_before_halving) {
-                return true;
-            }
-            if let Some(mut halves) = class.halves() {
-                self.walker.hits.audited_in_halves += 1;
-                return halves.all(|half| self.in_pieces(&half, sought));
+        match class.in_pieces(|piece, steps| self.attempt(piece, sought, steps)) {
+            Some(cuts) => self.walker.hits.audited_in_halves += cuts as u64,
+            None => {
+                let vrf = self.plane.network().vrf_name(class.dest.vrf);
+                self.too_complex.push(format!("{} in {vrf}", class.dest.prefix));
             }
         }
-        self.attempt(class, sought, settings.work_limit)
     }
 
     /// Records what is sought, and says whether that took no more than these steps.
     fn attempt(&mut self, class: &Class, sought: Sought, steps: u64) -> bool {
         self.begin();
-        self.walker.bdd.allow(steps.min(self.plane.settings.work_limit));
+        self.walker.bdd.allow(steps);
         let standing = match sought {
             Sought::Everything => Standing::new(self.walker, class),
             Sought::CyclesFrom(switches) => Standing::of_switches(self.walker, class, switches),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Intent, Judgement, Kind, Must, Name, Step, Violation};
+use hopcheck_model::{Intent, Judgement, Kind, Must, Name, Step, SwitchId, Violation};
 
 use super::findings::{Case, Sought};
 use super::moved::{may_meet, moved_classes};
@@ -105,7 +105,7 @@ impl Search<'_> {
     }
 
     fn class(&mut self, class: &Class, watched: &Watched) {
-        let (plane, id) = (class.plane, &watched.intent.id);
+        let plane = class.plane;
         let changed = changed_switches(class);
         if changed.is_empty() && !plane.delta.edited || !plane.network().has_vrf(class.dest.vrf) {
             return;
@@ -114,9 +114,23 @@ impl Search<'_> {
             return;
         }
         self.walker.sketcher.pace.spend(CLASS_VISITS);
+        let attempt = |piece: &Class, steps| {
+            self.is_settled(watched)
+                || self.attempt(piece, watched, &changed, steps)
+                || self.walker.sketcher.pace.allow_slow().is_break()
+        };
+        match class.in_pieces(attempt) {
+            Some(cuts) => self.walker.hits.intent_in_halves += cuts as u64,
+            None => self.judgement.doubt = Judgement::too_complex().doubt,
+        }
+    }
+
+    /// Records a new finding if there is one, and says whether that took no more than these steps.
+    fn attempt(&mut self, class: &Class, watched: &Watched, changed: &[SwitchId], steps: u64) -> bool {
+        let (plane, id) = (class.plane, &watched.intent.id);
         self.walker.tidy(&plane.settings);
         let bdd = &mut self.walker.bdd;
-        bdd.allow(plane.settings.work_limit);
+        bdd.allow(steps);
         let expected = self.step.expectations().filter(|expect| {
             expect.kind == Kind::Intent && expect.intent.as_ref().is_none_or(|own| own == id)
         });
@@ -126,14 +140,16 @@ impl Search<'_> {
             if self.witnesses.contains_key(id) { bdd.and(headers, preferred) } else { headers };
         let (case, sought) = (Case { class, watched, only_new: true }, Sought { any, preferred });
         let found =
-            if any.is_empty() { None } else { case.new_finding(self.walker, &changed, sought) };
+            if any.is_empty() { None } else { case.new_finding(self.walker, changed, sought) };
         if self.walker.bdd.exhausted() {
-            self.judgement.doubt = Judgement::too_complex().doubt;
-        } else if let Some((mut witness, unexpected)) = found {
+            return false;
+        }
+        if let Some((mut witness, unexpected)) = found {
             let header = witness.header.resolve(plane.network());
             witness.blame = header.and_then(|header| blame(plane, self.step, &header));
             self.witnesses.insert(id.clone(), witness);
             self.judgement.unexpected |= unexpected;
         }
+        true
     }
 }

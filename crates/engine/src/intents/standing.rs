@@ -103,7 +103,8 @@ fn is_kept_from(
     watched: &Watched,
     doors: impl Iterator<Item = Door>,
 ) -> bool {
-    let (headers, view) = (begin(walker, class, watched), class.plane.view(Side::After));
+    let headers = begin(walker, class, watched, class.plane.settings.work_limit);
+    let view = class.plane.view(Side::After);
     let doors: Vec<Vertex> = doors.take_while(|_| !headers.is_empty()).map(Vertex::Door).collect();
     let paths = Paths::new(walker, view, class, watched, doors.iter().copied());
     let failing = if watched.intent.must == Must::Reach { &paths.strays } else { &paths.hits };
@@ -113,9 +114,9 @@ fn is_kept_from(
 }
 
 /// Starts on a class, and returns its headers that the intent is about.
-fn begin(walker: &mut Walker, class: &Class, watched: &Watched) -> Set {
+fn begin(walker: &mut Walker, class: &Class, watched: &Watched, steps: u64) -> Set {
     walker.tidy(&class.plane.settings);
-    walker.bdd.allow(class.plane.settings.work_limit);
+    walker.bdd.allow(steps);
     watched.headers(&mut walker.bdd, class)
 }
 
@@ -126,10 +127,19 @@ fn standing(
     class: &Class,
     watched: &Watched,
 ) -> Result<Option<Violation>, TooComplex> {
-    let any = begin(walker, class, watched);
-    let case = Case { class, watched, only_new: false };
-    let found = class
-        .pick(&mut walker.bdd, any)
-        .and_then(|_| case.standing(walker, Sought { any, preferred: Set::NONE }));
-    if walker.bdd.exhausted() { Err(TooComplex) } else { Ok(found.map(|(witness, _)| witness)) }
+    let mut witness = None;
+    let cuts = class.in_pieces(|class, steps| {
+        if witness.is_some() {
+            return true;
+        }
+        let any = begin(walker, class, watched, steps);
+        let case = Case { class, watched, only_new: false };
+        let found = class
+            .pick(&mut walker.bdd, any)
+            .and_then(|_| case.standing(walker, Sought { any, preferred: Set::NONE }));
+        witness = found.filter(|_| !walker.bdd.exhausted()).map(|(witness, _)| witness);
+        !walker.bdd.exhausted()
+    });
+    walker.hits.intent_in_halves += cuts.ok_or(TooComplex)? as u64;
+    Ok(witness)
 }

@@ -9,10 +9,37 @@ use hopcheck_model::{Interval, Masked, Match};
 use super::Class;
 use crate::store::Side;
 
+/// One class is cut no more often than this.
+const MOST_CUTS: usize = 4096;
+
 impl<'a> Class<'a> {
+    /// Gives `attempt` pieces that together hold the class, each with the steps that it may take. It
+    /// says whether those sufficed. Returns how often the class was cut, or `None` at the first piece
+    /// that is past the work limit.
+    pub fn in_pieces(&self, mut attempt: impl FnMut(&Class<'a>, u64) -> bool) -> Option<usize> {
+        let settings = &self.plane.settings;
+        let (mut pieces, mut cuts) = (vec![self.clone()], 0);
+        while let Some(piece) = pieces.pop() {
+            if settings.shortcuts && cuts < MOST_CUTS {
+                if attempt(&piece, settings.steps_before_halving.min(settings.work_limit)) {
+                    continue;
+                }
+                if let Some(halves) = piece.halves() {
+                    let first = pieces.len();
+                    pieces.extend(halves);
+                    pieces[first..].reverse();
+                    cuts += 1;
+                    continue;
+                }
+            }
+            attempt(&piece, settings.work_limit).then_some(())?;
+        }
+        Some(cuts)
+    }
+
     /// Parts that together hold all of the class. `None` if no cut takes a fifth of its filters off
     /// each side, as with masks that are scattered over many bits.
-    pub fn halves(&self) -> Option<impl Iterator<Item = Class<'a>>> {
+    fn halves(&self) -> Option<impl Iterator<Item = Class<'a>>> {
         let matches = self.telling_matches();
         let meeting = |half: &Match| matches.iter().filter(|it| it.overlaps(half)).count();
         let sizes = self.cuts(&matches).map(|cut| (meeting(&cut[0]).max(meeting(&cut[1])), cut));
