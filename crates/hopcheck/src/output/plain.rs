@@ -145,7 +145,16 @@ impl Display for Plain<'_, Path> {
         let rows: Vec<[String; 3]> = self.0.hops.iter().map(columns).collect();
         let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
         let (switch_width, ports_width) = (width(0).unwrap_or(0), width(1).unwrap_or(0));
+        let mut stack: &[NamedHeader] = &[];
         for (index, [switch, ports, rule]) in rows.iter().enumerate() {
+            let now = &self.0.hops[index].headers[..];
+            if std::mem::replace(&mut stack, now) != now {
+                let headers: Vec<String> = now.iter().map(|it| Plain(it).to_string()).collect();
+                match now {
+                    [] => f.write_str("\n        now as it started")?,
+                    _ => write!(f, "\n        now {}", headers.join(", around "))?,
+                }
+            }
             let again = self.0.end == End::Loop && index + 1 == rows.len();
             let rule = if again { "(has been here before)" } else { rule };
             let line = format!("{switch:switch_width$}  {ports:ports_width$}  {rule}");
