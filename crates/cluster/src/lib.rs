@@ -6,6 +6,7 @@
 mod leader;
 mod map;
 pub mod message;
+mod parts;
 pub mod reads;
 mod replica;
 mod touched;

@@ -8,6 +8,7 @@ use hopcheck_order::review::{Memory, Recall};
 
 use crate::leader::{Bucket, Inheritance, Tag, Weights, answer_of, load_of, memory_in, weight};
 use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
+pub use crate::parts::{STACK_BYTES, side_by_side};
 pub use crate::touched::touched;
 
 const BUCKETS: usize = 4096;

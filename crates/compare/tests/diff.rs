@@ -2,7 +2,7 @@
 
 use hopcheck_compare::{Features, Way, random_case};
 use hopcheck_engine::{Diff, Engine, Settings};
-use hopcheck_model::{End, Name, Reachability, Scope, Shift};
+use hopcheck_model::{End, KeyRange, Name, Reachability, Scope, Shift, Targets};
 use hopcheck_oracle::Oracle;
 use rayon::prelude::*;
 
@@ -20,12 +20,19 @@ fn check(seed: u64) -> usize {
     let case =
         random_case(seed, Features { no_intents: true, no_edits: true, ..Features::default() });
     let plain = Settings { shortcuts: false, ..Settings::default() };
-    let mut engines = [plain, Settings::tiny()].map(|settings| {
-        let mut engine = Engine::with_settings(case.network.clone(), Scope::everything(), settings);
+    let mut targets = Targets::default();
+    targets.note(case.base.iter().flat_map(|line| &line.ops));
+    targets.note(case.turns.iter().flat_map(|turn| turn.step.ops()).map(|(_, op)| op));
+    let load = |scope, settings| {
+        let mut engine = Engine::with_settings(case.network.clone(), scope, settings);
+        engine.mirror(&targets);
         case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
         engine.finish_load();
         engine
-    });
+    };
+    let mut engines = [plain, Settings::tiny()].map(|it| load(Scope::everything(), it));
+    let halves = KeyRange::cut_at(engines[0].split_keys(2)).into_iter();
+    let mut parts: Vec<Engine> = halves.map(|it| load(it.into(), Settings::tiny())).collect();
     let (mut oracle, mut checked) = (case.oracle(), 0);
     for turn in case.turns.iter().filter(|turn| turn.way != Way::DryRun) {
         let [by_class, sketched] = engines.each_mut().map(|engine| {
@@ -33,12 +40,26 @@ fn check(seed: u64) -> usize {
             engine.diff(&turn.step, &Scope::everything(), &mut diff);
             diff.into_shifts()
         });
+        let mut merged = Diff::default();
+        for engine in &mut parts {
+            let mut diff = Diff::default();
+            engine.diff(&turn.step, &engine.scope().clone(), &mut diff);
+            merged.merge(diff);
+        }
         let groups = |shifts: &[Shift]| {
             let group = |it: &Shift| (it.reachability, it.header.vrf.clone(), it.from.clone());
             let mut groups: Vec<(_, Name, Vec<Name>)> = shifts.iter().map(group).collect();
             groups.sort();
             groups
         };
+        // A class that the cut runs through may have other switches on each side of it.
+        let switches = |shifts: &[Shift]| -> std::collections::BTreeSet<_> {
+            let own = |(way, vrf, from): (_, Name, Vec<Name>)| {
+                from.into_iter().map(move |switch| (way, vrf.clone(), switch))
+            };
+            groups(shifts).into_iter().flat_map(own).collect()
+        };
+        assert_eq!(switches(&merged.into_shifts()), switches(&by_class), "seed {seed}");
         assert_eq!(groups(&sketched), groups(&by_class), "seed {seed}: {:?}", turn.step);
         let before = oracle.clone();
         oracle.apply(&turn.step);

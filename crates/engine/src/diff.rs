@@ -13,7 +13,8 @@ use crate::walk::{Analysis, Class, Tracer, Walker};
 
 /// A shift names this many of its switches, and of its destinations.
 const MOST_NAMED: usize = 32;
-/// Visits to switches, over all classes and both sides. They take some tens of seconds.
+/// Visits to switches and steps of symbolic work, over all classes and both sides. They take a few
+/// seconds.
 const MOST_WORK: usize = 30_000_000;
 
 /// What [`Engine::diff`] has found, in one scope or in several.
@@ -27,7 +28,21 @@ pub struct Diff {
 impl Diff {
     /// False if some destinations were too many, or too complex, to look at.
     pub fn is_complete(&self) -> bool {
-        !self.incomplete && !self.is_spent()
+        !self.incomplete
+    }
+
+    /// Adds what was found in a later scope.
+    pub fn merge(&mut self, other: Diff) {
+        self.incomplete |= other.incomplete;
+        for (key, more) in other.shifts {
+            let Some(shift) = self.shifts.get_mut(&key) else {
+                self.shifts.insert(key, more);
+                continue;
+            };
+            shift.partly |= more.partly;
+            shift.prefixes += more.prefixes - more.addresses.len() as u64;
+            more.addresses.into_iter().for_each(|addresses| name(shift, addresses));
+        }
     }
 
     /// Losses first, and the widest first.
@@ -37,19 +52,16 @@ impl Diff {
         shifts
     }
 
-    /// Whether the limit on work has been reached, so that other scopes needn't be tried.
-    pub fn is_spent(&self) -> bool {
-        self.work > MOST_WORK
-    }
-
     /// False once there is no more room for work.
     fn look_at(&mut self, walker: &mut Walker, class: &Class) -> bool {
-        let (plane, has_room) = (class.plane, !self.is_spent());
+        let (plane, has_room) = (class.plane, self.work <= MOST_WORK);
+        let steps = walker.bdd.steps();
         walker.tidy(&plane.settings);
         walker.bdd.allow(plane.settings.work_limit);
         if has_room && (plane.delta.edited || may_shift(walker, class, &mut self.work)) {
             self.compare(walker, class);
         }
+        self.work += (walker.bdd.steps() - steps) as usize;
         self.incomplete |= !has_room || walker.bdd.exhausted();
         has_room
     }
@@ -101,12 +113,15 @@ impl Diff {
                 after: path(Side::After),
             });
             shift.partly |= partly;
-            let addresses = class.addresses(bdd, set, &header);
-            if !shift.addresses.contains(&addresses) {
-                shift.prefixes += 1;
-                shift.addresses.extend((shift.addresses.len() < MOST_NAMED).then_some(addresses));
-            }
+            name(shift, class.addresses(bdd, set, &header));
         }
+    }
+}
+
+fn name(shift: &mut Shift, addresses: String) {
+    if !shift.addresses.contains(&addresses) {
+        shift.prefixes += 1;
+        shift.addresses.extend((shift.addresses.len() < MOST_NAMED).then_some(addresses));
     }
 }
 

@@ -16,5 +16,5 @@ mod tracker;
 
 pub use alerts::Notification;
 pub use register::Register;
-pub use survey::{Limits, STACK_BYTES};
+pub use survey::Limits;
 pub use tracker::Tracker;

@@ -9,17 +9,12 @@ use hopcheck_cluster::reads;
 use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{Fault, Judgement, KeyRange, Name, Network, Position, Scope};
-use rayon::prelude::*;
 
 use crate::part::{Event, Part, Stretch, Trail};
 use crate::register::{Register, id_of};
 use crate::tracker::moment_of;
 
 const MOST_PARTS: usize = 16;
-/// Each holds one part's tables. They take at most half of the cores.
-const MOST_THREADS: usize = 8;
-/// For a thread that runs a tracker. The engine's searches are recursive.
-pub const STACK_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -81,7 +76,7 @@ impl Survey {
         let ops = steps.iter().map(|it| it.0.step.ops().count()).sum();
         self.ops_left = self.ops_left.saturating_sub(ops);
         let stretch = Stretch { from, steps: &steps, touched: &touched, is_over };
-        let mut trails = follow_in_parts(&mut self.parts, ledger, &stretch)?;
+        let mut trails = reads::side_by_side(&mut self.parts, |it| it.follow(ledger, &stretch))?;
 
         let followed = trails.iter().map(|trail| trail.followed).min().unwrap_or(0);
         if followed < steps.len() || trails.iter().any(|trail| trail.start.is_none()) {
@@ -110,21 +105,6 @@ impl Survey {
         let ranges = KeyRange::cut_at(cuts.map(|bucket| bucket.first));
         let parts = ranges.into_iter().map(Part::new).collect();
         Ok(Self { parts, ops_left: rules.max(limits.whole) })
-    }
-}
-
-fn follow_in_parts(
-    parts: &mut [Part],
-    ledger: &Ledger,
-    stretch: &Stretch,
-) -> Result<Vec<Trail>, Error> {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = (cores / 2).min(MOST_THREADS).min(parts.len());
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES);
-    let follow = |part: &mut Part| part.follow(ledger, stretch);
-    match (threads > 1).then(|| pool.build().ok()).flatten() {
-        Some(pool) => pool.install(|| parts.par_iter_mut().with_max_len(1).map(follow).collect()),
-        None => parts.iter_mut().map(follow).collect(),
     }
 }
 

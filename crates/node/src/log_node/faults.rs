@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use hopcheck_cluster::message::Question;
+use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_engine::Audit;
-use hopcheck_faults::{Register, STACK_BYTES, Tracker};
+use hopcheck_faults::{Register, Tracker};
 use hopcheck_ledger::{Entry, Error};
 use hopcheck_model::Waiver;
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};

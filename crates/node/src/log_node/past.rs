@@ -16,7 +16,6 @@ const MOST_PATHS: u32 = 100_000;
 const MOST_OPS: usize = 3_000_000;
 /// It goes through the tables in this many parts, if they are large.
 const PARTS: usize = 16;
-const PARTS_AT_ONCE: usize = 4;
 const RULES_IN_ONE_PART: u64 = 2_000_000;
 
 pub fn trace(
@@ -71,25 +70,15 @@ pub fn diff(
     let scope: Scope = touched.ranges().iter().flat_map(|&range| within.within(range)).collect();
     let buckets = ledger.histogram(&scope, from, PARTS)?;
     let is_large = buckets.iter().map(|bucket| bucket.rules).sum::<u64>() > RULES_IN_ONE_PART;
-    let mut diff = Diff::default();
     let ranges = KeyRange::cut_at(buckets.iter().map(|bucket| bucket.first).filter(|_| is_large));
-    let load = |range| {
-        let part: Scope = scope.within(range).collect();
-        reads::engine_at(ledger, from, &part, &targets, |_| true).map(|engine| (engine, part))
-    };
-    for ranges in ranges.chunks(PARTS_AT_ONCE) {
-        let parts: Vec<_> = std::thread::scope(|threads| {
-            let loads: Vec<_> = ranges.iter().map(|&it| threads.spawn(move || load(it))).collect();
-            loads.into_iter().map(|it| it.join().expect("a panic ends the process")).collect()
-        });
-        for part in parts {
-            let (mut engine, part) = part?;
-            engine.diff(&step, &part, &mut diff);
-        }
-        if diff.is_spent() {
-            break;
-        }
-    }
+    let mut parts: Vec<Scope> = ranges.iter().map(|&it| scope.within(it).collect()).collect();
+    let diffs = reads::side_by_side(&mut parts, |part| {
+        let mut diff = Diff::default();
+        reads::engine_at(ledger, from, part, &targets, |_| true)?.diff(&step, part, &mut diff);
+        Ok(diff)
+    });
+    let mut diff = Diff::default();
+    diffs?.into_iter().for_each(|own| diff.merge(own));
     for change in &last.changes {
         cuts[1].get_mut(change.switch.index()).into_iter().for_each(|it| *it = change.seq.max(*it));
     }

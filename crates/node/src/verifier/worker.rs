@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hopcheck_cluster::message::{Assignment, FromReplica, FromVerifier, ToReplica};
+use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_cluster::{Replica, ShardId};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
@@ -13,7 +14,6 @@ use tokio::time::{Instant, sleep};
 use super::fetch::{CaughtUp, Fetcher};
 use crate::process::{in_background, spawn_thread, thread_time};
 
-const STACK_BYTES: usize = 64 << 20;
 const USAGE: Duration = Duration::from_millis(500);
 
 pub enum Order {
