@@ -168,3 +168,25 @@ fn split_keys_cut_the_routes_into_even_parts() {
         assert!(routes.abs_diff(u64::from(HOSTS) / 4) < 10, "{routes} routes in {range:?}");
     }
 }
+
+#[test]
+fn an_audit_counts_the_prefixes_that_it_has_no_room_to_list() {
+    let counts = |switch, op| {
+        let mut engine = diamond(Scope::everything());
+        engine.apply(&step(SOURCE, vec![default_route(ports(&["left", "right"]))]));
+        engine.apply(&step(switch, vec![op]));
+        let faults = engine.audit().faults;
+        faults.iter().map(|fault| (fault.witness.kind, fault.prefix_count())).collect::<Vec<_>>()
+    };
+    let deny = |dst: Prefix| {
+        let matching = Match { dport: Interval::only(22), ..Match::route(VRF, dst) };
+        let (id, stage, action) = ("ssh".into(), Stage::In, Action::Deny);
+        Op::SetFilter(Filter { id, stage, ports: None, priority: 1, matching, action }.into())
+    };
+    let (hosts, first_256) = (u64::from(HOSTS), Prefix::new(Family::V4, host(0).bits(), 24));
+    assert_eq!(counts(LEFT, default_route(Action::Discard)), [(Kind::BlackHole, hosts)]);
+    // A loop counts for the rest of the /0 too, which nothing delivers.
+    assert_eq!(counts(LEFT, default_route(ports(&["back"]))), [(Kind::Loop, hosts + 1)]);
+    assert_eq!(counts(LEFT, deny(first_256)), [(Kind::Inconsistent, 256)]);
+    assert_eq!(counts(LEFT, deny(host(7))), [(Kind::Inconsistent, 1)]);
+}

@@ -142,6 +142,7 @@ mod tests {
         network.add_vrf("default").unwrap();
         let header = Header::to(VrfId(0), Family::V4, 0).named(&network);
         let fault = Fault {
+            prefixes: None,
             witness: Violation::new(Kind::Loop, header, Vec::new()),
             cause: "a loop".into(),
         };

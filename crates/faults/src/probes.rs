@@ -126,14 +126,17 @@ impl<'a> Replay<'a> {
         let seen = record.probes.iter().filter_map(|header| self.seen.get(header)?.as_ref());
         let own = seen.flatten().filter(|fault| id_of(fault) == *id).cloned();
         if let Some(fault) = Fault::merge(own).pop() {
-            record.tracked.fault = fault;
+            // Probes say nothing of the destinations that an audit counted.
+            let counted = Some(record.tracked.fault.prefix_count());
+            let prefixes = counted.filter(|&it| it > PROBES_PER_FAULT as u64);
+            record.tracked.fault = Fault { prefixes, ..fault };
         }
     }
 
     /// Works out a fault's blast radius. Its witness's header must be a probe.
     pub fn measure(&mut self, id: &Name) {
         if let Some(record) = self.register.open.get_mut(id) {
-            record.tracked.blast = self.engine.blast(&record.tracked.fault.witness);
+            record.tracked.blast = self.engine.blast(&record.tracked.fault);
         }
     }
 

@@ -53,7 +53,10 @@ impl Register {
         let mut stored = self.clone();
         for record in stored.open.values_mut().chain(&mut stored.cleared) {
             record.tracked.fault.witness.paths.clear();
-            record.tracked.fault.witness.addresses.truncate(STORED_ADDRESSES);
+            let fault = &mut record.tracked.fault;
+            let count = fault.prefix_count();
+            fault.witness.addresses.truncate(STORED_ADDRESSES);
+            fault.prefixes = Some(count).filter(|&it| it > fault.witness.addresses.len() as u64);
         }
         let mut bytes = vec![FORMAT_VERSION];
         serde_json::to_writer(&mut bytes, &stored).expect("a register is plain data");

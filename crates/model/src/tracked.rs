@@ -58,7 +58,7 @@ impl Moment {
 /// Entries are counted for the witness's header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blast {
-    /// How many destinations the fault lists. A broad one has more.
+    /// How many prefixes it affects.
     pub prefixes: u64,
     /// Those with a path to the fault.
     pub entries: u64,

@@ -133,10 +133,21 @@ pub struct Fault {
     pub witness: Violation,
     /// Names the root cause in words that don't depend on where shards are cut or on the witness.
     pub cause: String,
+    /// How many prefixes it affects, if that is more than the witness lists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefixes: Option<u64>,
 }
 json_even_in_binary!(Fault);
 
 impl Fault {
+    pub fn new(witness: Violation, cause: String) -> Fault {
+        Fault { witness, cause, prefixes: None }
+    }
+
+    pub fn prefix_count(&self) -> u64 {
+        self.prefixes.unwrap_or(self.witness.addresses.len() as u64)
+    }
+
     /// Joins shards' audits into one line for each root cause, in a fixed order.
     pub fn merge(faults: impl IntoIterator<Item = Fault>) -> Vec<Fault> {
         let mut faults: Vec<Fault> = faults.into_iter().collect();
@@ -144,6 +155,8 @@ impl Fault {
         faults.dedup_by(|later, kept| {
             let same = later.cause == kept.cause && later.witness.topic() == kept.witness.topic();
             if same {
+                let sum = || kept.prefix_count() + later.prefix_count();
+                kept.prefixes = kept.prefixes.or(later.prefixes).is_some().then(sum);
                 let known = &mut kept.witness.addresses;
                 let known_set: foldhash::HashSet<String> = known.iter().cloned().collect();
                 known.extend(later.witness.addresses.drain(..).filter(|a| !known_set.contains(a)));

@@ -226,6 +226,7 @@ impl Oracle {
             causes.entry(self.cause(&finding)).or_insert((finding, header));
         }
         let faults = causes.into_par_iter().map(|(cause, (finding, header))| Fault {
+            prefixes: None,
             witness: witness::witness(&self.cut, &self.cut, &finding, &header),
             cause,
         });

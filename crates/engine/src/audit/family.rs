@@ -1,8 +1,8 @@
 //! Audits a prefix together with the classes inside it, as a step is judged over a family.
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 
-use super::Auditor;
+use super::{Auditor, Cause};
 use crate::sets::Set;
 use crate::sketch::{Kin, Leads, MOST_LEADS, Question, Survey, Variant, classes_of};
 use crate::store::{Cell, ClassId, Side};
@@ -80,28 +80,37 @@ impl<'a> Auditor<'a> {
         classes: impl Iterator<Item = ClassId>,
     ) {
         let mut open = self.open_leads(survey, self.enough_addresses);
-        let mut cycles_seen = HashSet::default();
+        let is_sound = survey.causes.is_empty() && survey.inconsistent.is_none();
+        if is_sound && !survey.gave_up && also.matches.is_empty() && survey.cycles.is_none() {
+            return;
+        }
+        // The cycles that were found under each set of guards, and how many more classes have those.
+        let mut cycles_seen = HashMap::<Vec<GuardId>, (Vec<Cause>, usize)>::default();
+        let mut passed_over = Vec::new();
         for id in classes {
-            if !open.anywhere
-                && open.matches.is_empty()
-                && also.matches.is_empty()
-                && survey.cycles.is_none()
-            {
-                break;
-            }
             let dest =
                 if id == head.id { head.dest } else { self.plane.routes.dest_and_rules(id).0 };
             let class = || if id == head.id { head.clone() } else { head.inside(id) };
-            let has_new_cycles = survey.cycles.is_some()
-                && self
-                    .cycle_guards(survey, &class())
-                    .is_none_or(|guards| cycles_seen.insert(guards));
+            let guards = survey.cycles.as_ref().and_then(|_| self.cycle_guards(survey, &class()));
+            let seen = guards.as_ref().and_then(|guards| cycles_seen.get_mut(guards));
+            let has_new_cycles = survey.cycles.is_some() && seen.is_none();
             if has_new_cycles || open.may_name(dest) || also.may_name(dest) {
                 self.single(&class());
                 open = self.open_leads(survey, self.enough_addresses);
-            } else {
-                self.walker.hits.audited_as_kin += 1;
+                let cycles = self.tally.own.iter().filter(|it| matches!(it, Cause::Cycle(_)));
+                let first = guards.filter(|_| has_new_cycles);
+                cycles_seen.extend(first.map(|it| (it, (cycles.cloned().collect(), 0))));
+                continue;
             }
+            self.walker.hits.audited_as_kin += 1;
+            if self.plane.scope.holds(dest.first()) {
+                seen.into_iter().for_each(|(_, more)| *more += 1);
+                passed_over.push(dest);
+            }
+        }
+        self.count_kin(survey, passed_over);
+        for (cycles, more) in cycles_seen.values() {
+            cycles.iter().for_each(|cause| self.tally.add(cause, *more));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The faults of one header, and how many entries each affects. Both take one pass over the network.
 
-use hopcheck_model::{Blast, End, Fault, Header, Key, Scope, Step, Violation};
+use hopcheck_model::{Blast, End, Fault, Header, Key, Scope, Step};
 
 use super::causes::Standing;
 use crate::judge::areas;
@@ -30,9 +30,9 @@ impl Engine {
         let (plane, walker) = (&self.plane, &mut self.walker);
         let Some(class) = class_of(plane, walker, header) else { return Vec::new() };
         let standing = Standing::new(walker, &class);
-        let causes = standing.causes(walker).into_keys().map(|cause| Fault {
-            witness: standing.witness(&walker.bdd, &cause, *header),
-            cause: cause.describe(plane.network()),
+        let causes = standing.causes(walker).into_keys().map(|cause| {
+            let witness = standing.witness(&walker.bdd, &cause, *header);
+            Fault::new(witness, cause.describe(plane.network()))
         });
         let mut faults: Vec<Fault> = causes.collect();
         faults.extend(intents::faults_of(walker, &class, header));
@@ -41,15 +41,15 @@ impl Engine {
         faults
     }
 
-    /// How many entries have a path to the fault that a witness shows, for the witness's header.
-    pub fn blast(&mut self, witness: &Violation) -> Option<Blast> {
+    /// How many entries have a path to a fault, for its witness's header.
+    pub fn blast(&mut self, fault: &Fault) -> Option<Blast> {
+        let (witness, prefixes) = (&fault.witness, fault.prefix_count());
         let (plane, walker) = (&self.plane, &mut self.walker);
         let (view, header) = (plane.view(Side::After), witness.header.resolve(plane.network())?);
         let class = class_of(plane, walker, &header)?;
         let entries = view.network.switches().flat_map(|(switch, _)| {
             view.entry_ports(switch).map(move |port| State { switch, arrival: port.cloned() })
         });
-        let prefixes = witness.addresses.len() as u64;
         if let Some(id) = &witness.intent {
             return Some(Blast { prefixes, ..intents::blast(walker, &class, id, entries)? });
         }

@@ -9,6 +9,7 @@ mod family;
 mod header;
 mod single;
 mod survey;
+mod tally;
 
 use std::collections::BTreeMap;
 
@@ -48,6 +49,7 @@ pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
         enough_addresses,
         deniers: None,
         excuses: false,
+        tally: Default::default(),
         too_complex: Vec::new(),
     };
     for area in clip(plane, Area::of(plane, &Match::ANY).collect()) {
@@ -58,13 +60,19 @@ pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
             let unsketched = area
                 .classes(plane)
                 .filter(|class| !plane.settings.shortcuts || !rewriters(class).is_empty());
-            unsketched.for_each(|class| auditor.exactly(&class));
+            unsketched.for_each(|class| auditor.counting(&class, |it| it.exactly(&class)));
         }
     }
-    let Auditor { witnesses, mut too_complex, .. } = auditor;
-    let faults = witnesses
-        .into_iter()
-        .map(|(cause, witness)| Fault { witness, cause: cause.describe(plane.network()) });
+    let Auditor { witnesses, tally, mut too_complex, .. } = auditor;
+    let faults = witnesses.into_iter().map(|(cause, witness)| {
+        // A cycle is witnessed once for all the classes that have it alike.
+        let is_cycle = matches!(cause, Cause::Cycle(_));
+        let listed = witness.addresses.len();
+        let is_cut_short =
+            (is_cycle || listed >= enough_addresses) && tally.of(&cause) > listed as u64;
+        let prefixes = is_cut_short.then(|| tally.of(&cause));
+        Fault { prefixes, ..Fault::new(witness, cause.describe(plane.network())) }
+    });
     too_complex.dedup();
     let mut audit = Audit { faults: Fault::merge(faults), too_complex };
     crate::intents::audit(plane, walker, &mut audit);
@@ -86,6 +94,7 @@ struct Auditor<'a> {
     deniers: Option<Deniers>,
     /// Whether the last class to be surveyed both ways had fewer leads without the known deniers.
     excuses: bool,
+    tally: tally::Tally,
     too_complex: Vec<String>,
 }
 
@@ -136,14 +145,11 @@ impl Auditor<'_> {
     fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<&str>) {
         let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
         for (cause, set) in causes {
-            if self
-                .witnesses
-                .get(&cause)
-                .is_some_and(|known| known.addresses.len() >= MOST_ADDRESSES)
-            {
+            let Some(header) = class.pick(bdd, set) else { continue };
+            self.tally.own.insert(cause.clone());
+            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
                 continue;
             }
-            let Some(header) = class.pick(bdd, set) else { continue };
             let witness = self
                 .witnesses
                 .entry(cause)

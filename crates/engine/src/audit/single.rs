@@ -13,6 +13,10 @@ type Part = (Dest, Option<Match>);
 
 impl Auditor<'_> {
     pub(super) fn single(&mut self, class: &Class) {
+        self.counting(class, |auditor| auditor.by_sketches(class));
+    }
+
+    fn by_sketches(&mut self, class: &Class) {
         self.begin();
         if class.pick(&mut self.walker.bdd, Set::ALL).is_none() {
             return;
@@ -26,6 +30,7 @@ impl Auditor<'_> {
         let unwanted = delivered.is_some();
         let variant = Variant { unwanted, surveys: true, ..Variant::default() };
         let (mut survey, open) = self.best_survey(class, variant, self.enough_addresses);
+        self.note_suspects(&survey, class);
         self.probe_leads(class, &open, &mut Vec::new());
         let mut settled = Vec::new();
         let has_leads = open.anywhere || !open.matches.is_empty();

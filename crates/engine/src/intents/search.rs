@@ -126,7 +126,13 @@ impl Search<'_> {
     }
 
     /// Records a new finding if there is one, and says whether that took no more than these steps.
-    fn attempt(&mut self, class: &Class, watched: &Watched, changed: &[SwitchId], steps: u64) -> bool {
+    fn attempt(
+        &mut self,
+        class: &Class,
+        watched: &Watched,
+        changed: &[SwitchId],
+        steps: u64,
+    ) -> bool {
         let (plane, id) = (class.plane, &watched.intent.id);
         self.walker.tidy(&plane.settings);
         let bdd = &mut self.walker.bdd;

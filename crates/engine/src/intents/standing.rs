@@ -33,7 +33,7 @@ pub(crate) fn audit(plane: &Plane, walker: &mut Walker, audit: &mut Audit) {
 
 pub(super) fn fault(witness: Violation) -> Fault {
     let cause = format!("the intent {} is broken", witness.intent.as_deref().unwrap_or_default());
-    Fault { witness, cause }
+    Fault::new(witness, cause)
 }
 
 fn may_be_broken(plane: &Plane, walker: &mut Walker, watched: &Watched, part: Area) -> bool {
