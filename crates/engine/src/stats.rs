@@ -64,6 +64,8 @@ hits! {
     only_fewer_paths,
     /// A step that only added or dropped parallel ports was searched for loops alone.
     only_parallel_ports,
+    /// A switch with no route got the rank and colour of one beside it.
+    charted_as_if_mended,
     /// A chart was drawn after loading.
     chart_redrawn,
     /// A class's routes, ports and filters turned out to be what they were.

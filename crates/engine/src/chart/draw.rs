@@ -14,6 +14,9 @@ use crate::Hits;
 use crate::store::{ClassId, Dest};
 use crate::walk::{FanId, Target};
 
+/// Each takes a look at its peers' fans.
+const MOST_MENDED: usize = 64;
+
 impl Fitting<'_> {
     /// `None` if too little would fit. `new_heads` gets the prefixes that need charts of their own.
     pub fn draw(&mut self, new_heads: &mut Vec<Dest>, hits: &mut Hits) -> Option<Chart> {
@@ -30,7 +33,8 @@ impl Fitting<'_> {
             |end: &SwitchId| fans[end.index()].end().is_none() && self.gates.get(*end).is_fenced;
         let is_fenced = !self.fence.is_empty()
             && (ending == Ending::Nowhere || ends.iter().all(denies_the_fence));
-        let outline = Outline { ranks: Ranks::new(self.fans, &fans), ending, ends, is_fenced };
+        let ranks = Ranks::new(self.fans, &self.as_if_mended(&fans, hits));
+        let outline = Outline { ranks, ending, ends, is_fenced };
         // A few denies that only some parallel paths have are better left out of the colours. They are
         // then defects for their own headers alone.
         let (mut chart, odd) = self.paint(&outline, &[])?;
@@ -67,6 +71,30 @@ impl Fitting<'_> {
         self.fit_region(&mut chart, new_heads, hits)?;
         chart.finish();
         Some(chart)
+    }
+
+    /// The fans, with a switch that has lost its route taken to do as one beside it does. It then has
+    /// the only defect, and loses that when it is mended.
+    fn as_if_mended(&self, fans: &[FanId], hits: &mut Hits) -> Vec<FanId> {
+        let is_stuck = |fan: FanId| matches!(fan.end(), Some(End::NoRoute | End::NoLivePort));
+        let mut mended = fans.to_vec();
+        let stuck = (0..).map(SwitchId).zip(fans).filter(|it| is_stuck(*it.1));
+        for (switch, _) in stuck.take(MOST_MENDED) {
+            let beside = self.view.config(switch).peers.iter().find_map(|peer| {
+                let mut next =
+                    self.fans.spokes(fans[peer.index()]).filter_map(|spoke| match spoke.to {
+                        Target::Door(door) => Some(door.switch),
+                        _ => None,
+                    });
+                next.clone().find(|&it| it == switch)?;
+                next.find(|it| fans[it.index()].end().is_none())
+            });
+            if let Some(beside) = beside {
+                hits.charted_as_if_mended += 1;
+                mended[switch.index()] = fans[beside.index()];
+            }
+        }
+        mended
     }
 
     /// The switches at which the head's paths are meant to end.

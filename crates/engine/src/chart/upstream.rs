@@ -36,29 +36,10 @@ impl Charts {
         }
         let faulty = upstream_of(view, chart, &faulty)?;
         let mut changed = faulty.clone();
-        if let Some(upstream) = upstream_of_change(view, chart, step) {
-            changed.retain(|switch| upstream.contains(switch));
+        if let Some(upstream) = Upstream::of_change(view, chart, step) {
+            changed.retain(|switch| upstream.is_found[switch.index()]);
         }
         Some(Entries { faulty, changed })
-    }
-}
-
-/// The switches that may lead to a changed one. `None` if they are many.
-fn upstream_of_change(view: View, chart: &Chart, step: &Disturbance) -> Option<Vec<SwitchId>> {
-    let disturbed = (0..step.switch_count()).map(|place| step.switch(place));
-    let mut found: Vec<SwitchId> =
-        view.plane.delta.routes.iter().map(|edit| edit.switch).chain(disturbed).collect();
-    loop {
-        // Any switch may lead to a leaf's own paths.
-        found = upstream_of(view, chart, &found)
-            .filter(|all| !all.iter().any(|&it| chart.is_on_own_path(it)))?;
-        let climbs_in = |defect: &&Defect| {
-            defect.climbs.iter().any(|it| found.contains(it)) && !found.contains(&defect.switch)
-        };
-        match chart.defects.iter().find(climbs_in) {
-            Some(defect) => found.push(defect.switch),
-            None => return Some(found),
-        }
     }
 }
 
@@ -68,14 +49,65 @@ pub(super) fn upstream_of(
     chart: &Chart,
     switches: &[SwitchId],
 ) -> Option<Vec<SwitchId>> {
-    let most = (view.network.switch_slots() / 8).max(view.plane.settings.fewest_together * 8);
-    let mut found: super::tolls::IndexSet<SwitchId> = switches.iter().copied().collect();
-    let mut next = 0;
-    while let Some(&switch) = found.get_index(next) {
-        let (style, peers) = (chart.style(switch), view.config(switch).peers.iter());
-        found.extend(peers.filter(|&&it| !style.is_source && chart.style(it).rank > style.rank));
-        next += 1;
-        (found.len() <= most).then_some(())?;
+    let mut upstream = Upstream::new(view, chart);
+    switches.iter().try_for_each(|&switch| upstream.add(switch))?;
+    Some(upstream.found)
+}
+
+struct Upstream<'a> {
+    view: View<'a>,
+    chart: &'a Chart,
+    found: Vec<SwitchId>,
+    /// By switch.
+    is_found: Vec<bool>,
+}
+
+impl<'a> Upstream<'a> {
+    fn new(view: View<'a>, chart: &'a Chart) -> Self {
+        Self { view, chart, found: Vec::new(), is_found: vec![false; view.network.switch_slots()] }
     }
-    Some(found.into_iter().collect())
+
+    /// The switches that may lead to a changed one, by any route of a class that fits.
+    fn of_change(view: View<'a>, chart: &'a Chart, step: &Disturbance) -> Option<Self> {
+        let mut upstream = Self::new(view, chart);
+        let disturbed = (0..step.switch_count()).map(|place| step.switch(place));
+        let rerouted = view.plane.delta.routes.iter().map(|edit| edit.switch);
+        rerouted.chain(disturbed).try_for_each(|switch| upstream.add(switch))?;
+        while let Some(defect) =
+            chart.defects.iter().find(|defect| upstream.is_climbed_into(defect))
+        {
+            upstream.add(defect.switch)?;
+        }
+        // Any switch may lead to a leaf's own paths.
+        (!upstream.found.iter().any(|&switch| chart.is_on_own_path(switch))).then_some(upstream)
+    }
+
+    fn is_climbed_into(&self, defect: &Defect) -> bool {
+        !self.is_found[defect.switch.index()]
+            && defect.climbs.iter().any(|it| self.is_found[it.index()])
+    }
+
+    /// Adds a switch, and those that may lead to it by actions that fit. `None` once they are many.
+    fn add(&mut self, switch: SwitchId) -> Option<()> {
+        let (view, chart, mut next) = (self.view, self.chart, self.found.len());
+        let most = (self.is_found.len() / 8).max(view.plane.settings.fewest_together * 8);
+        self.note(switch);
+        while let Some(&switch) = self.found.get(next) {
+            next += 1;
+            let style = chart.style(switch);
+            for &peer in view.config(switch).peers.iter().take_while(|_| !style.is_source) {
+                if chart.style(peer).rank > style.rank {
+                    self.note(peer);
+                }
+            }
+            (self.found.len() <= most).then_some(())?;
+        }
+        Some(())
+    }
+
+    fn note(&mut self, switch: SwitchId) {
+        if !std::mem::replace(&mut self.is_found[switch.index()], true) {
+            self.found.push(switch);
+        }
+    }
 }
