@@ -103,6 +103,5 @@ Most costly first.
 - **`gateway/src/inflow` has two jobs**, the backlog and uploads, which share only a pool.
 - **Two statics in state machines.** The engine's pool of filters and the cluster's last packed network are shared by a whole process. Both
   are caches that alter no answer.
-- A gated change whose `seq` an ungated, held one has taken is told that it "waits for" its own switch and `seq`.
 - `/metrics` on a cluster without TLS answers under any host name, unlike the API. It gives counts only.
 - `import` overwrites its output folder's files without asking.

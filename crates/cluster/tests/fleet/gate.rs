@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use hopcheck_cluster::message::Answer;
 use hopcheck_compare::{Case, Features, random_case};
 use hopcheck_engine::Engine;
-use hopcheck_model::{Change, Expect, Judgement, Kind, Match, Position, Scope, Seq, Step, Verdict};
+use hopcheck_model::{
+    Change, Expect, Judgement, Kind, Match, Position, Reason, Scope, Seq, Step, Verdict,
+};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -28,15 +30,38 @@ fn every_gated_change_is_judged_on_the_cut_that_it_follows() {
         world.quick_visits = [0, 120, 16_000][seed as usize % 3];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&case.base);
-        play(&mut world, &case, [0.0, 0.0, 0.02, 0.3][seed as usize % 4]);
+        play(&mut world, &case, [0.0, 0.0, 0.02, 0.3][seed as usize % 4], 0.03);
         let (own_turned_down, own_expected) = check(&mut world, &case);
         (turned_down, expected) = (turned_down + own_turned_down, expected + own_expected);
     }
     assert!(turned_down > 400 && expected > 200, "{turned_down} {expected}");
 }
 
+#[test]
+fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
+    let mut turned_down = 0;
+    for seed in 0..24 {
+        let features = Features { no_rewrites: true, no_edits: true, ..Features::default() };
+        let case = random_case(seed, Features { no_intents: true, ..features });
+        let mut world = World::new(seed, case.network.clone(), Some(3));
+        world.work_limit = [30, 100, 300][seed as usize % 3];
+        THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
+        world.load(&case.base);
+        play(&mut world, &case, 0.0, 0.0);
+        for (change, answers) in &world.sent {
+            if let [Answer::Judged(verdict)] = &answers[..]
+                && verdict.unknown_reason() == Some(Reason::TooComplex)
+            {
+                assert_eq!(verdict.recorded, Some(false), "seed {seed}: {change:?}");
+                turned_down += usize::from(!change.expect.is_empty());
+            }
+        }
+    }
+    assert!(turned_down > 5, "{turned_down}");
+}
+
 /// A change that is turned down is sent again, expecting every kind or with nothing left in it.
-fn play(world: &mut World, case: &Case, ungated: f64) {
+fn play(world: &mut World, case: &Case, ungated: f64, upsets: f64) {
     let pool: Vec<&Change> = case.turns.iter().flat_map(|turn| &turn.step.changes).collect();
     let (mut seqs, mut drawn, mut followed_up) = (BTreeMap::new(), 0, Vec::new());
     for tick in 0.. {
@@ -73,9 +98,9 @@ fn play(world: &mut World, case: &Case, ungated: f64) {
         if drawn == CHANGES && world.is_answered() {
             return;
         }
-        if drawn < CHANGES && world.rng.random_bool(0.03) {
+        if drawn < CHANGES && world.rng.random_bool(upsets) {
             upset(world);
-        } else if drawn == CHANGES && tick % 500 == 499 {
+        } else if drawn == CHANGES && upsets > 0.0 && tick % 500 == 499 {
             THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         }
         // Lag leaves several rounds out at once.
@@ -84,7 +109,7 @@ fn play(world: &mut World, case: &Case, ungated: f64) {
     }
 }
 
-fn unrecorded(answers: &[Answer]) -> Option<&Verdict> {
+pub fn unrecorded(answers: &[Answer]) -> Option<&Verdict> {
     match answers {
         [Answer::Judged(verdict)] if verdict.recorded == Some(false) => Some(verdict),
         _ => None,

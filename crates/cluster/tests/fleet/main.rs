@@ -2,6 +2,7 @@
 //! leaders die. Every verdict is compared with one engine that holds everything.
 
 mod gate;
+mod gate_queue;
 mod ring;
 mod strain;
 mod world;

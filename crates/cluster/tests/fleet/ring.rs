@@ -26,7 +26,7 @@ pub struct Ring {
     judged: BTreeMap<Position, Verdict>,
 }
 
-fn set_route(dst: &str, port: &str) -> Op {
+pub fn set_route(dst: &str, port: &str) -> Op {
     let action = Action::Ports([port].into_iter().collect());
     Op::SetRoute { vrf: VrfId(0), dst: dst.parse().unwrap(), action }
 }

@@ -31,7 +31,7 @@ pub struct Verifier {
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
-    quick_visits: usize,
+    settings: hopcheck_engine::Settings,
     link: LinkId,
     machine: Name,
     inbox: VecDeque<ToVerifier>,
@@ -46,11 +46,14 @@ pub struct World {
     pub rng: ChaCha8Rng,
     /// Every change submitted, by ticket, with every final answer that it has had.
     pub sent: Vec<(Change, Vec<Answer>)>,
+    /// What each was last told that it waits for.
+    pub holds: BTreeMap<Ticket, String>,
     /// Those of them that go through the gate.
     pub gated: BTreeSet<Ticket>,
     /// For the engines of verifiers that start from now on. With 0, every step that needs a look is
     /// slow, however quick the engine is on a small network.
     pub quick_visits: usize,
+    pub work_limit: u64,
     /// Whether the log commits nothing.
     pub log_is_stalled: bool,
     /// The tickets that the leader has yet to read.
@@ -85,8 +88,10 @@ impl World {
             verifiers: BTreeMap::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             sent: Vec::new(),
+            holds: BTreeMap::new(),
             gated: BTreeSet::new(),
             quick_visits: 0,
+            work_limit: hopcheck_engine::Settings::default().work_limit,
             log_is_stalled: false,
             waiting: VecDeque::new(),
             settings,
@@ -120,7 +125,11 @@ impl World {
             gone_back: 0,
             busy: 0.0,
             is_slow: false,
-            quick_visits: self.quick_visits,
+            settings: hopcheck_engine::Settings {
+                quick_visits: self.quick_visits,
+                work_limit: self.work_limit,
+                ..Default::default()
+            },
             link: GATEWAY,
             machine: machine.into(),
             inbox: VecDeque::new(),
@@ -211,8 +220,10 @@ impl World {
             Output::Propose(entry) => self.uncommitted.push_back(entry),
             Output::Gateway(_, ToGateway::Answers(answers)) => {
                 for (ticket, answer) in answers {
-                    if !matches!(answer, Answer::Held(_) | Answer::Acked(_)) {
-                        self.sent[ticket as usize].1.push(answer);
+                    match answer {
+                        Answer::Held(waits_for) => _ = self.holds.insert(ticket, waits_for),
+                        Answer::Acked(_) => {}
+                        _ => self.sent[ticket as usize].1.push(answer),
                     }
                 }
             }
@@ -270,7 +281,7 @@ impl Verifier {
                     send(replica.usage(self.load + self.load_per_step * judged as f32));
                 }
                 None if rng.random_bool(0.05) => {
-                    *replica = build(ledger, *assignment, self.quick_visits);
+                    *replica = build(ledger, *assignment, self.settings);
                     replica.iter_mut().for_each(|replica| send(replica.follow()));
                 }
                 _ => {}
@@ -322,12 +333,15 @@ fn steps_in(encoded: &[u8]) -> usize {
     postcard::take_from_bytes::<Placed>(encoded).map_or(0, |(_, rest)| 1 + steps_in(rest))
 }
 
-fn build(ledger: &Ledger, assignment: Assignment, quick_visits: usize) -> Option<Replica> {
+fn build(
+    ledger: &Ledger,
+    assignment: Assignment,
+    settings: hopcheck_engine::Settings,
+) -> Option<Replica> {
     let mut started = None;
     let take = |supply| {
         match (supply, &mut started) {
             (Supply::Start(position, setup), _) => {
-                let settings = hopcheck_engine::Settings { quick_visits, ..Default::default() };
                 let scope = assignment.range.into();
                 started = Some((Engine::with_settings(setup.network, scope, settings), position));
             }

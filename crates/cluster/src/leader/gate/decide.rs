@@ -61,10 +61,7 @@ impl Leader {
                 continue;
             }
             if is_due && passes(judgement) && blind.is_none() && !is_copy {
-                // Screening passes over what is expected.
-                let is_whole =
-                    candidate.is_thorough || candidate.step.expectations().next().is_none();
-                self.place_candidate(entry.candidate, is_whole.then_some(entry.judgement));
+                self.place_candidate(entry.candidate, Some(entry.judgement));
                 continue;
             }
             self.gate.line.note_dropped(&entry);
@@ -106,14 +103,14 @@ impl Leader {
         followers
     }
 
-    /// The answer for one that can't pass, unless it has to wait for a blind switch or for its verdict.
-    fn keep_back(&mut self, entry: Entry, is_copy: bool) -> Option<(Asker, Vec<Verdict>)> {
+    /// The answers for one that can't pass, unless it has to wait for a blind switch or for its verdict.
+    fn keep_back(&mut self, entry: Entry, is_copy: bool) -> Vec<(Asker, Vec<Verdict>)> {
         let Entry { mut candidate, judgement, blind, packed, is_suspect, .. } = entry;
         let (position, seq_of) = (self.sequencer.position(), |it| self.sequencer.placed_seq(it));
         let verdict = match blind {
             _ if is_suspect => {
                 self.explain(candidate, packed);
-                return None;
+                return Vec::new();
             }
             _ if !passes(&judgement) => {
                 self.unrecorded(&candidate.step, judgement, position, seq_of)
@@ -122,7 +119,7 @@ impl Leader {
                 let until_us = *candidate.patient_until_us.get_or_insert(self.now_us + BLIND_US);
                 if self.now_us < until_us && self.may_clear_by_itself(switch) && !is_copy {
                     self.gate.queue.rest(candidate, blind, self.now_us);
-                    return None;
+                    return Vec::new();
                 }
                 let doubt = Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() };
                 let detail = Some(self.describe_blind(switch));
@@ -133,8 +130,7 @@ impl Leader {
                 ..Verdict::refused(None, None, Verdict::SPENT_ATTEMPT)
             },
         };
-        let verdict = self.gate.memory.turn_down(candidate.attempt, verdict);
-        Some((candidate.asker, vec![verdict]))
+        self.turn_down(candidate, verdict)
     }
 
     /// With a `judgement`, made on the very cut that it now follows, no shard has to judge it again.

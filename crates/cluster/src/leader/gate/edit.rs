@@ -35,7 +35,7 @@ impl Leader {
         let asker = Asker::Editor(Editor { id, file, edited });
         match self.refusal_while_loading() {
             Some(problem) => self.refuse_asker(asker, problem),
-            None => self.enqueue(Candidate::new(Step::default(), asker, attempt)),
+            None => self.enqueue(Step::default(), asker, attempt),
         }
         id
     }

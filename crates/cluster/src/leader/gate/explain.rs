@@ -13,7 +13,7 @@ use crate::message::{Packed, Question, Role, Trial};
 pub struct Explanation {
     question: QuestionId,
     committed: Position,
-    candidate: Candidate,
+    pub candidate: Candidate,
     /// The cut that it would have followed.
     position: Position,
     seqs: Vec<Seq>,
@@ -58,10 +58,7 @@ impl Leader {
             };
             let seq_of = |switch: SwitchId| seqs.get(switch.index()).copied().unwrap_or_default();
             let verdict = self.unrecorded(&candidate.step, judgement, position, seq_of);
-            answers.push((
-                candidate.asker,
-                vec![self.gate.memory.turn_down(candidate.attempt, verdict)],
-            ));
+            answers.extend(self.turn_down(candidate, verdict));
         }
         self.gate.queue.put_back(again);
         self.tell_turned_down(answers);

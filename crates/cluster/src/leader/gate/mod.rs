@@ -3,7 +3,7 @@
 //! Candidates leave the `queue` for a `line`, which the shards judge in each `round`, ahead of the
 //! log, and whose head the leader then has to `decide`. Once other steps have got in the way, the line
 //! is judged behind a `fence`, which keeps those out. Its first candidate is then always decided, so
-//! nothing starves.
+//! nothing starves. Further attempts for a `seq` wait among the `rivals`.
 //!
 //! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. One
 //! that relies on a `blind` switch doesn't pass. A `dry_run` is judged like a line, but never placed.
@@ -19,6 +19,7 @@ mod fence;
 mod line;
 mod memory;
 mod queue;
+mod rivals;
 mod round;
 mod touched;
 
@@ -26,7 +27,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_ledger::{Entry, Head};
-use hopcheck_model::{Change, Step, Verdict};
+use hopcheck_model::{Change, Position, Step, Verdict};
 use smallvec::SmallVec;
 
 use self::blind::Blind;
@@ -37,6 +38,7 @@ use self::fence::Fence;
 use self::line::Line;
 use self::memory::Memory;
 use self::queue::Queue;
+use self::rivals::Rivals;
 use self::round::Rounds;
 use super::batches::Proposed;
 use super::intake::stray;
@@ -50,16 +52,12 @@ struct Candidate {
     step: Arc<Step>,
     asker: Asker,
     attempt: u64,
+    /// The last position that had been given out when it came.
+    came_at: Position,
     /// Set when a blind switch first keeps it from passing.
     patient_until_us: Option<u64>,
     /// It is judged in full in the line, and not just screened for one unexpected finding.
     is_thorough: bool,
-}
-
-impl Candidate {
-    fn new(step: Step, asker: Asker, attempt: u64) -> Self {
-        Self { step: Arc::new(step), asker, attempt, patient_until_us: None, is_thorough: false }
-    }
 }
 
 /// Who is told what became of a step.
@@ -72,6 +70,7 @@ enum Asker {
 
 pub struct Gate {
     queue: Queue,
+    rivals: Rivals,
     line: Line,
     rounds: Rounds,
     explanations: Vec<Explanation>,
@@ -93,6 +92,7 @@ impl Gate {
     pub fn new(head: &Head) -> Self {
         Self {
             queue: Queue::default(),
+            rivals: Rivals::new(),
             line: Line::default(),
             rounds: Rounds::default(),
             explanations: Vec::new(),
@@ -166,7 +166,7 @@ impl Leader {
         } else if mode == GateMode::DryRun {
             self.start_dry_run(asker, step, atomic);
         } else {
-            self.enqueue(Candidate::new(step, asker, attempt));
+            self.enqueue(step, asker, attempt);
         }
     }
 
@@ -174,7 +174,7 @@ impl Leader {
         let (step, asker) = (Step::from(change), Asker::Gateway(SmallVec::from_buf([tag])));
         match self.problem_with(&step) {
             Some(problem) => self.refuse_asker(asker, problem),
-            None => self.enqueue(Candidate::new(step, asker, attempt)),
+            None => self.enqueue(step, asker, attempt),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hopcheck_model::{Seq, SwitchId};
+use hopcheck_model::{Seq, Step, SwitchId};
 use hopcheck_order::{Obstacle, Refusal, Wait};
 
 use super::{Asker, Candidate};
@@ -12,9 +12,6 @@ use crate::message::{Answer, Ticket};
 /// Held lines don't count toward a gateway's window, so the leader bounds them.
 const MOST_PARKED: usize = 200_000;
 const REST_US: u64 = 20_000;
-/// Attempts for one `seq` are judged one at a time. If every look for others went past all of them,
-/// a client that retries would add them faster than they were decided.
-const MOST_PASSED_OVER: usize = 64;
 
 #[derive(Default)]
 pub struct Queue {
@@ -34,6 +31,10 @@ impl Queue {
 
     pub fn len(&self) -> usize {
         self.ready.len()
+    }
+
+    pub fn push(&mut self, candidate: Candidate) {
+        self.ready.push_back(candidate);
     }
 
     /// Has these judged again before any others.
@@ -78,11 +79,18 @@ fn tags(candidate: &Candidate) -> &[Tag] {
 }
 
 impl Leader {
-    pub(super) fn enqueue(&mut self, candidate: Candidate) {
-        match self.gate.memory.verdict_of(candidate.attempt) {
-            Some(first) => self.tell_once_logged(Vec::new(), vec![(candidate.asker, vec![first])]),
-            None => self.gate.queue.ready.push_back(candidate),
+    pub(super) fn enqueue(&mut self, step: Step, asker: Asker, attempt: u64) {
+        if let Some(first) = self.gate.memory.verdict_of(attempt) {
+            return self.tell_once_logged(Vec::new(), vec![(asker, vec![first])]);
         }
+        self.gate.queue.push(Candidate {
+            step: step.into(),
+            asker,
+            attempt,
+            came_at: self.sequencer.position(),
+            patient_until_us: None,
+            is_thorough: false,
+        });
     }
 
     /// Readies those whose wait may be over. One isn't judged again while its blind switch stays so.
@@ -101,6 +109,7 @@ impl Leader {
             }
         }
         self.gate.queue.unpark(|switch| self.sequencer.placed_seq(switch));
+        self.wake_rivals();
     }
 
     /// The link's gated changes that wait for another change.
@@ -112,10 +121,10 @@ impl Leader {
 
     /// The candidates that could be placed one after another, if all passed. An edit goes alone.
     pub(super) fn choose_round(&mut self, most: usize) -> Vec<Candidate> {
-        let (mut chosen, mut later, mut assumed) = (Vec::new(), Vec::new(), self.gate.line.seqs());
+        let (mut chosen, mut assumed, aside) =
+            (Vec::new(), self.gate.line.seqs(), self.seqs_aside());
         // An edit that isn't gated is placed here, and the shards must have it before any round.
         while chosen.len() < most
-            && later.len() < MOST_PASSED_OVER
             && self.is_settled()
             && let Some(mut candidate) = self.gate.queue.ready.pop_front()
         {
@@ -125,7 +134,7 @@ impl Leader {
                 if chosen.is_empty() {
                     self.settle();
                 }
-                later.push(candidate);
+                self.gate.queue.ready.push_front(candidate);
                 break;
             }
             if is_edit {
@@ -137,7 +146,12 @@ impl Leader {
                 std::sync::Arc::make_mut(&mut candidate.step).expect = waived;
             }
             let changes = &candidate.step.changes;
+            let contested =
+                changes.iter().map(|it| (it.switch, it.seq)).find(|it| aside.contains(it));
             match self.sequencer.can_place_after(&assumed, changes) {
+                Ok(()) if let Some(wanted) = contested => {
+                    self.gate.rivals.entry(wanted).or_default().push_back(candidate);
+                }
                 Ok(()) => {
                     assumed.extend(changes.iter().map(|change| (change.switch, change.seq)));
                     chosen.push(candidate);
@@ -145,23 +159,20 @@ impl Leader {
                         break;
                     }
                 }
-                Err((index, obstacle)) => {
-                    later.extend(self.set_aside(candidate, index, obstacle, &assumed))
-                }
+                Err((index, obstacle)) => self.set_aside(candidate, index, obstacle, &assumed),
             }
         }
-        self.gate.queue.put_back(later);
         chosen
     }
 
-    /// Deals with a candidate that can't be placed now, or gives it back for the next round.
+    /// Deals with a candidate that can't be placed now.
     fn set_aside(
         &mut self,
         candidate: Candidate,
         index: usize,
         obstacle: Obstacle,
         assumed: &BTreeMap<SwitchId, Seq>,
-    ) -> Option<Candidate> {
+    ) {
         let changes = &candidate.step.changes;
         let (switch, seq) = (changes[index].switch, changes[index].seq);
         let is_used = |switch, seq| seq <= self.sequencer.placed_seq(switch);
@@ -180,8 +191,10 @@ impl Leader {
                     self.outbox.push(Output::LookUp(look_ups));
                 }
             }
-            (Obstacle::Repeat, _) if assumed.get(&switch).is_some_and(|&last| seq <= last) => {
-                return Some(candidate);
+            (Obstacle::Repeat, _)
+                if !is_used(switch, seq) && assumed.get(&switch) >= Some(&seq) =>
+            {
+                self.gate.rivals.entry((switch, seq)).or_default().push_back(candidate);
             }
             (Obstacle::Repeat, _) => {
                 let reason = format!(
@@ -190,14 +203,16 @@ impl Leader {
                 self.refuse_asker(candidate.asker, reason);
             }
             (Obstacle::Refused(refusal), _) => self.refuse_asker(candidate.asker, refusal),
-            (Obstacle::Taken, _) => self.park(candidate, Wait { switch, seq }),
-            (Obstacle::Waits(wait), _) => self.park(candidate, wait),
+            (Obstacle::Taken, _) => {
+                let why =
+                    format!("waits because a report that is held already has {name} seq {seq}");
+                self.park(candidate, Wait { switch, seq }, why);
+            }
+            (Obstacle::Waits(wait), _) => self.park(candidate, wait, wait.describe(&self.network)),
         }
-        None
     }
 
-    fn park(&mut self, candidate: Candidate, wait: Wait) {
-        let waits_for = wait.describe(&self.network);
+    fn park(&mut self, candidate: Candidate, wait: Wait, waits_for: String) {
         if matches!(candidate.asker, Asker::Editor(_)) {
             return self.refuse_asker(candidate.asker, format!("one of its changes {waits_for}"));
         }

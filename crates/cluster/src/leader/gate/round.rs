@@ -99,7 +99,9 @@ impl Leader {
         self.gate.line.is_closed =
             candidates.iter().any(|it| self.must_settle(&it.step) || is_large(&it.step));
         for mut candidate in candidates {
-            candidate.is_thorough |= self.gate.line.is_closed;
+            // Screening passes over what is expected, which may be too complex to judge.
+            candidate.is_thorough |=
+                self.gate.line.is_closed || candidate.step.expectations().next().is_some();
             self.gate.line.push(candidate);
         }
         true

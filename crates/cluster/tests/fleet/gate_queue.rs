@@ -1,0 +1,72 @@
+//! Who waits for whom at the gate.
+
+use hopcheck_cluster::message::{EditFile, GateMode};
+use hopcheck_model::{Change, Seq, SwitchId};
+
+use crate::THREE;
+use crate::gate::unrecorded;
+use crate::ring::{Ring, set_route};
+use crate::world::World;
+
+fn ring_world() -> World {
+    let ring = Ring::new(0);
+    let mut world = World::new(0, ring.network.clone(), Some(3));
+    world.quick_visits = 1_000;
+    THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
+    world.load(&ring.base);
+    world.run_until("every replica is up", |it| {
+        it.leader.status().nodes.iter().all(|it| it.caught_up)
+    });
+    world
+}
+
+fn route(switch: u32, seq: u64, dst: &str, port: &str) -> Change {
+    Change::new(SwitchId(switch), Seq(seq), vec![set_route(dst, port)])
+}
+
+#[test]
+fn thousands_of_attempts_for_one_seq_hold_up_neither_others_nor_the_last_of_them() {
+    let mut world = ring_world();
+    let looping = route(2, 1, "10.0.3.0/24", "left");
+    (0..3_000).for_each(|_| world.submit_if_safe(looping.clone()));
+    world.submit_if_safe(route(1, 1, "10.0.8.0/24", "host"));
+    world.tick();
+    let lines = vec![(1, r#"{"edits": [{"op": "add_vrf", "vrf": "blue"}]}"#.into())];
+    let mode = Some(GateMode::IfSafe);
+    let edit = world.leader.edit(EditFile { mode, attempt: u64::MAX, lines, intents: None });
+    for _ in 0..200 {
+        world.submit_if_safe(looping.clone());
+        world.tick();
+    }
+    assert!(!world.sent[3_000].1.is_empty(), "another switch's change is answered");
+    assert!(world.leader.take_edit_outcome(edit).is_some(), "the edit is answered");
+    let attempts = world.sent[..3_100].iter().filter(|(change, _)| *change == looping);
+    assert!(attempts.into_iter().all(|(_, answers)| unrecorded(answers).is_some()));
+}
+
+#[test]
+fn an_attempt_is_not_turned_down_on_a_cut_from_before_it_was_sent() {
+    let mut world = ring_world();
+    // It is a loop only until switch 1 delivers the prefix itself.
+    let turn = route(2, 1, "10.0.3.0/24", "left");
+    (0..50).for_each(|_| world.submit_if_safe(turn.clone()));
+    world.tick();
+    world.verifiers.values_mut().for_each(|it| it.paused = true);
+    world.submit(route(1, 1, "10.0.3.0/24", "host"));
+    world.run_until("the report has its position", |it| it.leader.committed().0 == 1);
+    world.submit_if_safe(turn);
+    world.verifiers.values_mut().for_each(|it| it.paused = false);
+    world.run_until("all is answered", World::is_answered);
+    assert_eq!(unrecorded(&world.sent[51].1), None);
+}
+
+#[test]
+fn a_change_whose_seq_a_held_report_has_is_told_so() {
+    let mut world = ring_world();
+    let change = route(1, 1, "10.0.8.0/24", "host");
+    world.submit(Change { after: [(SwitchId(0), Seq(5))].into_iter().collect(), ..change.clone() });
+    world.submit_if_safe(change);
+    world.run_until("both are held", |it| it.holds.len() == 2);
+    assert_eq!(world.holds[&0], "waits for s0 seq 5");
+    assert_eq!(world.holds[&1], "waits because a report that is held already has s1 seq 1");
+}
