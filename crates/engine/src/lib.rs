@@ -40,6 +40,6 @@ pub use audit::Audit;
 pub use diff::Diff;
 pub use doubt::{Among, Detour, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
 pub use engine::Engine;
-pub use meet::Depth;
+pub use meet::{Depth, Reach};
 pub use settings::Settings;
 pub use stats::{Hits, Stats};

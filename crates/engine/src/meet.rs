@@ -3,6 +3,7 @@
 
 use hopcheck_model::{Judgement, KeyRange, Match, Op, Scope, Step, SwitchId};
 
+use crate::hurry::Pace;
 use crate::judge::{Area, areas, changed_pairs, changed_switches, judge};
 use crate::sets::Set;
 use crate::store::{Plane, Side};
@@ -16,28 +17,43 @@ const MOST_CLASSES: usize = 512;
 #[derive(Clone, Copy)]
 pub enum Depth<'a> {
     Verdict,
+    /// The same, for a part of the engine's scope.
+    VerdictWithin(&'a Scope),
     /// One unexpected finding, if there is any.
     Alarm,
     /// The same, for a part of the engine's scope.
     AlarmWithin(&'a Scope),
 }
 
+/// Every destination in the scope that a step may bear on, whatever other switches' tables are.
+pub struct Reach {
+    pub ranges: Vec<KeyRange>,
+    /// They have more classes than a quick step can go through.
+    pub is_wide: bool,
+}
+
 impl Engine {
-    /// Holds every destination in the scope that the step may bear on, whatever other switches'
-    /// tables are. Ask before applying it.
-    pub fn reach(&self, step: &Step) -> Vec<KeyRange> {
-        let undo = self.inverse(step);
-        if self.spread(step, &undo) != Spread::Rules {
-            return self.scope().ranges().to_vec();
+    /// Ask before applying the step. `undo` is its [`Engine::inverse`].
+    pub fn reach(&self, step: &Step, undo: &Step) -> Reach {
+        if self.spread(step, undo) != Spread::Rules {
+            return Reach { ranges: self.scope().ranges().to_vec(), is_wide: true };
         }
         let matches = step.ops().chain(undo.ops()).filter_map(|(_, op)| match op {
             Op::SetFilter(filter) => Some(filter.matching),
             Op::SetUnmodelled(rule) => Some(rule.matching),
             _ => op.route().map(|(vrf, dst)| Match::route(vrf, dst)),
         });
-        let matches: Vec<Match> = matches.collect();
-        let dests = matches.iter().flat_map(|it| Area::of(&self.plane, it)).map(|area| area.dest);
-        dests.flat_map(|dest| self.scope().within(KeyRange::of(dest.vrf, dest.prefix))).collect()
+        let mut matches: Vec<Match> = matches.collect();
+        matches.dedup();
+        let mut pace = Pace::Hurried { visits_left: self.plane.settings.quick_visits };
+        let mut ranges = Vec::new();
+        for Area { dest, .. } in matches.iter().flat_map(|it| Area::of(&self.plane, it)) {
+            ranges.extend(self.scope().within(dest.range()));
+            if !dest.is_host() {
+                let _ = pace.allow_family(&self.plane, dest);
+            }
+        }
+        Reach { ranges, is_wide: pace == Pace::Left }
     }
 
     /// Applies and judges the step. If it passes, also names one of `switches` (which are sorted)
@@ -52,13 +68,14 @@ impl Engine {
             step.changes.iter().map(|it| it.switch).find(|it| switches.binary_search(it).is_ok());
         let rewrites = self.has_rewrites() || step.ops().any(|(_, op)| op.rewrite().is_some());
         let scope = match depth {
-            Depth::AlarmWithin(scope) if !rewrites => Some(scope),
+            Depth::AlarmWithin(scope) | Depth::VerdictWithin(scope) if !rewrites => Some(scope),
             _ => None,
         };
         self.across_within(step, scope, |plane, walker| {
             // Whether an unmodelled rule leaves a doubt depends on the expected findings too.
             let is_modelled = plane.unmodelled.is_empty() && !plane.delta.remodelled;
-            walker.seeks_one_alarm = is_modelled && !matches!(depth, Depth::Verdict);
+            walker.seeks_one_alarm =
+                is_modelled && matches!(depth, Depth::Alarm | Depth::AlarmWithin(_));
             let judgement = judge(plane, walker, step);
             walker.seeks_one_alarm = false;
             let matters = !switches.is_empty() && (judgement.is_safe() || judgement.is_expected());

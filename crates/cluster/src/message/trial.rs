@@ -20,6 +20,10 @@ pub struct Trial {
     pub blind: Arc<[SwitchId]>,
     /// Those of them that a step makes known, in id order.
     pub reveals: BTreeMap<usize, Vec<SwitchId>>,
+    /// The steps, in order, whose reach is wanted, and that may be left if they are wide and slow.
+    pub hurried: Vec<usize>,
+    /// Where the [`Role::Updated`] step is to be judged.
+    pub overtaken: Scope,
 }
 
 /// The number is the step's name in a [`Tried`].
@@ -34,6 +38,8 @@ pub enum Role {
     Rescreened(usize),
     /// It isn't applied, although it was the last time.
     Dropped,
+    /// It is judged in full, but only where others have overtaken it.
+    Updated(usize),
 }
 
 /// A step that is encoded once, however many replicas and trials it goes to.
@@ -83,7 +89,7 @@ impl Trial {
         for ((_, role), so_far) in own().zip(1..) {
             match role {
                 Role::Dropped => is_doubted = true,
-                Role::Judged(_) | Role::Screened(_) => count = so_far,
+                Role::Judged(_) | Role::Screened(_) | Role::Updated(_) => count = so_far,
                 Role::Rescreened(_) if is_doubted => count = so_far,
                 _ => {}
             }
@@ -93,6 +99,8 @@ impl Trial {
             intruded,
             blind: self.blind.clone(),
             reveals: self.reveals.clone(),
+            hurried: self.hurried.clone(),
+            overtaken: self.overtaken.within(range).collect(),
         })
     }
 
@@ -112,6 +120,11 @@ pub struct Tried {
     pub exceptions: Vec<(usize, Judgement)>,
     /// Steps that alter a path on which this blind switch lies.
     pub blinded: Vec<(usize, SwitchId)>,
+    /// What the hurried steps bear on, for those whose footprint is everything.
+    pub reaches: Vec<(usize, KeyRange)>,
+    /// The hurried steps that bear on many classes, and those of them that weren't judged.
+    pub wide: Vec<usize>,
+    pub left: Vec<usize>,
 }
 
 /// A file of topology edits, perhaps with changes among them, which is one step.

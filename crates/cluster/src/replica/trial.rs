@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hopcheck_engine::{Depth, Engine};
-use hopcheck_model::{Judgement, Network, Step, SwitchId};
+use hopcheck_model::{Footprint, Judgement, Network, Step, SwitchId};
 
 use crate::message::{Packed, Response, Role, Trial, Tried};
 
@@ -40,6 +40,7 @@ impl Ahead {
             let id = match *role {
                 Role::Judged(id) | Role::Screened(id) => Some(id),
                 Role::Rescreened(id) if !doubted.ranges().is_empty() => Some(id),
+                Role::Updated(id) if !trial.overtaken.ranges().is_empty() => Some(id),
                 _ => None,
             };
             let is_given = id.is_none() && !matches!(role, Role::Dropped);
@@ -48,33 +49,52 @@ impl Ahead {
                 continue;
             }
             let step = packed.unpack();
-            if !step.footprint().touches(engine.scope()) {
+            let footprint = step.footprint();
+            if !footprint.touches(engine.scope()) {
                 continue;
             }
             self.keep(count, engine);
             if matches!(role, Role::Dropped) {
-                doubted = doubted.ranges().iter().copied().chain(engine.reach(&step)).collect();
+                let reach = engine.reach(&step, &engine.inverse(&step));
+                doubted = doubted.ranges().iter().copied().chain(reach.ranges).collect();
                 continue;
             }
             if !admits(engine.network(), &step) {
                 return Response::Failed("the network was edited meanwhile; try again".into());
             }
-            let step = self.push(engine, packed, step);
+            let Applied { step, undo, .. } = self.push(engine, packed, step);
             count += 1;
             let Some(id) = id else {
                 engine.apply(step);
                 continue;
             };
-            let depth = match role {
-                Role::Judged(_) => Depth::Verdict,
-                Role::Rescreened(_) => Depth::AlarmWithin(&doubted),
-                _ => Depth::Alarm,
+            let mut is_wide = false;
+            if trial.hurried.binary_search(&id).is_ok() {
+                let reach = engine.reach(step, undo);
+                is_wide = reach.is_wide;
+                tried.wide.extend(is_wide.then_some(id));
+                if footprint == Footprint::Everything {
+                    tried.reaches.extend(reach.ranges.into_iter().map(|range| (id, range)));
+                }
+            }
+            let judgement = if is_wide {
+                let judgement = engine.judge_if_quick(step);
+                tried.left.extend(judgement.is_none().then_some(id));
+                judgement.unwrap_or_default()
+            } else {
+                let depth = match role {
+                    Role::Judged(_) => Depth::Verdict,
+                    Role::Updated(_) => Depth::VerdictWithin(&trial.overtaken),
+                    Role::Rescreened(_) => Depth::AlarmWithin(&doubted),
+                    _ => Depth::Alarm,
+                };
+                let known = trial.reveals.get(&id).map_or(&[][..], Vec::as_slice);
+                let is_blind = |switch: &SwitchId| known.binary_search(switch).is_err();
+                let blind: Vec<_> = trial.blind.iter().copied().filter(is_blind).collect();
+                let (judgement, met) = engine.judge_and_meet(step, depth, &blind);
+                tried.blinded.extend(met.map(|switch| (id, switch)));
+                judgement
             };
-            let known = trial.reveals.get(&id).map_or(&[][..], Vec::as_slice);
-            let is_blind = |switch: &SwitchId| known.binary_search(switch).is_err();
-            let blind: Vec<_> = trial.blind.iter().copied().filter(is_blind).collect();
-            let (judgement, met) = engine.judge_and_meet(step, depth, &blind);
-            tried.blinded.extend(met.map(|switch| (id, switch)));
             if judgement != Judgement::default() {
                 tried.exceptions.push((id, judgement));
             }
@@ -83,10 +103,10 @@ impl Ahead {
     }
 
     /// Notes a step that is about to be applied.
-    fn push(&mut self, engine: &Engine, packed: &Packed, step: Step) -> &Step {
+    fn push(&mut self, engine: &Engine, packed: &Packed, step: Step) -> &Applied {
         let undo = engine.inverse(&step);
         self.0.push_back(Applied { bytes: packed.bytes.clone(), step, undo });
-        &self.0[self.0.len() - 1].step
+        &self.0[self.0.len() - 1]
     }
 
     fn keep(&mut self, count: usize, engine: &mut Engine) {

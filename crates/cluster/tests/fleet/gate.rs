@@ -1,16 +1,18 @@
 //! Gated changes that overlap in flight, on random networks, with reports and failures between them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hopcheck_cluster::message::Answer;
 use hopcheck_compare::{Case, Features, random_case};
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Change, Expect, Judgement, Kind, Match, Position, Reason, Scope, Seq, Step, Verdict,
+    Change, Expect, Judgement, Kind, Match, Network, Position, Reason, Scope, Seq, Step, Verdict,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::ring::Ring;
 use crate::world::World;
 use crate::{THREE, upset};
 
@@ -30,8 +32,8 @@ fn every_gated_change_is_judged_on_the_cut_that_it_follows() {
         world.quick_visits = [0, 120, 16_000][seed as usize % 3];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&case.base);
-        play(&mut world, &case, [0.0, 0.0, 0.02, 0.3][seed as usize % 4], 0.03);
-        let (own_turned_down, own_expected) = check(&mut world, &case);
+        play(&mut world, &pool_of(&case), [0.0, 0.0, 0.02, 0.3][seed as usize % 4], 0.03);
+        let (own_turned_down, own_expected) = check(&mut world, &case.network, &case.base);
         (turned_down, expected) = (turned_down + own_turned_down, expected + own_expected);
     }
     assert!(turned_down > 400 && expected > 200, "{turned_down} {expected}");
@@ -47,7 +49,7 @@ fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
         world.work_limit = [30, 100, 300][seed as usize % 3];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&case.base);
-        play(&mut world, &case, 0.0, 0.0);
+        play(&mut world, &pool_of(&case), 0.0, 0.0);
         for (change, answers) in &world.sent {
             if let [Answer::Judged(verdict)] = &answers[..]
                 && verdict.unknown_reason() == Some(Reason::TooComplex)
@@ -60,15 +62,37 @@ fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
     assert!(turned_down > 5, "{turned_down}");
 }
 
+/// Wide changes are few here, so that many narrow ones get past each, as in a wave.
+#[test]
+fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(96, |it| it.parse().unwrap());
+    let mut overtaken = 0;
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut ring = Ring::new(seed);
+        let mut world = World::new(seed, ring.network.clone(), Some(3));
+        world.quick_visits = [40, 100][seed as usize % 2];
+        THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
+        world.load(&ring.base);
+        let pool: Vec<_> = (0..200).map(|_| ring.change_among(4)).collect();
+        play(&mut world, &pool, [0.0, 0.0, 0.0, 0.02][seed as usize % 4], 0.01);
+        check(&mut world, &ring.network, &ring.base);
+        overtaken += world.overtaken;
+    }
+    assert!(overtaken > 100, "{overtaken}");
+}
+
+fn pool_of(case: &Case) -> Vec<Change> {
+    case.turns.iter().flat_map(|turn| &turn.step.changes).cloned().collect()
+}
+
 /// A change that is turned down is sent again, expecting every kind or with nothing left in it.
-fn play(world: &mut World, case: &Case, ungated: f64, upsets: f64) {
-    let pool: Vec<&Change> = case.turns.iter().flat_map(|turn| &turn.step.changes).collect();
+fn play(world: &mut World, pool: &[Change], ungated: f64, upsets: f64) {
     let (mut seqs, mut drawn, mut followed_up) = (BTreeMap::new(), 0, Vec::new());
     for tick in 0.. {
         assert!(tick < 100_000, "{:#?}", world.leader.status());
         for _ in 0..world.rng.random_range(0..8).min(CHANGES - drawn) {
-            let Change { switch, ops, expect, .. } =
-                (*pool.choose(&mut world.rng).unwrap()).clone();
+            let Change { switch, ops, expect, .. } = pool.choose(&mut world.rng).unwrap().clone();
             let seq =
                 seqs.entry(switch).and_modify(|it: &mut Seq| *it = it.next()).or_insert(Seq(1));
             let change = Change { expect, ..Change::new(switch, *seq, ops) };
@@ -118,7 +142,7 @@ pub fn unrecorded(answers: &[Answer]) -> Option<&Verdict> {
 
 /// Judges the history and the attempts again with one engine. Returns how many were turned down as
 /// unsafe, and how many passed as expected.
-fn check(world: &mut World, case: &Case) -> (usize, usize) {
+fn check(world: &mut World, network: &Arc<Network>, base: &[Change]) -> (usize, usize) {
     world.verifiers.values_mut().for_each(|it| it.paused = false);
     world.run_until("all is stored", |it| it.ledger.head().stored == it.ledger.head().position);
     let mut answered: BTreeMap<Position, Vec<(usize, Verdict)>> = BTreeMap::new();
@@ -132,8 +156,8 @@ fn check(world: &mut World, case: &Case) -> (usize, usize) {
         let follows = verdict.position.unwrap().0 - u64::from(verdict.recorded != Some(false));
         answered.entry(Position(follows)).or_default().push((ticket, verdict));
     }
-    let mut whole = Engine::new(case.network.clone(), Scope::everything());
-    case.base.iter().for_each(|line| whole.load(line.switch, &line.ops));
+    let mut whole = Engine::new(network.clone(), Scope::everything());
+    base.iter().for_each(|line| whole.load(line.switch, &line.ops));
     whole.finish_load();
     let mut history = world.ledger.verdicts(Position(0)).map(Result::unwrap);
     let (mut turned_down, mut expected) = (0, 0);

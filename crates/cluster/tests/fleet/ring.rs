@@ -6,7 +6,8 @@ use std::sync::Arc;
 use hopcheck_cluster::message::Answer;
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Network, Op, Outcome, Position, Scope, Seq, Step, SwitchId, Verdict, VrfId,
+    Action, Change, Filter, Match, Network, Op, Outcome, Position, Scope, Seq, Stage, Step,
+    SwitchId, Verdict, VrfId,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -66,6 +67,34 @@ impl Ring {
                 self.number(vec![Op::SetPort { port: "left".into(), up }])
             }
             1..4 => self.reroute(&format!("10.0.{prefix}.0/19")),
+            _ => self.change_of(prefix),
+        }
+    }
+
+    /// To one of the first few prefixes or a filter for it, and now and then to all that surrounds them.
+    pub fn change_among(&mut self, prefixes: u32) -> Change {
+        let prefix = self.rng.random_range(0..prefixes);
+        let dst = format!("10.0.{prefix}.0/24").parse().unwrap();
+        match self.rng.random_range(0..20) {
+            0 | 1 => self.reroute("10.0.0.0/18"),
+            2 => {
+                let port = ["left", "right"][self.rng.random_range(0..2)].into();
+                let up = self.rng.random_bool(0.7);
+                self.number(vec![Op::SetPort { port, up }])
+            }
+            3 | 4 => self.number(vec![Op::DeleteFilter { id: "turn".into() }]),
+            5 | 6 => {
+                let filter = Filter {
+                    id: "turn".into(),
+                    stage: Stage::In,
+                    priority: 1,
+                    ports: None,
+                    matching: Match::route(VrfId(0), dst),
+                    action: Action::Ports(["left"].into_iter().collect()),
+                };
+                self.number(vec![Op::SetFilter(filter.into())])
+            }
+            7..12 => self.number(vec![Op::DeleteRoute { vrf: VrfId(0), dst }]),
             _ => self.change_of(prefix),
         }
     }

@@ -54,6 +54,8 @@ pub struct World {
     /// slow, however quick the engine is on a small network.
     pub quick_visits: usize,
     pub work_limit: u64,
+    /// How often a shard was asked about a slow gated step that others had overtaken there.
+    pub overtaken: usize,
     /// Whether the log commits nothing.
     pub log_is_stalled: bool,
     /// The tickets that the leader has yet to read.
@@ -92,6 +94,7 @@ impl World {
             gated: BTreeSet::new(),
             quick_visits: 0,
             work_limit: hopcheck_engine::Settings::default().work_limit,
+            overtaken: 0,
             log_is_stalled: false,
             waiting: VecDeque::new(),
             settings,
@@ -228,6 +231,11 @@ impl World {
                 }
             }
             Output::Verifier(link, message) => {
+                if let ToVerifier::Replica(_, ToReplica::Ask { question, .. }) = &message
+                    && let Question::Try(trial) = question
+                {
+                    self.overtaken += usize::from(!trial.overtaken.ranges().is_empty());
+                }
                 if let Some(verifier) = self.verifiers.values_mut().find(|it| it.link == link) {
                     verifier.inbox.push_back(message);
                 }

@@ -47,6 +47,8 @@ struct Burden {
     bytes: usize,
     steps: usize,
     work_us: u64,
+    /// A question's id on the wire.
+    question: Option<u64>,
 }
 
 /// A guess at how long it takes to go back over this many steps.
@@ -73,15 +75,16 @@ impl Cursor {
 
     pub fn note_sent(&mut self, feed: &Feed, steps: usize, now_us: u64) {
         let step_us = if feed.share == Share::Nothing { APPLY_US } else { JUDGE_US };
-        let burden = Burden { bytes: feed.steps.len(), steps, work_us: steps as u64 * step_us };
+        let (bytes, work_us) = (feed.steps.len(), steps as u64 * step_us);
+        let burden = Burden { bytes, steps, work_us, question: None };
         self.push(Some(feed.through), burden, now_us);
         self.sent = feed.through;
     }
 
-    pub fn note_asked(&mut self, question: &Question, now_us: u64) {
+    pub fn note_asked(&mut self, id: u64, question: &Question, now_us: u64) {
         let steps = question.trial().map_or(0, |trial| trial.work());
         let work_us = QUESTION_US + steps as u64 * JUDGE_US;
-        self.push(None, Burden { work_us, ..Burden::default() }, now_us);
+        self.push(None, Burden { work_us, question: Some(id), ..Burden::default() }, now_us);
     }
 
     /// It has been told to go back over this many steps.
@@ -104,6 +107,11 @@ impl Cursor {
     /// Whether what it has to answer next is a question.
     pub fn is_at_a_question(&self) -> bool {
         self.unanswered.front().is_some_and(|(end, _)| end.is_none())
+    }
+
+    /// Whether it has something to answer before this question.
+    pub fn has_yet_to_reach(&self, question: u64) -> bool {
+        self.unanswered.front().is_some_and(|(_, it)| it.question != Some(question))
     }
 
     pub fn has_room(&self) -> bool {

@@ -22,7 +22,7 @@ const SILENT_US: u64 = 40_000;
 /// sooner, since a step that is slow for it would be as slow for the partner, and hold up both.
 const TRAILING_US: u64 = 1_000_000;
 /// One that has been at a chunk for this long loses the later ones to a partner that is free.
-const STALLED_US: u64 = 3_000;
+pub(super) const STALLED_US: u64 = 3_000;
 const FREE_US: u64 = 1_000;
 /// A replica with no more steps than this to do has time to judge the quick ones of a chunk that
 /// isn't its own, in case they are behind a slow one.
@@ -118,7 +118,7 @@ impl Shard {
         } else if cursor.sent >= limit {
             let asked = self.cursor_mut(place).questions.pop_front();
             let (id, at, question) = asked.expect("nothing else was due");
-            self.cursor_mut(place).note_asked(&question, now_us);
+            self.cursor_mut(place).note_asked(id, &question, now_us);
             return ToReplica::Ask { id, at, question };
         }
         self.cursor_mut(place).note_sent(&feed, count, now_us);

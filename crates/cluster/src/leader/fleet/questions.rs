@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_model::{Name, Position};
 
 use super::Fleet;
+use super::cursor::Cursor;
+use super::deal::STALLED_US;
 use super::shard::{Duty, Shard};
 use crate::ShardId;
 use crate::leader::LinkId;
@@ -108,6 +110,31 @@ impl Fleet {
         id
     }
 
+    /// Whether an urgent question waits for a replica that has stalled at something else, while its
+    /// partner hasn't. It is then quicker to ask anew.
+    pub fn is_held_up(&self, id: QuestionId) -> bool {
+        let Some((&wire_id, attempt)) = self.questions.tries.iter().find(|(_, it)| it.id == id)
+        else {
+            return false;
+        };
+        let open = attempt.parts.iter().filter(|part| part.is_relied_on && part.response.is_none());
+        let mut open = open
+            .filter_map(|part| Some((part, self.shards.iter().find(|it| it.id == part.shard)?)));
+        open.any(|(part, shard)| {
+            let Some(own) = shard.cursors().find(|it| it.link == part.link) else { return false };
+            let stalled_us = own.stalled_us(self.now_us);
+            stalled_us >= STALLED_US
+                && own.has_yet_to_reach(wire_id)
+                && shard.cursors().any(|it| {
+                    self.is_at_hand(shard, it) && it.debt_us(self.now_us) < stalled_us / 2
+                })
+        })
+    }
+
+    fn is_at_hand(&self, shard: &Shard, cursor: &Cursor) -> bool {
+        cursor.is_well && !self.questions.occupies(cursor.link, shard.id)
+    }
+
     /// Where a question that is out is being answered.
     pub fn position_of(&self, id: QuestionId) -> Option<Position> {
         self.questions.tries.values().find(|attempt| attempt.id == id).map(|it| it.position)
@@ -154,7 +181,7 @@ impl Fleet {
     /// Puts a question to the shard with this index.
     fn put(&mut self, index: usize, wire_id: u64, question: Question, is_urgent: bool) -> Part {
         let shard = &self.shards[index];
-        let freest = shard.freest(wire_id, self.now_us, |cursor| cursor.is_well);
+        let freest = shard.freest(wire_id, self.now_us, |cursor| self.is_at_hand(shard, cursor));
         let freest = freest.filter(|&it| is_urgent && self.respondents(shard).any(|own| own == it));
         let place = freest.or(self.respondents(shard).next()).expect("every shard has one");
         let shard = &mut self.shards[index];

@@ -1,10 +1,11 @@
 //! The head of the line: each candidate is placed, turned down or tried again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Judgement, Reason, SwitchId, Verdict};
+use hopcheck_model::{Judgement, KeyRange, Reason, SwitchId, Verdict};
 
+use super::explain::Purpose;
 use super::line::Entry;
 use super::{Asker, Candidate};
 use crate::leader::Leader;
@@ -18,6 +19,9 @@ const BLIND_US: u64 = 1_000_000;
 pub struct Outcomes {
     pub judgements: BTreeMap<usize, Judgement>,
     pub blinded: BTreeMap<usize, SwitchId>,
+    pub reaches: BTreeMap<usize, Vec<KeyRange>>,
+    pub wide: BTreeSet<usize>,
+    pub left: BTreeSet<usize>,
 }
 
 impl Outcomes {
@@ -33,6 +37,11 @@ impl Outcomes {
                 outcomes.judgements.entry(index).or_default().merge(judgement);
             }
             outcomes.blinded.extend(tried.blinded);
+            for (index, range) in tried.reaches {
+                outcomes.reaches.entry(index).or_default().push(range);
+            }
+            outcomes.wide.extend(tried.wide);
+            outcomes.left.extend(tried.left);
         }
         Ok(outcomes)
     }
@@ -60,7 +69,15 @@ impl Leader {
                 self.gate.queue.rest(entry.candidate, None, self.now_us);
                 continue;
             }
-            if is_due && passes(judgement) && blind.is_none() && !is_copy {
+            if is_due && entry.is_wide && passes(judgement) && self.gate.overtaken.is_some() {
+                self.gate.line.note_dropped(&entry);
+                self.gate.yielding.push(entry.candidate);
+                continue;
+            }
+            if is_due && !entry.is_suspect && passes(judgement) && blind.is_none() && !is_copy {
+                if let Some(overtaken) = &mut self.gate.overtaken {
+                    overtaken.add(&entry.footprint, entry.reach.as_deref());
+                }
                 self.place_candidate(entry.candidate, Some(entry.judgement));
                 continue;
             }
@@ -105,11 +122,16 @@ impl Leader {
 
     /// The answers for one that can't pass, unless it has to wait for a blind switch or for its verdict.
     fn keep_back(&mut self, entry: Entry, is_copy: bool) -> Vec<(Asker, Vec<Verdict>)> {
-        let Entry { mut candidate, judgement, blind, packed, is_suspect, .. } = entry;
+        let Entry { mut candidate, judgement, blind, packed, is_suspect, is_wide, .. } = entry;
         let (position, seq_of) = (self.sequencer.position(), |it| self.sequencer.placed_seq(it));
         let verdict = match blind {
             _ if is_suspect => {
-                self.explain(candidate, packed);
+                let purpose = match (passes(&judgement), is_wide) {
+                    (true, _) => Purpose::Slow,
+                    (false, true) => Purpose::WideSuspect,
+                    (false, false) => Purpose::Suspect,
+                };
+                self.explain(candidate, packed, purpose);
                 return Vec::new();
             }
             _ if !passes(&judgement) => {

@@ -7,10 +7,20 @@ use hopcheck_model::{Judgement, Position, Seq, Step, SwitchId, Verdict};
 
 use super::Candidate;
 use super::decide::{Outcomes, passes};
+use crate::leader::fleet::Fleet;
 use crate::leader::{Leader, QuestionId, Responses};
 use crate::message::{Packed, Question, Role, Trial};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Suspect,
+    WideSuspect,
+    /// Nothing has been found, but a shard has left it.
+    Slow,
+}
+
 pub struct Explanation {
+    purpose: Purpose,
     question: QuestionId,
     committed: Position,
     pub candidate: Candidate,
@@ -21,12 +31,18 @@ pub struct Explanation {
 
 impl Leader {
     /// For one that would have come next.
-    pub(super) fn explain(&mut self, candidate: Candidate, packed: Packed) {
+    pub(super) fn explain(&mut self, candidate: Candidate, packed: Packed, purpose: Purpose) {
+        // What may take long goes to one replica of each shard, so that the line has the other.
+        let ask = if purpose == Purpose::Suspect { Fleet::ask_urgently } else { Fleet::ask };
+        if purpose == Purpose::Slow {
+            self.gate.overtaken = Some(Default::default());
+        }
         let mut steps = self.uncommitted();
         steps.push((packed, Role::Judged(0)));
         let switches = (0..self.network.switch_slots() as u32).map(SwitchId);
         self.gate.explanations.push(Explanation {
-            question: self.fleet.ask_urgently(Question::Try(Trial { steps, ..Trial::default() })),
+            purpose,
+            question: ask(&mut self.fleet, Question::Try(Trial { steps, ..Trial::default() })),
             committed: self.committed(),
             candidate,
             position: self.sequencer.position(),
@@ -44,16 +60,30 @@ impl Leader {
             let Some(Responses { position, parts }) =
                 self.fleet.take_responses(explanation.question)
             else {
-                self.gate.explanations.push(explanation);
+                // One that is thorough has been tried again already, or can wait.
+                if !explanation.candidate.is_thorough && self.fleet.is_held_up(explanation.question)
+                {
+                    self.fleet.forget_question(explanation.question);
+                    again.push(Candidate { is_thorough: true, ..explanation.candidate });
+                } else {
+                    self.gate.explanations.push(explanation);
+                }
                 continue;
             };
             let outcomes = Outcomes::join(parts).ok().filter(|_| position == explanation.committed);
-            let Explanation { candidate, position, seqs, .. } = explanation;
-            let judgement = outcomes.and_then(|mut outcomes| outcomes.judgements.remove(&0));
+            let Explanation { purpose, candidate, position, seqs, .. } = explanation;
+            let judgement = outcomes.map(|mut it| it.judgements.remove(&0).unwrap_or_default());
+            if purpose == Purpose::Slow {
+                let overtaken = self.end_overtaking();
+                if judgement.as_ref().is_none_or(passes) {
+                    self.bring_back(candidate, judgement, overtaken);
+                    continue;
+                }
+            }
             let Some(judgement) = judgement.filter(|judgement| !passes(judgement)) else {
                 // It was screened on top of something that has dropped out since, or a failure has
                 // made the shards pass this cut.
-                again.push(Candidate { is_thorough: true, ..candidate });
+                again.push(Candidate { is_thorough: true, may_be_left: false, ..candidate });
                 continue;
             };
             let seq_of = |switch: SwitchId| seqs.get(switch.index()).copied().unwrap_or_default();

@@ -7,13 +7,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hopcheck_model::{Footprint, Judgement, Seq, SwitchId};
+use hopcheck_model::{Footprint, Judgement, KeyRange, Network, Seq, SwitchId};
 use smallvec::SmallVec;
 
 use super::Candidate;
 use super::decide::{Outcomes, passes};
+use super::slow::Proof;
 use super::touched::Touched;
-use crate::message::{Packed, Role};
+use crate::message::{Packed, Role, Trial};
 
 pub struct Entry {
     /// Rises along the line.
@@ -29,8 +30,14 @@ pub struct Entry {
     /// Several rounds each speak for some of its headers. That can show only that it passes.
     is_patched: bool,
     is_unjudged: bool,
-    /// Its screening has found something. It keeps its place, but nothing is judged on top of it.
+    /// Its screening has found something, or a shard has left it as slow. It keeps its place, but
+    /// nothing is judged on top of it.
     pub is_suspect: bool,
+    /// What it bears on, if the shards have said so. The footprint says little of a filter or group.
+    pub reach: Option<Vec<KeyRange>>,
+    pub is_wide: bool,
+    /// It was found to pass beside the line, and is first in it.
+    proof: Option<Proof>,
 }
 
 #[derive(Default)]
@@ -51,6 +58,28 @@ impl Entry {
     fn is_plainly_safe(&self) -> bool {
         self.judgement == Judgement::default() && self.blind.is_none()
     }
+
+    fn can_be_patched(&self) -> bool {
+        !self.candidate.is_thorough && self.is_plainly_safe()
+    }
+
+    fn cast_afresh(&mut self, round: u64, is_hurried: bool, trial: &mut Trial) -> Role {
+        (self.is_unjudged, self.is_patched, self.is_wide) = (false, false, false);
+        self.awaited = SmallVec::from_slice(&[round]);
+        let is_hurried = is_hurried && self.candidate.may_be_left;
+        trial.hurried.extend(is_hurried.then_some(self.id));
+        self.reach = (is_hurried && self.footprint == Footprint::Everything).then(Vec::new);
+        // A proof doesn't say whether the step meets a blind switch.
+        self.proof.take_if(|_| !trial.blind.is_empty());
+        match &self.proof {
+            Some(proof) => {
+                trial.overtaken = proof.overtaken.to_scope();
+                Role::Updated(self.id)
+            }
+            None if self.candidate.is_thorough => Role::Judged(self.id),
+            None => Role::Screened(self.id),
+        }
+    }
 }
 
 impl Line {
@@ -67,7 +96,24 @@ impl Line {
             is_patched: false,
             is_unjudged: true,
             is_suspect: false,
+            reach: None,
+            is_wide: false,
+            proof: None,
         });
+    }
+
+    /// Starts an empty line with one that was found to pass on an earlier cut.
+    pub fn begin_with(&mut self, candidate: Candidate, proof: Proof) {
+        assert!(self.entries.is_empty(), "a proof holds only for what has been placed");
+        self.push(candidate);
+        self.entries[0].proof = Some(proof);
+    }
+
+    /// Whether a step ahead of the entry has dropped out or got in, and may bear on it.
+    fn is_doubted(&self, entry: &Entry) -> bool {
+        self.doubted.meets(&entry.footprint)
+            && (self.intruded.meets(&entry.footprint)
+                || self.dropped.iter().any(|(id, _)| *id < entry.id))
     }
 
     pub fn counted_on(&self) -> impl Iterator<Item = &Entry> {
@@ -82,12 +128,10 @@ impl Line {
 
     /// The first entry, if it is a suspect, or its judgement is that of the next position.
     pub fn pop_judged(&mut self) -> Option<Entry> {
-        self.entries.pop_front_if(|first| {
-            first.is_suspect
-                || !first.is_unjudged
-                    && first.awaited.is_empty()
-                    && !self.doubted.meets(&first.footprint)
-        })
+        let first = self.entries.front()?;
+        let is_judged = !first.is_unjudged && first.awaited.is_empty() && !self.is_doubted(first);
+        let is_ready = first.is_suspect || is_judged;
+        self.entries.pop_front_if(|_| is_ready)
     }
 
     /// Call this for each entry that is taken out and not placed.
@@ -104,42 +148,45 @@ impl Line {
 
     /// Another step is placed ahead of the line.
     pub fn note_intruder(&mut self, footprint: &Footprint) {
+        if self.entries.is_empty() {
+            return;
+        }
         self.doubted.add(footprint);
         self.intruded.add(footprint);
+        if let Some(proof) = self.entries.front_mut().and_then(|first| first.proof.as_mut()) {
+            proof.overtaken.add(footprint, None);
+        }
     }
 
     /// Whether some entry waits for a round that hasn't been sent.
     pub fn needs_round(&self) -> bool {
-        self.counted_on().any(|entry| entry.is_unjudged || self.doubted.meets(&entry.footprint))
+        self.counted_on().any(|entry| entry.is_unjudged || self.is_doubted(entry))
     }
 
-    /// What each step is to do in a new round, in order. Nothing is doubted afterwards.
-    pub fn cast(&mut self, round: u64) -> Vec<(Packed, Role)> {
-        let mut dropped = std::mem::take(&mut self.dropped);
-        dropped.sort_unstable_by_key(|(id, _)| *id);
-        let (mut dropped, mut cast) = (dropped.into_iter().peekable(), Vec::new());
-        for entry in self.entries.iter_mut().filter(|entry| !entry.is_suspect) {
+    /// Adds to a new round what each step is to do in it. Nothing is doubted afterwards.
+    pub fn cast(&mut self, round: u64, is_hurried: bool, trial: &mut Trial) {
+        trial.intruded = self.intruded.to_scope();
+        let doubts: Vec<bool> = self.counted_on().map(|entry| self.is_doubted(entry)).collect();
+        self.dropped.sort_unstable_by_key(|(id, _)| *id);
+        let mut dropped = std::mem::take(&mut self.dropped).into_iter().peekable();
+        for (entry, is_doubted) in self.entries.iter_mut().filter(|it| !it.is_suspect).zip(doubts) {
             while let Some((_, packed)) = dropped.next_if(|(id, _)| *id < entry.id) {
-                cast.push((packed, Role::Dropped));
+                trial.steps.push((packed, Role::Dropped));
             }
-            let is_doubted = self.doubted.meets(&entry.footprint);
-            let is_thorough = entry.candidate.is_thorough;
-            let role =
-                if entry.is_unjudged || is_doubted && (is_thorough || !entry.is_plainly_safe()) {
-                    (entry.is_unjudged, entry.is_patched) = (false, false);
-                    entry.awaited = SmallVec::from_slice(&[round]);
-                    if is_thorough { Role::Judged(entry.id) } else { Role::Screened(entry.id) }
-                } else if is_doubted {
-                    entry.is_patched = true;
-                    entry.awaited.push(round);
-                    Role::Rescreened(entry.id)
-                } else {
-                    Role::Given
-                };
-            cast.push((entry.packed.clone(), role));
+            let role = if entry.is_unjudged || is_doubted && !entry.can_be_patched() {
+                entry.cast_afresh(round, is_hurried, trial)
+            } else if is_doubted {
+                // A report may have altered what its filter or group replaces.
+                entry.reach.take_if(|_| !trial.intruded.ranges().is_empty());
+                entry.is_patched = true;
+                entry.awaited.push(round);
+                Role::Rescreened(entry.id)
+            } else {
+                Role::Given
+            };
+            trial.steps.push((entry.packed.clone(), role));
         }
         self.forget_doubts();
-        cast
     }
 
     /// For when they bear on no entry.
@@ -149,7 +196,7 @@ impl Line {
     }
 
     /// Takes in what a round found, or with `None`, that it has to be sent again.
-    pub fn handle_round(&mut self, round: u64, mut outcomes: Option<Outcomes>) {
+    pub fn handle_round(&mut self, round: u64, mut outcomes: Option<Outcomes>, network: &Network) {
         for entry in self.entries.iter_mut().filter(|entry| entry.awaited.contains(&round)) {
             entry.awaited.retain(|awaited| *awaited != round);
             let Some(outcomes) = &mut outcomes else {
@@ -159,7 +206,19 @@ impl Line {
             entry.judgement = outcomes.judgements.remove(&entry.id).unwrap_or_default();
             entry.blind = outcomes.blinded.remove(&entry.id);
             entry.is_unjudged |= entry.is_patched && !entry.is_plainly_safe();
-            if !entry.candidate.is_thorough && !passes(&entry.judgement) {
+            entry.is_wide |= outcomes.wide.contains(&entry.id);
+            if let Some(reach) = &mut entry.reach {
+                reach.extend(outcomes.reaches.remove(&entry.id).into_iter().flatten());
+            }
+            if let Some(proof) = &entry.proof {
+                match proof.updated(std::mem::take(&mut entry.judgement), network) {
+                    Some(judgement) => entry.judgement = judgement,
+                    None => (entry.proof, entry.is_unjudged) = (None, true),
+                }
+            }
+            if outcomes.left.contains(&entry.id)
+                || !entry.candidate.is_thorough && !passes(&entry.judgement)
+            {
                 entry.is_suspect = true;
                 entry.awaited.clear();
                 self.doubted.add(&entry.footprint);

@@ -5,8 +5,9 @@
 //! is judged behind a `fence`, which keeps those out. Its first candidate is then always decided, so
 //! nothing starves. Further attempts for a `seq` wait among the `rivals`.
 //!
-//! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. One
-//! that relies on a `blind` switch doesn't pass. A `dry_run` is judged like a line, but never placed.
+//! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. So
+//! does a `slow` one, which comes back if it passes. One that relies on a `blind` switch doesn't pass.
+//! A `dry_run` is judged like a line, but never placed.
 //!
 //! A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
 
@@ -21,6 +22,7 @@ mod memory;
 mod queue;
 mod rivals;
 mod round;
+mod slow;
 mod touched;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -40,6 +42,7 @@ use self::memory::Memory;
 use self::queue::Queue;
 use self::rivals::Rivals;
 use self::round::Rounds;
+use self::slow::Overtaken;
 use super::batches::Proposed;
 use super::intake::stray;
 use super::{Leader, LinkId, Tag};
@@ -58,6 +61,8 @@ struct Candidate {
     patient_until_us: Option<u64>,
     /// It is judged in full in the line, and not just screened for one unexpected finding.
     is_thorough: bool,
+    /// If it is slow, it leaves the line. Only once, so that it can't starve.
+    may_be_left: bool,
 }
 
 /// Who is told what became of a step.
@@ -74,6 +79,10 @@ pub struct Gate {
     line: Line,
     rounds: Rounds,
     explanations: Vec<Explanation>,
+    /// While a slow candidate is judged beside the line, what has been placed ahead of it.
+    overtaken: Option<Overtaken>,
+    /// The wide candidates that wait for it.
+    yielding: Vec<Candidate>,
     fence: Fence,
     /// Messages that came while the fence was up, and how many changes they have. Leaving them in
     /// the links' short queues would let only a few into each round.
@@ -96,6 +105,8 @@ impl Gate {
             line: Line::default(),
             rounds: Rounds::default(),
             explanations: Vec::new(),
+            overtaken: None,
+            yielding: Vec::new(),
             fence: Fence::default(),
             deferred: VecDeque::new(),
             deferred_changes: 0,

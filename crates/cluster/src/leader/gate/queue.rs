@@ -90,6 +90,7 @@ impl Leader {
             came_at: self.sequencer.position(),
             patient_until_us: None,
             is_thorough: false,
+            may_be_left: true,
         });
     }
 

@@ -19,7 +19,8 @@ impl Leader {
     pub(super) fn seqs_aside(&self) -> BTreeSet<(SwitchId, Seq)> {
         let suspects = self.gate.line.entries.iter().filter(|entry| entry.is_suspect);
         let explained = self.gate.explanations.iter().map(|it| &it.candidate);
-        let candidates = suspects.map(|entry| &entry.candidate).chain(explained);
+        let candidates =
+            suspects.map(|entry| &entry.candidate).chain(explained).chain(&self.gate.yielding);
         candidates.flat_map(|it| &it.step.changes).map(|it| (it.switch, it.seq)).collect()
     }
 

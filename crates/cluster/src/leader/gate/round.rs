@@ -30,6 +30,7 @@ pub struct Rounds {
     out: Vec<Round>,
     started: u64,
     started_us: u64,
+    is_retrying: bool,
     /// The placed steps that the last round was given, which have no gaps between them.
     placed: VecDeque<(Position, Packed)>,
     /// No round starts until this is committed.
@@ -102,6 +103,7 @@ impl Leader {
             // Screening passes over what is expected, which may be too complex to judge.
             candidate.is_thorough |=
                 self.gate.line.is_closed || candidate.step.expectations().next().is_some();
+            candidate.may_be_left &= !self.gate.line.is_closed;
             self.gate.line.push(candidate);
         }
         true
@@ -113,10 +115,10 @@ impl Leader {
         let entries = self.gate.line.entries.iter().filter(|_| !blind.is_empty());
         let reveals = entries.map(|it| (it.id, self.revealed_by(&it.candidate.step, &blind)));
         let reveals: BTreeMap<_, _> = reveals.filter(|(_, known)| !known.is_empty()).collect();
-        let intruded = self.gate.line.intruded.to_scope();
-        let mut steps = self.uncommitted();
-        steps.extend(self.gate.line.cast(number));
-        let trial = Trial { steps, intruded, blind: blind.into_keys().collect(), reveals };
+        let is_hurried = blind.is_empty() && self.may_hurry();
+        let blind = blind.into_keys().collect();
+        let mut trial = Trial { steps: self.uncommitted(), blind, reveals, ..Trial::default() };
+        self.gate.line.cast(number, is_hurried, &mut trial);
         let question = self.fleet.ask_urgently(Question::Try(trial));
         let rounds = &mut self.gate.rounds;
         rounds.out.push(Round { number, question, committed });
@@ -144,7 +146,26 @@ impl Leader {
             };
             // If it was put again after a failure, some of what it was given may be in the cut.
             let outcomes = Outcomes::join(parts).ok().filter(|_| position == round.committed);
-            self.gate.line.handle_round(round.number, outcomes);
+            self.gate.line.handle_round(round.number, outcomes, &self.network);
+            self.gate.rounds.is_retrying = false;
+        }
+        self.retry_held_up_rounds();
+    }
+
+    /// Has the line judged by other replicas, if its first round is behind something slow. The work is
+    /// then done twice, so not while the line is long, and not again before there is an answer.
+    fn retry_held_up_rounds(&mut self) {
+        let (rounds, line) = (&mut self.gate.rounds, &mut self.gate.line);
+        if rounds.is_retrying
+            || line.entries.len() > ROUND_STEPS
+            || !rounds.out.first().is_some_and(|first| self.fleet.is_held_up(first.question))
+        {
+            return;
+        }
+        rounds.is_retrying = true;
+        for round in rounds.out.drain(..) {
+            self.fleet.forget_question(round.question);
+            line.handle_round(round.number, None, &self.network);
         }
     }
 
@@ -177,10 +198,11 @@ impl Leader {
         if has_new_target || is_large(step) {
             self.gate.rounds.settles = self.window.last().next();
         }
-        if !self.gate.line.entries.is_empty() {
+        if !self.gate.line.entries.is_empty() || self.gate.overtaken.is_some() {
             let is_entangled = has_new_target || self.targets.is_written_by(step);
             let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
             self.gate.line.note_intruder(&footprint);
+            self.gate.overtaken.iter_mut().for_each(|it| it.add(&footprint, None));
         }
     }
 }

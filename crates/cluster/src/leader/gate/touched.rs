@@ -34,7 +34,7 @@ impl Touched {
     }
 }
 
-fn ranges(footprint: &Footprint) -> impl Iterator<Item = KeyRange> {
+pub fn ranges(footprint: &Footprint) -> impl Iterator<Item = KeyRange> {
     let (all, routes) = match footprint {
         Footprint::Everything => (Some(KeyRange::ALL), &[][..]),
         Footprint::Routes(routes) => (None, &routes[..]),

@@ -1,0 +1,100 @@
+//! Lets the line overtake a step that is slow to judge.
+//!
+//! A shard leaves a wide step that it can't judge quickly. That one is then judged beside the line,
+//! on the cut that it would have followed, while narrow steps are placed. If it passes, it comes back
+//! to the head of the line, and is judged again for the destinations that those reach. Every other
+//! header is handled as on the earlier cut, before the step and after it, and so has the same new
+//! findings. Together the two make the verdict of its own position.
+//!
+//! Wide steps would leave nothing of the first judgement, so they yield to it.
+
+use hopcheck_model::{Footprint, Judgement, Key, KeyRange, Network, Scope};
+
+use super::{Candidate, touched};
+use crate::leader::Leader;
+
+/// One slow step is out at a time. With more waiting than this, the line gets through them sooner.
+const MOST_YIELDING: usize = 16;
+
+/// What the steps that have overtaken a slow one may bear on.
+#[derive(Default)]
+pub struct Overtaken(Vec<KeyRange>);
+
+impl Overtaken {
+    pub fn add(&mut self, footprint: &Footprint, reach: Option<&[KeyRange]>) {
+        match reach {
+            Some(reach) => self.0.extend(reach),
+            None => self.0.extend(touched::ranges(footprint)),
+        }
+    }
+
+    pub fn to_scope(&self) -> Scope {
+        self.0.iter().copied().collect()
+    }
+}
+
+/// A judgement that passes, of a step on an earlier cut.
+pub struct Proof {
+    judgement: Judgement,
+    pub overtaken: Overtaken,
+}
+
+impl Proof {
+    /// The whole judgement, given the one for what was overtaken. There is none if a kind had its
+    /// witness there and has lost it, since it may have another elsewhere.
+    pub fn updated(&self, mut latest: Judgement, network: &Network) -> Option<Judgement> {
+        let mut kept = Judgement::default();
+        for witness in &self.judgement.violations {
+            if latest.violations.iter().all(|it| it.topic() != witness.topic()) {
+                let key = Key::of(&witness.header.resolve(network)?);
+                if self.overtaken.0.iter().any(|range| range.holds(key)) {
+                    return None;
+                }
+                kept.violations.push(witness.clone());
+            }
+        }
+        latest.merge(kept);
+        Some(latest)
+    }
+}
+
+impl Leader {
+    /// Whether shards may leave slow steps. A rewrite ties destinations together, and a report that
+    /// gets in the way has no known reach.
+    pub(super) fn may_hurry(&self) -> bool {
+        self.targets.is_empty()
+            && !self.gate.fence.is_wanted(self.now_us)
+            && self.gate.yielding.len() < MOST_YIELDING
+    }
+
+    /// The slow step has its judgement, so those that yielded to it are next.
+    pub(super) fn end_overtaking(&mut self) -> Overtaken {
+        let mut yielding = std::mem::take(&mut self.gate.yielding);
+        if yielding.len() >= MOST_YIELDING {
+            yielding.iter_mut().for_each(|it| it.may_be_left = false);
+        }
+        self.gate.queue.put_back(yielding);
+        self.gate.overtaken.take().expect("a slow step was out")
+    }
+
+    /// For a slow step that has passed, or whose judgement a failure has lost.
+    pub(super) fn bring_back(
+        &mut self,
+        candidate: Candidate,
+        judgement: Option<Judgement>,
+        overtaken: Overtaken,
+    ) {
+        let candidate = Candidate { is_thorough: true, may_be_left: false, ..candidate };
+        let is_current = self.targets.is_empty()
+            && !self.gate.line.is_closed
+            && !overtaken.0.contains(&KeyRange::ALL)
+            && self.waived_for(&candidate.step) == candidate.step.expect;
+        match judgement.filter(|it| is_current && it.doubt.is_none() && it.suspected.is_empty()) {
+            Some(judgement) => {
+                self.gate.queue.put_back(self.gate.line.dissolve());
+                self.gate.line.begin_with(candidate, Proof { judgement, overtaken });
+            }
+            None => self.gate.queue.put_back(vec![candidate]),
+        }
+    }
+}
