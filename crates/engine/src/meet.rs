@@ -1,17 +1,18 @@
 //! What the gate asks of a step: which destinations it bears on, and whether the paths that it
 //! alters run through given switches.
 
-use hopcheck_model::{Judgement, KeyRange, Match, Op, Scope, Step, SwitchId};
+use hopcheck_model::{Judgement, KeyRange, Match, Op, Port, Scope, Step, SwitchId};
 
 use crate::hurry::Pace;
 use crate::judge::{Area, areas, changed_pairs, changed_switches, judge};
 use crate::sets::Set;
-use crate::store::{Plane, Side};
-use crate::walk::{Class, Graph, Walker};
+use crate::store::{Plane, Side, View};
+use crate::walk::{Class, Graph, Vertex, Walker};
 use crate::{Engine, Spread};
 
-/// A step that touches more classes than this is taken to meet any switch, as it nearly always does.
-const MOST_CLASSES: usize = 512;
+/// A step whose altered paths have more states than this, over all its classes, is taken to meet any
+/// switch. They take some tens of milliseconds.
+const MOST_VISITS: usize = 500_000;
 
 /// How much of a judgement is wanted. More may be given.
 #[derive(Clone, Copy)]
@@ -85,23 +86,36 @@ impl Engine {
 }
 
 fn meet(plane: &Plane, walker: &mut Walker, switches: &[SwitchId]) -> Option<SwitchId> {
-    if plane.delta.edited {
+    let vrfs = |side: Side| plane.view(side).network.vrfs();
+    if plane.delta.edited && !vrfs(Side::Before).eq(vrfs(Side::After)) {
         return switches.first().copied();
     }
-    let areas = areas(plane);
-    let mut classes = areas.iter().flat_map(|area| area.classes(plane));
-    let met =
-        classes.by_ref().take(MOST_CLASSES).find_map(|class| meet_in(walker, &class, switches));
-    met.or_else(|| classes.next().and(switches.first().copied()))
+    let mut visits = 0;
+    areas(plane).iter().flat_map(|area| area.classes(plane)).find_map(|class| {
+        let met = meet_in(walker, &class, switches, &mut visits);
+        met.or(switches.first().copied().filter(|_| visits > MOST_VISITS || walker.bdd.exhausted()))
+    })
 }
 
-fn meet_in(walker: &mut Walker, class: &Class, switches: &[SwitchId]) -> Option<SwitchId> {
+fn meet_in(
+    walker: &mut Walker,
+    class: &Class,
+    switches: &[SwitchId],
+    visits: &mut usize,
+) -> Option<SwitchId> {
     walker.tidy(&class.plane.settings);
     walker.bdd.allow(class.plane.settings.work_limit);
-    let pairs = changed_pairs(walker, class, &changed_switches(class));
-    let met = [Side::Before, Side::After].into_iter().find_map(|side| {
+    let mut pairs = changed_pairs(walker, class, &changed_switches(class));
+    // The routes that a blind switch really has may use any of its ports.
+    pairs.retain(|pair| {
+        !matches!(pair.after, Vertex::Routes(switch)
+            if switches.binary_search(&switch).is_err() && routes_alike(class, switch))
+    });
+    *visits += 1;
+    [Side::Before, Side::After].into_iter().filter(|_| !pairs.is_empty()).find_map(|side| {
         let roots = || pairs.iter().map(|pair| pair[side]);
         let graph = Graph::explore(walker, class.plane.view(side), class, roots());
+        *visits += graph.len();
         let seeds = roots().map(|root| (graph.id(root), Set::ALL));
         let reached = graph.forward(&mut walker.bdd, seeds, |_| true);
         (0..graph.len()).find_map(|id| {
@@ -109,6 +123,29 @@ fn meet_in(walker: &mut Walker, class: &Class, switches: &[SwitchId]) -> Option<
                 graph.vertex(id).switch().filter(|it| switches.binary_search(it).is_ok())?;
             class.pick(&mut walker.bdd, reached[id]).map(|_| switch)
         })
-    });
-    met.or(switches.first().copied().filter(|_| walker.bdd.exhausted()))
+    })
+}
+
+/// Whether the class's route at the switch is clear of the ports, groups and links that have changed.
+fn routes_alike(class: &Class, switch: SwitchId) -> bool {
+    let plane = class.plane;
+    let (before, after) = (plane.view(Side::Before), plane.view(Side::After));
+    let edge_ports = |view: View| {
+        let ports = &view.network.switch(switch).ports;
+        ports.iter().filter(|(_, it)| **it == Port::Edge).map(|it| it.0.clone()).collect::<Vec<_>>()
+    };
+    let action = class.action(Side::After, switch);
+    !plane.delta.entangled
+        && !plane.rewrites.forwards_by_group()
+        && plane.delta.filters_of(switch).is_empty()
+        && before.network.has_switch(switch)
+        && after.network.has_switch(switch)
+        && (!plane.delta.edited || edge_ports(before) == edge_ports(after))
+        && class.action(Side::Before, switch) == action
+        && action.map(|id| plane.actions.get(id)).is_none_or(|action| {
+            action.rewrite().is_none()
+                && before
+                    .live_ports(switch, action, None)
+                    .eq(after.live_ports(switch, action, None))
+        })
 }
