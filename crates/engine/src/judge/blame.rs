@@ -1,12 +1,25 @@
 //! Says which of a step's operations to look at first.
 
-use hopcheck_model::{Action, Filter, Header, Name, Op, Stage, Step, SwitchId};
+use foldhash::HashSet;
+use hopcheck_model::{Action, Filter, Header, Name, Op, Path, Stage, Step, SwitchId};
 
 use crate::store::Plane;
 
 /// The operation that most likely changed this header's fate: of the routes that hold it the
 /// longest, else the first that can touch it.
 pub(crate) fn blame(plane: &Plane, step: &Step, header: &Header) -> Option<String> {
+    blame_along(plane, step, header, &[])
+}
+
+/// Likewise, but of a step with several switches, those on the witness's paths come first.
+pub(super) fn blame_along(
+    plane: &Plane,
+    step: &Step,
+    header: &Header,
+    paths: &[Path],
+) -> Option<String> {
+    let passed: HashSet<&Name> =
+        paths.iter().flat_map(|path| &path.hops).map(|hop| &hop.switch).collect();
     let had_filter = |switch: SwitchId, id: &Name| {
         let gone = plane.delta.filters_of(switch).iter().filter(|it| !it.came);
         gone.map(|it| &it.filter).any(|filter| filter.id == *id && filter.matching.holds(header))
@@ -20,8 +33,10 @@ pub(crate) fn blame(plane: &Plane, step: &Step, header: &Header) -> Option<Strin
         Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => false,
         Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::SetPort { .. } | Op::Clear => true,
     };
-    let vagueness =
-        |(_, op): &(SwitchId, &Op)| std::cmp::Reverse(op.route().map(|(_, dst)| dst.length()));
+    let vagueness = |&(switch, op): &(SwitchId, &Op)| {
+        let is_off_the_paths = !passed.contains(plane.network().switch_name(switch));
+        (is_off_the_paths, std::cmp::Reverse(op.route().map(|(_, dst)| dst.length())))
+    };
     let Some((switch, op)) = step.ops().filter(touches).min_by_key(vagueness) else {
         // With no edit, the packet meets the step only after a rewrite.
         let (switch, op) =

@@ -282,7 +282,8 @@ impl Judge<'_> {
                     .clone()
                     .unwrap_or_else(|| after.class.addresses(&self.walker.bdd, set, &header)),
             ];
-            witness.blame = super::blame::blame(self.plane, self.search.step, &header);
+            witness.blame =
+                super::blame::blame_along(self.plane, self.search.step, &header, &witness.paths);
             self.search.record(witness, unexpected);
         }
         passed_over
