@@ -44,12 +44,19 @@ fn the_example_pipeline_passes_a_good_plan_and_fails_a_bad_one() {
     let program = std::path::Path::new(env!("CARGO_BIN_EXE_hopcheck"));
     let path =
         format!("{}:{}", program.parent().unwrap().display(), std::env::var("PATH").unwrap());
-    for (changes, code, heading) in [("good.jsonl", 0, "passed"), ("bad.jsonl", 1, "failed")] {
-        let dir = tempfile::tempdir().unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let jobs = [
+        ("good.jsonl", 0, "passed"),
+        ("bad.jsonl", 1, "blame:   tor1 set route"),
+        ("stuck.jsonl", 1, "failed"),
+    ];
+    for (changes, code, text) in jobs {
         let mut job = std::process::Command::new(example.join("check.sh"));
         let output =
             job.arg(example.join(changes)).env("PATH", &path).current_dir(&dir).output().unwrap();
         assert_eq!(output.status.code(), Some(code), "{output:?}");
-        assert!(std::fs::read_to_string(dir.path().join("report.md")).unwrap().contains(heading));
+        let report = std::fs::read_to_string(dir.path().join("report.md")).unwrap();
+        assert!(report.contains(text) && report.contains("failed") == (code == 1), "{report}");
+        assert_eq!(dir.path().join("ordered.jsonl").exists(), code == 0);
     }
 }
