@@ -280,6 +280,7 @@ impl Leader {
         };
         self.fleet.fill_status(&mut status, &self.network);
         self.fill_order_status(&mut status);
+        self.fill_gate_status(&mut status);
         status.blind_spots = self.blind_spots();
         let mut gateways: Vec<&Name> = self.gateways.values().collect();
         gateways.sort();

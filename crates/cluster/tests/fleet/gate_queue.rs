@@ -70,3 +70,13 @@ fn a_change_whose_seq_a_held_report_has_is_told_so() {
     assert_eq!(world.holds[&0], "waits for s0 seq 5");
     assert_eq!(world.holds[&1], "waits because a report that is held already has s1 seq 1");
 }
+
+#[test]
+fn status_lists_a_gated_change_that_is_held() {
+    let mut world = ring_world();
+    world.submit_if_safe(route(1, 2, "10.0.8.0/24", "host"));
+    world.run_until("it is held", |it| it.holds.len() == 1);
+    let status = world.leader.status();
+    assert_eq!((status.held_count, status.held[0].seq), (1, Seq(2)));
+    assert_eq!(status.held[0].waits_for, [("s1".into(), Seq(1))]);
+}

@@ -7,10 +7,11 @@ use hopcheck_order::{Obstacle, Refusal, Wait};
 
 use super::{Asker, Candidate};
 use crate::leader::{Leader, LinkId, Output, Tag};
-use crate::message::{Answer, Ticket};
+use crate::message::{Answer, HeldStatus, Status, Ticket};
 
 /// Held lines don't count toward a gateway's window, so the leader bounds them.
 const MOST_PARKED: usize = 200_000;
+const MOST_LISTED: usize = 1000;
 const REST_US: u64 = 20_000;
 
 #[derive(Default)]
@@ -118,6 +119,26 @@ impl Leader {
         self.wake_queue();
         let parked = self.gate.queue.parked.values().flat_map(BTreeMap::values).flatten();
         parked.flat_map(tags).filter(|tag| tag.link == link).map(|tag| tag.ticket).collect()
+    }
+
+    /// Adds the gated changes that wait for another to the held reports.
+    pub(in crate::leader) fn fill_gate_status(&self, status: &mut Status) {
+        let name = |switch| self.network.switch_name(switch).clone();
+        let waits = self.gate.queue.parked.iter().flat_map(|(&switch, by_seq)| {
+            by_seq.iter().flat_map(move |(&seq, all)| all.iter().map(move |it| (switch, seq, it)))
+        });
+        let held = waits.filter_map(|(switch, seq, candidate)| {
+            let own = candidate.step.changes.first()?;
+            // One whose `seq` a held report has waits for whatever that report does.
+            let waits_for = vec![(name(switch), seq)];
+            ((own.switch, own.seq) != (switch, seq)).then(|| HeldStatus {
+                switch: name(own.switch),
+                seq: own.seq,
+                waits_for,
+            })
+        });
+        status.held.extend(held.take(MOST_LISTED));
+        status.held_count += self.gate.queue.parked_count as u64;
     }
 
     /// The candidates that could be placed one after another, if all passed. An edit goes alone.
