@@ -28,6 +28,7 @@ pub enum Depth<'a> {
 
 /// Every destination in the scope that a step may bear on, whatever other switches' tables are.
 pub struct Reach {
+    /// Each is a prefix or all keys, and may go beyond the scope.
     pub ranges: Vec<KeyRange>,
     /// They have more classes than a quick step can go through.
     pub is_wide: bool,
@@ -37,7 +38,7 @@ impl Engine {
     /// Ask before applying the step. `undo` is its [`Engine::inverse`].
     pub fn reach(&self, step: &Step, undo: &Step) -> Reach {
         if self.spread(step, undo) != Spread::Rules {
-            return Reach { ranges: self.scope().ranges().to_vec(), is_wide: true };
+            return Reach { ranges: vec![KeyRange::ALL], is_wide: true };
         }
         let matches = step.ops().chain(undo.ops()).filter_map(|(_, op)| match op {
             Op::SetFilter(filter) => Some(filter.matching),
@@ -49,7 +50,7 @@ impl Engine {
         let mut pace = Pace::Hurried { visits_left: self.plane.settings.quick_visits };
         let mut ranges = Vec::new();
         for Area { dest, .. } in matches.iter().flat_map(|it| Area::of(&self.plane, it)) {
-            ranges.extend(self.scope().within(dest.range()));
+            ranges.push(dest.range());
             if !dest.is_host() {
                 let _ = pace.allow_family(&self.plane, dest);
             }

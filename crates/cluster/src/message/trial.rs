@@ -20,7 +20,8 @@ pub struct Trial {
     pub blind: Arc<[SwitchId]>,
     /// Those of them that a step makes known, in id order.
     pub reveals: BTreeMap<usize, Vec<SwitchId>>,
-    /// The steps, in order, whose reach is wanted, and that may be left if they are wide and slow.
+    pub wants_reaches: bool,
+    /// The steps, in order, that may be left if they are wide and slow.
     pub hurried: Vec<usize>,
     /// Where the [`Role::Updated`] step is to be judged.
     pub overtaken: Scope,
@@ -99,6 +100,7 @@ impl Trial {
             intruded,
             blind: self.blind.clone(),
             reveals: self.reveals.clone(),
+            wants_reaches: self.wants_reaches,
             hurried: self.hurried.clone(),
             overtaken: self.overtaken.within(range).collect(),
         })
@@ -120,7 +122,7 @@ pub struct Tried {
     pub exceptions: Vec<(usize, Judgement)>,
     /// Steps that alter a path on which this blind switch lies.
     pub blinded: Vec<(usize, SwitchId)>,
-    /// What the hurried steps bear on, for those whose footprint is everything.
+    /// What the judged steps bear on, for those whose footprint is everything.
     pub reaches: Vec<(usize, KeyRange)>,
     /// The hurried steps that bear on many classes, and those of them that weren't judged.
     pub wide: Vec<usize>,

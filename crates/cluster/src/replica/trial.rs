@@ -56,7 +56,8 @@ impl Ahead {
             self.keep(count, engine);
             if matches!(role, Role::Dropped) {
                 let reach = engine.reach(&step, &engine.inverse(&step));
-                doubted = doubted.ranges().iter().copied().chain(reach.ranges).collect();
+                let own = reach.ranges.into_iter().flat_map(|range| engine.scope().within(range));
+                doubted = doubted.ranges().iter().copied().chain(own).collect();
                 continue;
             }
             if !admits(engine.network(), &step) {
@@ -68,15 +69,13 @@ impl Ahead {
                 engine.apply(step);
                 continue;
             };
-            let mut is_wide = false;
-            if trial.hurried.binary_search(&id).is_ok() {
-                let reach = engine.reach(step, undo);
-                is_wide = reach.is_wide;
-                tried.wide.extend(is_wide.then_some(id));
-                if footprint == Footprint::Everything {
-                    tried.reaches.extend(reach.ranges.into_iter().map(|range| (id, range)));
-                }
-            }
+            let is_hurried = trial.hurried.binary_search(&id).is_ok();
+            let tells_reach = trial.wants_reaches && footprint == Footprint::Everything;
+            let reach = (is_hurried || tells_reach).then(|| engine.reach(step, undo));
+            let is_wide = is_hurried && reach.as_ref().is_some_and(|it| it.is_wide);
+            tried.wide.extend(is_wide.then_some(id));
+            let ranges = reach.filter(|_| tells_reach).into_iter().flat_map(|it| it.ranges);
+            tried.reaches.extend(ranges.map(|range| (id, range)));
             let judgement = if is_wide {
                 let judgement = engine.judge_if_quick(step);
                 tried.left.extend(judgement.is_none().then_some(id));

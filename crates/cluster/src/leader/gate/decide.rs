@@ -76,7 +76,7 @@ impl Leader {
             }
             if is_due && !entry.is_suspect && passes(judgement) && blind.is_none() && !is_copy {
                 if let Some(overtaken) = &mut self.gate.overtaken {
-                    overtaken.add(&entry.footprint, entry.reach.as_deref());
+                    overtaken.add(entry.ranges());
                 }
                 self.place_candidate(entry.candidate, Some(entry.judgement));
                 continue;

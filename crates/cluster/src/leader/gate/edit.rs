@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{Footprint, Network, Position, Step, Verdict, json};
+use hopcheck_model::{KeyRange, Network, Position, Step, Verdict, json};
 
 use super::{Asker, Candidate};
 use crate::leader::Leader;
@@ -79,7 +79,7 @@ impl Leader {
         step.expect.extend(self.waived_for(&step));
         candidate.step = Arc::new(step);
         if mode.is_none() && self.sequencer.can_place(&candidate.step.changes).is_ok() {
-            self.gate.overtaken.iter_mut().for_each(|it| it.add(&Footprint::Everything, None));
+            self.gate.overtaken.iter_mut().for_each(|it| it.add([KeyRange::ALL].into_iter()));
             self.place_candidate(candidate, None);
             self.settle();
             return None;

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::Candidate;
 use super::decide::{Outcomes, passes};
 use super::slow::Proof;
-use super::touched::Touched;
+use super::touched::{Touched, ranges};
 use crate::message::{Packed, Role, Trial};
 
 pub struct Entry {
@@ -34,7 +34,8 @@ pub struct Entry {
     /// nothing is judged on top of it.
     pub is_suspect: bool,
     /// What it bears on, if the shards have said so. The footprint says little of a filter or group.
-    pub reach: Option<Vec<KeyRange>>,
+    reach: Option<Vec<KeyRange>>,
+    reach_round: Option<u64>,
     pub is_wide: bool,
     /// It was found to pass beside the line, and is first in it.
     proof: Option<Proof>,
@@ -45,9 +46,9 @@ pub struct Line {
     pub entries: VecDeque<Entry>,
     /// Steps that the entries were judged on top of, and that won't be placed, each with its id.
     dropped: Vec<(usize, Packed)>,
-    /// What those may have altered, and the steps that got in.
+    /// What those may have altered.
     doubted: Touched,
-    /// The latter alone.
+    /// What the steps that got in may have.
     pub intruded: Touched,
     /// It has a step that no other may be judged on top of, and takes no more.
     pub is_closed: bool,
@@ -55,6 +56,12 @@ pub struct Line {
 }
 
 impl Entry {
+    /// The destinations that it may bear on.
+    pub fn ranges(&self) -> impl Iterator<Item = KeyRange> {
+        let footprint = self.reach.is_none().then(|| ranges(&self.footprint));
+        self.reach.iter().flatten().copied().chain(footprint.into_iter().flatten())
+    }
+
     fn is_plainly_safe(&self) -> bool {
         self.judgement == Judgement::default() && self.blind.is_none()
     }
@@ -68,7 +75,8 @@ impl Entry {
         self.awaited = SmallVec::from_slice(&[round]);
         let is_hurried = is_hurried && self.candidate.may_be_left;
         trial.hurried.extend(is_hurried.then_some(self.id));
-        self.reach = (is_hurried && self.footprint == Footprint::Everything).then(Vec::new);
+        let wants_reach = trial.wants_reaches && self.footprint == Footprint::Everything;
+        (self.reach, self.reach_round) = (None, wants_reach.then_some(round));
         // A proof doesn't say whether the step meets a blind switch.
         self.proof.take_if(|_| !trial.blind.is_empty());
         match &self.proof {
@@ -97,6 +105,7 @@ impl Line {
             is_unjudged: true,
             is_suspect: false,
             reach: None,
+            reach_round: None,
             is_wide: false,
             proof: None,
         });
@@ -111,9 +120,9 @@ impl Line {
 
     /// Whether a step ahead of the entry has dropped out or got in, and may bear on it.
     fn is_doubted(&self, entry: &Entry) -> bool {
-        self.doubted.meets(&entry.footprint)
-            && (self.intruded.meets(&entry.footprint)
-                || self.dropped.iter().any(|(id, _)| *id < entry.id))
+        self.intruded.meets(ranges(&entry.footprint))
+            || self.doubted.meets(entry.ranges())
+                && self.dropped.iter().any(|(id, _)| *id < entry.id)
     }
 
     pub fn counted_on(&self) -> impl Iterator<Item = &Entry> {
@@ -137,7 +146,7 @@ impl Line {
     /// Call this for each entry that is taken out and not placed.
     pub fn note_dropped(&mut self, entry: &Entry) {
         if !entry.is_suspect {
-            self.doubted.add(&entry.footprint);
+            self.doubted.add(entry.ranges());
             self.dropped.push((entry.id, entry.packed.clone()));
         }
     }
@@ -151,10 +160,9 @@ impl Line {
         if self.entries.is_empty() {
             return;
         }
-        self.doubted.add(footprint);
-        self.intruded.add(footprint);
+        self.intruded.add(ranges(footprint));
         if let Some(proof) = self.entries.front_mut().and_then(|first| first.proof.as_mut()) {
-            proof.overtaken.add(footprint, None);
+            proof.overtaken.add(ranges(footprint));
         }
     }
 
@@ -177,7 +185,9 @@ impl Line {
                 entry.cast_afresh(round, is_hurried, trial)
             } else if is_doubted {
                 // A report may have altered what its filter or group replaces.
-                entry.reach.take_if(|_| !trial.intruded.ranges().is_empty());
+                if !trial.intruded.ranges().is_empty() {
+                    (entry.reach, entry.reach_round) = (None, None);
+                }
                 entry.is_patched = true;
                 entry.awaited.push(round);
                 Role::Rescreened(entry.id)
@@ -207,8 +217,8 @@ impl Line {
             entry.blind = outcomes.blinded.remove(&entry.id);
             entry.is_unjudged |= entry.is_patched && !entry.is_plainly_safe();
             entry.is_wide |= outcomes.wide.contains(&entry.id);
-            if let Some(reach) = &mut entry.reach {
-                reach.extend(outcomes.reaches.remove(&entry.id).into_iter().flatten());
+            if entry.reach_round == Some(round) {
+                entry.reach = Some(outcomes.reaches.remove(&entry.id).unwrap_or_default());
             }
             if let Some(proof) = &entry.proof {
                 match proof.updated(std::mem::take(&mut entry.judgement), network) {
@@ -221,7 +231,7 @@ impl Line {
             {
                 entry.is_suspect = true;
                 entry.awaited.clear();
-                self.doubted.add(&entry.footprint);
+                self.doubted.add(entry.ranges());
                 self.dropped.push((entry.id, entry.packed.clone()));
             }
         }

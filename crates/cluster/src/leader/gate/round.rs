@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hopcheck_model::{Footprint, Position, Step};
 
 use super::decide::Outcomes;
+use super::touched::ranges;
 use crate::leader::{Leader, QuestionId, Responses};
 use crate::message::{Packed, Question, Role, Trial};
 
@@ -44,7 +45,7 @@ impl Leader {
             return;
         }
         let line = &self.gate.line;
-        if line.counted_on().any(|entry| line.intruded.meets(&entry.footprint)) {
+        if line.counted_on().any(|entry| line.intruded.meets(ranges(&entry.footprint))) {
             self.gate.fence.note_conflict(self.now_us);
         }
         let mut is_needed = line.needs_round();
@@ -115,9 +116,12 @@ impl Leader {
         let entries = self.gate.line.entries.iter().filter(|_| !blind.is_empty());
         let reveals = entries.map(|it| (it.id, self.revealed_by(&it.candidate.step, &blind)));
         let reveals: BTreeMap<_, _> = reveals.filter(|(_, known)| !known.is_empty()).collect();
-        let is_hurried = blind.is_empty() && self.may_hurry();
+        // A step that leaves the line, or comes back, has all the rest judged again.
+        let is_hurried =
+            blind.is_empty() && self.gate.line.entries.len() <= ROUND_STEPS && self.may_hurry();
         let blind = blind.into_keys().collect();
         let mut trial = Trial { steps: self.uncommitted(), blind, reveals, ..Trial::default() };
+        trial.wants_reaches = self.targets.is_empty();
         self.gate.line.cast(number, is_hurried, &mut trial);
         let question = self.fleet.ask_urgently(Question::Try(trial));
         let rounds = &mut self.gate.rounds;
@@ -202,7 +206,7 @@ impl Leader {
             let is_entangled = has_new_target || self.targets.is_written_by(step);
             let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
             self.gate.line.note_intruder(&footprint);
-            self.gate.overtaken.iter_mut().for_each(|it| it.add(&footprint, None));
+            self.gate.overtaken.iter_mut().for_each(|it| it.add(ranges(&footprint)));
         }
     }
 }

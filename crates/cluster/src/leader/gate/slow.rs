@@ -8,9 +8,9 @@
 //!
 //! Wide steps would leave nothing of the first judgement, so they yield to it.
 
-use hopcheck_model::{Footprint, Judgement, Key, KeyRange, Network, Scope};
+use hopcheck_model::{Judgement, Key, KeyRange, Network, Scope};
 
-use super::{Candidate, touched};
+use super::Candidate;
 use crate::leader::Leader;
 
 /// One slow step is out at a time. With more waiting than this, the line gets through them sooner.
@@ -21,11 +21,8 @@ const MOST_YIELDING: usize = 16;
 pub struct Overtaken(Vec<KeyRange>);
 
 impl Overtaken {
-    pub fn add(&mut self, footprint: &Footprint, reach: Option<&[KeyRange]>) {
-        match reach {
-            Some(reach) => self.0.extend(reach),
-            None => self.0.extend(touched::ranges(footprint)),
-        }
+    pub fn add(&mut self, ranges: impl Iterator<Item = KeyRange>) {
+        self.0.extend(ranges);
     }
 
     pub fn to_scope(&self) -> Scope {

@@ -10,8 +10,8 @@ use hopcheck_model::{Footprint, Key, KeyRange, Scope};
 pub struct Touched(BTreeMap<Key, Key>);
 
 impl Touched {
-    pub fn add(&mut self, footprint: &Footprint) {
-        for range in ranges(footprint) {
+    pub fn add(&mut self, ranges: impl Iterator<Item = KeyRange>) {
+        for range in ranges {
             if !self.last_up_to(range).is_some_and(|known| known.covers(&range)) {
                 self.0.extract_if(range.first..=range.last, |_, _| true).for_each(drop);
                 self.0.insert(range.first, range.last);
@@ -19,10 +19,9 @@ impl Touched {
         }
     }
 
-    pub fn meets(&self, footprint: &Footprint) -> bool {
+    pub fn meets(&self, mut ranges: impl Iterator<Item = KeyRange>) -> bool {
         !self.0.is_empty()
-            && ranges(footprint)
-                .any(|range| self.last_up_to(range).is_some_and(|it| it.last >= range.first))
+            && ranges.any(|range| self.last_up_to(range).is_some_and(|it| it.last >= range.first))
     }
 
     pub fn to_scope(&self) -> Scope {
@@ -55,15 +54,15 @@ mod tests {
     fn prefixes_meet_those_inside_and_around_them_and_no_others() {
         let mut touched = Touched::default();
         for dst in ["10.1.2.0/24", "10.1.0.0/16", "10.1.3.0/24", "10.3.0.1"] {
-            touched.add(&route(dst));
+            touched.add(ranges(&route(dst)));
         }
         for (dst, meets) in
             [("10.1.200.9", true), ("10.2.0.0/15", true), ("10.2.0.0/16", false), ("::/0", false)]
         {
-            assert_eq!(touched.meets(&route(dst)), meets, "{dst}");
+            assert_eq!(touched.meets(ranges(&route(dst))), meets, "{dst}");
         }
-        assert!(touched.meets(&Footprint::Everything));
-        touched.add(&Footprint::Everything);
-        assert!(touched.meets(&route("::1")));
+        assert!(touched.meets(ranges(&Footprint::Everything)));
+        touched.add(ranges(&Footprint::Everything));
+        assert!(touched.meets(ranges(&route("::1"))));
     }
 }
