@@ -101,7 +101,11 @@ impl Shards {
 /// the step first, as for the gate.
 fn judge_in_a_hurry(engine: &mut Engine, step: &Step) -> Judgement {
     let inverse = engine.inverse(step);
-    let (screened, _) = engine.judge_and_meet(step, hopcheck_engine::Depth::Alarm, &[]);
+    let screened =
+        engine.judge_unless_slow(step, hopcheck_engine::Depth::Alarm).unwrap_or_else(|| {
+            engine.apply(&inverse);
+            engine.judge_and_meet(step, hopcheck_engine::Depth::Alarm, &[]).0
+        });
     engine.apply(&inverse);
     let judgement = engine.judge_if_quick(step).unwrap_or_else(|| {
         engine.apply(&inverse);

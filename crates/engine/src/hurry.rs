@@ -13,6 +13,8 @@ use crate::store::{Dest, Plane};
 /// What it costs, in visits, to see whether a sketch stands for a block of leaves, or for a trunk.
 const BLOCK_VISITS: usize = 32;
 const TRUNK_VISITS: usize = 48;
+/// A guess for the exact core, which is more than a quick step has.
+const SLOW_VISITS: usize = 16_384;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Pace {
@@ -47,7 +49,9 @@ impl Pace {
 
     /// Call this before the exact core, whose cost can't be foreseen, or a walk from every entry.
     pub fn allow_slow(&mut self) -> ControlFlow<()> {
-        self.allow(usize::MAX)
+        self.allow(SLOW_VISITS)?;
+        self.spend(SLOW_VISITS);
+        ControlFlow::Continue(())
     }
 
     /// Call this before going through the classes inside a prefix.
@@ -63,8 +67,16 @@ impl Engine {
     /// Applies the step. Says what [`Engine::judge`] would, unless that needs the exact core or more
     /// than [`Settings::quick_visits`](crate::Settings::quick_visits).
     pub fn judge_if_quick(&mut self, step: &Step) -> Option<Judgement> {
-        self.walker.sketcher.pace = Pace::Hurried { visits_left: self.plane.settings.quick_visits };
-        let judgement = self.judge(step);
+        self.hurried(self.plane.settings.quick_visits, |engine| engine.judge(step))
+    }
+
+    pub(crate) fn hurried(
+        &mut self,
+        visits: usize,
+        judge: impl FnOnce(&mut Self) -> Judgement,
+    ) -> Option<Judgement> {
+        self.walker.sketcher.pace = Pace::Hurried { visits_left: visits };
+        let judgement = judge(self);
         let is_left = std::mem::take(&mut self.walker.sketcher.pace) == Pace::Left;
         self.walker.hits.left_step += u64::from(is_left);
         (!is_left).then_some(judgement)

@@ -14,6 +14,9 @@ use crate::{Engine, Spread};
 /// switch. They take some tens of milliseconds.
 const MOST_VISITS: usize = 500_000;
 
+/// A step that the gate sets aside costs it some milliseconds, so it allows this many quick ones' work.
+const PATIENCE: usize = 8;
+
 /// How much of a judgement is wanted. More may be given.
 #[derive(Clone, Copy)]
 pub enum Depth<'a> {
@@ -56,6 +59,12 @@ impl Engine {
             }
         }
         Reach { ranges, is_wide: pace == Pace::Left }
+    }
+
+    /// Applies the step, and judges it unless that would hold up the gate.
+    pub fn judge_unless_slow(&mut self, step: &Step, depth: Depth) -> Option<Judgement> {
+        let visits = self.plane.settings.quick_visits * PATIENCE;
+        self.hurried(visits, |engine| engine.judge_and_meet(step, depth, &[]).0)
     }
 
     /// Applies and judges the step. If it passes, also names one of `switches` (which are sorted)

@@ -76,17 +76,17 @@ impl Ahead {
             tried.wide.extend(is_wide.then_some(id));
             let ranges = reach.filter(|_| tells_reach).into_iter().flat_map(|it| it.ranges);
             tried.reaches.extend(ranges.map(|range| (id, range)));
+            let depth = match role {
+                Role::Judged(_) => Depth::Verdict,
+                Role::Updated(_) => Depth::VerdictWithin(&trial.overtaken),
+                Role::Rescreened(_) => Depth::AlarmWithin(&doubted),
+                _ => Depth::Alarm,
+            };
             let judgement = if is_wide {
-                let judgement = engine.judge_if_quick(step);
+                let judgement = engine.judge_unless_slow(step, depth);
                 tried.left.extend(judgement.is_none().then_some(id));
                 judgement.unwrap_or_default()
             } else {
-                let depth = match role {
-                    Role::Judged(_) => Depth::Verdict,
-                    Role::Updated(_) => Depth::VerdictWithin(&trial.overtaken),
-                    Role::Rescreened(_) => Depth::AlarmWithin(&doubted),
-                    _ => Depth::Alarm,
-                };
                 let known = trial.reveals.get(&id).map_or(&[][..], Vec::as_slice);
                 let is_blind = |switch: &SwitchId| known.binary_search(switch).is_err();
                 let blind: Vec<_> = trial.blind.iter().copied().filter(is_blind).collect();

@@ -18,6 +18,7 @@ use crate::{THREE, upset};
 
 /// How many changes each network gets, drawn again and again from its case's.
 const CHANGES: usize = 150;
+const KINDS: [Kind; 3] = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
 
 #[test]
 fn every_gated_change_is_judged_on_the_cut_that_it_follows() {
@@ -32,7 +33,7 @@ fn every_gated_change_is_judged_on_the_cut_that_it_follows() {
         world.quick_visits = [0, 120, 16_000][seed as usize % 3];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&case.base);
-        play(&mut world, &pool_of(&case), [0.0, 0.0, 0.02, 0.3][seed as usize % 4], 0.03);
+        play(&mut world, &pool_of(&case), 7, [0.0, 0.0, 0.02, 0.3][seed as usize % 4], 0.03);
         let (own_turned_down, own_expected) = check(&mut world, &case.network, &case.base);
         (turned_down, expected) = (turned_down + own_turned_down, expected + own_expected);
     }
@@ -42,14 +43,14 @@ fn every_gated_change_is_judged_on_the_cut_that_it_follows() {
 #[test]
 fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
     let mut turned_down = 0;
-    for seed in 0..24 {
+    for seed in 0..48 {
         let features = Features { no_rewrites: true, no_edits: true, ..Features::default() };
         let case = random_case(seed, Features { no_intents: true, ..features });
         let mut world = World::new(seed, case.network.clone(), Some(3));
-        world.work_limit = [30, 100, 300][seed as usize % 3];
+        world.work_limit = [10, 30, 100][seed as usize % 3];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&case.base);
-        play(&mut world, &pool_of(&case), 0.0, 0.0);
+        play(&mut world, &pool_of(&case), 7, 0.0, 0.0);
         for (change, answers) in &world.sent {
             if let [Answer::Judged(verdict)] = &answers[..]
                 && verdict.unknown_reason() == Some(Reason::TooComplex)
@@ -71,15 +72,23 @@ fn a_slow_change_is_judged_again_for_those_that_overtake_it() {
         println!("seed {seed}");
         let mut ring = Ring::new(seed);
         let mut world = World::new(seed, ring.network.clone(), Some(3));
-        world.quick_visits = [40, 100][seed as usize % 2];
+        world.quick_visits = [32, 40][seed as usize % 2];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&ring.base);
-        let pool: Vec<_> = (0..200).map(|_| ring.change_among(4)).collect();
-        play(&mut world, &pool, [0.0, 0.0, 0.0, 0.02][seed as usize % 4], 0.01);
+        let mut pool: Vec<_> = (0..200).map(|_| ring.change_among(4)).collect();
+        // A witness takes the exact core, so expected changes are the slow ones that pass.
+        pool.iter_mut()
+            .step_by(2)
+            .for_each(|change| change.expect = anything(&KINDS[seed as usize % 2..]));
+        play(&mut world, &pool, 1, [0.0, 0.0, 0.0, 0.02][seed as usize % 4], 0.01);
         check(&mut world, &ring.network, &ring.base);
         overtaken += world.overtaken;
     }
-    assert!(overtaken > 100, "{overtaken}");
+    assert!(overtaken > 50, "{overtaken}");
+}
+
+fn anything(kinds: &[Kind]) -> Vec<Expect> {
+    kinds.iter().map(|&kind| Expect { kind, matching: Match::ANY, intent: None }).collect()
 }
 
 fn pool_of(case: &Case) -> Vec<Change> {
@@ -87,11 +96,11 @@ fn pool_of(case: &Case) -> Vec<Change> {
 }
 
 /// A change that is turned down is sent again, expecting every kind or with nothing left in it.
-fn play(world: &mut World, pool: &[Change], ungated: f64, upsets: f64) {
+fn play(world: &mut World, pool: &[Change], burst: usize, ungated: f64, upsets: f64) {
     let (mut seqs, mut drawn, mut followed_up) = (BTreeMap::new(), 0, Vec::new());
     for tick in 0.. {
         assert!(tick < 100_000, "{:#?}", world.leader.status());
-        for _ in 0..world.rng.random_range(0..8).min(CHANGES - drawn) {
+        for _ in 0..world.rng.random_range(0..=burst).min(CHANGES - drawn) {
             let Change { switch, ops, expect, .. } = pool.choose(&mut world.rng).unwrap().clone();
             let seq =
                 seqs.entry(switch).and_modify(|it: &mut Seq| *it = it.next()).or_insert(Seq(1));
@@ -107,13 +116,8 @@ fn play(world: &mut World, pool: &[Change], ungated: f64, upsets: f64) {
             let (change, answers) = &world.sent[ticket];
             if unrecorded(answers).is_some() && !std::mem::replace(is_followed_up, true) {
                 let mut change = change.clone();
-                let kinds = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
                 match world.rng.random_bool(0.6) && change.expect.is_empty() {
-                    true => {
-                        change.expect = kinds
-                            .map(|kind| Expect { kind, matching: Match::ANY, intent: None })
-                            .into()
-                    }
+                    true => change.expect = anything(&KINDS),
                     false => change.ops.clear(),
                 }
                 world.submit_if_safe(change);

@@ -76,7 +76,7 @@ impl Ring {
         let prefix = self.rng.random_range(0..prefixes);
         let dst = format!("10.0.{prefix}.0/24").parse().unwrap();
         match self.rng.random_range(0..20) {
-            0 | 1 => self.reroute("10.0.0.0/18"),
+            0 | 1 | 12 | 13 => self.reroute("10.0.0.0/18"),
             2 => {
                 let port = ["left", "right"][self.rng.random_range(0..2)].into();
                 let up = self.rng.random_bool(0.7);
