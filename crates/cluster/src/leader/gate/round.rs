@@ -116,9 +116,7 @@ impl Leader {
         let entries = self.gate.line.entries.iter().filter(|_| !blind.is_empty());
         let reveals = entries.map(|it| (it.id, self.revealed_by(&it.candidate.step, &blind)));
         let reveals: BTreeMap<_, _> = reveals.filter(|(_, known)| !known.is_empty()).collect();
-        // A step that leaves the line, or comes back, has all the rest judged again.
-        let is_hurried =
-            blind.is_empty() && self.gate.line.entries.len() <= ROUND_STEPS && self.may_hurry();
+        let is_hurried = blind.is_empty() && self.may_hurry();
         let blind = blind.into_keys().collect();
         let mut trial = Trial { steps: self.uncommitted(), blind, reveals, ..Trial::default() };
         trial.wants_reaches = self.targets.is_empty();
