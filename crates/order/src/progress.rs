@@ -1,5 +1,7 @@
 //! Progress reports, and how a gateway gathers them for the leader.
 
+use std::collections::BTreeMap;
+
 use hopcheck_model::{Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,23 @@ pub struct Progress {
     pub last_seq: Seq,
     /// The switch reports nothing after `last_seq`, and is no longer to be waited for.
     pub sign_off: bool,
+}
+
+/// Each switch's last sign-off. A gateway that was paused delivers earlier reports after it, and they
+/// would make the switch a source again, silent and so stale for a whole rewind window.
+#[derive(Debug, Default)]
+pub(crate) struct SignOffs(BTreeMap<SwitchId, (u64, Seq)>);
+
+impl SignOffs {
+    /// Whether the report is to be taken. A sign-off's time counts up to `horizon_us` at most.
+    pub fn admit(&mut self, progress: Progress, horizon_us: u64) -> bool {
+        let Progress { switch, time_us, last_seq, sign_off } = progress;
+        if sign_off {
+            let last = self.0.entry(switch).or_default();
+            *last = (time_us.min(horizon_us), last_seq).max(*last);
+        }
+        sign_off || self.0.get(&switch).is_none_or(|last| time_us > last.0 || last_seq > last.1)
+    }
 }
 
 /// The latest report of each switch that is connected to a gateway.

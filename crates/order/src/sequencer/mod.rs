@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use hopcheck_model::{Change, Position, Seq, SwitchId};
 
 use crate::holds::{Holds, Waiting};
+use crate::progress::SignOffs;
 use crate::sources::{Moment, Sources};
 use crate::stamper::Stamper;
 use crate::{Obstacle, Progress, Refusal, Settings, Stamp, Wait};
@@ -61,6 +62,7 @@ pub struct Sequencer<T> {
     settings: Option<Settings>,
     holds: Holds<T>,
     sources: Sources,
+    sign_offs: SignOffs,
     stamper: Stamper,
     untimed: BinaryHeap<Reverse<Turn>>,
     timed: BinaryHeap<Reverse<Turn>>,
@@ -80,6 +82,7 @@ impl<T> Sequencer<T> {
             settings: Some(settings),
             holds: Holds::new(seqs),
             sources: Sources::new(settings),
+            sign_offs: SignOffs::default(),
             stamper: Stamper::new(settings),
             untimed: BinaryHeap::new(),
             timed: BinaryHeap::new(),
@@ -158,7 +161,8 @@ impl<T> Sequencer<T> {
 
     pub fn handle_progress(&mut self, reports: &[Progress], now_us: u64) {
         self.sources.handle_wall_time(now_us);
-        for &progress in reports {
+        let horizon_us = self.sources.horizon_us();
+        for &progress in reports.iter().filter(|&&it| self.sign_offs.admit(it, horizon_us)) {
             self.sources.handle_progress(progress, self.holds.received(progress.switch));
         }
     }
