@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{End, Reachability, Scope, Shift, Step, SwitchId, VrfId};
 
-use crate::Engine;
 use crate::intents::moved_classes;
 use crate::judge::{Area, Comparison, Upstream, areas, changed_pairs, changed_switches};
 use crate::sets::Set;
-use crate::store::{Side, Sided};
-use crate::walk::{Analysis, Class, Tracer, Walker};
+use crate::store::{Plane, Side, Sided};
+use crate::walk::{Analysis, Class, Tracer, Vertex, Walker};
+use crate::{Engine, Settings};
 
 /// A shift names this many of its switches, and of its destinations.
 const MOST_NAMED: usize = 32;
 /// Visits to switches and steps of symbolic work, over all classes and both sides. They take a few
 /// seconds.
 const MOST_WORK: usize = 30_000_000;
+/// What cutting the lists on its paths down to one class is taken to cost.
+const FIXED_WORK: usize = 5000;
 
 /// What [`Engine::diff`] has found, in one scope or in several.
 #[derive(Default)]
@@ -53,24 +55,40 @@ impl Diff {
     }
 
     /// False once there is no more room for work.
+    ///
+    /// A class that is too complex, and any after the first share of work, is tried with one header.
     fn look_at(&mut self, walker: &mut Walker, class: &Class) -> bool {
-        let (plane, has_room) = (class.plane, self.work <= MOST_WORK);
-        let steps = walker.bdd.steps();
-        walker.tidy(&plane.settings);
-        walker.bdd.allow(plane.settings.work_limit);
-        if has_room && (plane.delta.edited || may_shift(walker, class, &mut self.work)) {
-            self.compare(walker, class);
+        if self.work <= MOST_WORK && self.attempt(walker, class) {
+            return true;
         }
-        self.work += (walker.bdd.steps() - steps) as usize;
-        self.incomplete |= !has_room || walker.bdd.exhausted();
+        self.incomplete = true;
+        begin(walker, class);
+        let header = class.pick(&mut walker.bdd, Set::ALL);
+        let has_room = self.work <= 2 * MOST_WORK;
+        if let Some(header) = header.filter(|_| has_room) {
+            self.compare(walker, &class.only(&header), class);
+        }
         has_room
     }
 
-    fn compare(&mut self, walker: &mut Walker, class: &Class) {
+    /// Says whether the class was within the work limit.
+    fn attempt(&mut self, walker: &mut Walker, class: &Class) -> bool {
+        begin(walker, class);
+        let steps = walker.bdd.steps();
+        if class.plane.delta.edited || may_shift(walker, class, &mut self.work) {
+            self.compare(walker, class, class);
+        }
+        self.work += (walker.bdd.steps() - steps) as usize;
+        !walker.bdd.exhausted()
+    }
+
+    /// `class` is all or a part of `whole`, by which a shift is named.
+    fn compare(&mut self, walker: &mut Walker, class: &Class, whole: &Class) {
         let network = class.plane.network();
         let switches = switches_that_may_shift(walker, class);
         let Comparison { sides, entries, .. } = Comparison::new(walker, class, &switches);
-        self.work += switches.len() + sides.before.graph.len() + sides.after.graph.len();
+        self.work +=
+            FIXED_WORK + switches.len() + sides.before.graph.len() + sides.after.graph.len();
         let bdd = &mut walker.bdd;
         for reachability in [Reachability::Lost, Reachability::Gained] {
             let (mut from, mut example, mut partly) = (BTreeSet::new(), None, false);
@@ -113,7 +131,7 @@ impl Diff {
                 after: path(Side::After),
             });
             shift.partly |= partly;
-            name(shift, class.addresses(bdd, set, &header));
+            name(shift, whole.addresses(bdd, set, &header));
         }
     }
 }
@@ -129,13 +147,6 @@ impl Engine {
     /// Applies the step, and adds what it does to the destinations in `scope`, a part of the engine's.
     pub fn diff(&mut self, step: &Step, scope: &Scope, diff: &mut Diff) {
         self.across_within(step, Some(scope), |plane, walker| {
-            let delta = &plane.delta;
-            // Sketches take a rewrite for a delivery. They also pass over an entry that only denies
-            // more, so what the changed filters match is gone through class by class.
-            let can_sketch = plane.settings.shortcuts
-                && plane.rewrites.is_empty()
-                && !delta.entangled
-                && !delta.edited;
             for area in areas(plane) {
                 let (head, mut seen) = (area.first_class(plane), foldhash::HashSet::default());
                 let mut look_at = |walker: &mut Walker, class: &Class| {
@@ -143,13 +154,15 @@ impl Engine {
                         if class.id == head.id { head.clone() } else { head.inside(class.id) };
                     !seen.insert(own.dest) || diff.look_at(walker, &own)
                 };
-                if !can_sketch {
+                if !can_sketch(plane) {
                     area.classes(plane).find(|class| !look_at(walker, class));
                     continue;
                 }
                 let whole = Class::over(plane, area.dest);
                 moved_classes(walker, &whole, &mut |walker, class, _| _ = look_at(walker, class));
-                for filtered in delta.matches.iter().flat_map(|it| Area::of(plane, it)) {
+                // Sketches pass over an entry that only denies more, so what the changed filters
+                // match is gone through class by class.
+                for filtered in plane.delta.matches.iter().flat_map(|it| Area::of(plane, it)) {
                     let inner = [(area.dest, filtered.dest), (filtered.dest, area.dest)];
                     let Some((_, dest)) = inner.into_iter().find(|it| it.0.contains(it.1)) else {
                         continue;
@@ -161,20 +174,51 @@ impl Engine {
     }
 }
 
+fn begin(walker: &mut Walker, class: &Class) {
+    // The classes behind one port join the same lists, so their sets are worth keeping.
+    let settings = class.plane.settings;
+    walker.tidy(&Settings { cache_items: 32 * settings.cache_items, ..settings });
+    walker.bdd.allow(class.plane.settings.work_limit);
+}
+
+/// Sketches take a rewrite for a delivery.
+fn can_sketch(plane: &Plane) -> bool {
+    let delta = &plane.delta;
+    plane.settings.shortcuts && plane.rewrites.is_empty() && !delta.entangled && !delta.edited
+}
+
 /// Only an entry whose packets can come to a changed switch fares otherwise than it did.
 fn switches_that_may_shift(walker: &mut Walker, class: &Class) -> Vec<SwitchId> {
     let plane = class.plane;
-    if !plane.settings.shortcuts
-        || !plane.rewrites.is_empty()
-        || plane.delta.entangled
-        || plane.delta.edited
-    {
+    if !can_sketch(plane) {
         return (0..plane.network().switch_slots() as u32).map(SwitchId).collect();
     }
     let mut upstream = Upstream::of(&changed_switches(class));
     upstream.extend(walker, class, usize::MAX);
-    upstream.switches.sort_unstable();
-    upstream.switches
+    let mut switches = upstream.switches;
+    switches.sort_unstable();
+    if switches.len() < plane.settings.fewest_together.pow(2) {
+        return switches;
+    }
+    // Other paths usually make up for a changed state. That shows without the entries' own lists.
+    let sides = Sided::from_fn(|side| {
+        Analysis::new(
+            walker,
+            plane.view(side),
+            class,
+            switches.iter().map(|&it| Vertex::Routes(it)),
+        )
+    });
+    switches.retain(|&switch| {
+        let (config, routes) = (plane.view(Side::After).config(switch), Vertex::Routes(switch));
+        let delivered =
+            Sided::from_fn(|side| sides[side].fate(sides[side].graph.id(routes)).delivered);
+        delivered.before != delivered.after
+            || !config.u_turns
+            || config.may_steer(class.dest)
+            || plane.delta.refiltered.binary_search(&switch).is_ok()
+    });
+    switches
 }
 
 /// No entry's deliveries differ unless some changed state's do.
