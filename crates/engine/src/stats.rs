@@ -172,6 +172,10 @@ denied_inside_the_fence,
     active_switches,
     /// A changed state had a fault of its own, which entries nearby showed at once.
     glaring_fault,
+    /// Only loops were sought in a class, and its actions formed no cycle.
+    loop_without_a_cycle,
+    /// A class took the exact core so much work that it was cut in two.
+    judged_in_halves,
     /// A class took so much work for one intent that it was cut in two.
     intent_in_halves,
     /// A step that disturbs no switch got no second pass.

@@ -110,7 +110,7 @@ impl Auditor<'_> {
 
     /// A cause stands in a class just if it does in one of its pieces.
     fn look_for(&mut self, class: &Class, sought: Sought) {
-        match class.in_pieces(|piece, steps| self.attempt(piece, sought, steps)) {
+        match class.in_pieces(1, |piece, steps| self.attempt(piece, sought, steps)) {
             Some(cuts) => self.walker.hits.audited_in_halves += cuts as u64,
             None => {
                 let vrf = self.plane.network().vrf_name(class.dest.vrf);

@@ -83,7 +83,7 @@ fn steering_lists(config: &Config) -> impl Iterator<Item = &Arc<Acl>> {
 
 /// The filters of any port that name some of a prefix, and do more than permit and deny. Some may
 /// come twice.
-pub(super) fn steering(config: &Config, dest: Dest) -> impl Iterator<Item = &Filter> {
+pub(crate) fn steering(config: &Config, dest: Dest) -> impl Iterator<Item = &Filter> {
     const MOST_UNINDEXED: usize = 8;
     let filters = steering_lists(config).flat_map(move |acl| {
         let is_indexed = acl.steering.len() > MOST_UNINDEXED;

@@ -67,6 +67,7 @@ use crate::sketch::Sketcher;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::Fans;
 use fit::Fitting;
+pub(crate) use gates::steering;
 use harm::{Harm, Risk};
 use heads::{ChartId, Heads};
 pub(crate) use misfit::Outlook;

@@ -128,7 +128,7 @@ fn standing(
     watched: &Watched,
 ) -> Result<Option<Violation>, TooComplex> {
     let mut witness = None;
-    let cuts = class.in_pieces(|class, steps| {
+    let cuts = class.in_pieces(1, |class, steps| {
         if witness.is_some() {
             return true;
         }

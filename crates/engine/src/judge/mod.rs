@@ -7,6 +7,7 @@
 //! states, and [`exact`] compares findings. [`rewritten`] is a second pass, for tunnels and other
 //! rewrites. [`search`] keeps the witnesses, and knows when no more can be learnt.
 
+mod acyclic;
 mod blame;
 mod clip;
 mod exact;
@@ -40,6 +41,9 @@ pub(crate) use gains::may_gain;
 pub(crate) use gains::suspected_kinds;
 pub(crate) use reach::{Area, areas, changed_switches, hull, own_changed_switches};
 pub(crate) use upstream::Upstream;
+
+/// Cutting a class in two takes a look at every filter, so a verdict does that later than an audit.
+pub(crate) const PATIENCE: u64 = 10;
 
 pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgement {
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();

@@ -5,7 +5,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use hopcheck_model::SwitchId;
 
 use super::search::KINDS;
-use super::{Judge, changed_switches};
+use super::{Judge, PATIENCE, changed_switches};
 use crate::sketch::{Changes, Detail, MOST_LEADS, Sketch, Suspicion, Variant};
 use crate::store::ClassId;
 use crate::walk::{Class, Walker};
@@ -30,6 +30,9 @@ impl<'a> Judge<'a> {
         let changes = self.walker.sketcher.changes(&mut self.walker.fans, class);
         if changes.is_empty() {
             self.walker.hits.unchanged_class += 1;
+            return Continue(());
+        }
+        if self.seeks_loops_in_vain(class) {
             return Continue(());
         }
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, class);
@@ -152,6 +155,9 @@ impl<'a> Judge<'a> {
             return Continue(());
         }
         self.unreal.note_unconfirmed();
+        if self.seeks_loops_in_vain(class) {
+            return Continue(());
+        }
         let suspicion = self.sketch(
             class,
             changes,
@@ -219,11 +225,17 @@ impl<'a> Judge<'a> {
         }
         self.walker.sketcher.stirred += 1;
         self.walker.sketcher.pace.allow_slow()?;
-        self.walker.tidy(&self.plane.settings);
-        self.walker.bdd.allow(self.plane.settings.work_limit);
-        self.exactly(class, changed, kinds);
-        if self.walker.bdd.exhausted() {
-            self.search.give_up();
+        let cuts = class.in_pieces(PATIENCE, |piece, steps| {
+            self.walker.tidy(&self.plane.settings);
+            self.walker.bdd.allow(steps);
+            if !self.search.has_settled(kinds) {
+                self.exactly(piece, changed, kinds);
+            }
+            !self.walker.bdd.exhausted()
+        });
+        match cuts {
+            Some(cuts) => self.walker.hits.judged_in_halves += cuts as u64,
+            None => self.search.give_up(),
         }
         if self.search.is_over() { Break(()) } else { Continue(()) }
     }

@@ -19,6 +19,10 @@ impl<'a> Unreal<'a> {
         (self.head, self.meanings) = (Some(head.clone()), None);
     }
 
+    pub fn has_unconfirmed(&self) -> bool {
+        self.unconfirmed > 0
+    }
+
     pub fn note_unconfirmed(&mut self) {
         self.unconfirmed += 1;
     }

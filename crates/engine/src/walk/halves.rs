@@ -15,13 +15,18 @@ const MOST_CUTS: usize = 4096;
 impl<'a> Class<'a> {
     /// Gives `attempt` pieces that together hold the class, each with the steps that it may take. It
     /// says whether those sufficed. Returns how often the class was cut, or `None` at the first piece
-    /// that is past the work limit.
-    pub fn in_pieces(&self, mut attempt: impl FnMut(&Class<'a>, u64) -> bool) -> Option<usize> {
+    /// that is past the work limit. The whole gets `patience` times as many steps as a piece.
+    pub fn in_pieces(
+        &self,
+        patience: u64,
+        mut attempt: impl FnMut(&Class<'a>, u64) -> bool,
+    ) -> Option<usize> {
         let settings = &self.plane.settings;
         let (mut pieces, mut cuts) = (vec![self.clone()], 0);
         while let Some(piece) = pieces.pop() {
             if settings.shortcuts && cuts < MOST_CUTS {
-                if attempt(&piece, settings.steps_before_halving.min(settings.work_limit)) {
+                let steps = settings.steps_before_halving * if cuts == 0 { patience } else { 1 };
+                if attempt(&piece, steps.min(settings.work_limit)) {
                     continue;
                 }
                 if let Some(halves) = piece.halves() {
