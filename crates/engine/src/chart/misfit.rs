@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::Charts;
 use super::absorb::Spot;
 use super::fit::Fitting;
-use super::gates::steering;
+use super::gates::{Gates, steering};
 use super::harm::{Harm, Reach};
 use super::marks::{Chart, Defect, Ending};
 use super::tolls::Toll;
@@ -56,6 +56,16 @@ impl Charts {
         };
         self.veils = veils;
         outlook
+    }
+
+    /// Spares the first broad step a look at every list for each tunnel end.
+    pub(super) fn learn_veils(&mut self, plane: &Plane, sketcher: &Sketcher) {
+        let charts = self.sheets.iter().filter_map(|sheet| sheet.chart.as_ref());
+        let fenced = charts.filter(|chart| chart.is_fenced && chart.ending == Ending::Home);
+        let hosts = fenced.flat_map(|chart| &chart.misfits).filter(|misfit| misfit.is_host());
+        for &host in hosts.take(MOST_VEILED) {
+            veils(&mut self.veils, &self.gates, &self.fence, sketcher, &Class::over(plane, host));
+        }
     }
 
     /// Call it for each step that writes filters.
@@ -236,20 +246,29 @@ impl Address<'_> {
     }
 
     fn veils<'v>(&self, known: &'v mut Veils) -> &'v [SwitchId] {
-        if known.len() > MOST_VEILED {
-            known.clear();
-        }
-        let Fitting { gates, view, fence, .. } = self.fitting;
-        let is_veiled = |&switch: &SwitchId| {
-            let gate = gates.get(switch);
-            let mut lists = gate.arriving.iter().chain(&gate.leaving).flatten();
-            // The first test is far quicker, but knows nothing of VRFs.
-            lists.any(|acl| self.sketcher.may_deny_inside_the_fence(acl, self.class))
-                && gate.veils(fence, self.class.dest)
-        };
-        known.entry(self.class.dest).or_insert_with(|| {
-            let all = (0..view.network.switch_slots() as u32).map(SwitchId);
-            all.filter(|&switch| !gates.is_plain(switch)).filter(is_veiled).collect()
-        })
+        veils(known, self.fitting.gates, self.fitting.fence, self.sketcher, self.class)
     }
+}
+
+fn veils<'v>(
+    known: &'v mut Veils,
+    gates: &Gates,
+    fence: &[Match],
+    sketcher: &Sketcher,
+    class: &Class,
+) -> &'v [SwitchId] {
+    if known.len() > MOST_VEILED {
+        known.clear();
+    }
+    let is_veiled = |&switch: &SwitchId| {
+        let gate = gates.get(switch);
+        let mut lists = gate.arriving.iter().chain(&gate.leaving).flatten();
+        // The first test is far quicker, but knows nothing of VRFs.
+        lists.any(|acl| sketcher.may_deny_inside_the_fence(acl, class))
+            && gate.veils(fence, class.dest)
+    };
+    known.entry(class.dest).or_insert_with(|| {
+        let all = (0..class.plane.network().switch_slots() as u32).map(SwitchId);
+        all.filter(|&switch| !gates.is_plain(switch)).filter(is_veiled).collect()
+    })
 }

@@ -138,6 +138,7 @@ impl Charts {
             self.redraw(plane, fans, head, hits);
         }
         self.tolls.note_size();
+        self.learn_veils(plane, sketcher);
     }
 
     /// Forgets every chart. They are drawn again one by one, as steps miss them.
