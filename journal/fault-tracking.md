@@ -44,16 +44,36 @@ destinations could seem to clear early, and its alert was resolved and fired aga
 | Confirm each clearing with an audit of one cause, from its switch's own rules | Not built. A deny on a switch with 700 denies has 700 places to look, and the wave clears dozens of faults a second |
 | A second full engine on the leader | Not built. It is over a gigabyte and half a minute of a core, just when a wave begins, and a broad step still needs a whole audit |
 | Audit only what each step touches, and clear a cause when no probe shows it elsewhere | Built. On 1,500 random networks at least 8 had a wrong history: a cause stood, unprobed, outside what the round touched |
-| **The same, with an extent for each fault: the destinations of the steps after which it was seen** | Chosen. On 1,500 random networks every fault of narrow steps has exactly the history of an audit after each step |
+| The same, with an extent for each fault: the destinations of the steps after which it was seen | Built. On 1,500 random networks every fault of narrow steps has exactly the history of an audit after each step. But a fault of the base or of a broad step had no extent, so its clearing was a guess |
+| **The same within each of 16 parts, which know all the causes that stand in them** | Chosen. On 1,200 random histories every fault is exact, with or without a new leader after each round |
 
-A step changes causes only where it touches, so a survey's cost follows the change and not the tables. The extent is loaded
-with the step's own destinations, and a cause that stands nowhere in it is gone.
+A step changes causes only where it touches. Each part keeps one witness for each of its causes, so a cause is looked for again only
+when a step touches that witness and the cause no longer shows there. An extent is never more than the part. A cause clears when it goes from its
+last part. Small tables are the case of one part, which removed the separate rules for them.
 
-A fault of the base has no extent, since an audit lists only some of its addresses. Nor does one of a broad step, or any after a
-burst. Those clear on the evidence at hand, and an alert's resolution waits for the shards' audit. No design was found that is exact at
-the wave's pace: each of 20 broad steps a second can end or open a cause anywhere, and an audit takes all shards seconds.
+No engine stays loaded between rounds, so the leader holds 8 parts at most, and only while it works. The price is time. At 48 million rules, with a
+load average of 120 to 150, `faults` took 6 s after the load, 23 s after a rack lost its uplinks, 23 s after their repair, and 10 s after one null route. All
+nine faults of the outage opened and cleared at the right steps. Alerts wait for the survey too, where probes used to raise them at once.
+
+What the parts know isn't stored, since it can be worked out again and would make the register several times larger.
+
+No design was found that is exact at the wave's pace: each of 20 broad steps a second can end or open a cause anywhere, and an audit takes all shards
+seconds. A burst is therefore waited out for five seconds, and a longer one is followed by probes.
 
 The test of this found a fault in a new shortcut of the intents' audit that 3,000 seeds of the random comparison had not.
+
+## Blast radius
+
+At 6,000 switches an audit lists one address for each cause, and `prefixes` was the length of that list. A rack with no default route ranked as a lost host does.
+
+| option | outcome |
+|---|---|
+| Walk one header of every class | Not built. It is about a millisecond for each of 2.5 million classes |
+| Sample classes | Not built. It misses a fault of a few hundred prefixes, and can't choose the other fields |
+| **Count the classes that the audit's own sketches leave room for** | Chosen. That rack counts 2,463,399 prefixes, and the hosts behind it 428. The audit still took 3.1 s |
+
+The count can be too high where filters keep a prefix's packets from a fault that stands for other prefixes. How often was not measured. Entries are
+still counted for the witness's header alone.
 
 ## Waivers
 
@@ -66,5 +86,18 @@ overlap the step's routes are copied, since 100 waivers of 60 bytes on 20,000 st
 
 At full size, the diff of one deny for a /22 on one rack hadn't ended after 40 s, and that of 26 changes to host routes was too complex.
 Every class that shifted was compared from all 6,000 switches, through all their lists. It is now compared only from the switches
-whose packets can come to a changed one, and the two take 1.1 s and 0.6 s. The diff of one downed uplink reads all tables, and still
-hadn't ended after 40 s, with four parts loaded at a time. It wasn't profiled.
+whose packets can come to a changed one, and the two take 1.1 s and 0.6 s.
+
+The diff of one downed uplink still hadn't ended after 40 s. The guess was that reading all tables took the time. In 11 of 15 shards the comparison took under
+50 ms. In the other four, each class behind that rack took 2.4 to over 4 million diagram steps, which the limit on work didn't count.
+
+| change | effect on those four |
+|---|---|
+| Count diagram steps, and run 8 parts at once | The command ended in 8.6 s, but incomplete and with nothing listed |
+| Ask a sketch from every entry whether any delivery shifts | It gave up on just these classes. Dropped |
+| Compare the entries' route lookups first, without their own lists | 0.4 to 2.5 million steps a class. Still incomplete |
+| Keep 32 times as many sets between classes | Complete, in 0.2 to 6.7 s. Most classes repeat the one before |
+
+Taking all of that rack's uplinks down also showed an ordinary verdict that was `too_complex`. For each of 275 hosts the sketch from every entry gave up, and
+left loops to the exact core. Cutting each class in two, as audits do, gave the right answer but hadn't ended after 25 s. None of those hosts has a cycle even with
+all filters gone, and checking that first brought the shard to 0.24 s. Both are kept.

@@ -64,6 +64,9 @@ The p99 went to 229 ms, on a machine so loaded that the wave without intents had
 Skipping the shared pass when the engine's own sketches found nothing stirred was considered, and dropped. It would save about
 3 ms a shard on a spine's default, and would tie intents to what every other shortcut promises.
 
+An intent from every entry joins all the long lists on its way, and could pass the work limit. Such a class is now cut in two, in verdicts and in audits.
+The run that once had eight `too_complex` answers wasn't recorded, so this wasn't tried on it.
+
 ## Audits and drafts
 
 An audit proved an intent one class at a time, each with a pass over the network. `intents suggest` on `larkspur` at a tenth of
