@@ -37,6 +37,13 @@ fn handovers_in_any_order_get_the_same_answers() {
 }
 
 #[test]
+fn fabrics_whose_transit_switches_make_no_u_turns_get_the_same_answers() {
+    let features = Features { tiers: true, few_u_turns: true, ..Features::default() };
+    let tally = compare_seeds(0..100, features).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(tally.get("engine: charted_steady") > 1000, "{tally}");
+}
+
+#[test]
 fn single_operations_on_nearly_sound_networks_get_the_same_answers() {
     let probing = Features { probing: true, no_rewrites: true, ..Features::default() };
     let tally = compare_seeds(0..100, probing).unwrap_or_else(|failure| panic!("{failure}"));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Filter, Key, KeyRange, Network, Op, PortSet, Scope, Stage, Step,
+    Action, Change, Edit, Filter, Key, KeyRange, Network, Op, PortSet, Scope, Stage, Step,
 };
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 use rustix::time::{ClockId, clock_gettime};
@@ -68,9 +68,12 @@ fn main() {
         }
         changes
     });
-    let network = Arc::new(workload.network().clone());
+    let network = workload.network();
+    let network =
+        Arc::new(if has("no-u-turns") { without_u_turns(network) } else { network.clone() });
 
-    let has_labels = !has("bound") && !words.iter().any(|word| word.starts_with("empty="));
+    let has_labels =
+        !has("bound") && !has("no-u-turns") && !words.iter().any(|word| word.starts_with("empty="));
     let (over, setting_step) = (setting("over"), setting("step").map(|it| it as usize));
     let timings = in_parallel(shards.len(), |place| {
         let shard = shards[place];
@@ -147,6 +150,20 @@ fn bind_to_uplinks(network: &Network, change: &mut Change) {
     if switch.name.contains("agg") {
         change.ops = change.ops.iter().map(bind).collect();
     }
+}
+
+/// On its transit switches. The labels then no longer hold.
+fn without_u_turns(network: &Network) -> Network {
+    let mut changed = network.clone();
+    for (id, _) in network.switches().filter(|(_, switch)| switch.transit) {
+        let removal = Edit::RemoveSwitch(id);
+        let mut edits = changed.inverse(&removal);
+        if let Edit::AddSwitch { u_turns, .. } = &mut edits[0] {
+            *u_turns = false;
+        }
+        [removal].iter().chain(&edits).for_each(|edit| changed.apply(edit).unwrap());
+    }
+    changed
 }
 
 /// Lets `perf report --sort comm,sym` tell the sorts apart.

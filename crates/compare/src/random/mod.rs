@@ -43,6 +43,9 @@ pub struct Features {
     /// As with `--tiers`, and half of the changes hand one address back and forth near its home
     #[arg(long)]
     pub handovers: bool,
+    /// Let most transit switches make no U-turns
+    #[arg(long)]
+    pub few_u_turns: bool,
 }
 
 const PROBES: usize = 4;
@@ -64,6 +67,7 @@ struct Draw {
     /// Whether it has what `kept` adds.
     is_well_kept: bool,
     has_tiers: bool,
+    has_few_u_turns: bool,
     /// The address that is handed back and forth.
     handed_over: Option<Destination>,
     network: Network,
@@ -85,6 +89,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         filtering: [0.0, 0.1, 0.2, 0.5][rng.random_range(0..4)],
         rewriting: (rng.random_ratio(1, 4) || features.only_rewrites) && !features.no_rewrites,
         has_tiers: features.tiers,
+        has_few_u_turns: features.few_u_turns,
         handed_over: None,
         is_well_kept: seed % 3 == 2 || features.probing && seed % 3 == 1,
         rng,

@@ -28,7 +28,8 @@ impl Draw {
 
     fn new_switch(&mut self, transit: bool) -> Edit {
         let name = Name::from(format!("s{}", self.network.switch_slots()));
-        let u_turns = !self.chance(0.02 + self.chaos / 8.0);
+        let share = if transit && self.has_few_u_turns { 0.7 } else { 0.02 + self.chaos / 8.0 };
+        let u_turns = !self.chance(share);
         Edit::AddSwitch { id: self.network.id_for_switch(&name), name, transit, u_turns }
     }
 

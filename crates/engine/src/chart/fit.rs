@@ -109,6 +109,8 @@ impl Fitting<'_> {
             Some(_) => Harm::LOSS,
         };
         let (is_lone, ported) = (spokes.len() == 1, chart.ported(style));
+        // A path that only goes down never asks for the port that it came by.
+        let bars = |switch: SwitchId| !self.view.config(switch).u_turns;
         for spoke in spokes {
             defect.harm |= match spoke.to {
                 Target::Door(door) => {
@@ -120,11 +122,13 @@ impl Fitting<'_> {
                         defect.climbs.push(door.switch);
                     }
                     Harm::LOOP.when(climbs)
+                        | Harm::LOSS.when(climbs && (bars(defect.switch) || bars(door.switch)))
                         | Harm::MIXED.when(!is_alike && !style.is_mixed || style.is_end)
                 }
-                Target::Edge(_) => {
-                    stray.when(!(ends(Ending::Anycast) || ends(Ending::Home) && is_lone))
+                Target::Edge(_) if ends(Ending::Anycast) || ends(Ending::Home) && is_lone => {
+                    Harm::NONE
                 }
+                Target::Edge(_) => stray | Harm::LOSS.when(bars(defect.switch)),
                 // No toll accounts for the filters of a port that faces nothing.
                 Target::Unlinked(_) => Harm::LOSS | Harm::MIXED.when(spoke.departure.is_some()),
             };
@@ -163,8 +167,10 @@ impl Fitting<'_> {
         }
         let may_deliver =
             style.is_end && chart.ending != Ending::Nowhere || chart.is_on_own_path(switch);
-        if may_deliver && chart.is_fenced && !gate.is_fenced || !config.u_turns {
-            defect.harm |= Harm::MIXED | Harm::LOSS.when(!config.u_turns);
+        // Its own entries can't leave by the edge port that they came in at.
+        let bars_an_edge = style.is_end && chart.ending != Ending::Nowhere && !config.u_turns;
+        if may_deliver && chart.is_fenced && !gate.is_fenced || bars_an_edge {
+            defect.harm |= Harm::MIXED | Harm::LOSS.when(bars_an_edge);
             defect.within = Within::Anywhere;
         }
         let mut room = 0..MOST_STEERING;

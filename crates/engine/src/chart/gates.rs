@@ -78,7 +78,14 @@ pub(super) fn is_fenced_deny(fence: &[Match], filter: &Filter) -> bool {
 }
 
 fn steering_lists(config: &Config) -> impl Iterator<Item = &Arc<Acl>> {
-    config.arrivals.ways.iter().filter_map(|way| way.acl.as_ref()).filter(|acl| !acl.only_denies)
+    // A switch without U-turns has a door for each port, and most of them share a list.
+    let mut seen: SmallVec<[u64; 4]> = SmallVec::new();
+    let lists = config.arrivals.ways.iter().filter_map(|way| way.acl.as_ref());
+    lists.filter(move |acl| {
+        let is_news = !acl.only_denies && !seen.contains(&acl.serial);
+        seen.extend(is_news.then_some(acl.serial));
+        is_news
+    })
 }
 
 /// The filters of any port that name some of a prefix, and do more than permit and deny. Some may

@@ -169,7 +169,8 @@ impl Fitting<'_> {
         let is_tail = match fan.end() {
             Some(end) => end == End::Denied || end == End::Delivered && !chart.is_fenced,
             None if span.len() == 1 && self.fans.delivers(fan) => {
-                !chart.is_fenced || gates.get(switch).is_fenced
+                (!chart.is_fenced || gates.get(switch).is_fenced)
+                    && self.view.config(switch).u_turns
             }
             _ => false,
         };

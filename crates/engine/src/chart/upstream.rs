@@ -28,9 +28,6 @@ impl Charts {
         let mut faulty = Vec::new();
         for defect in chart.defects.iter().filter(|it| it.within.may_name(suspect.dest)) {
             if defect.harm.has(Harm::LOOP) || seeks_losses && defect.harm.has(Harm::LOSS) {
-                let spoils_own_paths =
-                    chart.is_on_own_path(defect.switch) && !view.config(defect.switch).u_turns;
-                (!spoils_own_paths).then_some(())?;
                 faulty.push(defect.switch);
             }
         }

@@ -10,7 +10,7 @@ use super::memo::Value;
 use super::{Sketch, Sketcher, flag};
 use crate::audit::Denier;
 use crate::sets::Set;
-use crate::store::{Acl, Door, Side};
+use crate::store::{Acl, ActionId, Door, Side};
 
 /// What one sketch has found out about doors that the step left alone. Many fans lead to one door.
 #[derive(Default)]
@@ -151,7 +151,12 @@ impl<'a> Sketch<'a> {
         let mut value = Value::default();
         if denied != Set::ALL || self.is_excused(door, Denier::InFilter) {
             if others.iter().all(|(_, set)| *set != Set::ALL) {
-                value = match barred.and(self.class.action(side, switch)) {
+                // Most routes don't name the port that the packet came by.
+                let may_turn = |&route: &ActionId| {
+                    let ports = view.ports_of(switch, view.plane.actions.get(route));
+                    ports.zip(barred).is_none_or(|(ports, barred)| ports.contains(barred))
+                };
+                value = match barred.and(self.class.action(side, switch)).filter(may_turn) {
                     Some(route) => {
                         self.visit(switch);
                         self.action(side, switch, view.plane.actions.get(route), barred)
