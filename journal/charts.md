@@ -103,5 +103,4 @@ The deny takes "delivered" from a state on those paths, so where a loop or a los
 `cuts off`, and the family is sketched. Usually about 250 hosts fit no group, and each costs a sketch from every entry, 1 to 2 ms.
 In that step 19,195 fitted none. Why was not found. The guess is that a standing loop made every far route matter.
 
-It isn't mended. The stalls on [five regions](five-regions.md) may be the same thing. To try: prove "no `cuts off`" on the chart,
-by showing that every source keeps a path of the same colour round the switch.
+[The next entry](standing-faults.md) has the remedy.

@@ -30,6 +30,7 @@ the 30,000 switches. The 241 million rules loaded in 136 to 158 s through one mo
 | 100,000 | 6% unanswered | 59% unanswered | | over 10 s |
 
 Each lower rate ran for 10 s, and the highest for 20 and 40 s. At 50,000, one safe change got `too_complex`. No other answer differed from its label.
+It was [probably a handover](standing-faults.md#too-complex-at-30000-switches).
 
 - **Capacity isn't the limit.** Between stalls at 100,000 a second, most replicas were 10 to 30% busy, the leader used 2 to 2.5 cores,
   and a gateway 0.4.

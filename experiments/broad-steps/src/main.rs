@@ -1,7 +1,7 @@
 //! Times each sort of broad change of a full-size wave in some of 15 shards, and checks its kinds
 //! against the generator's labels as far as those shards can.
 //!
-//! `cargo run --release -- [mesh|peer|five-regions] [default-route|wide-acl] [bound] [steps] SECONDS SHARD...`
+//! `cargo run --release -- [SHAPE] [WORD...] SECONDS [SHARD...]`; the README lists the words.
 
 use std::collections::BTreeMap;
 use std::ffi::CString;
