@@ -130,6 +130,8 @@ impl Charts {
                 chart.ending == Ending::Nowhere && (had_stray_delivery || chart.has_stray_delivery);
             risk = Risk::of((Harm::LOSS | Harm::MIXED | Harm::DELIVERS).when(is_wanted));
             for (switch, mut below) in belows {
+                // Its states past a link that no path takes may have lost their only port.
+                is_stirred |= !fitting.view.config(switch).u_turns;
                 below.join(&reach.below(chart, switch));
                 if below.in_all.is_some() || !keeps_tails {
                     if keeps_tails && !below.anywhere.is_some() {
