@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_model::{Change, Op, Seq, SwitchId};
 
 use crate::sources::Moment;
 use crate::{MAX_HELD, MAX_HELD_OPS, MAX_HELD_PER_SWITCH, Obstacle, Refusal, Wait};
@@ -22,6 +22,16 @@ pub(crate) struct Waiting<T> {
     pub arrival: u64,
     pub moment: Option<Moment>,
     pub released: bool,
+}
+
+impl Waiting<()> {
+    /// Only what decides who waits for whom.
+    fn outline(change: &Change) -> Self {
+        let (after, resync) = (change.after.clone(), change.may_skip());
+        let ops = Vec::from_iter(resync.then_some(Op::Clear));
+        let change = Change { after, resync, ..Change::new(change.switch, change.seq, ops) };
+        Self { change, tag: (), twins: Vec::new(), arrival: 0, moment: None, released: false }
+    }
 }
 
 /// One switch's changes.
@@ -156,6 +166,25 @@ impl<T> Holds<T> {
         } else {
             Ok(())
         }
+    }
+
+    /// Which of these would close a cycle, if they were held here one after another.
+    pub fn closing_cycles(&self, changes: &[&Change]) -> Vec<usize> {
+        let held = || self.switches().flat_map(|it| self.queue(it)).map(|it| &it.change);
+        if held().chain(changes.iter().copied()).all(|it| it.after.is_empty()) {
+            return Vec::new();
+        }
+        let mut copy = Holds::new(self.lanes.iter().map(|lane| lane.placed));
+        held().for_each(|change| copy.insert(Waiting::outline(change)));
+        let mut closing = Vec::new();
+        for (index, change) in changes.iter().enumerate() {
+            match copy.obstacle(change, |switch| copy.placed(switch)) {
+                Some(Obstacle::Waits(_)) if copy.closes_cycle(change) => closing.push(index),
+                Some(Obstacle::Waits(_)) => copy.insert(Waiting::outline(change)),
+                _ => {}
+            }
+        }
+        closing
     }
 
     pub fn insert(&mut self, waiting: Waiting<T>) {

@@ -2,6 +2,7 @@
 
 use hopcheck_cluster::message::{EditFile, GateMode};
 use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_order::Refusal;
 
 use crate::THREE;
 use crate::gate::unrecorded;
@@ -79,4 +80,26 @@ fn status_lists_a_gated_change_that_is_held() {
     let status = world.leader.status();
     assert_eq!((status.held_count, status.held[0].seq), (1, Seq(2)));
     assert_eq!(status.held[0].waits_for, [("s1".into(), Seq(1))]);
+}
+
+#[test]
+fn the_gated_change_that_closes_a_cycle_is_refused_and_its_seq_stays_free() {
+    let after = |switch, other| Change {
+        after: vec![(SwitchId(other), Seq(1))],
+        ..Change::new(SwitchId(switch), Seq(1), Vec::new())
+    };
+    for first_is_a_report in [false, true] {
+        let mut world = ring_world();
+        match first_is_a_report {
+            true => world.submit(after(0, 1)),
+            false => world.submit_if_safe(after(0, 1)),
+        }
+        world.submit_if_safe(after(2, 0));
+        world.submit_if_safe(after(1, 2));
+        world.run_until("the last is answered", |it| !it.sent[2].1.is_empty());
+        let reason = unrecorded(&world.sent[2].1).and_then(|it| it.reason.clone());
+        assert_eq!(reason, Some(Refusal::Cycle.to_string()));
+        world.submit_if_safe(Change::new(SwitchId(1), Seq(1), Vec::new()));
+        world.run_until("the others are recorded", |it| it.leader.committed().0 == 3);
+    }
 }

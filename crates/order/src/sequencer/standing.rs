@@ -37,6 +37,12 @@ impl<T> Sequencer<T> {
         })
     }
 
+    /// For changes that wait elsewhere, in order of arrival: the indexes of those that close a cycle.
+    /// It copies all that is held.
+    pub fn closing_cycles(&self, changes: &[&Change]) -> Vec<usize> {
+        self.holds.closing_cycles(changes)
+    }
+
     /// The switches that report their progress, for the next leader's [`Sequencer::resume`].
     pub fn sources(&self) -> Vec<SwitchId> {
         self.sources.iter().map(|(switch, _)| switch).collect()

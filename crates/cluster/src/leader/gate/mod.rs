@@ -55,6 +55,8 @@ struct Candidate {
     step: Arc<Step>,
     asker: Asker,
     attempt: u64,
+    /// Counts the candidates in the order that they came.
+    arrival: u64,
     /// The last position that had been given out when it came.
     came_at: Position,
     /// Set when a blind switch first keeps it from passing.
@@ -209,6 +211,7 @@ impl Leader {
             self.take_sequenced();
             self.start_rounds();
         }
+        self.refuse_cycles();
         self.finish_dry_runs();
         self.log_blind_spots();
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hopcheck_model::{Seq, Step, SwitchId};
+use hopcheck_model::{Seq, Step, SwitchId, Verdict};
 use hopcheck_order::{Obstacle, Refusal, Wait};
 
 use super::{Asker, Candidate};
@@ -13,6 +13,9 @@ use crate::message::{Answer, HeldStatus, Status, Ticket};
 const MOST_PARKED: usize = 200_000;
 const MOST_LISTED: usize = 1000;
 const REST_US: u64 = 20_000;
+/// The pause between searches for cycles, and what each held change adds to it.
+const CYCLE_SEARCH_US: u64 = 50_000;
+const CYCLE_SEARCH_EACH_US: u64 = 100;
 
 #[derive(Default)]
 pub struct Queue {
@@ -21,6 +24,8 @@ pub struct Queue {
     /// By the switch, and then the `seq`, of the change that they wait for.
     parked: BTreeMap<SwitchId, BTreeMap<Seq, Vec<Candidate>>>,
     parked_count: usize,
+    arrivals: u64,
+    next_cycle_search_us: u64,
     /// Each with when to look at it again, and the blind switch that kept it back, if one did.
     resting: VecDeque<(u64, Option<SwitchId>, Candidate)>,
 }
@@ -48,14 +53,20 @@ impl Queue {
     }
 
     pub fn withdraw(&mut self, is_withdrawn: impl Fn(&Tag) -> bool) {
-        for candidates in self.parked.values_mut().flat_map(BTreeMap::values_mut) {
-            self.parked_count -=
-                candidates.extract_if(.., |it| tags(it).iter().any(&is_withdrawn)).count();
-        }
+        self.take_parked(|it| tags(it).iter().any(&is_withdrawn));
+    }
+
+    fn take_parked(&mut self, is_taken: impl Fn(&Candidate) -> bool) -> Vec<Candidate> {
+        let mut taken = Vec::new();
         self.parked.retain(|_, by_seq| {
-            by_seq.retain(|_, candidates| !candidates.is_empty());
+            by_seq.retain(|_, candidates| {
+                taken.extend(candidates.extract_if(.., |it| is_taken(it)));
+                !candidates.is_empty()
+            });
             !by_seq.is_empty()
         });
+        self.parked_count -= taken.len();
+        taken
     }
 
     /// Readies those whose wait may be over. A switch's whole line is looked at again, since the
@@ -84,10 +95,12 @@ impl Leader {
         if let Some(first) = self.gate.memory.verdict_of(attempt) {
             return self.tell_once_logged(Vec::new(), vec![(asker, vec![first])]);
         }
+        self.gate.queue.arrivals += 1;
         self.gate.queue.push(Candidate {
             step: step.into(),
             asker,
             attempt,
+            arrival: self.gate.queue.arrivals,
             came_at: self.sequencer.position(),
             patient_until_us: None,
             is_thorough: false,
@@ -112,6 +125,30 @@ impl Leader {
         }
         self.gate.queue.unpark(|switch| self.sequencer.placed_seq(switch));
         self.wake_rivals();
+    }
+
+    /// Refuses the gated changes that close a cycle of held ones. They are parked anew after each
+    /// round, so this looks at all of them now and then, and not at each as it is parked.
+    pub(super) fn refuse_cycles(&mut self) {
+        let queue = &mut self.gate.queue;
+        if queue.parked.is_empty() || self.now_us < queue.next_cycle_search_us {
+            return;
+        }
+        let held = (queue.parked_count + self.sequencer.held().count()) as u64;
+        queue.next_cycle_search_us = self.now_us + CYCLE_SEARCH_US + CYCLE_SEARCH_EACH_US * held;
+        let parked = queue.parked.values().flat_map(BTreeMap::values).flatten();
+        // The changes of an atomic step share a position, so they may name each other.
+        let mut lone: Vec<_> = parked.filter(|it| it.step.changes.len() == 1).collect();
+        lone.sort_unstable_by_key(|it| it.arrival);
+        let changes: Vec<_> = lone.iter().map(|it| &it.step.changes[0]).collect();
+        let closing = self.sequencer.closing_cycles(&changes);
+        let closing: Vec<_> = closing.into_iter().map(|index| lone[index].arrival).collect();
+        let mut answers = Vec::new();
+        for candidate in queue.take_parked(|it| closing.binary_search(&it.arrival).is_ok()) {
+            let refusal = Verdict::refused(None, None, Refusal::Cycle);
+            answers.extend(self.turn_down(candidate, Verdict { recorded: Some(false), ..refusal }));
+        }
+        self.tell_turned_down(answers);
     }
 
     /// The link's gated changes that wait for another change.
