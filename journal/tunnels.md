@@ -49,6 +49,43 @@ several tunnel ends still goes to the core.
 
 Classes under a rewrite don't join families. That is the next thing to build: it is why a default route into a tunnel is slow.
 
+## Broad steps
+
+At full size the wave had a p99 of 263 ms, and a longest broad change of 713 ms. The guess was that a port or a group looked at every tunnel
+end, and needed an index of the ends that pass each switch. Timing single shards showed that this look takes 7 ms, and that shards
+with no tenants at all were slower.
+
+A tunnel end is delivered past no fence, and a few lists deny inside the fence for every destination. So each end was a misfit of its rack's chart, and
+got a sketch on every broad step. Its veils were found again each time too, since only 256 addresses' were kept and a shard has 660.
+
+| mean thread time, on a busy machine | a shard of tunnel ends, before | after | the shard with all tenants, before | after |
+|---|---|---|---|---|
+| A group | 52 ms | 5.1 ms | 39 ms | 18 ms |
+| A wide deny is lifted | 113 ms | 2.8 ms | 84 ms | 29 ms |
+| A port goes down beside a parallel one | 0.1 ms | 0.1 ms | 7.0 ms | 0.13 ms |
+| A wide deny at an edge | 0.01 ms | 0.02 ms | 4.1 ms | 0.42 ms |
+
+- A change of ports or groups is now cleared for a misfit as a change of its route was: by the spokes that came and went. The first version also cleared a
+  switch whose fan stayed the same. The random comparison refuted that at seed 14: on a cycle, a parallel port is a new step.
+- A filter whose matches lie outside the fence can't bear on a veil.
+- Veils are kept for all ends. Finding them with the exact test alone made the first broad step take 456 ms. With the quick test first it took 67 ms, and
+  loading now does it.
+- A step that disturbs no switch gets no second pass, and a hurried replica leaves the look at all ends to its partner.
+
+The index wasn't built. It would save about 10 of the 18 ms, and would have to follow every change to the underlay's routes.
+
+## What rewrites cost a network without any
+
+[The engine with that support compiled out](../experiments/no-rewrites) ran in turn with the real one, on eight seeds of 10 s of each wave at scale 0.3. The
+table has the ratio of their thread times, as the median and the range. The load average was over 100, so single pairs differ by more than the
+effect. The patch leaves the stack's number in each vertex of the exact core, and the cluster's own checks weren't measured.
+
+| workload | narrow changes | broad changes | all |
+|---|---|---|---|
+| `larkspur` | 1.04 (0.93 to 1.11) | 1.01 (0.92 to 1.08) | 1.04 |
+| `mesh` | 1.02 (0.90 to 1.07) | 1.05 (0.91 to 1.14) | 1.02 |
+| `peer` | 0.97 (0.82 to 1.09) | 0.97 (0.86 to 1.05) | 0.98 |
+
 ## Across shards
 
 | option | cost | |
