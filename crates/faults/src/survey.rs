@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::reads;
 use hopcheck_engine::Audit;
-use hopcheck_ledger::{Error, Ledger, Placed};
+use hopcheck_ledger::{Error, Head, Ledger, Placed};
 use hopcheck_model::{Fault, Judgement, KeyRange, Name, Network, Position, Scope};
 
 use crate::part::{Event, Part, Stretch, Trail};
@@ -20,17 +20,24 @@ const MOST_PARTS: usize = 16;
 pub struct Limits {
     /// Tables with more rules are large, and are surveyed in parts.
     pub whole: usize,
+    /// Every part mirrors the tables that rewrites send packets to. With more rules there, none is surveyed.
+    pub mirrored: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Limits { whole: 250_000 }
+        Limits { whole: 250_000, mirrored: 3_000_000 }
     }
 }
 
-pub(crate) fn has_at_most(ledger: &Ledger, position: Position, most: usize) -> Result<bool, Error> {
+pub(crate) fn has_at_most(
+    ledger: &Ledger,
+    scope: &Scope,
+    position: Position,
+    most: usize,
+) -> Result<bool, Error> {
     let mut count = 0;
-    for rules in ledger.tables(&Scope::everything(), position)? {
+    for rules in ledger.tables(scope, position)? {
         count += rules?.len();
         if count > most {
             return Ok(false);
@@ -59,7 +66,8 @@ pub(crate) struct Report {
 }
 
 impl Survey {
-    /// Follows the steps between two positions until it `is_over`. `None` if that was at once.
+    /// Follows the steps between two positions until it `is_over`. `None` if that was at once,
+    /// or if too much would have to be mirrored.
     pub fn run(
         &mut self,
         ledger: &Ledger,
@@ -67,6 +75,11 @@ impl Survey {
         limits: Limits,
         is_over: &(dyn Fn() -> bool + Sync),
     ) -> Result<Option<Report>, Error> {
+        let Head { targets, setup, .. } = ledger.head();
+        let mirrored = targets.scope(setup.ok_or(Error::NoNetwork)?.network.vrf_slots());
+        if !targets.is_empty() && !has_at_most(ledger, &mirrored, from, limits.mirrored)? {
+            return Ok(None);
+        }
         let steps = ledger.verdicts(from).take((to.0 - from.0) as usize);
         let mut steps: Vec<_> = steps.collect::<Result<_, _>>()?;
         let touched = reads::touched(ledger, from, steps.iter().map(|it| &*it.0.step))?;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Head, Ledger, Placed};
 use hopcheck_model::{
-    Fault, Header, Judgement, Moment, Name, Network, Position, Prefix, Violation,
+    Fault, Header, Judgement, Moment, Name, Network, Position, Prefix, Scope, Violation,
 };
 
 use crate::probes::{PROBES_PER_FAULT, Replay, Seen};
@@ -97,7 +97,8 @@ impl Tracker {
             self.seen.values_mut().for_each(|faults| *faults = None);
         }
         let (from, to) = (self.register.through, to.max(self.register.through));
-        self.is_large = self.is_large || !has_at_most(ledger, from, self.limits.whole)?;
+        self.is_large =
+            self.is_large || !has_at_most(ledger, &Scope::everything(), from, self.limits.whole)?;
         let is_exact = from == Position(0) || !self.is_in_doubt();
         let most_steps = MOST_STEPS[usize::from(is_exact)];
         let is_over = || is_late() || ledger.head().stored.0 > from.0 + most_steps;

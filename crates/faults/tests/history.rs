@@ -111,5 +111,5 @@ fn small_tables_have_the_history_of_an_audit_after_every_step() {
 
 #[test]
 fn so_have_tables_that_are_surveyed_in_parts() {
-    check_many(Limits { whole: 0 });
+    check_many(Limits { whole: 0, ..Limits::default() });
 }
