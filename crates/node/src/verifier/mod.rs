@@ -31,6 +31,9 @@ use crate::process::{memory_bytes, stop_signal};
 const REPORT: Duration = Duration::from_millis(15);
 /// Each replica copies the network and the filters, so more of them by default would cost memory.
 const DEFAULT_MOST_THREADS: usize = 10;
+/// A low priority isn't enough to keep builds out of the way: each also keeps a core of a log node
+/// busy, and fills the network.
+const THREADS_A_BUILDER: usize = 10;
 
 /// Runs the verifier `name` until SIGTERM or SIGINT.
 pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
@@ -51,7 +54,7 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
         },
         cores: Cores::default(),
         fetcher: Fetcher::new(transport.clone(), uplink.directory()),
-        builders: Semaphore::new(threads.div_ceil(3).max(1)).into(),
+        builders: Semaphore::new(threads.div_ceil(THREADS_A_BUILDER).max(1)).into(),
         leader: None,
         workers: BTreeMap::new(),
         vitals: vitals.clone(),

@@ -86,6 +86,8 @@ pub struct Fleet {
     upkeep_us: u64,
     /// When a replica was last added or dropped, or a range cut.
     moved_us: u64,
+    /// When a shard was last split, for all that this leader knows.
+    split_us: u64,
 }
 
 impl Fleet {
@@ -120,6 +122,7 @@ impl Fleet {
             idle_feed_us: now_us,
             upkeep_us: now_us,
             moved_us: now_us,
+            split_us: now_us,
         };
         for mapped in fleet.logged.iter().flat_map(|map| &map.shards) {
             let mut shard = Shard::new(mapped.id, mapped.range, Duty::Serving, stored, now_us);

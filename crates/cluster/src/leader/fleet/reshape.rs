@@ -60,6 +60,8 @@ impl Fleet {
             let mut ranges = self.splits();
             if ranges.is_empty() {
                 ranges = self.merges();
+            } else {
+                self.split_us = self.now_us;
             }
             self.add_shards(ranges, Duty::Building);
         }
@@ -154,8 +156,8 @@ impl Fleet {
     fn merges(&self) -> Vec<(KeyRange, u64)> {
         let total: u64 = self.shards.iter().map(|shard| shard.weight).sum();
         let wanted = self.wanted_shards(total);
-        let is_new = self.shards.iter().any(|shard| self.now_us < shard.made_us + KEEP_US);
-        if self.shards.len() <= wanted || is_new && !self.is_crowded() {
+        let is_crowded = self.is_crowded();
+        if self.shards.len() <= wanted || self.now_us < self.split_us + KEEP_US && !is_crowded {
             return Vec::new();
         }
         let (mean, heaviest) = (self.mean_load(), shares(MERGED_SHARES, total / wanted as u64));
@@ -166,6 +168,8 @@ impl Fleet {
         let pairs = self.shards.windows(2).filter(|pair| are_cold(pair, mean)).map(joined);
         let mut pairs: Vec<_> = pairs.filter(|&(_, weight)| weight <= heaviest).collect();
         pairs.sort_by_key(|&(_, weight)| weight);
+        // With no hurry they go one at a time, which is felt less and needs less memory.
+        pairs.truncate(if is_crowded { usize::MAX } else { 1 });
         let mut chosen: Vec<(KeyRange, u64)> = Vec::new();
         for pair in pairs {
             if self.shards.len() - chosen.len() > wanted

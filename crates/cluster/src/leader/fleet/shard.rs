@@ -28,7 +28,6 @@ pub struct Shard {
     pub range: KeyRange,
     pub duty: Duty,
     pub replicas: Vec<Replica>,
-    pub made_us: u64,
     /// Its share of the rules and classes: an estimate, until a replica reports.
     pub weight: u64,
     /// Its share of the load of the shards that it was made from. It counts while it is being built.
@@ -96,7 +95,6 @@ impl Shard {
             range,
             duty,
             replicas: Vec::new(),
-            made_us: now_us,
             weight: 0,
             expected_load: 0.0,
             extra: 0,
