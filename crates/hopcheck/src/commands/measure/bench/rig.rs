@@ -223,7 +223,12 @@ impl<'a> Rig<'a> {
 
     fn driver(&self, scenario: &Scenario) -> Driver {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let busy = if scenario.timing.is_some() || !scenario.storms.is_empty() { 4 } else { 2 };
+        // A storm is as sudden as the highest rates, and a switch's own lateness would count.
+        let busy = match scenario {
+            Scenario { storms, .. } if !storms.is_empty() => cores,
+            Scenario { timing: Some(_), .. } => 4,
+            _ => 2,
+        };
         let threads = ((scenario.rate / RATE_PER_THREAD) as usize).max(busy).min(cores.div_ceil(3));
         Driver {
             target: self.target.clone(),
