@@ -9,15 +9,16 @@ use super::shard::{Replica, Shard};
 /// The share of a core, for each replica, past which a shard is relieved. That leaves room for the
 /// load to grow while new replicas are built, and for one replica to do the work of two.
 const HOT_LOAD: f32 = 0.35;
-/// It must also be this much busier than the average thread. Otherwise there is no idle thread to
-/// give its work to, and building replicas would only take cores from a cluster that is short.
-const UNEVEN: f32 = 1.3;
-/// One that is this much busier with this many steps a second is relieved from a lower load, while
-/// building is still cheap. Among a few shards none can be that far ahead, so less will do.
-const LOPSIDED: f32 = 2.0;
-const MANY_SHARDS: f32 = 8.0;
+/// It must also be this many times as busy as the average thread. Otherwise there is little to gain,
+/// and a shard that has just been merged would be cut again.
+const HOT_TIMES: f32 = 1.6;
+/// One with this many steps a second is relieved from a lower load, while building is still cheap.
 const MANY_STEPS: f32 = 10_000.0;
 const WARM_LOAD: f32 = 0.15;
+const WARM_TIMES: f32 = 2.0;
+/// Among fewer shards than this none can be so far ahead, and less will do, down to `UNEVEN` times.
+const MANY_SHARDS: f32 = 8.0;
+const UNEVEN: f32 = 1.3;
 /// On machines that are busier than this, more replicas only add to the work.
 const FULL_MACHINES: f32 = 0.7;
 /// And it must have been busy for this long. A burst is over before new replicas could help.
@@ -68,9 +69,10 @@ impl Fleet {
     }
 
     fn is_hot(&self, shard: &Shard, mean: f32) -> bool {
-        let lopsided = (1.0 + self.shards.len() as f32 / MANY_SHARDS).min(LOPSIDED) * mean;
-        let least = if shard.chunks.rate() > MANY_STEPS { WARM_LOAD } else { HOT_LOAD };
-        shard.load() > lopsided.clamp(least, HOT_LOAD).max(UNEVEN * mean)
+        let reachable = (1.0 + self.shards.len() as f32 / MANY_SHARDS).max(UNEVEN);
+        let is_over = |load: f32, times: f32| shard.load() > load.max(times.min(reachable) * mean);
+        let has_many_steps = shard.chunks.rate() > MANY_STEPS;
+        (is_over(HOT_LOAD, HOT_TIMES) || has_many_steps && is_over(WARM_LOAD, WARM_TIMES))
             && shard.replicas.iter().any(|replica| replica.busy_us >= LASTING_US)
     }
 
