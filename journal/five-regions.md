@@ -1,7 +1,7 @@
 # Five regions, and more verifier machines
 
-**Both targets were missed.** Five regions load and run, but not at five times the wave, and the rate grows far less than
-the number of verifiers. Each figure is one run.
+**Both targets are missed.** Five regions keep up with five times the wave, but not with its waits, and the rate grows less than
+the number of verifiers. Each figure is one run. [The last section](#again-with-even-shards) has the latest.
 
 ## Method
 
@@ -78,3 +78,37 @@ unbuilt 15 s later, so that split never came.
 
 To try next: send a replica the chunks that it only applies in fewer, later messages; send a verifier each filter and group once for
 all its replicas; and cut all shards afresh by load in one round, where now each round takes about 5 s and splits only the hottest.
+
+## Again, with even shards
+
+These runs followed [the work on high rates](high-rates.md), and on broad steps. The tunnels added only about 3 ms this time, so
+part of the gain is the machines'. No answer differed from its label.
+
+**Five regions** had three log nodes and twelve verifiers of 6 cores, and 36 shards at first. Eleven machines of 8 cores each had a gateway
+and their share of the 30,000 switches, with a connection for each. The base loaded in 101 s. Each row gives the range over stretches of 5 s.
+
+| changes a second, 0.1% broad | for | p50 | p99 | longest broad |
+|---|---|---|---|---|
+| 20,000 | 10 s | 8 ms | 14 to 41 ms | 182 ms |
+| 50,000 | 10 s | 13 ms | 35 to 104 ms | 201 ms |
+| 100,000 | 40 s | 19 to 24 ms | 135 to 220 ms | 367 ms |
+
+Replicas were 10 to 30% busy at the highest rate, so the tail is still single broad steps. Memory for each replica wasn't measured again.
+
+**More verifier machines**, as above, but with a gateway on each of one to four machines that played the switches. The rate began at
+about a third of what was expected, for 15 s.
+
+| verifiers | before the last change | highest rate with a p99 under 100 ms | its p99 | share of linear | at the next rate |
+|---|---|---|---|---|---|
+| 2 | 65,000 | 65,000 | 17 ms | | 102 ms |
+| 4 | 40,000 | 103,500 | 93 ms | 80% | 708 ms |
+| 8 | 152,000 | 126,000 | 37 ms | 48% | 105 ms |
+| 16 | 176,000 | 245,000 | 46 ms | 47% | 282 ms |
+| 32 | 231,000 | 280,000 | 36 ms | 27% | 149 ms |
+
+The 4 had 243 ms for 5 s at 69,000, during a merge. The last change was to merge at once where replicas share a core. Before it, the parts of
+a hot shard left some machines with two replicas and no idle time, and others three quarters idle.
+
+The rates are 1.5 to 2.9 times the earlier ones, and the shares of linear are no better. On 8 machines a change costs the replicas 17 µs,
+against 15 on 2, so little is lost to what every shard is sent. But shards are cut by the share of a core that they use, and a machine
+that is half as fast, or has a quarter of its time stolen, is full first. On 32, 143 of the 149 ms came before the acknowledgement: the leader is the limit.
