@@ -51,6 +51,10 @@ wait from 2.7 to 5.7 ms. With everything on 8 cores, the p99 at that rate was 11
 
 - **Link-time optimisation** of the whole program, as one unit, took 12.5 minutes of a core to build. In six alternating pairs
   at 70,000 a second, verifiers used from 6% more to 20% less, with a median of 3% less, and gateways 3% less.
+- **A window on what the leader has yet to read** (`experiments/gateway-window`). The wave beside a drain waits before it is acknowledged:
+  gateways take turns between their calls, but then queue up to 64,000 lines a thread for the leader, in order. In three pairs on 8 cores,
+  the window took the wave's p99 from 995, 721 and 689 ms to 406, 354 and 285. But the drain's p99 went from 1,633, 1,324 and 1,235 ms to 1,964,
+  1,491 and 1,296, and in one pair at 110,000 a second the p99 went from 80 to 104. Those two have targets, and little to spare.
 - **Keeping the backlog encoded** gained about 3% of a replica's time, which is within the noise. It stays [for the memory](memory.md#under-churn-on-a-cluster).
 
 ## What bounds it
@@ -59,9 +63,5 @@ At 238,000 a second on the shared machine the p99 was 58 ms, and 20 cores were b
 for the switches. So 500,000 needs more than its 32 cores. With verifiers to spare, the leader's one thread is 72% busy at 300,000.
 Next I would have gateways send each step encoded, with its footprint, and send a verifier each filter and group once for all its replicas.
 
-The wave beside a drain waits before it is acknowledged: on 8 cores its p99 was 988 ms, of which 932 came before that. Gateways take turns
-between their calls, but then queue up to 64,000 lines a thread for the leader, in order. A window on what the leader has yet to read
-would keep that queue where the turns are. It wasn't built.
-
-The hot prefix costs each of its shard's replicas 33 ms. On 8 cores its p99 was 85 to 90 ms, and much of the rest is 6,000 sockets
+The hot prefix costs each of its shard's replicas 33 ms. On 8 cores its p99 was 60 to 100 ms in five runs, and much of the rest is 6,000 sockets
 that are each written and read once.
