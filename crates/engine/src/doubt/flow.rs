@@ -16,6 +16,8 @@ use crate::walk::{Class, FanId, Fans, Target};
 
 /// A prefix with more routes inside it than this is taken to lead from any switch to any other.
 const MOST_ROUTES_INSIDE: usize = 60_000;
+/// With more switches upstream than this, the search goes downstream instead.
+const MOST_UPSTREAM: usize = 64;
 
 /// Each with its id, if it is a route's of the present tables.
 type Actions<'a> = SmallVec<[(Option<ActionId>, &'a Action); 4]>;
@@ -49,7 +51,8 @@ struct Ways<'a> {
     /// The routes for longer prefixes, sorted.
     inside: Vec<(SwitchId, ActionId)>,
     hops: HashMap<SwitchId, Rc<Hop>>,
-    is_reached: HashMap<SwitchId, bool>,
+    /// `None` if they are many.
+    upstream: HashMap<SwitchId, Option<Vec<SwitchId>>>,
     /// A bit for each switch.
     downstream: HashMap<SwitchId, Vec<u64>>,
 }
@@ -120,7 +123,9 @@ impl Flow<'_> {
     pub fn leads(&mut self, Region(place): Region, from: SwitchId, to: SwitchId) -> bool {
         let Some(ways) = place.map(|place| &mut self.regions[place]) else { return true };
         let is_known = ways.downstream.contains_key(&from);
-        (is_known || ways.is_reached(&mut self.rules, to)) && ways.leads(&mut self.rules, from, to)
+        let by_upstream =
+            (!is_known).then(|| Some(ways.upstream(&mut self.rules, to)?.contains(&from)));
+        by_upstream.flatten().unwrap_or_else(|| ways.leads(&mut self.rules, from, to))
     }
 
     pub fn may_deliver(&mut self, Region(place): Region, switch: SwitchId) -> bool {
@@ -160,17 +165,32 @@ impl<'a> Ways<'a> {
         }
         inside.sort_unstable_by_key(|&(switch, action)| (switch, action.index()));
         inside.dedup();
-        let (hops, is_reached, downstream) = Default::default();
-        Some(Self { class, inside, hops, is_reached, downstream })
+        let (hops, upstream, downstream) = Default::default();
+        Some(Self { class, inside, hops, upstream, downstream })
     }
 
-    /// Most switches are sent only a few prefixes, and their peers alone can tell.
-    fn is_reached(&mut self, rules: &mut Rules<'a>, switch: SwitchId) -> bool {
-        self.is_reached.get(&switch).copied().unwrap_or_else(|| {
-            let peers = &rules.plane.view(Side::After).config(switch).peers;
-            let is_reached = peers.iter().any(|&it| self.hop(rules, it).peers.contains(&switch));
-            *self.is_reached.entry(switch).or_insert(is_reached)
-        })
+    /// The switches that may lead to this one, unless they are many. Most are sent a prefix only
+    /// from nearby, while a packet from anywhere crosses the whole core.
+    fn upstream(&mut self, rules: &mut Rules<'a>, switch: SwitchId) -> Option<&[SwitchId]> {
+        if !self.upstream.contains_key(&switch) {
+            let found = self.find_upstream(rules, switch);
+            self.upstream.insert(switch, found);
+        }
+        self.upstream[&switch].as_deref()
+    }
+
+    fn find_upstream(&mut self, rules: &mut Rules<'a>, switch: SwitchId) -> Option<Vec<SwitchId>> {
+        let (view, mut found, mut open) = (rules.plane.view(Side::After), Vec::new(), vec![switch]);
+        while let Some(to) = open.pop() {
+            for &peer in view.config(to).peers.iter() {
+                if self.hop(rules, peer).peers.contains(&to) && !found.contains(&peer) {
+                    (found.len() < MOST_UPSTREAM).then_some(())?;
+                    found.push(peer);
+                    open.push(peer);
+                }
+            }
+        }
+        Some(found)
     }
 
     fn leads(&mut self, rules: &mut Rules<'a>, from: SwitchId, to: SwitchId) -> bool {
