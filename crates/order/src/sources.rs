@@ -35,6 +35,9 @@ struct Source {
     claimed_us: u64,
     /// That time was replaced by the report's arrival, which hides how long it was on its way.
     guessed: bool,
+    /// When its last change came that was dated before its own reports, and lacked no earlier one.
+    /// That is no reason to wait for it: its next report will be as far behind.
+    stepped_back_us: u64,
     /// The oldest and the newest report that still wait for their changes.
     early: [Option<Progress>; 2],
     /// The last sign of a wrong clock, and when it was seen.
@@ -133,11 +136,15 @@ impl Sources {
     ) -> Moment {
         let index = switch.index();
         self.hear_from(switch);
-        let promised_us = self.reported_us[index];
+        let promised_us = self.reported_us[index].max(self.sources[index].stepped_back_us);
         let mut moment = self.read_clock(index, time_us);
         if moment.time_us + self.settings.near_us() < promised_us {
             self.note_fault(index, ClockFault::SteppedBack { by_us: promised_us - moment.time_us });
-            moment = Moment { time_us: self.clock.now_us(), timing: Timing::Guessed };
+            let time_us = self.clock.now_us().max(promised_us);
+            if seq <= received.next() {
+                self.sources[index].stepped_back_us = time_us.saturating_sub(1);
+            }
+            return Moment { time_us, timing: Timing::Guessed };
         }
         moment.time_us = moment.time_us.max(promised_us);
         let time_us = moment.time_us.saturating_sub(1);
@@ -237,9 +244,9 @@ impl Sources {
     pub fn sure_until_us(&self, switch: SwitchId) -> Option<u64> {
         let reported_us =
             *self.reported_us.get(switch.index()).filter(|&&it| it != NOT_A_SOURCE)?;
-        let blur_us =
-            if self.sources[switch.index()].guessed { self.settings.max_wait_us } else { 0 };
-        Some(reported_us.saturating_sub(blur_us))
+        let Source { guessed, stepped_back_us, .. } = self.sources[switch.index()];
+        let blur_us = if guessed { self.settings.max_wait_us } else { 0 };
+        Some(reported_us.max(stepped_back_us).saturating_sub(blur_us))
     }
 
     /// Each source, with its `reported_us`.
@@ -276,7 +283,7 @@ impl Sources {
 
     fn remove(&mut self, index: usize) {
         if std::mem::replace(&mut self.reported_us[index], NOT_A_SOURCE) != NOT_A_SOURCE {
-            self.sources[index].claimed_us = 0;
+            (self.sources[index].claimed_us, self.sources[index].stepped_back_us) = (0, 0);
             self.count -= 1;
             self.generation += 1;
             self.moved = true;
@@ -343,6 +350,7 @@ impl Sources {
                 self.remove(index);
             }
             take_back(&mut self.reported_us[index]);
+            take_back(&mut self.sources[index].stepped_back_us);
         }
         take_back(&mut self.watermark_us);
         take_back(&mut self.latest_heard_us);

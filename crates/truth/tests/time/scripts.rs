@@ -218,6 +218,16 @@ fn a_wrong_clock_holds_up_nobody_and_is_named() {
 }
 
 #[test]
+fn a_clock_that_has_stepped_back_is_waited_for_only_once() {
+    let (usual_us, _) = beside(&[("idle", "deny", 500.0, 500.0)], 0.0);
+    let later = (2..9).map(|n| f64::from(n) * 100.0).map(|at| ("idle", "deny", at - 5000.0, at));
+    let changes: Vec<_> = [("idle", "deny", 10.0, 10.0)].into_iter().chain(later).collect();
+    let (wait_us, status) = beside(&changes, 0.0);
+    assert!(wait_us <= usual_us, "{wait_us}");
+    assert!(matches!(status.wrong_clocks[0].fault, ClockFault::SteppedBack { .. }));
+}
+
+#[test]
 fn a_standing_fault_that_may_have_cleared_just_before_it_returned_is_a_late_finding() {
     let base = [("in", "a,b"), ("a", "discard")];
     let close = trace(&base, &[("b", "a,out", 100.0, 110.0), ("in", "b", 101.0, 110.0)]);
