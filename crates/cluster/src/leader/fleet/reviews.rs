@@ -19,7 +19,7 @@ use crate::message::Question;
 /// Sets their ids on the wire apart from those of other questions.
 const WIRE_BIT: u64 = 1 << 63;
 const BRIEF_PATIENCE_US: u64 = 25_000;
-/// A search for a firm witness that takes longer than this is most likely behind a long rewind.
+/// How long a search for a firm witness waits behind a rewind.
 const SEARCH_PATIENCE_US: u64 = 500_000;
 
 #[derive(Default)]
@@ -76,6 +76,8 @@ impl Fleet {
     /// Asks whoever has yet to be asked.
     pub fn send_reviews(&mut self, outbox: &mut Outbox) {
         let (mut reviews, committed) = (std::mem::take(&mut self.reviews), self.marks.committed);
+        // The shards that have yet to answer an earlier rewind or audit.
+        let mut rewinding = Vec::new();
         for (&id, open) in reviews.0.iter_mut().filter(|(_, open)| open.review.through <= committed)
         {
             let is_there = |id: &ShardId| self.shards.iter().any(|shard| shard.id == *id);
@@ -87,11 +89,17 @@ impl Fleet {
                 open.asked_us = self.now_us;
                 open.awaited = Some(shards.map(|shard| (shard.id, Vec::new())).collect());
             }
-            let patience_us =
-                if open.review.task.is_brief() { BRIEF_PATIENCE_US } else { SEARCH_PATIENCE_US };
-            let is_urgent = matches!(open.review.task, Task::Weigh(_))
-                && self.now_us >= open.asked_us + patience_us;
+            let (task, waited_us) = (&open.review.task, self.now_us.saturating_sub(open.asked_us));
             for (&shard, asked) in open.awaited.iter_mut().flatten() {
+                let is_urgent = match task {
+                    _ if task.is_brief() => waited_us >= BRIEF_PATIENCE_US,
+                    // A search that is slow by itself would be as slow for the others.
+                    Task::Weigh(_) => waited_us >= SEARCH_PATIENCE_US && rewinding.contains(&shard),
+                    Task::Rewind { .. } | Task::Audit { .. } => {
+                        rewinding.push(shard);
+                        false
+                    }
+                };
                 self.put_review(id | WIRE_BIT, (&open.review, is_urgent), shard, asked, outbox);
             }
         }
