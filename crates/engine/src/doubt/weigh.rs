@@ -1,10 +1,14 @@
 //! Looks for firm witnesses of the open step's new findings.
 
+use std::cmp::Reverse;
+
+use foldhash::HashSet;
 use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, SwitchId, Violation};
 
 use super::Doubt;
 use super::firm::{Firm, all_switches, mask};
-use crate::judge::{Comparison, areas, blame, changed_switches, may_gain};
+use crate::chart::Suspect;
+use crate::judge::{Area, Comparison, KINDS, areas, blame, changed_switches, may_gain};
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Analysis, Class, Vertex, Walker};
@@ -73,7 +77,7 @@ struct Scales<'a> {
     firm: Vec<Violation>,
 }
 
-impl Scales<'_> {
+impl<'a> Scales<'a> {
     /// Goes through the step's classes. `tried` are headers that have proved doubtful.
     fn search(&mut self, tried: &[Header], effort: Effort) {
         let plane = self.plane;
@@ -82,15 +86,12 @@ impl Scales<'_> {
             Effort::Full => (usize::MAX, usize::MAX),
             _ => (BRIEF_CLASSES, BRIEF_COMPARED.div_ceil(plane.network().switch_slots())),
         };
-        let areas = areas(plane);
+        let classes = self.suspected_classes(effort);
         let home = |header: &Header| Class::over(plane, Dest::host(Key::of(header))).id;
         let mut homes: Vec<_> = tried.iter().map(home).collect();
         homes.dedup();
         let first = homes.iter().filter(|_| by_sets).map(|&id| Class::new(plane, id));
-        let rest = areas
-            .iter()
-            .flat_map(|area| area.classes(plane))
-            .filter(|class| !homes.contains(&class.id));
+        let rest = classes.filter(|class| !homes.contains(&class.id));
         for mut class in first.chain(rest).take(most_classes) {
             if self.kinds.is_empty() || comparisons == 0 {
                 break;
@@ -111,6 +112,30 @@ impl Scales<'_> {
                 self.class(&class, None);
             }
         }
+    }
+
+    /// The step's classes. A brief search leaves out the parts that the charts clear, which on a
+    /// large network would use it up.
+    fn suspected_classes(&self, effort: Effort) -> impl Iterator<Item = Class<'a>> + use<'a> {
+        let (plane, mut areas) = (self.plane, areas(self.plane).into_vec());
+        let is_charted =
+            plane.settings.shortcuts && plane.rewrites.is_empty() && !plane.delta.edited;
+        if effort == Effort::Brief && is_charted {
+            let is_sought = |it: &Suspect| {
+                KINDS.iter().zip(it.kinds).any(|(kind, may)| may && self.kinds.contains(kind))
+            };
+            let parts = areas.iter().flat_map(|area| {
+                let suspects = self.walker.charts.suspects(plane, area.dest).into_iter();
+                suspects.filter(is_sought).map(|it| Area { dest: it.dest, ..*area })
+            });
+            areas = parts.collect();
+            // The narrowest go first, and a wider one may hold them again.
+            areas.sort_by_key(|area| (Reverse(area.dest.prefix.length()), area.dest));
+            areas.dedup_by_key(|area| area.dest);
+        }
+        let mut seen = HashSet::default();
+        let classes = areas.into_iter().flat_map(move |area| area.classes(plane));
+        classes.filter(move |class| seen.insert((class.id, class.dest)))
     }
 
     /// For findings that the core doesn't list, only the witness at hand is tried.

@@ -40,6 +40,7 @@ pub(crate) use gains::changed_pairs;
 pub(crate) use gains::may_gain;
 pub(crate) use gains::suspected_kinds;
 pub(crate) use reach::{Area, areas, changed_switches, hull, own_changed_switches};
+pub(crate) use search::KINDS;
 pub(crate) use upstream::Upstream;
 
 /// Cutting a class in two takes a look at every filter, so a verdict does that later than an audit.

@@ -8,7 +8,7 @@ use hopcheck_model::{Judgement, Kind, Step, Violation};
 use crate::sets::{Bdd, Set};
 use crate::walk::Class;
 
-pub(super) const KINDS: [Kind; 3] = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
+pub(crate) const KINDS: [Kind; 3] = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
 
 pub(super) struct Search<'a> {
     pub step: &'a Step,
