@@ -1,0 +1,224 @@
+//! Plays a full-size timed wave on a simulated clock, and times each review in each of 15 shards.
+//!
+//! `cargo run --release -- [mesh] [truth] SECONDS SEED CLOCK_ERROR_US LAG_MS`
+//!
+//! `truth` also counts phantoms and misses. For `LAG_MS`, half of the switches send nothing. Slow
+//! steps are printed too. It takes about 10 GB.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hopcheck_engine::Engine;
+use hopcheck_model::{Change, Judgement, Key, KeyRange, Op, Position, Seq, Step, SwitchId};
+use hopcheck_oracle::Oracle;
+use hopcheck_order::review::{Action, Found, Memory, Reviewer, Task};
+use hopcheck_order::{Event, Progress, Sequencer, Settings};
+use hopcheck_rewind::History;
+use hopcheck_truth::{Alarm, Installed};
+use hopcheck_workload::{Scenario, Shape, Spec, Timing, Workload};
+use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const START_US: u64 = 1_800_000_000_000_000;
+const TICK_US: u64 = 2000;
+const MARK_EVERY_US: u64 = 10_000;
+const SLOW: Duration = Duration::from_millis(100);
+const CLASS_WEIGHT: u64 = 16;
+
+fn main() {
+    let words: Vec<String> = std::env::args().skip(1).collect();
+    let shape = if words.iter().any(|it| it == "mesh") { Shape::Mesh } else { Shape::Larkspur };
+    let numbers: Vec<u64> = words.iter().filter_map(|word| word.parse().ok()).collect();
+    let [seconds, seed, clock_error_us, lag_ms] = numbers[..] else { panic!("give four numbers") };
+    let workload = Workload::new(Spec { shape, scale: 1.0, seed });
+    let timing = Some(Timing { clock_error_us, ..Timing::default() });
+    let events = workload.wave().run(&Scenario { timing, ..Scenario::wave(seconds as f64) });
+    let network = Arc::new(workload.network().clone());
+    let parts = (0..workload.base_parts()).into_par_iter();
+    let base: Vec<Change> = parts.flat_map_iter(|part| workload.base_part(part)).collect();
+    let ranges = KeyRange::cut_at(cuts(base.iter().flat_map(|it| &it.ops), 15));
+    let load = |range: KeyRange| {
+        let mut engine = Engine::new(network.clone(), range.into());
+        base.iter().for_each(|change| engine.load(change.switch, &change.ops));
+        engine.finish_load();
+        (engine, History::default())
+    };
+    let mut shards: Vec<_> = ranges.into_par_iter().map(load).collect();
+    let oracle = words.iter().any(|it| it == "truth").then(|| {
+        let mut oracle = Oracle::new(network.clone());
+        base.iter().for_each(|change| oracle.load(change.switch, &change.ops));
+        oracle
+    });
+    drop(base);
+
+    let (settings, slots) = (Settings::new(clock_error_us, 50, 60), network.switch_slots());
+    let mut sequencer = Sequencer::new(settings, vec![Seq(0); slots], Position(0));
+    let mut reviewer = Reviewer::new(settings, vec![Seq(0); slots], Memory::default());
+    let (mut lanes, mut skews_us) = (vec![VecDeque::new(); slots], vec![0; slots]);
+    for event in &events {
+        let (switch, time_us) = (event.change.switch.index(), event.change.time_us.unwrap());
+        lanes[switch].push_back(&event.change);
+        skews_us[switch] = time_us - event.installed_us as i64;
+    }
+    let mut last_seqs = vec![Seq(0); slots];
+    let mut replies: Vec<(u64, u64, Vec<Found>)> = Vec::new();
+    let (mut spent_ms, mut rewinds_ms, mut notices) = ([0.0; 3], Vec::new(), 0);
+    let (mut placed_changes, mut witnesses) = (Vec::new(), Vec::new());
+    let mut end_us = events.last().unwrap().change.at_us.unwrap() + 1_000_000;
+    for at_us in (0..).step_by(TICK_US as usize) {
+        if !replies.is_empty() || reviewer.backlog() != (0, 0) {
+            end_us = end_us.max(at_us + 500_000);
+        } else if at_us > end_us {
+            break;
+        }
+        let now_us = START_US + at_us;
+        // A third of the way in, half of the switches are cut off, as when their gateway dies.
+        let is_lagging = (0..lag_ms * 1000).contains(&at_us.wrapping_sub(seconds * 1_000_000 / 3));
+        for index in (0..slots).filter(|index| !is_lagging || index % 2 == 0) {
+            while let Some(change) = lanes[index].pop_front_if(|it| it.at_us.unwrap() <= at_us) {
+                last_seqs[index] = change.seq;
+                let time_us = change.time_us.map(|it| it + START_US as i64);
+                sequencer.handle_change(Change { time_us, ..change.clone() }, (), now_us);
+            }
+            if at_us == 0 || (at_us / TICK_US + index as u64) % (MARK_EVERY_US / TICK_US) == 0 {
+                let unsent_us = lanes[index].front().map_or(i64::MAX, |it| it.time_us.unwrap() - 1);
+                let time_us = unsent_us.min(at_us as i64 + skews_us[index]);
+                let (switch, last_seq) = (SwitchId(index as u32), last_seqs[index]);
+                let time_us = START_US.saturating_add_signed(time_us);
+                let progress = Progress { switch, time_us, last_seq, sign_off: false };
+                sequencer.handle_progress(&[progress], now_us);
+            }
+        }
+        let mut placed = Vec::new();
+        while let Some(Event::Placed { position, change, stamp, .. }) = sequencer.poll(now_us) {
+            placed_changes.push((change.switch, change.seq));
+            let step = Step::from(change);
+            reviewer.handle_step(position, &step, stamp);
+            placed.push((position, step, stamp));
+        }
+        let mut judgements = vec![Judgement::default(); placed.len()];
+        for (shard, (engine, history)) in shards.iter_mut().enumerate() {
+            let judge = || {
+                for ((position, step, stamp), all) in placed.iter().zip(&mut judgements) {
+                    if step.footprint().touches(engine.scope()) {
+                        let start = Instant::now();
+                        all.merge(history.judge(engine, *position, step, *stamp));
+                        if start.elapsed() > SLOW {
+                            let (took, change) = (start.elapsed(), &step.changes[0]);
+                            let (name, ops) = (network.switch_name(change.switch), &change.ops);
+                            println!(
+                                "{took:.0?} in shard {shard}: {:?} by {name} {ops:?}",
+                                all.kinds()
+                            );
+                        }
+                    }
+                }
+            };
+            spent_ms[0] += timed(c"judging", judge).0;
+        }
+        for ((position, step, stamp), judgement) in placed.iter().zip(judgements) {
+            if Reviewer::must_weigh(&judgement) {
+                reviewer.handle_judgement(*position, step, stamp.unwrap(), judgement, &sequencer);
+            }
+        }
+        for (_, id, found) in replies.extract_if(.., |it| it.0 <= now_us) {
+            reviewer.handle_reply(id, found);
+        }
+        while let Some(action) = reviewer.poll(&sequencer, &network, sequencer.position()) {
+            let (id, review, footprint) = match action {
+                Action::Ask { id, review, footprint } => (id, review, footprint),
+                Action::Rule { position, judgement } => {
+                    witnesses.push((placed_changes[position.0 as usize - 1], judgement.violations));
+                    continue;
+                }
+                Action::Publish(notice) => {
+                    notices += 1;
+                    let switch = network.switch_id(&notice.switch).unwrap();
+                    witnesses.push(((switch, notice.seq), notice.violations));
+                    continue;
+                }
+                Action::Remember(_) => continue,
+            };
+            let is_weighing = matches!(review.task, Task::Weigh(_));
+            let ask = |(engine, history): &mut (Engine, History)| {
+                let is_asked = footprint.touches(engine.scope());
+                timed(if is_weighing { c"weighing" } else { c"rewinding" }, || {
+                    if is_asked { history.review(engine, &review) } else { Vec::new() }
+                })
+            };
+            let (times_ms, found): (Vec<f64>, Vec<_>) = shards.par_iter_mut().map(ask).unzip();
+            let longest_ms = times_ms.iter().copied().fold(0.0, f64::max);
+            spent_ms[if is_weighing { 1 } else { 2 }] += times_ms.iter().sum::<f64>();
+            rewinds_ms.extend((!is_weighing).then_some(longest_ms));
+            if let Task::Rewind { late, again, .. } = &review.task {
+                let (late, again, unsure) = (late.len(), again.len(), review.unsure.len());
+                println!(
+                    "{} ms: {late} late, {again} again, {unsure} unsure: {times_ms:.0?}",
+                    at_us / 1000
+                );
+            } else if longest_ms > 20.0 {
+                println!("{} ms: weighing: {times_ms:.0?}", at_us / 1000);
+            }
+            replies.push((now_us + (longest_ms * 1e3) as u64, id, found.concat()));
+        }
+    }
+    rewinds_ms.sort_by(f64::total_cmp);
+    let share = |percent: usize| rewinds_ms[(rewinds_ms.len() - 1) * percent / 100];
+    println!("judging, weighing and rewinding took {spent_ms:.0?} ms in all shards");
+    println!(
+        "{} rewinds; in the slowest shard p50, p90, longest {:.0?} ms; {notices} notices, {} crowded",
+        rewinds_ms.len(),
+        [50, 90, 100].map(share),
+        reviewer.crowded(),
+    );
+    if let Some(oracle) = oracle {
+        let alarms = witnesses.iter().flat_map(|&((switch, seq), ref all)| {
+            all.iter().map(move |witness| Alarm { switch, seq, witness })
+        });
+        let mut installed: Vec<_> = events
+            .iter()
+            .map(|it| Installed {
+                change: &it.change,
+                true_us: it.installed_us,
+                kinds: Some(&it.kinds),
+            })
+            .collect();
+        installed.sort_by_key(|it| it.true_us);
+        let (alarms, start) = (alarms.collect::<Vec<_>>(), Instant::now());
+        let tally = hopcheck_truth::check(oracle, &installed, &alarms, clock_error_us);
+        println!("{} alarms, checked in {:.0?}: {tally:?}", alarms.len(), start.elapsed());
+    }
+}
+
+/// Cuts as the leader does.
+fn cuts<'a>(ops: impl Iterator<Item = &'a Op>, shards: u64) -> Vec<Key> {
+    let mut weights = foldhash::HashMap::default();
+    ops.filter_map(Op::route).for_each(|route| *weights.entry(route).or_insert(CLASS_WEIGHT) += 1);
+    let mut weights: Vec<_> =
+        weights.into_iter().map(|((vrf, dst), it)| (KeyRange::of(vrf, dst).first, it)).collect();
+    weights.sort_unstable();
+    let total: u64 = weights.iter().map(|it| it.1).sum();
+    let (mut cuts, mut passed) = (Vec::new(), 0);
+    for (key, weight) in weights {
+        if passed * shards >= total * (cuts.len() as u64 + 1) {
+            cuts.push(key);
+        }
+        passed += weight;
+    }
+    cuts
+}
+
+/// The thread's name lets `perf report --sort comm,sym` tell the sorts of work apart.
+fn timed<T>(name: &std::ffi::CStr, work: impl FnOnce() -> T) -> (f64, T) {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let _ = rustix::thread::set_name(name);
+    let start = now();
+    let done = work();
+    let took = now() - start;
+    let _ = rustix::thread::set_name(c"between");
+    (took.as_secs_f64() * 1e3, done)
+}
