@@ -114,4 +114,4 @@ verifier dead, some shards have one replica, and their verdicts wait for its rew
 
 What is left is mostly broad steps. A rewind of one address takes back every default route, port and wide filter since
 the late report's time, and the engine keeps all its prefixes' charts in step with that. One rewind with 41 steps to judge
-took 1.6 s, over 8.5 s of the log. Next to try: leave the charts outside the rewind's scope alone.
+took 1.6 s, over 8.5 s of the log. [What rewinds cost](rewind-costs.md) goes on from there.
