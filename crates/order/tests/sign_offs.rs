@@ -1,4 +1,4 @@
-//! Reports that a sign-off has overtaken on another way.
+//! Reports that a sign-off has overtaken, on another way or in the wait for their time.
 
 use hopcheck_model::{Change, Position, Seq, SwitchId};
 use hopcheck_order::{Progress, Sequencer, Settings};
@@ -43,4 +43,22 @@ fn a_sign_off_dated_far_ahead_does_not_silence_the_switch_until_then() {
     let mut sequencer = sequencer();
     report(&mut sequencer, NOW_US + 3_600_000_000, 3, true);
     assert!(report(&mut sequencer, NOW_US + 1_000_000, 3, false));
+}
+
+#[test]
+fn a_switch_that_has_signed_off_is_unsure_until_its_changes_are_placed() {
+    let (mut sequencer, silent) = (sequencer(), SwitchId(1));
+    sequencer.resume(&[SWITCH, silent], None, NOW_US);
+    let time_us = Some(NOW_US as i64 - 900_000);
+    sequencer.handle_change(
+        Change { time_us, ..Change::new(SWITCH, Seq(4), Vec::new()) },
+        (),
+        NOW_US,
+    );
+    report(&mut sequencer, NOW_US, 4, true);
+    assert!(sequencer.poll(NOW_US).is_none());
+    assert_eq!(sequencer.sources(), [silent]);
+    assert_eq!(Vec::from_iter(sequencer.unsure(NOW_US)), [(SWITCH, NOW_US - 900_001), (silent, 0)]);
+    assert!(sequencer.poll(NOW_US + 1_000_000).is_some());
+    assert_eq!(Vec::from_iter(sequencer.unsure(NOW_US)), [(silent, 0)]);
 }

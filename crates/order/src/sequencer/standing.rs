@@ -54,7 +54,7 @@ impl<T> Sequencer<T> {
     }
 
     /// The time up to which all of a source's changes have positions. `None` for other switches,
-    /// whose tables are taken to be as reported.
+    /// whose tables are taken to be as reported, once their last reports have had their turn.
     pub fn known_until_us(&self, switch: SwitchId) -> Option<u64> {
         let first_us = self
             .holds
@@ -62,7 +62,10 @@ impl<T> Sequencer<T> {
             .next()
             .and_then(|first| first.moment)
             .map(|it| it.time_us.saturating_sub(1));
-        let reported_us = self.sources.sure_until_us(switch)?;
+        let Some(reported_us) = self.sources.sure_until_us(switch) else {
+            let first = self.holds.queue(switch).next()?;
+            return first_us.filter(|_| self.waits_for(switch, first.change.seq).is_none());
+        };
         Some(first_us.map_or(reported_us, |first_us| first_us.min(reported_us)))
     }
 
@@ -80,12 +83,12 @@ impl<T> Sequencer<T> {
         })
     }
 
-    /// The sources whose `known_until_us` is before this time, each with it.
+    /// The switches whose `known_until_us` is before this time, each with it, in order.
     pub fn unsure(&self, time_us: u64) -> impl Iterator<Item = (SwitchId, u64)> {
-        let known = self
-            .sources
-            .iter()
-            .filter_map(|(switch, _)| Some((switch, self.known_until_us(switch)?)));
+        let laned = self.holds.switches().count();
+        let others = self.sources.iter().map(|it| it.0).filter(move |it| it.index() >= laned);
+        let all = self.holds.switches().chain(others);
+        let known = all.filter_map(|switch| Some((switch, self.known_until_us(switch)?)));
         known.filter(move |&(_, known_us)| known_us < time_us)
     }
 
