@@ -68,6 +68,9 @@ With no U-turns on any transit switch, each was a defect, which is more than a c
 for the port that it came by, so now only a climb counts. But sketches still set apart every leaf with a route at such a switch. One
 default route that the charts didn't clear was stopped after about half a minute.
 
+**Fewer shards** showed one more. In a single shard of `mesh`, the /0 had so many defects that it was given up before its 1,587 pools
+got charts of their own, and it fitted well once they had. Finding those first took the 400 broad steps of a short wave from 12.6 s to 0.8.
+
 ## Too complex at 30,000 switches
 
 One safe change on an aggregation switch [got `too_complex`](five-regions.md). It wasn't reproduced.

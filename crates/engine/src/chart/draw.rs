@@ -67,7 +67,7 @@ impl Fitting<'_> {
             }
         }
         chart.sum_up_defects();
-        (!chart.is_overrun()).then_some(())?;
+        // Even with too many defects: they may be for the prefixes that get charts of their own.
         self.fit_region(&mut chart, new_heads, hits)?;
         chart.finish();
         Some(chart)
@@ -129,7 +129,9 @@ impl Fitting<'_> {
         plane.routes.visit_trunks_inside(head, |id| {
             let trunk = plane.routes.trunk(id);
             if self.heads.find(trunk.dest).is_none() {
-                if chart.is_overrun() || self.prefix(chart, ClassId::Trunk(id)) != Fit::Misfit {
+                if chart.has_too_many_misfits()
+                    || self.prefix(chart, ClassId::Trunk(id)) != Fit::Misfit
+                {
                     return true;
                 }
                 if !self.heads.deserves_a_chart(plane, trunk, new_heads.len()) {

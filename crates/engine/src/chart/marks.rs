@@ -235,7 +235,11 @@ impl Chart {
 
     /// Whether so little fits that the chart isn't worth its upkeep.
     pub fn is_overrun(&self) -> bool {
-        self.misfits.len() > MOST_MISFITS || self.is_riddled
+        self.has_too_many_misfits() || self.is_riddled
+    }
+
+    pub fn has_too_many_misfits(&self) -> bool {
+        self.misfits.len() > MOST_MISFITS
     }
 
     pub fn has_many_misfits(&self) -> bool {

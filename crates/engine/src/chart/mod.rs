@@ -214,6 +214,9 @@ impl Charts {
         });
         is_bare = is_bare && plane.routes.leaves_between(head, &holes).all(|cell| cell.mask == 0);
         self.sheets[id].renew(chart.flatten(), is_bare);
+        if self.sheets[id].chart.is_none() && !new_heads.is_empty() {
+            self.due.push(head);
+        }
         for dest in new_heads {
             hits.chart_for_a_crowd += 1;
             self.add_head(plane, dest);
