@@ -16,6 +16,8 @@ use crate::walk::Class;
 
 /// With more misfits than this, sketching the whole family is cheaper than judging each.
 const MOST_MISFITS_APART: usize = 32;
+/// Unless there are no more than this for each of its blocks of leaves.
+const MISFITS_APART_PER_BLOCK: usize = 4;
 /// With more than this, the chart isn't worth their upkeep.
 const MOST_MISFITS: usize = 2048;
 
@@ -262,8 +264,11 @@ impl Chart {
             return Some(vec![dest]);
         }
         let inside = self.misfits.range(dest..).take_while(|&&misfit| dest.contains(misfit));
-        let mut inside: Vec<Dest> = inside.copied().take(MOST_MISFITS_APART + 1).collect();
-        (inside.len() <= MOST_MISFITS_APART).then(|| {
+        // A family can cost a sketch for each of its leaves, as when a pod's switch loses all uplinks.
+        let blocks = plane.routes.leaves().ranks_between(dest.first(), dest.last()).len();
+        let most = MOST_MISFITS_APART.max(MISFITS_APART_PER_BLOCK * blocks);
+        let mut inside: Vec<Dest> = inside.copied().take(most + 1).collect();
+        (inside.len() <= most).then(|| {
             inside.dedup_by(|inner, around| around.contains(*inner));
             inside
         })
