@@ -50,8 +50,16 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgemen
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();
     let search = Search::new(step, walker.seeks_one_alarm);
     let (covered, unreal) = Default::default();
-    let mut judge =
-        Judge { plane, walker, search, shown: None, probes_in_vain: 0, covered, unreal };
+    let mut judge = Judge {
+        plane,
+        walker,
+        search,
+        shown: None,
+        probes_in_vain: 0,
+        oversized: 0,
+        covered,
+        unreal,
+    };
     let mut areas = reach::own_areas(plane);
     if let Some(leaks) = plane
         .settings
@@ -93,6 +101,8 @@ struct Judge<'a> {
     covered: HashMap<u32, u64>,
     /// How often entries near the change showed nothing in a class that looked faulty.
     probes_in_vain: usize,
+    /// How many classes were within the work limit only piece by piece.
+    oversized: usize,
     unreal: unreal::Unreal<'a>,
 }
 

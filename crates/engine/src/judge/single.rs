@@ -11,6 +11,8 @@ use crate::store::ClassId;
 use crate::walk::{Class, Walker};
 
 const MOST_PROBED_FILTERS: usize = 2;
+/// Classes in one step whose pieces together take more than the work limit.
+const MOST_OVERSIZED: usize = 4;
 /// A fault that looks glaring, but isn't new, usually looks so in many classes.
 const MOST_PROBES_IN_VAIN: usize = 4;
 
@@ -225,6 +227,7 @@ impl<'a> Judge<'a> {
         }
         self.walker.sketcher.stirred += 1;
         self.walker.sketcher.pace.allow_slow()?;
+        let steps = self.walker.bdd.steps();
         let cuts = class.in_pieces(PATIENCE, |piece, steps| {
             self.walker.tidy(&self.plane.settings);
             self.walker.bdd.allow(steps);
@@ -234,7 +237,16 @@ impl<'a> Judge<'a> {
             !self.walker.bdd.exhausted()
         });
         match cuts {
-            Some(cuts) => self.walker.hits.judged_in_halves += cuts as u64,
+            Some(cuts) => {
+                self.walker.hits.judged_in_halves += cuts as u64;
+                // Each takes about a second, and a step mustn't hold up its shard for minutes.
+                if self.walker.bdd.steps() - steps > self.plane.settings.work_limit {
+                    self.oversized += 1;
+                }
+                if self.oversized > MOST_OVERSIZED && !self.search.is_over() {
+                    self.search.give_up();
+                }
+            }
             None => self.search.give_up(),
         }
         if self.search.is_over() { Break(()) } else { Continue(()) }

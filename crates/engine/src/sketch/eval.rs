@@ -102,7 +102,8 @@ impl<'a> Sketch<'a> {
         variant: Variant<'a>,
     ) -> Self {
         sketcher.next_epoch();
-        if variant.surveys {
+        // After a host's own sketch there is only the exact core, which costs far more.
+        if variant.surveys || variant.detail == Detail::OwnClass && class.dest.is_host() {
             sketcher.outcomes.bdd.allow(MOST_STEPS * 10);
         }
         rerouted.iter().for_each(|switch| sketcher.flags[switch.index()] |= flag::REROUTED);
