@@ -101,3 +101,12 @@ The diff of one downed uplink still hadn't ended after 40 s. The guess was that 
 Taking all of that rack's uplinks down also showed an ordinary verdict that was `too_complex`. For each of 275 hosts the sketch from every entry gave up, and
 left loops to the exact core. Cutting each class in two, as audits do, gave the right answer but hadn't ended after 25 s. None of those hosts has a cycle even with
 all filters gone, and checking that first brought the shard to 0.24 s. Both are kept.
+
+The uplinks of all 168 switches of three pods were then taken down and up, in three shards. That run was stopped in the shard that holds the pods' IPv4 hosts, and repeated
+there for 16 aggregation switches only.
+
+| step | took | because | now |
+|---|---|---|---|
+| An aggregation switch loses its uplinks | 17 s | 300 misfits were too many to judge apart, and their family left 13,000 hosts to a sketch each | 0.06 to 0.15 s, with 4 misfits allowed for each block |
+| One of them gets them back | over 25 s | The sketches of 27 hosts gave up, and each was cut into 20 pieces | 1.5 s, with ten times the room for a host's precise sketch |
+| Two racks, for IPv6 | 0.8 and 1.8 s | Hundreds of hosts were left to a sketch each | Not measured again |
