@@ -14,7 +14,7 @@ mod world;
 pub use check::{Broken, Promise, Report, check};
 pub use record::Record;
 pub use tamper::tamper;
-pub use world::network_file;
+pub use world::{Mix, network_file};
 
 use anyhow::Context;
 use clients::Stage;
@@ -34,6 +34,7 @@ pub struct Load {
     pub length: Duration,
     /// Streams send this many times as much, and gated clients rest that much less.
     pub haste: usize,
+    pub mix: Mix,
 }
 
 /// Starts a cluster in the empty folder `dir`, on 50 ports from `port`, and records it under

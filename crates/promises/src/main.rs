@@ -2,7 +2,7 @@
 
 use clap::{Parser, Subcommand};
 use hopcheck_promises::{
-    Load, Record, Remote, check, network_file, record_local, record_remote, tamper,
+    Load, Mix, Record, Remote, check, network_file, record_local, record_remote, tamper,
 };
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -61,6 +61,9 @@ struct Settings {
     /// Multiplies the rate of untimed changes
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     haste: u8,
+    /// What the network has, and what the clients send
+    #[arg(long, value_enum, default_value_t)]
+    mix: Mix,
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -110,7 +113,7 @@ impl Settings {
         anyhow::ensure!(!self.dir.exists(), "{} exists; name a new folder", self.dir.display());
         std::fs::create_dir_all(&self.dir)?;
         let length = Duration::from_secs(self.seconds);
-        Ok(Load { seed: self.seed, length, haste: self.haste.into() })
+        Ok(Load { seed: self.seed, length, haste: self.haste.into(), mix: self.mix })
     }
 
     fn keep(&self, record: Record) -> anyhow::Result<Record> {

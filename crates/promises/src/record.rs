@@ -3,6 +3,7 @@
 //! A request is noted before it is sent, and a reply after it has come. So if a reply stands before
 //! a request here, it really came first. A request's id is its own index.
 
+use crate::world::Mix;
 use hopcheck_model::{Fault, Notice, Position, Verdict};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
@@ -20,6 +21,8 @@ pub type Id = usize;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
+    /// The base is that of this mix.
+    Loaded(Mix),
     Sent(Request),
     Acked(Id, Position),
     /// The verdict of the request's line with this index.
@@ -106,6 +109,13 @@ impl Event {
 impl Record {
     pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = (usize, &Event)> {
         self.events.iter().map(|(_, event)| event).enumerate()
+    }
+
+    pub(crate) fn mix(&self) -> Mix {
+        match self.events.first() {
+            Some((_, Event::Loaded(mix))) => *mix,
+            _ => Mix::default(),
+        }
     }
 
     pub(crate) fn requests(&self) -> impl DoubleEndedIterator<Item = (Id, &Request)> {

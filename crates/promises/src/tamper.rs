@@ -123,6 +123,14 @@ const LIES: &[(&str, Promise, Lie)] = &[
         }
         Some(())
     }),
+    ("a sound base is blamed for the last fault", Promise::Faults, |record| {
+        let (id, _) = record.requests().rfind(|(_, it)| it.way == Way::Faults)?;
+        let line = reply_to(record, id)?.first_mut()?;
+        let mut fault: Value = line.parse().ok()?;
+        fault["opened"] = json!({"position": 0});
+        *line = fault.to_string();
+        Some(())
+    }),
     ("the last timed change is blamed for faults that were over", Promise::NoPhantom, |record| {
         let (id, _) = record.requests().rfind(|(_, it)| it.client == "ring")?;
         let meta = format!("[{id},0]");

@@ -6,6 +6,7 @@
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 pub const LEAVES: usize = 8;
@@ -13,6 +14,19 @@ pub const SPINES: usize = 4;
 pub const RING: usize = 6;
 /// The cluster's default.
 pub const CLOCK_ERROR_US: u64 = 1000;
+
+/// What a run has in it. Rewrites, intents and ungated changes each turn some shortcuts off.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Mix {
+    /// Everything
+    #[default]
+    Full,
+    /// No tunnels, leaks or intents
+    Plain,
+    /// No tunnels or leaks, and every change goes through the gate
+    Gated,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Switch {
@@ -39,14 +53,14 @@ impl Switch {
     }
 
     /// The operations that give an empty switch its healthy tables.
-    pub fn tables(self) -> Vec<Value> {
+    pub fn tables(self, mix: Mix) -> Vec<Value> {
         let denied = |vrf| ["0.0.0.0/0", "::/0"].map(|dst| route(vrf, dst, json!("deny")));
         if let Switch::Ring(at) = self {
             let routes =
                 (0..RING).map(|owner| ring_route(owner, if owner == at { "h" } else { "cw" }));
             return routes.chain(["default", "blue", "red"].into_iter().flat_map(denied)).collect();
         }
-        let routes = Destination::all().map(|it| it.healthy(self));
+        let routes = Destination::all(mix).map(|it| it.healthy(self));
         routes.chain(denied("timed")).chain([uplinks(0..SPINES)]).collect()
     }
 }
@@ -78,8 +92,10 @@ pub fn uplink(leaf: usize, spine: usize) -> Value {
     ])
 }
 
-pub fn base() -> Vec<String> {
-    Switch::all().map(|it| json!({"switch": it.name(), "ops": it.tables()}).to_string()).collect()
+pub fn base(mix: Mix) -> Vec<String> {
+    Switch::all()
+        .map(|it| json!({"switch": it.name(), "ops": it.tables(mix)}).to_string())
+        .collect()
 }
 
 fn route(vrf: &str, dst: &str, action: Value) -> Value {
@@ -118,11 +134,14 @@ impl Destination {
     /// The one that the gated clients fight over.
     const HOT: Destination = Destination { sort: Sort::Wide, owner: 0 };
 
-    fn all() -> impl Iterator<Item = Destination> {
+    fn all(mix: Mix) -> impl Iterator<Item = Destination> {
         use Sort::{Blue, Leaked, Narrow, Six, Tenant, TunnelEnd, Wide};
         let of = |sort, owners| (0..owners).map(move |owner| Destination { sort, owner });
         let plain = [Wide, Narrow, Six, Blue].into_iter().flat_map(move |sort| of(sort, LEAVES));
-        plain.chain([Leaked, TunnelEnd, Tenant].into_iter().flat_map(move |sort| of(sort, 2)))
+        let rewritten = if mix == Mix::Full { 2 } else { 0 };
+        plain.chain(
+            [Leaked, TunnelEnd, Tenant].into_iter().flat_map(move |sort| of(sort, rewritten)),
+        )
     }
 
     fn key(self) -> (&'static str, String) {
@@ -162,13 +181,14 @@ impl Destination {
 /// could bring a new fault to a network that had them all.
 pub struct Author {
     pub switch: Switch,
+    mix: Mix,
     rng: ChaCha8Rng,
     repairs: Vec<Value>,
 }
 
 impl Author {
-    pub fn new(switch: Switch, rng: &mut impl Rng) -> Author {
-        Author { switch, rng: ChaCha8Rng::from_rng(rng), repairs: Vec::new() }
+    pub fn new(switch: Switch, mix: Mix, rng: &mut impl Rng) -> Author {
+        Author { switch, mix, rng: ChaCha8Rng::from_rng(rng), repairs: Vec::new() }
     }
 
     pub fn change(&mut self, seq: u64) -> Value {
@@ -199,7 +219,7 @@ impl Author {
             return repair;
         }
         let rng = &mut self.rng;
-        let destination = Destination::all().choose(rng).expect("there are some");
+        let destination = Destination::all(self.mix).choose(rng).expect("there are some");
         let (vrf, dst) = destination.key();
         let port = match self.switch {
             Switch::Spine(_) => format!("l{}", rng.random_range(0..LEAVES)),

@@ -1,11 +1,11 @@
 //! A short run of the promise check: each kind of fault once, under load.
 
 use crate::harness::free_ports;
-use hopcheck_promises::{Load, check, record_local, tamper};
+use hopcheck_promises::{Load, Mix, check, record_local, tamper};
 use std::path::Path;
 use std::time::Duration;
 
-const LOAD: Load = Load { seed: 1, length: Duration::ZERO, haste: 1 };
+const LOAD: Load = Load { seed: 1, length: Duration::ZERO, haste: 1, mix: Mix::Full };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_promise_holds_under_every_fault_and_every_check_can_fail() {

@@ -202,7 +202,9 @@ impl<'a> History<'a> {
 
     pub fn base_lines(&self) -> impl Iterator<Item = Change> {
         let parse = |line: String| json::parse_base_line(&self.network, line.as_bytes());
-        world::base().into_iter().map(move |line| parse(line).expect("the base is well formed"))
+        world::base(self.record.mix())
+            .into_iter()
+            .map(move |line| parse(line).expect("the base is well formed"))
     }
 
     /// The checker and the cut after this many entries.

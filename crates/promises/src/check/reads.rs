@@ -105,7 +105,7 @@ fn tables(history: &History, position: Position, lines: &[String]) -> Result<(),
     }
 }
 
-/// They are an audit, and the change that opened each is one of the history's.
+/// They are an audit, and the change that opened each is one of the history's, and left such a fault.
 fn open_faults(
     history: &History,
     earliest: Position,
@@ -114,6 +114,7 @@ fn open_faults(
 ) -> Result<(), String> {
     #[derive(serde::Deserialize)]
     struct Open {
+        kind: Kind,
         opened: Opened,
     }
     #[derive(serde::Deserialize)]
@@ -121,11 +122,20 @@ fn open_faults(
         position: Position,
         switch: Option<Name>,
         seq: Option<Seq>,
+        #[serde(default)]
+        or_before: bool,
     }
-    for Open { opened: Opened { position, switch, seq } } in parse_all(lines)? {
+    let mut blamed = BTreeSet::new();
+    for Open { kind, opened: Opened { position, switch, seq, or_before } } in parse_all(lines)? {
         let entry = |key| history.changes.get(&key).map(|&(entry, _)| &history.entries[entry]);
         if switch.zip(seq).is_some_and(|key| entry(key).is_none_or(|it| it.position != position)) {
             return Err(format!("position {position} has another change: {lines:?}"));
+        }
+        if !or_before && blamed.insert((position, kind)) {
+            let (oracle, _) = history.after(history.count_through(position));
+            if oracle.standing(&Scope::everything(), |it| it.kind == kind).is_empty() {
+                return Err(format!("no {kind} stood at position {position}: {lines:?}"));
+            }
         }
     }
     audit(history, earliest, event, &parse_all(lines)?, |_| true)

@@ -3,7 +3,7 @@
 
 use super::Actor;
 use crate::record::{Event, Mode, Way};
-use crate::world::{self, LEAVES, SPINES};
+use crate::world::{self, LEAVES, Mix, SPINES};
 use hopcheck_api::{Change, Grant, IntentsRequest, WaiversRequest};
 use hopcheck_client::Error;
 use rand::prelude::*;
@@ -17,7 +17,7 @@ impl Actor<'_> {
         let mut waivers = 0;
         while self.rest(50..300).await {
             match self.rng.random_range(0..10) {
-                0..3 => self.declare_intents().await?,
+                0..3 if self.stage.mix != Mix::Plain => self.declare_intents().await?,
                 3 if waivers < WAIVERS => {
                     waivers += 1;
                     self.grant_waiver().await?;

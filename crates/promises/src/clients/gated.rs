@@ -6,7 +6,8 @@ use crate::world::{Author, Switch};
 use hopcheck_client::{Error, Proposal};
 use hopcheck_model::{Outcome, Verdict};
 use rand::prelude::*;
-use serde_json::Value;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
 
 const DEADLINE_MS: u64 = 60;
 
@@ -14,7 +15,7 @@ impl Actor<'_> {
     /// Half of its changes race with those of the neighbouring leaf.
     pub(super) async fn gate(mut self, switch: Switch, is_hurried: bool) -> Result<(), Error> {
         let mut stream = self.open(Mode::Gated, is_hurried.then_some(DEADLINE_MS));
-        let (mut author, mut seq) = (Author::new(switch, &mut self.rng), 1);
+        let (mut author, mut seq) = (Author::new(switch, self.stage.mix, &mut self.rng), 1);
         while self.rest(0..20_u64.div_ceil(self.stage.haste as u64)).await {
             let change =
                 if self.rng.random_bool(0.5) { author.detour(seq) } else { author.change(seq) };
@@ -28,6 +29,38 @@ impl Actor<'_> {
             // A refusal says that an attempt whose deadline passed has taken the number.
             if verdict.recorded == Some(true) || is_hurried && verdict.result == Outcome::Refused {
                 seq += 1;
+            }
+        }
+        stream.close().await
+    }
+
+    /// Sends bursts without waiting. What is turned down leaves a gap that holds the switch's later
+    /// changes, so it is sent again, expecting its faults or with nothing left in it.
+    pub(super) async fn gate_eagerly(mut self, switches: &[Switch]) -> Result<(), Error> {
+        let mut stream = self.open(Mode::Gated, None);
+        let mut authors = self.authors(switches);
+        while self.rest(0..30).await {
+            let mut sent = BTreeMap::new();
+            for _ in 0..self.rng.random_range(1..=6 * self.stage.haste) {
+                let (author, seq) = authors.choose_mut(&mut self.rng).expect("it has a switch");
+                *seq += 1;
+                let change = author.change(*seq);
+                sent.insert((author.switch.name(), *seq), change.clone());
+                self.send(&mut stream, change);
+            }
+            while stream.unanswered > 0 {
+                let verdict = stream.next_verdict().await?;
+                if verdict.recorded != Some(true)
+                    && let (Some(switch), Some(seq)) = (verdict.switch, verdict.seq)
+                    && let Some(change) = sent.get_mut(&(switch.to_string(), seq.0))
+                {
+                    let kinds = ["loop", "black_hole", "inconsistent", "intent"];
+                    match self.rng.random_ratio(3, 4) {
+                        true => change["expect"] = kinds.map(|it| json!({"kind": it})).into(),
+                        false => change["ops"] = json!([]),
+                    }
+                    self.send(&mut stream, change.clone());
+                }
             }
         }
         stream.close().await

@@ -7,7 +7,7 @@ mod streams;
 mod timed;
 
 use crate::record::{Event, Id, Mode, Record, Request, Way};
-use crate::world::{self, Switch::Leaf, Switch::Spine};
+use crate::world::{self, Mix, Switch::Leaf, Switch::Spine};
 use crate::{Load, Remote};
 use futures::FutureExt;
 use hopcheck_client::{Client, Error, Session, SessionOptions, Target};
@@ -36,6 +36,7 @@ pub struct Stage {
     notes: Notes,
     is_over: Cell<bool>,
     haste: usize,
+    mix: Mix,
     /// Counts sessions, from the seed. Each is of another sort than the last.
     sessions: Cell<u64>,
     /// For `after`: a change of each streaming switch that is sure to be sent.
@@ -73,7 +74,7 @@ struct Stream {
 }
 
 impl Stage {
-    pub fn new(remote: &Remote, Load { seed, haste, .. }: Load) -> anyhow::Result<Stage> {
+    pub fn new(remote: &Remote, Load { seed, haste, mix, .. }: Load) -> anyhow::Result<Stage> {
         let mut servers: Vec<&str> = remote.server.split(',').collect();
         let mut targets = Vec::new();
         for _ in 0..servers.len() {
@@ -90,6 +91,7 @@ impl Stage {
             notes: Notes { start: Instant::now(), record: Arc::default() },
             is_over: false.into(),
             haste,
+            mix,
             sessions: seed.into(),
             promised: RefCell::default(),
             clashed: RefCell::default(),
@@ -117,9 +119,10 @@ impl Stage {
     }
 
     pub async fn load(&self) -> anyhow::Result<()> {
-        let base = Input::new("the base", std::io::Cursor::new(world::base().join("\n")))?;
+        let base = Input::new("the base", std::io::Cursor::new(world::base(self.mix).join("\n")))?;
         let loaded = timeout(PATIENCE, self.client(0).load(base, drop)).await??;
         anyhow::ensure!(loaded.bad_lines == 0, "the cluster has another network");
+        self.note(Event::Loaded(self.mix));
         Ok(())
     }
 
@@ -135,24 +138,35 @@ impl Stage {
             names.push(name);
             self.actor(name, count)
         };
-        let clients = [
-            actor("orderly").stream_in_order(&[Spine(0), Spine(3), Leaf(0)], false).boxed_local(),
-            actor("hurried").stream_in_order(&[Spine(2)], true).boxed_local(),
-            actor("disorderly").stream_out_of_order(&[Spine(1), Leaf(1)]).boxed_local(),
-            actor("repeater").repeat().boxed_local(),
+        let mut clients = match self.mix {
+            Mix::Gated => vec![
+                actor("eager0").gate_eagerly(&[Spine(0), Spine(3), Leaf(0)]).boxed_local(),
+                actor("eager1").gate_eagerly(&[Spine(1), Leaf(1)]).boxed_local(),
+                actor("eager2").gate_eagerly(&[Spine(2)]).boxed_local(),
+            ],
+            Mix::Full | Mix::Plain => vec![
+                actor("orderly")
+                    .stream_in_order(&[Spine(0), Spine(3), Leaf(0)], false)
+                    .boxed_local(),
+                actor("hurried").stream_in_order(&[Spine(2)], true).boxed_local(),
+                actor("disorderly").stream_out_of_order(&[Spine(1), Leaf(1)]).boxed_local(),
+                actor("repeater").repeat().boxed_local(),
+                actor("ring").report_in_time().boxed_local(),
+            ],
+        };
+        clients.extend([
             actor("gate2").gate(Leaf(2), false).boxed_local(),
             actor("gate3").gate(Leaf(3), false).boxed_local(),
-            actor("gate4").gate(Leaf(4), false).boxed_local(),
+            actor("gate4").gate_eagerly(&[Leaf(4)]).boxed_local(),
             actor("gate5").gate(Leaf(5), true).boxed_local(),
             actor("atomic").gate_atomically([Leaf(6), Leaf(7)]).boxed_local(),
             actor("dry").dry_run().boxed_local(),
             actor("admin").administer().boxed_local(),
-            actor("ring").report_in_time().boxed_local(),
             actor("follower").follow().boxed_local(),
             actor("historian").look_back().boxed_local(),
             actor("auditor").audit().boxed_local(),
             actor("operator").follow_shards().boxed_local(),
-        ];
+        ]);
         let clients = names.into_iter().zip(clients).map(async |(name, client)| {
             let overdue = async {
                 self.until_over().await;

@@ -2,7 +2,7 @@
 
 use super::{Actor, Stream};
 use crate::record::{Event, Mode, Way};
-use crate::world::{Author, Switch};
+use crate::world::{Author, Mix, Switch};
 use hopcheck_client::Error;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -61,7 +61,7 @@ impl Actor<'_> {
     async fn resync(&mut self, stream: &mut Stream, (author, seq): &mut (Author, u64)) {
         self.send(stream, author.change(*seq + 2));
         self.rest(0..10).await;
-        self.send(stream, resync_of(author.switch, *seq + 3));
+        self.send(stream, resync_of(author.switch, self.stage.mix, *seq + 3));
         self.send(stream, author.change(*seq + 1));
         *seq += 3;
     }
@@ -71,7 +71,7 @@ impl Actor<'_> {
         for (author, seq) in authors {
             if self.stage.clashed.borrow_mut().remove(&author.switch.name()) {
                 *seq += 1;
-                self.send(stream, resync_of(author.switch, *seq));
+                self.send(stream, resync_of(author.switch, self.stage.mix, *seq));
             }
         }
     }
@@ -117,7 +117,10 @@ impl Actor<'_> {
 
     /// Each with its last `seq`.
     pub(super) fn authors(&mut self, switches: &[Switch]) -> Vec<(Author, u64)> {
-        switches.iter().map(|&switch| (Author::new(switch, &mut self.rng), 0)).collect()
+        switches
+            .iter()
+            .map(|&switch| (Author::new(switch, self.stage.mix, &mut self.rng), 0))
+            .collect()
     }
 
     /// `after` names only changes that were drawn earlier, so it makes no cycle.
@@ -136,7 +139,7 @@ impl Actor<'_> {
     }
 }
 
-fn resync_of(switch: Switch, seq: u64) -> Value {
-    let ops = [vec![json!({"op": "clear"})], switch.tables()].concat();
+fn resync_of(switch: Switch, mix: Mix, seq: u64) -> Value {
+    let ops = [vec![json!({"op": "clear"})], switch.tables(mix)].concat();
     json!({"switch": switch.name(), "seq": seq, "resync": true, "ops": ops})
 }
