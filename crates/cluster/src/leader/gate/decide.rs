@@ -7,6 +7,7 @@ use hopcheck_model::{Judgement, KeyRange, Reason, SwitchId, Verdict};
 
 use super::explain::Purpose;
 use super::line::Entry;
+use super::slow::must_yield;
 use super::{Asker, Candidate};
 use crate::leader::Leader;
 use crate::message::Response;
@@ -69,7 +70,7 @@ impl Leader {
                 self.gate.queue.rest(entry.candidate, None, self.now_us);
                 continue;
             }
-            if is_due && entry.is_wide && passes(judgement) && self.gate.overtaken.is_some() {
+            if is_due && self.gate.overtaken.is_some() && passes(judgement) && must_yield(&entry) {
                 self.gate.line.note_dropped(&entry);
                 self.gate.yielding.push(entry.candidate);
                 continue;

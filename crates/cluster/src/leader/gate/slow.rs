@@ -6,15 +6,26 @@
 //! header is handled as on the earlier cut, before the step and after it, and so has the same new
 //! findings. Together the two make the verdict of its own position.
 //!
-//! Wide steps would leave nothing of the first judgement, so they yield to it.
+//! Steps that reach nearly everything would leave nothing of the first judgement, so they yield to it.
 
 use hopcheck_model::{Judgement, Key, KeyRange, Network, Scope};
 
 use super::Candidate;
+use super::line::Entry;
 use crate::leader::Leader;
 
 /// One slow step is out at a time. With more waiting than this, the line gets through them sooner.
-const MOST_YIELDING: usize = 16;
+const MOST_YIELDING: usize = 32;
+
+/// A range with a prefix no longer than this is taken for much of a network. It is only a guess at cost.
+const VAST_LENGTH: u32 = 8;
+
+/// Whether a wide entry waits while a slow step is out. A busy prefix can have classes enough to be
+/// wide, but holding its changes would soon hold every busy switch.
+pub fn must_yield(entry: &Entry) -> bool {
+    let is_vast = |it: KeyRange| (it.first.dst ^ it.last.dst).leading_zeros() <= VAST_LENGTH;
+    entry.is_wide && (entry.is_suspect || entry.ranges().any(is_vast))
+}
 
 /// What the steps that have overtaken a slow one may bear on.
 #[derive(Default)]
