@@ -21,7 +21,8 @@ again, silent and so stale for the rewind window, and the late findings that res
 source after 18 of 91 replays with a fault, and after none of 131 once the leader kept each switch's last sign-off and dropped
 earlier reports. Dropping only those within a rewind window of it was considered, but a longer pause would bring the
 fault back. The price is that a switch which returns with its clock set back isn't a source until its next change, or until the
-clock passes its sign-off. A new leader doesn't know the sign-offs.
+clock passes its sign-off. The sign-offs are logged just ahead of the set of sources, since a new leader that lacked them would
+bring the fault back too.
 
 **The phantom.** A sign-off takes effect when the switch's changes have arrived, which can be before they are placed. After
 every node was killed, a rewind that was overdue took such a switch as known. It showed once in 281 traces, and not in 16 more runs of

@@ -14,7 +14,7 @@ mod stamp;
 mod stamper;
 mod status;
 
-pub use progress::{Marks, Progress};
+pub use progress::{Marks, Progress, SignOffs};
 pub use refusal::{MAX_HELD, MAX_HELD_OPS, MAX_HELD_PER_SWITCH, Obstacle, Refusal};
 pub use sequencer::{Event, Sequencer};
 pub use settings::Settings;

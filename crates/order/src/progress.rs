@@ -21,18 +21,24 @@ pub struct Progress {
 
 /// Each switch's last sign-off. A gateway that was paused delivers earlier reports after it, and they
 /// would make the switch a source again, silent and so stale for a whole rewind window.
-#[derive(Debug, Default)]
-pub(crate) struct SignOffs(BTreeMap<SwitchId, (u64, Seq)>);
+/// This is a stored format.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SignOffs {
+    last: BTreeMap<SwitchId, (u64, Seq)>,
+    #[serde(skip)]
+    pub(crate) has_news: bool,
+}
 
 impl SignOffs {
     /// Whether the report is to be taken. A sign-off's time counts up to `horizon_us` at most.
-    pub fn admit(&mut self, progress: Progress, horizon_us: u64) -> bool {
+    pub(crate) fn admit(&mut self, progress: Progress, horizon_us: u64) -> bool {
         let Progress { switch, time_us, last_seq, sign_off } = progress;
         if sign_off {
-            let last = self.0.entry(switch).or_default();
+            let last = self.last.entry(switch).or_default();
+            self.has_news = true;
             *last = (time_us.min(horizon_us), last_seq).max(*last);
         }
-        sign_off || self.0.get(&switch).is_none_or(|last| time_us > last.0 || last_seq > last.1)
+        sign_off || self.last.get(&switch).is_none_or(|last| time_us > last.0 || last_seq > last.1)
     }
 }
 

@@ -4,17 +4,29 @@
 use bytes::Bytes;
 use hopcheck_ledger::{Entry, Head};
 use hopcheck_order::review::{Action, Memory, Recall};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{Leader, Output, verdicts};
 use crate::message::Status;
 
 const MEMORY_BLOB: &str = "time";
+const SIGN_OFFS_BLOB: &str = "sign-offs";
 
 /// What the last leader left. The default if no switch has ever been a source.
 pub(crate) fn memory_in(head: &Head) -> Memory {
+    stored(head, MEMORY_BLOB)
+}
+
+fn stored<T: DeserializeOwned + Default>(head: &Head, name: &str) -> T {
     let decode =
         |bytes: &Bytes| postcard::from_bytes(bytes).expect("the ledger checks what it stores");
-    head.blobs.get(MEMORY_BLOB).map(decode).unwrap_or_default()
+    head.blobs.get(name).map(decode).unwrap_or_default()
+}
+
+fn blob(name: &str, value: &impl Serialize) -> Entry {
+    let value = postcard::to_stdvec(value).expect("it is plain data");
+    Entry::Blob { name: name.into(), value: Some(value.into()) }
 }
 
 impl Leader {
@@ -26,6 +38,7 @@ impl Leader {
     pub(super) fn resume_time(&mut self, head: &Head, memory: Memory) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(&memory.sources, last, self.now_us);
+        self.sequencer.resume_sign_offs(stored(head, SIGN_OFFS_BLOB));
         if memory.floor.is_some() {
             self.outbox.push(Output::Recall(memory, head.position));
         }
@@ -71,8 +84,12 @@ impl Leader {
                 }
                 Action::Publish(notice) => self.log(&Entry::Notices(vec![notice])),
                 Action::Remember(memory) => {
-                    let value = postcard::to_stdvec(&memory).expect("it is plain data");
-                    self.log(&Entry::Blob { name: MEMORY_BLOB.into(), value: Some(value.into()) });
+                    // First, so that no leader finds a source gone without its sign-off.
+                    let sign_offs = self.sequencer.poll_sign_offs();
+                    if let Some(entry) = sign_offs.map(|it| blob(SIGN_OFFS_BLOB, it)) {
+                        self.log(&entry);
+                    }
+                    self.log(&blob(MEMORY_BLOB, &memory));
                 }
             }
         }

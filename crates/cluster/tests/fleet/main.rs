@@ -4,6 +4,7 @@
 mod gate;
 mod gate_queue;
 mod ring;
+mod sign_offs;
 mod strain;
 mod world;
 

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const TICK_US: u64 = 10_000;
-const GATEWAY: LinkId = LinkId(0);
+pub const GATEWAY: LinkId = LinkId(0);
 
 pub struct Verifier {
     pub paused: bool,

@@ -106,6 +106,16 @@ impl<T> Sequencer<T> {
         }
     }
 
+    /// Takes over what an earlier leader stored of [`Self::poll_sign_offs`].
+    pub fn resume_sign_offs(&mut self, sign_offs: SignOffs) {
+        self.sign_offs = sign_offs;
+    }
+
+    /// All the sign-offs, if one has come since the last call.
+    pub fn poll_sign_offs(&mut self) -> Option<&SignOffs> {
+        std::mem::take(&mut self.sign_offs.has_news).then_some(&self.sign_offs)
+    }
+
     /// Takes a change. If `seq` or `after` holds it back, returns what it waits for.
     pub fn handle_change(&mut self, change: Change, tag: T, now_us: u64) -> Option<Wait> {
         self.sources.handle_wall_time(now_us);
