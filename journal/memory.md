@@ -77,6 +77,30 @@ parts. A replica's report of its size also visited every switch twice a second, 
 With steps only applied, none of 297,000 narrow ones then took over 0.4 ms. A port or a group of the busiest switch still takes up to
 7 ms to apply, which goes to finding the leaves that it changes.
 
+## Under churn on a cluster
+
+One copy grew 1.73 times over 39 million changes. These runs are of `hopcheck bench larkspur --job churn` at 100,000 to 110,000 a
+second, with seed 1 and 15 shards, on virtual machines of 8 cores. One copy began at 1.8 GiB.
+
+| | million changes | times the first figure |
+|---|---|---|
+| As it was | 25 | 1.43. It jumped by 0.26 when a shard was split |
+| No splits | 25 | 1.26. It jumped by 0.07 in a wave that fell 2 s behind |
+| No splits, and the steps that a replica has left kept encoded | 22 | 1.15 |
+| The same, with no huge pages | 45 | 1.17 |
+| Splits, and merges back to 15 shards | 34; 45 | 1.36; 1.51 after more splits |
+| **The same, and freed memory returned in pieces of any size** | 45, in three runs | **1.21, 1.19 and 1.17** |
+
+The last of those three had 1.31 at 41 million, in the middle of a split. So the target of 1.2 is only about reached.
+
+I expected merging to be enough. But replicas are built side by side, so their pages are interleaved, and mimalloc had been told to return
+only whole huge pages. A dropped replica gave next to nothing back. Breaking huge pages up costs replicas 4% more time (3.5 to 5.3% in
+five pairs of `experiments/replica-costs`), and made no difference to the wave's p99 in five pairs. An arena for each replica would avoid
+that, but needs unsafe calls into the allocator.
+
+No leak was found. By a sampling allocator, four shards' live heap grew by 13% over 12 million changes, in many places: caches that start empty, and
+lists and outlines that are copied when edited.
+
 ## What bounds it
 
 A shard's share of the routes is about 30 MB. The rest is what it keeps for each of the 6,000 switches: actions, fans, filter lists
