@@ -10,9 +10,10 @@ use crate::store::{Plane, Side, View};
 use crate::walk::{Class, Graph, Vertex, Walker};
 use crate::{Engine, Spread};
 
-/// A step whose altered paths have more states than this, over all its classes, is taken to meet any
-/// switch. They take some tens of milliseconds.
-const MOST_VISITS: usize = 500_000;
+/// A step that touches more classes than this, and whose altered paths have more states too, is taken
+/// to meet any switch. In a large network it nearly always does, and to make sure can take minutes.
+const MOST_CLASSES: usize = 512;
+const MOST_VISITS: usize = 50_000;
 
 /// A step that the gate sets aside costs it some milliseconds, so it allows this many quick ones' work.
 const PATIENCE: usize = 8;
@@ -101,9 +102,12 @@ fn meet(plane: &Plane, walker: &mut Walker, switches: &[SwitchId]) -> Option<Swi
         return switches.first().copied();
     }
     let mut visits = 0;
-    areas(plane).iter().flat_map(|area| area.classes(plane)).find_map(|class| {
+    areas(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(|(class, count)| {
         let met = meet_in(walker, &class, switches, &mut visits);
-        met.or(switches.first().copied().filter(|_| visits > MOST_VISITS || walker.bdd.exhausted()))
+        met.or(switches
+            .first()
+            .copied()
+            .filter(|_| count > MOST_CLASSES && visits > MOST_VISITS || walker.bdd.exhausted()))
     })
 }
 
@@ -126,6 +130,9 @@ fn meet_in(
         let roots = || pairs.iter().map(|pair| pair[side]);
         let graph = Graph::explore(walker, class.plane.view(side), class, roots());
         *visits += graph.len();
+        let is_blind =
+            |id| graph.vertex(id).switch().is_some_and(|it| switches.binary_search(&it).is_ok());
+        (0..graph.len()).find(|&id| is_blind(id))?;
         let seeds = roots().map(|root| (graph.id(root), Set::ALL));
         let reached = graph.forward(&mut walker.bdd, seeds, |_| true);
         (0..graph.len()).find_map(|id| {
