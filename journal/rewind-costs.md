@@ -89,3 +89,25 @@ Trying the last state first takes it from minutes to 7 s: of 136 faults, 7 were 
 
 Played against a real cluster, it made other switches wait 56 to 62 ms, where 13 is usual. Each of its changes counted as progress up to the
 present, so it was waited for again each time. The scripted test had only one such change.
+
+## On the cluster
+
+`hopcheck bench larkspur --timed --recheck 0`, one run each, with all of the above unless a row says otherwise. None had a phantom or a
+miss. Builds ran beside them, so each has the load of the 32-core machine. Above about 90 it was starved, as the acknowledgements show.
+
+| flags | seed | load | verdict p50 / p99 | acknowledged p99 | faults answered `unsafe` | longest to a late finding, or the reviews' end |
+|---|---|---|---|---|---|---|
+| `--seconds 20`, with only the first detours | 4029 | 37 | 38 / 62 ms | 59 ms | 601 of 602 | 337 ms |
+| `--seconds 30` | 4029 | 36 | 45 / 86 ms | 79 ms | 895 of 897 | 351 ms |
+| the same | 4029 | 124 | 142 / 1,384 ms | 561 ms | 875 of 897 | 8.3 s after the last answer |
+| `--seconds 15 --kill leader` | 271 | 46 | 44 / 155 ms | 153 ms | 461 of 464 | |
+| the same | 271 | 104 | 66 / 255 ms | 234 ms | 461 of 464 | |
+| the same, with slow searches still | 271 | 122 | 1.6 / 7.6 s | 750 ms | 449 of 464 | 10.2 s after the last answer |
+| `--seconds 15 --kill gateway` | 272 | 30 | 38 / 57 ms | 57 ms | 453 of 457 | 156 ms |
+| the same, with slow searches still | 272 | 95 | 74 / 521 ms | 230 ms | 448 of 457 | 1.2 s |
+| `--seconds 20 --kill verifier` | 4029 | 37 | 38 / 1,127 ms | 64 ms | 601 of 602 | 289 ms |
+| `--seconds 10 --clock-error-us 50000` | 4029 | 131 | 1.1 / 8.0 s | 1.2 s | 273 of 311, and 22 too brief | 19.7 s after the last answer |
+
+With the leader killed, the election alone is over 1% of so short a wave. **With a verifier killed, the wait is no better than before.** That
+run's slow second wasn't traced: a rewind on a lone replica is the likely cause. An overloaded cluster still makes its own reports late,
+and so its rewinds long.
