@@ -61,7 +61,9 @@ impl Leader {
                 self.fleet.take_responses(explanation.question)
             else {
                 // One that is thorough has been tried again already, or can wait.
-                if !explanation.candidate.is_thorough && self.fleet.is_held_up(explanation.question)
+                if explanation.purpose != Purpose::Slow
+                    && !explanation.candidate.is_thorough
+                    && self.fleet.is_held_up(explanation.question)
                 {
                     self.fleet.forget_question(explanation.question);
                     again.push(Candidate { is_thorough: true, ..explanation.candidate });

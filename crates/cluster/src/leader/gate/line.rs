@@ -75,10 +75,12 @@ impl Entry {
         self.awaited = SmallVec::from_slice(&[round]);
         let is_hurried = is_hurried && self.candidate.may_be_left;
         trial.hurried.extend(is_hurried.then_some(self.id));
-        let wants_reach = trial.wants_reaches && self.footprint == Footprint::Everything;
-        (self.reach, self.reach_round) = (None, wants_reach.then_some(round));
         // A proof doesn't say whether the step meets a blind switch.
         self.proof.take_if(|_| !trial.blind.is_empty());
+        // With one, the shards in which nothing overtook the step wouldn't tell their part.
+        let wants_reach =
+            trial.wants_reaches && self.proof.is_none() && self.footprint == Footprint::Everything;
+        (self.reach, self.reach_round) = (None, wants_reach.then_some(round));
         match &self.proof {
             Some(proof) => {
                 trial.overtaken = proof.overtaken.to_scope();

@@ -106,3 +106,51 @@ impl Leader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hopcheck_model::{Change, Op, Position, Seq, Step, SwitchId};
+
+    use super::super::Asker;
+    use super::super::decide::Outcomes;
+    use super::super::line::Line;
+    use super::*;
+    use crate::message::{Role, Trial};
+
+    fn candidate(switch: u32) -> Candidate {
+        let ops = vec![Op::DeleteFilter { id: "f".into() }];
+        Candidate {
+            step: Step::from(Change::new(SwitchId(switch), Seq(1), ops)).into(),
+            asker: Asker::Gateway(Default::default()),
+            attempt: switch.into(),
+            arrival: switch.into(),
+            came_at: Position(0),
+            patient_until_us: None,
+            is_thorough: false,
+            may_be_left: false,
+        }
+    }
+
+    /// A shard in which nothing overtook the step only applies it, and says nothing of its reach.
+    #[test]
+    fn those_behind_a_step_that_came_back_are_judged_again_if_it_drops_out() {
+        let (mut line, mut trial) = (Line::default(), Trial::default());
+        let proof = Proof { judgement: Judgement::default(), overtaken: Overtaken::default() };
+        line.begin_with(candidate(0), proof);
+        line.push(candidate(1));
+        trial.wants_reaches = true;
+        line.cast(1, false, &mut trial);
+        let [(_, Role::Updated(_)), (_, Role::Screened(behind))] = trial.steps[..] else {
+            panic!("{:?}", trial.steps);
+        };
+        let reaches = [(behind, vec![KeyRange::ALL])].into();
+        line.handle_round(
+            1,
+            Some(Outcomes { reaches, ..Outcomes::default() }),
+            &Network::default(),
+        );
+        let slow = line.pop_judged().unwrap();
+        line.note_dropped(&slow);
+        assert!(line.pop_judged().is_none() && line.needs_round());
+    }
+}
