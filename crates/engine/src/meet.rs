@@ -16,7 +16,7 @@ const MOST_CLASSES: usize = 512;
 const MOST_VISITS: usize = 50_000;
 
 /// A step that the gate sets aside costs it some milliseconds, so it allows this many quick ones' work.
-const PATIENCE: usize = 8;
+const QUICK_STEPS: usize = 8;
 
 /// How much of a judgement is wanted. More may be given.
 #[derive(Clone, Copy)]
@@ -64,7 +64,7 @@ impl Engine {
 
     /// Applies the step, and judges it unless that would hold up the gate.
     pub fn judge_unless_slow(&mut self, step: &Step, depth: Depth) -> Option<Judgement> {
-        let visits = self.plane.settings.quick_visits * PATIENCE;
+        let visits = self.plane.settings.quick_visits * QUICK_STEPS;
         self.hurried(visits, |engine| engine.judge_and_meet(step, depth, &[]).0)
     }
 

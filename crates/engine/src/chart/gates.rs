@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hopcheck_model::{Action, Filter, Match, Port, SwitchId};
 use smallvec::SmallVec;
 
-use crate::sketch::{Sketcher, covers};
+use crate::sketch::Sketcher;
 use crate::store::{Acl, Config, Dest, Doors, View, steers};
 
 /// Distinct lists. `None` is for ports without filters.
@@ -74,7 +74,7 @@ fn serial(acl: &Option<Arc<Acl>>) -> Option<u64> {
 }
 
 pub(super) fn is_fenced_deny(fence: &[Match], filter: &Filter) -> bool {
-    filter.action == Action::Deny && fence.iter().any(|it| covers(it, &filter.matching))
+    filter.action == Action::Deny && fence.iter().any(|it| it.covers(&filter.matching))
 }
 
 fn steering_lists(config: &Config) -> impl Iterator<Item = &Arc<Acl>> {

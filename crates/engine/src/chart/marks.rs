@@ -111,7 +111,8 @@ pub(super) struct Chart {
     is_riddled: bool,
     /// Whether a leaf that another prefix can come to lie inside has had paths of its own.
     pub has_wide_own_paths: bool,
-    /// The sum over the defects for all headers of their switch and harm, and the number of misfits, when drawn.
+    /// When it was drawn: the sum over the defects for all headers of their switch and harm, and the
+    /// number of misfits.
     as_drawn: (u64, usize),
 }
 

@@ -10,7 +10,7 @@ use super::ranges::acting_switches;
 use super::set::Watched;
 use super::sift::{Look, sift};
 use crate::hurry::Pace;
-use crate::judge::{Area, PATIENCE, areas, blame, changed_switches};
+use crate::judge::{Area, HALVING_FACTOR, areas, blame, changed_switches};
 use crate::store::{Dest, Plane};
 use crate::walk::{Class, Walker};
 
@@ -119,7 +119,7 @@ impl Search<'_> {
                 || self.attempt(piece, watched, &changed, steps)
                 || self.walker.sketcher.pace.allow_slow().is_break()
         };
-        match class.in_pieces(PATIENCE, attempt) {
+        match class.in_pieces(HALVING_FACTOR, attempt) {
             Some(cuts) => self.walker.hits.intent_in_halves += cuts as u64,
             None => self.judgement.doubt = Judgement::too_complex().doubt,
         }

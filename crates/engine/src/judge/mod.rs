@@ -44,7 +44,7 @@ pub(crate) use search::KINDS;
 pub(crate) use upstream::Upstream;
 
 /// Cutting a class in two takes a look at every filter, so a verdict does that later than an audit.
-pub(crate) const PATIENCE: u64 = 10;
+pub(crate) const HALVING_FACTOR: u64 = 10;
 
 pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgement {
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();

@@ -5,7 +5,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use hopcheck_model::SwitchId;
 
 use super::search::KINDS;
-use super::{Judge, PATIENCE, changed_switches};
+use super::{HALVING_FACTOR, Judge, changed_switches};
 use crate::sketch::{Changes, Detail, MOST_LEADS, Sketch, Suspicion, Variant};
 use crate::store::ClassId;
 use crate::walk::{Class, Walker};
@@ -228,7 +228,7 @@ impl<'a> Judge<'a> {
         self.walker.sketcher.stirred += 1;
         self.walker.sketcher.pace.allow_slow()?;
         let steps = self.walker.bdd.steps();
-        let cuts = class.in_pieces(PATIENCE, |piece, steps| {
+        let cuts = class.in_pieces(HALVING_FACTOR, |piece, steps| {
             self.walker.tidy(&self.plane.settings);
             self.walker.bdd.allow(steps);
             if !self.search.has_settled(kinds) {

@@ -4,7 +4,7 @@
 //! end anyway. A sketch needs that one fact about how matches nest.
 
 use foldhash::{HashMap, HashSet};
-use hopcheck_model::{Action, Masked, Match};
+use hopcheck_model::{Action, Match};
 
 use super::Sketcher;
 use crate::store::{Acl, View};
@@ -17,23 +17,6 @@ impl Sketcher {
     pub fn denies_the_fence(&mut self, acl: &Acl) -> bool {
         self.labels.denies_the_fence(acl)
     }
-}
-
-/// Whether every header of `inner`, which isn't empty, surely meets `outer`.
-pub(crate) fn covers(outer: &Match, inner: &Match) -> bool {
-    let address = |outer: Option<Masked>, inner: Option<Masked>| {
-        outer.is_none_or(|outer| {
-            inner.is_some_and(|inner| outer.mask & !inner.mask == 0 && outer.overlaps(inner))
-        })
-    };
-    outer
-        .intervals()
-        .iter()
-        .zip(inner.intervals())
-        .all(|(outer, inner)| outer.first <= inner.first && inner.last <= outer.last)
-        && outer.vrf.is_none_or(|vrf| inner.vrf == Some(vrf))
-        && address(outer.dst, inner.dst)
-        && address(outer.src, inner.src)
 }
 
 /// The matches, open in `dst`, that the `out` filters of most edge ports deny.

@@ -5,7 +5,6 @@
 
 use hopcheck_model::{Action, Match, SwitchId};
 
-use super::fence::covers;
 use super::{Sketcher, flag};
 use crate::store::{Plane, Side};
 use crate::walk::Fans;
@@ -23,8 +22,7 @@ impl Sketcher {
     /// If the open step only adds denies inside the fence: matches that hold all that leaks.
     pub fn leaks(&mut self, plane: &Plane, fans: &mut Fans) -> Option<Vec<Match>> {
         let (delta, view) = (&plane.delta, plane.view(Side::Before));
-        let is_fenced =
-            |matching| self.labels.fence().iter().any(|fenced| covers(fenced, matching));
+        let is_fenced = |matching| self.labels.fence().iter().any(|fenced| fenced.covers(matching));
         let only_fences = !delta.does_more_than_deny
             && delta.routes.is_empty()
             && delta.replugged.is_empty()

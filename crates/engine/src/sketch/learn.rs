@@ -7,7 +7,6 @@ use hopcheck_model::{Action, Filter, Match};
 use smallvec::SmallVec;
 
 use super::atoms::ByMatch;
-use super::fence::covers;
 use super::labels::Labels;
 use super::outline::{Fenced, Outline, Role, is_blunt, sorted};
 use crate::store::Acl;
@@ -44,7 +43,7 @@ impl Labels {
             let (role, whole) = self.role(filter, shadows);
             acting_otherwise.extend((!denies).then_some((matching.dport, filter)));
             for (denied, fenced) in fence_denied.iter_mut().zip(&self.fence) {
-                *denied |= denies && whole && covers(matching, fenced);
+                *denied |= denies && whole && matching.covers(fenced);
             }
             role
         });
@@ -91,13 +90,13 @@ impl Labels {
         }
         let key: SmallVec<[ByMatch; 4]> =
             [filter].into_iter().chain(shadows).cloned().map(ByMatch).collect();
-        if key[1..].iter().any(|shadow| covers(&shadow.0.matching, matching)) {
+        if key[1..].iter().any(|shadow| shadow.0.matching.covers(matching)) {
             return (Role::Idle, false);
         }
         let (atom, whole) = (self.atoms.intern(&key), key.len() == 1);
         let role = if filter.action != Action::Deny || whole && is_blunt(matching) {
             Role::Alone(atom, self.atoms.union(&[atom]), whole)
-        } else if self.fence.iter().any(|fenced| covers(fenced, matching)) {
+        } else if self.fence.iter().any(|fenced| fenced.covers(matching)) {
             Role::Fenced(atom)
         } else {
             Role::Shared(atom)
@@ -114,7 +113,7 @@ impl Labels {
             (&longer.filters[rank as usize], rank + 1..longer.filters.len() as u32);
         let (matching, denies) = (&filter.matching, filter.action == Action::Deny);
         let is_apart = match denies {
-            true => !self.fence.iter().any(|it| covers(it, matching) || covers(matching, it)),
+            true => !self.fence.iter().any(|it| it.covers(matching) || matching.covers(it)),
             false => longer.overlapping(rank, later, |it| *it != Action::Permit).is_empty(),
         };
         is_apart.then(|| self.learn(old))?;

@@ -54,7 +54,6 @@ pub(crate) use changes::Changes;
 pub(crate) use digest::Digests;
 pub(crate) use eval::{Sketch, Variant};
 pub(crate) use fates::Moves;
-pub(crate) use fence::covers;
 pub(crate) use kin::{Kin, Question, classes_of};
 pub(crate) use labels::Detail;
 pub(crate) use real::Meanings;

@@ -7,7 +7,8 @@ use hopcheck_model::{Footprint, Judgement, Network, Position, Prefix, Reason, St
 use super::Found;
 use crate::{Sequencer, Settings, Stamp, Timing};
 
-/// Of searches, and of the others. More would only queue up in the shards, where each would rewind on its own.
+/// Searches for firm witnesses and other weighings each have this many. More would only queue up in
+/// the shards, where each would rewind on its own.
 const MOST_IN_FLIGHT: usize = 4;
 
 #[derive(Debug)]
