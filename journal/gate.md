@@ -25,7 +25,7 @@ A change waited for the round before its own, for that round's commit, for its o
 ## The line
 
 A conditional log entry would give a change its place at once, have the shards judge it there, and drop it if it fails. Logging the
-condition buys nothing, though: the wait is a commit and a judgement in either order, and an undecided change may be forgotten. It would
+condition buys [little](#the-conditional-entry-built), though: the wait is a commit and a judgement in either order, and an undecided change may be forgotten. It would
 also make every cut wait for the shards. So the order of undecided changes lives in the leader's memory, as a *line*:
 
 - Rounds overlap. Each spells out the uncommitted steps and the line before it, so it needs no commit and no earlier round.
@@ -61,15 +61,57 @@ and not a comparison:
 The first collapsed because each of 30 refusals a second threw away up to 32,000 judgements. In the third, a trace showed one unsafe default route screened
 five times, once for each refusal ahead of it, and partners spending 8 to 15 ms before they gave up a step as slow.
 
-### What bounds it
+## Overtaking
 
-Decisions are in order, so a step that is slow to prove safe holds up every gated change, where ungated it holds up one switch. Ungated, the same
-build had a p99 of 10 ms and a longest broad wait of 38 ms. In a trace of an earlier build, the line stood still for over 16 ms 58 times in 6 s, and
-the dearest screenings were port and route changes that passed, at up to 59 ms.
+Decisions are in order, so a step that was slow to prove safe held up every gated change: p99 was 225 ms. A trace showed two causes, about equally
+often. A screening was slow, or a round sat on a replica behind the full verdict of another step.
 
-Letting others overtake a slow step wasn't built. It would then have to be judged again for all that overtook it, and in the traces judging
-a broad step for part of its headers cost about as much as for all. One way out is that a narrow change which alters no ends, and is safe both with and
-without the slow step, can't make that step unsafe. That needs two states on a replica.
+| option | outcome |
+|---|---|
+| Let only other shards' changes pass | On paper: filters go to every shard, and hold their switches, so about 40% would still wait |
+| Pass a change that is safe with and without the slow step | On paper: unsound. It may mend a fault that the slow step then brings back |
+| **Judge the slow step beside the line, and again for what overtook it** | Kept. For 400 overtakers in one shard, taking all uplinks down costs 2.4 ms again against 15.7 in full, and a one-sided deny 1.5 against 11. One case of 127 cost more, 18 ms |
+
+A round that is stuck behind other work is also asked again of the partner. Shards now report what a filter or group reaches, so a refusal no longer makes the line
+wait a round at its next filter.
+
+Four wrong turns:
+
+- Asking every held-up round again was a livelock on a busy machine: one step was judged 4,809 times. Now only the first round is, once.
+- Steps were set aside after 1 ms of work. Most take under 10, and leaving and returning costs two rounds. The limit is now eight times that.
+- Not setting steps aside while the line is long had them judged again for each refusal ahead of them.
+- Every step over many classes yielded to the slow one. Busy prefixes are such steps, so the list of those that yield filled in 80 ms, and overtaking was worse than none.
+
+The promise check doesn't reach overtaking, since its network has rewrites. The tests of `cluster` do, and fail if the overtakers, their reach or a lost witness are ignored.
+
+## The conditional entry, built
+
+It logs a change first, has it judged after the commit, and answers at once, since the outcome follows from the log. The machine was shared, with a load
+average of 25 to 160, and p99 of the same build ranged from 159 to 1,388 ms. So `experiments/gate-designs` also plays the wave through the real leader and
+replicas on a clock that counts only CPU time. In its *slower* runs, work beyond 15 ms counts ten times. All figures are p99 in ms, for 15 s of full-size `larkspur`, with its
+broad and unsafe changes. Every answer matched its label.
+
+| | seed | the line | without overtaking | conditional entry |
+|---|---|---|---|---|
+| Cluster, load about 25 | 2 | 19.7 | | 17.5 |
+| Cluster, load 32 to 45 | 11152 | 67, 78 | | 34, 90 |
+| Virtual clock | 2 | 8.4 | 8.7 † | 10.6 † |
+| | 11152 | 27, 28, and 9.4 † | 10.7, and 11.3 † | 15.1 † |
+| Virtual clock, slower | 2 | 41 | | 126 |
+| | 11152 | 41 | 270 † | 223 † |
+| Virtual clock, half gated | 11152 | 7.7 | | 8.8 |
+
+† On a commit from 20 minutes earlier. The line's 9.4 also let 256 steps yield, not 32. Why seed 11152 then became slower with overtaking wasn't traced.
+
+While no step takes more than 40 ms the designs are level, and the entry's median is 0.2 ms better. The line stays because an entry's place is fixed, so nothing can overtake
+a step that is really slow, and because undecided entries would hold up every report's position.
+
+Next: trace that seed, judge a step beside the line a second time when much has overtaken it, and let two slow steps be out at once.
+
+## Retries, and expected changes
+
+Attempts for one `seq` were judged one at a time from the front of the queue, so 3,000 of them held up everything. They now wait elsewhere, and share a verdict whose
+cut is no older than their arrival. A change with `expect` was only screened, so it could be recorded and then be `too_complex`. It is now judged in full first.
 
 ## A wrong guess about the fence
 
@@ -90,7 +132,9 @@ A candidate uses up nothing until it is placed, so a new leader can forget it. T
 ## Blind spots
 
 The engine answers whether an altered path meets a blind switch by walking each touched class, before and after, in the pass that judges
-the step. Past 512 classes it says yes without looking.
+the step. It passes over routes that a changed port, group or link leaves alone. Past 512 classes and 50,000 states it says yes without looking. A limit of 500,000
+states alone stalled a half-gated wave on the virtual clock, where held reports are blind spots. With the present limit one of two such runs still didn't finish, and was in this walk:
+it has no bound on its symbolic work over all classes.
 
 Going through every way that a report can be refused found five holes. A repeat with other operations made no blind spot, nor did a refusal during a load
 or after an edit. A malformed line overtook the good line before it, which then passed for the mended one. A resync below a held report cleared the
@@ -104,14 +148,14 @@ refused and the sixth accepted. The switch stays blind until those operations ar
 the promise check, whose clients had never mended such a report, and its client with a 60 ms deadline never heard why, since the gate
 waited a second first. The gate now waits only for what can clear by itself.
 
-**How often it closes.** Full-size `larkspur` ran the timed wave's stalls, with the other changes at 2,000 a second. Forty random switches were
-taken out of the trace, and sent their changes of the untimed wave through the gate, one at a time. `status` listed 34 to 65 blind spots. Of 90 changes, 50 were
-answered `blind_spot`, 30 passed after more than 150 ms, and 10 passed sooner. That is a small sample from a busy machine, so some of the 30 were merely slow. The cause
-is plain, though: a route over all uplinks has hundreds of switches on its paths, and about one switch in 120 is stale.
+**How often it closes.** `experiments/blind-spots 1 4029` tries a tenth of the timed wave's changes against the switches that are stale at the time, 49 of 6,000 on average.
+Of 7,973 narrow ones, 2,366 pass at once, 83 after a wait, and 5,524 are `blind_spot`. So are 61 of 62 broad ones. An earlier run on a cluster had 50 of 90. It is the rule that is wide, not
+its test: a route over all uplinks has hundreds of switches on its paths, and one switch in 120 is stale.
 
 ## Dry runs
 
-99,674 lines of the wave, with 99 broad and 158 unsafe, took 1.76, 2.00 and 2.10 s on full-size `larkspur` on that busy machine, and all matched their labels. A long run
+100,370 lines of the wave, with 100 broad and 154 unsafe, took 1.35, 1.12 and 1.00 s on full-size `larkspur`, at a load average of 120. A fourth run was compared with the labels, and all matched.
+An earlier engine took 1.8 to 2.1 s. About half a second is reading, sending and printing. A long run
 goes to one replica of each shard, and is taken back only after it has been answered.
 
 With 300 short ones a second the wave's p99 was 10.5 ms, against 10.2 ms without, and their own was 11.1 ms. Another run had 97 ms, and so did its commits. A base
