@@ -72,6 +72,15 @@ got a sketch on every broad step. Its veils were found again each time too, sinc
   loading now does it.
 - A step that disturbs no switch gets no second pass, and a hurried replica leaves the look at all ends to its partner.
 
+`hopcheck bench overlay --seconds 15 --recheck 0` then ran four times, never on an idle machine, and with no wrong answer. The first had only a part of this work.
+
+| seed | load average | p99 | longest broad change | p99 of the acknowledgement alone |
+|---|---|---|---|---|
+| 1 | about 100 | 535 ms | 605 ms | 68 ms |
+| 1 | 145 | 193 ms | 262 ms | 93 ms |
+| 1 | 23 to 32 | 16 ms | 99 ms | 7.1 ms |
+| 1826 | 41 | 119 ms | 238 ms | 22 ms |
+
 The index wasn't built. It would save about 10 of the 18 ms, and would have to follow every change to the underlay's routes.
 
 ## What rewrites cost a network without any
