@@ -60,7 +60,8 @@ wait from 2.7 to 5.7 ms. With everything on 8 cores, the p99 at that rate was 11
 ## What bounds it
 
 At 238,000 a second on the shared machine the p99 was 58 ms, and 20 cores were busy: 8.6 for verifiers, 4 for gateways, 3 for the log and 4
-for the switches. So 500,000 needs more than its 32 cores. With verifiers to spare, the leader's one thread is 72% busy at 300,000.
+for the switches. So 500,000 needs more than its 32 cores. No sweep had the machine to itself: the last, at a load of 26,
+held 97,656 at 42 ms and had 699 ms at 122,070. With verifiers to spare, the leader's one thread is 72% busy at 300,000.
 Next I would have gateways send each step encoded, with its footprint, and send a verifier each filter and group once for all its replicas.
 
 The hot prefix costs each of its shard's replicas 33 ms. On 8 cores its p99 was 60 to 100 ms in five runs, and much of the rest is 6,000 sockets
