@@ -134,7 +134,7 @@ A candidate uses up nothing until it is placed, so a new leader can forget it. T
 The engine answers whether an altered path meets a blind switch by walking each touched class, before and after, in the pass that judges
 the step. It passes over routes that a changed port, group or link leaves alone. Past 512 classes and 50,000 states it says yes without looking. A limit of 500,000
 states alone stalled a half-gated wave on the virtual clock, where held reports are blind spots. With the present limit one of two such runs still didn't finish, and was in this walk:
-it has no bound on its symbolic work over all classes.
+it had no bound on its symbolic work over all classes. They now share the limit for one. That run wasn't repeated.
 
 Going through every way that a report can be refused found five holes. A repeat with other operations made no blind spot, nor did a refusal during a load
 or after an edit. A malformed line overtook the good line before it, which then passed for the mended one. A resync below a held report cleared the

@@ -101,13 +101,14 @@ fn meet(plane: &Plane, walker: &mut Walker, switches: &[SwitchId]) -> Option<Swi
     if plane.delta.edited && !vrfs(Side::Before).eq(vrfs(Side::After)) {
         return switches.first().copied();
     }
-    let mut visits = 0;
+    // All the classes together get the symbolic work of one.
+    let (mut visits, most_steps) =
+        (0, walker.bdd.steps().saturating_add(plane.settings.work_limit));
     areas(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(|(class, count)| {
         let met = meet_in(walker, &class, switches, &mut visits);
-        met.or(switches
-            .first()
-            .copied()
-            .filter(|_| count > MOST_CLASSES && visits > MOST_VISITS || walker.bdd.exhausted()))
+        let is_spent = walker.bdd.exhausted() || walker.bdd.steps() > most_steps;
+        let gives_up = is_spent || count > MOST_CLASSES && visits > MOST_VISITS;
+        met.or(switches.first().copied().filter(|_| gives_up))
     })
 }
 
