@@ -152,12 +152,70 @@ standing loop is stricter. A gated refusal's position is no longer looked at, wh
 Seed 42's first failure also had 219 misses and 797 open suspicions. Its history was read when the verifiers had only
 just come back, and 1,700 late reports had been waiting for them.
 
+## Again for 0.3.0
+
+The checker had again written none of the product. These are release builds of 44a32d9, on 25 virtual machines for 44 core-hours.
+The rows marked * are of the commit before its change to the search for blind switches.
+
+The check couldn't reach the gate's overtaking, which rewrites and ungated changes turn off. It now has `--mix`, and clients that
+don't wait at the gate. Even so, two gated runs overtook only 1 and 3 times, since nothing is slow on 700 rules. With `quick_visits`
+lowered to 40 in a scratch build, a run overtook over 500 times. Skipping the second judgement there gave 13 wrong verdicts, which the check caught.
+
+### Runs
+
+| where | runs | checked | result |
+|---|---|---|---|
+| Loopback, 60 to 70 s, all mixes, `--haste` 1 to 8 | 30, of which 9 with `quick_visits` at 40 | 2,637,314 positions, 1,579 faults, 316 moves of shards, 14,721 timed violations, 8,818 overtaken steps | Every promise held, and all 28 lies were caught in 10 records |
+| The same*, 60 to 90 s | 32, and 8 that were stopped for the newer build | 3,420,846 positions, 1,872 faults | The same, in 11 records |
+| Nine machines*, 230 s | Seeds 71 to 73 at 2, one of each mix | 483,352 positions | Every promise held |
+| Nine machines, 130 s | 82 `plain` at 2, 83 `gated` at 4 | 149,512 positions | Every promise held |
+| The same | 42 `full` at 20 | 406,623 positions | **Failed**: `faults` didn't answer. All else held |
+| Simulation of the cluster | 1,600, and 2,560* | | None failed |
+| Simulation of the log | 2,000, and 2,000* | | **One failed** |
+| Random timed traces | 30,000 seeds, and 23,000* | | **17 failed** |
+| Random gated changes in `cluster` | 4,000 seeds on each build | | None failed |
+
+Three clusters shared the eight servers, each with one node a machine, and had a client machine each. Both rounds had power losses of each log node, of all three, of a
+verifier, a gateway and everything, partitions, one-way ones and pauses. The first also had lost and reordered packets, and a log machine
+destroyed, whose replacement joined as the load ended. The second had an emptied disk.
+
+### What failed
+
+**No leader**, in `hopcheck-sim log --seed 3400918`. All nodes lost power while a fourth was joining. That learner alone had entry 489, which
+was never committed. The three voters counted its report in their floor, so they never caught up and never campaigned, and a learner can't be elected.
+
+**The wrong blame**, in 12 seeds of `nor_when_many_are`. Each passes without its failovers. `Stamper::resume` restores the frontier, but not the
+stamps of recent changes, so a late report isn't lifted to the time of what it follows. In seed 7315447, `s5` 4 is `after` `s1` 5, but is stamped 720 µs before it.
+The rewind blames `s1` 5 for their black hole, and withdraws the suspicion of `s5` 4. In 7304933 a switch's own two changes are stamped in reverse.
+Only 7315447 and 23006572 miss in true order. The other ten miss in the order of the stamps. The stamps were compared in three.
+
+**Phantoms**, in seeds 7315753 (changes 3 ms apart), 7320346, 7322151, 23002701 and 23009179. Each is a late finding for a loop `on` a cycle that no true state had whole.
+No failover is needed. In the first, which was read, the cut is one that the clock error allows, as a late finding's may be. The test demands more.
+Of the 17 seeds, 15 were also run on 0.2.0, and fail there alike.
+
+**`faults`.** A request made 6 s into the run was unanswered 244 s later, and so was `faults --quick`. It answered about five minutes after the last leader took
+over, by when one thread of that leader had used over six minutes of CPU time. Verdicts and audits were served meanwhile. It had ended before a profile was taken, so this is from reading:
+a round that follows probes holds the tracker's lock, has no limit on time, and on 18 switches takes on the witnesses of up to 166,000 verdicts.
+
+The gate no longer falls behind with seed 42: every gated client had its answers in time.
+
+### Tests that had changed
+
+| change | judged |
+|---|---|
+| `bench --timed` waits for reviews to end, where it read late findings after 2 s | Looser: an overdue finding counted as missed. Now the delay is printed, and fails nothing |
+| `bench` plays storms on more threads | The same changes and checks. Less of the generator's own lateness counts |
+| The tracker's history has no exception for broad steps, and changes leaders | Stricter, but it no longer takes in an audit at the end |
+| The comparison screens a step in a hurry first, as the gate does | The same demand, of the path that is now used |
+| An empty dump is an error, where it was a note | It follows a change of behaviour, and is as strict |
+| The example pipeline's reports, and diffs by parts | Stricter |
+| The gate's random test takes its pace as arguments, and the truth checker looks at states side by side | The same |
+
 ## What it doesn't reach
 
 - It has only 700 rules. Checkpoints of large tables, retention, and the engine's shortcuts for large families are left to
   other tests.
-- The network has rewrites and mostly intents, which turn off the skipping of inert steps, and nothing counts whether
-  charts are used. No client sends gated changes without waiting, except when a deadline has passed.
+- Nothing counts whether charts are used or inert steps skipped. With the default thresholds, hardly any gated step is overtaken.
 - Waivers are granted, but never expire or are withdrawn. Reports are never older than the rewind window.
 - `blind_spot` is accepted whenever the gate says it, and nothing here shows that the gate should have said it.
 - An audit's witnesses and kinds are checked, but not that every root cause has a line.
