@@ -194,7 +194,7 @@ No failover is needed. In the first, which was read, the cut is one that the clo
 Of the 17 seeds, 15 were also run on 0.2.0, and fail there alike.
 
 **`faults`.** A request made 6 s into the run was unanswered 244 s later, and so was `faults --quick`. It answered about five minutes after the last leader took
-over, by when one thread of that leader had used over six minutes of CPU time. Verdicts and audits were served meanwhile. It had ended before a profile was taken, so this is from reading:
+over, by when that leader had used over six minutes of CPU time. Verdicts and audits were served meanwhile. It had ended before a profile was taken, so this is from reading:
 a round that follows probes holds the tracker's lock, has no limit on time, and on 18 switches takes on the witnesses of up to 166,000 verdicts.
 
 The gate no longer falls behind with seed 42: every gated client had its answers in time.
