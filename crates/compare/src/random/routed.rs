@@ -15,7 +15,9 @@ impl Draw {
 
     pub(super) fn distances(&self, owner: SwitchId) -> BTreeMap<SwitchId, usize> {
         let mut distances = BTreeMap::new();
-        let mut queue = VecDeque::from([(owner, 0)]);
+        // A dry run may have added the owner, which is then gone again.
+        let exists = owner.index() < self.network.switch_slots();
+        let mut queue = VecDeque::from_iter(exists.then_some((owner, 0)));
         while let Some((switch, distance)) = queue.pop_front() {
             if *distances.entry(switch).or_insert(distance) == distance {
                 let next = self.neighbours(switch).filter(|(_, it)| !distances.contains_key(it));
