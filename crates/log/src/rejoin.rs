@@ -6,8 +6,8 @@
 //! that it can have been in. Then:
 //!
 //! - It adopts the highest vote that it heard of, so it can't help a leader that it had deposed.
-//! - The latest entry that it heard of is its **floor**. It votes for no candidate whose log ends
-//!   before the floor, and doesn't campaign until its own log has reached it.
+//! - The latest entry that it heard of from a voter is its **floor**. It votes for no candidate whose
+//!   log ends before the floor, and doesn't campaign until its own log has reached it.
 //!
 //! A peer answers from its disk even while it is itself rejoining, so all can restart at once.
 
@@ -111,7 +111,9 @@ pub(crate) fn next_step(me: NodeId, reports: &BTreeMap<NodeId, Report>, listed: 
     if members.any_majority(is_lost) {
         return Step::Wait(Obstacle::Lost(names(&is_lost)));
     }
-    Step::Join { vote, floor }
+    // What only a learner has was never committed, and no one who has it can be elected.
+    let voters = members.voters.iter().flatten().filter_map(|id| report_of(*id));
+    Step::Join { vote, floor: voters.map(|report| report.last).max().flatten() }
 }
 
 #[cfg(test)]
@@ -186,6 +188,16 @@ mod tests {
         let moved = Report { members: Some(members(&[2, 3, 4])), ..whole(2, 9) };
         let reports = [(1, whole(1, 5)), (2, whole(1, 5)), (3, moved)];
         assert_eq!(step(2, &reports), Step::Wait(Obstacle::Silent(names(&["n4"]))));
+    }
+
+    #[test]
+    fn an_entry_that_only_a_learner_has_is_not_waited_for() {
+        let joining = Members { nodes: members(&[1, 2, 3, 4]).nodes, ..members(&[1, 2, 3]) };
+        let mut reports = [1, 2, 3, 4].map(|id| (id, whole(1, 5)));
+        reports[3].1 = Report { members: Some(joining), ..whole(1, 6) };
+        assert_eq!(step(2, &reports), join(1, 5));
+        reports[3].1.members = Some(members(&[1, 2, 3, 4]));
+        assert_eq!(step(2, &reports), join(1, 6));
     }
 
     #[test]
