@@ -12,18 +12,46 @@ pub(crate) struct Stamper {
     settings: Settings,
     /// The latest `at_us` given out.
     frontier_us: u64,
-    /// For each switch, the `at_us` of its changes in the rewind window.
-    recent: Vec<VecDeque<(Seq, u64)>>,
+    recent: Recent,
+    /// An earlier leader's frontier, until its recent stamps have been read back.
+    unrecalled_us: u64,
+}
+
+/// For each switch, the `at_us` of its changes in the rewind window.
+#[derive(Debug, Default)]
+pub(crate) struct Recent(Vec<VecDeque<(Seq, u64)>>);
+
+impl Recent {
+    pub fn of(&mut self, switch: SwitchId) -> &mut VecDeque<(Seq, u64)> {
+        if self.0.len() <= switch.index() {
+            self.0.resize_with(switch.index() + 1, VecDeque::new);
+        }
+        &mut self.0[switch.index()]
+    }
 }
 
 impl Stamper {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, frontier_us: 0, recent: Vec::new() }
+        Self { settings, frontier_us: 0, recent: Recent::default(), unrecalled_us: 0 }
     }
 
     /// Carries on after the last stamp of an earlier leader.
     pub fn resume(&mut self, last: Stamp) {
-        self.frontier_us = last.as_of_us();
+        (self.frontier_us, self.unrecalled_us) = (last.as_of_us(), last.as_of_us());
+    }
+
+    /// Takes in the stamps that earlier leaders gave.
+    pub fn recall(&mut self, earlier: Recent) {
+        let own = std::mem::replace(&mut self.recent, earlier);
+        for (switch, stamps) in (0..).map(SwitchId).zip(own.0) {
+            self.recent.of(switch).extend(stamps);
+        }
+        self.unrecalled_us = 0;
+    }
+
+    /// Whether a change of this time may follow one with a later stamp that isn't known yet.
+    pub fn awaits_recall(&self, at_us: u64) -> bool {
+        at_us < self.unrecalled_us
     }
 
     /// The `at_us` of a released change: its own time, or that of a change that it has to follow.
@@ -41,7 +69,7 @@ impl Stamper {
         sources: &Sources,
     ) -> Option<Stamp> {
         if !sources.is_active() {
-            self.recent.clear();
+            self.recent.0.clear();
             return None;
         }
         let now_us = sources.now_us();
@@ -76,7 +104,7 @@ impl Stamper {
     }
 
     fn at_or_before(&self, switch: SwitchId, seq: Seq) -> Option<u64> {
-        let recent = self.recent.get(switch.index())?;
+        let recent = self.recent.0.get(switch.index())?;
         let later = match recent.back() {
             Some(&(last, _)) if last <= seq => recent.len(),
             _ => recent.partition_point(|&(placed, _)| placed <= seq),
@@ -85,11 +113,7 @@ impl Stamper {
     }
 
     fn remember(&mut self, change: &Change, at_us: u64) {
-        let index = change.switch.index();
-        if self.recent.len() <= index {
-            self.recent.resize_with(index + 1, VecDeque::new);
-        }
-        let recent = &mut self.recent[index];
+        let recent = self.recent.of(change.switch);
         while recent.pop_front_if(|(_, old_us)| *old_us + self.settings.rewind_us < at_us).is_some()
         {
         }

@@ -31,7 +31,8 @@ fn blob(name: &str, value: &impl Serialize) -> Entry {
 
 impl Leader {
     /// Answers [`Output::Recall`].
-    pub fn handle_recall(&mut self, recall: Recall) {
+    pub fn handle_recall(&mut self, mut recall: Recall) {
+        self.sequencer.handle_recall(&mut recall);
         self.reviewer.handle_recall(recall);
     }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::cases::Cases;
 use super::timeline::Timeline;
 use crate::Stamp;
+use crate::stamper::Recent;
 
 /// An older one is as good as a newer one, apart from `sources`: it only costs repeated work.
 /// This is a stored format.
@@ -27,6 +28,7 @@ pub struct Recall {
     pub(super) cases: Cases,
     /// The last step that needs no more review, and the latest time of those.
     pub(super) reviewed: (Position, u64),
+    pub(crate) recent: Recent,
     resume_from: Position,
     notices: BTreeMap<(SwitchId, Seq), Vec<Notice>>,
 }
@@ -50,6 +52,7 @@ impl Recall {
             timeline: Timeline::new(seqs),
             cases: Cases::default(),
             reviewed: (Position(0), 0),
+            recent: Recent::default(),
             resume_from,
             notices: by_change,
         }
@@ -65,6 +68,9 @@ impl Recall {
     ) {
         self.timeline.push(position, step, stamp);
         let Some(stamp) = stamp else { return };
+        for change in &step.changes {
+            self.recent.of(change.switch).push_back((change.seq, stamp.at_us));
+        }
         let change = step.changes.last().map(|change| (change.switch, change.seq));
         if position >= self.resume_from {
             self.cases.handle_step(position, change.map(|(switch, _)| switch), stamp);

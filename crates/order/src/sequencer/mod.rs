@@ -14,6 +14,7 @@ use hopcheck_model::{Change, Position, Seq, SwitchId};
 
 use crate::holds::{Holds, Waiting};
 use crate::progress::SignOffs;
+use crate::review::Recall;
 use crate::sources::{Moment, Sources};
 use crate::stamper::Stamper;
 use crate::{Obstacle, Progress, Refusal, Settings, Stamp, Wait};
@@ -66,6 +67,8 @@ pub struct Sequencer<T> {
     stamper: Stamper,
     untimed: BinaryHeap<Reverse<Turn>>,
     timed: BinaryHeap<Reverse<Turn>>,
+    /// Late reports that wait for [`Self::handle_recall`].
+    parked: Vec<Reverse<Turn>>,
     events: VecDeque<Event<T>>,
     position: Position,
     arrivals: u64,
@@ -86,6 +89,7 @@ impl<T> Sequencer<T> {
             stamper: Stamper::new(settings),
             untimed: BinaryHeap::new(),
             timed: BinaryHeap::new(),
+            parked: Vec::new(),
             events: VecDeque::new(),
             position,
             arrivals: 0,
@@ -104,6 +108,13 @@ impl<T> Sequencer<T> {
             self.stamper.resume(last);
             self.sources.stay_active();
         }
+    }
+
+    /// Takes the earlier leaders' stamps. Until then, a report that is older than the last of them
+    /// isn't placed, since it may have to follow one.
+    pub fn handle_recall(&mut self, recall: &mut Recall) {
+        self.stamper.recall(std::mem::take(&mut recall.recent));
+        self.timed.extend(self.parked.drain(..));
     }
 
     /// Takes over what an earlier leader stored of [`Self::poll_sign_offs`].
@@ -274,6 +285,9 @@ impl<T> Sequencer<T> {
         self.settings?;
         self.sources.handle_wall_time(now_us);
         self.sources.advance();
+        while self.stamper.awaits_recall(self.timed.peek()?.0.at_us) {
+            self.parked.extend(self.timed.pop());
+        }
         let Reverse(turn) = self.timed.peek()?;
         if self.sources.is_due(turn.at_us) { self.timed.pop() } else { None }
     }

@@ -205,6 +205,12 @@ fn nor_in_the_traces_that_once_had_a_miss() {
 }
 
 #[test]
+fn nor_when_a_late_report_follows_a_change_that_an_earlier_leader_stamped() {
+    let counts = run([7304933, 7315447, 23006572], 700, 1000);
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+}
+
+#[test]
 fn nor_in_crowds_of_broad_changes_on_a_small_network() {
     let counts = run([20741, 22391], 700, 1000);
     assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));

@@ -98,7 +98,8 @@ impl<'a> Service<'a> {
         let (seqs, position) =
             (log.cut(&trace.network, log.steps.len()), Position(log.steps.len() as u64));
         let mut sequencer = Sequencer::new(settings, seqs.clone(), position);
-        sequencer.resume(&log.memory.sources, log.steps.last().and_then(|it| it.stamp), now_us);
+        let last = log.steps.last().and_then(|it| it.stamp).filter(|_| log.memory.floor.is_some());
+        sequencer.resume(&log.memory.sources, last, now_us);
         let mut reviewer = Reviewer::new(settings, seqs, log.memory.clone());
         let fed = log.memory.floor.map_or(0, |floor| floor.0 as usize - 1);
         if log.memory.floor.is_some() {
@@ -117,6 +118,7 @@ impl<'a> Service<'a> {
                     it.answer.as_ref().map(|answer| &answer.0),
                 );
             }
+            sequencer.handle_recall(&mut recall);
             reviewer.handle_recall(recall);
         }
         let shards = KeyRange::cut_at(trace.cuts.iter().copied()).into_iter().map(|range| {
