@@ -16,6 +16,11 @@ use crate::tracker::{before, moment_of};
 
 /// Looks at probes, times the network's switches, after which a replay stops being thorough.
 const THOROUGH_WORK: usize = 600_000;
+/// After this many looks a replay only applies steps, and looks again at its end. On a small network
+/// nearly every step is near every probe.
+const MOST_LOOKS: usize = 100_000;
+/// Seeing whether a step is near this many probes costs about one look.
+const SCANS_PER_LOOK: usize = 64;
 pub(crate) const PROBES_PER_FAULT: usize = 8;
 
 /// What each probe was last seen to have. `None` if it has yet to be looked at.
@@ -35,6 +40,7 @@ pub(crate) struct Replay<'a> {
     /// Those that have lost one since the last step was settled.
     shrunk: Vec<Name>,
     work: usize,
+    looks: usize,
 }
 
 impl<'a> Replay<'a> {
@@ -54,8 +60,8 @@ impl<'a> Replay<'a> {
         let mut sieve =
             Sieve { headers: targets.is_empty().then_some(headers), known: HashMap::default() };
         let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
-        let (awaited, stale, touched, shrunk) = Default::default();
-        Ok(Self { engine, register, seen, sieve, awaited, stale, touched, shrunk, work: 0 })
+        let (awaited, stale, touched, shrunk, work, looks) = Default::default();
+        Ok(Self { engine, register, seen, sieve, awaited, stale, touched, shrunk, work, looks })
     }
 
     /// Looks at the probes that have yet to be.
@@ -80,6 +86,13 @@ impl<'a> Replay<'a> {
         {
             return;
         }
+        if self.looks > MOST_LOOKS {
+            if self.stale.len() < self.seen.len() {
+                self.stale.extend(self.seen.keys());
+            }
+            return self.engine.apply(&self.sieve.trimmed(&placed.step));
+        }
+        self.looks += self.seen.len() / SCANS_PER_LOOK;
         for &header in joining {
             if self.stale.contains(&header) || !self.seen.contains_key(&header) {
                 self.look(header, &before(Position(placed.position.0 - 1), now_ms), None);
@@ -142,6 +155,7 @@ impl<'a> Replay<'a> {
 
     fn look(&mut self, header: Header, moment: &Moment, judgement: Option<&Judgement>) {
         self.work += self.engine.network().switch_slots();
+        self.looks += 1;
         self.stale.remove(&header);
         let faults = self.engine.faults_of(&header);
         let ids: Vec<Name> = faults.iter().map(id_of).collect();

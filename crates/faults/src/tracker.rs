@@ -27,6 +27,11 @@ pub struct Tracker {
     is_large: bool,
 }
 
+/// On a small network, a probe's cost is in the steps and filters that it is compared with.
+fn most_probes(network: &Network) -> usize {
+    MOST_WORK / network.switch_slots().max(500)
+}
+
 /// The step at this position, or some step before it. At 0 that is the base.
 pub(crate) fn before(position: Position, unix_ms: u64) -> Moment {
     Moment { position, or_before: position > Position(0), unix_ms, ..Moment::default() }
@@ -154,7 +159,7 @@ impl Tracker {
         let undated = undated.filter(|it| it.opened.position > from);
         let undated: BTreeMap<Name, Header> = undated
             .filter_map(|it| Some((it.id.clone(), it.fault.witness.header.resolve(&network)?)))
-            .take(MOST_WORK / network.switch_slots().max(1))
+            .take(most_probes(&network))
             .collect();
         if !undated.is_empty() {
             let (mut past, mut seen) =
@@ -176,7 +181,7 @@ impl Tracker {
         let joining: BTreeMap<Position, Vec<Header>> = (verdicts.iter())
             .map(|(&position, judgement)| (position, headers_of(judgement, &network)))
             .filter(|(_, headers)| !headers.is_empty())
-            .take(MOST_WORK / network.switch_slots().max(1))
+            .take(most_probes(&network))
             .collect();
         if self.seen.is_empty() && joining.is_empty() {
             return Ok(());
@@ -214,7 +219,7 @@ impl Tracker {
         }
         // Every fault's own header comes before any fault's second.
         candidates.sort_by_key(|&(rank, _)| rank);
-        let most = MOST_WORK / network.switch_slots().max(1);
+        let most = most_probes(&network);
         let mut seen: Seen =
             candidates.iter().take(most).map(|&(_, header)| (header, None)).collect();
         if seen.is_empty() {

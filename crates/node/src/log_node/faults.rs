@@ -3,7 +3,7 @@
 //! The register is in the log before anyone hears of what it says, so a new leader goes on from a
 //! state that is no older than any alert or answer.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_cluster::message::Question;
@@ -44,7 +44,8 @@ const STORE_STEPS: u64 = 200_000;
 pub struct Tracking {
     /// The tracker, and its register as the log has it.
     state: Mutex<Option<(Tracker, Register)>>,
-    open_count: AtomicU64,
+    /// The register as of the last round, for those who won't wait for the one that is running.
+    latest: std::sync::Mutex<Option<Arc<Register>>>,
 }
 
 pub type Locked<'a> = MappedMutexGuard<'a, (Tracker, Register)>;
@@ -53,7 +54,16 @@ pub type Background<'a> = Serving<'a, ()>;
 
 impl Tracking {
     pub fn open_count(&self) -> u64 {
-        self.open_count.load(Ordering::Relaxed)
+        self.latest().map_or(0, |register| register.open_count() as u64)
+    }
+
+    fn latest(&self) -> Option<Arc<Register>> {
+        self.latest.lock().expect("nothing panics under it").clone()
+    }
+
+    fn publish(&self, register: &Register) {
+        let register = Arc::new(register.clone());
+        *self.latest.lock().expect("nothing panics under it") = Some(register);
     }
 }
 
@@ -63,19 +73,14 @@ pub async fn lock<'a, S>(serving: &Serving<'a, S>) -> Locked<'a> {
             let stored =
                 serving.node.ledger.head().blobs.get(BLOB).and_then(|it| Register::decode(it));
             let register = stored.unwrap_or_default();
-            serving
-                .office
-                .desk
-                .tracking
-                .open_count
-                .store(register.open_count() as u64, Ordering::Relaxed);
+            serving.office.desk.tracking.publish(&register);
             (Tracker::new(register.clone()), register)
         })
     })
 }
 
 /// Waits for this node's term to begin, and works until it is aborted.
-pub async fn run(node: std::sync::Arc<super::LogNode>) {
+pub async fn run(node: Arc<super::LogNode>) {
     let office =
         node.office.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
     if let Some(office) = &office {
@@ -133,9 +138,15 @@ async fn track(serving: &Background<'_>) {
 }
 
 pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<Vec<String>, Stop> {
-    let mut state = lock(serving).await;
-    let audit = if quick { None } else { Some(audit(serving, &mut state).await?) };
-    let ((waivers, now_ms), register) = (in_force(serving).await?, &state.0.register);
+    let (audit, register) = match serving.office.desk.tracking.latest().filter(|_| quick) {
+        Some(register) => (None, register),
+        None => {
+            let mut state = lock(serving).await;
+            let audit = if quick { None } else { Some(audit(serving, &mut state).await?) };
+            (audit, Arc::new(state.0.register.clone()))
+        }
+    };
+    let (waivers, now_ms) = in_force(serving).await?;
     let is_complete = audit.as_ref().is_none_or(|audit| audit.too_complex.is_empty());
     let faults = match audit {
         _ if cleared => register.cleared_faults(),
@@ -199,7 +210,7 @@ pub async fn keep<S: Sync>(
         serving.node.log.propose(serving.office.term, entry.encode()).await?;
         state.1 = copy;
     }
-    serving.office.desk.tracking.open_count.store(register.open_count() as u64, Ordering::Relaxed);
+    serving.office.desk.tracking.publish(register);
     state.0 = tracker;
     Ok(())
 }
