@@ -30,7 +30,8 @@ limit is eight that matter to one header, and `status` counts what meets it.
 "None missed" and "no phantom" can also contradict each other. With a clock error of 1 ms, let `s` make a loop at 0 ms, `m`
 end it at 1.9, `x` bring it back at 3 and `y` end it at 4.5. In the order `s x m y` it stands for 6.5 ms. In the order
 `m s y x` it never exists, and the clocks allow both. A late finding is only promised to be real up to the clock error, so
-it is reported. It never makes a verdict `unsafe`. No random trace has shown such a phantom.
+it is reported. It never makes a verdict `unsafe`. About one dense random trace in 4,000 has a late finding
+for a loop whose cycle was never whole in true order: see the [promise check](promise-check.md#after-the-fixes).
 
 ## The options
 

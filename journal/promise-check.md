@@ -211,6 +211,46 @@ The gate no longer falls behind with seed 42: every gated client had its answers
 | The example pipeline's reports, and diffs by parts | Stricter |
 | The gate's random test takes its pace as arguments, and the truth checker looks at states side by side | The same |
 
+### After the fixes
+
+Another checker, who had written none of it, ran release builds of f8c7bcf on 29 virtual machines for 26 core-hours.
+
+| where | runs | checked | result |
+|---|---|---|---|
+| Nine machines, 130 s | 42 `full` at 20, and 93 `gated` at 4 on the same servers | 681,773 and 91,189 positions | Every promise held |
+| Loopback, 60 s, all mixes, `--haste` 1 to 8 | 32 | 2,539,696 positions, 1,492 faults, 319 moves of shards, 13,686 timed violations | **One failed**. All 28 lies were caught in 5 records |
+| Simulation of the cluster | 8,200 | | None failed |
+| Simulation of the log | 4,000, with 3400918 | | **One failed**, another |
+| Random timed traces | The 12 that missed, and 33,000 new seeds | | None missed. **8 failed** with a phantom |
+| The same, with the recall 5 to 300 ms late, in a scratch build | 13,000 of those | | No other failure |
+| Comparison: plain, `--tiers`, `--only-rewrites`, `--probing`, `--no-rewrites` | About 138,000 networks | | **One failed** |
+
+The servers had 4 cores each. Seed 42's faults were rebuilt from the logs of its failed run: power losses of each log node, of all three, of a verifier,
+a gateway and everything, a partition, a one-way one, pauses and an emptied disk. It placed two thirds more changes than before, so it isn't the very same run.
+
+**A missing kind**, in `hopcheck-compare --only-rewrites --from 958133308 --seeds 1`. It shrinks to five switches and no rewrites. A filter that
+denied everything now forwards to a switch that delivers a /8 and discards a /16 in it, while the entry's other path is denied by an `out` filter.
+The engine says `inconsistent`, and the from-scratch checker `black_hole` too. With `inconsistent` expected, `check` exits with 0. A build from before this
+version's work on the engine finds both. Of 1,775 random variations, 334 lost the black hole and 2 a loop, always beside `inconsistent`, and none was `safe`. The cause wasn't found.
+
+**A waiver in a race**, in seed 9131, `gated` at 8: `Exact` and `Gate`, for one answer. The change was sent 17 ms before a waiver that covers it. The waiver
+was granted after position 3280, and the change was turned down on top of 3281. A step takes its waivers when its round is chosen, and the steps ahead of it are placed later.
+It errs on the safe side. By reading, one that is withdrawn in that moment still applies. The check was left as it is.
+
+**Two blank disks**, in `hopcheck-sim log --seed 3402236`. One node's disk was slow from the start, so it was still blank when another's was emptied. The cluster
+then waits, as it should. The simulation's rule of one bad disk at a time doesn't count a node that has never stored anything.
+
+**The phantoms** keep the promise, which for a late finding is up to the clock error. In the five old seeds and the eight new ones, the alarm is a late finding,
+true on its own cut, and `seq`, `after` and clocks within their error allow that cut with its cause last. In the old five, a step of the cycle was
+on a true cycle too. The test asks for the true order, so it fails on some fresh seeds, and was left so.
+
+| read | judged |
+|---|---|
+| The floor counts only voters | Sound. Both halves of a joint membership count, and the members are those of the most complete log |
+| Late reports wait for the recall | No hole found |
+| A round of probes is bounded | Past the limit, new witnesses aren't followed, so only an audit or a survey finds their faults, and those that have cleared by then are lost. It has no test of its own |
+| The truth tests' service hands the recall to the sequencer, and resumes as the leader does | As strict: no demand changed, and both match the leader. It recalls at once, so only a unit test and the scratch build above make a report wait |
+
 ## What it doesn't reach
 
 - It has only 700 rules. Checkpoints of large tables, retention, and the engine's shortcuts for large families are left to
