@@ -30,6 +30,7 @@ and a restart of all three are the same case as any other.
 
 Two rules were added once that was written down:
 
+- A learner may be alone in having the last entry. Nobody could then be elected, so only voters' entries count for the floor.
 - The floor may be an entry that its holder loses in a crash, unsynced. Nobody could then be elected. Any later round of
   answers is as valid as the first, so the floor may fall.
 - With two empty disks the rule would happily elect the third node, and silently lose what only those two had. Each disk

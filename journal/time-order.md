@@ -56,3 +56,15 @@ which more than doubles their work, more alarms become `unknown`, and positions 
 `cargo run --release -p hopcheck-order --example time_sequencer`, 6,000 switches, one core of a busy machine: 5.7 to 8.3
 million changes a second in order, 0.4 to 0.6 million shuffled, and 0.3 million timed. Holding a change costs cache misses
 in its switch's tree. Boxing the entries made no difference that could be measured.
+
+## A new leader and its predecessor's stamps
+
+A late report is lifted to the time of any change that it follows, so the stamper keeps each switch's recent stamps. A new leader had
+none, and [a soak](promise-check.md#again-for-030) found 12 traces in 53,000 in which that put two changes in the wrong order. These were reasoned about, not measured:
+
+| option | cost |
+|---|---|
+| Read the window before leading | Up to 1.2 million steps in every timed failover, before any change is placed |
+| Read only its last few thousand steps first | Quick, but wrong for a report that is later than those |
+| Place nothing timed until the reviewer's recall is back | Every wait grows by the recall |
+| Park only reports older than the last inherited stamp, until then | Chosen. They are late already, and their switches are doubted meanwhile, as if they hadn't come |
