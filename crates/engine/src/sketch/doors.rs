@@ -165,6 +165,8 @@ impl<'a> Sketch<'a> {
                 };
             }
             for (filter, set) in &others {
+                // Packets leave it even if they never come to its routes, so it may be a home's gate.
+                self.visit(switch);
                 self.by_filter = filter.action == Action::Discard;
                 let taken = self.action(side, switch, &filter.action, barred);
                 self.by_filter = false;
