@@ -231,7 +231,7 @@ a gateway and everything, a partition, a one-way one, pauses and an emptied disk
 **A missing kind**, in `hopcheck-compare --only-rewrites --from 958133308 --seeds 1`. It shrinks to five switches and no rewrites. A filter that
 denied everything now forwards to a switch that delivers a /8 and discards a /16 in it, while the entry's other path is denied by an `out` filter.
 The engine says `inconsistent`, and the from-scratch checker `black_hole` too. With `inconsistent` expected, `check` exits with 0. A build from before this
-version's work on the engine finds both. Of 1,775 random variations, 334 lost the black hole and 2 a loop, always beside `inconsistent`, and none was `safe`. The cause wasn't found.
+version's work on the engine finds both. Of 1,775 random variations, 334 lost the black hole and 2 a loop, always beside `inconsistent`, and none was `safe`. [The cause](standing-faults.md#a-gate-that-was-never-visited) was found afterwards, and mended.
 
 **A waiver in a race**, in seed 9131, `gated` at 8: `Exact` and `Gate`, for one answer. The change was sent 17 ms before a waiver that covers it. The waiver
 was granted after position 3280, and the change was turned down on top of 3281. A step takes its waivers when its round is chosen, and the steps ahead of it are placed later.

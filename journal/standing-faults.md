@@ -99,3 +99,17 @@ broad step that changes anything. To try: keep the groups from step to step.
 - **Witnesses**, at 0.3 to 3 ms for each kind in every shard that has the fault. They are most of an unsafe step's mean.
 - **A dead end** names no switch, so only the whole network shows that it is new. The entries upstream of the defects would do
   for a class that fits, but a mistake there would be a false alarm.
+
+## A gate that was never visited
+
+A last soak found a verdict without its black hole (`--only-rewrites`, seed 958133308). Bisecting named the commit that seeks each kind in
+one pass only, and I first suspected its list of faulty entries. That list was right. The bug was older: a sketch lets a leaf keep its own route at a
+prefix's home if it takes over at every *visited* peer of the home. A changed switch whose filter steers everything never comes to its routes, so it wasn't
+visited, and with no gates every leaf passed. Before, the pass that sought `inconsistent` sought losses too, walked from every entry, and so hid it in
+this case. Steering now counts as a visit.
+
+## A stall under churn
+
+`bench larkspur --job churn --rate 150000 --seed 13696` stalled in its 23rd wave in two runs: for over a minute, and for 45 s. A profile of the second had
+the replicas of a few shards in `is_acyclic`, which takes a pass over the network for each class that is judged alone while only loops are sought. The step
+and the number of its classes weren't identified, and it isn't mended. One test for a whole family, over the union of its routes, is the next thing to try.
