@@ -235,7 +235,8 @@ version's work on the engine finds both. Of 1,775 random variations, 334 lost th
 
 **A waiver in a race**, in seed 9131, `gated` at 8: `Exact` and `Gate`, for one answer. The change was sent 17 ms before a waiver that covers it. The waiver
 was granted after position 3280, and the change was turned down on top of 3281. A step takes its waivers when its round is chosen, and the steps ahead of it are placed later.
-It errs on the safe side. By reading, one that is withdrawn in that moment still applies. The check was left as it is.
+It errs on the safe side. By reading, one that is withdrawn in that moment still applies. The check was left as it is. The gate now compares a change's waivers again when it
+decides, and judges it afresh if they differ.
 
 **Two blank disks**, in `hopcheck-sim log --seed 3402236`. One node's disk was slow from the start, so it was still blank when another's was emptied. The cluster
 then waits, as it should. The simulation's rule of one bad disk at a time doesn't count a node that has never stored anything.

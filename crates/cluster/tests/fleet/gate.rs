@@ -195,3 +195,30 @@ fn check(world: &mut World, network: &Arc<Network>, base: &[Change]) -> (usize, 
     assert!(answered.is_empty());
     (turned_down, expected)
 }
+
+#[test]
+fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
+    for is_withdrawn in [false, true] {
+        let (mut world, _) = crate::start(1, &THREE, Some(1));
+        let grant = |world: &mut World| {
+            for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
+                world
+                    .leader
+                    .grant_waiver(id.into(), expect, "a test".into(), u64::MAX / 2)
+                    .unwrap();
+            }
+        };
+        is_withdrawn.then(|| grant(&mut world));
+        world.verifiers.values_mut().for_each(|it| it.paused = true);
+        let back = crate::ring::set_route("10.0.2.0/24", "left");
+        world.submit_if_safe(Change::new(hopcheck_model::SwitchId(1), Seq(1), vec![back]));
+        (0..3).for_each(|_| world.tick());
+        match is_withdrawn {
+            true => ["a", "b", "c"].iter().for_each(|id| world.leader.withdraw_waiver(id).unwrap()),
+            false => grant(&mut world),
+        }
+        world.verifiers.values_mut().for_each(|it| it.paused = false);
+        world.run_until("it is answered", World::is_answered);
+        assert_eq!(unrecorded(&world.sent[0].1).is_some(), is_withdrawn);
+    }
+}

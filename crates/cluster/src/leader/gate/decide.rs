@@ -62,7 +62,8 @@ impl Leader {
             (Vec::new(), Vec::new(), self.gate.line.entries.len());
         while let Some(entry) = self.gate.line.pop_judged() {
             let Entry { candidate, judgement, blind, .. } = &entry;
-            let is_due = self.sequencer.can_place(&candidate.step.changes).is_ok();
+            let is_due = self.sequencer.can_place(&candidate.step.changes).is_ok()
+                && self.has_current_waivers(candidate);
             let is_copy = self.gate.memory.was_turned_down(candidate.attempt);
             if is_due && self.is_being_explained(candidate.attempt) {
                 // It is a copy, and may pass only if the original isn't turned down.
@@ -102,6 +103,12 @@ impl Leader {
         if !was_fenced || self.gate.line.entries.is_empty() {
             self.gate.fence.lower();
         }
+    }
+
+    /// False if a waiver that concerns a gated change has come or gone since it joined the line.
+    pub(super) fn has_current_waivers(&self, candidate: &Candidate) -> bool {
+        !matches!(candidate.asker, Asker::Gateway(_))
+            || self.waived_for(&candidate.step) == candidate.step.expect
     }
 
     /// Takes out of the line those whose `seq` or `after` counted on one that has dropped out.

@@ -82,9 +82,11 @@ impl Leader {
                     continue;
                 }
             }
-            let Some(judgement) = judgement.filter(|judgement| !passes(judgement)) else {
-                // It was screened on top of something that has dropped out since, or a failure has
-                // made the shards pass this cut.
+            let Some(judgement) =
+                judgement.filter(|it| !passes(it) && self.has_current_waivers(&candidate))
+            else {
+                // It was screened on top of something that has dropped out since, a failure has made
+                // the shards pass this cut, or a waiver has come.
                 again.push(Candidate { is_thorough: true, may_be_left: false, ..candidate });
                 continue;
             };
