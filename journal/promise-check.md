@@ -252,6 +252,14 @@ on a true cycle too. The test asks for the true order, so it fails on some fresh
 | A round of probes is bounded | Past the limit, new witnesses aren't followed, so only an audit or a survey finds their faults, and those that have cleared by then are lost. It has no test of its own |
 | The truth tests' service hands the recall to the sequencer, and resumes as the leader does | As strict: no demand changed, and both match the leader. It recalls at once, so only a unit test and the scratch build above make a report wait |
 
+### After the last two fixes
+
+| commit | runs | result |
+|---|---|---|
+| 6ddbbdc, the missing kind | 20 on loopback, of every mix: 1,171,543 positions and 927 faults | Every promise held |
+| The same | The comparison on 262,400 fresh networks | One is `too_complex`: seed 3782700896, with `--only-rewrites --few-u-turns`. No answer was wrong |
+| 59e0b2a, the waiver | 4 on loopback, seed 9131 among them: 138,968 positions | Every promise held. A seed doesn't fix timing, so a scripted test is what shows the race mended |
+
 ## What it doesn't reach
 
 - It has only 700 rules. Checkpoints of large tables, retention, and the engine's shortcuts for large families are left to
