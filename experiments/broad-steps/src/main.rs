@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Edit, Filter, Key, KeyRange, Network, Op, PortSet, Scope, Stage, Step,
+    Action, Change, Edit, Filter, Key, KeyRange, Network, Op, PortSet, Scope, Stage, Step, Target,
+    Targets,
 };
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 use rustix::time::{ClockId, clock_gettime};
@@ -34,6 +35,7 @@ fn main() {
         () if has("many-vrfs") => (Shape::ManyVrfs, 1.0, 15),
         () if has("no-aggregates") => (Shape::NoAggregates, 1.0, 15),
         () if has("ipv6-only") => (Shape::Ipv6Only, 1.0, 15),
+        () if has("overlay") => (Shape::Overlay, 1.0, 15),
         () if has("wan") => (Shape::Wan, 1.0, 15),
         () => (Shape::Larkspur, 1.0, 15),
     };
@@ -52,7 +54,11 @@ fn main() {
     events.retain(|event| event.installed_us < *seconds as u64 * 1_000_000);
     let ranges = KeyRange::cut_at(cuts(&workload, shard_count));
     let scopes: Vec<Scope> = shards.iter().map(|&shard| ranges[shard].into()).collect();
-    let is_needed = |(vrf, dst)| scopes.iter().any(|scope| scope.touches(vrf, dst));
+    let mirrors = if has("overlay") { mirrors(&workload, &scopes) } else { Vec::new() };
+    let is_needed = |(vrf, dst)| {
+        scopes.iter().any(|scope| scope.touches(vrf, dst))
+            || mirrors.iter().any(|it| it.touches(Target { vrf: Some(vrf), dst }))
+    };
     let base = in_parallel(workload.base_parts(), |part| {
         let mut changes = workload.base_part(part);
         for change in &mut changes {
@@ -78,13 +84,15 @@ fn main() {
     let timings = in_parallel(shards.len(), |place| {
         let shard = shards[place];
         let mut engine = Engine::new(network.clone(), ranges[shard].into());
+        mirrors.get(place).inspect(|targets| engine.mirror(targets));
         base.iter().flatten().for_each(|change| engine.load(change.switch, &change.ops));
         name_thread("indexing");
         eprintln!("shard {shard}: indexed in {:.0} ms", timed(|| engine.finish_load()).0);
         let mut times = BTreeMap::<String, Vec<f64>>::new();
         for (number, event) in events.iter().enumerate() {
             let step = Step::from(event.change.clone());
-            if !step.footprint().touches(engine.scope()) {
+            if !step.footprint().touches(engine.scope()) && !engine.mirrored().is_written_by(&step)
+            {
                 continue;
             }
             if setting_step.is_some_and(|chosen| number > chosen) {
@@ -182,6 +190,21 @@ fn in_parallel<T: Send>(count: usize, make: impl Fn(usize) -> T + Sync) -> Vec<T
     });
     made.sort_by_key(|it| it.0);
     made.into_iter().map(|it| it.1).collect()
+}
+
+/// For each scope, where the base's rewrites send its packets.
+fn mirrors(workload: &Workload, scopes: &[Scope]) -> Vec<Targets> {
+    let ends = in_parallel(workload.base_parts(), |part| {
+        let changes = workload.base_part(part);
+        changes.iter().flat_map(|it| it.ops.iter()).flat_map(Op::targets).collect::<Vec<_>>()
+    });
+    let of_scope = |scope: &Scope| {
+        let is_own = |from: &Target| from.vrf.is_none_or(|vrf| scope.touches(vrf, from.dst));
+        let mut targets = Targets::default();
+        targets.extend(ends.iter().flatten().filter(|it| is_own(&it.1)).map(|it| it.0));
+        targets
+    };
+    scopes.iter().map(of_scope).collect()
 }
 
 /// Cuts as the leader does.
