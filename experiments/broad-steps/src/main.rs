@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Edit, Filter, Key, KeyRange, Network, Op, PortSet, Scope, Stage, Step, Target,
-    Targets,
+    Action, Change, Edit, Filter, Network, Op, PortSet, Scope, Stage, Step, Target, Targets,
 };
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 use rustix::time::{ClockId, clock_gettime};
@@ -20,7 +19,6 @@ use rustix::time::{ClockId, clock_gettime};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const THREADS: usize = 5;
-const CLASS_WEIGHT: u64 = 16;
 
 fn main() {
     let words: Vec<String> = std::env::args().skip(1).collect();
@@ -52,7 +50,7 @@ fn main() {
     scenario.storms.extend(has("wide-acl").then_some((Storm::WideAcl, 0.0)));
     let mut events = workload.wave().run(&scenario);
     events.retain(|event| event.installed_us < *seconds as u64 * 1_000_000);
-    let ranges = KeyRange::cut_at(cuts(&workload, shard_count));
+    let ranges = common::shards(&workload, shard_count);
     let scopes: Vec<Scope> = shards.iter().map(|&shard| ranges[shard].into()).collect();
     let mirrors = if has("overlay") { mirrors(&workload, &scopes) } else { Vec::new() };
     let is_needed = |(vrf, dst)| {
@@ -205,38 +203,6 @@ fn mirrors(workload: &Workload, scopes: &[Scope]) -> Vec<Targets> {
         targets
     };
     scopes.iter().map(of_scope).collect()
-}
-
-/// Cuts as the leader does.
-fn cuts(workload: &Workload, shards: u64) -> Vec<Key> {
-    let parts = workload.base_parts();
-    let counts = in_parallel(THREADS, |first| {
-        let mut counts = foldhash::HashMap::<_, u64>::default();
-        for change in (first..parts).step_by(THREADS).flat_map(|part| workload.base_part(part)) {
-            change
-                .ops
-                .iter()
-                .filter_map(Op::route)
-                .for_each(|it| *counts.entry(it).or_default() += 1);
-        }
-        counts
-    });
-    let mut weights = foldhash::HashMap::default();
-    for (route, count) in counts.into_iter().flatten() {
-        *weights.entry(route).or_insert(CLASS_WEIGHT) += count;
-    }
-    let mut weights: Vec<_> =
-        weights.into_iter().map(|((vrf, dst), it)| (KeyRange::of(vrf, dst).first, it)).collect();
-    weights.sort_unstable();
-    let total: u64 = weights.iter().map(|it| it.1).sum();
-    let (mut cuts, mut passed) = (Vec::new(), 0);
-    for (key, weight) in weights {
-        if passed * shards >= total * (cuts.len() as u64 + 1) {
-            cuts.push(key);
-        }
-        passed += weight;
-    }
-    cuts
 }
 
 fn sort_of(event: &Event) -> String {

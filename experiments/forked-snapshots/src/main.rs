@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{KeyRange, Op, Scope, Step};
+use hopcheck_model::{Scope, Step};
 use hopcheck_workload::{Scenario, Shape, Spec, Workload};
 
 use crate::designs::{Due, Given};
@@ -24,7 +24,7 @@ fn main() {
     let words: Vec<String> = std::env::args().skip(1).collect();
     let shape = if words.iter().any(|it| it == "mesh") { Shape::Mesh } else { Shape::Larkspur };
     let workload = Workload::new(Spec { shape, scale: 1.0, seed: 1 });
-    let ranges = cut(&workload);
+    let ranges = common::shards(&workload, SHARDS);
     for shard in words.iter().filter_map(|word| word.parse::<usize>().ok()) {
         let scope = Scope::from(ranges[shard]);
         let events = workload.wave().run(&Scenario::wave(SECONDS)).into_iter();
@@ -37,30 +37,6 @@ fn main() {
         print("in order", &steps, designs::in_order(load(), &steps));
         print("two replicas", &steps, designs::replicas([load(), load()], &steps));
     }
-}
-
-/// As the leader does, where a class weighs as much as 16 rules.
-fn cut(workload: &Workload) -> Vec<KeyRange> {
-    let mut weights = HashMap::new();
-    for change in (0..workload.base_parts()).flat_map(|part| workload.base_part(part)) {
-        change
-            .ops
-            .iter()
-            .filter_map(Op::route)
-            .for_each(|it| *weights.entry(it).or_insert(16) += 1);
-    }
-    let keyed = weights.into_iter().map(|((vrf, dst), it)| (KeyRange::of(vrf, dst).first, it));
-    let mut weights: Vec<(_, u64)> = keyed.collect();
-    weights.sort_unstable();
-    let total: u64 = weights.iter().map(|it| it.1).sum();
-    let (mut cuts, mut passed) = (Vec::new(), 0);
-    for (key, weight) in weights {
-        if passed * SHARDS >= total * (cuts.len() as u64 + 1) {
-            cuts.push(key);
-        }
-        passed += weight;
-    }
-    KeyRange::cut_at(cuts)
 }
 
 fn load(workload: &Workload, scope: &Scope) -> Engine {

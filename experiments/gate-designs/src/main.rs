@@ -19,7 +19,7 @@ use hopcheck_cluster::{
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, LedgerMachine};
 use hopcheck_log::Machine;
-use hopcheck_model::{Change, Expect, KeyRange, Match, Op, Position};
+use hopcheck_model::{Change, Expect, Match, Position};
 use hopcheck_workload::{Scenario, Shape, Spec, Workload};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -197,14 +197,7 @@ fn base(workload: &Workload) -> impl Iterator<Item = Change> {
 }
 
 fn weights(workload: &Workload) -> Weights {
-    let mut rules = std::collections::HashMap::<_, u64>::new();
-    for change in base(workload) {
-        change.ops.iter().filter_map(Op::route).for_each(|it| *rules.entry(it).or_default() += 1);
-    }
-    let mut weights = BTreeMap::<_, u64>::new();
-    for ((vrf, dst), rules) in rules {
-        *weights.entry(KeyRange::of(vrf, dst).first).or_default() += rules + 16;
-    }
+    let weights = common::weights(workload, common::CLASS_WEIGHT);
     let buckets = weights.into_iter().map(|(first, weight)| Bucket { first, weight });
     Weights { buckets: buckets.collect(), ..Weights::default() }
 }

@@ -6,21 +6,19 @@
 //! `storms` adds a drain and then the hot prefix, whose time is given apart.
 //! The feeding runs on threads named `wave`, so `perf report --comm wave` leaves the loading out.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_cluster::Replica;
 use hopcheck_cluster::message::{Feed, Share};
 use hopcheck_engine::Engine;
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Key, KeyRange, Position, Step};
+use hopcheck_model::{KeyRange, Position, Step};
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 use rayon::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const CLASS_WEIGHT: u64 = 16;
 const CHUNK_STEPS: usize = 64;
 const STORED_BEHIND: u64 = 10_000;
 
@@ -33,7 +31,8 @@ fn main() {
     let seed = setting("SEED", 1.0) as u64;
     let workload = Workload::new(Spec { shape: Shape::Larkspur, scale: 1.0, seed });
     let named: Vec<usize> = std::env::args().filter_map(|word| word.parse().ok()).collect();
-    let mut ranges: Vec<_> = cut(&workload).into_iter().enumerate().collect();
+    let ranges = common::shards(&workload, setting("SHARDS", 15.0) as u64);
+    let mut ranges: Vec<_> = ranges.into_iter().enumerate().collect();
     ranges.retain(|(number, _)| named.is_empty() || named.contains(number));
     let network = Arc::new(workload.network().clone());
     let mut engines: Vec<_> =
@@ -73,32 +72,6 @@ fn main() {
         println!("longest chunk {longest_ms:.1} ms, hot prefix {hot_ms:.0} ms");
     }
     println!("in all: {:.3} cores", costs.iter().map(|it| it.1).sum::<f64>());
-}
-
-/// Ranges of equal weight, as the leader cuts them.
-fn cut(workload: &Workload) -> Vec<KeyRange> {
-    let count = |mut rules: BTreeMap<Key, u64>, part| {
-        for op in workload.base_part(part).iter().flat_map(|line| &line.ops) {
-            let key = op.route().map(|(vrf, dst)| KeyRange::of(vrf, dst).first);
-            key.into_iter().for_each(|key| *rules.entry(key).or_default() += 1);
-        }
-        rules
-    };
-    let join = |mut all: BTreeMap<Key, u64>, some: BTreeMap<Key, u64>| {
-        some.into_iter().for_each(|(key, rules)| *all.entry(key).or_default() += rules);
-        all
-    };
-    let parts = (0..workload.base_parts()).into_par_iter().with_min_len(workload.base_parts() / 8);
-    let rules = parts.fold(BTreeMap::new, count).reduce(BTreeMap::new, join);
-    let total: u64 = rules.values().map(|rules| rules + CLASS_WEIGHT).sum();
-    let (mut cuts, mut passed) = (Vec::new(), 0);
-    for (key, rules) in rules {
-        if passed * setting("SHARDS", 15.0) as u64 >= total * (cuts.len() as u64 + 1) {
-            cuts.push(key);
-        }
-        passed += rules + CLASS_WEIGHT;
-    }
-    KeyRange::cut_at(cuts)
 }
 
 /// Each with its number of steps.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Change, Judgement, Key, KeyRange, Op, Position, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Judgement, KeyRange, Position, Seq, Step, SwitchId};
 use hopcheck_oracle::Oracle;
 use hopcheck_order::review::{Action, Found, Memory, Reviewer, Task};
 use hopcheck_order::{Event, Progress, Sequencer, Settings};
@@ -27,7 +27,6 @@ const START_US: u64 = 1_800_000_000_000_000;
 const TICK_US: u64 = 2000;
 const MARK_EVERY_US: u64 = 10_000;
 const SLOW: Duration = Duration::from_millis(100);
-const CLASS_WEIGHT: u64 = 16;
 
 fn main() {
     let words: Vec<String> = std::env::args().skip(1).collect();
@@ -40,7 +39,7 @@ fn main() {
     let network = Arc::new(workload.network().clone());
     let parts = (0..workload.base_parts()).into_par_iter();
     let base: Vec<Change> = parts.flat_map_iter(|part| workload.base_part(part)).collect();
-    let ranges = KeyRange::cut_at(cuts(base.iter().flat_map(|it| &it.ops), 15));
+    let ranges = common::shards(&workload, 15);
     let load = |range: KeyRange| {
         let mut engine = Engine::new(network.clone(), range.into());
         base.iter().for_each(|change| engine.load(change.switch, &change.ops));
@@ -192,24 +191,6 @@ fn main() {
         let tally = hopcheck_truth::check(oracle, &installed, &alarms, clock_error_us);
         println!("{} alarms, checked in {:.0?}: {tally:?}", alarms.len(), start.elapsed());
     }
-}
-
-/// Cuts as the leader does.
-fn cuts<'a>(ops: impl Iterator<Item = &'a Op>, shards: u64) -> Vec<Key> {
-    let mut weights = foldhash::HashMap::default();
-    ops.filter_map(Op::route).for_each(|route| *weights.entry(route).or_insert(CLASS_WEIGHT) += 1);
-    let mut weights: Vec<_> =
-        weights.into_iter().map(|((vrf, dst), it)| (KeyRange::of(vrf, dst).first, it)).collect();
-    weights.sort_unstable();
-    let total: u64 = weights.iter().map(|it| it.1).sum();
-    let (mut cuts, mut passed) = (Vec::new(), 0);
-    for (key, weight) in weights {
-        if passed * shards >= total * (cuts.len() as u64 + 1) {
-            cuts.push(key);
-        }
-        passed += weight;
-    }
-    cuts
 }
 
 /// The thread's name lets `perf report --sort comm,sym` tell the sorts of work apart.

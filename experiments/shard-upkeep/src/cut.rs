@@ -11,7 +11,6 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub const SHARDS: u64 = 15;
-const CLASS_WEIGHT: u64 = 16;
 const ROUTES_PER_RECORD: usize = 50_000;
 
 #[derive(Serialize, Deserialize)]
@@ -56,15 +55,7 @@ pub fn cut(spec: Spec, seconds: f64, shards: &[u64], folder: &Path) {
     });
     routes.retain(|route| route.3.is_some());
     let rows: Vec<_> = routes.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).collect();
-    let total = routes.len() as u64 + CLASS_WEIGHT * rows.len() as u64;
-    let (mut cuts, mut passed) = (Vec::new(), 0);
-    for row in &rows {
-        if passed * SHARDS >= total * (cuts.len() as u64 + 1) {
-            cuts.push(KeyRange::of(row[0].0, row[0].1).first);
-        }
-        passed += row.len() as u64 + CLASS_WEIGHT;
-    }
-    let ranges = KeyRange::cut_at(cuts);
+    let ranges = common::shards(&workload, SHARDS);
     let write_base = |&number: &u64| {
         let range = ranges[number as usize];
         let mut written = BufWriter::new(File::create(folder.join(number.to_string())).unwrap());

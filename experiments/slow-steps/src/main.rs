@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Key, KeyRange, Op, Scope, Step};
+use hopcheck_model::{KeyRange, Op, Scope, Step};
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -34,7 +34,8 @@ fn main() {
     let has = |word: &str| words.iter().any(|it| it == word);
     let shape = if has("mesh") { Shape::Mesh } else { Shape::Larkspur };
     let mut numbers = words.iter().filter_map(|word| word.parse().ok());
-    let (shards, class_weight) = (numbers.next().unwrap_or(9), numbers.next().unwrap_or(16));
+    let shards = numbers.next().unwrap_or(9);
+    let class_weight = numbers.next().unwrap_or(common::CLASS_WEIGHT);
     let workload = Workload::new(Spec { shape, scale: 1.0, seed: 1 });
     let mut scenario = Scenario::wave(10.0);
     if has("storms") {
@@ -62,7 +63,7 @@ fn main() {
         engine.finish_load();
         engine
     };
-    let ranges = KeyRange::cut_at(cuts(base.iter().flat_map(|it| &it.ops), shards, class_weight));
+    let ranges = common::cut(&common::weights(&workload, class_weight), shards);
     let costs: Vec<Vec<Cost>> = std::thread::scope(|threads| {
         let (load, events) = (&load, &events);
         let run = |&range: &KeyRange| {
@@ -73,24 +74,6 @@ fn main() {
     });
     print_costs(&events, &costs);
     queues::print(&events, &costs);
-}
-
-/// Cuts as the leader does, where a class weighs as much as `class_weight` rules.
-fn cuts<'a>(ops: impl Iterator<Item = &'a Op>, shards: u64, class_weight: u64) -> Vec<Key> {
-    let mut weights = std::collections::HashMap::new();
-    ops.filter_map(Op::route).for_each(|route| *weights.entry(route).or_insert(class_weight) += 1);
-    let mut weights: Vec<_> =
-        weights.into_iter().map(|((vrf, dst), it)| (KeyRange::of(vrf, dst).first, it)).collect();
-    weights.sort_unstable();
-    let total: u64 = weights.iter().map(|it| it.1).sum();
-    let (mut cuts, mut passed) = (Vec::new(), 0);
-    for (key, weight) in weights {
-        if passed * shards >= total * (cuts.len() as u64 + 1) {
-            cuts.push(key);
-        }
-        passed += weight;
-    }
-    cuts
 }
 
 fn measure([mut thorough, mut hurried]: [Engine; 2], events: &[Event]) -> Vec<Cost> {
