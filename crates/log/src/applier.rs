@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::{Stream, TryStreamExt};
 use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
@@ -37,6 +37,8 @@ pub(crate) struct Growth {
     pub applied_bytes: AtomicU64,
     /// What the last snapshot had to write.
     pub snapshot_bytes: AtomicU64,
+    /// Stays set until a snapshot is begun, since Raft ignores a trigger while it builds one.
+    pub is_asked: AtomicBool,
 }
 
 pub(crate) struct Applier {
@@ -113,6 +115,7 @@ impl RaftStateMachine<Types> for Applier {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
+        self.growth.is_asked.store(false, Ordering::Relaxed);
         let machine = self.machine.clone();
         let writer = self.host.offload(Lane::Apply, move || machine.lock().snapshot()).await;
         self.growth.applied_bytes.store(0, Ordering::Relaxed);

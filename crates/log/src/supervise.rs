@@ -153,7 +153,10 @@ impl<'a> Supervisor<'a> {
         // Each node is a little late by its own measure, so that a quorum is not busy at once.
         let due_bytes = limit_bytes.max(self.growth.snapshot_bytes.load(Ordering::Relaxed));
         let due_bytes = due_bytes + due_bytes / 256 * (replica.id % 64);
-        let is_asked = replica.shared.wants_snapshot.swap(false, Ordering::Relaxed);
+        if replica.shared.wants_snapshot.swap(false, Ordering::Relaxed) {
+            self.growth.is_asked.store(true, Ordering::Relaxed);
+        }
+        let is_asked = self.growth.is_asked.load(Ordering::Relaxed);
         if is_asked || self.growth.applied_bytes.load(Ordering::Relaxed) > due_bytes {
             _ = trigger.snapshot().await;
         }
@@ -164,11 +167,12 @@ impl<'a> Supervisor<'a> {
         if let Some(snapshot) = metrics.snapshot.filter(|id| Some(*id) != self.purged_for)
             && !holds_off
         {
-            self.purged_for = Some(snapshot);
             let point = replica.store.contents().purge_point(snapshot.index, limit_bytes / 2);
             if let Some(index) = point {
                 _ = trigger.purge_log(index).await;
             }
+            // Only now, since the caller may give up on the command above.
+            self.purged_for = Some(snapshot);
         }
     }
 

@@ -17,6 +17,8 @@ async fn entries_outlast_snapshots_and_a_restart_of_all() {
     for _ in 0..10 {
         cluster.write(300).await;
     }
+    // A write needs only two nodes, and a snapshot has only what its node has applied.
+    cluster.settle().await;
     for name in ALL {
         let log = cluster.log(name);
         log.request_snapshot();
@@ -24,7 +26,7 @@ async fn entries_outlast_snapshots_and_a_restart_of_all() {
     }
     cluster.down(ALL).await;
     cluster.up(ALL).await;
-    assert!(cluster.settle().await.len() > 3000);
+    assert!(cluster.settle().await.len() > 3001);
 }
 
 #[tokio::test]
