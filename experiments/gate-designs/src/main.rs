@@ -4,9 +4,10 @@
 //! fixed time, and so does a commit. The leader and the gateways cost nothing. So designs can be
 //! compared on a busy machine, but the waits aren't those of a cluster.
 //!
-//! `cargo run --release -- SCALE SEED SECONDS [no-overtaking] [half-gated] [slower]`
+//! `cargo run --release -- SCALE SEED SECONDS [no-overtaking] [half-gated] [slower] [trace]`
 //!
-//! With `slower`, whatever a message takes beyond 15 ms counts ten times.
+//! With `slower`, whatever a message takes beyond 15 ms counts ten times. `trace` prints the messages that
+//! take long, and the longest wait of each 100 ms in which one is long.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use hopcheck_cluster::{
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, LedgerMachine};
 use hopcheck_log::Machine;
-use hopcheck_model::{Change, Expect, Match, Position};
+use hopcheck_model::{Change, Expect, Match, Op, Position};
 use hopcheck_workload::{Scenario, Shape, Spec, Workload};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -34,6 +35,7 @@ const START_US: u64 = 5_000_000;
 const GATEWAY: LinkId = LinkId(0);
 const VERIFIERS: [LinkId; 3] = [LinkId(1), LinkId(2), LinkId(3)];
 const THREADS: usize = 6;
+const TRACED_US: u64 = 8_000;
 
 enum Event {
     Change(Ticket, Change),
@@ -141,6 +143,7 @@ fn main() {
                             Event::Verifier(link, message),
                         );
                     };
+                    let summary = has("trace").then(|| describe(&message));
                     match message {
                         ToReplica::Feed(feed) => replica.handle_feed(&feed, send),
                         ToReplica::Ask { id, at, question } => {
@@ -150,6 +153,10 @@ fn main() {
                         ToReplica::Behind => panic!("a replica fell behind"),
                     }
                     *free_us = begins_us + stretch(cpu_us() - before_us);
+                    if let Some(summary) = summary.filter(|_| *free_us - begins_us > TRACED_US) {
+                        let (at_ms, took_ms) = (begins_us / 1000, (*free_us - begins_us) / 1000);
+                        println!("at {at_ms} ms, {shard:?} on {link:?} took {took_ms} ms: {summary}");
+                    }
                 }
                 Output::Gateway(_, ToGateway::Answers(answers)) => {
                     for (ticket, answer) in answers {
@@ -179,6 +186,16 @@ fn main() {
             }
         }
     }
+    if has("trace") {
+        let timed: Vec<_> = wave.iter().map(|it| it.installed_us / 100_000).zip(&waits_us).collect();
+        for stretch in timed.chunk_by(|a, b| a.0 == b.0) {
+            let long = stretch.iter().filter_map(|it| *it.1).filter(|&us| us > 25_000);
+            if let Some(longest_us) = long.clone().max() {
+                let (at_ms, count) = (START_US / 1000 + stretch[0].0 * 100, long.count());
+                println!("at {at_ms} ms, {count} waited long, up to {} ms", longest_us / 1000);
+            }
+        }
+    }
     let mut waits_us: Vec<u64> = waits_us.into_iter().flatten().collect();
     waits_us.sort_unstable();
     let ms = |share: f64| waits_us[((waits_us.len() - 1) as f64 * share) as usize] as f64 / 1e3;
@@ -190,6 +207,20 @@ fn main() {
         ms(0.999),
         ms(1.0)
     );
+}
+
+/// Counts a trial's steps, and spells out those that aren't plain routes.
+fn describe(message: &ToReplica) -> String {
+    let ToReplica::Ask { question: Question::Try(trial), .. } = message else {
+        return "a feed".into();
+    };
+    let judged = trial.steps.iter().filter(|(_, role)| !matches!(role, Role::Given));
+    let steps = judged.map(|(packed, role)| (role, packed.unpack()));
+    let is_broad = |op: &Op| op.route().is_none_or(|(_, dst)| dst.length() <= 8);
+    let broad = steps.filter(|(_, step)| step.ops().any(|(_, op)| is_broad(op)));
+    let broad = broad.map(|(role, step)| format!("{role:?} {:.400}", format!("{:?}", step.changes[0])));
+    let broad: Vec<_> = broad.take(3).collect();
+    format!("{} steps, {} to judge: {}", trial.steps.len(), trial.work(), broad.join(" | "))
 }
 
 fn base(workload: &Workload) -> impl Iterator<Item = Change> {

@@ -1,6 +1,6 @@
 //! Every way for a switch to become a blind spot, and to be known again, on a running cluster.
 
-use crate::harness::{Cluster, change, eventually, hopcheck, route};
+use crate::harness::{Background, Cluster, change, eventually, hopcheck, route};
 use serde_json::{Value, json};
 use std::process::Stdio;
 
@@ -100,12 +100,11 @@ fn a_stale_switch_closes_the_gate_under_any_leader() {
     std::fs::write(&trace, format!("{stalled}{prompt}\n")).unwrap();
     let mut replay = hopcheck();
     replay.args(["replay", "--processes", "1", "--server", &cluster.server]).arg(trace);
-    let mut replay = replay.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let _replay = Background::start(replay.stdout(Stdio::null()).stderr(Stdio::null()));
     eventually("spine1 is stale", || is_blind(&cluster).then_some(()));
     let (before, leader) = (through_it(&cluster), cluster.leader());
     cluster.kill(&leader);
     let after = through_it(&cluster);
-    replay.kill().and_then(|()| replay.wait()).unwrap();
     for verdict in [before, after] {
         assert_eq!(verdict["reason"], "blind_spot", "{verdict}");
     }

@@ -1,13 +1,13 @@
 //! Nodes come and go while changes stream in, and every verdict is still the one that `check` gives.
 
 use std::collections::BTreeSet;
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::harness::{self, Cluster, Run, brief, change, eventually, hopcheck, route};
+use crate::harness::{self, Background, Cluster, Run, brief, change, eventually, hopcheck, route};
 
 /// Runs `upset` while one client sends changes without a break, then checks their verdicts.
 fn under_changes(cluster: &mut Cluster, upset: impl FnOnce(&mut Cluster)) {
@@ -71,15 +71,6 @@ fn await_all_caught_up(cluster: &Cluster) {
     });
 }
 
-struct Joined(Child);
-
-impl Drop for Joined {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
-
 #[test]
 fn verifiers_join_retire_and_die() {
     let mut cluster = Cluster::fabric(&["--verifiers", "3", "--shards", "2"]);
@@ -93,7 +84,7 @@ fn verifiers_join_retire_and_die() {
         join.current_dir(cluster.dir.path()).stderr(Stdio::null());
         join.args(["verifier", "join", "extra", "--config", "cluster/cluster.toml"]);
         join.args(["--machine", "elsewhere", "--address", &format!("127.0.0.1:{port}")]);
-        let _extra = Joined(join.spawn().unwrap());
+        let _extra = Background::start(&mut join);
         await_hosts(cluster, |hosts| hosts.contains("extra"));
 
         assert!(verifier(&["retire", "nobody"]).exits(2).stderr.contains("no verifier is named"));

@@ -1,5 +1,7 @@
 //! A cluster that is offered far more than it can hold.
 
+use std::fs::{self, File};
+
 use crate::harness::*;
 use nix::sys::signal::Signal;
 use serde_json::json;
@@ -18,10 +20,12 @@ fn three_times_what_fits_is_pushed_back_and_then_all_answered() {
     let flood: String = (1..=3 * WINDOW).map(|seq| change("tor1", seq, &ops)).collect();
     let other = change("tor2", 1, &ops);
     signal_verifiers(Signal::SIGSTOP);
-    let (dir, server) = (cluster.dir.path().to_owned(), cluster.server.clone());
-    let flooding = std::thread::spawn(move || {
-        Run::new(&dir, &["submit", "--json", "--server", &server, "-"], &flood)
-    });
+    let (sent, answers) = (cluster.dir.path().join("flood"), cluster.dir.path().join("answers"));
+    fs::write(&sent, flood).unwrap();
+    let mut submit = hopcheck();
+    submit.args(["submit", "--json", "--server", &cluster.server, "-"]);
+    submit.stdin(File::open(sent).unwrap()).stdout(File::create(&answers).unwrap());
+    let mut flooding = Background::start(&mut submit);
     eventually("the window to fill", || (position() >= WINDOW).then_some(()));
     let late = cluster.run("submit", &["--deadline-ms", "1000", "-"], &other).exits(3);
     assert_eq!(late.verdicts(), ["tor2 1 unknown deadline"]);
@@ -30,6 +34,8 @@ fn three_times_what_fits_is_pushed_back_and_then_all_answered() {
 
     signal_verifiers(Signal::SIGCONT);
     let wanted = (1..=3 * WINDOW).map(|seq| format!("tor1 {seq} safe"));
-    assert!(flooding.join().unwrap().exits(0).verdicts().into_iter().eq(wanted));
+    assert!(flooding.wait().unwrap().success());
+    let answers = fs::read_to_string(answers).unwrap();
+    assert!(answers.lines().map(|line| brief(&serde_json::from_str(line).unwrap())).eq(wanted));
     cluster.submit(&other).exits(0);
 }

@@ -74,7 +74,7 @@ fn submit_answers_each_line_as_it_comes_and_waits_for_an_early_one() {
     let cluster = Cluster::fabric(&[]);
     let mut command = hopcheck();
     command.args(["submit", "--json", "--server", &cluster.server, "-"]);
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut child = Background::start(command.stdin(Stdio::piped()).stdout(Stdio::piped()));
     let mut input = child.stdin.take().unwrap();
     let lines = BufReader::new(child.stdout.take().unwrap()).lines();
     let mut answers =

@@ -5,7 +5,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 
 const SWITCHES: [&str; 4] = ["tor1", "tor2", "spine1", "spine2"];
 
@@ -38,11 +38,11 @@ fn assert_whole(verdicts: &[Value], count: usize) {
     }
 }
 
-fn follow(cluster: &Cluster, args: &[&str]) -> (Child, impl Iterator<Item = Value> + use<>) {
+fn follow(cluster: &Cluster, args: &[&str]) -> (Background, impl Iterator<Item = Value> + use<>) {
     let mut command = hopcheck();
     command.current_dir(cluster.dir.path()).args(args);
     command.args(["--json", "--server", &cluster.server]);
-    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut child = Background::start(command.stdout(Stdio::piped()));
     let lines = BufReader::new(child.stdout.take().unwrap()).lines();
     (child, lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap()))
 }

@@ -1,10 +1,12 @@
 //! Looking after a cluster: old and lost disks, backups, replacing a log node, and certificates.
 
-use crate::harness::{Cluster, Run, change, eventually, fabric, free_ports, hopcheck, route};
+use crate::harness::{
+    Background, Cluster, Run, change, eventually, fabric, free_ports, hopcheck, route,
+};
 use serde_json::Value;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 const CONFIG: &str = "cluster/cluster.toml";
 
@@ -176,16 +178,6 @@ fn other_users_can_read_neither_a_nodes_data_nor_a_backup() {
     }
 }
 
-/// A node that `up` doesn't know of.
-struct Extra(Child);
-
-impl Drop for Extra {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
-
 #[test]
 fn a_dead_log_node_is_replaced_while_the_cluster_runs() {
     let mut cluster = Cluster::fabric(&[]);
@@ -198,7 +190,7 @@ fn a_dead_log_node_is_replaced_while_the_cluster_runs() {
     fs::write(&file, text.replace(&old_address, &format!("127.0.0.1:{port}"))).unwrap();
     let mut node = hopcheck();
     node.args(["node", "--name", "log4", "--config"]).arg(file).stderr(Stdio::null());
-    let _log4 = Extra(node.spawn().unwrap());
+    let _log4 = Background::start(&mut node);
 
     assert!(upkeep(&cluster, "log members").exits(0).stdout.contains("log4, log2, log3"));
     cluster.kill("log2");

@@ -1,8 +1,10 @@
 //! Runs the built command.
 #![allow(dead_code, reason = "a toolbox for all the test modules")]
 
+mod background;
 mod cluster;
 
+pub use background::Background;
 #[allow(unused_imports)]
 pub use cluster::{Cluster, free_ports};
 
