@@ -275,6 +275,7 @@ impl Observer {
         }
         let (routes, is_whole) = netlink::dump_routes()?;
         self.router.routes.clear();
+        self.router.has_kernel_routes = true;
         routes.iter().for_each(|(dst, route)| {
             self.router.routes.entry(*dst).or_default().push(Route::new(route))
         });

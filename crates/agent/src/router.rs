@@ -14,6 +14,7 @@ use crate::netlink::ip;
 
 const DEAD: u32 = 1;
 const ON_LINK: u32 = 4;
+const LINK_DOWN: u32 = 16;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Hop {
@@ -66,7 +67,7 @@ impl Route {
         let next_hop = |hop: &Hop| IpNextHop {
             dev: names.get(&hop.interface).cloned(),
             gateway: hop.gateway.map(|it| it.to_string()).unwrap_or_default(),
-            flags: [(DEAD, "dead"), (ON_LINK, "onlink")]
+            flags: [(DEAD, "dead"), (ON_LINK, "onlink"), (LINK_DOWN, "linkdown")]
                 .iter()
                 .filter(|it| hop.flags & it.0 != 0)
                 .map(|it| it.1.into())
@@ -87,7 +88,7 @@ impl Route {
 }
 
 fn hop(interface: u32, flags: u32, attributes: &[RouteAttribute]) -> Hop {
-    let mut hop = Hop { interface, flags: flags & (DEAD | ON_LINK), ..Hop::default() };
+    let mut hop = Hop { interface, flags: flags & (DEAD | ON_LINK | LINK_DOWN), ..Hop::default() };
     for attribute in attributes {
         match attribute {
             RouteAttribute::Oif(interface) => hop.interface = *interface,
@@ -105,6 +106,8 @@ fn hop(interface: u32, flags: u32, attributes: &[RouteAttribute]) -> Hop {
 pub struct Router {
     /// The routes of all tables for each prefix, in the kernel's order.
     pub routes: BTreeMap<Prefix, Vec<Route>>,
+    /// Zebra doesn't tell of the routes that close the kernel's VRFs.
+    pub has_kernel_routes: bool,
     links: Links,
     names: BTreeMap<u32, Name>,
     /// Everything but its routes.
@@ -143,6 +146,9 @@ impl Router {
                     dst.family(),
                 )?;
             }
+        }
+        if self.has_kernel_routes {
+            Family::ALL.into_iter().for_each(|it| linux::add_ways_out_of_vrfs(&mut device, it));
         }
         device.add_own_addresses();
         let linked = network.switch(switch).ports.iter().filter(|(_, port)| **port != Port::Edge);

@@ -7,6 +7,7 @@ use anyhow::Context;
 use hopcheck_model::{Family, Filter, Match, Name, Prefix};
 
 pub const DEFAULT_VRF: Name = Name::new_static("default");
+const DEAD: &str = " (dead)";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Device {
@@ -20,6 +21,8 @@ pub struct Device {
     pub neighbours: Vec<(Name, Name, Name)>,
     /// Where its VXLAN tunnels begin and end.
     pub tunnel_addresses: BTreeSet<IpAddr>,
+    /// The Linux VRFs in which a lookup that finds nothing doesn't go on to the main table.
+    pub closed_vrfs: BTreeSet<(Name, Family)>,
     /// An OpenFlow switch originates nothing, and never sends a packet back where it came from.
     pub is_openflow: bool,
 }
@@ -155,7 +158,7 @@ impl Device {
             Target::Forward(hops) => hops.iter().map(|hop| &hop.interface).collect(),
             _ => Vec::new(),
         };
-        for name in names {
+        for name in names.into_iter().filter(|name| !name.ends_with(DEAD)) {
             if !self.interfaces.contains_key(name) {
                 self.interface(name).vrf = Some(route.vrf.clone());
             }
@@ -181,6 +184,12 @@ impl Device {
         let own = self.routes.iter().map(|route| route.vrf.clone());
         own.chain(looked_up).chain(self.interfaces.values().map(Interface::vrf)).collect()
     }
+}
+
+/// Stands for a port that is down and still draws its share of packets, since the model leaves a
+/// port that is down out of a choice. No switch has this one, so it loses them.
+pub fn dead_port(port: &str) -> Name {
+    format!("{port}{DEAD}").into()
 }
 
 pub fn host(ip: IpAddr) -> Prefix {

@@ -7,7 +7,7 @@ use hopcheck_model::Name;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use crate::device::{Address, Device, NextHop, Route, Target, gateway, prefix};
+use crate::device::{Address, Device, InterfaceKind, NextHop, Route, Target, gateway, prefix};
 use crate::files::{self, Dumps};
 
 #[derive(Deserialize)]
@@ -25,6 +25,7 @@ struct Vrf {
 struct EosRoute {
     route_type: String,
     route_action: String,
+    hardware_programmed: Option<bool>,
     #[serde(default)]
     vias: Vec<Via>,
 }
@@ -134,6 +135,12 @@ fn target(route: EosRoute) -> Target {
     let mut keys = route.vias.iter().flat_map(|via| via.others.keys());
     if let Some(key) = keys.find(|key| !HARMLESS.contains(&key.as_str())) {
         return Target::Unmodelled(format!("its next hop has {key:?}"));
+    }
+    let is_management = |via: &Via| {
+        via.interface.as_deref().map(InterfaceKind::by_name) == Some(InterfaceKind::Management)
+    };
+    if route.hardware_programmed == Some(false) && !route.vias.iter().any(is_management) {
+        return Target::Unmodelled("it isn't programmed in hardware".into());
     }
     let ends: Option<Vec<IpAddr>> = route.vias.iter().map(|via| via.vtep_addr).collect();
     let hop = |via: &Via| {

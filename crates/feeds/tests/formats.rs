@@ -82,10 +82,45 @@ prohibit default dev lo metric 1024 pref medium\r
         "default 10.9.9.1/32 {decap:true}",
         "default ::/0 deny",
         "red 10.7.0.0/16 {encap:[{vrf:default,dst:10.9.9.2,src:10.9.9.1,proto:17,sport:0,dport:4789,dscp:0}]}",
+        "red ::/0 {lookup:default}",
         "unmodelled {dst:10.4.0.0/16}",
         "unmodelled {vrf:default,dst:10.8.0.0/16}",
     ];
     assert_eq!(tables(&read(Format::Linux, &files), "r"), wanted);
+}
+
+#[test]
+fn a_next_hop_without_carrier_draws_packets_unless_it_is_dead() {
+    let routes = "\
+10.1.0.0/16 nexthop via 10.0.1.2 dev a linkdown nexthop via 10.0.2.2 dev b
+10.2.0.0/16 nexthop via 10.0.1.2 dev a dead linkdown nexthop via 10.0.2.2 dev b
+10.3.0.0/16 via 10.0.1.2 dev a linkdown
+10.3.0.0/16 via 10.0.2.2 dev b metric 9
+10.4.0.0/16 via 10.0.1.2 dev a dead linkdown
+10.4.0.0/16 via 10.0.2.2 dev b metric 9
+10.5.0.0/16 via 10.0.1.2 dev a dead linkdown";
+    let import = read(Format::Linux, &[("r/routes.txt", routes)]);
+    let wanted = [
+        "default 10.1.0.0/16 {ports:[a (dead),b]}",
+        "default 10.2.0.0/16 {ports:[b]}",
+        "default 10.3.0.0/16 {ports:[a]}",
+        "default 10.4.0.0/16 {ports:[b]}",
+    ];
+    assert_eq!(tables(&import, "r"), wanted);
+    let switch = import.network.switch(import.network.switch_id("r").unwrap());
+    assert_eq!(Vec::from_iter(switch.ports.keys()), ["a", "b"]);
+}
+
+#[test]
+fn an_old_kernel_lists_each_ipv6_path_as_a_route() {
+    let routes = "\
+fd01::/64 via fe80::1 dev a proto bgp metric 20 pref medium
+fd01::/64 via fe80::2 dev b proto bgp metric 20 pref medium
+fd01::/64 via fe80::3 dev c proto bgp metric 30 pref medium
+fd02::/64 via fe80::1 dev a proto ra metric 20 pref medium
+fd02::/64 via fe80::2 dev b proto ra metric 20 pref medium";
+    let wanted = ["default fd01::/64 {ports:[a,b]}", "default fd02::/64 {ports:[a]}"];
+    assert_eq!(tables(&read(Format::Linux, &[("r/routes.txt", routes)]), "r"), wanted);
 }
 
 #[test]
@@ -136,12 +171,17 @@ fn an_unnumbered_neighbour_is_outside_only_if_the_cabling_says_so() {
 }
 
 fn nft(rules: &[(&str, Value)]) -> Vec<String> {
+    nft_with_flags(json!([]), rules)
+}
+
+fn nft_with_flags(flags: Value, rules: &[(&str, Value)]) -> Vec<String> {
     let object = |more: Value| {
         let mut object = json!({"family": "inet", "table": "t"});
         object.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
         object
     };
     let mut all = vec![
+        json!({"table": {"family": "inet", "name": "t", "flags": flags}}),
         json!({"chain": object(json!({"name": "main", "hook": "forward", "prio": 0, "policy": "accept"}))}),
         json!({"chain": object(json!({"name": "side"}))}),
         json!({"chain": object(json!({"name": "later", "hook": "forward", "prio": 5, "policy": "accept"}))}),
@@ -206,6 +246,34 @@ fn nftables_leaving_ports_make_out_filters_and_the_unknown_is_declared() {
 }
 
 #[test]
+fn an_nftables_verdict_does_not_hide_an_unknown_statement() {
+    let port = |number: u16| is("==", "tcp", "dport", json!(number));
+    let xt = |name: &str| json!({"xt": {"type": "match", "name": name}});
+    let rules = [
+        ("main", json!([xt("conntrack"), port(1), {"accept": null}])),
+        (
+            "main",
+            json!([port(2), {"mangle": {}}, is("==", "ip", "dscp", json!(1)), {"accept": null}]),
+        ),
+        ("main", json!([xt("comment"), port(3), {"drop": null}])),
+    ];
+    let wanted = [
+        "In a,b {proto:6,dport:3} deny",
+        "unmodelled {proto:6,dport:1}",
+        "unmodelled {proto:6,dport:2}",
+    ];
+    assert_eq!(nft(&rules), wanted);
+}
+
+#[test]
+fn a_dormant_nftables_table_filters_nothing() {
+    let rules = [("main", json!([{"drop": null}]))];
+    assert_eq!(nft_with_flags(json!("owner"), &rules), ["In a,b {} deny"]);
+    assert_eq!(nft_with_flags(json!("dormant"), &rules), [""; 0]);
+    assert_eq!(nft_with_flags(json!("t"), &rules), ["In a,b {} deny", "unmodelled {}"]);
+}
+
+#[test]
 fn frr_gives_only_what_is_selected_and_installed() {
     let entry = |selected, hops: Value| json!({"prefix": "10.1.0.0/16", "protocol": "bgp", "selected": selected, "installed": true, "nexthops": hops});
     let hops = json!([{"fib": true, "recursive": true, "ip": "10.9.0.1"}, {"fib": true, "interfaceName": "a"}, {"interfaceName": "b"}]);
@@ -265,6 +333,17 @@ fn openflow_groups_know_which_buckets_are_live() {
         ),
         wanted
     );
+}
+
+#[test]
+fn an_eos_route_that_the_hardware_lacks_is_unmodelled() {
+    let route = |port| json!({"routeType": "eBGP", "routeAction": "forward", "hardwareProgrammed": false, "vias": [{"interface": port}]});
+    let routes = json!({"10.1.0.0/16": route("Ethernet1"), "10.2.0.0/16": route("Management1")});
+    let dump = json!({"vrfs": {"default": {"routes": routes}}}).to_string();
+    let tables = tables(&read(Format::Eos, &[("r/routes.json", &dump)]), "r");
+    let wanted =
+        ["default 10.2.0.0/16 {ports:[Management1]}", "unmodelled {vrf:default,dst:10.1.0.0/16}"];
+    assert_eq!(tables[1..], wanted);
 }
 
 #[test]

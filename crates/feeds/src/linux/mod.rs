@@ -11,7 +11,7 @@ use hopcheck_model::Family;
 
 pub use self::interfaces::{AddrInfo, IpLink, LinkInfo, Links};
 pub use self::nft::add_ruleset;
-pub use self::routes::{IpEncap, IpNextHop, IpRoute, IpVia, add_route};
+pub use self::routes::{IpEncap, IpNextHop, IpRoute, IpVia, add_route, add_ways_out_of_vrfs};
 pub use self::rules::add_rules;
 use crate::device::{Device, InterfaceKind, NextHop, Target};
 use crate::files::{self, Dumps};
@@ -31,6 +31,11 @@ pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         any |= dumps.each(&[name], |text| add(route_text::parse(text)?, family))?;
     }
     anyhow::ensure!(any, "it has no route4.json, route6.json or routes.txt");
+    for family in Family::ALL {
+        if device.routes.iter().any(|route| route.dst.family() == family) {
+            add_ways_out_of_vrfs(device, family);
+        }
+    }
     // A dump of the main table alone lacks them.
     device.add_own_addresses();
     read_policy(device, dumps)

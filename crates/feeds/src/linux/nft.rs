@@ -10,7 +10,7 @@ use hopcheck_model::{Action, Family, Match, Name, Stage};
 use serde_json::Value;
 
 use super::nft_match::{Scope, conditions};
-use crate::device::{Device, host};
+use crate::device::{Device, Gap, host};
 use crate::files;
 use crate::policy::{self, Condition, Flat, Rule, Then};
 
@@ -35,6 +35,20 @@ pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
         HOOKS.iter().position(|it| chain["hook"] == *it).filter(|_| chain["family"] != "arp")
     };
     let mut bases: Vec<&Value> = all("chain").filter(|chain| hook(chain).is_some()).collect();
+    for table in all("table") {
+        let is_in_it =
+            |chain: &&Value| chain["family"] == table["family"] && chain["table"] == table["name"];
+        match is_dormant(table) {
+            Some(false) => {}
+            Some(true) => bases.retain(|chain| !is_in_it(chain)),
+            None if !bases.iter().any(is_in_it) => {}
+            None => {
+                let [family, _, name] = key(table, &table["name"]);
+                let why = "its flags can't be read, so it may be dormant; use a later nft";
+                device.gaps.push(Gap::new(format!("nft table {family} {name}"), Match::ANY, why));
+            }
+        }
+    }
     bases.sort_by_key(|chain| (hook(chain), chain["prio"].as_i64()));
 
     // Accepting only leads on to the next base chain, so each has its own copy of every chain.
@@ -65,6 +79,14 @@ pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
     let flat = policy::flatten(&chains, 0);
     install(device, flat, &ports, bases.iter().all(|chain| hook(chain) >= Some(2)));
     Ok(())
+}
+
+/// `None` if it can't be told: nft 1.0.6 prints some other string in place of a lone flag.
+fn is_dormant(table: &Value) -> Option<bool> {
+    let Some(flags) = table.get("flags") else { return Some(false) };
+    let flags = flags.as_array().map_or(std::slice::from_ref(flags), Vec::as_slice);
+    let is_known = |flag: &Value| matches!(flag.as_str(), Some("dormant" | "owner" | "persist"));
+    flags.iter().all(is_known).then(|| flags.iter().any(|flag| flag == "dormant"))
 }
 
 /// The packets that a base chain sees.
@@ -98,6 +120,7 @@ fn read_rule(
 ) -> Option<Rule> {
     let [_, table, name] = key(rule, &rule["chain"]);
     let (mut met, mut then, mut problem) = (vec![Condition::default()], None, None);
+    let unknown = |word: &str| format!("it has the statement {word:?}");
     let statements =
         rule["expr"].as_array().into_iter().flatten().filter_map(Value::as_object).flatten();
     for (word, body) in statements {
@@ -113,7 +136,14 @@ fn read_rule(
             "jump" => then = chain(&body["target"]).map(Then::Jump),
             "goto" => then = chain(&body["target"]).map(Then::Goto),
             "limit" | "quota" => problem = Some(format!("it has a {word}")),
-            _ => then = then.or(Some(Then::Unmodelled(format!("it has the statement {word:?}")))),
+            // What iptables adds: a match, or a target that comes last.
+            "xt" if body["name"] == "comment" => {}
+            "xt" => then = Some(Then::Unmodelled(problem.insert(unknown(word)).clone())),
+            // It acts on all that have matched so far, whatever the rest of the rule says.
+            _ => {
+                then = Some(Then::Unmodelled(unknown(word)));
+                break;
+            }
         }
     }
     let then = problem.map(Then::Unmodelled).filter(|_| then.is_some()).or(then)?;

@@ -37,6 +37,7 @@ pub fn conditions(statement: &Value, rule: &Value, scope: &Scope) -> Option<Vec<
         .or(left["meta"]["key"].as_str())
         .or(left["ct"]["key"].as_str())?
     {
+        _ if payload.get("tunnel").is_some() => return None,
         _ if left.get("ct").is_some() && left["ct"]["key"] != "state" => return None,
         "state" => Vec::from_iter(
             (values.iter().any(|it| *it == "new") != negated).then(Condition::default),

@@ -37,7 +37,7 @@ fn parse_line(line: &str, routes: &mut Vec<IpRoute>) -> anyhow::Result<()> {
         ensure!(dst == "default" || prefix(dst).is_ok(), "{dst:?} is not a destination");
         let rest = &head[usize::from(kind.is_some()) + 1..];
         let value = |key| after(rest, key).map(str::to_owned);
-        routes.push(IpRoute {
+        let route = IpRoute {
             kind,
             dst: dst.into(),
             from: value("from"),
@@ -47,7 +47,17 @@ fn parse_line(line: &str, routes: &mut Vec<IpRoute>) -> anyhow::Result<()> {
             pref: value("pref"),
             own: next_hop(rest),
             nexthops: Vec::new(),
-        });
+        };
+        let may_share = value("nhid").is_none() && after(rest, "proto") != Some("ra");
+        match routes.last_mut() {
+            Some(last) if may_share && share_traffic(last, &route) => {
+                if last.nexthops.is_empty() {
+                    last.nexthops.push(last.own.clone());
+                }
+                last.nexthops.push(route.own);
+            }
+            _ => routes.push(route),
+        }
     }
     for part in parts {
         routes
@@ -57,6 +67,12 @@ fn parse_line(line: &str, routes: &mut Vec<IpRoute>) -> anyhow::Result<()> {
             .push(next_hop(part));
     }
     Ok(())
+}
+
+/// Before Linux 4.11, as in Cumulus 3, each path of an IPv6 route is listed as a route.
+fn share_traffic(a: &IpRoute, b: &IpRoute) -> bool {
+    let key = |it: &IpRoute| (it.dst.clone(), it.from.clone(), it.table.clone(), it.metric);
+    [a, b].iter().all(|it| it.pref.is_some() && !it.own.gateway.is_empty()) && key(a) == key(b)
 }
 
 fn after<'a>(words: &[&'a str], key: &str) -> Option<&'a str> {
@@ -69,7 +85,7 @@ fn next_hop(words: &[&str]) -> IpNextHop {
     IpNextHop {
         dev: after(words, "dev").map(Into::into),
         gateway: via.unwrap_or_default().into(),
-        flags: ["onlink", "dead"]
+        flags: ["onlink", "dead", "linkdown"]
             .into_iter()
             .filter(|it| words.contains(it))
             .map(Into::into)

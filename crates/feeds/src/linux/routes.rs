@@ -4,7 +4,8 @@ use hopcheck_model::{Family, Match, Name, Prefix};
 use serde::Deserialize;
 
 use super::{Links, forward_or_tunnel};
-use crate::device::{DEFAULT_VRF, Device, Gap, NextHop, Route, Target, gateway, prefix};
+use crate::device::{DEFAULT_VRF, Device, Gap, InterfaceKind, NextHop, Route, Target};
+use crate::device::{dead_port, gateway, prefix};
 
 /// A VRF's last resort, which only stops the lookup from going on to the main table.
 const UNREACHABLE_DEFAULT_METRIC: i64 = 4_278_198_272;
@@ -60,8 +61,16 @@ pub fn add_route(
         "default" => Prefix::all(if route.pref.is_some() { Family::V6 } else { family }),
         dst => prefix(dst)?,
     };
+    let table = route.table.as_deref().unwrap_or("main");
+    if route.kind.as_deref() == Some("unreachable")
+        && matches!(route.metric, UNREACHABLE_DEFAULT_METRIC | 0xffff_ffff | -1)
+    {
+        let closed = links.vrf_of_table(table).filter(|_| dst.length() == 0);
+        device.closed_vrfs.extend(closed.map(|vrf| (vrf, dst.family())));
+        return Ok(());
+    }
     let Some(target) = target(device, route) else { return Ok(()) };
-    let (vrf, weight) = match route.table.as_deref().unwrap_or("main") {
+    let (vrf, weight) = match table {
         "main" | "254" => (DEFAULT_VRF, 0),
         "local" | "255" => (DEFAULT_VRF, -TABLE_WEIGHT),
         "default" | "253" => (DEFAULT_VRF, TABLE_WEIGHT),
@@ -89,44 +98,56 @@ pub fn add_route(
     Ok(())
 }
 
+/// A lookup that finds nothing in a VRF goes on to the main table, unless the VRF has a route to
+/// stop it. Call this once the device has all of the kernel's routes for `0.0.0.0/0` or `::/0`.
+pub fn add_ways_out_of_vrfs(device: &mut Device, family: Family) {
+    for (vrf, _) in device.interfaces.iter().filter(|(_, it)| it.kind == InterfaceKind::Vrf) {
+        if !device.closed_vrfs.contains(&(vrf.clone(), family)) {
+            let (dst, target) = (Prefix::all(family), Target::Lookup(DEFAULT_VRF));
+            device.routes.push(Route { vrf: vrf.clone(), dst, metric: i64::MAX, target });
+        }
+    }
+}
+
 /// `None` for what doesn't act on a forwarded packet.
 fn target(device: &Device, route: &IpRoute) -> Option<Target> {
     // The type comes first: an IPv6 null route also has the device `lo`.
     Some(match route.kind.as_deref().unwrap_or("unicast") {
         "broadcast" | "multicast" | "unspec" => return None,
-        "unreachable" if matches!(route.metric, UNREACHABLE_DEFAULT_METRIC | 0xffff_ffff | -1) => {
-            return None;
-        }
         "local" | "anycast" => Target::Deliver,
         "blackhole" | "unreachable" => Target::Discard,
         "prohibit" => Target::Deny,
-        "unicast" => unicast(device, route),
+        "unicast" => unicast(device, route)?,
         kind => Target::Unmodelled(format!("its type is {kind}")),
     })
 }
 
-fn unicast(device: &Device, route: &IpRoute) -> Target {
+/// A next hop with no carrier is `linkdown`. The kernel goes on using it unless it is also `dead`,
+/// and passes over a route whose next hops all are.
+fn unicast(device: &Device, route: &IpRoute) -> Option<Target> {
     let all =
         if route.nexthops.is_empty() { std::slice::from_ref(&route.own) } else { &route.nexthops };
     let has = |hop: &IpNextHop, flag: &str| hop.flags.iter().any(|it| it == flag);
-    if all.iter().any(|hop| hop.encap.is_some()) {
-        return Target::Unmodelled("it encapsulates by a lightweight tunnel".into());
+    let used: Vec<&IpNextHop> = all.iter().filter(|hop| !has(hop, "dead")).collect();
+    if used.iter().any(|hop| hop.encap.is_some()) {
+        return Some(Target::Unmodelled("it encapsulates by a lightweight tunnel".into()));
     }
-    let next_hop = |hop: &IpNextHop| {
-        Some(NextHop {
-            interface: hop.dev.clone()?,
-            gateway: gateway(&hop.gateway).or(gateway(&hop.via.host)),
+    let some_work = used.iter().any(|hop| !has(hop, "linkdown"));
+    let next_hop = |hop: &&IpNextHop| {
+        let interface = hop.dev.clone()?;
+        Some(if some_work && has(hop, "linkdown") {
+            NextHop { interface: dead_port(&interface), gateway: None }
+        } else {
+            NextHop { interface, gateway: gateway(&hop.gateway).or(gateway(&hop.via.host)) }
         })
     };
-    let Some(hops) =
-        all.iter().filter(|hop| !has(hop, "dead")).map(next_hop).collect::<Option<Vec<_>>>()
-    else {
-        return Target::Unmodelled(
-            "it names no device; set net.ipv4.nexthop_compat_mode to 1".into(),
-        );
+    let Some(hops) = used.iter().map(next_hop).collect::<Option<Vec<_>>>() else {
+        let why = "it names no device; set net.ipv4.nexthop_compat_mode to 1";
+        return Some(Target::Unmodelled(why.into()));
     };
     match &hops[..] {
-        [NextHop { interface, gateway: None }] => Target::Connected(interface.clone()),
-        _ => forward_or_tunnel(device, hops, all.iter().all(|hop| has(hop, "onlink"))),
+        [] => None,
+        [NextHop { interface, gateway: None }] => Some(Target::Connected(interface.clone())),
+        _ => Some(forward_or_tunnel(device, hops, used.iter().all(|hop| has(hop, "onlink")))),
     }
 }

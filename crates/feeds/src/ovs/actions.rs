@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Context;
 use hopcheck_model::{Action, Name};
 
+use crate::device::dead_port;
 use crate::policy::Then;
 
 /// A switch's ports and groups.
@@ -40,6 +41,9 @@ impl Outputs {
         let mut ports = Vec::new();
         for bucket in buckets {
             let (head, actions) = bucket.split_once("actions=").unwrap_or((bucket, ""));
+            if head.contains("watch_group:") {
+                return Err("a bucket of its group watches another group".into());
+            }
             let watched = head
                 .split(',')
                 .find_map(|it| it.strip_prefix("watch_port:"))
@@ -50,10 +54,13 @@ impl Outputs {
             let Then::Act(Action::Ports(own)) = self.interpret(actions) else {
                 return Err(format!("a bucket of its group does {actions:?}"));
             };
-            // The model leaves dead ports out of a choice, whereas this bucket still draws packets.
-            ports.extend(own.iter().map(|it| {
-                if self.down.contains(it) { format!("{it} (dead)").into() } else { Name::new(it) }
-            }));
+            ports.extend(
+                own.iter().map(
+                    |it| {
+                        if self.down.contains(it) { dead_port(it) } else { Name::new(it) }
+                    },
+                ),
+            );
             if is_failover {
                 break;
             }
