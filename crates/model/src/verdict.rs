@@ -54,9 +54,11 @@ impl Judgement {
     }
 
     /// A search that gave up may have missed a kind, so it is `unknown` whatever else was found.
+    /// An unmodelled rule may hide a finding too, so expected ones don't let the step pass.
     pub fn outcome(&self) -> Outcome {
         match self.doubt {
             Some(Reason::TooComplex) => Outcome::Unknown,
+            Some(Reason::Unmodelled) if !self.unexpected => Outcome::Unknown,
             _ if !self.violations.is_empty() => Outcome::Unsafe,
             Some(_) => Outcome::Unknown,
             None => Outcome::Safe,

@@ -42,8 +42,7 @@ pub(crate) fn qualify(
     let violations = weigh(plane, walker, step, &doubts, &found, Effort::Full);
     judgement.merge(Judgement { violations, suspected: found, ..Judgement::default() });
     if !judgement.suspected.is_empty()
-        || judgement.violations.is_empty()
-            && (plane.delta.remodelled || may_lead_to(plane, walker, &doubts))
+        || !judgement.unexpected && (plane.delta.remodelled || may_lead_to(plane, walker, &doubts))
     {
         judgement.doubt = Some(Reason::Unmodelled);
     }

@@ -49,6 +49,25 @@ fn a_witness_steps_round_it_or_is_only_suspected() {
 }
 
 #[test]
+fn an_expected_fault_carries_nothing_unknown_through_the_gate() {
+    let meant = json!({"op": "set_route", "dst": "10.1.2.7", "action": "discard"});
+    let expect = json!([{"kind": "black_hole", "match": {"dst": "10.1.2.7"}}]);
+    let line = |ops: Value| json!({"switch": "tor2", "seq": 1, "ops": ops, "expect": expect});
+    let both = line(json!([meant, route("10.1.1.0/24", &["up2"])])).to_string();
+    let alone = line(json!([meant])).to_string();
+    assert_eq!(
+        results(&check("spine1", "10.1.1.0/24", std::slice::from_ref(&both))),
+        ["unmodelled"]
+    );
+
+    let cluster = Cluster::fabric(&["--shards", "2"]);
+    cluster.submit(&change("spine1", 1, &[unmodelled("10.1.1.0/24")])).exits(3);
+    let gate = |line: &str| cluster.run("submit", &["--if-safe", "-"], line);
+    assert_eq!(gate(&both).exits(3).json()[0]["recorded"], false);
+    assert_eq!(gate(&alone).exits(0).json()[0]["expected"], true);
+}
+
+#[test]
 fn changing_the_rule_itself_is_unknown_and_then_it_is_gone() {
     let changes = [
         change("spine1", 1, &[unmodelled("10.1.1.0/24")]),
