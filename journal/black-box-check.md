@@ -34,8 +34,10 @@ just short of its own last change, so every timed `submit` would wait for `--max
 
 The search for a cycle went through everything that the new change waits for. Behind a gap, 100,000 lines in which each
 came just before the one that it waits for took over 30 s. The search now reads what waits for the change at the same pace, and
-twice as many lines take under a second. It is still quadratic if both directions are long, as when one switch's lines all come
-first and another's follow in reverse. Keeping a topological order would mend that.
+twice as many lines take under a second. That left it quadratic if both directions are long, as when one switch's lines all come
+first and another's follow. So the search ahead now goes a switch at a time, by the most that each one's changes wait for, and
+the exact search runs only if neither rough one rules a cycle out. A topological order kept up to date was the other option, but
+mending it after an arrival can move every held change too.
 
 Gated changes were not searched at all, and a cycle of them waited for ever. They are parked anew after each round, so a search at each
 parking would be repeated many times. Instead the leader runs the same search over all of them every 50 ms, plus 0.1 ms for each that is held.

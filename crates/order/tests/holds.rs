@@ -85,6 +85,18 @@ fn a_long_chain_of_afters_behind_a_gap_is_held_and_still_has_its_cycle_refused()
     assert!(events == format!("a1:Cycle a1 b1{}", placed.collect::<String>()));
 }
 
+/// Here the chain is long both ahead of each change and behind it.
+#[test]
+fn so_is_one_whose_switches_come_one_after_the_other() {
+    let last = 100_000;
+    let a: String = (2..=last).map(|seq| format!("a{seq}>b{seq} ")).collect();
+    let b = (2..=last).map(|seq| format!("b{seq}>a{} ", seq - 1));
+    let placed: String = (2..=last).map(|seq| format!(" b{seq} a{seq}")).collect();
+    for b in [b.clone().collect::<String>(), b.rev().collect()] {
+        assert!(run(&format!("{a}{b}a1>b{last} a1 b1")) == format!("a1:Cycle a1 b1{placed}"));
+    }
+}
+
 #[test]
 fn the_change_that_would_close_a_cycle_is_refused_and_its_seq_stays_free() {
     assert_eq!(run("a1>b1 b1>a1 b1"), "b1:Cycle b1 a1");

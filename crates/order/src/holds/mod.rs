@@ -3,10 +3,13 @@
 //! A change is **released** once those rules let it go. It stays here until it is taken, which for
 //! a timed change is when its time has come. The changes held never wait for each other in a cycle.
 
+mod cycles;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Change, Op, Seq, SwitchId};
 
+use self::cycles::Awaited;
 use crate::sources::Moment;
 use crate::{MAX_HELD, MAX_HELD_OPS, MAX_HELD_PER_SWITCH, Obstacle, Refusal, Wait};
 
@@ -46,6 +49,8 @@ struct Lane<T> {
     resyncs: BTreeSet<Seq>,
     /// Those in `queue` that came with an unmet `after`.
     dependent: BTreeSet<Seq>,
+    /// What those wait for.
+    awaited: Awaited,
     /// (a `seq` of this switch, a change that has it in its `after`).
     waiters: BTreeSet<(Seq, SwitchId, Seq)>,
 }
@@ -58,6 +63,7 @@ impl<T> Lane<T> {
             queue: BTreeMap::new(),
             resyncs: BTreeSet::new(),
             dependent: BTreeSet::new(),
+            awaited: Awaited::default(),
             waiters: BTreeSet::new(),
         }
     }
@@ -193,6 +199,7 @@ impl<T> Holds<T> {
             if awaited > self.placed(other) {
                 self.lane(other).waiters.insert((awaited, switch, seq));
                 self.lane(switch).dependent.insert(seq);
+                self.lane(switch).awaited.add(seq, other, awaited);
             }
         }
         self.count += 1;
@@ -231,6 +238,11 @@ impl<T> Holds<T> {
         if lane.dependent.remove(&seq) {
             for (other, awaited) in afters(&waiting.change) {
                 self.lane(other).waiters.remove(&(awaited, switch, seq));
+                let placed = self.placed(other);
+                self.lane(switch).awaited.forget_met(other, placed);
+            }
+            if self.lane(switch).dependent.is_empty() {
+                self.lane(switch).awaited = Awaited::default();
             }
         }
         self.count -= 1 + waiting.twins.len();
@@ -298,78 +310,6 @@ impl<T> Holds<T> {
 
     pub fn next_awaits_its_time(&self, switch: SwitchId) -> bool {
         self.queue(switch).next().is_some_and(|first| first.released && first.moment.is_some())
-    }
-
-    /// The held changes whose `after` may lead back to this one, taking no notice of resyncs or gaps.
-    fn behind(&self, change: &Change) -> impl Iterator<Item = (SwitchId, Seq)> {
-        let (mut lowest, mut unread) = (BTreeMap::new(), Vec::new());
-        let mut last = (change.switch, change.seq);
-        std::iter::from_fn(move || {
-            let (switch, seq) = last;
-            let read_from = lowest.entry(switch).or_insert(Seq(u64::MAX));
-            if seq < *read_from {
-                let first_at = |seq| (seq, SwitchId(0), Seq(0));
-                let range = first_at(seq)..first_at(std::mem::replace(read_from, seq));
-                unread.push(self.lanes[switch.index()].waiters.range(range));
-            }
-            loop {
-                if let Some(&(_, switch, seq)) = unread.last_mut()?.next() {
-                    last = (switch, seq);
-                    return Some(last);
-                }
-                unread.pop();
-            }
-        })
-    }
-
-    /// Searches from what `change` waits for, for a held change that waits for it.
-    ///
-    /// Behind a gap that is every held change, for each that arrives. So the changes behind it are
-    /// read at the same pace, and the search ends if they run out with none that it waits for.
-    fn closes_cycle(&self, change: &Change) -> bool {
-        let Some(own) = self.lanes.get(change.switch.index()) else { return false };
-        // A cycle comes back to this switch through some `after`.
-        if own.waiters.range((change.seq, SwitchId(0), Seq(0))..).next().is_none() {
-            return false;
-        }
-        let mut awaited: Vec<_> = afters(change).collect();
-        if !change.may_skip() {
-            awaited.extend(
-                own.queue.range(..change.seq).next_back().map(|(&seq, _)| (change.switch, seq)),
-            );
-        }
-        let mut followed = BTreeSet::new();
-        let ahead: BTreeSet<_> = afters(change).chain([(change.switch, change.seq)]).collect();
-        let is_ahead =
-            |it: (SwitchId, Seq)| ahead.range(it..).next().is_some_and(|at| at.0 == it.0);
-        let mut behind = Some(self.behind(change));
-        while let Some((switch, seq)) = awaited.pop() {
-            if (switch, seq) == (change.switch, change.seq) {
-                return true;
-            }
-            let Some(lane) =
-                self.lanes.get(switch.index()).filter(|lane| lane.queue.contains_key(&seq))
-            else {
-                continue;
-            };
-            let lowest = lane.waits_down_to(seq);
-            if switch == change.switch && (lowest..seq).contains(&change.seq) {
-                return true;
-            }
-            // Those below one that has been followed were followed with it.
-            for &dependent in lane.dependent.range(lowest..=seq).rev() {
-                if !followed.insert((switch, dependent)) {
-                    break;
-                }
-                match behind.as_mut().map(Iterator::next) {
-                    Some(None) => return false,
-                    Some(Some(waiter)) if is_ahead(waiter) => behind = None,
-                    _ => {}
-                }
-                awaited.extend(afters(&lane.queue[&dependent].change));
-            }
-        }
-        false
     }
 }
 
