@@ -1,6 +1,6 @@
 //! What can be read of a change without the network.
 
-use hopcheck_model::{Meta, Name, Position, Reason, Seq, Verdict};
+use hopcheck_model::{Meta, Name, Position, Reason, Seq, Verdict, json};
 use serde::Deserialize;
 
 #[derive(Default, Deserialize)]
@@ -19,10 +19,19 @@ impl Heading {
     }
 
     /// The answer once a deadline has passed, with the position if the change is acknowledged, or
-    /// else with what it waits for if it is held.
-    pub fn past_deadline(self, position: Option<Position>, waits_for: Option<&str>) -> Verdict {
+    /// else with what it waits for if it is held. A line that no network admits needs no cluster.
+    pub fn past_deadline(
+        line: &[u8],
+        position: Option<Position>,
+        waits_for: Option<&str>,
+    ) -> Verdict {
+        if position.is_none()
+            && let Some(refusal) = json::refusal_anywhere(line)
+        {
+            return Verdict::refused(refusal.switch, refusal.seq, refusal.error);
+        }
         let detail = waits_for.filter(|_| position.is_none()).map(str::to_owned);
-        let Self { switch, seq, meta, .. } = self;
+        let Self { switch, seq, meta, .. } = Self::of(line);
         let reason = Some(Reason::Deadline.to_string());
         Verdict { switch, seq, position, reason, detail, meta, ..Verdict::default() }
     }

@@ -60,7 +60,7 @@ impl Client {
         tokio::time::timeout(deadline.unwrap_or(Duration::MAX), answered).await.unwrap_or_else(
             |_| {
                 let overdue =
-                    |(id, line): &(u64, Bytes)| (*id, Heading::of(line).past_deadline(None, None));
+                    |(id, line): &(u64, Bytes)| (*id, Heading::past_deadline(line, None, None));
                 Ok(lines.iter().map(overdue).collect())
             },
         )

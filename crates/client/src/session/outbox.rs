@@ -260,7 +260,7 @@ impl Outbox {
             if let Some(pending) = self.leave_window(number) {
                 pending.is_overdue = true;
                 let (position, waits_for) = (pending.position, pending.waits_for.as_deref());
-                let verdict = Heading::of(&pending.line).past_deadline(position, waits_for);
+                let verdict = Heading::past_deadline(&pending.line, position, waits_for);
                 events.push(Event::Answered { id: pending.id, verdict });
                 self.overdue += 1;
             }

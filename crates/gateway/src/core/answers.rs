@@ -54,8 +54,11 @@ impl Core {
             self.deadlines.pop_first();
             let entry = self.entries.get_mut(ticket).expect("only open lines have deadlines");
             entry.is_overdue = true;
-            let heading = Heading::of(&entry.line.json);
-            let verdict = heading.past_deadline(entry.position, entry.waits_for.as_deref());
+            let verdict = Heading::past_deadline(
+                &entry.line.json,
+                entry.position,
+                entry.waits_for.as_deref(),
+            );
             let (id, verdict) = (entry.call, api::Verdict::encode_verdict(entry.line.id, &verdict));
             self.stats.count(verdict.result(), now_us - entry.received_us);
             self.unread += 1;

@@ -1,8 +1,8 @@
 //! Parses an action.
 
 use super::Malformed;
-use super::field::{Field, Object, Text, at_most, each, port_set};
-use crate::{Action, Family, Fields, Header, Network, Rewrite, limits};
+use super::field::{Field, Names, Object, Text, at_most, each, port_set};
+use crate::{Action, Family, Fields, Header, Rewrite, limits};
 use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -26,7 +26,7 @@ pub struct RawParts<'a> {
 }
 
 impl RawAction<'_> {
-    pub fn resolve(self, network: &Network) -> Result<Action, Malformed> {
+    pub fn resolve(self, network: &impl Names) -> Result<Action, Malformed> {
         let RawParts { ports, group, decap, lookup, set, encap } = match self {
             RawAction::Word(action) => return Ok(action),
             RawAction::Parts(parts) => parts,
@@ -84,7 +84,7 @@ impl RawFields<'_> {
         self.values()
     }
 
-    fn outer_header(self, network: &Network) -> Result<Header, Malformed> {
+    fn outer_header(self, network: &impl Names) -> Result<Header, Malformed> {
         let values = self.values()?;
         let missing = || Malformed::new("dst", "is missing; add the address of the tunnel's end");
         let (family, dst) = Family::split(values.dst.ok_or_else(missing)?);
@@ -139,7 +139,7 @@ where
 struct RawTunnels<'a>(Vec<Object<RawFields<'a>>>);
 
 impl RawTunnels<'_> {
-    fn resolve(self, network: &Network) -> Result<Vec<Header>, Malformed> {
+    fn resolve(self, network: &impl Names) -> Result<Vec<Header>, Malformed> {
         if self.0.is_empty() {
             return Err(Malformed::new("encap", "is empty; list an outer header, or remove it"));
         }

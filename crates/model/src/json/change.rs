@@ -1,7 +1,7 @@
 //! Parses a line of a change file, a trace or a base.
 
 use super::Malformed;
-use super::field::{Field, Object, Text, at_most, each, forbid, parse_line};
+use super::field::{AnyNames, Field, Names, Object, Text, at_most, each, forbid, parse_line};
 use super::matching::{RawMatch, match_field};
 use super::op::RawOp;
 use crate::{Change, Expect, Kind, Meta, Name, Network, Seq, Verdict, limits};
@@ -36,7 +36,16 @@ impl Refusal {
 
 /// Parses a change, which has a `seq` of 1 or more.
 pub fn parse_change(network: &Network, line: &[u8]) -> Result<Change, Box<Refusal>> {
-    let change = parse_proposal(network, line).and_then(|change| match change.seq {
+    numbered(network, line)
+}
+
+/// Why every network would refuse this change, if it would.
+pub fn refusal_anywhere(line: &[u8]) -> Option<Box<Refusal>> {
+    numbered(&AnyNames, line).err()
+}
+
+fn numbered(network: &impl Names, line: &[u8]) -> Result<Change, Box<Refusal>> {
+    let change = unnumbered(network, line).and_then(|change| match change.seq {
         Seq(0) => Err(Malformed::new(
             "seq",
             "is missing or 0; number a switch's changes from 1, or move this line to the base",
@@ -77,6 +86,10 @@ struct RawChange<'a> {
 
 /// Parses a change that need not have a `seq` yet.
 pub fn parse_proposal(network: &Network, line: &[u8]) -> Result<Change, Malformed> {
+    unnumbered(network, line)
+}
+
+fn unnumbered(network: &impl Names, line: &[u8]) -> Result<Change, Malformed> {
     let mut raw: RawChange = parse_line(line)?;
     let switch = raw.switch.require("switch", "\"tor1\"")?.switch("switch", network)?;
     let ops = raw.ops.require("ops", "[{\"op\": \"set_route\", ...}]")?;
@@ -139,7 +152,7 @@ pub(super) struct RawExpect<'a> {
 }
 
 impl RawExpect<'_> {
-    pub(super) fn resolve(mut self, network: &Network) -> Result<Expect, Malformed> {
+    pub(super) fn resolve(mut self, network: &impl Names) -> Result<Expect, Malformed> {
         let kind = self.kind.require("kind", "\"black_hole\"")?.word("kind")?;
         forbid(&[("intent", kind != Kind::Intent && self.intent.0.is_some())], "this kind")?;
         let intent = self.intent.0.map(|id| id.name("intent")).transpose()?;

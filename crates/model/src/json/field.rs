@@ -65,6 +65,35 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
     }
 }
 
+/// The switches and VRFs that a line may name.
+pub trait Names {
+    fn switch(&self, name: &str) -> Option<SwitchId>;
+    fn vrf(&self, name: &str) -> Option<VrfId>;
+}
+
+impl Names for Network {
+    fn switch(&self, name: &str) -> Option<SwitchId> {
+        self.switch_id(name)
+    }
+
+    fn vrf(&self, name: &str) -> Option<VrfId> {
+        self.vrf_id(name)
+    }
+}
+
+/// For checking a line without the network.
+pub struct AnyNames;
+
+impl Names for AnyNames {
+    fn switch(&self, _: &str) -> Option<SwitchId> {
+        Some(SwitchId(0))
+    }
+
+    fn vrf(&self, _: &str) -> Option<VrfId> {
+        Some(VrfId(0))
+    }
+}
+
 /// A string that is borrowed from the line unless it has escapes.
 #[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 #[serde(transparent)]
@@ -84,18 +113,18 @@ impl Text<'_> {
         self.as_name(field).map(Name::new)
     }
 
-    pub fn switch(&self, field: &str, network: &Network) -> Result<SwitchId, Malformed> {
+    pub fn switch(&self, field: &str, network: &impl Names) -> Result<SwitchId, Malformed> {
         let name = self.as_name(field)?;
-        network.switch_id(name).ok_or_else(|| {
+        network.switch(name).ok_or_else(|| {
             let problem =
                 format!("unknown switch {name:?}; use a name from the network's switches");
             Malformed::new(field, problem)
         })
     }
 
-    pub fn vrf(&self, network: &Network) -> Result<VrfId, Malformed> {
+    pub fn vrf(&self, network: &impl Names) -> Result<VrfId, Malformed> {
         let name = self.as_name("vrf")?;
-        network.vrf_id(name).ok_or_else(|| {
+        network.vrf(name).ok_or_else(|| {
             Malformed::new(
                 "vrf",
                 format!("unknown VRF {name:?}; use a name from the network's vrfs"),

@@ -1,7 +1,7 @@
 //! Parses a `match`.
 
 use super::Malformed;
-use super::field::{Field, Object, Text, parse_line};
+use super::field::{Field, Names, Object, Text, parse_line};
 use crate::{Interval, Masked, Match, Network};
 use serde::de::{Error, IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -13,7 +13,10 @@ pub fn parse_match(network: &Network, text: &[u8]) -> Result<Match, Malformed> {
 }
 
 /// The value of an optional `match` field.
-pub fn match_field(field: Option<Object<RawMatch>>, network: &Network) -> Result<Match, Malformed> {
+pub fn match_field(
+    field: Option<Object<RawMatch>>,
+    network: &impl Names,
+) -> Result<Match, Malformed> {
     field.map_or(Ok(Match::ANY), |raw| raw.0.resolve(network).map_err(|it| it.inside("match")))
 }
 
@@ -30,7 +33,7 @@ pub struct RawMatch<'a> {
 }
 
 impl RawMatch<'_> {
-    pub fn resolve(self, network: &Network) -> Result<Match, Malformed> {
+    pub fn resolve(self, network: &impl Names) -> Result<Match, Malformed> {
         Ok(Match {
             vrf: self.vrf.0.map(|name| name.vrf(network)).transpose()?,
             dst: masked("dst", self.dst)?,

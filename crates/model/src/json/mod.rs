@@ -11,7 +11,9 @@ mod op;
 mod question;
 mod write;
 
-pub use change::{Refusal, parse_base_line, parse_change, parse_expect, parse_proposal};
+pub use change::{
+    Refusal, parse_base_line, parse_change, parse_expect, parse_proposal, refusal_anywhere,
+};
 pub use edit::{EditLine, is_edit_line, parse_edit_line};
 pub use intent::{parse_held_intent, parse_intent, read_intents};
 pub use matching::parse_match;

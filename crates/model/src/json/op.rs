@@ -2,9 +2,9 @@
 
 use super::Malformed;
 use super::action::RawAction;
-use super::field::{Field, Object, Text, forbid, port_set};
+use super::field::{Field, Names, Object, Text, forbid, port_set};
 use super::matching::{RawMatch, match_field};
-use crate::{Action, Filter, Name, Network, Op, Prefix, Stage, Unmodelled, VrfId};
+use crate::{Action, Filter, Name, Op, Prefix, Stage, Unmodelled, VrfId};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -43,7 +43,7 @@ pub struct RawOp<'a> {
 }
 
 impl RawOp<'_> {
-    pub fn resolve(mut self, network: &Network) -> Result<Op, Malformed> {
+    pub fn resolve(mut self, network: &impl Names) -> Result<Op, Malformed> {
         let name = self.op.require("op", "\"set_route\"")?;
         let op = match name.word("op")? {
             OpName::SetRoute => {
@@ -98,18 +98,18 @@ impl RawOp<'_> {
         self.id.require("id", "\"a-name\"")?.name("id")
     }
 
-    fn route_key(&mut self, network: &Network) -> Result<(VrfId, Prefix), Malformed> {
+    fn route_key(&mut self, network: &impl Names) -> Result<(VrfId, Prefix), Malformed> {
         let vrf = self.vrf.0.take().unwrap_or(Text("default".into())).vrf(network)?;
         let dst = self.dst.require("dst", "\"10.1.0.0/24\"")?;
         Ok((vrf, dst.0.parse().map_err(|error| Malformed::new("dst", error))?))
     }
 
-    fn action(&mut self, network: &Network) -> Result<Action, Malformed> {
+    fn action(&mut self, network: &impl Names) -> Result<Action, Malformed> {
         let action = self.action.require("action", "{\"ports\": [\"up1\"]}")?;
         action.resolve(network).map_err(|error| error.inside("action"))
     }
 
-    fn filter(&mut self, network: &Network) -> Result<Filter, Malformed> {
+    fn filter(&mut self, network: &impl Names) -> Result<Filter, Malformed> {
         let filter = Filter {
             id: self.id()?,
             stage: self.stage.0.take().map_or(Ok(Stage::In), |stage| stage.word("stage"))?,
