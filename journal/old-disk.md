@@ -73,3 +73,7 @@ peers. Gateways need nothing: they keep only what is unanswered, and get the net
 With the drop taken out, the test of a restore gets `safe` for a new loop. The test of three empty disks passes even so,
 because a new log's first word to a verifier is an empty assignment. The time of founding covers that word being lost with
 its link, which no test arranges.
+
+Having heard its peers once was not enough. A node that ran on through a restore, out of the other log nodes' reach but within the
+verifiers', gave them the lost tables, and a new loop was `safe`. So a verifier names its leader's lineage when it asks. Building
+only from the leader would have done too, but would put every rebuild on the busiest node.

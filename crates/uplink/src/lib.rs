@@ -96,7 +96,6 @@ pub struct Uplink<Up, Down> {
     tell: mpsc::Sender<(usize, Heard<Up, Down>)>,
     heard: mpsc::Receiver<(usize, Heard<Up, Down>)>,
     followed: Option<Followed>,
-    lineage: Lineage,
     whereabouts: watch::Sender<Whereabouts>,
 }
 
@@ -116,7 +115,6 @@ where
             tell,
             heard,
             followed: None,
-            lineage: Lineage::default(),
             whereabouts: watch::Sender::default(),
         };
         uplink.learn_members(config.nodes_with(Role::Log).cloned().collect());
@@ -130,7 +128,7 @@ where
 
     /// That of the last [`Event::Lead`]. What was learned under another may never have happened.
     pub fn lineage(&self) -> Lineage {
-        self.lineage
+        self.whereabouts.borrow().lineage
     }
 
     /// The next event. Can be cancelled, as in `select!`, and loses nothing.
@@ -150,12 +148,11 @@ where
                     if self.followed.as_ref().is_none_or(|it| it.term < term) =>
                 {
                     self.followed = Some(Followed { dialer, term, _keep: keep });
-                    self.lineage = lineage;
                     self.learn_members(members);
                     let leader = self.nodes[dialer].clone();
                     tracing::info!(leader = leader.name, term, "following");
                     self.whereabouts.send_modify(|it| {
-                        it.leader = Some(leader);
+                        (it.leader, it.lineage) = (Some(leader), lineage);
                         it.changes += 1;
                     });
                     return Event::Lead(sender);
@@ -263,6 +260,7 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
 #[derive(Clone, Default)]
 struct Whereabouts {
     leader: Option<Node>,
+    lineage: Lineage,
     members: Vec<Node>,
     /// Counts the leaders found and lost, so that a quick return of the same one still shows.
     changes: u64,
@@ -279,6 +277,11 @@ impl Directory {
     /// The leader, if one is being followed.
     pub fn leader(&self) -> Option<Node> {
         self.whereabouts.borrow().leader.clone()
+    }
+
+    /// That of the last leader followed.
+    pub fn lineage(&self) -> Lineage {
+        self.whereabouts.borrow().lineage
     }
 
     /// The nodes of the log.

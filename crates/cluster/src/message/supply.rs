@@ -1,6 +1,7 @@
 //! How a replica is built and catches up: on a link of its own, from any log node.
 //!
-//! A log node gives out only what is committed, so one that lags is slow but never wrong.
+//! A log node gives out only what is committed, so one that lags is slow but never wrong. A need
+//! comes behind the lineage of the verifier's leader, and a node of another doesn't answer it.
 
 use hopcheck_ledger::{Rules, Setup};
 use hopcheck_model::{Position, Targets};

@@ -5,6 +5,8 @@ use crate::harness::{
 };
 use serde_json::Value;
 use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 
@@ -118,6 +120,59 @@ fn verifiers_that_run_through_a_restore_forget_the_changes_that_it_lost() {
     let again = change("spine1", 3, &[]) + &change("spine1", 4, &[route("10.1.1.0/24", &["t2"])]);
     let run = cluster.run("submit", &["--deadline-ms", "60000", "-"], &again);
     assert_eq!(run.verdicts(), ["spine1 3 safe", "spine1 4 unsafe loop"]);
+}
+
+/// Passes on only the links by which verifiers fetch tables, for as long as the test runs.
+fn relay_supply(port: u16, to: String) {
+    let listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
+    let relay = move |mut near: TcpStream| {
+        let mut greeting = [0; 256];
+        let length = near.read(&mut greeting)?;
+        if greeting[..length].ends_with(b"supply") {
+            let mut far = TcpStream::connect(&to)?;
+            far.write_all(&greeting[..length])?;
+            for (mut from, mut to) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
+                std::thread::spawn(move || {
+                    _ = io::copy(&mut from, &mut to);
+                    _ = to.shutdown(Shutdown::Both);
+                });
+            }
+        }
+        io::Result::Ok(())
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|near| _ = relay(near)));
+}
+
+#[test]
+fn a_log_node_that_has_not_heard_of_a_restore_builds_no_replica() {
+    let mut cluster = Cluster::fabric(&["--shards", "2", "--replicas", "1"]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    let loops = [route("10.1.1.0/24", &["t2"]), route("10.1.2.0/24", &["t1"])];
+    cluster.submit(&change("spine1", 1, &loops)).exits(1);
+    history(&cluster);
+    let moved = ["log1", "log2", "gateway1", "gateway2", "verifier1", "verifier2", "verifier3"];
+    moved.iter().for_each(|name| cluster.kill(name));
+
+    // log3 runs on, and only the verifiers can reach it.
+    let (path, (port, _reserved)) = (cluster.dir.path().join(CONFIG), free_ports());
+    let address = |name| cluster.node(name)["address"].as_str().unwrap().to_owned();
+    let moves = ["log3", "log1", "log2"].into_iter().zip(port..);
+    let config = moves.fold(fs::read_to_string(&path).unwrap(), |config, (name, port)| {
+        config.replace(&address(name), &format!("127.0.0.1:{port}"))
+    });
+    fs::write(path, config).unwrap();
+    relay_supply(port, address("log3"));
+    moved[..2].iter().for_each(|name| wipe(&cluster, name));
+    upkeep(&cluster, "log restore saved --name log1").exits(0);
+    moved.iter().for_each(|name| cluster.restart(name));
+
+    let again = [
+        change("spine1", 1, &[]),
+        change("spine1", 2, &loops[..1]),
+        change("spine1", 3, &loops[1..]),
+    ];
+    let run = cluster.run("submit", &["--deadline-ms", "60000", "-"], &again.concat());
+    assert_eq!(run.verdicts(), ["spine1 1 safe", "spine1 2 unsafe loop", "spine1 3 unsafe loop"]);
 }
 
 #[test]

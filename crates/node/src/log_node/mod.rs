@@ -104,9 +104,9 @@ impl LogNode {
             GATEWAY_SERVICE => drop(self.hub.spawn(links::serve_gateway(self.clone(), link))),
             VERIFIER_SERVICE => drop(self.hub.spawn(links::serve_verifier(self.clone(), link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
-            // Until it has heard its peers, its steps may be ones that a recovery has given up.
+            // Until it has heard its peers, its ledger may be about to be set aside.
             SUPPLY_SERVICE if !self.log.status().caught_up => {}
-            SUPPLY_SERVICE => drop(tokio::spawn(supply::serve(self.ledger.clone(), link))),
+            SUPPLY_SERVICE => drop(tokio::spawn(supply::serve(self, link))),
             service => tracing::warn!(peer = link.peer, service, "no such service"),
         }
     }

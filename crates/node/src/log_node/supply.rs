@@ -1,21 +1,26 @@
 //! Streams tables and steps to replicas that are being built or have fallen behind.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_cluster::message::Supply;
 use hopcheck_cluster::reads;
-use hopcheck_ledger::Ledger;
 use hopcheck_net::{Frame, Link};
+use hopcheck_uplink::Lineage;
 use tokio::time::timeout;
 
+use super::{LogNode, lineage};
 use crate::process::blocking_stream;
 
 const WAIT: Duration = Duration::from_millis(200);
 /// A stream pins files, so a verifier that has stopped reading isn't waited for without end.
 const STALLED: Duration = Duration::from_secs(60);
 
-pub async fn serve(ledger: Ledger, mut link: Link) -> anyhow::Result<()> {
-    let need = timeout(STALLED, link.receiver.recv()).await??;
+pub async fn serve(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
+    let (wanted, need): (Lineage, _) = timeout(STALLED, link.receiver.recv()).await??;
+    // A node that is cut off from its peers doesn't know that a recovery has given up its steps.
+    anyhow::ensure!(wanted == lineage::of(&node), "the replica is of another log");
+    let ledger = node.ledger.clone();
     let mut queued = blocking_stream(4, move |send| {
         let send = |supply| send(Frame::encode(&supply));
         if let Err(error) = reads::supply(&ledger, need, send) {

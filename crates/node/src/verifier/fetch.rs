@@ -236,7 +236,7 @@ impl Fetcher {
 
     async fn ask(&self, node: &Node, need: Need) -> anyhow::Result<Link> {
         let mut link = timeout(SILENCE, self.transport.connect(node, SUPPLY_SERVICE)).await??;
-        link.sender.send(&need).await?;
+        link.sender.send(&(self.directory.lineage(), need)).await?;
         Ok(link)
     }
 
