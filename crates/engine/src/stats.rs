@@ -178,6 +178,10 @@ denied_inside_the_fence,
     judged_in_halves,
     /// A class took so much work for one intent that it was cut in two.
     intent_in_halves,
+    /// An address's known veils followed a change of filters.
+    veil_followed,
+    /// Entries that meet an address's veils were passed over, since they can't come to the change.
+    veil_off_the_change,
     /// A step that disturbs no switch got no second pass.
     overlay_undisturbed,
     /// A class with rewrites was judged for a change to its own packets' states.

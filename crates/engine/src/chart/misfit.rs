@@ -3,28 +3,21 @@
 //! A faulty address differs from its region at a few switches. With those taken as defects of its
 //! own, the chart's claims hold for it too. Its own paths, if it has any, are just more such defects.
 
-use foldhash::HashMap;
 use hopcheck_model::{End, Match, SwitchId};
 use smallvec::SmallVec;
 
 use super::Charts;
 use super::absorb::Spot;
 use super::fit::Fitting;
-use super::gates::{Gates, steering};
+use super::gates::steering;
 use super::harm::{Harm, Reach};
 use super::marks::{Chart, Defect, Ending};
 use super::tolls::Toll;
 use super::upstream::upstream_of;
+use super::veils::Veils;
 use crate::sketch::Sketcher;
-use crate::store::{Dest, Door, Plane, Side};
+use crate::store::{Door, Side};
 use crate::walk::{Class, FanId, Fans, Spoke, Target};
-
-/// Veils are remembered for this many addresses. Every tunnel end may have some.
-const MOST_VEILED: usize = 16_384;
-
-/// For a few addresses, their *veils*: the switches whose links may deny some of them inside the
-/// fence. Tolls leave those denies out, which is right only for a tail that denies it all.
-pub(super) type Veils = HashMap<Dest, Box<[SwitchId]>>;
 
 /// What the open step may do to one address.
 pub(crate) enum Outlook {
@@ -35,7 +28,7 @@ pub(crate) enum Outlook {
     /// By kind, whether it may have any finding after the step.
     Kinds([bool; 3]),
     /// It can have no finding but an inconsistency, from an entry of one of these switches.
-    MixedFrom { switches: Vec<SwitchId>, is_handed_over: bool },
+    MixedFrom { switches: Vec<SwitchId>, is_handed_over: bool, is_narrowed: bool },
 }
 
 type Defects = SmallVec<[Defect; 2]>;
@@ -56,25 +49,6 @@ impl Charts {
         };
         self.veils = veils;
         outlook
-    }
-
-    /// Spares the first broad step a look at every list for each tunnel end.
-    pub(super) fn learn_veils(&mut self, plane: &Plane, sketcher: &Sketcher) {
-        let charts = self.sheets.iter().filter_map(|sheet| sheet.chart.as_ref());
-        let fenced = charts.filter(|chart| chart.is_fenced && chart.ending == Ending::Home);
-        let hosts = fenced.flat_map(|chart| &chart.misfits).filter(|misfit| misfit.is_host());
-        for &host in hosts.take(MOST_VEILED) {
-            veils(&mut self.veils, &self.gates, &self.fence, sketcher, &Class::over(plane, host));
-        }
-    }
-
-    /// Call it for each step that writes filters.
-    pub(super) fn forget_veils(&mut self, plane: &Plane) {
-        for matching in &plane.delta.matches {
-            if self.fence.iter().any(|it| it.overlaps(matching)) {
-                self.veils.retain(|dest, _| !dest.is_named_by(matching));
-            }
-        }
     }
 }
 
@@ -112,11 +86,43 @@ impl Address<'_> {
         if !around.is_some() && self.only_opens_the_fence(&defects) {
             let is_met = |fenced: &Match| class.restrict(fenced).is_some();
             let veils = if self.fitting.fence.iter().any(is_met) { self.veils(veils) } else { &[] };
-            if let Some(switches) = upstream_of(self.fitting.view, chart, veils) {
-                return Outlook::MixedFrom { switches, is_handed_over: defects.len() > 1 };
+            if let Some(mut switches) = upstream_of(self.fitting.view, chart, veils) {
+                let (is_handed_over, count) = (defects.len() > 1, switches.len());
+                if !is_handed_over && count > 0 {
+                    self.keep_those_above(&changed, &mut switches);
+                }
+                let is_narrowed = switches.len() < count;
+                return Outlook::MixedFrom { switches, is_handed_over, is_narrowed };
             }
         }
         Outlook::Kinds((around | self.own_harm(&defects)).kinds())
+    }
+
+    /// Keeps the switches whose entries may come to a changed state, where all that acts fits.
+    fn keep_those_above(&mut self, changed: &[SwitchId], switches: &mut Vec<SwitchId>) {
+        let differing: SmallVec<[SwitchId; 4]> =
+            changed.iter().copied().filter(|&it| !self.only_has_other_ports(it)).collect();
+        let (chart, reach) = (self.chart, &mut self.reach);
+        switches.retain(|&from| differing.iter().any(|&to| reach.may_descend(chart, from, to, to)));
+    }
+
+    /// Whether the switch's states lead to the doors that they did, as most do when a port comes up.
+    fn only_has_other_ports(&mut self, switch: SwitchId) -> bool {
+        let delta = &self.class.plane.delta;
+        delta.routes.is_empty()
+            && delta.refiltered.is_empty()
+            && self.is_led_by_its_route(switch)
+            && self.leads_as_it_did(switch)
+    }
+
+    fn is_led_by_its_route(&self, switch: SwitchId) -> bool {
+        !self.is_steered(switch) && self.fitting.view.config(switch).u_turns
+    }
+
+    fn leads_as_it_did(&mut self, switch: SwitchId) -> bool {
+        let view = self.class.plane.view(Side::Before);
+        let route = self.class.action(Side::Before, switch);
+        self.fitting.fans.of_route(view, switch, route) == self.fan_at(switch)
     }
 
     /// For a switch whose route, groups or live ports changed.
@@ -128,12 +134,10 @@ impl Address<'_> {
     ) -> bool {
         let (class, chart) = (self.class, self.chart);
         let is_replugged = class.plane.delta.routes.is_empty();
-        if is_replugged && (self.is_steered(switch) || !self.fitting.view.config(switch).u_turns) {
+        if is_replugged && !self.is_led_by_its_route(switch) {
             return false;
         }
-        let (view, route) = (class.plane.view(Side::Before), class.action(Side::Before, switch));
-        let leads_as_it_did =
-            is_replugged && self.fitting.fans.of_route(view, switch, route) == self.fan_at(switch);
+        let leads_as_it_did = is_replugged && self.leads_as_it_did(switch);
         let mut spot = Spot { dest: class.dest, chart, reach: &mut self.reach, defects, veils };
         match leads_as_it_did {
             // On a cycle, a port beside a parallel one is a new step.
@@ -246,29 +250,6 @@ impl Address<'_> {
     }
 
     fn veils<'v>(&self, known: &'v mut Veils) -> &'v [SwitchId] {
-        veils(known, self.fitting.gates, self.fitting.fence, self.sketcher, self.class)
+        known.of(self.fitting.gates, self.fitting.fence, self.sketcher, self.class)
     }
-}
-
-fn veils<'v>(
-    known: &'v mut Veils,
-    gates: &Gates,
-    fence: &[Match],
-    sketcher: &Sketcher,
-    class: &Class,
-) -> &'v [SwitchId] {
-    if known.len() > MOST_VEILED {
-        known.clear();
-    }
-    let is_veiled = |&switch: &SwitchId| {
-        let gate = gates.get(switch);
-        let mut lists = gate.arriving.iter().chain(&gate.leaving).flatten();
-        // The first test is far quicker, but knows nothing of VRFs.
-        lists.any(|acl| sketcher.may_deny_inside_the_fence(acl, class))
-            && gate.veils(fence, class.dest)
-    };
-    known.entry(class.dest).or_insert_with(|| {
-        let all = (0..class.plane.network().switch_slots() as u32).map(SwitchId);
-        all.filter(|&switch| !gates.is_plain(switch)).filter(is_veiled).collect()
-    })
 }

@@ -37,7 +37,7 @@
 //! | `touch`, `upkeep` | what a step does to which chart, and what follows from that |
 //! | `harm`, `within`, `distances` | which defects a switch's packets, or those upstream of it, may meet |
 //! | `upstream` | the few switches from which packets may meet a fault |
-//! | `misfit`, `absorb` | what can still be said of an address that doesn't fit |
+//! | `misfit`, `absorb`, `veils` | what can still be said of an address that doesn't fit |
 
 mod absorb;
 mod colours;
@@ -58,6 +58,7 @@ mod tolls;
 mod touch;
 mod upkeep;
 mod upstream;
+mod veils;
 mod within;
 
 use hopcheck_model::Match;
@@ -113,7 +114,7 @@ pub(crate) struct Charts {
     pub keeps_all_ends: bool,
     /// Misfits that the open step mended. They count until it is closed.
     mended: Vec<(ChartId, Dest)>,
-    veils: misfit::Veils,
+    veils: veils::Veils,
     /// The charts that are worth drawing again.
     due: Vec<Dest>,
     /// Steps earn this, and drawing spends it.

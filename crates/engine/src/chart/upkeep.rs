@@ -48,13 +48,13 @@ impl Charts {
         self.follow_heads(plane);
         self.touch_routes(plane);
         if !delta.refiltered.is_empty() {
-            self.forget_veils(plane);
             let areas = delta.matches.iter().flat_map(|matching| Area::of(plane, matching));
             let mut areas: Vec<Dest> = areas.map(|area| area.dest).collect();
             areas.sort_unstable();
             areas.dedup_by(|inside, around| around.contains(*inside));
             for &switch in delta.refiltered.iter().filter(|it| plane.network().has_switch(**it)) {
                 let denies_otherwise = self.touch_filters(plane, sketcher, switch, &areas);
+                hits.veil_followed += u64::from(self.follow_veils(plane, sketcher, switch));
                 sketcher.stirred += u64::from(denies_otherwise && !sketcher.step.is_empty());
             }
         }

@@ -94,7 +94,8 @@ impl<'a> Judge<'a> {
                 return false;
             }
             Outlook::Kinds(room) => room,
-            Outlook::MixedFrom { switches, is_handed_over } => {
+            Outlook::MixedFrom { switches, is_handed_over, is_narrowed } => {
+                hits.veil_off_the_change += u64::from(is_narrowed);
                 hits.misfit_handed_over += u64::from(is_handed_over);
                 hits.misfit_opens_the_fence += 1;
                 let room = [false, false, !switches.is_empty()];

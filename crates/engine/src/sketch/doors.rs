@@ -127,7 +127,7 @@ impl<'a> Sketch<'a> {
         }
         let (acl, class) = (self.acl(side, stage, door), self.class);
         let Sketcher { labels, outcomes, passed, .. } = &mut *self.sketcher;
-        let part = match acl.filter(|acl| labels.fences_off_some(acl, class)) {
+        let part = match acl.filter(|acl| labels.fences_off_some(acl, class.dest)) {
             None => Some(Set::NONE),
             Some(_) if self.detail != Detail::Rough || !class.dest.is_host() => None,
             Some(acl) => labels.fenced_part(&mut outcomes.bdd, acl, class),

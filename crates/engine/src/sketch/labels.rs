@@ -132,12 +132,12 @@ impl Labels {
 
     /// A table is never outlined whole. Its short prefixes would be new atoms after every edit.
     /// Whether one of the list's denies inside the fence may name some of the class's prefix.
-    pub fn fences_off_some(&self, acl: &Acl, class: &Class) -> bool {
+    pub fn fences_off_some(&self, acl: &Acl, dest: Dest) -> bool {
         self.outlines.get(&acl.serial).is_none_or(|outline| {
-            let (prefixes, own) = (&outline.fenced_prefixes, class.dest.prefix);
+            let (prefixes, own) = (&outline.fenced_prefixes, dest.prefix);
             let next = count_while(prefixes, |&prefix| prefix < own);
             prefixes[next.saturating_sub(1)..].iter().take(2).any(|prefix| prefix.overlaps(own))
-                || outline.fenced_others.iter().any(|matching| class.dest.is_named_by(matching))
+                || outline.fenced_others.iter().any(|matching| dest.is_named_by(matching))
         })
     }
 

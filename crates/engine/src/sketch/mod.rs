@@ -64,8 +64,7 @@ pub(crate) use upstream::Entries;
 
 use crate::Settings;
 
-use crate::store::{Acl, Side};
-use crate::walk::Class;
+use crate::store::{Acl, Dest, Side};
 
 use labels::Labels;
 use memo::Memo;
@@ -175,9 +174,9 @@ impl Sketcher {
     }
 
     /// Whether one of the list's denies that lie inside the fence may name some of the class.
-    pub fn may_deny_inside_the_fence(&self, acl: &Acl, class: &Class) -> bool {
+    pub fn may_deny_inside_the_fence(&self, acl: &Acl, dest: Dest) -> bool {
         // A deny that takes whole classes isn't listed with those inside the fence.
-        self.labels.fence().iter().any(outline::is_blunt) || self.labels.fences_off_some(acl, class)
+        self.labels.fence().iter().any(outline::is_blunt) || self.labels.fences_off_some(acl, dest)
     }
 
     fn next_epoch(&mut self) {
