@@ -32,13 +32,15 @@ impl std::fmt::Display for Failure {
     }
 }
 
-/// Compares the cases of these seeds, on all cores.
+/// Compares the cases of these seeds, on all cores. A mismatch is printed at once, and then shrunk.
 pub fn compare_seeds(seeds: Range<u64>, features: Features) -> Result<Tally, Box<Failure>> {
     let outcomes = seeds.into_par_iter().map(|seed| {
         let case = random_case(seed, features);
-        compare(&case).map_err(|_| (seed, case))
+        compare(&case).map_err(|mismatch| Box::new(Failure { seed, case, mismatch }))
     });
-    outcomes.try_reduce(Tally::default, |a, b| Ok(a.merge(b))).map_err(|(seed, case)| {
+    outcomes.try_reduce(Tally::default, |a, b| Ok(a.merge(b))).map_err(|failure| {
+        let Failure { seed, case, mismatch } = *failure;
+        eprintln!("seed {seed}: {mismatch}\nshrinking its case, which can take minutes");
         let case = shrink(case, |case| compare(case).is_err());
         let mismatch = compare(&case).expect_err("the engine and the checker are deterministic");
         Box::new(Failure { seed, case, mismatch })
