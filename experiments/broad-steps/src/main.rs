@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::CString;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hopcheck_engine::Engine;
@@ -19,6 +19,7 @@ use rustix::time::{ClockId, clock_gettime};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const THREADS: usize = 5;
+const BROAD_PER_S: f64 = 20.0;
 
 fn main() {
     let words: Vec<String> = std::env::args().skip(1).collect();
@@ -45,11 +46,10 @@ fn main() {
     let (scale, seed) = (setting("scale").unwrap_or(scale), setting("seed").unwrap_or(1.0) as u64);
     let workload = Workload::new(Spec { shape, scale, seed });
     let mut scenario = Scenario::wave(*seconds as f64);
-    scenario.broad = setting("broad").unwrap_or(scenario.broad);
+    scenario.rate = setting("rate").unwrap_or(scenario.rate);
+    scenario.broad = setting("broad").unwrap_or((BROAD_PER_S / scenario.rate).min(0.01));
     scenario.storms.extend(has("default-route").then_some((Storm::DefaultRoute, 0.0)));
     scenario.storms.extend(has("wide-acl").then_some((Storm::WideAcl, 0.0)));
-    let mut events = workload.wave().run(&scenario);
-    events.retain(|event| event.installed_us < *seconds as u64 * 1_000_000);
     let ranges = common::shards(&workload, shard_count);
     let scopes: Vec<Scope> = shards.iter().map(|&shard| ranges[shard].into()).collect();
     let mirrors = if has("overlay") { mirrors(&workload, &scopes) } else { Vec::new() };
@@ -79,15 +79,20 @@ fn main() {
     let has_labels =
         !has("bound") && !has("no-u-turns") && !words.iter().any(|word| word.starts_with("empty="));
     let (over, setting_step) = (setting("over"), setting("step").map(|it| it as usize));
-    let timings = in_parallel(shards.len(), |place| {
+    let engines = in_parallel(shards.len(), |place| {
         let shard = shards[place];
         let mut engine = Engine::new(network.clone(), ranges[shard].into());
         mirrors.get(place).inspect(|targets| engine.mirror(targets));
         base.iter().flatten().for_each(|change| engine.load(change.switch, &change.ops));
         name_thread("indexing");
         eprintln!("shard {shard}: indexed in {:.0} ms", timed(|| engine.finish_load()).0);
-        let mut times = BTreeMap::<String, Vec<f64>>::new();
-        for (number, event) in events.iter().enumerate() {
+        Mutex::new((engine, BTreeMap::<String, Vec<f64>>::new()))
+    });
+    drop(base);
+    let skipped = setting("skip").unwrap_or(0.0) as usize;
+    let play = |place: usize, first: usize, events: &[Event]| {
+        let (shard, (engine, times)) = (shards[place], &mut *engines[place].lock().unwrap());
+        for (number, event) in (first..).zip(events) {
             let step = Step::from(event.change.clone());
             if !step.footprint().touches(engine.scope()) && !engine.mirrored().is_written_by(&step)
             {
@@ -96,7 +101,11 @@ fn main() {
             if setting_step.is_some_and(|chosen| number > chosen) {
                 break;
             }
-            let had = engine.hits();
+            if number < skipped {
+                engine.apply(&step);
+                continue;
+            }
+            let had = over.map(|_| engine.hits());
             let sort = sort_of(event);
             let is_named = event.broad || setting_step == Some(number) || has("narrow");
             if is_named {
@@ -113,7 +122,7 @@ fn main() {
                 println!("step {number} shard {shard} {ms:.2} too complex");
             }
             if over.is_some_and(|over| ms > over) {
-                let hits = engine.hits().named().into_iter().zip(had.named());
+                let hits = engine.hits().named().into_iter().zip(had.unwrap().named());
                 let hits = hits.filter(|(now, had)| now != had);
                 let hits: Vec<_> = hits.map(|(a, b)| format!("{}={}", a.0, a.1 - b.1)).collect();
                 let (name, found) =
@@ -125,9 +134,16 @@ fn main() {
             }
             times.entry(sort).or_default().push(ms);
         }
-        eprintln!("shard {shard}: {:?}", engine.stats());
-        times
-    });
+    };
+    let (mut wave, mut played) = (workload.wave(), 0);
+    for _ in 0..setting("waves").unwrap_or(1.0) as usize {
+        let mut events = wave.run(&scenario);
+        events.retain(|event| event.installed_us < *seconds as u64 * 1_000_000);
+        in_parallel(shards.len(), |place| play(place, played, &events));
+        played += events.len();
+        eprintln!("{played} steps played");
+    }
+    let timings: Vec<_> = engines.into_iter().map(|it| it.into_inner().unwrap().1).collect();
 
     println!("mean / longest ms in shards {shards:?}");
     let sorts: BTreeMap<_, _> = timings.iter().flatten().map(|it| (it.0, it.1.len())).collect();
@@ -140,6 +156,8 @@ fn main() {
         println!("{sort:34} {count:6} {}", cells.collect::<Vec<_>>().join(" |"));
     }
     let broad = timings.iter().flatten().filter(|it| it.0 != "narrow").flat_map(|it| it.1);
+    let narrow = timings.iter().filter_map(|times| times.get("narrow")).flatten();
+    println!("narrow steps in all: {:.0} ms", narrow.sum::<f64>());
     println!("broad steps in all: {:.0} ms", broad.sum::<f64>());
 }
 
