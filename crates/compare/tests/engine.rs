@@ -68,6 +68,7 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
         (11_530_066, probing, "a deny hides that a leaf's own path leaves its routes"),
         (12_080_775, tiers, "a filter for one address of a leaf makes its digest stale"),
         (958_133_308, rewrites, "a changed filter steers everything to a prefix's home"),
+        (30_406_209, Features::default(), "the nearer looks use up the work limit"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),
     ] {
         compare_seeds(seed..seed + 1, features)

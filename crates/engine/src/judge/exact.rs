@@ -168,12 +168,30 @@ impl Judge<'_> {
                 }
             }
         }
+        self.over_the_network(class, changed, suspects);
+    }
+
+    /// The nearer looks share one budget with the last, so they may use up what it alone needs. This
+    /// gives it a budget of its own, and says whether that sufficed.
+    pub(super) fn as_a_last_resort(
+        &mut self,
+        class: &Class,
+        changed: &[SwitchId],
+        kinds: [bool; 3],
+    ) -> bool {
+        self.walker.tidy(&self.plane.settings);
+        self.walker.bdd.allow(self.plane.settings.work_limit);
+        self.over_the_network(class, changed, Suspects::ALL.of_kinds(kinds));
+        !self.walker.bdd.exhausted()
+    }
+
+    fn over_the_network(&mut self, class: &Class, changed: &[SwitchId], mut suspects: Suspects) {
         self.walker.hits.whole_network += 1;
         // Witnesses start from the first switch that will do, and the changed ones tell the most.
         let active =
             active_switches(class, changed).inspect(|_| self.walker.hits.active_switches += 1);
-        let others =
-            active.unwrap_or_else(|| (0..network.switch_slots() as u32).map(SwitchId).collect());
+        let slots = self.plane.network().switch_slots() as u32;
+        let others = active.unwrap_or_else(|| (0..slots).map(SwitchId).collect());
         let others = others.into_iter().filter(|switch| changed.binary_search(switch).is_err());
         let switches: Vec<SwitchId> = changed.iter().copied().chain(others).collect();
         self.compare(class, &switches, Extent::Whole, &mut suspects);

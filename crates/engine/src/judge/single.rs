@@ -236,7 +236,9 @@ impl<'a> Judge<'a> {
             }
             !self.walker.bdd.exhausted()
         });
-        match cuts {
+        let tries_again = cuts.is_none() && self.plane.settings.shortcuts;
+        let again = tries_again && self.as_a_last_resort(class, changed, kinds);
+        match cuts.or(again.then_some(0)) {
             Some(cuts) => {
                 self.walker.hits.judged_in_halves += cuts as u64;
                 // Each takes about a second, and a step mustn't hold up its shard for minutes.
