@@ -64,6 +64,8 @@ hits! {
     only_fewer_paths,
     /// A step that only added or dropped parallel ports was searched for loops alone.
     only_parallel_ports,
+    /// Such a step's switches lie on none of a chart's cycles.
+    charted_off_the_cycles,
     /// A switch with no route got the rank and colour of one beside it.
     charted_as_if_mended,
     /// A chart was drawn after loading.

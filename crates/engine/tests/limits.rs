@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use hopcheck_engine::{Engine, Settings};
 use hopcheck_model::{
-    Action, Change, Family, Filter, Interval, Key, KeyRange, Kind, Masked, Match, Network, Op,
-    PortSet, Prefix, Reason, Scope, Seq, Stage, Step, SwitchId, VrfId,
+    Action, Change, Edit, Family, Filter, Interval, Key, KeyRange, Kind, Masked, Match, Network,
+    Op, PortSet, Prefix, Reason, Scope, Seq, Stage, Step, SwitchId, VrfId,
 };
 
 const VRF: VrfId = VrfId(0);
@@ -67,6 +67,24 @@ fn a_default_route_is_judged_without_visiting_its_hosts() {
     assert!(spread.is_safe(), "{spread:?}");
     let bounced = engine.judge(&step(RIGHT, vec![default_route(ports(&["back", "on"]))]));
     assert_eq!(bounced.kinds(), [Kind::Loop]);
+    let hits = engine.hits();
+    assert!(hits.sketched_class + hits.left_over_leaf + hits.whole_network < 10, "{hits:?}");
+}
+
+#[test]
+fn a_parallel_port_beside_a_loop_is_judged_without_visiting_the_hosts() {
+    let mut engine = diamond(Scope::everything());
+    let twin = [(SOURCE, "twin".into()), (LEFT, "twin".into())];
+    engine.apply(&Step { edits: vec![Edit::AddLink(twin)], ..Step::default() });
+    let (id, stage, action) = ("pin".into(), Stage::In, ports(&["left", "twin"]));
+    let matching = Match { dport: Interval::only(22), ..Match::route(VRF, host(7)) };
+    let pin = Filter { id, stage, ports: None, priority: 1, matching, action };
+    let set_twin = |up| step(SOURCE, vec![Op::SetPort { port: "twin".into(), up }]);
+    let spread = default_route(ports(&["left", "right", "twin"]));
+    engine.apply(&set_twin(false));
+    engine.apply(&step(SOURCE, vec![spread, Op::SetFilter(pin.into())]));
+    engine.apply(&step(SINK, vec![default_route(ports(&["right"]))]));
+    assert!(engine.judge(&set_twin(true)).is_safe());
     let hits = engine.hits();
     assert!(hits.sketched_class + hits.left_over_leaf + hits.whole_network < 10, "{hits:?}");
 }

@@ -181,6 +181,13 @@ impl<'a> Reach<'a> {
         })
     }
 
+    /// A cycle comes to each of its switches from a climb, by actions that fit, and goes on to one.
+    pub fn may_be_on_a_cycle(&mut self, chart: &Chart, switch: SwitchId) -> bool {
+        let mut climbed = chart.defects.iter().flat_map(|defect| &defect.climbs);
+        self.straight_below(chart, switch).in_all.has(Harm::LOOP)
+            && climbed.any(|&top| self.may_descend(chart, top, switch, top))
+    }
+
     /// By actions that fit, which go down a rank with each link, and then by a leaf's own paths.
     /// `centre` is the one of the two to measure from.
     fn may_reach(&mut self, chart: &Chart, from: SwitchId, to: SwitchId, centre: SwitchId) -> bool {

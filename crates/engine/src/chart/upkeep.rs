@@ -108,7 +108,7 @@ impl Charts {
         touches: &[Touch],
         hits: &mut Hits,
     ) -> (Risk, bool) {
-        let mut mended = std::mem::take(&mut self.mended);
+        let (mut mended, keeps_all_ends) = (std::mem::take(&mut self.mended), self.keeps_all_ends);
         let (mut fitting, sheet, distances) = self.fitting(plane, fans, id);
         sheet.is_bare &= !touches.iter().any(|touch| matches!(touch.what, What::Edit(_)));
         let (mut risk, mut is_stirred) = (Risk::of(Harm::ALL), false);
@@ -145,6 +145,13 @@ impl Charts {
                         risk.join(&around);
                     }
                 }
+            }
+            if keeps_all_ends
+                && risk.in_all.has(Harm::LOOP)
+                && !touches.iter().any(|touch| reach.may_be_on_a_cycle(chart, touch.switch))
+            {
+                hits.charted_off_the_cycles += 1;
+                (risk, is_stirred) = (Risk::NONE, true);
             }
             hits.charted_steady += u64::from(!risk.in_all.is_some() && !is_stirred);
             hits.charted_harmless += u64::from(!risk.in_all.is_harmful() && is_stirred);

@@ -34,7 +34,7 @@ impl<'a> Judge<'a> {
             self.walker.hits.unchanged_class += 1;
             return Continue(());
         }
-        if self.seeks_loops_in_vain(class) {
+        if self.seeks_loops_in_vain(class, &changes) {
             return Continue(());
         }
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, class);
@@ -157,7 +157,7 @@ impl<'a> Judge<'a> {
             return Continue(());
         }
         self.unreal.note_unconfirmed();
-        if self.seeks_loops_in_vain(class) {
+        if self.seeks_only_loops(class) && self.rules_out_cycles(class) {
             return Continue(());
         }
         let suspicion = self.sketch(

@@ -89,6 +89,11 @@ impl Sketch<'_> {
         self.suspects(changes).glaring
     }
 
+    /// Whether the changed states leave room for an entry to loop anew, or to be cut off by a loop.
+    pub fn may_make_entries_loop(&mut self, changes: &Changes) -> bool {
+        self.suspects(changes).open_rows()[0] || self.gave_up()
+    }
+
     fn suspects(&mut self, changes: &Changes) -> Suspects {
         let mut suspects = Suspects::default();
         for &(switch, place) in &changes.places {
@@ -191,18 +196,19 @@ impl Sketch<'_> {
             let doors = Sided::from_fn(|side| {
                 pair.indexes[side].map(|index| views[side].doorway(Door { switch, index }))
             });
-            let plain =
-                [doors.before, doors.after].iter().flatten().all(|way| way.barred.is_none())
-                    && [&labels.before, &labels.after]
-                        .into_iter()
-                        .flatten()
-                        .all(|label| label.others.is_empty());
+            let bars = [doors.before, doors.after].iter().flatten().any(|way| way.barred.is_some());
+            let others = [&labels.before, &labels.after].into_iter().flatten();
+            let steered: Vec<Set> = others.flat_map(|it| &it.others).map(|it| it.1).collect();
+            let plain = !bars && steered.is_empty();
             // All the ports of a new switch are new steps. So are new links that a door's own
             // filters send out of, and a cycle may come back by one, though none led here before.
             let is_new = pair.indexes.before.is_none() || !plain && self.class.plane.delta.edited;
-            let was_denied = labels.before.filter(|_| plain).map_or(Set::ALL, |label| label.denied);
+            // Any other header is handed to the routes on both sides, which are a place of their own.
+            let was_denied = labels.before.filter(|_| !bars).map_or(Set::ALL, |label| label.denied);
+            let steered = self.bdd().union(&steered);
+            let acted_on = self.bdd().or(was_denied, steered);
             return self.bdd().and(
-                was_denied,
+                acted_on,
                 if pair.linked || is_new { after.fate.looping } else { after.hidden },
             );
         }
