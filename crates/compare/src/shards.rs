@@ -1,7 +1,7 @@
 //! Engines that share out the destinations, joined as a cluster joins them.
 
 use crate::{Case, Tally};
-use hopcheck_engine::{Engine, Settings};
+use hopcheck_engine::{Depth, Engine, Settings};
 use hopcheck_model::{
     Change, Fault, Judgement, Key, KeyRange, Scope, Seq, Step, SwitchId, Tables, Targets,
 };
@@ -101,12 +101,12 @@ impl Shards {
 /// the step first, as for the gate.
 fn judge_in_a_hurry(engine: &mut Engine, step: &Step) -> Judgement {
     let inverse = engine.inverse(step);
-    let screened =
-        engine.judge_unless_slow(step, hopcheck_engine::Depth::Alarm).unwrap_or_else(|| {
-            engine.apply(&inverse);
-            engine.judge_and_meet(step, hopcheck_engine::Depth::Alarm, &[]).0
-        });
+    let screened = engine.judge_unless_slow(step, Depth::Alarm).unwrap_or_else(|| {
+        engine.apply(&inverse);
+        engine.judge_and_meet(step, Depth::Alarm, &[]).0
+    });
     engine.apply(&inverse);
+    let pieced = judge_in_two_parts(engine, step, &inverse);
     let judgement = engine.judge_if_quick(step).unwrap_or_else(|| {
         engine.apply(&inverse);
         engine.judge(step)
@@ -116,7 +116,24 @@ fn judge_in_a_hurry(engine: &mut Engine, step: &Step) -> Judgement {
         !is_decided || screened.unexpected == judgement.unexpected,
         "screening differs: {step:?}"
     );
+    let gist = |it: &Judgement| (it.kinds(), it.unexpected);
+    let is_decided = pieced.doubt.is_none() && judgement.doubt.is_none();
+    assert!(!is_decided || gist(&pieced) == gist(&judgement), "the parts differ: {step:?}");
     judgement
+}
+
+/// As the gate does when a step has been overtaken: the second part is told what the first has
+/// shown. The step is taken back.
+fn judge_in_two_parts(engine: &mut Engine, step: &Step, inverse: &Step) -> Judgement {
+    let (ranges, mut whole) = (KeyRange::cut_at(engine.split_keys(6)), Judgement::default());
+    for first in 0..2 {
+        let own = ranges.iter().skip(first).step_by(2);
+        let part: Scope = own.flat_map(|&range| engine.scope().within(range)).collect();
+        let depth = Depth::VerdictWithin(&part, &whole.kinds());
+        whole.merge(engine.judge_and_meet(step, depth, &[]).0);
+        engine.apply(inverse);
+    }
+    whole
 }
 
 /// Mirrors all that the engine needs for the step. `supply` gives it the whole of the tables again.

@@ -1,10 +1,10 @@
 //! What the gate asks of a step: which destinations it bears on, and whether the paths that it
 //! alters run through given switches.
 
-use hopcheck_model::{Judgement, KeyRange, Match, Op, Port, Scope, Step, SwitchId};
+use hopcheck_model::{Judgement, KeyRange, Kind, Match, Op, Port, Scope, Step, SwitchId};
 
 use crate::hurry::Pace;
-use crate::judge::{Area, areas, changed_pairs, changed_switches, judge};
+use crate::judge::{Area, KINDS, areas, changed_pairs, changed_switches, judge};
 use crate::sets::Set;
 use crate::store::{Plane, Side, View};
 use crate::walk::{Class, Graph, Vertex, Walker};
@@ -22,12 +22,24 @@ const QUICK_STEPS: usize = 8;
 #[derive(Clone, Copy)]
 pub enum Depth<'a> {
     Verdict,
-    /// The same, for a part of the engine's scope.
-    VerdictWithin(&'a Scope),
+    /// The same, for a part of the engine's scope. These kinds have a witness elsewhere, so their
+    /// expected findings may be left out.
+    VerdictWithin(&'a Scope, &'a [Kind]),
     /// One unexpected finding, if there is any.
     Alarm,
     /// The same, for a part of the engine's scope.
     AlarmWithin(&'a Scope),
+}
+
+impl Depth<'_> {
+    /// Whether the kind's expected findings are of no interest.
+    fn passes_over(self, kind: Kind) -> bool {
+        match self {
+            Depth::Verdict => false,
+            Depth::VerdictWithin(_, witnessed) => witnessed.contains(&kind),
+            Depth::Alarm | Depth::AlarmWithin(_) => true,
+        }
+    }
 }
 
 /// Every destination in the scope that a step may bear on, whatever other switches' tables are.
@@ -80,16 +92,15 @@ impl Engine {
             step.changes.iter().map(|it| it.switch).find(|it| switches.binary_search(it).is_ok());
         let rewrites = self.has_rewrites() || step.ops().any(|(_, op)| op.rewrite().is_some());
         let scope = match depth {
-            Depth::AlarmWithin(scope) | Depth::VerdictWithin(scope) if !rewrites => Some(scope),
+            Depth::AlarmWithin(scope) | Depth::VerdictWithin(scope, _) if !rewrites => Some(scope),
             _ => None,
         };
         self.across_within(step, scope, |plane, walker| {
             // Whether an unmodelled rule leaves a doubt depends on the expected findings too.
             let is_modelled = plane.unmodelled.is_empty() && !plane.delta.remodelled;
-            walker.seeks_one_alarm =
-                is_modelled && matches!(depth, Depth::Alarm | Depth::AlarmWithin(_));
+            walker.witnessed = KINDS.map(|kind| is_modelled && depth.passes_over(kind));
             let judgement = judge(plane, walker, step);
-            walker.seeks_one_alarm = false;
+            walker.witnessed = [false; 3];
             let matters = !switches.is_empty() && (judgement.is_safe() || judgement.is_expected());
             (judgement, matters.then(|| own.or_else(|| meet(plane, walker, switches))).flatten())
         })

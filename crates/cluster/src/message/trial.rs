@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Footprint, Judgement, KeyRange, Scope, Step, SwitchId};
+use hopcheck_model::{Footprint, Judgement, KeyRange, Kind, Scope, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use super::GateMode;
@@ -25,6 +25,8 @@ pub struct Trial {
     pub hurried: Vec<usize>,
     /// Where the [`Role::Updated`] step is to be judged.
     pub overtaken: Scope,
+    /// The kinds that it is known to have elsewhere.
+    pub witnessed: Vec<Kind>,
 }
 
 /// The number is the step's name in a [`Tried`].
@@ -103,6 +105,7 @@ impl Trial {
             wants_reaches: self.wants_reaches,
             hurried: self.hurried.clone(),
             overtaken: self.overtaken.within(range).collect(),
+            witnessed: self.witnessed.clone(),
         })
     }
 

@@ -78,7 +78,7 @@ impl Ahead {
             tried.reaches.extend(ranges.map(|range| (id, range)));
             let depth = match role {
                 Role::Judged(_) => Depth::Verdict,
-                Role::Updated(_) => Depth::VerdictWithin(&trial.overtaken),
+                Role::Updated(_) => Depth::VerdictWithin(&trial.overtaken, &trial.witnessed),
                 Role::Rescreened(_) => Depth::AlarmWithin(&doubted),
                 _ => Depth::Alarm,
             };

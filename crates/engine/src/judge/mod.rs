@@ -48,7 +48,7 @@ pub(crate) const HALVING_FACTOR: u64 = 10;
 
 pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgement {
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();
-    let search = Search::new(step, walker.seeks_one_alarm);
+    let search = Search::new(step, walker.witnessed);
     let (covered, unreal) = Default::default();
     let mut judge = Judge {
         plane,

@@ -14,19 +14,20 @@ pub(super) struct Search<'a> {
     pub step: &'a Step,
     /// The kinds that the classes at hand may have new findings of.
     pub kinds: [bool; 3],
-    /// Only whether there is an unexpected finding matters.
-    seeks_one_alarm: bool,
+    /// The kinds that the caller has a witness of, or wants none of. Only an unexpected one matters.
+    witnessed: [bool; 3],
     judgement: Judgement,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(step: &'a Step, seeks_one_alarm: bool) -> Self {
-        Self { step, kinds: [true; 3], seeks_one_alarm, judgement: Judgement::default() }
+    pub fn new(step: &'a Step, witnessed: [bool; 3]) -> Self {
+        Self { step, kinds: [true; 3], witnessed, judgement: Judgement::default() }
     }
 
     /// Whether the kind needs no witness but an unexpected one.
     fn has_witness(&self, kind: Kind) -> bool {
-        self.seeks_one_alarm || self.judgement.violations.iter().any(|witness| witness.kind == kind)
+        KINDS.into_iter().zip(self.witnessed).any(|it| it == (kind, true))
+            || self.judgement.violations.iter().any(|witness| witness.kind == kind)
     }
 
     /// Whether no finding of this kind, in any class, can alter the judgement.
@@ -36,7 +37,8 @@ impl<'a> Search<'a> {
 
     /// Whether every kind is still sought for every header.
     pub fn is_blank(&self) -> bool {
-        let passes_over = self.seeks_one_alarm && self.step.expectations().next().is_some();
+        let passes_over =
+            self.witnessed.contains(&true) && self.step.expectations().next().is_some();
         !passes_over && self.judgement.violations.is_empty() && self.kinds == [true; 3]
     }
 

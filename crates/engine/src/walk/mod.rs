@@ -62,8 +62,8 @@ pub(crate) struct Walker {
     pub digests: Digests,
     pub charts: Charts,
     pub hits: Hits,
-    /// Judging passes over expected findings, and ends at the first other one.
-    pub seeks_one_alarm: bool,
+    /// For these kinds, judging passes over expected findings.
+    pub witnessed: [bool; 3],
     room: Room,
 }
 
@@ -106,7 +106,7 @@ impl Walker {
             digests: Digests::default(),
             charts: Charts::default(),
             hits: Hits::default(),
-            seeks_one_alarm: false,
+            witnessed: [false; 3],
             room: Room::default(),
         }
     }

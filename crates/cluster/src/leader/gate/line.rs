@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hopcheck_model::{Footprint, Judgement, KeyRange, Network, Seq, SwitchId};
+use hopcheck_model::{Footprint, Judgement, KeyRange, Seq, SwitchId};
 use smallvec::SmallVec;
 
 use super::Candidate;
@@ -84,6 +84,7 @@ impl Entry {
         match &self.proof {
             Some(proof) => {
                 trial.overtaken = proof.overtaken.to_scope();
+                trial.witnessed = proof.lasting_kinds();
                 Role::Updated(self.id)
             }
             None if self.candidate.is_thorough => Role::Judged(self.id),
@@ -208,7 +209,7 @@ impl Line {
     }
 
     /// Takes in what a round found, or with `None`, that it has to be sent again.
-    pub fn handle_round(&mut self, round: u64, mut outcomes: Option<Outcomes>, network: &Network) {
+    pub fn handle_round(&mut self, round: u64, mut outcomes: Option<Outcomes>) {
         for entry in self.entries.iter_mut().filter(|entry| entry.awaited.contains(&round)) {
             entry.awaited.retain(|awaited| *awaited != round);
             let Some(outcomes) = &mut outcomes else {
@@ -223,7 +224,7 @@ impl Line {
                 entry.reach = Some(outcomes.reaches.remove(&entry.id).unwrap_or_default());
             }
             if let Some(proof) = &entry.proof {
-                match proof.updated(std::mem::take(&mut entry.judgement), network) {
+                match proof.updated(std::mem::take(&mut entry.judgement)) {
                     Some(judgement) => entry.judgement = judgement,
                     None => (entry.proof, entry.is_unjudged) = (None, true),
                 }

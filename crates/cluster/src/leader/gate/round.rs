@@ -148,7 +148,7 @@ impl Leader {
             };
             // If it was put again after a failure, some of what it was given may be in the cut.
             let outcomes = Outcomes::join(parts).ok().filter(|_| position == round.committed);
-            self.gate.line.handle_round(round.number, outcomes, &self.network);
+            self.gate.line.handle_round(round.number, outcomes);
             self.gate.rounds.is_retrying = false;
         }
         self.retry_held_up_rounds();
@@ -167,7 +167,7 @@ impl Leader {
         rounds.is_retrying = true;
         for round in rounds.out.drain(..) {
             self.fleet.forget_question(round.question);
-            line.handle_round(round.number, None, &self.network);
+            line.handle_round(round.number, None);
         }
     }
 

@@ -8,7 +8,7 @@
 //!
 //! Steps that reach nearly everything would leave nothing of the first judgement, so they yield to it.
 
-use hopcheck_model::{Judgement, Key, KeyRange, Network, Scope};
+use hopcheck_model::{Judgement, Key, KeyRange, Kind, Network, Scope, Violation};
 
 use super::Candidate;
 use super::line::Entry;
@@ -41,24 +41,37 @@ impl Overtaken {
     }
 }
 
-/// A judgement that passes, of a step on an earlier cut.
+/// What a step that passes had new on an earlier cut.
 pub struct Proof {
-    judgement: Judgement,
+    /// Each with where its header is.
+    witnesses: Vec<(Option<Key>, Violation)>,
     pub overtaken: Overtaken,
 }
 
 impl Proof {
+    fn new(judgement: Judgement, overtaken: Overtaken, network: &Network) -> Self {
+        let key = |witness: &Violation| witness.header.resolve(network).map(|it| Key::of(&it));
+        let witnesses = judgement.violations.into_iter().map(|it| (key(&it), it)).collect();
+        Self { witnesses, overtaken }
+    }
+
+    /// Whether the header is handled as it was then.
+    fn lasts(&self, key: Option<Key>) -> bool {
+        key.is_some_and(|key| !self.overtaken.0.iter().any(|range| range.holds(key)))
+    }
+
+    /// Shards needn't look for these again. Where a kind is absent, that can take a sketch for each class.
+    pub fn lasting_kinds(&self) -> Vec<Kind> {
+        self.witnesses.iter().filter(|(key, _)| self.lasts(*key)).map(|(_, it)| it.kind).collect()
+    }
+
     /// The whole judgement, given the one for what was overtaken. There is none if a kind had its
     /// witness there and has lost it, since it may have another elsewhere.
-    pub fn updated(&self, mut latest: Judgement, network: &Network) -> Option<Judgement> {
+    pub fn updated(&self, mut latest: Judgement) -> Option<Judgement> {
         let mut kept = Judgement::default();
-        for witness in &self.judgement.violations {
+        for (key, witness) in &self.witnesses {
             if latest.violations.iter().all(|it| it.topic() != witness.topic()) {
-                let key = Key::of(&witness.header.resolve(network)?);
-                if self.overtaken.0.iter().any(|range| range.holds(key)) {
-                    return None;
-                }
-                kept.violations.push(witness.clone());
+                kept.violations.push(self.lasts(*key).then(|| witness.clone())?);
             }
         }
         latest.merge(kept);
@@ -96,11 +109,13 @@ impl Leader {
         let is_current = self.targets.is_empty()
             && !self.gate.line.is_closed
             && !overtaken.0.contains(&KeyRange::ALL)
-            && self.waived_for(&candidate.step) == candidate.step.expect;
+            && self.has_current_waivers(&candidate);
         match judgement.filter(|it| is_current && it.doubt.is_none() && it.suspected.is_empty()) {
             Some(judgement) => {
                 self.gate.queue.put_back(self.gate.line.dissolve());
-                self.gate.line.begin_with(candidate, Proof { judgement, overtaken });
+                self.gate
+                    .line
+                    .begin_with(candidate, Proof::new(judgement, overtaken, &self.network));
             }
             None => self.gate.queue.put_back(vec![candidate]),
         }
@@ -135,7 +150,7 @@ mod tests {
     #[test]
     fn those_behind_a_step_that_came_back_are_judged_again_if_it_drops_out() {
         let (mut line, mut trial) = (Line::default(), Trial::default());
-        let proof = Proof { judgement: Judgement::default(), overtaken: Overtaken::default() };
+        let proof = Proof { witnesses: Vec::new(), overtaken: Overtaken::default() };
         line.begin_with(candidate(0), proof);
         line.push(candidate(1));
         trial.wants_reaches = true;
@@ -144,11 +159,7 @@ mod tests {
             panic!("{:?}", trial.steps);
         };
         let reaches = [(behind, vec![KeyRange::ALL])].into();
-        line.handle_round(
-            1,
-            Some(Outcomes { reaches, ..Outcomes::default() }),
-            &Network::default(),
-        );
+        line.handle_round(1, Some(Outcomes { reaches, ..Outcomes::default() }));
         let slow = line.pop_judged().unwrap();
         line.note_dropped(&slow);
         assert!(line.pop_judged().is_none() && line.needs_round());
