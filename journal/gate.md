@@ -106,7 +106,28 @@ broad and unsafe changes. Every answer matched its label.
 While no step takes more than 40 ms the designs are level, and the entry's median is 0.2 ms better. The line stays because an entry's place is fixed, so nothing can overtake
 a step that is really slow, and because undecided entries would hold up every report's position.
 
-Next: trace that seed, judge a step beside the line a second time when much has overtaken it, and let two slow steps be out at once.
+## A part that cost more than the whole
+
+Seed 58771 had a p99 of 1.6 s on a cluster, and I had put that down to only one slow step being out at a time. That was wrong. `experiments/gate-designs 1 58771 15 trace`
+showed the time in the *second* judgement of an overtaken step, which stands first in the line. Taking a switch's uplinks down, with the black hole expected, took 32 ms in full.
+Judged again for 37 prefixes it took 156, and 85 of those in one busy /22.
+
+The full judgement had found its black hole in an earlier prefix, and then passed over every expected one. The second began with no witness, and the /22 came first. Its sketch left room for a
+black hole that none of its hosts had, so each host was tried.
+
+| option | outcome |
+|---|---|
+| Merge the overtakers' hosts into their common prefixes | My first guess. The hosts took 0.03 ms each, and the cost was in a prefix that was whole already |
+| Let the second judgement be overtaken too | On paper: a busy prefix is in every next one as well, so it doesn't end |
+| Only screen the second time | Exact only if every expected kind has a witness elsewhere, which fails for a change that expects all three |
+| **Tell the shards which kinds have a witness outside what was overtaken** | Kept |
+
+| virtual clock, p99 in ms | before | after |
+|---|---|---|
+| Seed 58771 | 152, 60, 31, 28 | 15 |
+| Seed 11152 | 27, 28 | 9.9 |
+
+The spread before is the machine's: a stall that lasts a little longer takes in the hundredth change. The random comparison had never judged a part of a shard's scope. It now judges each step in two parts too.
 
 ## Retries, and expected changes
 
