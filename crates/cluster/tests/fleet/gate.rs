@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_cluster::message::Answer;
+use hopcheck_cluster::EditOutcome;
+use hopcheck_cluster::message::{Answer, EditFile, GateMode};
 use hopcheck_compare::{Case, Features, random_case};
 use hopcheck_engine::Engine;
 use hopcheck_model::{
@@ -198,7 +199,7 @@ fn check(world: &mut World, network: &Arc<Network>, base: &[Change]) -> (usize, 
 
 #[test]
 fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
-    for is_withdrawn in [false, true] {
+    for (is_withdrawn, is_edit) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, _) = crate::start(1, &THREE, Some(1));
         let grant = |world: &mut World| {
             for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
@@ -211,14 +212,29 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
         is_withdrawn.then(|| grant(&mut world));
         world.verifiers.values_mut().for_each(|it| it.paused = true);
         let back = crate::ring::set_route("10.0.2.0/24", "left");
-        world.submit_if_safe(Change::new(hopcheck_model::SwitchId(1), Seq(1), vec![back]));
+        let change = Change::new(hopcheck_model::SwitchId(1), Seq(1), vec![back]);
+        let edit = is_edit.then(|| {
+            let line = r#"{"switch": "s1", "seq": 1, "ops": [{"op": "set_route", "dst": "10.0.2.0/24", "action": {"ports": ["left"]}}]}"#;
+            let (mode, lines) = (Some(GateMode::IfSafe), vec![(1, line.into())]);
+            world.leader.edit(EditFile { mode, attempt: 1, lines, intents: None })
+        });
+        (!is_edit).then(|| world.submit_if_safe(change));
         (0..3).for_each(|_| world.tick());
         match is_withdrawn {
             true => ["a", "b", "c"].iter().for_each(|id| world.leader.withdraw_waiver(id).unwrap()),
             false => grant(&mut world),
         }
         world.verifiers.values_mut().for_each(|it| it.paused = false);
-        world.run_until("it is answered", World::is_answered);
-        assert_eq!(unrecorded(&world.sent[0].1).is_some(), is_withdrawn);
+        let is_turned_down = if let Some(edit) = edit {
+            let outcome = (0..10_000).find_map(|_| {
+                world.tick();
+                world.leader.take_edit_outcome(edit)
+            });
+            matches!(outcome.unwrap(), EditOutcome::NotRecorded(_))
+        } else {
+            world.run_until("it is answered", World::is_answered);
+            unrecorded(&world.sent[0].1).is_some()
+        };
+        assert_eq!(is_turned_down, is_withdrawn, "edit: {is_edit}");
     }
 }

@@ -103,3 +103,47 @@ fn the_gated_change_that_closes_a_cycle_is_refused_and_its_seq_stays_free() {
         world.run_until("the others are recorded", |it| it.leader.committed().0 == 3);
     }
 }
+
+fn empty(switch: u32, seq: u64, after: &[(u32, u64)]) -> Change {
+    let after = after.iter().map(|&(switch, seq)| (SwitchId(switch), Seq(seq))).collect();
+    Change { after, ..Change::new(SwitchId(switch), Seq(seq), Vec::new()) }
+}
+
+#[test]
+fn of_two_atomic_steps_that_wait_for_each_other_the_later_is_refused() {
+    let by_after = [
+        [empty(0, 1, &[(1, 1)]), empty(1, 1, &[(2, 1)])],
+        [empty(2, 1, &[]), empty(3, 1, &[(0, 1)])],
+    ];
+    let by_seq = [[empty(0, 1, &[]), empty(2, 2, &[])], [empty(2, 1, &[]), empty(0, 2, &[])]];
+    for [first, second] in [by_after, by_seq] {
+        let mut world = ring_world();
+        world.submit_atomic(first.into());
+        world.submit_atomic(second.into());
+        world.run_until("the later is answered", |it| !it.sent[3].1.is_empty());
+        let reason = unrecorded(&world.sent[3].1).and_then(|it| it.reason.clone());
+        assert_eq!(reason, Some(Refusal::Cycle.to_string()));
+        world.submit_if_safe(empty(2, 1, &[]));
+        world.run_until("the first is recorded", |it| it.leader.committed().0 == 2);
+    }
+}
+
+#[test]
+fn atomic_steps_whose_lines_name_each_other_wait_in_turn() {
+    let mut world = ring_world();
+    world.submit_atomic(vec![empty(0, 2, &[(1, 2)]), empty(1, 2, &[(0, 2)])]);
+    world.submit_atomic(vec![empty(1, 1, &[(0, 1)]), empty(0, 1, &[(2, 1)])]);
+    (0..1_000).for_each(|_| world.tick());
+    assert_eq!((world.holds.len(), world.leader.committed().0), (4, 0));
+    world.submit_if_safe(empty(2, 1, &[]));
+    world.run_until("all are recorded", |it| it.leader.committed().0 == 3);
+}
+
+#[test]
+fn an_atomic_step_with_a_gap_inside_is_refused() {
+    let mut world = ring_world();
+    world.submit_atomic(vec![empty(0, 1, &[]), empty(0, 3, &[])]);
+    world.run_until("it is answered", World::is_answered);
+    let answer = format!("{:?}", world.sent[0].1);
+    assert!(answer.contains("before and after seq 2"), "{answer}");
+}

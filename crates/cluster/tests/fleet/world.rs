@@ -174,6 +174,15 @@ impl World {
         self.submit(change);
     }
 
+    /// Sends one gated step at once, and not again after a failover.
+    pub fn submit_atomic(&mut self, changes: Vec<Change>) {
+        let attempt = self.sent.len() as Ticket;
+        self.sent.extend(changes.iter().map(|change| (change.clone(), Vec::new())));
+        let changes = (attempt..).zip(changes).collect();
+        let gate = Gate { mode: GateMode::IfSafe, atomic: true, attempt, changes };
+        self.leader.handle_gateway(GATEWAY, ToLeader::Gate(gate));
+    }
+
     pub fn is_answered(&self) -> bool {
         self.waiting.is_empty() && self.sent.iter().all(|(_, answers)| !answers.is_empty())
     }

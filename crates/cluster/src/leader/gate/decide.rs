@@ -107,8 +107,11 @@ impl Leader {
 
     /// False if a waiver that concerns a gated change has come or gone since it joined the line.
     pub(super) fn has_current_waivers(&self, candidate: &Candidate) -> bool {
-        !matches!(candidate.asker, Asker::Gateway(_))
-            || self.waived_for(&candidate.step) == candidate.step.expect
+        let waived = match &candidate.asker {
+            Asker::Editor(editor) => &editor.waived,
+            Asker::Gateway(_) | Asker::Barrier(_) => &candidate.step.expect,
+        };
+        self.waived_for(&candidate.step) == *waived
     }
 
     /// Takes out of the line those whose `seq` or `after` counted on one that has dropped out.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{KeyRange, Network, Position, Step, Verdict, json};
+use hopcheck_model::{Expect, KeyRange, Network, Position, Step, Verdict, json};
 
 use super::{Asker, Candidate};
 use crate::leader::Leader;
@@ -24,6 +24,8 @@ pub struct Editor {
     file: EditFile,
     /// The network after its step.
     edited: Arc<Network>,
+    /// What waivers have added to its step's `expect`.
+    pub waived: Vec<Expect>,
 }
 
 impl Leader {
@@ -32,7 +34,7 @@ impl Leader {
         let id = EditId(self.gate.last_edit);
         self.gate.edits.insert(id, None);
         let (attempt, edited) = (file.attempt, self.network.clone());
-        let asker = Asker::Editor(Editor { id, file, edited });
+        let asker = Asker::Editor(Editor { id, file, edited, waived: Vec::new() });
         match self.refusal_while_loading() {
             Some(problem) => self.refuse_asker(asker, problem),
             None => self.enqueue(Step::default(), asker, attempt),
@@ -76,7 +78,8 @@ impl Leader {
             self.start_dry_run(candidate.asker, step, true);
             return None;
         }
-        step.expect.extend(self.waived_for(&step));
+        editor.waived = self.waived_for(&step);
+        step.expect.extend_from_slice(&editor.waived);
         candidate.step = Arc::new(step);
         if mode.is_none() && self.sequencer.can_place(&candidate.step.changes).is_ok() {
             self.gate.overtaken.iter_mut().for_each(|it| it.add([KeyRange::ALL].into_iter()));

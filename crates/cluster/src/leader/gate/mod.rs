@@ -3,7 +3,8 @@
 //! Candidates leave the `queue` for a `line`, which the shards judge in each `round`, ahead of the
 //! log, and whose head the leader then has to `decide`. Once other steps have got in the way, the line
 //! is judged behind a `fence`, which keeps those out. Its first candidate is then always decided, so
-//! nothing starves. Further attempts for a `seq` wait among the `rivals`.
+//! nothing starves. Further attempts for a `seq` wait among the `rivals`, and `cycles`
+//! finds those that would wait for ever.
 //!
 //! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. So
 //! does a `slow` one, which comes back if it passes. One that relies on a `blind` switch doesn't pass.
@@ -12,6 +13,7 @@
 //! A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
 
 mod blind;
+mod cycles;
 mod decide;
 mod dry_run;
 mod edit;
@@ -178,6 +180,12 @@ impl Leader {
             self.refuse_asker(asker, problem);
         } else if mode == GateMode::DryRun {
             self.start_dry_run(asker, step, atomic);
+        } else if let Some((switch, seq)) = cycles::inner_gap(&step.changes) {
+            let name = self.network.switch_name(switch);
+            let problem = format!(
+                "this step has {name}'s changes before and after seq {seq}, but not that one"
+            );
+            self.refuse_asker(asker, problem);
         } else {
             self.enqueue(step, asker, attempt);
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hopcheck_model::{Seq, Step, SwitchId, Verdict};
 use hopcheck_order::{Obstacle, Refusal, Wait};
 
-use super::{Asker, Candidate};
+use super::{Asker, Candidate, cycles};
 use crate::leader::{Leader, LinkId, Output, Tag};
 use crate::message::{Answer, HeldStatus, Status, Ticket};
 
@@ -134,15 +134,15 @@ impl Leader {
         if queue.parked.is_empty() || self.now_us < queue.next_cycle_search_us {
             return;
         }
-        let held = (queue.parked_count + self.sequencer.held().count()) as u64;
-        queue.next_cycle_search_us = self.now_us + CYCLE_SEARCH_US + CYCLE_SEARCH_EACH_US * held;
-        let parked = queue.parked.values().flat_map(BTreeMap::values).flatten();
-        // The changes of an atomic step share a position, so they may name each other.
-        let mut lone: Vec<_> = parked.filter(|it| it.step.changes.len() == 1).collect();
-        lone.sort_unstable_by_key(|it| it.arrival);
-        let changes: Vec<_> = lone.iter().map(|it| &it.step.changes[0]).collect();
-        let closing = self.sequencer.closing_cycles(&changes);
-        let closing: Vec<_> = closing.into_iter().map(|index| lone[index].arrival).collect();
+        let mut parked: Vec<_> =
+            queue.parked.values().flat_map(BTreeMap::values).flatten().collect();
+        parked.sort_unstable_by_key(|it| it.arrival);
+        let steps: Vec<_> = parked.iter().map(|it| &it.step.changes[..]).collect();
+        let lines = steps.iter().map(|it| it.len()).sum::<usize>() + self.sequencer.held().count();
+        let closing = cycles::closing(&self.sequencer, &steps);
+        let closing: Vec<_> = closing.into_iter().map(|index| parked[index].arrival).collect();
+        queue.next_cycle_search_us =
+            self.now_us + CYCLE_SEARCH_US + CYCLE_SEARCH_EACH_US * lines as u64;
         let mut answers = Vec::new();
         for candidate in queue.take_parked(|it| closing.binary_search(&it.arrival).is_ok()) {
             let refusal = Verdict::refused(None, None, Refusal::Cycle);
