@@ -2,14 +2,12 @@
 
 use super::source::Within;
 use crate::commands::remote::Server;
-use crate::output::{Escaped, Printer, progress};
-use anyhow::Context;
+use crate::output::{Escaped, Folder, Printer, progress};
 use hopcheck_api::{TablesRequest, TablesResponse};
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Match, Network, Op, Stage};
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{BufWriter, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 /// Print a switch's tables at any retained position. With --json, as lines of a base
@@ -94,38 +92,22 @@ pub struct ExportArgs {
     at: Option<u64>,
     #[command(flatten)]
     within: Within,
-    /// The folder to write them into
+    /// The folder to write to. An earlier export is replaced, unless it was edited
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 }
 
 impl ExportArgs {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let unwritable = || format!("can't write into {}", self.out.display());
-        let has = |name: &str| self.out.join(name).exists();
-        if let Some(name) =
-            ["network.json", "base.jsonl", "intents.jsonl"].into_iter().find(|it| has(it))
-        {
-            anyhow::ensure!(
-                has("cut.json"),
-                "{} is not from an export, and would be overwritten; choose another folder",
-                self.out.join(name).display()
-            );
-        }
-        fs::create_dir_all(&self.out).with_context(unwritable)?;
-        // Part of a base would pass for a whole one, so it gets its name last.
-        let partial = tempfile::Builder::new()
-            .make_in(&self.out, |path| File::create_new(path))
-            .with_context(unwritable)?;
-        let (mut base, mut head) = (None, TablesResponse::default());
+        let names = ["cut.json", "network.json", "intents.jsonl", "base.jsonl"];
+        let mut out = Folder::inspect(&self.out, &names)?;
+        let (mut base, mut head) = (out.draft()?, TablesResponse::default());
         let take = |mut response: TablesResponse| {
             let lines = std::mem::take(&mut response.base);
             if response.position.is_some() {
-                drop(base.take());
-                (base, head) = (Some(BufWriter::new(File::create(partial.path())?)), response);
+                (base, head) = (out.draft()?, response);
             }
-            base.iter_mut()
-                .try_for_each(|base| lines.iter().try_for_each(|it| writeln!(base, "{it}")))
+            lines.iter().try_for_each(|line| writeln!(base, "{line}"))
         };
         let request = TablesRequest {
             position: self.at,
@@ -135,18 +117,12 @@ impl ExportArgs {
         let spinner = progress::spinner("exporting");
         self.server.connect()?.tables(request, take).await?;
         drop(spinner);
-        base.iter_mut().try_for_each(Write::flush).with_context(unwritable)?;
         let cut =
             serde_json::json!({"position": head.position, "seqs": BTreeMap::from_iter(head.seqs)});
-        let intents = head.intents.into_iter().map(|line| line + "\n").collect();
-        for (name, text) in [
-            ("cut.json", format!("{cut}\n")),
-            ("network.json", head.network + "\n"),
-            ("intents.jsonl", intents),
-        ] {
-            fs::write(self.out.join(name), text).with_context(unwritable)?;
-        }
-        partial.persist(self.out.join("base.jsonl")).with_context(unwritable)?;
+        out.write("cut.json", [format!("{cut}\n")])?;
+        out.write("network.json", [head.network + "\n"])?;
+        out.write("intents.jsonl", head.intents.into_iter().map(|line| line + "\n"))?;
+        out.finish(base, "base.jsonl")?;
         Ok(printer.either(
             &cut,
             format_args!(
