@@ -1,6 +1,5 @@
 //! The `hopcheck` command.
 
-use clap::Parser;
 use hopcheck::{Cli, Exit};
 use std::process::ExitCode;
 
@@ -8,7 +7,7 @@ use std::process::ExitCode;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    let exit = Cli::parse().run().unwrap_or_else(|error| {
+    let exit = Cli::from_args().run().unwrap_or_else(|error| {
         // A reader such as `head` has had enough, which needs no message.
         let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
         if kind != Some(std::io::ErrorKind::BrokenPipe) {

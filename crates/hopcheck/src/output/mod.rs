@@ -133,7 +133,8 @@ impl Printer {
         } += 1;
         self.report.iter_mut().for_each(|report| report.add(verdict));
         if self.json && verdict.result == Outcome::Refused {
-            eprintln!("{}", Plain(verdict));
+            // In one write, since a replay's processes share standard error.
+            _ = io::stderr().write_all(format!("{}\n", Plain(verdict)).as_bytes());
         }
         self.either(verdict, Plain(verdict))
     }

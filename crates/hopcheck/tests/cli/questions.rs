@@ -103,6 +103,9 @@ fn past_cuts_can_be_traced_compared_shown_and_exported() {
         "",
     );
     assert_eq!(audit.exits(1).json()[0]["header"]["dst"], "10.1.2.0");
+    std::fs::write(dir.join("cut/intents.jsonl"), "edited").unwrap();
+    assert!(cluster.run("export", &["--out", "cut"], "").exits(2).stderr.contains("was edited"));
+    assert!(cluster.run("audit", &FILES[1..], "").exits(2).stderr.contains("not both"));
 }
 
 #[test]
@@ -112,7 +115,11 @@ fn a_plan_for_a_cluster_starts_from_its_cut() {
     let wanted = [("tor1", "up1"), ("spine1", "t2"), ("tor2", "h")].map(|(switch, port)| {
         format!("{}\n", json!({"switch": switch, "ops": [route("10.9.0.0/24", &[port])]}))
     });
+    let numbered = cluster.run("plan", &["-"], &change("spine2", 7, &[])).exits(0);
+    assert_eq!(numbered.json()[0]["seq"], 1);
     let plan = cluster.run("plan", &["-"], &wanted.concat()).exits(0);
+    cluster.run("submit", &["--if-safe", "--dry-run", "-"], &plan.stdout).exits(0);
+    assert_eq!(cluster.status()["position"], 1);
     assert!(
         plan.json().iter().any(|it| it["switch"] == "tor1" && it["seq"] == 2),
         "{}",

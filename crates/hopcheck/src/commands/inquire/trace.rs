@@ -43,14 +43,19 @@ struct HeaderArgs {
     #[arg(long, value_name = "ADDRESS")]
     #[serde(skip_serializing_if = "Option::is_none")]
     src: Option<IpAddr>,
+    /// The VRF that it starts in
     #[arg(long, default_value = "default")]
     vrf: String,
+    /// The IP protocol, as a number
     #[arg(long, default_value_t = 0)]
     proto: u8,
+    /// The source port
     #[arg(long, default_value_t = 0)]
     sport: u16,
+    /// The destination port
     #[arg(long, default_value_t = 0)]
     dport: u16,
+    /// The DSCP, from 0 to 63
     #[arg(long, default_value_t = 0)]
     dscp: u8,
 }

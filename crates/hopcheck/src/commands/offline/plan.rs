@@ -37,7 +37,10 @@ impl Args {
         let wanted = Wanted::read(&network, Input::open(&self.changes)?)?;
         let empty = || Engine::new(network.clone(), Scope::everything());
         let (mut engine, cut) = self.source.load(&network, wanted.destinations(&network), empty)?;
-        let last_seqs = wanted.seqs_before();
+        let last_seqs = match self.source.server() {
+            Some(_) => Default::default(),
+            None => wanted.seqs_before(),
+        };
         let last_seq = |switch| {
             let known = cut.get(network.switch_name(switch)).or(last_seqs.get(&switch));
             known.copied().unwrap_or_default()

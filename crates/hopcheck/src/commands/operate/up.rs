@@ -2,9 +2,11 @@
 
 use super::layout::Layout;
 use super::supervisor::{Ended, Supervisor};
+use crate::commands::remote::status_of;
 use crate::output::{Printer, progress};
 use anyhow::{Context, bail};
 use hopcheck_client::{Client, Target};
+use hopcheck_cluster::message::{BaseStatus, Status};
 use hopcheck_net::{Config, Role};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -101,20 +103,17 @@ async fn until_ready(gateways: &[&str], config: &Config) -> anyhow::Result<()> {
             target = target.with_credential(&folder.join(format!("{holder}.pem")))?;
         }
         let client = Client::new(&target);
-        while !client.status().await.is_ok_and(|status| is_ready(&status, config)) {
+        while !status_of(&client).await.is_ok_and(|status| is_ready(&status, config)) {
             tokio::time::sleep(POLL).await;
         }
     }
     Ok(())
 }
 
-fn is_ready(status: &str, config: &Config) -> bool {
-    let Ok(status) = serde_json::from_str::<hopcheck_cluster::message::Status>(status) else {
-        return false;
-    };
+fn is_ready(status: &Status, config: &Config) -> bool {
     let caught_up =
         |name: &str| status.nodes.iter().any(|it| it.name == name && it.up && it.caught_up);
-    let loading = status.base == hopcheck_cluster::message::BaseStatus::Loading;
+    let loading = status.base == BaseStatus::Loading;
     config.nodes.iter().all(|node| caught_up(&node.name)) && (status.ready || loading)
 }
 

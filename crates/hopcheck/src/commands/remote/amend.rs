@@ -18,7 +18,7 @@ pub struct EditArgs {
     #[command(flatten)]
     server: Server,
     /// Judge the edits on top of the latest cut, and record nothing
-    #[arg(long, conflicts_with = "if_safe")]
+    #[arg(long)]
     dry_run: bool,
     /// Record the edits only if they are safe or expected
     #[arg(long)]
@@ -33,7 +33,8 @@ impl EditArgs {
             .map(|line| line.map(|it| Change { id: it.number, json: it.bytes.into() }));
         let lines: Vec<Change> = lines.collect::<Result<_, _>>()?;
         anyhow::ensure!(!lines.is_empty(), "{} has no edits", self.edits.display());
-        let verdict = self.server.connect()?.edit(lines, self.dry_run, self.if_safe).await?;
+        let verdict =
+            self.server.connect()?.edit(lines, self.dry_run, self.if_safe && !self.dry_run).await?;
         Ok(printer.verdict(&verdict)?)
     }
 }
@@ -48,7 +49,9 @@ pub struct UndoArgs {
     /// Print the inverse change instead of recording it
     #[arg(long)]
     print: bool,
+    /// The switch that the change was for
     switch: String,
+    /// The change's seq
     seq: u64,
 }
 

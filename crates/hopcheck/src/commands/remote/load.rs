@@ -1,8 +1,8 @@
 //! `hopcheck load`.
 
-use super::Server;
+use super::{QUIET_OUTAGE, Server, status_of};
 use crate::output::{Printer, progress};
-use hopcheck_client::BadLine;
+use hopcheck_client::{BadLine, Client};
 use hopcheck_model::input::Input;
 use hopcheck_model::json;
 use indicatif::HumanCount;
@@ -33,7 +33,16 @@ impl Args {
                 bar.suspend(|| eprintln!("error: {}: {reason}", json::place(&file, line)));
             }
         };
-        let loaded = self.server.connect()?.load(input, name).await?;
+        let client = self.server.connect()?;
+        let mention = async {
+            until_no_verifier_is_up(&client).await;
+            bar.suspend(|| eprintln!("waiting for a verifier, since none is up"));
+            std::future::pending().await
+        };
+        let loaded = tokio::select! {
+            loaded = client.load(input, name) => loaded?,
+            never = mention => never,
+        };
         bar.finish_and_clear();
         anyhow::ensure!(
             loaded.bad_lines == 0,
@@ -46,5 +55,16 @@ impl Args {
             &serde_json::json!({"loaded": true, "operations": operations, "seconds": seconds}),
             format_args!("Loaded {} operations in {seconds:.1} s.", HumanCount(operations)),
         )?)
+    }
+}
+
+async fn until_no_verifier_is_up(client: &Client) {
+    loop {
+        tokio::time::sleep(QUIET_OUTAGE).await;
+        if let Ok(status) = status_of(client).await
+            && !status.nodes.iter().any(|node| node.role == "verifier" && node.up)
+        {
+            return;
+        }
     }
 }

@@ -14,6 +14,7 @@ pub use read::audit;
 use super::block_on;
 use crate::output::Printer;
 use hopcheck_client::{Client, Target};
+use hopcheck_cluster::message::Status;
 use hopcheck_model::{Outcome, Verdict, json};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -66,8 +67,7 @@ pub struct Server {
 impl Server {
     /// For the answers that take no account of unmodelled rules.
     pub async fn admit_unmodelled(&self, printer: &mut Printer) -> anyhow::Result<()> {
-        let status: hopcheck_cluster::message::Status =
-            serde_json::from_str(&self.connect()?.status().await?)?;
+        let status = status_of(&self.connect()?).await?;
         printer.admit_unmodelled(status.unmodelled_switches as usize);
         Ok(())
     }
@@ -89,6 +89,10 @@ impl Server {
         });
         Ok(client)
     }
+}
+
+pub async fn status_of(client: &Client) -> anyhow::Result<Status> {
+    Ok(serde_json::from_str(&client.status().await?)?)
 }
 
 /// Says in a refusal which line it was.

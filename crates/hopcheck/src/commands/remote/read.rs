@@ -1,9 +1,8 @@
 //! `hopcheck cut`, `hopcheck watch` and `hopcheck audit --server`.
 
-use super::Server;
+use super::{Server, status_of};
 use crate::output::{Escaped, Printer, progress};
 use hopcheck_client::{Client, Watched};
-use hopcheck_cluster::message::Status;
 use hopcheck_model::Position;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,7 +21,7 @@ impl CutArgs {
         let client = self.server.connect()?;
         let position = match self.position {
             Some(position) => Position(position),
-            None => serde_json::from_str::<Status>(&client.status().await?)?.position,
+            None => status_of(&client).await?.position,
         };
         let text = client.cut(position).await?;
         let cut = serde_json::value::RawValue::from_string(text)?;
@@ -45,7 +44,9 @@ pub struct WatchArgs {
 
 impl WatchArgs {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
+        let mut has_printed = false;
         let print = |entries: Vec<Watched>| {
+            has_printed |= !entries.is_empty();
             entries.iter().try_for_each(|entry| match entry {
                 // Nothing was judged there, so it is no verdict.
                 Watched::Verdict(it) if it.detail.as_deref() == Some(hopcheck_api::NEW_INTENTS) => {
@@ -61,9 +62,13 @@ impl WatchArgs {
         let (from, until) = (self.from.map(Position), self.until.map(Position));
         let client = self.server.connect()?;
         tokio::select! {
-        ended = client.watch(from, until, print) => ended.map_err(super::plain_error),
-        never = mention_blind_spots(&client) => match never {},
+            ended = client.watch(from, until, print) => ended.map_err(super::plain_error)?,
+            never = mention_blind_spots(&client) => match never {},
         }
+        if from.is_none() && !has_printed {
+            eprintln!("note: that position has passed; to see past verdicts, give --from too");
+        }
+        Ok(())
     }
 }
 
@@ -71,8 +76,7 @@ impl WatchArgs {
 async fn mention_blind_spots(client: &Client) -> std::convert::Infallible {
     let mut known = BTreeSet::new();
     loop {
-        if let Ok(Ok(status)) = client.status().await.map(|it| serde_json::from_str::<Status>(&it))
-        {
+        if let Ok(status) = status_of(client).await {
             for spot in status.blind_spots.iter().filter(|it| !known.contains(&it.switch)) {
                 eprintln!(
                     "blind spot: the tables of {} aren't known: {}",

@@ -20,7 +20,7 @@ const QUIET_HOLD: Duration = Duration::from_secs(2);
 /// Without --deadline-ms it waits through any outage. Sending a change again is safe, and gives
 /// the same answer.
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("gate").args(["dry_run", "if_safe"]))]
+#[command(group = clap::ArgGroup::new("gate").args(["dry_run", "if_safe"]).multiple(true))]
 pub struct Args {
     #[command(flatten)]
     server: Server,
