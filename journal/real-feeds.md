@@ -65,3 +65,19 @@ of unrelated routers, and miss a switch that has lost only some.
 
 An empty file was only a note, and its switch had no routes. It is what `command > file` leaves when the command fails,
 so it is an error. A missing `nft.json` stays a note: most captures have none, and every verdict would be `unknown`.
+
+## What the labs never did
+
+The 510 probes agreed because the labs' routing daemons keep the tables tidy. A reading of the importer against what the kernel
+does found these, each a wrong answer with no note. The first two were then tried in a namespace, by `ip route get`.
+
+| case | was read as | the kernel |
+|---|---|---|
+| A static route over two links, one without carrier | Only the live link, so `safe` | Sent 21 of 40 addresses to the dead one |
+| The same with `ignore_routes_with_linkdown`, and no other next hop | A black hole | Takes the next route |
+| A VRF with no `unreachable default` | No route | Goes on to the main table. This kernel has no VRFs, so it wasn't tried |
+| `ip daddr set ... accept`, or an iptables match and a verdict | A plain accept or drop, of all that the other matches select | |
+| A dormant table; an `ingress` chain on a bond's member | Active; absent | |
+
+nft 1.0.6 prints the table's name, or some other string, in place of a lone flag. Such a table is unmodelled, since a guess either way
+could hide a fault.

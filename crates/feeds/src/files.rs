@@ -8,6 +8,8 @@ use anyhow::Context;
 use hopcheck_model::input::Input;
 use serde::de::DeserializeOwned;
 
+const ESCAPE: u8 = 0x1b;
+
 pub struct Dumps {
     pub paths: Vec<PathBuf>,
     /// The names of the files that have been read.
@@ -36,6 +38,12 @@ pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> any
     anyhow::ensure!(
         !bytes.trim_ascii().is_empty(),
         "{} is empty; run its command again, or delete it if there is nothing to list",
+        path.display()
+    );
+    // The readers of text pass over lines that they don't know, as a coloured one would be.
+    anyhow::ensure!(
+        !bytes.contains(&ESCAPE),
+        "{} has a terminal's colour codes; save it without them, as by `ip -color=never`",
         path.display()
     );
     let text = String::from_utf8(bytes).context("it is not UTF-8; save it as that");

@@ -140,6 +140,18 @@ fn an_empty_dump_is_a_failed_command_and_no_empty_table() {
 }
 
 #[test]
+fn so_is_text_that_has_nothing_of_its_format_or_is_coloured() {
+    let fails = |format, files: &[(&str, &str)], words: &str| {
+        assert!(format!("{:#}", try_read(format, files).err().unwrap()).contains(words), "{words}");
+    };
+    let (routes, failed) = (("r/route4.json", "[]"), "sh: command not found");
+    fails(Format::Linux, &[routes, ("r/interfaces.txt", failed)], "lists no interface");
+    let coloured = "2: a: <UP>\n    \x1b[35minet 10.0.0.1/29\x1b[0m";
+    fails(Format::Linux, &[routes, ("r/interfaces.txt", coloured)], "colour codes");
+    fails(Format::Ovs, &[("s.ports.txt", failed)], "lists no port");
+}
+
+#[test]
 fn misnamed_and_missing_dumps_are_named() {
     let (routes, nft) = ("blackhole 10.1.0.0/16", r#"{"nftables": []}"#);
     let files = [
@@ -148,6 +160,10 @@ fn misnamed_and_missing_dumps_are_named() {
         ("s/routes.txt", routes),
         ("s/nftables.json", nft),
     ];
+    let cabled = [&files[..], &[("cabling.json", r#"{"links": [["r", "a", "s", "b"]]}"#)]].concat();
+    assert!(
+        read(Format::Linux, &cabled).notes.contains("a cable ends at r's a, which its dumps lack")
+    );
     let wanted = [
         "these files were passed over: nftables.json",
         "these switches have no link, so their cabling may be missing: r, s",
@@ -263,6 +279,20 @@ fn an_nftables_verdict_does_not_hide_an_unknown_statement() {
         "unmodelled {proto:6,dport:2}",
     ];
     assert_eq!(nft(&rules), wanted);
+}
+
+#[test]
+fn an_nftables_chain_beneath_a_port_is_unmodelled() {
+    let on = |dev: &str| {
+        let chain = json!({"family": "netdev", "table": "t", "name": "c", "hook": "ingress", "dev": dev, "policy": "drop"});
+        let ruleset = json!({"nftables": [{"chain": chain}]}).to_string();
+        let interfaces = "2: a: <UP,LOWER_UP> master bond\n3: bond: <UP,LOWER_UP>\n";
+        let files =
+            [("r/route4.json", "[]"), ("r/interfaces.txt", interfaces), ("r/nft.json", &ruleset)];
+        tables(&read(Format::Linux, &files), "r")
+    };
+    assert_eq!(on("bond")[0], "In bond {} deny");
+    assert_eq!(on("a"), ["unmodelled {}"]);
 }
 
 #[test]

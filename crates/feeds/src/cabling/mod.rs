@@ -70,6 +70,11 @@ pub fn links(
         if a.0 == b.0 || is_management(&a) || is_management(&b) {
             continue;
         }
+        for (switch, port) in [&a, &b] {
+            if !devices[switch].interfaces.contains_key(port) {
+                notes.insert(format!("a cable ends at {switch}'s {port}, which its dumps lack"));
+            }
+        }
         adjacent.extend([(a.0.clone(), b.0.clone()), (b.0.clone(), a.0.clone())]);
         let [a, b] = [a, b].map(|(name, port)| {
             let master =

@@ -161,6 +161,7 @@ impl Links {
                 link.linkinfo.info_kind = "vrf".into();
             }
         }
+        anyhow::ensure!(!name.is_empty(), "it lists no interface; run its command again");
         Ok(())
     }
 }

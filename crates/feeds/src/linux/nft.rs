@@ -10,7 +10,7 @@ use hopcheck_model::{Action, Family, Match, Name, Stage};
 use serde_json::Value;
 
 use super::nft_match::{Scope, conditions};
-use crate::device::{Device, Gap, host};
+use crate::device::{Device, Gap, Interface, host};
 use crate::files;
 use crate::policy::{self, Condition, Flat, Rule, Then};
 
@@ -31,25 +31,7 @@ pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
     let ports: BTreeSet<Name> = device.ports().map(|(name, _)| name.clone()).collect();
     let sets = all("set").map(|set| (key(set, &set["name"]), set)).collect();
     let scope = Scope { ports: &ports, interfaces: &device.interfaces, sets };
-    let hook = |chain: &Value| {
-        HOOKS.iter().position(|it| chain["hook"] == *it).filter(|_| chain["family"] != "arp")
-    };
-    let mut bases: Vec<&Value> = all("chain").filter(|chain| hook(chain).is_some()).collect();
-    for table in all("table") {
-        let is_in_it =
-            |chain: &&Value| chain["family"] == table["family"] && chain["table"] == table["name"];
-        match is_dormant(table) {
-            Some(false) => {}
-            Some(true) => bases.retain(|chain| !is_in_it(chain)),
-            None if !bases.iter().any(is_in_it) => {}
-            None => {
-                let [family, _, name] = key(table, &table["name"]);
-                let why = "its flags can't be read, so it may be dormant; use a later nft";
-                device.gaps.push(Gap::new(format!("nft table {family} {name}"), Match::ANY, why));
-            }
-        }
-    }
-    bases.sort_by_key(|chain| (hook(chain), chain["prio"].as_i64()));
+    let bases = base_chains(objects, &device.interfaces, &mut device.gaps);
 
     // Accepting only leads on to the next base chain, so each has its own copy of every chain.
     let names: BTreeMap<Key, usize> =
@@ -81,10 +63,50 @@ pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The chains that a forwarded packet meets, in order. Those that can't be placed make gaps.
+fn base_chains<'a>(
+    objects: &'a [Value],
+    interfaces: &BTreeMap<Name, Interface>,
+    gaps: &mut Vec<Gap>,
+) -> Vec<&'a Value> {
+    let all = |kind: &'static str| objects.iter().filter_map(move |object| object.get(kind));
+    let mut bases: Vec<&Value> = all("chain").filter(|chain| hook(chain).is_some()).collect();
+    for table in all("table") {
+        let is_in_it =
+            |chain: &&Value| chain["family"] == table["family"] && chain["table"] == table["name"];
+        match is_dormant(table) {
+            Some(false) => {}
+            Some(true) => bases.retain(|chain| !is_in_it(chain)),
+            None if !bases.iter().any(is_in_it) => {}
+            None => {
+                let [family, _, name] = key(table, &table["name"]);
+                let why = "its flags can't be read, so it may be dormant; use a later nft";
+                gaps.push(Gap::new(format!("nft table {family} {name}"), Match::ANY, why));
+            }
+        }
+    }
+    for chain in &bases {
+        let is_beneath = |(name, it): (&Name, &Interface)| {
+            it.master.is_some() && is_on(chain, name)
+                || it.parent.as_ref().is_some_and(|parent| is_on(chain, parent))
+        };
+        if interfaces.iter().any(is_beneath) {
+            let [_, table, name] = key(chain, &chain["name"]);
+            let why = "it is on a member of a bond or bridge, or on the parent of a VLAN";
+            gaps.push(Gap::new(format!("nft {table} {name}"), Match::ANY, why));
+        }
+    }
+    bases.sort_by_key(|chain| (hook(chain), chain["prio"].as_i64()));
+    bases
+}
+
+fn hook(chain: &Value) -> Option<usize> {
+    HOOKS.iter().position(|it| chain["hook"] == *it).filter(|_| chain["family"] != "arp")
+}
+
 /// `None` if it can't be told: nft 1.0.6 prints some other string in place of a lone flag.
 fn is_dormant(table: &Value) -> Option<bool> {
-    let Some(flags) = table.get("flags") else { return Some(false) };
-    let flags = flags.as_array().map_or(std::slice::from_ref(flags), Vec::as_slice);
+    let flags = table.get("flags").map_or(&[][..], one_or_many);
     let is_known = |flag: &Value| matches!(flag.as_str(), Some("dormant" | "owner" | "persist"));
     flags.iter().all(is_known).then(|| flags.iter().any(|flag| flag == "dormant"))
 }
@@ -98,10 +120,7 @@ fn within(chain: &Value, ports: &BTreeSet<Name>) -> Vec<Condition> {
         Some("bridge") => return Vec::new(),
         _ => Condition::default(),
     };
-    let is_named = |port: &&Name| {
-        chain["dev"] == port.as_str()
-            || chain["dev"].as_array().is_some_and(|all| all.iter().any(|it| it == port.as_str()))
-    };
+    let is_named = |port: &&Name| is_on(chain, port);
     let devices = chain.get("dev").map(|_| ports.iter().filter(is_named).cloned().collect());
     if chain["hook"] == "egress" {
         condition.departures = devices
@@ -109,6 +128,15 @@ fn within(chain: &Value, ports: &BTreeSet<Name>) -> Vec<Condition> {
         condition.arrivals = devices
     }
     vec![condition]
+}
+
+/// Whether an `ingress` or `egress` chain names this interface.
+fn is_on(chain: &Value, interface: &str) -> bool {
+    one_or_many(&chain["dev"]).iter().any(|it| it == interface)
+}
+
+fn one_or_many(value: &Value) -> &[Value] {
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
 }
 
 /// `None` for a rule that only counts or logs.

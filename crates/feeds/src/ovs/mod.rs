@@ -14,12 +14,16 @@ use crate::device::{DEFAULT_VRF, Device, NextHop, Route, Target};
 use crate::files::{self, Dumps};
 use crate::policy::{self, Condition, Rule, Then};
 
+/// What follows a port's number and name.
+const PORT_LINE: &str = "): addr:";
+
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     device.is_openflow = true;
     let find = |ending: &str| dumps.paths.iter().find(|path| files::name(path).ends_with(ending));
     let mut outputs = Outputs::default();
     dumps.read(find("ports.txt").context("it has no ports.txt")?, |text| {
         read_ports(device, &mut outputs, text);
+        anyhow::ensure!(text.contains(PORT_LINE), "it lists no port; run its command again");
         Ok(())
     })?;
     find("groups.txt").map_or(Ok(()), |path| dumps.read(path, |text| outputs.read_groups(text)))?;
@@ -35,7 +39,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
 fn read_ports(device: &mut Device, outputs: &mut Outputs, text: &str) {
     let mut current: Option<Name> = None;
     for line in text.lines().map(str::trim) {
-        if let Some((port, _)) = line.split_once("): addr:")
+        if let Some((port, _)) = line.split_once(PORT_LINE)
             && let Some((number, name)) = port.split_once('(')
         {
             current = (number != "LOCAL").then(|| name.into());
