@@ -68,6 +68,11 @@ impl Leader {
 
     /// What the waivers in force add to the step's `expect`.
     pub(super) fn waived_for(&self, step: &Step) -> Vec<Expect> {
+        self.waivers_of(step).into_iter().map(|waiver| waiver.expect.clone()).collect()
+    }
+
+    /// The waivers in force that may concern the step.
+    pub(super) fn waivers_of(&self, step: &Step) -> Vec<&Waiver> {
         if self.now_us >= self.waived_until_us {
             return Vec::new();
         }
@@ -75,7 +80,7 @@ impl Leader {
         let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
         let applies =
             |waiver: &&Waiver| self.now_us < waiver.expires_us && waiver.concerns(&footprint);
-        self.waivers.iter().filter(applies).map(|waiver| waiver.expect.clone()).collect()
+        self.waivers.iter().filter(applies).collect()
     }
 
     fn log_waivers(&mut self) {

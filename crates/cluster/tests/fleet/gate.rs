@@ -238,3 +238,22 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
         assert_eq!(is_turned_down, is_withdrawn, "edit: {is_edit}");
     }
 }
+
+#[test]
+fn a_dry_run_counts_a_waiver_only_on_a_cut_that_has_it() {
+    let (mut world, _) = crate::start(1, &THREE, Some(1));
+    let change = |switch, ops| Change::new(hopcheck_model::SwitchId(switch), Seq(1), ops);
+    world.log_is_stalled = true;
+    world.submit(change(0, Vec::new()));
+    world.tick();
+    for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
+        world.leader.grant_waiver(id.into(), expect, "a test".into(), u64::MAX / 2).unwrap();
+    }
+    let back = crate::ring::set_route("10.0.2.0/24", "left");
+    world.submit_step(GateMode::DryRun, vec![change(1, vec![back])]);
+    (0..20).for_each(|_| world.tick());
+    world.log_is_stalled = false;
+    world.run_until("it is answered", World::is_answered);
+    let verdict = unrecorded(&world.sent[1].1).unwrap();
+    assert_eq!((verdict.position, verdict.expected), (Some(Position(1)), true));
+}

@@ -174,12 +174,16 @@ impl World {
         self.submit(change);
     }
 
-    /// Sends one gated step at once, and not again after a failover.
     pub fn submit_atomic(&mut self, changes: Vec<Change>) {
+        self.submit_step(GateMode::IfSafe, changes);
+    }
+
+    /// Sends one step at once, and not again after a failover.
+    pub fn submit_step(&mut self, mode: GateMode, changes: Vec<Change>) {
         let attempt = self.sent.len() as Ticket;
         self.sent.extend(changes.iter().map(|change| (change.clone(), Vec::new())));
         let changes = (attempt..).zip(changes).collect();
-        let gate = Gate { mode: GateMode::IfSafe, atomic: true, attempt, changes };
+        let gate = Gate { mode, atomic: true, attempt, changes };
         self.leader.handle_gateway(GATEWAY, ToLeader::Gate(gate));
     }
 

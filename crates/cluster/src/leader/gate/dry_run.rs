@@ -19,29 +19,36 @@ const FEW_CHANGES: usize = 16;
 pub struct DryRun {
     question: QuestionId,
     asker: Asker,
-    steps: Arc<[Arc<Step>]>,
+    steps: Vec<Arc<Step>>,
+    /// How many of each step's `expect` are its own. The rest are waivers'.
+    own_expects: usize,
     /// The cut that it is judged on, which a long run outlasts the window's memory of.
     cut: Option<(Position, Vec<Seq>)>,
 }
 
 impl Leader {
     pub(super) fn start_dry_run(&mut self, asker: Asker, step: Step, atomic: bool) {
-        let waived = |mut step: Step| {
-            step.expect.extend(self.waived_for(&step));
-            Arc::new(step)
+        let own_expects = if atomic { step.expect.len() } else { 0 };
+        let steps = match atomic {
+            true => vec![Arc::new(step)],
+            false => step.changes.into_iter().map(|it| Arc::new(it.into())).collect(),
         };
-        let mut steps: Vec<Arc<Step>> = match atomic {
-            true => [waived(step)].into(),
-            false => step.changes.into_iter().map(Step::from).map(waived).collect(),
-        };
+        self.ask_dry_run(asker, steps, own_expects);
+    }
+
+    fn ask_dry_run(&mut self, asker: Asker, mut steps: Vec<Arc<Step>>, own_expects: usize) {
+        // This comes first, since it widens the footprints that waivers go by.
         self.entangle_trial(&mut steps);
-        let steps: Arc<[Arc<Step>]> = steps.into();
+        for step in steps.iter_mut().map(Arc::make_mut) {
+            step.expect.truncate(own_expects);
+            step.expect.extend(self.waived_for(step));
+        }
         let cast = steps.iter().zip(0..).map(|(step, id)| (Packed::new(step), Role::Judged(id)));
         let trial = Trial { steps: cast.collect(), ..Trial::default() };
         let changes: usize = steps.iter().map(|step| step.changes.len()).sum();
         let ask = if changes <= FEW_CHANGES { Fleet::ask_urgently } else { Fleet::ask };
         let question = ask(&mut self.fleet, Question::Try(trial));
-        self.gate.dry_runs.push(DryRun { question, asker, steps, cut: None });
+        self.gate.dry_runs.push(DryRun { question, asker, steps, own_expects, cut: None });
     }
 
     /// Comes right after the fleet's turn, in which questions get their positions.
@@ -61,6 +68,11 @@ impl Leader {
         let mut answers = Vec::new();
         for run in std::mem::take(&mut self.gate.dry_runs) {
             match self.fleet.take_responses(run.question) {
+                Some(Responses { position, .. })
+                    if !self.has_waivers_of_its_cut(&run, position) =>
+                {
+                    self.ask_dry_run(run.asker, run.steps, run.own_expects);
+                }
                 Some(responses) => answers.push(self.conclude(run, responses)),
                 None => self.gate.dry_runs.push(run),
             }
@@ -68,6 +80,15 @@ impl Leader {
         if !answers.is_empty() {
             self.tell_once_logged(Vec::new(), answers);
         }
+    }
+
+    /// False if one has come or gone meanwhile, or was granted on a later cut than this.
+    fn has_waivers_of_its_cut(&self, run: &DryRun, position: Position) -> bool {
+        run.steps.iter().all(|step| {
+            let waivers = self.waivers_of(step);
+            waivers.iter().all(|it| it.after <= position)
+                && waivers.iter().map(|it| &it.expect).eq(&step.expect[run.own_expects..])
+        })
     }
 
     fn conclude(
