@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 
 use hopcheck_engine::Engine;
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Footprint, Judgement, Key, Position, Targets};
+use hopcheck_model::{Judgement, Key, Op, Position, Prefix, Step, Targets};
 use hopcheck_rewind::History;
 
 use self::backlog::Backlog;
@@ -23,6 +23,10 @@ pub use self::mirror::Lack;
 use self::trial::Ahead;
 use crate::leader::weight;
 use crate::message::{Feed, FromReplica, Judged, Question, Response, Share, Usage};
+
+/// A step with a prefix this short, or with more operations than this, may be slow to judge.
+const WIDE_BITS: u8 = 8;
+const MANY_OPS: usize = 64;
 
 pub struct Replica {
     engine: Engine,
@@ -110,14 +114,11 @@ impl Replica {
                 Share::Nothing if placed.stamp.is_some() => Share::Quick,
                 share => share,
             };
-            if has_untold && share == Share::All && may_be_slow(&footprint) {
-                send(FromReplica::Judged(self.untold()));
-            }
             self.heat.note(&footprint);
             if is_final {
                 self.judge_backlog(|_| true, &mut send);
             }
-            self.take_step(&placed, encoded, share);
+            self.take_step(&placed, encoded, share, has_untold.then_some(&mut send));
             has_untold = true;
         }
         self.through = self.through.max(feed.through);
@@ -168,7 +169,14 @@ impl Replica {
         })
     }
 
-    fn take_step(&mut self, placed: &Placed, encoded: &[u8], share: Share) {
+    /// If the step may be slow to judge, the answers so far first go to `send`.
+    fn take_step(
+        &mut self,
+        placed: &Placed,
+        encoded: &[u8],
+        share: Share,
+        send: Option<&mut impl FnMut(FromReplica)>,
+    ) {
         let Placed { position, ref step, stamp } = *placed;
         // A history has to see the tables from before each stamped step.
         let needs_no_look = share == Share::Nothing && stamp.is_none() && self.history.is_empty();
@@ -184,10 +192,11 @@ impl Replica {
                 None => self.history.apply(&mut self.engine, position, step, stamp),
             }
             None
-        } else if share == Share::All && self.backlog.is_empty() {
-            Some(self.history.judge(&mut self.engine, position, step, stamp))
         } else {
             let undo = self.engine.inverse(step);
+            if let Some(send) = send.filter(|_| share == Share::All && may_be_slow(step, &undo)) {
+                send(FromReplica::Judged(self.untold()));
+            }
             let (history, engine) = (&mut self.history, &mut self.engine);
             let judgement = match share {
                 Share::All => Some(history.judge(engine, position, step, stamp)),
@@ -232,12 +241,22 @@ fn is_exception(judgement: &Judgement) -> bool {
     *judgement != Judgement::default()
 }
 
-/// A guess, which decides only whether earlier answers are sent before the step is judged.
-fn may_be_slow(footprint: &Footprint) -> bool {
-    match footprint {
-        Footprint::Everything => true,
-        Footprint::Routes(routes) => {
-            routes.len() > 64 || routes.iter().any(|(_, prefix)| prefix.length() <= 8)
-        }
-    }
+/// A guess, which decides only whether earlier answers are sent before the step is judged. Half of
+/// a shard's steps are other shards' filters and groups, and a message for each would swamp the leader.
+fn may_be_slow(step: &Step, undo: &Step) -> bool {
+    let is_wide = |prefix: Prefix| prefix.length() <= WIDE_BITS;
+    // A group that comes or goes with a route is most likely that route's own.
+    let has_route = step.ops().any(|(_, op)| op.route().is_some());
+    let is_broad = |(_, op): (_, &Op)| match op {
+        Op::SetRoute { dst, .. } | Op::DeleteRoute { dst, .. } => is_wide(*dst),
+        Op::SetFilter(filter) => filter.matching.dst.is_none_or(|dst| is_wide(dst.enclosing())),
+        Op::DeleteFilter { .. } => false,
+        Op::SetGroup { .. } | Op::DeleteGroup { .. } => !has_route,
+        _ => true,
+    };
+    step.entangled
+        || !step.edits.is_empty()
+        || step.intents.is_some()
+        || step.ops().nth(MANY_OPS).is_some()
+        || step.ops().chain(undo.ops()).any(is_broad)
 }

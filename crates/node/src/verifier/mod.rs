@@ -6,6 +6,7 @@ mod cores;
 mod fetch;
 mod metrics;
 mod retire;
+mod upstream;
 mod worker;
 
 use std::collections::BTreeMap;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hopcheck_cluster::message::{Assignment, FromReplica, FromVerifier, ToReplica};
+use hopcheck_cluster::message::{Assignment, FromVerifier, ToReplica};
 use hopcheck_cluster::reads::STACK_BYTES;
-use hopcheck_cluster::{Replica, ShardId};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::fetch::{CaughtUp, Fetcher};
+use super::upstream::Upstream;
 use crate::process::{in_background, spawn_thread, thread_time};
 
 const USAGE: Duration = Duration::from_millis(500);
@@ -61,22 +61,6 @@ impl Drop for Worker {
     }
 }
 
-/// The way to the leader.
-struct Upstream {
-    shard: ShardId,
-    leader: Option<mpsc::Sender<FromVerifier>>,
-    /// The leader has missed something, or has yet to hear from this replica.
-    must_follow: bool,
-}
-
-impl Upstream {
-    /// Never waits, since the leader may be paused and its successor in need of this thread.
-    fn send(&mut self, message: FromReplica) {
-        let message = FromVerifier::Replica(self.shard, message);
-        self.must_follow |= self.leader.as_ref().is_none_or(|it| it.try_send(message).is_err());
-    }
-}
-
 /// Returns `None` once the worker is dropped.
 async fn run(
     assignment: Assignment,
@@ -84,7 +68,7 @@ async fn run(
     builders: Option<Arc<Semaphore>>,
     mut orders: mpsc::UnboundedReceiver<Order>,
 ) -> Option<()> {
-    let mut upstream = Upstream { shard: assignment.shard, leader: None, must_follow: true };
+    let mut upstream = Upstream::new(assignment.shard);
     let mut replica = match builders {
         None => fetcher.build(assignment).await?,
         Some(builders) => {
@@ -100,21 +84,24 @@ async fn run(
         let order = match ahead.pop_front() {
             None => tokio::select! {
                 biased;
+                () = upstream.flush(), if !upstream.is_clear() => continue,
                 order = orders.recv() => Some(order?),
                 () = &mut usage_due => None,
             },
             order => order,
         };
+        // Whether the leader has to be told where the replica stands.
+        let mut must_follow = false;
         match order {
             Some(Order::Follow(leader)) => {
-                upstream.leader = Some(leader);
-                upstream.must_follow = true;
+                upstream.follow(leader);
+                must_follow = true;
             }
             Some(Order::Message(ToReplica::Feed(feed))) => {
                 replica.handle_feed(&feed, |answer| upstream.send(answer));
                 while fetcher.mirror(assignment, &mut replica).await? {
                     replica.handle_feed(&feed, |answer| upstream.send(answer));
-                    upstream.must_follow = true;
+                    must_follow = true;
                 }
             }
             Some(Order::Message(ToReplica::Ask { id, at, question })) => {
@@ -150,24 +137,19 @@ async fn run(
                     replica = fetcher.build(assignment).await?;
                 }
                 fetcher.mirror(assignment, &mut replica).await?;
-                upstream.must_follow = true;
+                must_follow = true;
                 meter = Meter::start();
             }
             None => usage_due.as_mut().reset(Instant::now() + USAGE),
         }
-        if upstream.must_follow && upstream.leader.as_ref().is_some_and(|it| !it.is_closed()) {
-            upstream.must_follow = false;
-            follow(&mut replica, &mut upstream);
+        if must_follow {
+            upstream.send(replica.usage(0.0));
+            upstream.send(replica.follow());
         }
-        if meter.since.elapsed() >= USAGE {
+        if meter.since.elapsed() >= USAGE && upstream.is_clear() {
             upstream.send(replica.usage(meter.restart()));
         }
     }
-}
-
-fn follow(replica: &mut Replica, upstream: &mut Upstream) {
-    upstream.send(replica.usage(0.0));
-    upstream.send(replica.follow());
 }
 
 /// Measures the thread's share of a core. Waiting for a busy machine doesn't count, since more
