@@ -170,12 +170,23 @@ fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> R
 /// For [`Output::LookUp`](crate::Output::LookUp).
 pub fn repeats(ledger: &Ledger, repeats: &[(Tag, Change)]) -> Result<Vec<(Tag, Answer)>, Error> {
     let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
+    let find = |(_, change): &(Tag, Change)| ledger.find(change.switch, change.seq);
+    let placements: Vec<_> = repeats.iter().map(find).collect::<Result<_, _>>()?;
+    // They come switch by switch, and are read by position.
+    let mut order: Vec<usize> = (0..repeats.len()).collect();
+    order.sort_by_key(|&index| match placements[index] {
+        Placement::Placed { position, .. } => Some(position),
+        _ => None,
+    });
     let mut reader = StoredVerdicts { ledger, stretch: Vec::new() };
-    let answer = |(tag, change): &(Tag, Change)| match repeat(&mut reader, change, &network) {
-        Err(Error::NotRetained { .. }) => Ok((*tag, Answer::Refused(FORGOTTEN.into()))),
-        answer => Ok((*tag, answer?)),
+    let answer = |index: usize| {
+        let (tag, change) = &repeats[index];
+        match repeat(&mut reader, change, placements[index], &network) {
+            Err(Error::NotRetained { .. }) => Ok((*tag, Answer::Refused(FORGOTTEN.into()))),
+            answer => Ok((*tag, answer?)),
+        }
     };
-    repeats.iter().map(answer).collect()
+    order.into_iter().map(answer).collect()
 }
 
 const FORGOTTEN: &str =
@@ -184,10 +195,11 @@ const FORGOTTEN: &str =
 fn repeat(
     stored: &mut StoredVerdicts,
     change: &Change,
+    placement: Placement,
     network: &Network,
 ) -> Result<Answer, Error> {
     let refused = |refusal: Refusal| Ok(Answer::Refused(refusal.to_string()));
-    match stored.ledger.find(change.switch, change.seq)? {
+    match placement {
         Placement::Placed { position, digest } if digest == change.ops_digest() => {
             let (placed, judgement) = stored.get(position)?;
             let judgement = Some(judgement).filter(|it| **it != Judgement::default());
@@ -203,7 +215,7 @@ fn repeat(
     }
 }
 
-/// Repeats come in runs of nearby positions, so verdicts are read a stretch at a time.
+/// Repeats are of nearby positions, so verdicts are read a stretch at a time.
 struct StoredVerdicts<'a> {
     ledger: &'a Ledger,
     stretch: Vec<(Placed, Judgement)>,

@@ -8,10 +8,10 @@ use std::task::Poll;
 use anyhow::anyhow;
 use futures::FutureExt;
 use hopcheck_cluster::message::{ToGateway, ToLeader, ToVerifier};
-use hopcheck_cluster::{Leader, LinkId, Output, Settings, reads};
+use hopcheck_cluster::{Leader, LinkId, Output, Settings, Tag, reads};
 use hopcheck_ledger::{Entry, Error, Ledger};
 use hopcheck_log::{Deposed, Proposal, Term};
-use hopcheck_model::Network;
+use hopcheck_model::{Change, Network};
 use hopcheck_net::{Frame, Role};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -27,6 +27,8 @@ const QUEUED_MESSAGES: usize = 16;
 /// A round ends after this many changes, so that a storm doesn't keep answers waiting.
 const CHANGES_PER_ROUND: usize = 2048;
 const ROUND_US: u64 = 1000;
+
+type Repeats = Vec<(Tag, Change)>;
 
 /// Why a term has ended.
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +71,8 @@ struct Driver<'a> {
     verifiers: BTreeMap<LinkId, mpsc::Sender<ToVerifier>>,
     garbled: BTreeSet<LinkId>,
     calls: Vec<Call>,
+    /// The leader bounds the repeats that are being looked up, and so this queue.
+    repeats: mpsc::UnboundedSender<Repeats>,
 }
 
 impl<'a> Driver<'a> {
@@ -81,9 +85,13 @@ impl<'a> Driver<'a> {
         let clock = Clock::start();
         let (events, mut queued_events) = mpsc::channel(QUEUED_EVENTS);
         let (changes, mut queued_changes) = mpsc::channel(QUEUED_MESSAGES);
+        let office = Office { term, desk: Arc::default(), events, changes };
+        let (repeats, queued_repeats) = mpsc::unbounded_channel();
+        tokio::spawn(look_up(node.ledger.clone(), office.clone(), queued_repeats));
         let mut driver = Self {
             node,
-            office: Office { term, desk: Arc::default(), events, changes },
+            office,
+            repeats,
             leader: Leader::new(&settings(node, term), inherited, clock.now_us()),
             proposals: VecDeque::new(),
             gateways: BTreeMap::new(),
@@ -195,12 +203,7 @@ impl<'a> Driver<'a> {
                     }
                 }
                 Output::Close(link) => self.close(link),
-                Output::LookUp(repeats) => {
-                    self.read(
-                        move |ledger| reads::repeats(ledger, &repeats),
-                        Leader::handle_looked_up,
-                    );
-                }
+                Output::LookUp(repeats) => _ = self.repeats.send(repeats),
                 Output::Recall(memory, through) => self.read(
                     move |ledger| reads::recall(ledger, &memory, through),
                     Leader::handle_recall,
@@ -223,13 +226,7 @@ impl<'a> Driver<'a> {
         read: impl FnOnce(&Ledger) -> Result<T, Error> + Send + 'static,
         give: impl FnOnce(&mut Leader, T) + Send + 'static,
     ) {
-        let (ledger, office) = (self.node.ledger.clone(), self.office.clone());
-        tokio::spawn(async move {
-            match blocking(move || read(&ledger)).await.map_err(|_| Deposed)? {
-                Ok(found) => office.call(move |leader| give(leader, found)).await,
-                Err(error) => office.send(Event::Failed(error)).await,
-            }
-        });
+        tokio::spawn(read_for(self.office.clone(), self.node.ledger.clone(), read, give));
     }
 
     fn close(&mut self, link: LinkId) {
@@ -237,6 +234,33 @@ impl<'a> Driver<'a> {
         self.verifiers.remove(&link);
         self.leader.handle_closed(link);
     }
+}
+
+async fn read_for<T: Send + 'static>(
+    office: Office,
+    ledger: Ledger,
+    read: impl FnOnce(&Ledger) -> Result<T, Error> + Send + 'static,
+    give: impl FnOnce(&mut Leader, T) + Send + 'static,
+) -> Result<(), Deposed> {
+    match blocking(move || read(&ledger)).await.map_err(|_| Deposed)? {
+        Ok(found) => office.call(move |leader| give(leader, found)).await,
+        Err(error) => office.send(Event::Failed(error)).await,
+    }
+}
+
+/// Looks up together all the repeats that wait. When a gateway's clients move, thousands come at
+/// once, and a thread for each message would read the same pages on every core of the machine.
+async fn look_up(
+    ledger: Ledger,
+    office: Office,
+    mut queued: mpsc::UnboundedReceiver<Repeats>,
+) -> Result<(), Deposed> {
+    while let Some(mut repeats) = queued.recv().await {
+        repeats.extend(std::iter::from_fn(|| queued.try_recv().ok()).flatten());
+        let read = move |ledger: &Ledger| reads::repeats(ledger, &repeats);
+        read_for(office.clone(), ledger.clone(), read, Leader::handle_looked_up).await?;
+    }
+    Ok(())
 }
 
 fn settings(node: &LogNode, term: Term) -> Settings {
