@@ -1,5 +1,6 @@
 //! The command line: one module for each family of commands, and the printing that they share.
 
+mod allocator;
 pub mod commands;
 pub mod output;
 

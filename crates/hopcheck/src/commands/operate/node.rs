@@ -37,6 +37,10 @@ pub fn run(config: Config, name: &str) -> anyhow::Result<()> {
         Role::Verifier => 1,
         Role::Gateway => 4,
     };
+    // What a verifier frees is a whole replica, which must not stay resident.
+    if role != Role::Verifier {
+        crate::allocator::keep_freed_memory();
+    }
     start_logging();
     crate::commands::block_on_threads(relays, async {
         match role {

@@ -113,6 +113,10 @@ impl Args {
         if self.cut_off.is_some() {
             firewall::isolate()?;
         }
+        // The engine's memory is measured in this process.
+        if self.job != Job::Engine {
+            crate::allocator::keep_freed_memory();
+        }
         let workload = Workload::new(self.workload.spec());
         let job = match self.job {
             Job::Engine => return engine::run(&self, &workload, printer),

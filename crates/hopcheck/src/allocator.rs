@@ -1,0 +1,34 @@
+//! Tunes the allocator for processes whose queues swell and shrink with the load.
+
+use std::ffi::c_long;
+
+use libmimalloc_sys::{mi_option_set_default, mi_option_t, mi_option_use_numa_nodes};
+
+/// The bindings have no name for `mi_option_purge_delay`, which comes just before this one.
+const PURGE_DELAY: mi_option_t = mi_option_use_numa_nodes - 1;
+const KEPT_MS: c_long = 300_000;
+
+/// Keeps freed memory for minutes, where the default is a second. A virtual machine passes what it
+/// is given back on to its host, and a fresh huge page can then stop a thread for several
+/// milliseconds. Every burst would begin with such stops, which make its queues need more pages still.
+///
+/// Call this before any thread is started. `MIMALLOC_PURGE_DELAY` overrides it.
+pub fn keep_freed_memory() {
+    #[expect(unsafe_code, reason = "the allocator has no safe way to set an option")]
+    // SAFETY: it only writes a number into a table, which no other thread is reading.
+    unsafe {
+        mi_option_set_default(PURGE_DELAY, KEPT_MS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    /// An upgrade of the allocator could renumber its options.
+    #[test]
+    fn the_option_is_the_one_that_defaults_to_a_second() {
+        #[expect(unsafe_code, reason = "the allocator has no safe way to read an option")]
+        // SAFETY: no test of this crate sets an option.
+        let value = unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY) };
+        assert_eq!(value, 1000);
+    }
+}
