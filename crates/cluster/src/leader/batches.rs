@@ -109,7 +109,8 @@ impl Leader {
         }
         self.batches.open_steps += 1;
         self.batches.open_bytes += self.batches.encoded.len();
-        if self.batches.open_steps >= FULL_STEPS || self.batches.open_bytes >= FULL_BYTES {
+        let full_steps = FULL_STEPS * self.fleet.pace.size();
+        if self.batches.open_steps >= full_steps || self.batches.open_bytes >= FULL_BYTES {
             self.propose_batch();
         }
     }
@@ -149,7 +150,8 @@ impl Leader {
         self.batches.open_bytes = 0;
         self.batches.under_way += 1;
         self.batches.proposed_us = self.now_us;
-        let rest_us = LONGEST_REST_US.min(steps as u64 * REST_US_A_STEP);
+        let longest_us = LONGEST_REST_US * self.fleet.pace.size() as u64;
+        let rest_us = longest_us.min(steps as u64 * REST_US_A_STEP);
         // A shorter rest would be over before a timer could end it.
         self.batches.rest_us = if rest_us < SPACING_US { 0 } else { rest_us };
         self.fleet.seal();

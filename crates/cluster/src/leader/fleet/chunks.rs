@@ -30,6 +30,8 @@ pub struct Chunk {
 
 #[derive(Default)]
 pub struct Chunks {
+    /// How many times their usual size new chunks may have.
+    pub size: usize,
     sealed: VecDeque<Chunk>,
     bytes: usize,
     /// Every step after this position is here.
@@ -43,7 +45,7 @@ pub struct Chunks {
 
 impl Chunks {
     pub fn after(kept_after: Position) -> Self {
-        Self { kept_after, ..Self::default() }
+        Self { size: 1, kept_after, ..Self::default() }
     }
 
     pub fn kept_after(&self) -> Position {
@@ -64,7 +66,7 @@ impl Chunks {
         self.open.extend_from_slice(encoded);
         self.open_count += 1;
         self.unrated += 1;
-        if self.open_count == MOST_STEPS {
+        if self.open_count >= MOST_STEPS * self.size {
             self.seal(position);
         }
     }

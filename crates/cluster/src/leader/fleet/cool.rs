@@ -32,8 +32,10 @@ const MOST_PARTS: usize = 6;
 /// many average threads. What both are sent counts twice in that, and once in the merged shard.
 const COLD_LOAD: f32 = 0.15;
 const COLD_THREADS: f32 = 1.5;
-/// What was made for a load is kept this long, in case the load returns.
-pub const KEEP_US: u64 = 60_000_000;
+/// Replicas that were added for a load are kept this long, in case the load returns.
+const KEEP_US: u64 = 60_000_000;
+/// A shard's peak wears off to a third in this long, so that a lull doesn't make it look cold.
+const PEAK_US: u64 = 60_000_000;
 
 impl Replica {
     /// Takes its share of a core since it last said.
@@ -48,10 +50,12 @@ impl Replica {
     }
 }
 
-/// Whether one shard could do the work of these, and not be cut again.
-pub fn are_cold(shards: &[Shard], mean: f32) -> bool {
-    let most = (COLD_THREADS * mean).clamp(COLD_LOAD, 2.0 * HOT_LOAD);
-    shards.iter().map(Shard::load).sum::<f32>() < most
+impl Shard {
+    /// Call this every `period_us`.
+    pub fn note_peak(&mut self, period_us: u64) {
+        let worn = self.peak_load * (1.0 - period_us as f32 / PEAK_US as f32);
+        self.peak_load = worn.max(self.load());
+    }
 }
 
 impl Fleet {
@@ -59,6 +63,14 @@ impl Fleet {
     pub(super) fn mean_load(&self) -> f32 {
         let threads: usize = self.usable().map(|name| self.threads(name)).sum();
         self.shards.iter().map(Shard::total_load).sum::<f32>() / threads.max(1) as f32
+    }
+
+    /// The most that neighbours may have had together at their peaks, for one shard to do their work
+    /// and not be cut again.
+    pub(super) fn cold_load(&self) -> f32 {
+        let threads: usize = self.usable().map(|name| self.threads(name)).sum();
+        let peaks = self.shards.iter().map(|shard| shard.peak_load * shard.replicas.len() as f32);
+        (COLD_THREADS * peaks.sum::<f32>() / threads.max(1) as f32).clamp(COLD_LOAD, 2.0 * HOT_LOAD)
     }
 
     /// Whether there are cores for more replicas to use. Threads that share them don't count.
@@ -76,12 +88,11 @@ impl Fleet {
             && shard.replicas.iter().any(|replica| replica.busy_us >= LASTING_US)
     }
 
-    /// Whether some verifier has two replicas for each thread while there are cores to build on.
+    /// Whether some verifier has two replicas for each thread.
     pub(super) fn is_crowded(&self) -> bool {
         let replicas = || self.shards.iter().flat_map(|shard| &shard.replicas);
         let count = |name| replicas().filter(|replica| replica.verifier == name).count();
         self.usable().any(|name| count(name.as_str()) >= 2 * self.threads(name))
-            && self.has_free_cores()
     }
 
     /// The load past which a shard is cut, if any is hot. Those that would be hot next go with it,

@@ -168,7 +168,9 @@ impl Shard {
 
     /// Takes from a replica the chunks that wait behind whatever it has stalled at.
     fn relieve_stalled(&mut self, now_us: u64, outbox: &mut Outbox) {
-        let Some(stalled) = self.cursors().find(|it| it.stalled_us(now_us) >= STALLED_US) else {
+        // A larger chunk takes longer, and its replica is likelier to be waiting for a core.
+        let patience_us = STALLED_US * self.chunks.size.pow(2) as u64;
+        let Some(stalled) = self.cursors().find(|it| it.stalled_us(now_us) >= patience_us) else {
             return;
         };
         let is_free = |cursor: &&Cursor| cursor.is_well && cursor.debt_us(now_us) < FREE_US;

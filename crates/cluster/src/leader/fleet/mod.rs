@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `routes`, `shard` | which shards a step goes to, and what each still owes |
 //! | `chunks`, `cursor`, `deal`, `allowance` | a shard's feed, how far each replica has got, and who judges what |
+//! | `pace` | how large batches and chunks are |
 //! | `questions`, `reviews` | what is asked of the shards besides verdicts |
 //! | `reshape`, `cool`, `place` | where the keys are cut, and which verifiers run the replicas |
 
@@ -16,6 +17,7 @@ mod chunks;
 mod cool;
 mod cursor;
 mod deal;
+mod pace;
 mod place;
 mod questions;
 mod reshape;
@@ -30,6 +32,7 @@ use bytes::Bytes;
 use hopcheck_ledger::Placed;
 use hopcheck_model::{Judgement, Name, Position};
 
+use self::pace::Pace;
 use self::questions::Questions;
 pub use self::questions::{QuestionId, Responses};
 pub use self::reshape::{Bucket, weight};
@@ -77,6 +80,7 @@ pub struct Fleet {
     questions: Questions,
     reviews: Reviews,
     routed: Position,
+    pub pace: Pace,
     pub marks: Marks,
     /// How far every step had been answered at the last two upkeeps. A replica that has got as far
     /// as the older one has caught up, even if the whole cluster is overloaded.
@@ -86,8 +90,8 @@ pub struct Fleet {
     upkeep_us: u64,
     /// When a replica was last added or dropped, or a range cut.
     moved_us: u64,
-    /// When a shard was last split, for all that this leader knows.
-    split_us: u64,
+    /// Since when this leader has known the shards' loads.
+    since_us: u64,
 }
 
 impl Fleet {
@@ -116,13 +120,14 @@ impl Fleet {
             questions: Questions::default(),
             reviews: Reviews::default(),
             routed: stored,
+            pace: Pace::after(stored),
             marks: Marks { committed: stored, stored, floor: Position(0) },
             answered: [stored; 2],
             now_us,
             idle_feed_us: now_us,
             upkeep_us: now_us,
             moved_us: now_us,
-            split_us: now_us,
+            since_us: now_us,
         };
         for mapped in fleet.logged.iter().flat_map(|map| &map.shards) {
             let mut shard = Shard::new(mapped.id, mapped.range, Duty::Serving, stored, now_us);
@@ -257,7 +262,10 @@ impl Fleet {
         if self.now_us >= self.upkeep_us {
             self.upkeep_us = self.now_us + UPKEEP_US;
             self.answered = [self.answered[1], answered];
+            self.pace.update(self.routed, UPKEEP_US, self.has_free_cores());
             for shard in &mut self.shards {
+                shard.note_peak(UPKEEP_US);
+                shard.chunks.size = self.pace.size();
                 shard.chunks.trim(self.marks.stored);
                 shard.chunks.update_rate(UPKEEP_US);
             }

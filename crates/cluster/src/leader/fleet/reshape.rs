@@ -7,7 +7,6 @@
 use hopcheck_model::{Key, KeyRange};
 
 use super::Fleet;
-use super::cool::{KEEP_US, are_cold};
 use super::shard::{Duty, Shard};
 
 /// A shard lighter than this isn't worth the copy of the network and filters that each one keeps.
@@ -16,6 +15,8 @@ const LEAST_WEIGHT: u64 = 100_000;
 /// idle shards of the usual size can be, to pay for the parts of a busy one.
 const HEAVY_SHARES: f64 = 3.0;
 const MERGED_SHARES: f64 = 2.4;
+/// A new leader merges nothing for this long, since to it every shard looks cold.
+const LEARN_US: u64 = 15_000_000;
 
 /// The keys from `first` up to the next bucket's, and their [`weight`].
 #[derive(Clone, Copy, Debug)]
@@ -60,8 +61,6 @@ impl Fleet {
             let mut ranges = self.splits();
             if ranges.is_empty() {
                 ranges = self.merges();
-            } else {
-                self.split_us = self.now_us;
             }
             self.add_shards(ranges, Duty::Building);
         }
@@ -156,20 +155,21 @@ impl Fleet {
     fn merges(&self) -> Vec<(KeyRange, u64)> {
         let total: u64 = self.shards.iter().map(|shard| shard.weight).sum();
         let wanted = self.wanted_shards(total);
-        let is_crowded = self.is_crowded();
-        if self.shards.len() <= wanted || self.now_us < self.split_us + KEEP_US && !is_crowded {
+        let knows_loads = self.now_us >= self.since_us + LEARN_US;
+        if self.shards.len() <= wanted || !knows_loads || !self.has_free_cores() {
             return Vec::new();
         }
-        let (mean, heaviest) = (self.mean_load(), shares(MERGED_SHARES, total / wanted as u64));
+        let (cold, heaviest) = (self.cold_load(), shares(MERGED_SHARES, total / wanted as u64));
         let joined = |pair: &[Shard]| {
             let range = KeyRange { first: pair[0].range.first, last: pair[1].range.last };
             (range, pair[0].weight + pair[1].weight)
         };
-        let pairs = self.shards.windows(2).filter(|pair| are_cold(pair, mean)).map(joined);
+        let is_cold = |pair: &&[Shard]| pair[0].peak_load + pair[1].peak_load < cold;
+        let pairs = self.shards.windows(2).filter(is_cold).map(joined);
         let mut pairs: Vec<_> = pairs.filter(|&(_, weight)| weight <= heaviest).collect();
         pairs.sort_by_key(|&(_, weight)| weight);
         // With no hurry they go one at a time, which is felt less and needs less memory.
-        pairs.truncate(if is_crowded { usize::MAX } else { 1 });
+        pairs.truncate(if self.is_crowded() { usize::MAX } else { 1 });
         let mut chosen: Vec<(KeyRange, u64)> = Vec::new();
         for pair in pairs {
             if self.shards.len() - chosen.len() > wanted

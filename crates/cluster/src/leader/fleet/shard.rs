@@ -32,6 +32,8 @@ pub struct Shard {
     pub weight: u64,
     /// Its share of the load of the shards that it was made from. It counts while it is being built.
     pub expected_load: f32,
+    /// The highest load that it has had of late.
+    pub peak_load: f32,
     /// How many replicas it is to have for its load, beyond the usual, and when it last needed all.
     pub extra: usize,
     pub extra_needed_us: u64,
@@ -97,6 +99,7 @@ impl Shard {
             replicas: Vec::new(),
             weight: 0,
             expected_load: 0.0,
+            peak_load: 0.0,
             extra: 0,
             extra_needed_us: now_us,
             chunks: Chunks::after(routed),
