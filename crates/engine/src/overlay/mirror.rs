@@ -49,9 +49,11 @@ impl Engine {
                 ops.entry(rule.switch).or_default().push(op);
             }
         }
-        for (switch, filter) in &self.plane.rewrites.filters {
-            if !self.plane.keeps_filter(&filter.matching) {
-                ops.entry(*switch).or_default().push(Op::DeleteFilter { id: filter.id.clone() });
+        // The engine may not be told when a filter outside its scope is replaced, so none may stay.
+        for (switch, _) in self.plane.network().switches() {
+            let filters = self.plane.filters(switch).iter();
+            for filter in filters.filter(|it| !self.plane.keeps_filter(&it.matching)) {
+                ops.entry(switch).or_default().push(Op::DeleteFilter { id: filter.id.clone() });
             }
         }
         let earlier = std::mem::replace(&mut self.plane.mirrored, wider);
