@@ -117,17 +117,20 @@ impl Fetcher {
         self.directory.leader().into_iter().chain(self.directory.members()).collect()
     }
 
-    /// The replica mirrors `targets` from the start, beside those that its tables need.
-    async fn build_with(&self, assignment: Assignment, targets: &Targets) -> Option<Replica> {
-        let started = Instant::now();
-        // Followers have less to do than the leader, and shards are dealt among them.
+    /// Followers have less to do than the leader, and shards are dealt among them.
+    fn followers_first(&self, assignment: Assignment) -> Vec<Node> {
         let mut nodes = self.directory.members();
-        let turn = assignment.shard.0 as usize;
         let leader = self.directory.leader().map(|leader| leader.name);
         nodes.sort_by_key(|node| Some(&node.name) == leader.as_ref());
         let followers = nodes.len().saturating_sub(1).max(1);
-        nodes[..followers].rotate_left(turn % followers);
-        let mut sources = self.sources(nodes);
+        nodes[..followers].rotate_left(assignment.shard.0 as usize % followers);
+        nodes
+    }
+
+    /// The replica mirrors `targets` from the start, beside those that its tables need.
+    async fn build_with(&self, assignment: Assignment, targets: &Targets) -> Option<Replica> {
+        let started = Instant::now();
+        let mut sources = self.sources(self.followers_first(assignment));
         let replica = loop {
             let node = sources.next()?;
             match self.build_from(&node, assignment, targets).await {
@@ -145,6 +148,10 @@ impl Fetcher {
         assignment: Assignment,
         replica: &mut Replica,
     ) -> Option<CaughtUp> {
+        // Each step is decoded to be sifted, so a follower sends all that it has, and the leader the rest.
+        if let Some(follower) = self.followers_first(assignment).first() {
+            _ = self.catch_up_from(follower, assignment, replica).await;
+        }
         for node in self.sources(self.leader_first()) {
             match self.catch_up_from(&node, assignment, replica).await {
                 Ok(caught_up) => return Some(caught_up),
