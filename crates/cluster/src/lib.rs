@@ -12,8 +12,8 @@ mod replica;
 mod touched;
 
 pub use leader::{
-    Bucket, EditId, EditOutcome, Inheritance, Leader, LinkId, Output, QuestionId, Responses,
-    Settings, Tag, Weights,
+    Bucket, EditId, EditOutcome, FilterTable, Inheritance, Leader, LinkId, Output, QuestionId,
+    Responses, Settings, Tag, Weights,
 };
 pub use map::ShardId;
 pub use replica::{Lack, Replica};

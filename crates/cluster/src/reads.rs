@@ -6,7 +6,9 @@ use hopcheck_model::{Change, Judgement, Network, Position, Scope, Targets};
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
-use crate::leader::{Bucket, Inheritance, Tag, Weights, answer_of, load_of, memory_in, weight};
+use crate::leader::{
+    Bucket, FilterTable, Inheritance, Tag, Weights, answer_of, load_of, memory_in, weight,
+};
 use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
 pub use crate::parts::{STACK_BYTES, side_by_side};
 pub use crate::touched::touched;
@@ -65,6 +67,15 @@ pub fn weights(ledger: &Ledger) -> Result<Weights, Error> {
         weight: weight(it.rules, it.prefixes),
     };
     Ok(Weights { buckets: histogram.iter().map(weigh).collect(), targets: head.targets })
+}
+
+/// For [`Output::ReadFilters`](crate::Output::ReadFilters).
+pub fn filters(ledger: &Ledger, position: Position) -> Result<FilterTable, Error> {
+    let mut table = FilterTable::default();
+    for rules in ledger.tables(&Scope::default(), position)? {
+        rules?.for_each(|switch, op| _ = table.write(switch, op));
+    }
+    Ok(table)
 }
 
 /// For [`Output::Recall`](crate::Output::Recall).

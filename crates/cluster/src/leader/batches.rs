@@ -173,13 +173,21 @@ impl Leader {
         let encoded = &mut self.batches.encoded;
         encoded.clear();
         postcard::to_io(placed, &mut *encoded).expect("a step is plain data");
-        let needs = self.fleet.route(placed, encoded, is_judged) + 1;
+        // Reviews count on every shard to have a timed filter, and replicas that have tried a gated
+        // one keep it applied until it comes.
+        let may_narrow = self.targets.is_empty() && placed.stamp.is_none() && !is_judged;
+        let narrowed = self.filters.narrow(placed.position, &placed.step).filter(|_| may_narrow);
+        let footprint = narrowed.unwrap_or_else(|| placed.step.footprint());
+        let needs = self.fleet.route(placed.position, &footprint, encoded, is_judged) + 1;
         self.window.push(placed, encoded, needs, waiters);
     }
 
     fn commit_steps(&mut self, through: Position) {
         let after = std::mem::replace(&mut self.fleet.marks.committed, through);
         self.plan_acks(after, through);
+        if let Some(position) = self.filters.poll_read(through) {
+            self.outbox.push(Output::ReadFilters(position));
+        }
         for position in (after.0 + 1..=through.0).map(Position) {
             verdicts::note_answer(
                 &mut self.window,

@@ -11,6 +11,7 @@ mod acks;
 mod base;
 mod batches;
 mod entangle;
+mod filters;
 mod fleet;
 mod gate;
 mod intake;
@@ -31,6 +32,8 @@ use hopcheck_order::review::Reviewer;
 use self::acks::Acks;
 pub(crate) use self::base::load_of;
 use self::batches::{Batches, Proposed};
+pub use self::filters::FilterTable;
+use self::filters::Filters;
 use self::fleet::Fleet;
 pub use self::fleet::{Bucket, QuestionId, Responses, weight};
 use self::gate::Gate;
@@ -92,6 +95,7 @@ pub struct Leader {
     reviewer: Reviewer,
     /// Where rewrites send packets, as of the last step placed.
     targets: Targets,
+    filters: Filters,
     batches: Batches,
     /// What each uncommitted entry is, in log order.
     proposed: VecDeque<Proposed>,
@@ -128,6 +132,7 @@ impl Leader {
             reviewer: Reviewer::new(settings.time, seqs.clone(), memory.clone()),
             sequencer: Sequencer::new(settings.time, seqs, head.position),
             targets: head.targets.clone(),
+            filters: Filters::Unread(0),
             batches: Batches::new(unstored),
             proposed: VecDeque::new(),
             acks: Acks::new(),
@@ -184,6 +189,11 @@ impl Leader {
             self.targets = targets;
         }
         self.fleet.handle_weights(load, buckets);
+    }
+
+    /// Answers [`Output::ReadFilters`].
+    pub fn handle_filters(&mut self, table: FilterTable) {
+        self.filters.handle_table(table);
     }
 
     /// Acts on a round of events. Call it before polling, after as many events as are at hand:

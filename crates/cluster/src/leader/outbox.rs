@@ -36,6 +36,8 @@ pub enum Output {
     LookUp(Vec<(Tag, Change)>),
     /// Weigh the ledger's tables, and pass the result and this load's id to `handle_weights`.
     Weigh(Option<u64>),
+    /// Read the filters that stand at this position, and pass them to `handle_filters`.
+    ReadFilters(Position),
     /// Read back the recent steps, through this position, and pass them to `handle_recall`.
     Recall(Memory, Position),
 }

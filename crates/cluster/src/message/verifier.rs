@@ -73,7 +73,8 @@ pub enum Share {
     Nothing,
 }
 
-/// Every committed step in `(after, through]` that touches the shard, and perhaps earlier ones.
+/// Every committed step in `(after, through]` that touches the shard, and perhaps earlier ones. A
+/// filter needn't count, if neither it nor the one that it replaces can match in the shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Feed {
     pub after: Position,

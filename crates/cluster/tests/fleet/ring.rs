@@ -117,7 +117,7 @@ impl Ring {
         self.number(vec![op])
     }
 
-    fn number(&mut self, ops: Vec<Op>) -> Change {
+    pub fn number(&mut self, ops: Vec<Op>) -> Change {
         let switch = SwitchId(self.rng.random_range(0..SWITCHES));
         let seq = &mut self.seqs[switch.index()];
         *seq = seq.next();

@@ -60,6 +60,8 @@ pub struct World {
     pub log_is_stalled: bool,
     /// The tickets that the leader has yet to read.
     pub waiting: VecDeque<Ticket>,
+    /// Given to the leader some ticks later, as if another thread had read it.
+    filters_read: Option<hopcheck_cluster::FilterTable>,
     settings: Settings,
     machine: LedgerMachine,
     uncommitted: VecDeque<Bytes>,
@@ -97,6 +99,7 @@ impl World {
             overtaken: 0,
             log_is_stalled: false,
             waiting: VecDeque::new(),
+            filters_read: None,
             settings,
             machine,
             uncommitted: VecDeque::new(),
@@ -156,6 +159,7 @@ impl World {
             self.machine.apply(0, entry).unwrap();
         }
         self.settings.term += 1;
+        self.filters_read = None;
         let inherited = reads::inheritance(&self.ledger).unwrap();
         self.leader = Leader::new(&self.settings, inherited, self.now_us);
         self.leader.handle_gateway_connected(GATEWAY, "gateway".into());
@@ -225,6 +229,10 @@ impl World {
                 self.leader.handle_verifier(verifier.link, message);
             }
         }
+        if let Some(table) = self.filters_read.take_if(|_| self.now_us.is_multiple_of(8 * TICK_US))
+        {
+            self.leader.handle_filters(table);
+        }
         self.leader.advance();
         while let Some(output) = self.leader.poll_output() {
             self.obey(output);
@@ -255,6 +263,9 @@ impl World {
             }
             Output::LookUp(repeats) => {
                 self.leader.handle_looked_up(reads::repeats(&self.ledger, &repeats).unwrap());
+            }
+            Output::ReadFilters(at) => {
+                self.filters_read = Some(reads::filters(&self.ledger, at).unwrap());
             }
             Output::Weigh(load) => {
                 self.leader.handle_weights(load, reads::weights(&self.ledger).unwrap_or_default());

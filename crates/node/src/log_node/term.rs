@@ -204,6 +204,9 @@ impl<'a> Driver<'a> {
                 }
                 Output::Close(link) => self.close(link),
                 Output::LookUp(repeats) => _ = self.repeats.send(repeats),
+                Output::ReadFilters(at) => {
+                    self.read(move |ledger| reads::filters(ledger, at), Leader::handle_filters);
+                }
                 Output::Recall(memory, through) => self.read(
                     move |ledger| reads::recall(ledger, &memory, through),
                     Leader::handle_recall,

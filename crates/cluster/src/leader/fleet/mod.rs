@@ -29,8 +29,7 @@ mod status;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hopcheck_ledger::Placed;
-use hopcheck_model::{Judgement, Name, Position};
+use hopcheck_model::{Footprint, Judgement, Name, Position};
 
 use self::pace::Pace;
 use self::questions::Questions;
@@ -162,12 +161,18 @@ impl Fleet {
     }
 
     /// Adds a step to its shards' feeds. Returns how many answers its verdict needs.
-    pub fn route(&mut self, placed: &Placed, encoded: &[u8], is_judged: bool) -> u32 {
+    pub fn route(
+        &mut self,
+        position: Position,
+        footprint: &Footprint,
+        encoded: &[u8],
+        is_judged: bool,
+    ) -> u32 {
         assert!(self.has_shards(), "with no shard to ask, the step would pass for safe");
-        self.routed = placed.position;
+        self.routed = position;
         let mut needed = 0;
-        self.routes.for_each(&placed.step.footprint(), |index| {
-            needed += u32::from(self.shards[index].add(placed.position, encoded, is_judged));
+        self.routes.for_each(footprint, |index| {
+            needed += u32::from(self.shards[index].add(position, encoded, is_judged));
         });
         needed
     }
