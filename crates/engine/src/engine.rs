@@ -135,6 +135,7 @@ impl Engine {
             absorbed_ports: self.walker.sketcher.absorbed,
             freed_atom: self.walker.sketcher.freed_atoms(),
             part_of_a_table: self.walker.sketcher.table_parts(),
+            kin_without_u_turns: self.walker.sketcher.unbarred,
             kin_at_a_source: self.walker.sketcher.at_a_source,
             ..self.walker.hits
         }

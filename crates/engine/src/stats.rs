@@ -100,6 +100,8 @@ absorbed_ports,
     kin_by_exits,
     /// A route made no difference, since only its own switch's entries come to it.
 kin_at_a_source,
+/// A route made no difference at a switch without U-turns, since it names no port that packets come by.
+kin_without_u_turns,
 /// A family was sketched with the one switch that delivers its head as an exit.
 kin_by_home,
 /// A sketch was made for leaves that also share an open route.
@@ -140,6 +142,8 @@ denied_inside_the_fence,
     changed_leaf,
     /// One header was tried for a suspected kind, and showed it.
     probed_header,
+    /// No header was tried before the precise sketch, since the step had tried several in vain.
+    unprobed_suspicion,
     /// The exact core looked only at the headers of one filter.
     followed_lead,
     /// A `spread` was cleared one route of a switch at a time.

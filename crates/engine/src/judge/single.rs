@@ -144,7 +144,10 @@ impl<'a> Judge<'a> {
         if rough.iter().all(Option::is_none) {
             return Continue(());
         }
-        for (place, leads) in rough.iter().enumerate() {
+        // Once a rough sketch has misled a few times, the precise one is the cheaper next try.
+        let probes_first = !self.unreal.is_misleading(&self.plane.settings);
+        self.walker.hits.unprobed_suspicion += u64::from(!probes_first);
+        for (place, leads) in rough.iter().enumerate().filter(|_| probes_first) {
             match leads {
                 Some(leads) if leads.anywhere => self.probe(class, place)?,
                 Some(leads) if leads.matches.len() == 1 && !leads.fenced => {
@@ -169,6 +172,9 @@ impl<'a> Judge<'a> {
         for (place, leads) in suspicion.iter().enumerate() {
             let Some(leads) = leads.as_ref().filter(|_| rough[place].is_some()) else { continue };
             let mut parts = leads.parts_of(class);
+            if leads.anywhere && !probes_first {
+                self.probe(class, place)?;
+            }
             parts.iter().take(MOST_LEADS).try_for_each(|part| self.probe(part, place))?;
             if leads.anywhere || parts.len() > MOST_LEADS {
                 parts = vec![class.clone()];

@@ -2,6 +2,7 @@
 //! didn't confirm. Until then that would cost more than it saves.
 
 use super::Judge;
+use crate::Settings;
 use crate::sketch::{Leads, Meanings};
 use crate::store::Dest;
 use crate::walk::Class;
@@ -21,6 +22,10 @@ impl<'a> Unreal<'a> {
 
     pub fn has_unconfirmed(&self) -> bool {
         self.unconfirmed > 0
+    }
+
+    pub fn is_misleading(&self, settings: &Settings) -> bool {
+        self.unconfirmed >= settings.fewest_together.div_ceil(2)
     }
 
     pub fn note_unconfirmed(&mut self) {

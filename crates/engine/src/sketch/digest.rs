@@ -164,7 +164,7 @@ impl Sketch<'_> {
         self.keeps_to_routes = true;
         let (bit, view) = (1 << leaf.slot, self.views.after);
         let rules = self.class.levels[0].rules;
-        let mut candidates: SmallVec<[(Rule, Value, bool); 16]> = SmallVec::new();
+        let mut candidates: SmallVec<[(Rule, Value, bool, bool); 16]> = SmallVec::new();
         for rule @ Rule { switch, action } in
             rules.iter().filter(|rule| view.network.has_switch(rule.switch))
         {
@@ -178,7 +178,7 @@ impl Sketch<'_> {
             } else {
                 Value::default()
             };
-            candidates.push((rule, value, stays));
+            candidates.push((rule, value, stays, stays && self.never_turns(switch, fan)));
         }
         let is_tail = |value: &Value| {
             let Outcome { fate: Fate { delivered, denied, lost, .. }, .. } = self.outcome(*value);
@@ -187,7 +187,7 @@ impl Sketch<'_> {
         let tails = || {
             candidates
                 .iter()
-                .map(|(_, value, _)| value)
+                .map(|(_, value, ..)| value)
                 .filter(|value| is_tail(value))
                 .map(|value| value.outcome)
         };
@@ -198,12 +198,11 @@ impl Sketch<'_> {
         } else {
             tails().max_by_key(|&outcome| votes(outcome))
         };
-        for &(Rule { switch, action }, value, stays) in &candidates {
+        for &(Rule { switch, action }, value, stays, is_straight) in &candidates {
             if tail.is_some() && self.has_entered(switch) {
                 add_leaf(&mut digest.entered, switch, bit);
             }
-            if Some(value.outcome) == tail && is_tail(&value) && view.network.switch(switch).u_turns
-            {
+            if Some(value.outcome) == tail && is_tail(&value) && is_straight {
                 add_leaf(&mut digest.exits, switch, bit);
             } else {
                 digest.open.push(OpenRoute { switch, action, slot: leaf.slot as u8, stays });

@@ -10,7 +10,7 @@ use super::memo::Value;
 use super::{Sketch, Sketcher, flag};
 use crate::audit::Denier;
 use crate::sets::Set;
-use crate::store::{Acl, ActionId, Door, Side};
+use crate::store::{Acl, Door, Side};
 
 /// What one sketch has found out about doors that the step left alone. Many fans lead to one door.
 #[derive(Default)]
@@ -152,11 +152,7 @@ impl<'a> Sketch<'a> {
         if denied != Set::ALL || self.is_excused(door, Denier::InFilter) {
             if others.iter().all(|(_, set)| *set != Set::ALL) {
                 // Most routes don't name the port that the packet came by.
-                let may_turn = |&route: &ActionId| {
-                    let ports = view.ports_of(switch, view.plane.actions.get(route));
-                    ports.zip(barred).is_none_or(|(ports, barred)| ports.contains(barred))
-                };
-                value = match barred.and(self.class.action(side, switch)).filter(may_turn) {
+                value = match barred.and_then(|port| self.route_back(side, switch, port)) {
                     Some(route) => {
                         self.visit(switch);
                         self.action(side, switch, view.plane.actions.get(route), barred)
@@ -168,7 +164,9 @@ impl<'a> Sketch<'a> {
                 // Packets leave it even if they never come to its routes, so it may be a home's gate.
                 self.visit(switch);
                 self.by_filter = filter.action == Action::Discard;
-                let taken = self.action(side, switch, &filter.action, barred);
+                let fan = self.fans.of_action(view, switch, &filter.action, barred);
+                self.note_steering(side, switch, fan);
+                let taken = self.fan(side, switch, fan);
                 self.by_filter = false;
                 value = value.merged(
                     taken,

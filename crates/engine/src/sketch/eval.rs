@@ -17,7 +17,7 @@ use super::{MOST_STEPS, Sketcher, flag};
 
 use crate::audit::Denier;
 use crate::sets::Set;
-use crate::store::{Door, Rule, Side, Sided, View};
+use crate::store::{ActionId, Door, Rule, Side, Sided, View};
 use crate::walk::{Class, FanId, Fans, Spoke, Target};
 
 /// From this many spokes on, it pays to look for runs of switches that share their next fan.
@@ -218,11 +218,13 @@ impl<'a> Sketch<'a> {
         Value { disturbed: value.disturbed | (flags & flag::REROUTED != 0), ..value }
     }
 
+    pub(super) fn detour_at(&self, switch: SwitchId) -> Option<ActionId> {
+        self.detours.iter().find(|detour| detour.switch == switch).map(|detour| detour.action)
+    }
+
     fn taken_over(&mut self, side: Side, switch: SwitchId, flags: u8) -> Value {
-        let Some(detour) = self.detours.iter().find(|detour| detour.switch == switch) else {
-            return Value::of(self.tail);
-        };
-        let fan = self.fans.of_route(self.views[side], switch, Some(detour.action));
+        let Some(detour) = self.detour_at(switch) else { return Value::of(self.tail) };
+        let fan = self.fans.of_route(self.views[side], switch, Some(detour));
         let value = self.fan(side, switch, fan);
         Value { disturbed: value.disturbed | (flags & flag::FORWARDS_OTHERWISE != 0), ..value }
     }

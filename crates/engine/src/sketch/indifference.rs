@@ -10,7 +10,7 @@ use hopcheck_model::{End, SwitchId};
 
 use super::digest::Digest;
 use super::outcome::{Outcome, OutcomeId};
-use super::{Sketch, Variant, flag};
+use super::{Sketch, Sketcher, Variant, flag};
 use crate::store::{ActionId, Cell, Dest, Rule, Rules, Side, TrunkId};
 
 const SIDES: [Side; 2] = [Side::After, Side::Before];
@@ -43,7 +43,7 @@ impl Sketch<'_> {
         {
             return true;
         }
-        let is_alike = self.views.after.config(switch).u_turns
+        let is_alike = self.would_bar_nothing(switch, action)
             && SIDES.into_iter().all(|side| {
                 if flags & flag::CHANGED != 0 && !self.views[side].network.has_switch(switch) {
                     return false;
@@ -85,6 +85,7 @@ impl Sketch<'_> {
         let flags = self.sketcher.flags[switch.index()];
         flags & flag::EXIT != 0
             || self.tail != OutcomeId::NOTHING
+                && self.has_barred_nothing(switch)
                 && SIDES.into_iter().all(|side| {
                     (flags & flag::CHANGED == 0 || self.views[side].network.has_switch(switch))
                         && self.settled(|sketch| sketch.routes(side, switch)).outcome == self.tail
@@ -195,7 +196,7 @@ impl Sketch<'_> {
     }
 
     /// Those of the leaves with an open route that the sketch isn't indifferent to, or whose own
-    /// paths may pass a door that changed.
+    /// paths may pass a door that changed, or turn back on a filter's.
     pub(super) fn with_routes_that_matter(&mut self, digest: &Digest, leaves: u64) -> u64 {
         let mut found = 0;
         if leaves == 0 {
@@ -211,7 +212,8 @@ impl Sketch<'_> {
                 found |= 1 << route.slot;
             }
         }
-        for &switch in &self.sketcher.step.with_changed_doors {
+        let Sketcher { step, turns, .. } = &*self.sketcher;
+        for &switch in step.with_changed_doors.iter().chain(&turns.steering) {
             found |= digest.entering(switch);
         }
         found & leaves

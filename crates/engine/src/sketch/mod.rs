@@ -15,7 +15,7 @@
 //! | `eval`, `doors`, `memo`, `outcome`, `ends`, `marks` | the walk, and what it gives for a state |
 //! | `suspect`, `upstream`, `absorb`, `wanted` | which kinds a step may make new |
 //! | `real` | whether any real header meets a suspicion |
-//! | `kin`, `digest`, `indifference`, `home` | which classes one sketch stands for |
+//! | `kin`, `digest`, `indifference`, `home`, `turns` | which classes one sketch stands for |
 //! | `survey`, `fates` | what audits and intents ask |
 
 mod absorb;
@@ -44,6 +44,7 @@ mod step;
 mod survey;
 mod suspect;
 mod sweep;
+mod turns;
 mod upstream;
 mod wanted;
 
@@ -102,6 +103,7 @@ pub(crate) struct Sketcher {
     labels: Labels,
     glances: glance::Glances,
     passed: doors::Passed,
+    turns: turns::Turns,
     /// What a chart has told of the classes at hand.
     pub only_from: Option<Entries>,
     outcomes: Outcomes,
@@ -119,6 +121,8 @@ pub(crate) struct Sketcher {
     pub stirred: u64,
     /// For [`Hits::kin_at_a_source`](crate::Hits).
     pub at_a_source: u64,
+    /// For [`Hits::kin_without_u_turns`](crate::Hits).
+    pub unbarred: u64,
 
     /// Tells this sketch's visits and memos from earlier ones'.
     epoch: u32,
@@ -145,6 +149,8 @@ impl Sketcher {
             absorbed: 0,
             stirred: 0,
             at_a_source: 0,
+            unbarred: 0,
+            turns: Default::default(),
             epoch: 0,
             flags: Vec::new(),
             visited: Vec::new(),
@@ -186,6 +192,7 @@ impl Sketcher {
         }
         self.epoch += 2;
         self.passed.clear();
+        self.turns.clear();
         if self.outcomes.bdd.exhausted() {
             self.forget_sets();
         }
