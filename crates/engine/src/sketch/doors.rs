@@ -145,44 +145,50 @@ impl<'a> Sketch<'a> {
     }
 
     fn guarded_door(&mut self, side: Side, door: Door, flags: u8) -> Value {
-        let (view, switch) = (self.views[side], door.switch);
-        let Label { denied, others } = self.label(side, Stage::In, door);
-        let barred = view.doorway(door).barred.as_ref();
-        let mut value = Value::default();
-        if denied != Set::ALL || self.is_excused(door, Denier::InFilter) {
-            if others.iter().all(|(_, set)| *set != Set::ALL) {
-                // Most routes don't name the port that the packet came by.
-                value = match barred.and_then(|port| self.route_back(side, switch, port)) {
-                    Some(route) => {
-                        self.visit(switch);
-                        self.action(side, switch, view.plane.actions.get(route), barred)
-                    }
-                    None => self.routes(side, switch),
-                };
-            }
-            for (filter, set) in &others {
-                // Packets leave it even if they never come to its routes, so it may be a home's gate.
-                self.visit(switch);
-                self.by_filter = filter.action == Action::Discard;
-                let fan = self.fans.of_action(view, switch, &filter.action, barred);
-                self.note_steering(side, switch, fan);
-                let taken = self.fan(side, switch, fan);
-                self.by_filter = false;
-                value = value.merged(
-                    taken,
-                    self.sketcher.outcomes.choose(*set, taken.outcome, value.outcome),
-                );
-            }
-        }
-        value = self.behind(side, Stage::In, door, denied, value);
+        let label = self.label(side, Stage::In, door);
+        let mut value = self.past_denies(side, door, &label);
+        value = self.behind(side, Stage::In, door, label.denied, value);
         let outcomes = &mut self.sketcher.outcomes;
         if door.index != 0 && value.cyclic {
             value.outcome =
                 outcomes.hiding(value.outcome, outcomes.get(value.outcome).fate.looping);
         }
-        let acts_itself = barred.is_some() || !others.is_empty();
+        let is_barred = self.views[side].doorway(door).barred.is_some();
+        let acts_itself = is_barred || !label.others.is_empty();
         value.disturbed |=
             flags & flag::ARRIVALS != 0 || acts_itself && flags & flag::FORWARDS_OTHERWISE != 0;
+        value
+    }
+
+    /// Of the packets that an arrival door with this label doesn't deny, from their next step on.
+    #[inline]
+    pub(super) fn past_denies(&mut self, side: Side, door: Door, label: &Label) -> Value {
+        let (view, switch) = (self.views[side], door.switch);
+        let (barred, mut value) = (view.doorway(door).barred.as_ref(), Value::default());
+        if label.denied == Set::ALL && !self.is_excused(door, Denier::InFilter) {
+            return value;
+        }
+        if label.others.iter().all(|(_, set)| *set != Set::ALL) {
+            // Most routes don't name the port that the packet came by.
+            value = match barred.and_then(|port| self.route_back(side, switch, port)) {
+                Some(route) => {
+                    self.visit(switch);
+                    self.action(side, switch, view.plane.actions.get(route), barred)
+                }
+                None => self.routes(side, switch),
+            };
+        }
+        for (filter, set) in &label.others {
+            // Packets leave it even if they never come to its routes, so it may be a home's gate.
+            self.visit(switch);
+            self.by_filter = filter.action == Action::Discard;
+            let fan = self.fans.of_action(view, switch, &filter.action, barred);
+            self.note_steering(side, switch, fan);
+            let taken = self.fan(side, switch, fan);
+            self.by_filter = false;
+            let outcome = self.sketcher.outcomes.choose(*set, taken.outcome, value.outcome);
+            value = value.merged(taken, outcome);
+        }
         value
     }
 }

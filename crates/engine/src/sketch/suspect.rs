@@ -9,6 +9,7 @@ use super::changes::Place;
 use super::memo::Value;
 use super::outcome::Outcome;
 use super::real::Formula;
+use super::step::DoorPair;
 use super::{Changes, Leads, Sketch, Sketcher};
 use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
@@ -167,7 +168,10 @@ impl Sketch<'_> {
         let values = Sided::from_fn(|side| self.value_at(side, switch, place));
         let Sided { before, after } = Sided::from_fn(|side| self.outcome(values[side]));
         if !after.fate.looping.is_empty() {
-            let on = self.new_steps_into_cycles(switch, place, after);
+            let on = match place {
+                Place::Door(pair) => self.new_steps_of_door(switch, pair, after.fate.looping),
+                Place::Routes => self.new_steps_of_route(switch),
+            };
             self.bdd().grow_by(&mut suspects.on, on);
         }
         suspects.add_gains(self.bdd(), before, after);
@@ -186,32 +190,36 @@ impl Sketch<'_> {
                 && before.fate.denied != Set::ALL;
     }
 
-    /// A cycle's step is new only if a new step lies on the cycle, or on the only way into it.
-    fn new_steps_into_cycles(&mut self, switch: SwitchId, place: Place, after: Outcome) -> Set {
-        let views = self.views;
-        if let Place::Door(pair) = place {
-            let labels = Sided::from_fn(|side| {
-                pair.indexes[side].map(|index| self.label(side, Stage::In, Door { switch, index }))
-            });
-            let doors = Sided::from_fn(|side| {
-                pair.indexes[side].map(|index| views[side].doorway(Door { switch, index }))
-            });
-            let bars = [doors.before, doors.after].iter().flatten().any(|way| way.barred.is_some());
-            let others = [&labels.before, &labels.after].into_iter().flatten();
-            let steered: Vec<Set> = others.flat_map(|it| &it.others).map(|it| it.1).collect();
-            let plain = !bars && steered.is_empty();
-            // All the ports of a new switch are new steps. So are new links that a door's own
-            // filters send out of, and a cycle may come back by one, though none led here before.
-            let is_new = pair.indexes.before.is_none() || !plain && self.class.plane.delta.edited;
-            // Any other header is handed to the routes on both sides, which are a place of their own.
-            let was_denied = labels.before.filter(|_| !bars).map_or(Set::ALL, |label| label.denied);
-            let steered = self.bdd().union(&steered);
-            let acted_on = self.bdd().or(was_denied, steered);
-            return self.bdd().and(
-                acted_on,
-                if pair.linked || is_new { after.fate.looping } else { after.hidden },
-            );
+    /// A cycle's step is new only if a new step lies on the cycle, or on the only way into it. These
+    /// are the headers for which one of a door's may.
+    fn new_steps_of_door(&mut self, switch: SwitchId, pair: DoorPair, looping: Set) -> Set {
+        let (views, indexes) = (self.views, pair.indexes);
+        let doors = Sided::from_fn(|side| indexes[side].map(|index| Door { switch, index }));
+        let labels = Sided::from_fn(|side| Some(self.label(side, Stage::In, doors[side]?)));
+        let (Some(before), Some(after), Some(door)) = (labels.before, labels.after, doors.after)
+        else {
+            // All the ports of a new switch are new steps.
+            return looping;
+        };
+        let is_barred = |side: Side| doors[side].is_some_and(|it| views[side].doorway(it).barred.is_some());
+        let steered: Vec<Set> = before.others.iter().chain(&after.others).map(|it| it.1).collect();
+        let bars = is_barred(Side::Before) || is_barred(Side::After);
+        // Any other header is handed to the routes on both sides, which are a place of their own.
+        let mut acted_on = if bars { Set::ALL } else { self.bdd().union(&steered) };
+        self.bdd().grow_by(&mut acted_on, before.denied);
+        let suspect = self.bdd().and(acted_on, looping);
+        // A cycle may come back by a new link that the door sends out of, though none led here before.
+        if suspect.is_empty() || self.class.plane.delta.edited && (bars || !steered.is_empty()) {
+            return suspect;
         }
+        let onward = self.settled(|sketch| sketch.past_denies(Side::After, door, &after));
+        let hidden = self.outcome(onward).hidden;
+        if pair.linked && onward.disturbed { suspect } else { self.bdd().and(suspect, hidden) }
+    }
+
+    /// Likewise, for the steps of a switch's route.
+    fn new_steps_of_route(&mut self, switch: SwitchId) -> Set {
+        let views = self.views;
         let actions = Sided::from_fn(|side| {
             self.class
                 .action(side, switch)
