@@ -124,6 +124,11 @@ impl Digests {
         self.by_block.get(cell.block as usize).is_some_and(|digest| cell.mask & !digest.fresh == 0)
     }
 
+    /// Those of the leaves with a path from an exit that came to the switch, when last digested.
+    pub fn entering(&self, cell: Cell, switch: SwitchId) -> u64 {
+        self.by_block.get(cell.block as usize).map_or(0, |it| it.entering(switch) & cell.mask)
+    }
+
     pub fn forget_all(&mut self) {
         self.by_block.clear();
     }

@@ -24,7 +24,8 @@ pub(crate) struct Disturbance {
     pub(super) switches: Vec<(SwitchId, Vec<DoorPair>)>,
     /// The switches at which a leaf's own path may fare otherwise, although its routes lead where they did.
     pub(super) with_changed_doors: Vec<SwitchId>,
-    /// By block, the leaves with a route that was written, or whose ports or `out` filters changed.
+    /// By block, the leaves with a route that was written, or whose ports or `out` filters changed, and
+    /// those whose own paths are known to pass a door that did.
     pub(super) changed_leaves: HashMap<u32, u64>,
     /// Whether a port is behind another door than it was, or a link's door does something else.
     pub(super) doors_changed: bool,
@@ -262,18 +263,15 @@ impl Sketcher {
                         Sided::from_fn(|_| action),
                     )) << leaf.slot;
                 }
+                // A door matters only to the leaves whose own paths come to it.
+                if changed_doors {
+                    mask |= digests.entering(cell, switch);
+                }
                 if mask != 0 {
                     *self.step.changed_leaves.entry(cell.block).or_default() |= mask;
                 }
-
-                // A door matters only to the leaves whose own paths come to it.
-                if changed_doors {
-                    let is_known =
-                        digests.is_fresh(Cell { mask: 0, ..cell }) && !plane.delta.edited;
-                    let entering = is_known.then(|| digests.get(cell.block).entering(switch));
-                    mask |= entering.unwrap_or(u64::MAX) & cell.mask;
-                }
-                digests.forget(Cell { mask, ..cell });
+                let is_unknown = changed_doors && plane.delta.edited;
+                digests.forget(if is_unknown { cell } else { Cell { mask, ..cell } });
             }
         }
     }
