@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Action, Change, Edit, Filter, Network, Op, PortSet, Scope, Stage, Step, Target, Targets,
+    Action, Change, Edit, Expect, Filter, Match, Network, Op, PortSet, Scope, Stage, Step, Target,
+    Targets,
 };
 use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Workload};
 use rustix::time::{ClockId, clock_gettime};
@@ -89,11 +90,17 @@ fn main() {
         Mutex::new((engine, BTreeMap::<String, Vec<f64>>::new()))
     });
     drop(base);
+    let expects = has("expected");
     let skipped = setting("skip").unwrap_or(0.0) as usize;
     let play = |place: usize, first: usize, events: &[Event]| {
         let (shard, (engine, times)) = (shards[place], &mut *engines[place].lock().unwrap());
         for (number, event) in (first..).zip(events) {
-            let step = Step::from(event.change.clone());
+            let mut change = event.change.clone();
+            if expects {
+                let expect = |&kind| Expect { kind, matching: Match::ANY, intent: None };
+                change.expect = event.kinds.iter().map(expect).collect();
+            }
+            let step = Step::from(change);
             if !step.footprint().touches(engine.scope()) && !engine.mirrored().is_written_by(&step)
             {
                 continue;
