@@ -66,6 +66,8 @@ hits! {
     only_parallel_ports,
     /// Such a step's switches lie on none of a chart's cycles.
     charted_off_the_cycles,
+    /// A kind that had its witness wasn't sought in a prefix, all of which `expect` covers.
+    expected_in_a_prefix,
     /// A switch with no route got the rank and colour of one beside it.
     charted_as_if_mended,
     /// A chart was drawn after loading.

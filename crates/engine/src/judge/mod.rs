@@ -49,6 +49,8 @@ pub(crate) const HALVING_FACTOR: u64 = 10;
 pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgement {
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();
     let search = Search::new(step, walker.witnessed);
+    // No sketch will show what a settled kind's findings stir.
+    walker.sketcher.stirred += u64::from(search.unsettled([true; 3]) != [true; 3]);
     let (covered, unreal) = Default::default();
     let mut judge = Judge {
         plane,

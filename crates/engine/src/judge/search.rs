@@ -3,7 +3,7 @@
 //! One witness settles a kind, unless all that has been found is expected: then the search goes on
 //! among the headers that `expect` leaves out.
 
-use hopcheck_model::{Judgement, Kind, Step, Violation};
+use hopcheck_model::{Expect, Judgement, Kind, Match, Step, Violation};
 
 use crate::sets::{Bdd, Set};
 use crate::walk::Class;
@@ -32,7 +32,9 @@ impl<'a> Search<'a> {
 
     /// Whether no finding of this kind, in any class, can alter the judgement.
     pub fn is_settled(&self, kind: Kind) -> bool {
-        self.judgement.unexpected && self.has_witness(kind)
+        let expects_all = |it: &Expect| it.kind == kind && it.matching == Match::ANY;
+        self.has_witness(kind)
+            && (self.judgement.unexpected || self.step.expectations().any(expects_all))
     }
 
     /// Whether every kind is still sought for every header.

@@ -56,7 +56,9 @@ impl<'a> Judge<'a> {
             else {
                 continue;
             };
-            if suspect.dest.is_host() && !self.narrow_for_host(&first, &mut suspect.kinds) {
+            if !self.narrow_by_expect(&first, &mut suspect.kinds)
+                || suspect.dest.is_host() && !self.narrow_for_host(&first, &mut suspect.kinds)
+            {
                 continue;
             }
             let Walker { charts, sketcher, hits, .. } = &mut *self.walker;
@@ -82,6 +84,16 @@ impl<'a> Judge<'a> {
         self.walker.tidy(&self.plane.settings);
         self.walker.bdd.allow(self.plane.settings.work_limit);
         Class { focus: None, ..class.clone() }.pick(&mut self.walker.bdd, Set::ALL).is_some()
+    }
+
+    /// Drops the kinds that have a witness and are expected in the whole prefix, and says whether any
+    /// is left.
+    fn narrow_by_expect(&mut self, first: &Class, kinds: &mut [bool; 3]) -> bool {
+        let (had, sought) = (*kinds, self.sought_kinds(first));
+        *kinds = std::array::from_fn(|kind| had[kind] && sought[kind]);
+        self.walker.hits.expected_in_a_prefix += u64::from(had != *kinds);
+        self.walker.sketcher.stirred += u64::from(had != *kinds);
+        kinds.contains(&true)
     }
 
     /// Keeps the kinds that the charts leave room for at one address, and says whether any is sought.

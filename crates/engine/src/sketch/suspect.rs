@@ -201,7 +201,8 @@ impl Sketch<'_> {
             // All the ports of a new switch are new steps.
             return looping;
         };
-        let is_barred = |side: Side| doors[side].is_some_and(|it| views[side].doorway(it).barred.is_some());
+        let is_barred =
+            |side: Side| doors[side].is_some_and(|it| views[side].doorway(it).barred.is_some());
         let steered: Vec<Set> = before.others.iter().chain(&after.others).map(|it| it.1).collect();
         let bars = is_barred(Side::Before) || is_barred(Side::After);
         // Any other header is handed to the routes on both sides, which are a place of their own.
