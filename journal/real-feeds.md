@@ -81,3 +81,20 @@ does found these, each a wrong answer with no note. The first two were then trie
 
 nft 1.0.6 prints the table's name, or some other string, in place of a lone flag. Such a table is unmodelled, since a guess either way
 could hide a fault.
+
+## What a `safe` is worth beside an unmodelled rule
+
+The random comparison has no unmodelled rules, since the from-scratch checker ignores them. So a test now puts a real filter
+in the rule's place, three times over, and asks that whatever passed with the rule passes with each. Tried first on the command, with 400 networks
+of up to six switches, 159 of 19,000 such trials failed. Now none does. There were five causes.
+
+| the change passed although | now |
+|---|---|
+| The rule lay upstream, and was all that sent packets to the changed switch, as policy routing does to a firewall | Any header of the rule counts if a changed state's ends differ for it |
+| It took down a port that only the rule used | Any change of that switch's ports counts |
+| It removed a link, and the route still named the same port | Any edit counts |
+| Only packets that had just left a tunnel came to the changed route | Walks start at the routes too |
+| It also made an expected fault, and the verdict was `expected` | It is `unknown` |
+
+The price is more `unknown`: in small random networks with one such rule, 35% of the changes in place of 22%. Calling every change of
+those headers `unknown` was the simple alternative. It would also stop a drain, which alters no ends, and for which the argument holds whatever lies upstream.

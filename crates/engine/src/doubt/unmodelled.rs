@@ -2,14 +2,15 @@
 //!
 //! A witness depends on one as it would on a stale switch. The absence of a witness depends on one
 //! if the step sets or removes it, or if a header whose handling the step alters can go on from
-//! there, before or after, to a switch that has one for it.
+//! there, before or after, to a switch that has one for it. The rule may also lie upstream, since it
+//! may send its headers anywhere. So it counts too if a changed state's ends differ for one of those.
 
 use hopcheck_model::{Judgement, Reason, Step, SwitchId};
 
 use super::Doubt;
 use super::firm::mask;
 use super::weigh::{Effort, weigh};
-use crate::judge::{Area, areas, changed_switches};
+use crate::judge::{Area, areas, changed_switches, gaining};
 use crate::overlay;
 use crate::sets::Set;
 use crate::store::{Door, Plane, Side, Sided};
@@ -42,15 +43,15 @@ pub(crate) fn qualify(
     let violations = weigh(plane, walker, step, &doubts, &found, Effort::Full);
     judgement.merge(Judgement { violations, suspected: found, ..Judgement::default() });
     if !judgement.suspected.is_empty()
-        || !judgement.unexpected && (plane.delta.remodelled || may_lead_to(plane, walker, &doubts))
+        || !judgement.unexpected
+            && (plane.delta.remodelled || may_hide_a_finding(plane, walker, &doubts))
     {
         judgement.doubt = Some(Reason::Unmodelled);
     }
     judgement
 }
 
-/// Whether a header whose handling the open step alters can go on to a switch that is doubted for it.
-fn may_lead_to(plane: &Plane, walker: &mut Walker, doubts: &[Doubt]) -> bool {
+fn may_hide_a_finding(plane: &Plane, walker: &mut Walker, doubts: &[Doubt]) -> bool {
     let mut doubted: Vec<_> = doubts
         .iter()
         .flat_map(|doubt| {
@@ -66,10 +67,10 @@ fn may_lead_to(plane: &Plane, walker: &mut Walker, doubts: &[Doubt]) -> bool {
         _ if area.dest.contains(dest) => Some(Area { dest, ..*area }),
         _ => dest.contains(area.dest).then_some(*area),
     });
-    common.any(|area| area.classes(plane).any(|class| class_leads_to(walker, &class, doubts)))
+    common.any(|area| area.classes(plane).any(|class| may_hide_in(walker, &class, doubts)))
 }
 
-fn class_leads_to(walker: &mut Walker, class: &Class, doubts: &[Doubt]) -> bool {
+fn may_hide_in(walker: &mut Walker, class: &Class, doubts: &[Doubt]) -> bool {
     let plane = class.plane;
     walker.tidy(&plane.settings);
     walker.bdd.allow(plane.settings.work_limit);
@@ -78,14 +79,23 @@ fn class_leads_to(walker: &mut Walker, class: &Class, doubts: &[Doubt]) -> bool 
         let altered = altered_at(walker, class, switch);
         for side in [Side::Before, Side::After].into_iter().filter(|_| !altered.is_empty()) {
             let doors = 0..plane.view(side).config(switch).arrivals.ways.len() as u32;
-            roots[side].extend(doors.map(|index| (Vertex::Door(Door { switch, index }), altered)));
+            let doors = doors.map(|index| Vertex::Door(Door { switch, index }));
+            // A packet that has just been rewritten comes to the routes past any filter.
+            let inside = (!plane.rewrites.is_empty()).then_some(Vertex::Routes(switch));
+            roots[side].extend(doors.chain(inside).map(|root| (root, altered)));
         }
     }
     if roots.after.is_empty() {
         return false;
     }
     let mask = mask(&mut walker.bdd, class, doubts);
-    let mut met = Set::NONE;
+    let doubted = walker.bdd.union(&Vec::from_iter(mask.rules.values().copied()));
+    let altered = walker.bdd.union(&Vec::from_iter(roots.after.iter().map(|&(_, set)| set)));
+    let exposed = exposed(walker, class, altered);
+    let mut met = walker.bdd.and(exposed, doubted);
+    if class.pick(&mut walker.bdd, met).is_some() {
+        return true;
+    }
     for side in [Side::Before, Side::After] {
         let graph = Graph::explore(
             walker,
@@ -111,6 +121,20 @@ fn class_leads_to(walker: &mut Walker, class: &Class, doubts: &[Doubt]) -> bool 
     class.pick(&mut walker.bdd, met).is_some() || walker.bdd.exhausted()
 }
 
+/// Those of the altered headers that might have a new finding if they came to every changed state.
+fn exposed(walker: &mut Walker, class: &Class, altered: Set) -> Set {
+    if class.plane.delta.edited {
+        return altered;
+    }
+    // These intents tell paths apart that have the same end.
+    let placed =
+        class.plane.intents.declared.iter().filter(|it| it.to.is_some() || !it.via.is_empty());
+    let placed = class.set_of(&mut walker.bdd, placed.map(|intent| &intent.matching));
+    let gaining = gaining(walker, class);
+    let either = walker.bdd.or(placed, gaining);
+    walker.bdd.and(either, altered)
+}
+
 /// The class's headers that the switch may handle otherwise than it did.
 fn altered_at(walker: &mut Walker, class: &Class, switch: SwitchId) -> Set {
     let (plane, delta) = (class.plane, &class.plane.delta);
@@ -121,7 +145,11 @@ fn altered_at(walker: &mut Walker, class: &Class, switch: SwitchId) -> Set {
                 (plane.view(side), actions[side].map(|action| plane.actions.get(action)));
             action.into_iter().flat_map(move |action| view.live_ports(switch, action, None))
         });
-        plane.view(Side::After).config(switch).filters_forward || !ports.before.eq(ports.after)
+        // An edit can make the same ports lead elsewhere, and an unmodelled rule can use any.
+        delta.edited
+            || !plane.tables(switch).unmodelled.is_empty()
+            || plane.view(Side::After).config(switch).filters_forward
+            || !ports.before.eq(ports.after)
     };
     let rewrites = delta.entangled && overlay::rewriters(class).contains(&switch);
     if is_replugged || rewrites || actions.before != actions.after {

@@ -155,6 +155,13 @@ pub(crate) fn suspected_kinds(walker: &mut Walker, class: &Class, pairs: &[Pair]
     })
 }
 
+/// The class's headers for which some changed state gains an end or loses "delivered", reached or not.
+pub(crate) fn gaining(walker: &mut Walker, class: &Class) -> Set {
+    let pairs = changed_pairs(walker, class, &super::changed_switches(class));
+    let Suspects { from_entries, causes } = suspects(walker, class, &pairs);
+    walker.bdd.union(&[from_entries, causes].concat())
+}
+
 /// False if the class surely has no new finding of these kinds.
 pub(crate) fn may_gain(walker: &mut Walker, class: &Class, kinds: &[Kind]) -> bool {
     walker.tidy(&class.plane.settings);

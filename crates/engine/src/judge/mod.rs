@@ -37,6 +37,7 @@ pub(crate) use blame::blame;
 pub(crate) use clip::{clip, clip_to};
 pub(crate) use exact::Comparison;
 pub(crate) use gains::changed_pairs;
+pub(crate) use gains::gaining;
 pub(crate) use gains::may_gain;
 pub(crate) use gains::suspected_kinds;
 pub(crate) use reach::{Area, areas, changed_switches, hull, own_changed_switches};
