@@ -28,6 +28,8 @@ pub(crate) struct Owner {
 /// `DATA_DIR/log`, locked for as long as a clone of this lives.
 #[derive(Clone)]
 pub(crate) struct Folder {
+    /// Dropped before `host`, so the folder is free once that is gone.
+    _lock: Arc<File>,
     root: PathBuf,
     pub owner: Owner,
     pub host: SharedHost,
@@ -35,7 +37,6 @@ pub(crate) struct Folder {
     /// Counts the times that the segments were opened or set aside. It is held while old ones are
     /// deleted in the background, and raising it calls off the deletions that haven't begun.
     pub epoch: Arc<Mutex<u64>>,
-    _lock: Arc<File>,
 }
 
 /// What a folder holds, checked and made consistent.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::thread;
-use std::time::Duration;
 
 use bytes::Bytes;
 use hopcheck_net::{Config, Link, Transport};
@@ -14,7 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::applier::SharedMachine;
 use crate::folder::Folder;
-use crate::host::{RealHost, SharedHost};
+use crate::host::{RealHost, STOP_PATIENCE, SharedHost};
 use crate::lead::Order;
 use crate::run::{Inbox, Launch};
 use crate::{Deposed, Host, Index, Leadership, LogError, LogStatus, Machine, Term};
@@ -106,10 +105,10 @@ impl Log {
                     .thread_name("log-background")
                     .build()
                     .map_err(LogError::stopped)?;
-                let outcome = runtime.block_on(async {
-                    node.run(RealHost::start(transport).map_err(LogError::stopped)?).await
-                });
-                runtime.shutdown_timeout(Duration::from_secs(2));
+                let started = runtime.block_on(async { RealHost::start_awaited(transport) });
+                let (host, _last_jobs) = started.map_err(LogError::stopped)?;
+                let outcome = runtime.block_on(node.run(host));
+                runtime.shutdown_timeout(STOP_PATIENCE);
                 outcome
             };
             let thread = thread::Builder::new().name("log".into());

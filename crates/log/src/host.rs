@@ -7,6 +7,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 use std::{io, thread};
 
 use futures::FutureExt;
@@ -16,6 +17,9 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::SERVICE;
+
+/// How long a node that stops waits for its disk, which may hang.
+pub(crate) const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Work that may block.
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -74,18 +78,39 @@ pub(crate) struct RealHost {
     write: mpsc::Sender<Job>,
     apply: mpsc::Sender<Job>,
     runtime: Handle,
+    _alive: mpsc::Sender<()>,
+}
+
+/// Dropping it waits until the host is gone. A job that is still in hand keeps the host, and with it
+/// the lock on the node's folder.
+pub(crate) struct LastJobs(mpsc::Receiver<()>);
+
+impl Drop for LastJobs {
+    fn drop(&mut self) {
+        _ = self.0.recv_timeout(STOP_PATIENCE);
+    }
 }
 
 impl RealHost {
     /// Must be called inside the runtime that background jobs are to use.
     pub fn start(transport: Transport) -> io::Result<SharedHost> {
+        Self::with(transport, mpsc::channel().0)
+    }
+
+    /// Likewise, for a host whose folder may be opened again by this process.
+    pub fn start_awaited(transport: Transport) -> io::Result<(SharedHost, LastJobs)> {
+        let (alive, is_gone) = mpsc::channel();
+        Ok((Self::with(transport, alive)?, LastJobs(is_gone)))
+    }
+
+    fn with(transport: Transport, alive: mpsc::Sender<()>) -> io::Result<SharedHost> {
         let lane = |name: &str| {
             let (sender, jobs) = mpsc::channel::<Job>();
             let work = move || jobs.into_iter().for_each(|job| job());
             thread::Builder::new().name(name.into()).spawn(work).map(|_| sender)
         };
         let (write, apply) = (lane("log-write")?, lane("log-apply")?);
-        Ok(Arc::new(Self { transport, write, apply, runtime: Handle::current() }))
+        Ok(Arc::new(Self { transport, write, apply, runtime: Handle::current(), _alive: alive }))
     }
 }
 

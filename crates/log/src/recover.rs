@@ -13,7 +13,7 @@ use hopcheck_net::{Config, Transport};
 use openraft::LogIdOptionExt;
 
 use crate::folder::{Folder, Opened};
-use crate::host::RealHost;
+use crate::host::{LastJobs, RealHost};
 use crate::raft::{Entry, GENERATION_SHIFT, LogId, Members, Payload, Vote, generation, node_id};
 use crate::snapshot::Manifest;
 use crate::store::Record;
@@ -32,6 +32,8 @@ pub struct StoppedNode {
     config: Config,
     folder: Folder,
     opened: Opened,
+    /// Dropped after all that holds the host.
+    _last_jobs: LastJobs,
 }
 
 impl StoppedNode {
@@ -39,10 +41,10 @@ impl StoppedNode {
     pub fn open(config: &Config, name: &str) -> Result<Self, LogError> {
         // Nothing here connects to a peer, so it needs no credential.
         let offline = Transport::new(&Config { tls: None, ..config.clone() }, name)?;
-        let host = RealHost::start(offline).map_err(LogError::stopped)?;
+        let (host, last_jobs) = RealHost::start_awaited(offline).map_err(LogError::stopped)?;
         let folder = Folder::lock(config, name, host)?;
         let opened = folder.open(|_| Ok(())).map_err(LogError::disk(folder.root()))?;
-        Ok(Self { config: config.clone(), folder, opened })
+        Ok(Self { config: config.clone(), folder, opened, _last_jobs: last_jobs })
     }
 
     /// Nothing, if the disk has no entry beyond the one that founded the cluster.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::applier::{Applier, SharedMachine};
 use crate::folder::Folder;
 use crate::handle::Shared;
-use crate::host::Lane;
+use crate::host::{Lane, STOP_PATIENCE};
 use crate::lead::{Order, lead};
 use crate::peer::Peers;
 use crate::raft::{Entry, LogId, Members, Payload, Raft, Types, Vote, node_id};
@@ -120,6 +120,11 @@ impl Launch {
         };
         if let Some(raft) = started.send_replace(None) {
             _ = timeout(Duration::from_secs(1), raft.shutdown()).await;
+        }
+        // It may have applied entries that are durable only on its peers. If their disks are then
+        // lost, this one should have them.
+        if matches!(ending, Ok(Ending::Stopped)) && !replica.store.is_disk_full() {
+            _ = timeout(STOP_PATIENCE, replica.store.write(Vec::new())).await;
         }
         ending
     }
