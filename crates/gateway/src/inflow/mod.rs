@@ -1,38 +1,23 @@
 //! Bounds the input that a gateway has read and not yet given to a core, over all its connections.
 //!
-//! - HTTP/2 reads whatever a call's window lets its client send, even if the call has no room. That
-//!   is the *backlog*. Past its limit, a connection with a backlog is no longer read.
-//! - A message or a file must be whole before anything can be done with it. That is an *upload*.
-//!   Past its limit one is refused, since uploads that waited for each other would never end.
-//!
-//! Each connection and each request has a little for free, so that no flood stops a quiet client.
+//! It is of two sorts, a connection's `backlog` and a request's `upload`, each with a `pool` of its
+//! own. Each connection and each request has a little for free, so that no flood stops a quiet client.
 
+mod backlog;
+mod pool;
 #[cfg(test)]
 mod tests;
+mod upload;
 
-use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
 
-use bytes::Bytes;
-use futures::task::{ArcWake, AtomicWaker, waker_ref};
-use futures::{FutureExt, Stream, StreamExt};
-use hopcheck_api::STREAM_WINDOW_BYTES;
-use hyper::body::{Body, Frame, SizeHint};
-use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Sleep, sleep};
-use tonic::Status;
+pub(crate) use self::backlog::MeteredBody;
+use self::backlog::{Inflow, MeteredStream};
+use self::pool::Pool;
+pub(crate) use self::upload::{BUSY, Upload};
 
 const FREE_BACKLOG_BYTES: usize = 16 << 10;
 const FREE_UPLOAD_BYTES: usize = 64 << 10;
-/// How often a connection that isn't read looks whether others have made room.
-const RETRY: Duration = Duration::from_millis(250);
-
-pub(crate) const BUSY: &str = "the gateway has too many large requests under way; try again";
 
 /// What all connections share.
 pub(crate) struct Pools {
@@ -42,13 +27,12 @@ pub(crate) struct Pools {
 
 impl Pools {
     pub fn new(backlog_bytes: usize, upload_bytes: usize) -> Self {
-        let pool = |limit, free| Arc::new(Pool { used: 0.into(), limit, free });
-        let backlog = pool(backlog_bytes, FREE_BACKLOG_BYTES);
-        Self { backlog, uploads: pool(upload_bytes, FREE_UPLOAD_BYTES) }
+        let backlog = Pool::new(backlog_bytes, FREE_BACKLOG_BYTES);
+        Self { backlog, uploads: Pool::new(upload_bytes, FREE_UPLOAD_BYTES) }
     }
 
     pub fn backlog_bytes(&self) -> usize {
-        self.backlog.used.load(Relaxed)
+        self.backlog.used_bytes()
     }
 
     pub fn upload(&self) -> Upload {
@@ -57,246 +41,6 @@ impl Pools {
 
     /// Meters a new connection. Its requests' bodies must go through [`Inflow::meter`].
     pub fn meter<S>(&self, stream: S) -> (MeteredStream<S>, Arc<Inflow>) {
-        let backlog = Backlog { share: Share::of(&self.backlog), behind: 0, reader: None };
-        let inflow = Arc::new(Inflow { backlog: backlog.into(), uploads: self.uploads.clone() });
-        (MeteredStream { stream, inflow: inflow.clone(), burst_bytes: 0, retry: None }, inflow)
-    }
-}
-
-struct Pool {
-    used: AtomicUsize,
-    limit: usize,
-    /// What each share may have without it being counted.
-    free: usize,
-}
-
-struct Share {
-    pool: Arc<Pool>,
-    bytes: usize,
-}
-
-impl Share {
-    fn of(pool: &Arc<Pool>) -> Self {
-        Self { pool: pool.clone(), bytes: 0 }
-    }
-
-    fn set(&mut self, bytes: usize) {
-        let old = std::mem::replace(&mut self.bytes, bytes);
-        let [old, new] = [old, bytes].map(|it| it.saturating_sub(self.pool.free));
-        if old != new {
-            self.pool.used.fetch_add(new.wrapping_sub(old), Relaxed);
-        }
-    }
-
-    fn is_too_much(&self) -> bool {
-        self.bytes > self.pool.free && self.pool.used.load(Relaxed) > self.pool.limit
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        self.set(0);
-    }
-}
-
-/// What one connection's stream and bodies share.
-pub(crate) struct Inflow {
-    backlog: Mutex<Backlog>,
-    uploads: Arc<Pool>,
-}
-
-struct Backlog {
-    /// The bytes read and not yet taken from a body. It counts the framing too, and so is too
-    /// high until no body is behind.
-    share: Share,
-    /// How many bodies may have something waiting.
-    behind: usize,
-    /// The connection's task, while it may not read.
-    reader: Option<Waker>,
-}
-
-impl Inflow {
-    pub fn meter<B>(self: &Arc<Self>, body: B) -> (MeteredBody<B>, Upload) {
-        let (is_behind, task) = Default::default();
-        let tracker = Arc::new(Tracker { inflow: self.clone(), is_behind, task });
-        tracker.set_behind(true);
-        let upload = Upload::of(&self.uploads);
-        (MeteredBody { body, tracker, upload: upload.clone() }, upload)
-    }
-
-    fn update(&self, change: impl FnOnce(&mut Backlog)) {
-        let mut backlog = self.backlog.lock();
-        change(&mut backlog);
-        let may_read = backlog.behind == 0 || !backlog.share.is_too_much();
-        backlog.reader.take_if(|_| may_read).into_iter().for_each(Waker::wake);
-    }
-}
-
-pub(crate) struct MeteredStream<S> {
-    stream: S,
-    inflow: Arc<Inflow>,
-    /// Read since the connection's task last let others run.
-    burst_bytes: usize,
-    retry: Option<Pin<Box<Sleep>>>,
-}
-
-impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let this = self.get_mut();
-        let burst_bytes = std::mem::take(&mut this.burst_bytes);
-        // The requests that have just begun get their bodies only once reading pauses.
-        if burst_bytes > FREE_BACKLOG_BYTES {
-            context.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        let mut backlog = this.inflow.backlog.lock();
-        if burst_bytes == 0 {
-            let most = backlog.behind * 2 * STREAM_WINDOW_BYTES as usize;
-            let bytes = backlog.share.bytes.min(most);
-            backlog.share.set(bytes);
-            if backlog.share.is_too_much() {
-                backlog.reader = Some(context.waker().clone());
-                _ = this.retry.insert(Box::pin(sleep(RETRY))).poll_unpin(context);
-                return Poll::Pending;
-            }
-        }
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
-        let read = buffer.filled().len() - before;
-        this.burst_bytes = burst_bytes + read;
-        let bytes = backlog.share.bytes + read;
-        backlog.share.set(bytes);
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        parts: &[io::IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, parts)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
-    }
-}
-
-/// Stands between a body and its task, to know that data has come even if nobody then reads it.
-struct Tracker {
-    inflow: Arc<Inflow>,
-    is_behind: AtomicBool,
-    task: AtomicWaker,
-}
-
-impl Tracker {
-    fn set_behind(&self, is_behind: bool) {
-        if self.is_behind.swap(is_behind, Relaxed) != is_behind {
-            let step = if is_behind { 1 } else { -1 };
-            self.inflow.update(|it| it.behind = it.behind.wrapping_add_signed(step));
-        }
-    }
-}
-
-impl ArcWake for Tracker {
-    fn wake_by_ref(this: &Arc<Self>) {
-        this.set_behind(true);
-        this.task.wake();
-    }
-}
-
-impl Drop for Tracker {
-    fn drop(&mut self) {
-        self.set_behind(false);
-    }
-}
-
-/// What has been taken from one request's body. It counts until the last clone is dropped.
-#[derive(Clone)]
-pub(crate) struct Upload(Arc<Mutex<Share>>);
-
-impl Upload {
-    fn of(pool: &Arc<Pool>) -> Self {
-        Self(Arc::new(Mutex::new(Share::of(pool))))
-    }
-
-    /// Sets how much there is, and fails if that is too much.
-    pub fn count(&self, bytes: usize) -> Result<(), Status> {
-        let mut share = self.0.lock();
-        share.set(bytes);
-        if share.is_too_much() { Err(Status::unavailable(BUSY)) } else { Ok(()) }
-    }
-
-    /// For a body that is a stream of messages: each counts only until the next is asked for.
-    pub fn by_message<S: Stream + Unpin>(self, mut messages: S) -> impl Stream<Item = S::Item> {
-        let mut has_given = false;
-        futures::stream::poll_fn(move |context| {
-            if has_given {
-                self.0.lock().set(0);
-            }
-            let polled = messages.poll_next_unpin(context);
-            has_given = polled.is_ready();
-            polled
-        })
-    }
-}
-
-pub(crate) struct MeteredBody<B> {
-    body: B,
-    tracker: Arc<Tracker>,
-    upload: Upload,
-}
-
-impl<B> Body for MeteredBody<B>
-where
-    B: Body<Data = Bytes, Error: Into<tower::BoxError>> + Unpin,
-{
-    type Data = Bytes;
-    type Error = tower::BoxError;
-
-    fn poll_frame(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let Self { body, tracker, upload } = self.get_mut();
-        tracker.task.register(context.waker());
-        let polled = Pin::new(body).poll_frame(&mut Context::from_waker(&waker_ref(tracker)));
-        tracker.set_behind(matches!(polled, Poll::Ready(Some(_))));
-        let Some(frame) = ready!(polled.map_err(Into::into)?) else { return Poll::Ready(None) };
-        let taken = frame.data_ref().map_or(0, Bytes::len);
-        tracker.inflow.update(|it| it.share.set(it.share.bytes.saturating_sub(taken)));
-        let bytes = upload.0.lock().bytes + taken;
-        upload.count(bytes)?;
-        Poll::Ready(Some(Ok(frame)))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
+        Inflow::of(stream, self)
     }
 }

@@ -3,12 +3,16 @@
 use std::convert::Infallible;
 
 use axum::body::{Body as AnyBody, to_bytes};
+use futures::StreamExt;
 use futures::future::pending;
+use hopcheck_api::STREAM_WINDOW_BYTES;
 use hyper::body::Incoming;
 use hyper::{Request, Response, client, server, service};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
+use super::backlog::RETRY;
 use super::*;
 
 const MIB: usize = 1 << 20;
