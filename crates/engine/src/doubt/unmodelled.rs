@@ -148,6 +148,7 @@ fn altered_at(walker: &mut Walker, class: &Class, switch: SwitchId) -> Set {
         // An edit can make the same ports lead elsewhere, and an unmodelled rule can use any.
         delta.edited
             || !plane.tables(switch).unmodelled.is_empty()
+                && delta.reported.iter().any(|it| it.0 == switch)
             || plane.view(Side::After).config(switch).filters_forward
             || !ports.before.eq(ports.after)
     };
