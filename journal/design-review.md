@@ -1,6 +1,6 @@
 # Reviews by a reader who wrote none of it
 
-[What is left](#left) of both is at the end.
+[What is left](#left) of all three is at the end.
 
 ## At 0.1.0
 
@@ -81,27 +81,67 @@ its charts are given up, audits use them, and the random comparison asserts that
 | The engine's page said that no result depends on where shards are cut, and that only contrived masks are too complex | It states both exceptions |
 | The patch for judging on arrival no longer applied, and the experiments had no index | Mended; written |
 
+## At 0.3.0
+
+A third model had about eighty minutes, while the engine, the gate and the fleet were being changed by others. The earlier
+reviews had looked for repeats and long files, and those were few. So this one read for wrong answers, and asked of each part what
+no test compares it with.
+
+| | |
+|---|---|
+| Read closely | The importers, the agent, the command line, the model's parsers; the log, but for its timers and handles; the leader's intake, batches, verdicts and dealing, the replica, the gate's queue and rounds; the nodes' shells, TLS, and the ledger's writing and retention; the engine's exact core as far as `judge` goes |
+| Not read | `chart`, `sketch`, `walk`, most of `store`, `rewind`, the rest of `order`, `faults`, the from-scratch checker, the generator |
+| Run | The README's `demo`, `up`, `load`, `submit` and `plan`, and most commands of the manual. Each import format. Nine nodes with TLS, started one by one, with a backup and a restore. An agent through a loss of carrier. Dumps and change files as other tools save them |
+| Not run | Installing or packaging, systemd, containers, a browser, `bench`, the Python client, an alert's delivery |
+| Against the from-scratch checker | Inputs past 16 bits: 65,535 ports, and 70,000 filters, groups or VRFs. A ring of 5,000 switches. All agreed. A ring of 70,000 gave the smaller rings' verdicts, and the checker didn't finish it |
+| Against `check` | Over 50 random clusters of 2 to 9 shards, with plain, gated and dry changes. Five verdicts differed, all beside unmodelled rules. One cause was mended, and the others had rewrites too |
+
+Every wrong answer lay where no second opinion reaches.
+
+| wrong answer | why no test saw it | see |
+|---|---|---|
+| `safe` beside an unmodelled rule, in five ways | The from-scratch checker ignores such rules | [real feeds](real-feeds.md#what-a-safe-is-worth-beside-an-unmodelled-rule) |
+| Dead next hops, open VRFs and some nftables rules were misread | The labs never had them | [real feeds](real-feeds.md#what-the-labs-never-did) |
+| `safe` for a new loop after a restore, from a log node that hadn't heard of it | The simulation never restores, and the tests of a restore stopped every log node | [old disks](old-disk.md#verifiers-that-outlive-the-log) |
+
+| also found | now |
+|---|---|
+| `audit --network N --server A` audited empty tables, and found nothing | An error |
+| `export` replaced an export that had been edited, by a rule of its own | It shares `import`'s |
+| A plan for a cluster kept the file's `seq` for a switch with no changes, and so was held | It numbers from 1 |
+| With the cluster down, a malformed line was `unknown` at its deadline | Refused, unless only its names are wrong |
+| `load` with no verifier, and `watch --until` a past position, said nothing | A note |
+| Seven experiments each cut shards by weight | `experiments/common` |
+| The gateway's `inflow` had two jobs | A file for each |
+
 ## Left
 
 Most costly first.
 
 - **One counter carries a promise.** Whether a step was idle, and so whether a rewind may skip it or a plan put it in any round, is told by `Sketcher::stirred` staying
-  the same. Eight places in `chart`, `sketch`, `judge` and `doubt` must remember to raise it, and a new shortcut that forgets can hide
+  the same. A dozen places in `chart`, `sketch`, `judge` and `doubt` must remember to raise it, and a new shortcut that forgets can hide
   a late finding or spoil a plan. A test holds it against the exact core. Judging should return it, with "stirred" as the default.
-- **Two approximations of one core.** `chart` and `sketch` have 7,800 lines, and each has its own form of a filter list (tolls, labels)
-  and its own argument for a change of ports (both `absorb.rs`). They prove different things, so neither can go. But `Sketcher` has
+- **Unmodelled rules are judged by each shard's own knowledge.** With rewrites, or filters that forward, one cut of the shards may say
+  `unknown` where another is sure. A verdict that a new leader has judged again could then differ from the one given. An `unsafe`
+  may also be for a fault that the rule had already made stand: 20 of 8,300 trials.
+- **The gate's blind spots look only downstream**, as unmodelled rules did. A blind switch upstream could be all that sends packets to a change. That is
+  [documented](../docs/gate.md#blind-spots), and counting it would close the gate whenever any switch is stale.
+- **The simulation has no restore or recovery**, so lineages are tested only by scripts.
+- **A load that begins while a gated change is being judged** doesn't clear the gate's line. By reading, an answer from the old base could
+  then stop the leader or be used on the new one. It needs a second load racing a cluster's first change, and wasn't reproduced.
+- **Two approximations of one core.** `chart` and `sketch` each have their own form of a filter list (tolls, labels)
+  and their own argument for a change of ports (both `absorb.rs`). They prove different things, so neither can go. But `Sketcher` has
   become the engine's scratch space: the open step, the fence, the pace and `only_from` are not about sketches, and the last is an argument passed
   by setting a field.
-- **Logic written more than once.** Whether a switch veils a prefix is worked out from the filters in `Gate::veils`, and from
-  the sketches' labels in `misfit.rs`. `look_ahead_us` is in both `order::Settings` and `Review`.
+- **Logic written more than once.** Whether a switch veils a prefix is worked out from the filters in `Gate::veils`, and again from
+  the sketches' labels. A `*` in a name is matched by `wildmatch` for credentials, and by hand for intents.
 - **Words with two meanings.** [The architecture page](../docs/architecture.md#words-with-two-meanings) lists five. There are also two
   `Outline`s in the engine, a `Term` that isn't Raft's, and in `cluster` two `Packed`s, two `Entry`s and two `touched.rs`. The cheapest
   renames are the chart's `Gate` and `Term`, and the gate's `Fence`.
-- **Sets of kinds have no type.** They are `[bool; 3]` on 36 lines of 13 files. `Harm` is a set of flags by hand, which `bitflags` does.
-- **`Leader` is a hub in all but lines.** It has 22 fields and `impl` blocks in 17 files. The fleet is a type of its own, but the
+- **Sets of kinds have no type.** They are `[bool; 3]` on over 30 lines of 13 files. `Harm` is a set of flags by hand, which `bitflags` does.
+- **`Leader` is a hub in all but lines.** It has over 20 fields and `impl` blocks in 19 files. The fleet is a type of its own, but the
   gate's rounds, queue and decisions are methods of `Leader`, and can reach all of it.
-- **`gateway/src/inflow` has two jobs**, the backlog and uploads, which share only a pool.
 - **Two statics in state machines.** The engine's pool of filters and the cluster's last packed network are shared by a whole process. Both
   are caches that alter no answer.
 - `/metrics` on a cluster without TLS answers under any host name, unlike the API. It gives counts only.
-- `import` overwrites its output folder's files without asking.
+- An audit that is too complex exits with 3 on files, but with 2 on a cluster.
