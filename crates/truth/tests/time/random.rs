@@ -110,6 +110,8 @@ struct Counts {
     late: usize,
     withdrawn: usize,
     phantoms: Vec<u64>,
+    /// Late findings that no true state had, but that stood in an order which gives the same reports.
+    within_clock_error: usize,
     /// In the order that the clocks give.
     missed: Vec<u64>,
     /// In true order. Whether a finding is new can turn on which of two close changes came first.
@@ -138,16 +140,12 @@ fn run(seeds: impl IntoParallelIterator<Item = u64>, gap_us: u64, error_us: u64)
             .for_each(|(change, us)| *us = log.find(change).stamp.unwrap().at_us);
         by_clocks.changes.sort_by_key(|&(_, us)| us);
         let missed = by_clocks.tally(&log, error_us / 2).missed.len();
-        (
-            seed,
-            trace.tally(&log, error_us),
-            missed,
-            trace.tally(&trace.run_in_arrival_order(), error_us),
-            log,
-        )
+        let mut tally = trace.tally(&log, error_us);
+        let excused = trace.excuse_late_findings(&log, &mut tally, error_us);
+        (seed, tally, excused, missed, trace.tally(&trace.run_in_arrival_order(), error_us), log)
     });
     let mut counts = Counts::default();
-    for (seed, tally, missed, naive, log) in runs.collect::<Vec<_>>() {
+    for (seed, tally, excused, missed, naive, log) in runs.collect::<Vec<_>>() {
         let unknown = |reason| {
             log.steps
                 .iter()
@@ -163,6 +161,7 @@ fn run(seeds: impl IntoParallelIterator<Item = u64>, gap_us: u64, error_us: u64)
         counts.clock += unknown(Reason::Clock);
         counts.late += log.notices.iter().filter(|it| it.0.late).count();
         counts.withdrawn += log.notices.iter().filter(|it| !it.0.late).count();
+        counts.within_clock_error += excused;
         counts.phantoms.extend(tally.phantoms.iter().map(|_| seed));
         counts.missed.extend(std::iter::repeat_n(seed, missed));
         counts.truly_missed.extend(tally.missed.iter().map(|_| seed));
@@ -214,6 +213,13 @@ fn nor_when_a_late_report_follows_a_change_that_an_earlier_leader_stamped() {
 fn nor_in_crowds_of_broad_changes_on_a_small_network() {
     let counts = run([20741, 22391], 700, 1000);
     assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+}
+
+#[test]
+fn a_late_finding_may_be_real_only_up_to_the_clock_error() {
+    let counts = run([7320346, 7322151, 23002701, 23009179], 700, 1000);
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+    assert!(counts.within_clock_error > 0);
 }
 
 /// Two changes 0.5 ms apart, the first at `a` and the second at `b`, whose clocks swap them.

@@ -1,8 +1,9 @@
 //! One story each, on a small network: `in` reaches `out` by way of `a`, `b` or both.
 
 use hopcheck_model::json::{parse_base_line, parse_change, parse_network};
-use hopcheck_model::{Outcome, SwitchId};
+use hopcheck_model::{Notice, Outcome, Seq, SwitchId};
 use hopcheck_order::{ClockFault, Settings};
+use hopcheck_truth::may_have_stood;
 
 use crate::service::{Log, Trace};
 
@@ -237,4 +238,23 @@ fn a_standing_fault_that_may_have_cleared_just_before_it_returned_is_a_late_find
     // The other order has a loop, but only until both are in.
     let migration = trace(&[], &[("a", "out", 100.0, 110.0), ("b", "a", 100.5, 110.0)]);
     assert_eq!(run(&migration), "safe safe");
+}
+
+#[test]
+fn the_clock_error_excuses_only_a_finding_that_lasts_in_an_allowed_order() {
+    // `b` turns back to `a`, on a cut without `a`'s change.
+    let is_excused = |a_goes_to, a_ms, has_after: bool| {
+        let mut trace = trace(&[], &[("a", a_goes_to, a_ms, 30.0), ("b", "a", 20.0, 30.0)]);
+        let a = trace.changes[0].0.switch;
+        trace.changes[1].0.after.extend(has_after.then_some((a, Seq(1))));
+        let witness = trace.oracle().judge(&trace.changes[1].0.clone().into()).violations.remove(0);
+        let seqs = [("b".into(), Seq(1))].into();
+        let notice = Notice { switch: "b".into(), seq: Seq(1), seqs, ..Notice::default() };
+        let changes = trace.changes.iter().map(|it| &it.0);
+        may_have_stood(trace.oracle(), changes, (&notice, &witness), 1000)
+    };
+    assert!(is_excused("b,out", 18.0, false) && is_excused("out", 22.1, false));
+    assert!(!is_excused("b,out", 17.9, false), "the clocks rule the cut out");
+    assert!(!is_excused("b,out", 18.0, true), "`after` does");
+    assert!(!is_excused("out", 22.0, false), "the loop passes");
 }

@@ -13,7 +13,7 @@ use hopcheck_oracle::Oracle;
 use hopcheck_order::review::{Action, Memory, Recall, Reviewer, Task};
 use hopcheck_order::{Event, Progress, Sequencer, Settings, Stamp, Status};
 use hopcheck_rewind::History;
-use hopcheck_truth::{Alarm, Installed, Tally};
+use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};
 
 /// The wall clock when a trace starts.
 pub const START_US: u64 = 1_800_000_000_000_000;
@@ -303,6 +303,20 @@ impl Trace {
             alarms.extend(notice.violations.iter().map(|witness| Alarm { switch, seq, witness }));
         }
         alarms
+    }
+
+    /// Takes from the phantoms the late findings that are real up to the clock error, and counts them.
+    pub fn excuse_late_findings(&self, log: &Log, tally: &mut Tally, clock_error_us: u64) -> usize {
+        let (alarms, count) = (self.alarms(log), tally.phantoms.len());
+        tally.phantoms.retain(|&alarm| {
+            let witness = alarms[alarm].witness;
+            let has_it = |it: &&Notice| it.violations.iter().any(|it| std::ptr::eq(it, witness));
+            log.notices.iter().map(|it| &it.0).find(has_it).is_none_or(|notice| {
+                let changes = self.changes.iter().map(|it| &it.0);
+                !may_have_stood(self.oracle(), changes, (notice, witness), clock_error_us)
+            })
+        });
+        count - tally.phantoms.len()
     }
 
     pub fn tally(&self, log: &Log, clock_error_us: u64) -> Tally {
