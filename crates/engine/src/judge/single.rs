@@ -28,6 +28,10 @@ fn first_detail(class: &Class) -> Detail<'static> {
 
 impl<'a> Judge<'a> {
     pub(super) fn single(&mut self, class: &Class<'a>) -> ControlFlow<()> {
+        // A narrowed scope's areas reach past it, where no header could settle a suspicion.
+        if self.plane.narrowed && !self.plane.scope.touches(class.dest.vrf, class.dest.prefix) {
+            return Continue(());
+        }
         self.walker.sketcher.pace.allow(1)?;
         let changes = self.walker.sketcher.changes(&mut self.walker.fans, class);
         if changes.is_empty() {
