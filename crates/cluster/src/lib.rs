@@ -11,6 +11,7 @@ pub mod reads;
 mod replica;
 mod touched;
 
+pub use hopcheck_rewind::Slice;
 pub use leader::{
     Bucket, EditId, EditOutcome, FilterTable, Inheritance, Leader, LinkId, Output, QuestionId,
     Responses, Settings, Tag, Weights,

@@ -12,6 +12,7 @@ const SAFE_PER_SECOND = 5;
 function label(entry) {
   if (entry.late) return ["late finding", "bad"];
   if (entry.withdrawn) return ["withdrawn", "good"];
+  if (entry.unchecked && !entry.result) return ["unchecked", "doubt"];
   if (entry.expected) return ["expected", "doubt"];
   return [entry.result, { safe: "good", unsafe: "bad" }[entry.result] ?? "doubt"];
 }

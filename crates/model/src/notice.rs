@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// What was learnt about a change after its verdict: a late finding, which is a violation that
-/// really existed, or the withdrawal of a suspicion.
+/// really existed, the withdrawal of a suspicion, or that its past couldn't be judged in full.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self", default)]
 pub struct Notice {
-    /// True in a late finding, and left out of a withdrawal.
+    /// True in a late finding, and left out of the others.
     #[serde(skip_serializing_if = "is_default")]
     pub late: bool,
     /// The kinds that the change's verdict had under `suspected`, and that it didn't cause.
@@ -34,5 +34,12 @@ pub struct Notice {
     /// Withdrawn without proof, because a switch that it rests on never caught up.
     #[serde(skip_serializing_if = "is_default")]
     pub expired: bool,
+    /// The change was so close to so many others that some of their orders weren't judged. It may
+    /// have caused a violation that no line reports.
+    #[serde(skip_serializing_if = "is_default")]
+    pub unchecked: bool,
+    /// How many more changes that is true of, which have no line of their own.
+    #[serde(skip_serializing_if = "is_default")]
+    pub others: usize,
 }
 json_even_in_binary!(Notice);

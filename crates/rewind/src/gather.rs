@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use hopcheck_engine::Spread;
-use hopcheck_model::{Action, Name, Op, Scope, Step, SwitchId};
+use hopcheck_model::{Action, KeyRange, Name, Op, Scope, Step, SwitchId};
 
 use crate::history::{Past, Record};
 use crate::reach;
@@ -44,8 +44,16 @@ pub(crate) fn gather(records: Vec<&Record>, scope: &Scope) -> Vec<Past> {
     if records.iter().any(|record| record.ties == Ties::Everything) {
         return records.into_iter().map(Record::unpack).collect();
     }
-    let in_scope =
-        |record: &Record| record.hull.is_some_and(|hull| scope.within(hull).next().is_some());
+    let (Some(first), Some(last)) = (scope.ranges().first(), scope.ranges().last()) else {
+        return Vec::new();
+    };
+    let is_near = |hull: &KeyRange| hull.first <= last.last && first.first <= hull.last;
+    let in_scope = |record: &Record| {
+        record
+            .hull
+            .as_ref()
+            .is_some_and(|hull| is_near(hull) && scope.within(*hull).next().is_some())
+    };
     let unpacked: Vec<Past> =
         records.iter().filter(|record| in_scope(record)).map(|record| record.unpack()).collect();
     let touches =
@@ -90,7 +98,7 @@ fn key(switch: SwitchId, id: &Name) -> u32 {
     FixedState::default().hash_one((switch, id)) as u32
 }
 
-fn id_of(op: &Op) -> Option<&Name> {
+pub(crate) fn id_of(op: &Op) -> Option<&Name> {
     match op {
         Op::SetFilter(filter) => Some(&filter.id),
         Op::SetUnmodelled(rule) => Some(&rule.id),

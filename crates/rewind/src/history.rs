@@ -1,6 +1,5 @@
 //! A shard's stamped steps, each with the step that takes it back.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -64,7 +63,7 @@ pub struct History {
     /// The judgements that weren't safe, so that weighing one needn't work it out again.
     pub(crate) alarms: BTreeMap<Position, Judgement>,
     /// What earlier rewinds here have found. Without it a later one only judges more.
-    pub(crate) stirred: RefCell<Stirred>,
+    pub(crate) stirred: Stirred,
     scratch: Vec<u8>,
 }
 
@@ -120,7 +119,7 @@ impl History {
     pub fn trim(&mut self, floor: Position) {
         self.records.drain(..self.records.partition_point(|record| record.position < floor));
         self.alarms.extract_if(..floor, |_, _| true).for_each(drop);
-        self.stirred.get_mut().extract_if(..floor, |_, _| true).for_each(drop);
+        self.stirred.extract_if(..floor, |_, _| true).for_each(drop);
     }
 
     pub(crate) fn get(&self, position: Position) -> Option<&Record> {

@@ -17,14 +17,16 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use foldhash::HashMap;
-use hopcheck_engine::{Engine, Flow};
-use hopcheck_model::{KeyRange, Match, Network, Op, Port, Position, SwitchId};
+use hopcheck_engine::{Engine, Flow, Region};
+use hopcheck_model::{Action, KeyRange, Match, Network, Op, Port, Position, SwitchId};
 
 use crate::history::Past;
 use crate::reach::{self, Part};
 
 /// Past this many steps at switches that lie on cycles, they aren't compared in pairs.
 const MOST_ON_CYCLES: usize = 128;
+/// Asking where a step's packets go costs as much as passing over this many steps.
+const LOOKS_PER_QUESTION: usize = 16;
 
 /// For late steps, the prefixes outside which they are inert from their time to their position.
 pub(crate) type Stirred = BTreeMap<Position, Vec<Part>>;
@@ -37,7 +39,9 @@ pub(crate) struct Mix<'a> {
     network: &'a Network,
     /// `None` if a step may alter the paths of headers that its rules don't match.
     flow: Option<Flow<'a>>,
+    /// What this rewind has found so far, for the addresses at hand, and what earlier ones did.
     pub stirred: Stirred,
+    pub stirred_earlier: Option<&'a Stirred>,
     /// How many steps have been looked at so far.
     pub looks: usize,
 }
@@ -60,6 +64,7 @@ impl<'a> Mix<'a> {
             network: engine.network(),
             flow: is_local.then(|| engine.flow(versions)),
             stirred: Stirred::new(),
+            stirred_earlier: None,
             looks: 0,
         }
     }
@@ -114,6 +119,19 @@ impl<'a> Mix<'a> {
         })
     }
 
+    /// False if no rule that delivers these headers can come or go with the step.
+    pub fn may_alter_delivery(&mut self, past: &Past, (vrf, prefix): Part) -> bool {
+        let (Some(flow), network) = (self.flow.as_mut(), self.network) else { return true };
+        let region = flow.region(vrf, prefix);
+        let only_filters = |(_, op): (_, &Op)| match op {
+            Op::SetFilter(filter) => matches!(filter.action, Action::Permit | Action::Deny),
+            op => matches!(op, Op::DeleteFilter { .. }),
+        };
+        !past.step.ops().chain(past.undo.ops()).all(only_filters)
+            && may_act(flow, region, past)
+            && sites(past, network).any(|(site, _)| flow.may_deliver(region, site))
+    }
+
     /// Disjoint prefixes outside which the step is inert.
     pub fn stirred_parts(&mut self, own: &Past, stretch: &Stretch) -> Vec<Part> {
         let mut parts = Vec::new();
@@ -135,28 +153,31 @@ impl<'a> Mix<'a> {
         let Some(flow) = self.flow.as_mut() else { return visit(part) };
         let region = flow.region(part.0, part.1);
         let overlaps = |it: &Part| it.0 == part.0 && it.1.overlaps(part.1);
-        let stirs = |flow: &Flow, past: &Past| {
-            let is_idle = match past.stamp.as_of_us() <= stretch.to_us {
-                true => past.was_idle,
-                false => {
-                    self.stirred.get(&past.position).is_some_and(|it| !it.iter().any(overlaps))
-                }
-            };
-            !is_idle && (flow.may_act(region, &past.step) || flow.may_act(region, &past.undo))
+        let stirs = |past: &Past| {
+            if past.stamp.as_of_us() <= stretch.to_us {
+                return !past.was_idle;
+            }
+            let mut known = [&self.stirred].into_iter().chain(self.stirred_earlier);
+            known.find_map(|it| it.get(&past.position)).is_none_or(|it| it.iter().any(overlaps))
         };
-        if stirs(flow, own) {
+        if !may_act(flow, region, own) {
+            return ControlFlow::Continue(());
+        }
+        if stirs(own) {
             return visit(part);
         }
-        self.looks += stretch.steps.len();
+        self.looks += LOOKS_PER_QUESTION * stretch.steps.len();
+        let steps = stretch.steps.iter().copied().filter(|past| may_act(flow, region, past));
+        let steps: Vec<&Past> = steps.collect();
         let starts: Vec<SwitchId> = sites(own, network).map(|(site, _)| site).collect();
         let is_below = |flow: &mut Flow, site| {
             starts.iter().any(|&start| start == site || flow.leads(region, start, site))
         };
         // Ports come first, so that a conflict is laid to the step with the fewer headers.
-        let ports = stretch.steps.iter().flat_map(|past| sites(past, network));
+        let ports = steps.iter().flat_map(|past| sites(past, network));
         let mut writers: HashMap<SwitchId, SwitchId> = ports.filter(|it| it.0 != it.1).collect();
-        for past in &stretch.steps {
-            let stirs = stirs(flow, past);
+        for past in &steps {
+            let stirs = stirs(past);
             for (site, writer) in sites(past, network) {
                 // Two switches' steps on one's states give it versions that were never judged.
                 let is_shared = *writers.entry(site).or_insert(writer) != writer;
@@ -166,11 +187,11 @@ impl<'a> Mix<'a> {
                 }
             }
         }
+        writers.retain(|&site, _| is_below(flow, site));
         let several = writers.len() > 1;
-        writers
-            .retain(|&site, _| several && is_below(flow, site) && flow.leads(region, site, site));
+        writers.retain(|&site, _| several && flow.leads(region, site, site));
         let mut cyclic: Vec<(SwitchId, &Past)> = Vec::new();
-        for &past in stretch.steps.iter().filter(|_| writers.len() > 1) {
+        for &past in steps.iter().filter(|_| writers.len() > 1) {
             let own = sites(past, network).filter(|it| writers.contains_key(&it.0));
             cyclic.extend(own.map(|(site, _)| (site, past)));
         }
@@ -206,6 +227,10 @@ impl<'a> Stretch<'a> {
         };
         Self { steps: steps.filter(touches).collect(), part, to_us }
     }
+}
+
+fn may_act(flow: &Flow, region: Region, past: &Past) -> bool {
+    flow.may_act(region, &past.step) || flow.may_act(region, &past.undo)
 }
 
 /// The switches whose states a step changes, each with the switch that makes the change.

@@ -7,14 +7,16 @@
 //! |---|---|
 //! | `history`, `reach` | the recent steps, and the headers that each may alter |
 //! | `plan`, `inert` | which steps to judge again, for which headers and on which cuts |
-//! | `rewind` | carries such a plan out |
+//! | `rewind`, `piece`, `budget` | carry such plans out, a little at a time and within bounds |
 //! | `gather`, `replay`, `window` | take steps back and do them again, in one order or in several |
 //! | `verdict`, `doubts` | judge one step on the way, and tell firm witnesses from suspected ones |
 
+mod budget;
 mod doubts;
 mod gather;
 mod history;
 mod inert;
+mod piece;
 mod plan;
 mod reach;
 mod replay;
@@ -28,19 +30,19 @@ use hopcheck_engine::Engine;
 use hopcheck_model::{Judgement, Key, KeyRange, Position, Scope};
 use hopcheck_order::review::{Found, Review, Task};
 
+use budget::Budget;
 pub use history::History;
 use replay::{Order, Replay};
+pub use rewind::{LARGE_PIECES, Rewind, SMALL_PIECES, Slice};
 
 impl History {
     /// Answers for the steps that this shard has. Those that it has forgotten are left out.
-    pub fn review(&self, engine: &mut Engine, review: &Review) -> Vec<Found> {
+    pub fn review(&mut self, engine: &mut Engine, review: &Review) -> Vec<Found> {
         match &review.task {
             Task::Weigh(steps) => self.weigh(engine, review, steps),
-            Task::Rewind { late, again, fresh } => {
-                let mut found = self.rewind_for_reports(engine, review, late, again);
-                found.extend(self.rewind_for_close_steps(engine, review, fresh));
-                found
-            }
+            Task::Rewind { .. } => Rewind::new(self, engine, review)
+                .and_then(|mut rewind| rewind.advance(self, engine, LARGE_PIECES, &mut || false))
+                .expect("it never pauses"),
             Task::Audit { touched, at, as_of_us } => {
                 self.audit(engine, review, touched, *at, *as_of_us)
             }
@@ -70,12 +72,13 @@ impl History {
         let scope = accused.values().flat_map(|it| it.1.ranges().iter().copied()).collect();
         let (records, is_accused) =
             (self.since(earliest_us, review), |it| accused.contains_key(&it));
+        let mut budget = Budget::new(engine.network().switch_slots(), 0);
         let mut replay = Replay::new(records, &scope, Order::Positions, review, is_accused, engine);
         let mut found = Vec::new();
         while let Some(index) = replay.upcoming() {
             match accused.get(&replay.steps[index].position) {
                 Some((_, scope, known)) => {
-                    found.extend(verdict::judge(&mut replay, scope, known.as_ref()))
+                    found.extend(verdict::judge(&mut replay, scope, known.as_ref(), &mut budget))
                 }
                 None => replay.pass(),
             }

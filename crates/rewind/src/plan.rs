@@ -6,66 +6,45 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_engine::{Engine, Spread};
-use hopcheck_model::{Position, Scope};
+use hopcheck_engine::Spread;
+use hopcheck_model::{Network, Position, Scope, Violation};
 use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
+use crate::budget::Budget;
 use crate::doubts::follows;
 use crate::history::Past;
 use crate::inert::Mix;
 use crate::reach::{self, Part};
 
-/// With up to this many close steps that matter to the same headers, every choice of them is tried.
-/// With more, each is tried alone.
-const MOST_RIVALS: usize = 8;
-/// A review tries at most this many other cuts, and one more for every few steps in question. Any
-/// more, and in a crowd each review would take longer than the last.
-const MOST_CUTS: usize = 4096;
-const STEPS_PER_CUT: usize = 4;
-/// With fewer switches than this a cut costs less, and up to so many times as many are tried.
-const LARGE_NETWORK: usize = 1000;
-const MOST_CHEAPNESS: usize = 32;
-/// A cut counts this many times if a step that it moves touches a prefix this short.
-const BROAD_WEIGHT: usize = 8;
-const BROAD_LENGTH: u8 = 8;
-/// For each of those cuts, planning looks at this many steps.
-const LOOKS_PER_CUT: usize = 2000;
-
-/// What is to be done for one step.
+/// What is still to be done for one step.
 #[derive(Default)]
 pub(crate) struct Job {
     /// Where to judge it in the clocks' order.
     pub by_clocks: Scope,
     pub rivalries: Vec<Rivalry>,
+    /// The firm witnesses that it has so far.
+    pub known: Vec<Violation>,
+    pub is_begun: bool,
     /// Some of its close steps were left out altogether.
     pub is_crowded: bool,
 }
 
-/// Close steps that may each have come on either side of a step.
-pub(crate) struct Rivalry {
-    pub scope: Scope,
-    pub rivals: Vec<Position>,
-    /// Whether the step's packets may come to any of them. If not, it is idle with all or with none.
-    pub is_below: bool,
-    /// Whether to try every choice, or only one rival at a time on its other side.
-    pub is_thorough: bool,
-    /// What each of its cuts counts for.
-    weight: usize,
+impl Job {
+    /// Where it has yet to be judged.
+    pub fn scopes(&self) -> impl Iterator<Item = &Scope> {
+        let all = self.rivalries.iter().map(|it| &it.scope).chain([&self.by_clocks]);
+        all.filter(|scope| !scope.ranges().is_empty())
+    }
 }
 
-impl Rivalry {
-    /// For each cut to try, the places of the rivals that are on their other side.
-    pub fn choices(&self) -> Vec<Vec<usize>> {
-        let places = 0..self.rivals.len();
-        if !self.is_thorough {
-            return places.map(|place| vec![place]).collect();
-        }
-        let chosen = |bits: usize| places.clone().filter(|place| bits >> place & 1 == 1).collect();
-        let mut choices: Vec<Vec<usize>> = (1..1 << self.rivals.len()).map(chosen).collect();
-        choices.sort_by_key(Vec::len);
-        choices
-    }
+/// Close steps that may each have come on either side of a step.
+pub(crate) struct Rivalry {
+    pub cell: Part,
+    pub scope: Scope,
+    /// Those that the step's packets may come to. Whether it is idle turns on these alone.
+    pub below: Vec<Position>,
+    pub others: Vec<Position>,
 }
 
 /// Why a step is in question.
@@ -80,22 +59,24 @@ pub(crate) enum Ground {
     Suspected,
 }
 
+/// The steps whose jobs have yet to be planned, each with its headers.
+pub(crate) type Asked = BTreeMap<Position, (Ground, Vec<Part>)>;
+
 pub(crate) struct Planner<'a, 'm> {
-    engine: &'a Engine,
-    review: &'a Review,
-    mix: &'m mut Mix<'a>,
-    asked: BTreeMap<Position, (&'a Past, Ground, Vec<Part>)>,
+    pub network: &'a Network,
+    pub review: &'a Review,
+    /// The addresses at hand.
+    pub within: &'a Scope,
+    /// It has all the steps that touch the headers in question, from [`Review::look_back_us`] before
+    /// the earliest step in question.
+    pub mix: &'m mut Mix<'a>,
+    pub asked: &'m mut Asked,
+    pub budget: &'m Budget,
 }
 
-impl<'a, 'm> Planner<'a, 'm> {
-    /// The mix has all the steps that touch the headers in question, from
-    /// [`Review::look_back_us`] before the earliest step in question.
-    pub fn new(engine: &'a Engine, mix: &'m mut Mix<'a>, review: &'a Review) -> Self {
-        Self { engine, review, mix, asked: BTreeMap::new() }
-    }
-
+impl<'a> Planner<'a, '_> {
     pub fn ask(&mut self, own: &'a Past, ground: Ground) {
-        let parts = reach::parts(&own.reach, self.engine).into_iter();
+        let parts = reach::parts(&own.reach, self.within, self.network).into_iter();
         if ground == Ground::Late {
             let stirred = parts.flat_map(|part| self.ask_late(own, part)).collect();
             self.mix.stirred.insert(own.position, stirred);
@@ -129,119 +110,84 @@ impl<'a, 'm> Planner<'a, 'm> {
         stirred
     }
 
-    fn add(&mut self, past: &'a Past, ground: Ground, part: Part) {
-        let (_, known, parts) =
-            self.asked.entry(past.position).or_insert((past, ground, Vec::new()));
+    fn add(&mut self, past: &Past, ground: Ground, part: Part) {
+        if !self.within.touches(part.0, part.1) {
+            return;
+        }
+        let (known, parts) = self.asked.entry(past.position).or_insert((ground, Vec::new()));
         *known = ground.max(*known);
         if parts.last() != Some(&part) {
             parts.push(part);
         }
     }
 
-    pub fn jobs(mut self) -> BTreeMap<Position, Job> {
-        let cheapness = LARGE_NETWORK / self.engine.network().switch_slots().max(1);
-        let mut cuts_left =
-            MOST_CUTS * cheapness.clamp(1, MOST_CHEAPNESS) + self.asked.len() / STEPS_PER_CUT;
-        let most_looks = self.mix.looks + cuts_left * LOOKS_PER_CUT;
-        let mut jobs = BTreeMap::new();
-        for (position, (own, ground, parts)) in std::mem::take(&mut self.asked) {
-            let job = self.job(own, ground, reach::outermost(parts), most_looks);
-            if !job.by_clocks.ranges().is_empty() || !job.rivalries.is_empty() || job.is_crowded {
-                jobs.insert(position, job);
-            }
-        }
-        // A crowd on some headers mustn't use up what the others need.
-        let mut sizes: Vec<_> = jobs
-            .iter()
-            .flat_map(|(&at, job)| {
-                job.rivalries
-                    .iter()
-                    .enumerate()
-                    .map(move |(n, it)| (it.rivals.len(), it.weight, at, n))
-            })
-            .collect();
-        sizes.sort_unstable();
-        for (rivals, weight, position, place) in sizes {
-            let job = jobs.get_mut(&position).expect("it was just listed");
-            let rivalry = &mut job.rivalries[place];
-            rivalry.is_thorough = rivals <= MOST_RIVALS && weight << rivals <= cuts_left;
-            let cuts = if rivalry.is_thorough { (1 << rivals) - 1 } else { rivals };
-            match cuts_left.checked_sub(weight * cuts) {
-                Some(left) => cuts_left = left,
-                None => (rivalry.rivals, job.is_crowded) = (Vec::new(), true),
-            }
-        }
-        jobs.values_mut().for_each(|job| job.rivalries.retain(|it| !it.rivals.is_empty()));
-        jobs
-    }
-
-    fn job(&mut self, own: &'a Past, ground: Ground, parts: Vec<Part>, most_looks: usize) -> Job {
+    /// `None` if there is nothing to do.
+    pub fn job(&mut self, own: &'a Past, ground: Ground, parts: Vec<Part>) -> Option<Job> {
         let (at_us, near_us) = (own.stamp.at_us, self.review.near_us);
         let (mut job, mut stirring) = (Job::default(), Vec::new());
-        for part in parts {
+        for part in reach::outermost(parts) {
             let close = self.mix.stretch(own, part, at_us.saturating_sub(near_us), at_us + near_us);
             if ground != Ground::Suspected && self.mix.is_inert(own, &close) {
                 continue;
             }
             stirring.push(part);
-            let rivals = rivals(own, &close.steps, self.review);
+            let mut rivals = rivals(own, &close.steps, self.review);
+            if rivals.len() > self.budget.most_rivals() && !own.is_local {
+                // With rewrites, any step may bear on any other. In a crowd, keep the likely ones.
+                let rules = |it: &Past| reach::of(&it.step, &it.undo, Spread::Rules);
+                let (own, count) = (rules(own), rivals.len());
+                rivals.retain(|it| reach::overlap(&rules(it), &own));
+                job.is_crowded |= rivals.len() < count;
+            }
             if rivals.is_empty() {
                 continue;
             }
             let until_us = at_us + self.review.look_ahead_us();
             let longer = self.mix.stretch(own, part, at_us.saturating_sub(near_us), until_us);
-            let mut cells: Vec<Part> =
-                rivals.iter().flat_map(|it| reach::parts_within(&it.reach, part)).collect();
-            cells.sort_unstable();
-            cells.dedup();
-            for cell in cells {
-                if self.mix.looks > most_looks {
+            let mut cells: BTreeMap<Part, Vec<&Past>> = BTreeMap::new();
+            for &rival in &rivals {
+                let own = reach::parts_within(&rival.reach, part);
+                let own = own.filter(|cell| self.within.touches(cell.0, cell.1));
+                own.for_each(|cell| cells.entry(cell).or_default().push(rival));
+            }
+            for (cell, narrowest) in cells {
+                if self.mix.looks > self.budget.looks {
                     job.is_crowded = true;
                     break;
                 }
-                let (close, longer) =
-                    (self.mix.narrowed(&close, cell), self.mix.narrowed(&longer, cell));
+                let close = self.mix.narrowed(&close, cell);
                 if self.mix.is_inert(own, &close) {
                     continue;
                 }
-                // A rival for only some of the cell has a cell of its own.
-                let matters = |it: &&&Past| {
-                    reach::parts_within(&it.reach, cell).any(|it| it == cell)
-                        && !self.mix.is_inert(it, &longer)
-                };
-                let rivals: Vec<_> = rivals.iter().filter(matters).collect();
-                let is_below = rivals.iter().any(|it| self.mix.may_rest_on(own, it, cell));
-                if ground == Ground::Fresh && own.was_idle && !is_below {
+                // With only wider rivals left, a wider cell stands for this one.
+                let longer = self.mix.narrowed(&longer, cell);
+                if narrowest.iter().all(|it| self.mix.is_inert(it, &longer)) {
                     continue;
                 }
-                let weight = match is_broad(own) || rivals.iter().any(|it| is_broad(it)) {
-                    // It will most likely prove idle, and then none of these cuts is tried.
-                    _ if own.was_idle && !is_below => 0,
-                    true => BROAD_WEIGHT,
-                    false => 1,
-                };
-                let rivals: Vec<_> = rivals.iter().map(|it| it.position).collect();
-                let scope = reach::scope_of_parts([cell], self.engine);
-                if !rivals.is_empty() && !scope.ranges().is_empty() {
-                    job.rivalries.push(Rivalry {
-                        scope,
-                        rivals,
-                        is_below,
-                        is_thorough: false,
-                        weight,
-                    });
+                // A rival for only some of the cell has a cell of its own.
+                let (mut below, mut others): (Vec<&Past>, _) = rivals
+                    .iter()
+                    .filter(|it| reach::covers(&it.reach, cell))
+                    .partition(|it| self.mix.may_rest_on(own, it, cell));
+                below.retain(|it| !self.mix.is_inert(it, &longer));
+                if ground == Ground::Fresh && own.was_idle && below.is_empty() {
+                    continue;
+                }
+                others.retain(|it| !self.mix.is_inert(it, &longer));
+                let [below, others]: [Vec<_>; 2] =
+                    [below, others].map(|all| all.iter().map(|it| it.position).collect());
+                if !below.is_empty() || !others.is_empty() {
+                    let scope = reach::scope_of_parts([cell], self.within);
+                    job.rivalries.push(Rivalry { cell, scope, below, others });
                 }
             }
         }
         if ground != Ground::Fresh {
-            job.by_clocks = reach::scope_of_parts(stirring, self.engine);
+            job.by_clocks = reach::scope_of_parts(stirring, self.within);
         }
-        job
+        let has_work = job.scopes().next().is_some();
+        (has_work || job.is_crowded).then_some(job)
     }
-}
-
-fn is_broad(past: &Past) -> bool {
-    past.reach.iter().any(|it| it.dst.is_none_or(|dst| dst.enclosing().length() <= BROAD_LENGTH))
 }
 
 /// Those of the steps that may have come on either side of `own`.
@@ -255,12 +201,5 @@ fn rivals<'a>(own: &Past, steps: &[&'a Past], review: &Review) -> Vec<&'a Past> 
             && !follows(&it.step, &own.step)
             && !follows(&own.step, &it.step)
     };
-    let mut rivals: Vec<&Past> = steps.iter().copied().filter(is_rival).collect();
-    if rivals.len() > MOST_RIVALS && !own.is_local {
-        // With rewrites, any step may bear on any other. In a crowd, keep the likely ones.
-        let rules = |it: &Past| reach::of(&it.step, &it.undo, Spread::Rules);
-        let own = rules(own);
-        rivals.retain(|it| reach::overlap(&rules(it), &own));
-    }
-    rivals
+    steps.iter().copied().filter(is_rival).collect()
 }

@@ -86,14 +86,14 @@ pub(crate) fn overlap(a: &[Match], b: &[Match]) -> bool {
     a.iter().any(|a| b.iter().any(|b| a.overlaps(b)))
 }
 
-/// Disjoint prefixes that hold all that a reach touches in the engine's scope.
-pub(crate) fn parts(reach: &[Match], engine: &Engine) -> Vec<Part> {
-    let slots = engine.network().vrf_slots() as u32;
+/// Disjoint prefixes that hold all that a reach touches in the scope.
+pub(crate) fn parts(reach: &[Match], scope: &Scope, network: &Network) -> Vec<Part> {
+    let slots = network.vrf_slots() as u32;
     let all = reach.iter().flat_map(|matching| {
         let vrfs = matching.vrf.map_or(0..slots, |vrf| vrf.0..vrf.0 + 1).map(VrfId);
         vrfs.flat_map(|vrf| prefixes_of(matching).map(move |prefix| (vrf, prefix)))
     });
-    outermost(all.filter(|&(vrf, prefix)| engine.scope().touches(vrf, prefix)).collect())
+    outermost(all.filter(|&(vrf, prefix)| scope.touches(vrf, prefix)).collect())
 }
 
 /// Prefixes that hold all that a reach touches of a part.
@@ -103,15 +103,19 @@ pub(crate) fn parts_within(reach: &[Match], (vrf, part): Part) -> impl Iterator<
     shared.map(move |prefix| (vrf, if prefix.covers(part) { part } else { prefix }))
 }
 
+pub(crate) fn covers(reach: &[Match], part: Part) -> bool {
+    parts_within(reach, part).any(|it| it == part)
+}
+
 pub(crate) fn outermost(mut parts: Vec<Part>) -> Vec<Part> {
     parts.sort_unstable();
     parts.dedup_by(|inside, around| inside.0 == around.0 && around.1.covers(inside.1));
     parts
 }
 
-pub(crate) fn scope_of_parts(parts: impl IntoIterator<Item = Part>, engine: &Engine) -> Scope {
+pub(crate) fn scope_of_parts(parts: impl IntoIterator<Item = Part>, scope: &Scope) -> Scope {
     let ranges = parts.into_iter().map(|(vrf, prefix)| KeyRange::of(vrf, prefix));
-    ranges.flat_map(|range| engine.scope().within(range)).collect()
+    ranges.flat_map(|range| scope.within(range)).collect()
 }
 
 fn ranges_of(reach: &[Match], network: &Network) -> impl Iterator<Item = KeyRange> {

@@ -3,12 +3,12 @@
 //! Operations on other headers commute with these, and stay as they are. Each switch's own order is
 //! kept, so once every step has been done again the tables are as they were.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hopcheck_engine::{Detour, Engine};
-use hopcheck_model::{Position, Scope, Step, SwitchId};
+use hopcheck_model::{Change, Op, Position, Scope, Step, SwitchId};
 use hopcheck_order::review::Review;
 
-use crate::gather::gather;
+use crate::gather::{gather, id_of};
 use crate::history::{Past, Record};
 use crate::reach;
 
@@ -27,7 +27,7 @@ pub(crate) struct Replay<'a> {
     /// The index of the upcoming step.
     pub next: usize,
     /// Steps that have been passed, to be applied as one when the engine is next needed.
-    passed: Step,
+    passed: Vec<Change>,
     detour: Option<Detour>,
 }
 
@@ -59,7 +59,7 @@ impl<'a> Replay<'a> {
             .take_while(|&(index, &place)| index == place && !is_named(steps[place].position))
             .count();
         let detour = begin_detour(engine, &steps, scope);
-        let passed = Step::default();
+        let passed = Vec::new();
         let mut replay =
             Self { engine, review, order, steps: Vec::new(), next: kept, passed, detour };
         for past in steps[kept..].iter().rev() {
@@ -95,15 +95,12 @@ impl<'a> Replay<'a> {
             self.flush();
             self.engine.apply(&step);
         } else {
-            self.passed.changes.extend(step.changes);
+            self.passed.extend(step.changes);
         }
     }
 
     fn flush(&mut self) {
-        if !self.passed.changes.is_empty() {
-            self.engine.apply(&self.passed);
-            self.passed.changes.clear();
-        }
+        apply_net(self.engine, std::mem::take(&mut self.passed));
     }
 }
 
@@ -114,6 +111,40 @@ impl Drop for Replay<'_> {
             self.pass();
         }
         self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
+    }
+}
+
+/// Applies changes as one step. Over seconds most are undone by others, and a broad one is dear even
+/// if it comes to nothing, so only the operations that leave a mark are kept.
+pub(crate) fn apply_net(engine: &mut Engine, changes: Vec<Change>) {
+    let mut step = Step { changes: changes.into(), ..Step::default() };
+    if step.changes.len() > 1 && step.ops().all(|(_, op)| *op != Op::Clear) {
+        let mut written = HashSet::default();
+        for Change { switch, ops, .. } in step.changes.iter_mut().rev() {
+            ops.reverse();
+            ops.retain(|op| {
+                let name = match op {
+                    Op::SetPort { port, .. } => Some(port),
+                    op => id_of(op),
+                };
+                let table = match op {
+                    Op::SetFilter(_) | Op::DeleteFilter { .. } => 0,
+                    Op::SetGroup { .. } | Op::DeleteGroup { .. } => 1,
+                    Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => 2,
+                    _ => 3,
+                };
+                written.insert((*switch, table, op.route(), name.cloned()))
+            });
+        }
+        let present = engine.inverse(&step);
+        for (change, present) in step.changes.iter_mut().zip(present.changes) {
+            let mut present = present.ops.iter();
+            change.ops.retain(|op| present.next() != Some(op));
+        }
+        step.changes.retain(|change| !change.ops.is_empty());
+    }
+    if !step.changes.is_empty() {
+        engine.apply(&step);
     }
 }
 

@@ -1,45 +1,128 @@
 //! Judges the past again: in time order for late reports, and in every order that the clocks allow.
+//!
+//! A rewind can stop between any two of its steps, with the engine back in the present, so verdicts
+//! needn't wait for its end. To keep that way back short, a large one goes through the addresses in
+//! pieces, each as if it were a shard.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Judgement, KeyRange, Position, Scope};
-use hopcheck_order::review::{Found, Review};
+use hopcheck_model::{Key, KeyRange, Position, Scope};
+use hopcheck_order::review::{Found, Review, Task};
 
-use crate::gather::gather;
+use crate::budget::Budget;
+use crate::gather::Ties;
 use crate::history::{History, Record};
-use crate::inert::Mix;
-use crate::plan::{Ground, Job, Planner};
-use crate::replay::{Order, Replay, keep_switch_order};
-use crate::window::Window;
-use crate::{reach, verdict};
+use crate::inert::Stirred;
+use crate::piece::{Named, Pause, Piece, Shared};
+use crate::plan::Ground;
+use crate::reach;
 
-const RECENT_US: u64 = 500_000;
+/// With pieces of this many steps, the way back and forth takes a few tens of milliseconds.
+pub const SMALL_PIECES: usize = 512;
+/// Each piece takes back every broad step, so these take half as long in all.
+pub const LARGE_PIECES: usize = 8192;
+const SLICE: Duration = Duration::from_millis(8);
+
+/// Times one call of [`Rewind::advance`] that others wait for.
+#[derive(Default)]
+pub struct Slice {
+    length: Option<Duration>,
+}
+
+impl Slice {
+    /// Each call begins by going back into the past. The longer that took, the longer it stays, or
+    /// it would do little else.
+    pub fn is_over(&mut self, elapsed: Duration) -> bool {
+        elapsed >= *self.length.get_or_insert(elapsed + SLICE.max(elapsed / 2))
+    }
+}
+
+/// A rewind that is under way.
+pub struct Rewind {
+    shared: Shared,
+    for_reports: Question,
+    /// These are apart, since they may be wide but never go far back.
+    for_close_steps: Question,
+    /// It says nothing until all the pieces have added theirs.
+    stirred: Stirred,
+}
+
+/// Some steps, and all the headers for which they are in question.
+struct Question {
+    named: Vec<Named>,
+    scope: Scope,
+    /// The addresses that no piece has had yet.
+    rest: Option<KeyRange>,
+    /// Where each step that may be taken back begins, in order. Empty if pieces wouldn't help.
+    firsts: Vec<Key>,
+    piece: Option<Piece>,
+}
+
+type Records<'a> = Vec<(&'a Record, Ground)>;
+
+impl Rewind {
+    /// `None` if the review is of another sort.
+    pub fn new(history: &History, engine: &Engine, review: &Review) -> Option<Self> {
+        let Task::Rewind { late, again, fresh } = &review.task else { return None };
+        let questions =
+            [history.reported(engine, late, again), history.close(engine, review, fresh)];
+        let steps = questions.iter().map(|(named, _)| named.len()).sum();
+        let budget = Budget::new(engine.network().switch_slots(), steps);
+        let [for_reports, for_close_steps] =
+            questions.map(|(named, scope)| Question::new(history, review, &named, scope));
+        let shared = Shared { review: review.clone(), budget, found: Vec::new() };
+        Some(Self { shared, for_reports, for_close_steps, stirred: Stirred::new() })
+    }
+
+    /// Goes on until it is done, or `should_pause` says so. Each call gets somewhere. Any steps may
+    /// go through the history between two. The next pieces have about `piece_steps` steps, on which no
+    /// finding depends.
+    pub fn advance(
+        &mut self,
+        history: &mut History,
+        engine: &mut Engine,
+        piece_steps: usize,
+        should_pause: Pause,
+    ) -> Option<Vec<Found>> {
+        for question in [&mut self.for_reports, &mut self.for_close_steps] {
+            while let Some(piece) = question.piece(engine, piece_steps) {
+                piece.advance(history, engine, &mut self.shared, should_pause).continue_value()?;
+                for (position, parts) in std::mem::take(&mut piece.stirred) {
+                    self.stirred.entry(position).or_default().extend(parts);
+                }
+                question.piece = None;
+            }
+            history.stirred.extend(std::mem::take(&mut self.stirred));
+        }
+        Some(std::mem::take(&mut self.shared.found))
+    }
+}
 
 impl History {
-    pub(crate) fn rewind_for_reports(
+    fn reported(
         &self,
-        engine: &mut Engine,
-        review: &Review,
+        engine: &Engine,
         late: &[Position],
         again: &[Position],
-    ) -> Vec<Found> {
+    ) -> (Records<'_>, Scope) {
         let late = late.iter().map(|&position| (position, Ground::Late));
         let named = late.chain(again.iter().map(|&position| (position, Ground::Suspected)));
         let named = named.filter_map(|(position, ground)| Some((self.get(position)?, ground)));
         let named: Vec<_> = named.filter(|(record, _)| record.hull.is_some()).collect();
         let scope = reach::scope_of(named.iter().map(|(record, _)| record.unpack()), engine);
-        self.rewind(engine, review, &named, &scope)
+        (named, scope)
     }
 
-    /// It is a rewind of its own, since it may be wide but never goes far back.
-    pub(crate) fn rewind_for_close_steps(
+    /// The steps that have close ones on their headers, and those headers.
+    fn close(
         &self,
-        engine: &mut Engine,
+        engine: &Engine,
         review: &Review,
         fresh: &Range<Position>,
-    ) -> Vec<Found> {
+    ) -> (Records<'_>, Scope) {
         // Thousands of steps can be close, so only the longest range from each key is kept.
         let (mut named, mut lasts) = (Vec::new(), BTreeMap::new());
         for own in self.between(fresh).filter(|own| own.is_timed) {
@@ -57,101 +140,44 @@ impl History {
         }
         let ranges = lasts.into_iter().map(|(first, last)| KeyRange { first, last });
         let scope = ranges.flat_map(|range| engine.scope().within(range)).collect();
-        self.rewind(engine, review, &named, &scope)
-    }
-
-    /// `scope` holds all the headers for which the `named` steps are in question.
-    fn rewind(
-        &self,
-        engine: &mut Engine,
-        review: &Review,
-        named: &[(&Record, Ground)],
-        scope: &Scope,
-    ) -> Vec<Found> {
-        let jobs = self.plan(engine, review, named, scope);
-        let left_out = jobs.iter().filter(|(_, job)| job.is_crowded);
-        let mut found: Vec<Found> = left_out.map(|(&position, _)| crowded(position)).collect();
-        // Many recent steps and a few old ones mustn't take each other's headers far back.
-        let at_us = |position| self.get(position).map_or(0, |record| record.at_us);
-        let latest_us = jobs.keys().map(|&position| at_us(position)).max().unwrap_or(0);
-        let (recent, old) = jobs.into_iter().partition(|it| at_us(it.0) + RECENT_US >= latest_us);
-        found.extend([old, recent].iter().flat_map(|jobs| self.carry_out(engine, review, jobs)));
-        found
-    }
-
-    fn carry_out(
-        &self,
-        engine: &mut Engine,
-        review: &Review,
-        jobs: &BTreeMap<Position, Job>,
-    ) -> Vec<Found> {
-        let mut found = Vec::new();
-        let scopes = |job: &Job| {
-            let all = job.rivalries.iter().map(|it| &it.scope).chain([&job.by_clocks]);
-            all.flat_map(|scope| scope.ranges().iter().copied()).collect::<Vec<_>>()
-        };
-        let scope: Scope = jobs.values().flat_map(scopes).collect();
-        let times = jobs.keys().filter_map(|&position| Some(self.get(position)?.at_us));
-        let Some(earliest_us) = times.min() else { return found };
-        let (records, has_job) = (self.since(earliest_us, review), |it| jobs.contains_key(&it));
-        let mut replay = Replay::new(records, &scope, Order::Time, review, has_job, engine);
-        while let Some(index) = replay.upcoming() {
-            let Some(job) = jobs.get(&replay.steps[index].position) else {
-                replay.pass();
-                continue;
-            };
-            let (mut known, mut is_idle) = (Vec::new(), false);
-            if job.by_clocks.ranges().is_empty() {
-                replay.pass();
-            } else {
-                let stirs = replay.engine().0.stirs();
-                let own = verdict::judge(&mut replay, &job.by_clocks, None);
-                is_idle = stirs.is_some() && stirs == replay.engine().0.stirs();
-                known.extend(own.iter().flat_map(|it| &it.judgement.violations).cloned());
-                found.extend(own);
-            }
-            let mut rivalries =
-                job.rivalries.iter().filter(|it| it.is_below || !is_idle).peekable();
-            if rivalries.peek().is_some() {
-                let (engine, steps) = replay.engine();
-                let is_crowded = rivalries.clone().any(|it| !it.is_thorough);
-                found.extend(is_crowded.then(|| crowded(steps[index].position)));
-                for rivalry in rivalries {
-                    let mut window = Window::new(engine, steps, index, &rivalry.scope, review);
-                    found.extend(window.try_rivalry(rivalry, &mut known));
-                }
-            }
-        }
-        found
-    }
-
-    fn plan(
-        &self,
-        engine: &Engine,
-        review: &Review,
-        named: &[(&Record, Ground)],
-        scope: &Scope,
-    ) -> BTreeMap<Position, Job> {
-        let Some(earliest_us) = named.iter().map(|(record, _)| record.at_us).min() else {
-            return BTreeMap::new();
-        };
-        let records = self.since(earliest_us.saturating_sub(review.look_ahead_us()), review);
-        let mut steps = gather(records.collect(), scope);
-        keep_switch_order(&mut steps);
-        steps.sort_by_key(|past| past.stamp.at_us);
-        let places: BTreeMap<_, _> = steps.iter().map(|past| (past.position, past)).collect();
-        let mut mix = Mix::new(engine, &steps);
-        mix.stirred = self.stirred.take();
-        let mut planner = Planner::new(engine, &mut mix, review);
-        for (record, ground) in named {
-            places.get(&record.position).into_iter().for_each(|past| planner.ask(past, *ground));
-        }
-        let jobs = planner.jobs();
-        self.stirred.replace(mix.stirred);
-        jobs
+        (named, scope)
     }
 }
 
-fn crowded(position: Position) -> Found {
-    Found { is_crowded: true, ..Found::new(position, Judgement::default()) }
+impl Question {
+    fn new(history: &History, review: &Review, named: &Records, scope: Scope) -> Self {
+        let earliest_us = named.iter().map(|(record, _)| record.at_us).min();
+        let since = |it: u64| history.since(it.saturating_sub(review.look_ahead_us()), review);
+        // Past a step that is tied to everything, every piece would take back every step.
+        let first = |record: &Record| {
+            let first = record.hull.and_then(|it| scope.within(it).next()).map(|it| it.first);
+            (record.ties != Ties::Everything).then_some(first)
+        };
+        let firsts: Option<Vec<_>> = earliest_us.into_iter().flat_map(since).map(first).collect();
+        let mut firsts: Vec<Key> = firsts.into_iter().flatten().flatten().collect();
+        firsts.sort_unstable();
+        let named = named.iter().filter_map(|&(&Record { position, at_us, hull, .. }, ground)| {
+            Some(Named { position, at_us, hull: hull?, ground })
+        });
+        Self { named: named.collect(), scope, rest: Some(KeyRange::ALL), firsts, piece: None }
+    }
+
+    /// The piece at hand, or else the next.
+    fn piece(&mut self, engine: &Engine, steps: usize) -> Option<&mut Piece> {
+        while self.piece.is_none() {
+            let mut range = self.rest.take()?;
+            let firsts = &self.firsts[self.firsts.partition_point(|&it| it <= range.first)..];
+            let pieces = firsts.len().div_ceil(steps.max(1));
+            if pieces > 1 {
+                let cut = firsts[firsts.len() / pieces];
+                self.rest = Some(KeyRange { first: cut, ..range });
+                range.last = cut.previous().expect("it is past the range's first key");
+            }
+            let named = self.named.iter().filter(|it| it.hull.intersection(&range).is_some());
+            let [within, scope] =
+                [engine.scope(), &self.scope].map(|it| it.within(range).collect());
+            self.piece = Piece::new(named, within, scope);
+        }
+        self.piece.as_mut()
+    }
 }

@@ -4,6 +4,7 @@ use hopcheck_engine::{Doubt, Effort};
 use hopcheck_model::{Judgement, Reason, Scope, Violation};
 use hopcheck_order::review::Found;
 
+use crate::budget::Budget;
 use crate::doubts::{Doubts, is_by_stale_switch};
 use crate::reach;
 use crate::replay::{Order, Replay};
@@ -15,6 +16,7 @@ pub(crate) fn judge(
     replay: &mut Replay,
     scope: &Scope,
     known: Option<&Judgement>,
+    budget: &mut Budget,
 ) -> Option<Found> {
     let (index, order, review) = (replay.next, replay.order, replay.review);
     replay.next += 1;
@@ -30,8 +32,10 @@ pub(crate) fn judge(
     };
     let mut open = std::mem::take(&mut judgement.violations);
     open.retain(|witness| !review.has_told(own.position, witness));
+    let mut is_crowded = order == Order::Time && judgement.doubt == Some(Reason::TooComplex);
     if open.is_empty() {
-        return None;
+        let nothing = Found::new(own.position, Judgement::default());
+        return is_crowded.then_some(Found { is_crowded, ..nothing });
     }
     if order == Order::Time {
         // No report can settle what rests on an unmodelled rule.
@@ -57,7 +61,7 @@ pub(crate) fn judge(
         if doubts.has_near() && !open.is_empty() {
             reason = Reason::Clock;
             if order == Order::Time {
-                let mut window = Window::new(engine, steps, index, scope, review);
+                let mut window = Window::new(engine, (steps, index), scope, review, budget);
                 open.retain(|witness| match window.outlast(witness) {
                     Ok(lasting) => {
                         firm.push(lasting);
@@ -68,6 +72,7 @@ pub(crate) fn judge(
                         true
                     }
                 });
+                is_crowded |= window.is_crowded;
             } else if weigh(&doubts.stale, &open).len() < open.len() {
                 reason = Reason::Stale;
             }
@@ -75,7 +80,7 @@ pub(crate) fn judge(
     }
     let doubt = (!open.is_empty()).then_some(reason);
     judgement.merge(Judgement { violations: firm, suspected: open, doubt, ..Judgement::default() });
-    Some(Found::new(own.position, judgement))
+    Some(Found { is_crowded, ..Found::new(own.position, judgement) })
 }
 
 /// The firm witnesses of what stands before the upcoming step.

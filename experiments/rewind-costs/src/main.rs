@@ -1,9 +1,9 @@
 //! Plays a full-size timed wave on a simulated clock, and times each review in each of 15 shards.
 //!
-//! `cargo run --release -- [mesh] [truth] SECONDS SEED CLOCK_ERROR_US LAG_MS`
+//! `cargo run --release -- [mesh] [truth] [sliced] SECONDS SEED CLOCK_ERROR_US LAG_MS`
 //!
-//! `truth` also counts phantoms and misses. For `LAG_MS`, half of the switches send nothing. Slow
-//! steps are printed too. It takes about 10 GB.
+//! `truth` also counts phantoms and misses, and `sliced` pauses rewinds as a lone replica does. For
+//! `LAG_MS`, half of the switches send nothing. Slow steps are printed too. It takes about 10 GB.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use hopcheck_engine::Engine;
 use hopcheck_model::{Change, Judgement, KeyRange, Position, Seq, Step, SwitchId};
 use hopcheck_oracle::Oracle;
-use hopcheck_order::review::{Action, Found, Memory, Reviewer, Task};
+use hopcheck_order::review::{Action, Found, Memory, Review, Reviewer, Task};
 use hopcheck_order::{Event, Progress, Sequencer, Settings};
-use hopcheck_rewind::History;
+use hopcheck_rewind::{History, LARGE_PIECES, Rewind, SMALL_PIECES, Slice};
 use hopcheck_truth::{Alarm, Installed};
 use hopcheck_workload::{Scenario, Shape, Spec, Timing, Workload};
 use rayon::prelude::*;
@@ -67,6 +67,7 @@ fn main() {
     let mut replies: Vec<(u64, u64, Vec<Found>)> = Vec::new();
     let (mut spent_ms, mut rewinds_ms, mut notices) = ([0.0; 3], Vec::new(), 0);
     let (mut placed_changes, mut witnesses) = (Vec::new(), Vec::new());
+    let (is_sliced, mut holds_ms) = (words.iter().any(|it| it == "sliced"), Vec::new());
     let mut end_us = events.last().unwrap().change.at_us.unwrap() + 1_000_000;
     for at_us in (0..).step_by(TICK_US as usize) {
         if !replies.is_empty() || reviewer.backlog() != (0, 0) {
@@ -146,10 +147,16 @@ fn main() {
             let ask = |(engine, history): &mut (Engine, History)| {
                 let is_asked = footprint.touches(engine.scope());
                 timed(if is_weighing { c"weighing" } else { c"rewinding" }, || {
-                    if is_asked { history.review(engine, &review) } else { Vec::new() }
+                    if is_asked {
+                        answer(history, engine, &review, is_sliced)
+                    } else {
+                        Default::default()
+                    }
                 })
             };
             let (times_ms, found): (Vec<f64>, Vec<_>) = shards.par_iter_mut().map(ask).unzip();
+            let (found, holds): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+            holds_ms.extend(holds.concat());
             let longest_ms = times_ms.iter().copied().fold(0.0, f64::max);
             spent_ms[if is_weighing { 1 } else { 2 }] += times_ms.iter().sum::<f64>();
             rewinds_ms.extend((!is_weighing).then_some(longest_ms));
@@ -174,6 +181,13 @@ fn main() {
         [50, 90, 100].map(share),
         reviewer.crowded(),
     );
+    let over = |ms: f64| holds_ms.iter().map(|it| (it - ms).max(0.0)).sum::<f64>();
+    println!(
+        "the longest that one held its shard was {:.0} ms; in all, {:.0} ms past 20, and {:.0} past 40",
+        holds_ms.iter().copied().fold(0.0, f64::max),
+        over(20.0),
+        over(40.0),
+    );
     if let Some(oracle) = oracle {
         let alarms = witnesses.iter().flat_map(|&((switch, seq), ref all)| {
             all.iter().map(move |witness| Alarm { switch, seq, witness })
@@ -193,13 +207,40 @@ fn main() {
     }
 }
 
+/// Also gives the length of each of a rewind's slices.
+fn answer(
+    history: &mut History,
+    engine: &mut Engine,
+    review: &Review,
+    is_sliced: bool,
+) -> (Vec<Found>, Vec<f64>) {
+    let (mut start, mut holds_ms) = (cpu_time(), Vec::new());
+    let Some(mut rewind) = Rewind::new(history, engine, review) else {
+        return (history.review(engine, review), holds_ms);
+    };
+    let steps = if is_sliced { SMALL_PIECES } else { LARGE_PIECES };
+    loop {
+        let mut slice = Slice::default();
+        let should_pause = &mut || is_sliced && slice.is_over(cpu_time() - start);
+        let found = rewind.advance(history, engine, steps, should_pause);
+        holds_ms.push((cpu_time() - start).as_secs_f64() * 1e3);
+        start = cpu_time();
+        if let Some(found) = found {
+            return (found, holds_ms);
+        }
+    }
+}
+
+fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap()
+}
+
 /// The thread's name lets `perf report --sort comm,sym` tell the sorts of work apart.
 fn timed<T>(name: &std::ffi::CStr, work: impl FnOnce() -> T) -> (f64, T) {
-    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let _ = rustix::thread::set_name(name);
-    let start = now();
+    let start = cpu_time();
     let done = work();
-    let took = now() - start;
+    let took = cpu_time() - start;
     let _ = rustix::thread::set_name(c"between");
     (took.as_secs_f64() * 1e3, done)
 }

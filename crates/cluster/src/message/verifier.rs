@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hopcheck_engine::Audit;
 use hopcheck_model::{Judgement, Key, KeyRange, Name, Position};
-use hopcheck_order::review::{Found, Review};
+use hopcheck_order::review::{Found, Review, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
@@ -145,6 +145,11 @@ impl Question {
             Question::Try(trial) => Some(trial),
             _ => None,
         }
+    }
+
+    /// Whether it is answered out of turn, while the replica goes on with its feeds.
+    pub fn is_rewind(&self) -> bool {
+        matches!(self, Question::Review(review) if matches!(review.task, Task::Rewind { .. }))
     }
 
     /// What to ask a shard with this range, if it can have anything to say.

@@ -8,6 +8,7 @@
 mod backlog;
 mod heat;
 mod mirror;
+mod rewinds;
 mod trial;
 
 use std::collections::VecDeque;
@@ -15,7 +16,7 @@ use std::collections::VecDeque;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::Placed;
 use hopcheck_model::{Judgement, Key, Op, Position, Prefix, Step, Targets};
-use hopcheck_rewind::History;
+use hopcheck_rewind::{History, Rewind};
 
 use self::backlog::Backlog;
 use self::heat::Heat;
@@ -32,6 +33,8 @@ pub struct Replica {
     engine: Engine,
     ahead: Ahead,
     history: History,
+    /// Those under way, each with the id of its question.
+    rewinds: VecDeque<(u64, Rewind)>,
     /// Every step through here that touches the scope has been applied.
     through: Position,
     /// Every step through here has a stored verdict, and every later one is judged or left.
@@ -56,6 +59,7 @@ impl Replica {
             engine,
             ahead: Ahead::default(),
             history: History::default(),
+            rewinds: VecDeque::new(),
             through: position,
             stored: position,
             exceptions: VecDeque::new(),
@@ -74,6 +78,8 @@ impl Replica {
 
     /// What to send to a leader that isn't feeding this replica, so that it starts to.
     pub fn follow(&mut self) -> FromReplica {
+        // The leader asks again, and a new one has other questions under the same ids.
+        self.rewinds.clear();
         self.told = self.stored.min(self.through);
         FromReplica::Follow(self.untold())
     }

@@ -43,6 +43,8 @@ struct Rules<'a> {
     /// The switches at either end of a link that the steps take up or down.
     replugged: HashSet<SwitchId>,
     hops_by_action: HashMap<ActionId, Rc<Hop>>,
+    /// For the actions that have no id.
+    hops_by_value: HashMap<(SwitchId, &'a Action), Rc<Hop>>,
 }
 
 /// What is known of one prefix.
@@ -67,9 +69,19 @@ struct Hop {
 impl Engine {
     /// `steps` are the steps with their inverses. The tables may be at any mix of them.
     pub fn flow<'a>(&'a self, steps: impl Iterator<Item = &'a Step>) -> Flow<'a> {
-        let (routes, steering, groups, replugged, hops_by_action) = Default::default();
+        let (routes, steering, groups, replugged, hops_by_action, hops_by_value) =
+            Default::default();
         let (plane, fans) = (&self.plane, &self.walker.fans);
-        let mut rules = Rules { plane, fans, routes, steering, groups, replugged, hops_by_action };
+        let mut rules = Rules {
+            plane,
+            fans,
+            routes,
+            steering,
+            groups,
+            replugged,
+            hops_by_action,
+            hops_by_value,
+        };
         for (switch, op) in steps.flat_map(Step::ops) {
             match op {
                 Op::SetRoute { vrf, dst, action } => {
@@ -220,7 +232,7 @@ impl<'a> Ways<'a> {
                     for &(id, action) in several {
                         let own = match id {
                             Some(id) => rules.hop_of_route(switch, id, action),
-                            None => Rc::new(rules.hop(switch, action)),
+                            None => rules.hop_of_other(switch, action),
                         };
                         all.peers.extend(&own.peers);
                         all.delivers |= own.delivers;
@@ -273,7 +285,14 @@ impl<'a> Ways<'a> {
     }
 }
 
-impl Rules<'_> {
+impl<'a> Rules<'a> {
+    fn hop_of_other(&mut self, switch: SwitchId, action: &'a Action) -> Rc<Hop> {
+        self.hops_by_value.get(&(switch, action)).cloned().unwrap_or_else(|| {
+            let hop = Rc::new(self.hop(switch, action));
+            self.hops_by_value.entry((switch, action)).or_insert(hop).clone()
+        })
+    }
+
     fn hop_of_route(&mut self, switch: SwitchId, id: ActionId, action: &Action) -> Rc<Hop> {
         self.hops_by_action.get(&id).cloned().unwrap_or_else(|| {
             let is_steady = !self.replugged.contains(&switch)

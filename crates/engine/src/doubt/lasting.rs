@@ -21,6 +21,8 @@ use crate::walk::{Analysis, Class, Fate, Finding, Mask, Masked, State, Tracer, V
 /// Whose findings to follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Among {
+    /// The witness's own header, from the switch where it starts. That spares a walk from every other.
+    ItsEntry,
     /// The witness's own header.
     ItsHeader,
     /// Every header, within the limits of [`Effort::Brief`].
@@ -42,6 +44,14 @@ pub struct NewFindings {
     classes: Vec<(Area, Vec<Fact>)>,
     /// The prefixes that close steps write, which may split those classes. Each is before those in it.
     written: Vec<Dest>,
+    is_whole: bool,
+}
+
+impl NewFindings {
+    /// False if a limit on work may have hidden some of those that were asked for.
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
+    }
 }
 
 /// For each of some [`NewFindings`], the headers that have had it in every state so far.
@@ -60,6 +70,8 @@ struct Query {
     doubts: Vec<Doubt>,
     /// The switches whose filters may change, so that none of their entries stands for another.
     detailed: Vec<SwitchId>,
+    /// Only the findings that name one of this switch's entries are wanted.
+    only: Option<SwitchId>,
 }
 
 impl Engine {
@@ -84,12 +96,17 @@ impl Engine {
         written.sort_unstable();
         written.dedup();
         let (kind, intent) = (witness.kind, witness.intent.clone());
+        let first = witness.hops().next().filter(|_| among == Among::ItsEntry);
+        let only = first.and_then(|hop| self.network().switch_id(&hop.switch));
         self.across_within(step, Some(scope), |plane, walker| {
-            let query = Query { kind, intent, doubts: with_unmodelled(plane, doubts), detailed };
-            let mut new = NewFindings { query, bdd: Bdd::new(), classes: Vec::new(), written };
-            let mut standing = Standing(Vec::new());
-            for class in classes(plane, walker, witness, among) {
+            let doubts = with_unmodelled(plane, doubts);
+            let query = Query { kind, intent, doubts, detailed, only };
+            let (all, is_whole) = classes(plane, walker, witness, among);
+            let (bdd, mut standing) = (Bdd::new(), Standing(Vec::new()));
+            let mut new = NewFindings { query, bdd, classes: Vec::new(), written, is_whole };
+            for class in all {
                 let found = new.query.new_in(walker, &class);
+                new.is_whole &= !walker.bdd.exhausted();
                 let sets = import(&mut new.bdd, &walker.bdd, found.values().copied());
                 let area = Area { dest: class.dest, focus: class.focus };
                 if !found.is_empty() {
@@ -112,6 +129,7 @@ impl Engine {
                 prepare(plane, walker);
                 let class = Area { dest, ..*area }.first_class(plane);
                 let (found, _) = new.query.list(walker, &class, Side::After, &new.query.doubts);
+                new.is_whole &= !walker.bdd.exhausted();
                 let own = facts.iter().map(|fact| found.get(fact).copied().unwrap_or_default());
                 let (own, bdd) = (import(&mut new.bdd, &walker.bdd, own), &mut new.bdd);
                 let part = whole.set_of(bdd, [&Match::route(dest.vrf, dest.prefix)]);
@@ -147,25 +165,27 @@ impl Engine {
     }
 }
 
-/// Those that may have a new finding of the witness's topic.
+/// Those that may have a new finding of the witness's topic, and whether that is all of them.
 fn classes<'p>(
     plane: &'p Plane,
     walker: &mut Walker,
     witness: &Violation,
     among: Among,
-) -> Vec<Class<'p>> {
-    if among == Among::ItsHeader {
+) -> (Vec<Class<'p>>, bool) {
+    if among != Among::AllHeaders {
         let only = |header| Class::over(plane, Dest::host(Key::of(&header))).only(&header);
-        return witness.header.resolve(plane.network()).map(only).into_iter().collect();
+        return (witness.header.resolve(plane.network()).map(only).into_iter().collect(), true);
     }
     let most = if plane.filter_count <= MOST_FILTERS_FOR_SETS { BRIEF_CLASSES } else { 0 };
     let areas = areas(plane);
-    let classes = areas.iter().flat_map(|area| area.classes(plane)).take(most);
+    let mut classes = areas.iter().flat_map(|area| area.classes(plane));
     let may_have = |class: &Class| match witness.kind {
         Kind::Intent => !changed_switches(class).is_empty(),
         kind => may_gain(walker, class, &[kind]),
     };
-    classes.filter(may_have).take(BRIEF_COMPARED.div_ceil(plane.network().switch_slots())).collect()
+    let compared = BRIEF_COMPARED.div_ceil(plane.network().switch_slots());
+    let chosen = classes.by_ref().take(most).filter(may_have).take(compared).collect();
+    (chosen, classes.next().is_none())
 }
 
 impl Query {
@@ -206,6 +226,7 @@ impl Query {
         let firm = &masked.firm;
         let ids: Vec<_> = starts.iter().map(|it| firm.graph.id(it.vertex(firm.view))).collect();
         let mut found = match self.kind {
+            _ if self.only.is_some() => BTreeMap::new(),
             Kind::Loop => firm.cycle_steps(walker, &ids),
             Kind::BlackHole => firm.losses(&mut walker.bdd, &ids[..entries]),
             Kind::Inconsistent | Kind::Intent => BTreeMap::new(),
@@ -230,7 +251,8 @@ impl Query {
         doubts: &[Doubt],
     ) -> Walk<'a> {
         let (view, mut starts) = (class.plane.view(side), Vec::new());
-        let all = (0..view.network.switch_slots() as u32).map(SwitchId);
+        let all = self.only.map_or(0..view.network.switch_slots() as u32, |it| it.0..it.0 + 1);
+        let all = all.map(SwitchId);
         let switches = all.filter(|&switch| view.network.has_switch(switch));
         for switch in switches.clone() {
             let state = |arrival: Option<&Name>| State { switch, arrival: arrival.cloned() };

@@ -142,6 +142,8 @@ impl Printer {
     pub fn late_finding(&mut self, finding: &Notice) -> io::Result<()> {
         if finding.late && !finding.expected {
             self.raise(Exit::Unsafe);
+        } else if finding.unchecked {
+            self.raise(Exit::Unknown);
         }
         self.either(finding, Plain(finding))
     }

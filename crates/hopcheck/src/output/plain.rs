@@ -67,6 +67,11 @@ impl Display for Plain<'_, Notice> {
                     "expired {change}: no proof of the suspected {kinds}; a switch is still stale"
                 )
             }
+            Notice { unchecked: true, others, .. } => {
+                let others =
+                    if *others > 0 { format!(" and {others} more") } else { String::new() };
+                write!(f, "unsure  {change}{others}: too many close changes to judge every order")
+            }
             Notice { late: false, .. } => write!(f, "cleared {change} caused no {kinds} after all"),
             Notice { audit: true, .. } => {
                 write!(f, "LATE    {change} came too late to judge the past, and touches a fault")

@@ -6,6 +6,7 @@ mod cores;
 mod fetch;
 mod metrics;
 mod retire;
+mod rewinding;
 mod upstream;
 mod worker;
 

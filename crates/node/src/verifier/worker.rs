@@ -11,6 +11,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
 use super::fetch::{CaughtUp, Fetcher};
+use super::rewinding::Pacer;
 use super::upstream::Upstream;
 use crate::process::{in_background, spawn_thread, thread_time};
 
@@ -79,9 +80,16 @@ async fn run(
     };
     let mut meter = Meter::start();
     let mut usage_due = std::pin::pin!(sleep(USAGE));
-    let mut ahead = VecDeque::new();
+    let (mut ahead, mut pacer) = (VecDeque::new(), Pacer::default());
     loop {
         let order = match ahead.pop_front() {
+            None if replica.is_rewinding() => {
+                let before = thread_time();
+                let response = pacer.rewind(&mut replica, &mut orders, &mut ahead);
+                meter.used += thread_time() - before;
+                response.into_iter().for_each(|response| upstream.send(response));
+                None
+            }
             None => tokio::select! {
                 biased;
                 () = upstream.flush(), if !upstream.is_clear() => continue,
@@ -98,6 +106,7 @@ async fn run(
                 must_follow = true;
             }
             Some(Order::Message(ToReplica::Feed(feed))) => {
+                pacer.note_feed(&feed);
                 replica.handle_feed(&feed, |answer| upstream.send(answer));
                 while fetcher.mirror(assignment, &mut replica).await? {
                     replica.handle_feed(&feed, |answer| upstream.send(answer));
@@ -110,7 +119,9 @@ async fn run(
                     replica.prepare_for(at, &question);
                 }
                 let before = thread_time();
-                upstream.send(replica.handle_question(id, at, &question));
+                if !replica.begin_rewind(id, at, &question) {
+                    upstream.send(replica.handle_question(id, at, &question));
+                }
                 // One audit or long dry run is no reason to split a shard.
                 let used = thread_time() - before;
                 if question.trial().is_none() || used > USAGE / 4 {

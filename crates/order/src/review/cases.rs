@@ -41,6 +41,7 @@ pub(super) struct Draft {
 pub(super) enum Content {
     Late { violations: Vec<Violation>, expected: bool, audit: bool },
     Withdrawn { kinds: Vec<Kind>, expired: bool },
+    Unchecked { others: usize },
 }
 
 #[derive(Debug, Default)]

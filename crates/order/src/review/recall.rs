@@ -84,7 +84,7 @@ impl Recall {
         for notice in &notices {
             self.cases.report(position, &notice.violations);
         }
-        if position < self.resume_from || notices.iter().any(|notice| !notice.late) {
+        if position < self.resume_from || notices.iter().any(|it| !it.withdrawn.is_empty()) {
             self.cases.suspicions.remove(&position);
         }
     }

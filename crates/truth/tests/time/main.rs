@@ -1,5 +1,6 @@
 //! Time order, doubts and rewinds together, held against what really happened.
 
+mod crowds;
 mod detour;
 mod idle;
 mod random;

@@ -31,6 +31,7 @@ fn trace(seed: u64, gap_us: u64, error_us: i64) -> Trace {
         cuts: if rewrites { Vec::new() } else { case.cuts },
         sizes: if seed % 4 < 2 { hopcheck_engine::Settings::tiny() } else { Default::default() },
         skews_us: skews_us.collect(),
+        piece_steps: (seed % 5 < 2).then_some(2 + seed as usize % 7),
         ..Trace::default()
     };
     let (mut true_us, mut last) = (error_us as u64, vec![(Seq(0), 0); switches]);
@@ -116,7 +117,9 @@ struct Counts {
     missed: Vec<u64>,
     /// In true order. Whether a finding is new can turn on which of two close changes came first.
     truly_missed: Vec<u64>,
-    crowded: Vec<u64>,
+    /// Changes that were called unchecked. That excuses no miss here.
+    unchecked: u64,
+    amid_rewinds: usize,
     naive_phantoms: usize,
     naive_missed: usize,
 }
@@ -160,12 +163,13 @@ fn run(seeds: impl IntoParallelIterator<Item = u64>, gap_us: u64, error_us: u64)
         counts.stale += unknown(Reason::Stale);
         counts.clock += unknown(Reason::Clock);
         counts.late += log.notices.iter().filter(|it| it.0.late).count();
-        counts.withdrawn += log.notices.iter().filter(|it| !it.0.late).count();
+        counts.withdrawn += log.notices.iter().filter(|it| !it.0.withdrawn.is_empty()).count();
         counts.within_clock_error += excused;
         counts.phantoms.extend(tally.phantoms.iter().map(|_| seed));
         counts.missed.extend(std::iter::repeat_n(seed, missed));
         counts.truly_missed.extend(tally.missed.iter().map(|_| seed));
-        counts.crowded.extend((log.crowded > 0).then_some(seed));
+        counts.unchecked += log.crowded;
+        counts.amid_rewinds += log.amid_rewinds;
         counts.naive_phantoms += naive.phantoms.len();
         counts.naive_missed += naive.missed.len();
     }
@@ -187,7 +191,7 @@ fn nor_when_changes_are_closer_than_the_clocks_can_tell() {
     let counts = run(seeds(150), 3000, 1000);
     assert_eq!((&counts.phantoms, &counts.missed), (&vec![], &vec![]), "these seeds fail");
     assert!(counts.truly_missed.is_empty(), "these seeds fail: {:?}", counts.truly_missed);
-    assert!(counts.clock > 0 && counts.violations > 0);
+    assert!(counts.clock > 0 && counts.violations > 0 && counts.amid_rewinds > 0);
 }
 
 #[test]

@@ -10,9 +10,9 @@ use hopcheck_model::{
     SwitchId,
 };
 use hopcheck_oracle::Oracle;
-use hopcheck_order::review::{Action, Memory, Recall, Reviewer, Task};
+use hopcheck_order::review::{Action, Found, Memory, Recall, Reviewer, Task};
 use hopcheck_order::{Event, Progress, Sequencer, Settings, Stamp, Status};
-use hopcheck_rewind::History;
+use hopcheck_rewind::{History, Rewind};
 use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};
 
 /// The wall clock when a trace starts.
@@ -20,6 +20,7 @@ pub const START_US: u64 = 1_800_000_000_000_000;
 /// No trace here has a switch's time step back across more changes than this.
 const LOOK_AHEAD: usize = 4;
 const TICK_US: u64 = 1000;
+const SLICES_PER_TICK: usize = 4;
 const MARK_EVERY_US: u64 = 10_000;
 
 #[derive(Clone, Default)]
@@ -36,6 +37,8 @@ pub struct Trace {
     pub skews_us: BTreeMap<SwitchId, i64>,
     /// At each of these times the leader and the shards are replaced, and start from the log.
     pub failovers_us: Vec<u64>,
+    /// Rewinds go in pieces of so many steps, and pause wherever they can while more steps come.
+    pub piece_steps: Option<usize>,
 }
 
 pub struct Placed {
@@ -59,6 +62,8 @@ pub struct Log {
     pub spent: [Duration; 3],
     pub longest_review: Duration,
     pub crowded: u64,
+    /// How many steps were judged in the middle of a rewind.
+    pub amid_rewinds: usize,
 }
 
 impl Log {
@@ -91,6 +96,14 @@ struct Service<'a> {
     shards: Vec<(Engine, History)>,
     /// How many steps the shards have seen.
     fed: usize,
+    rewinding: Option<Rewinding>,
+}
+
+struct Rewinding {
+    id: u64,
+    /// Those that are left, for the first shards.
+    rewinds: Vec<Rewind>,
+    found: Vec<Found>,
 }
 
 impl<'a> Service<'a> {
@@ -126,7 +139,7 @@ impl<'a> Service<'a> {
             log.steps[..fed].iter().for_each(|it| engine.apply(&it.step));
             (engine, History::default())
         });
-        Self { trace, sequencer, reviewer, shards: shards.collect(), fed }
+        Self { trace, sequencer, reviewer, shards: shards.collect(), fed, rewinding: None }
     }
 
     fn advance(&mut self, log: &mut Log, now_us: u64) {
@@ -140,6 +153,7 @@ impl<'a> Service<'a> {
         let start = Instant::now();
         for placed in &mut log.steps[self.fed..] {
             self.fed += 1;
+            log.amid_rewinds += usize::from(self.rewinding.is_some());
             let (position, mut judgement) = (Position(self.fed as u64), Judgement::default());
             for (engine, history) in
                 self.shards.iter_mut().filter(|it| placed.step.footprint().touches(it.0.scope()))
@@ -163,10 +177,20 @@ impl<'a> Service<'a> {
             }
         }
         log.spent[0] += start.elapsed();
+        (0..SLICES_PER_TICK).for_each(|_| self.go_on_rewinding());
         while let Some(action) =
             self.reviewer.poll(&self.sequencer, &self.trace.network, Position(self.fed as u64))
         {
             match action {
+                Action::Ask { id, review, .. }
+                    if self.trace.piece_steps.is_some()
+                        && matches!(review.task, Task::Rewind { .. }) =>
+                {
+                    let rewinds =
+                        self.shards.iter().flat_map(|it| Rewind::new(&it.1, &it.0, &review));
+                    self.rewinding =
+                        Some(Rewinding { id, rewinds: rewinds.collect(), found: Vec::new() });
+                }
                 Action::Ask { id, review, footprint } => {
                     let start = Instant::now();
                     let shards =
@@ -193,6 +217,20 @@ impl<'a> Service<'a> {
         let floor = self.reviewer.history_floor().unwrap_or_default();
         self.shards.iter_mut().for_each(|(_, history)| history.trim(floor));
     }
+
+    fn go_on_rewinding(&mut self) {
+        let Some(Rewinding { rewinds, found, .. }) = &mut self.rewinding else { return };
+        let (last, steps) =
+            (rewinds.len() - 1, self.trace.piece_steps.expect("only then it pauses"));
+        let (engine, history) = &mut self.shards[last];
+        if let Some(own) = rewinds[last].advance(history, engine, steps, &mut || true) {
+            found.extend(own);
+            rewinds.pop();
+        }
+        if let Some(done) = self.rewinding.take_if(|it| it.rewinds.is_empty()) {
+            self.reviewer.handle_reply(done.id, done.found);
+        }
+    }
 }
 
 impl Trace {
@@ -217,17 +255,22 @@ impl Trace {
         changes
     }
 
-    /// Plays the switches as `replay` does, until 1.2 s after the last report.
+    /// Plays the switches as `replay` does, until 1.2 s after the last report or paused rewind.
     pub fn run(&self, settings: Settings) -> Log {
         let mut unsent: VecDeque<&Change> = self.by_arrival().into();
         let mut lanes = vec![VecDeque::new(); self.network.switch_slots()];
         unsent.iter().for_each(|&change| lanes[change.switch.index()].push_back(change));
-        let end_us =
+        let mut end_us =
             START_US + unsent.back().and_then(|change| change.at_us).unwrap_or(0) + 1_200_000;
         let (mut log, mut sent, mut last_seqs) =
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
         let mut service = Service::start(self, settings, &log, START_US - 2 * MARK_EVERY_US);
-        for now_us in (START_US - 2 * MARK_EVERY_US..end_us).step_by(TICK_US as usize) {
+        for now_us in (START_US - 2 * MARK_EVERY_US..).step_by(TICK_US as usize) {
+            if service.rewinding.is_some() {
+                end_us = end_us.max(now_us + 1_200_000);
+            } else if now_us >= end_us {
+                break;
+            }
             let mut first_unheard = sent.len();
             if self.failovers_us.iter().any(|at_us| START_US + at_us / TICK_US * TICK_US == now_us)
             {

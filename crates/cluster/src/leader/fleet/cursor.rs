@@ -17,6 +17,8 @@ const APPLY_US: u64 = 4;
 /// To take a step back and apply it again.
 const REDO_US: u64 = 12;
 const QUESTION_US: u64 = 1_000;
+/// Until a replica that is rewinding can turn to something else.
+const SLICE_US: u64 = 10_000;
 
 /// Tells a cursor from every other that its shard has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,6 +36,8 @@ pub struct Cursor {
     /// Where each feed ends, and `None` for each question, in the order sent.
     unanswered: VecDeque<(Option<Position>, Burden)>,
     burden: Burden,
+    /// The id of the rewind that it is at, between those.
+    rewind: Option<u64>,
     /// When it last answered, or was last given something after having nothing.
     progress_us: u64,
     /// A place that the foremost replica had reached, and since when this one has been after it.
@@ -67,6 +71,7 @@ impl Cursor {
             questions: VecDeque::new(),
             unanswered: VecDeque::new(),
             burden: Burden::default(),
+            rewind: None,
             progress_us: 0,
             chasing: (Position(0), 0),
             back_us: 0,
@@ -82,6 +87,10 @@ impl Cursor {
     }
 
     pub fn note_asked(&mut self, id: u64, question: &Question, now_us: u64) {
+        if question.is_rewind() {
+            self.rewind = Some(id);
+            return;
+        }
         let steps = question.trial().map_or(0, |trial| trial.work());
         let work_us = QUESTION_US + steps as u64 * JUDGE_US;
         self.push(None, Burden { work_us, question: Some(id), ..Burden::default() }, now_us);
@@ -99,14 +108,17 @@ impl Cursor {
         self.pop(self.unanswered.iter().take_while(is_done).count());
     }
 
-    pub fn note_responded(&mut self, now_us: u64) {
+    pub fn note_responded(&mut self, id: u64, now_us: u64) {
         self.progress_us = now_us;
+        if self.rewind.take_if(|rewind| *rewind == id).is_some() {
+            return;
+        }
         self.pop(self.unanswered.iter().position(|(end, _)| end.is_none()).map_or(0, |at| at + 1));
     }
 
     /// Whether what it has to answer next is a question.
     pub fn is_at_a_question(&self) -> bool {
-        self.unanswered.front().is_some_and(|(end, _)| end.is_none())
+        self.rewind.is_some() || self.unanswered.front().is_some_and(|(end, _)| end.is_none())
     }
 
     /// Whether it has something to answer before this question.
@@ -131,7 +143,8 @@ impl Cursor {
     /// A guess at how long it needs for what it has. A step that has been slow so far is expected
     /// to take as long again.
     pub fn debt_us(&self, now_us: u64) -> u64 {
-        self.burden.work_us + self.stalled_us(now_us) + self.back_us.saturating_sub(now_us)
+        let work_us = self.burden.work_us + self.rewind.map_or(0, |_| SLICE_US);
+        work_us + self.stalled_us(now_us) + self.back_us.saturating_sub(now_us)
     }
 
     /// Call this every few milliseconds, with how far the shard's foremost replica has answered.

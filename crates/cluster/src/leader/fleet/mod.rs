@@ -200,8 +200,8 @@ impl Fleet {
         let Some(shard) = self.shards.iter_mut().find(|shard| shard.id == id) else { return };
         let Some(place) = shard.replicas.iter().position(|it| it.verifier == *name) else { return };
         let replica = &mut shard.replicas[place];
-        if let (FromReplica::Respond { .. }, Some(cursor)) = (&message, &mut replica.cursor) {
-            cursor.note_responded(self.now_us);
+        if let (&FromReplica::Respond { id, .. }, Some(cursor)) = (&message, &mut replica.cursor) {
+            cursor.note_responded(id, self.now_us);
         }
         match message {
             FromReplica::Follow(judged) => {

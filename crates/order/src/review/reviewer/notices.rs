@@ -28,6 +28,7 @@ impl Reviewer {
             Content::Withdrawn { kinds, expired } => {
                 (notice.withdrawn, notice.expired) = (kinds, expired)
             }
+            Content::Unchecked { others } => (notice.unchecked, notice.others) = (true, others),
             Content::Late { mut violations, expected, audit } => {
                 let mut seqs = self.timeline.cut(through, last);
                 for step in without.iter().filter_map(|&it| self.timeline.get(it)) {

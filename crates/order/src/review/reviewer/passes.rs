@@ -14,6 +14,8 @@ use crate::{Sequencer, Settings, Stamp};
 const REWIND_EVERY_US: u64 = 200_000;
 /// Audits get one part in this many of the time.
 const AUDIT_SHARE: u64 = 20;
+/// A rewind names this many unchecked changes, and counts the rest, so that findings don't queue.
+const MOST_UNCHECKED: usize = 100;
 
 /// A rewind or an audit. There is one at a time.
 #[derive(Debug)]
@@ -135,7 +137,6 @@ impl Reviewer {
         match task {
             Task::Rewind { again, .. } => {
                 for found in &found {
-                    self.crowded += u64::from(found.is_crowded);
                     let Some(step) = self.timeline.get(found.position) else { continue };
                     let last = found.swap.as_ref().map_or(found.position, |swap| swap.last);
                     let Some(last) = self.timeline.get(last) else { continue };
@@ -155,6 +156,7 @@ impl Reviewer {
                         content,
                     }));
                 }
+                self.draft_unchecked(&found, through, origin);
                 for position in again {
                     let suspicion = &self.cases.suspicions[&position];
                     let is_open = !suspicion.awaited.is_empty();
@@ -188,6 +190,16 @@ impl Reviewer {
                 }
             }
             Task::Weigh(_) => unreachable!("a weighing is no pass"),
+        }
+    }
+
+    fn draft_unchecked(&mut self, found: &[Found], through: Position, origin: Position) {
+        let crowded: Vec<_> = found.iter().filter(|it| it.is_crowded).collect();
+        self.crowded += crowded.len() as u64;
+        for (count, &&Found { position, .. }) in (1..=MOST_UNCHECKED).zip(&crowded) {
+            let others = if count == MOST_UNCHECKED { crowded.len() - count } else { 0 };
+            let (cut, content) = ((through, (u64::MAX, position)), Content::Unchecked { others });
+            self.drafts.push_back(Draft { position, cut, without: Vec::new(), origin, content });
         }
     }
 }

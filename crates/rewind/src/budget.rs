@@ -1,0 +1,74 @@
+//! Bounds the work of one rewind. Which orders of k changes make a finding is as hard to tell as
+//! satisfiability, and with no bound each rewind in a crowd would take longer than the last.
+//!
+//! Whatever meets a bound is reported as unchecked.
+
+/// With fewer switches than this a cut costs less, and up to so many times as many are tried.
+const LARGE_NETWORK: usize = 1000;
+const MOST_CHEAPNESS: usize = 32;
+/// The other cuts that one step may have for some headers, and how many it is sure of in all.
+const MOST_CUTS_FOR_ONE: usize = 256;
+const OWN_CUTS: usize = 32;
+/// For the rest, a rewind has this many, and one more for every few steps in question.
+const SHARED_CUTS: usize = 1024;
+const STEPS_PER_CUT: usize = 4;
+/// For each of those, planning looks at this many steps.
+const LOOKS_PER_CUT: usize = 64_000;
+/// The visits to switches that one step is sure of, to see whether its findings last.
+const OWN_VISITS: usize = 100_000;
+const SHARED_VISITS: usize = 200_000;
+const FEWEST_WALKS: usize = 32;
+
+pub(crate) struct Budget {
+    pub cuts: Allowance,
+    /// Walks from every entry.
+    pub walks: Allowance,
+    pub looks: usize,
+    most_cuts_for_one: usize,
+}
+
+/// Each step has a part to itself, so that a crowd on some headers can't use up what others need.
+pub(crate) struct Allowance {
+    each: usize,
+    own: usize,
+    shared: usize,
+}
+
+impl Budget {
+    pub fn new(switches: usize, steps: usize) -> Self {
+        let switches = switches.max(1);
+        let cheapness = (LARGE_NETWORK / switches).clamp(1, MOST_CHEAPNESS);
+        let (each, shared) =
+            (OWN_CUTS * cheapness, SHARED_CUTS * cheapness + steps / STEPS_PER_CUT);
+        let walks = |visits: usize| visits.div_ceil(switches).max(FEWEST_WALKS);
+        Self {
+            cuts: Allowance { each, own: 0, shared },
+            walks: Allowance { each: walks(OWN_VISITS), own: 0, shared: walks(SHARED_VISITS) },
+            looks: shared * LOOKS_PER_CUT,
+            most_cuts_for_one: MOST_CUTS_FOR_ONE * cheapness,
+        }
+    }
+
+    /// Goes on to another step.
+    pub fn renew(&mut self) {
+        (self.cuts.own, self.walks.own) = (self.cuts.each, self.walks.each);
+    }
+
+    /// How many cuts the step at hand can still have.
+    pub fn cuts_left(&self) -> usize {
+        self.most_cuts_for_one.min(self.cuts.own + self.cuts.shared)
+    }
+
+    /// How many close steps one can have, if every choice of them is to be tried.
+    pub fn most_rivals(&self) -> usize {
+        self.most_cuts_for_one.ilog2() as usize
+    }
+}
+
+impl Allowance {
+    /// Takes one, if there is any left.
+    pub fn take(&mut self) -> bool {
+        let part = if self.own > 0 { &mut self.own } else { &mut self.shared };
+        part.checked_sub(1).map(|left| *part = left).is_some()
+    }
+}

@@ -1,0 +1,182 @@
+//! A rewind's work on one range of addresses: it plans the jobs, and then carries them out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use foldhash::HashMap;
+use hopcheck_engine::Engine;
+use hopcheck_model::{Judgement, KeyRange, Position, Scope};
+use hopcheck_order::review::{Found, Review};
+
+use crate::budget::Budget;
+use crate::gather::gather;
+use crate::history::History;
+use crate::inert::{Mix, Stirred};
+use crate::plan::{Asked, Ground, Job, Planner};
+use crate::replay::{Order, Replay, keep_switch_order};
+use crate::verdict;
+use crate::window::Window;
+
+const RECENT_US: u64 = 500_000;
+
+/// It is asked after each small part of the work.
+pub type Pause<'a> = &'a mut dyn FnMut() -> bool;
+
+/// What the pieces of a rewind have in common.
+pub(crate) struct Shared {
+    pub review: Review,
+    pub budget: Budget,
+    pub found: Vec<Found>,
+}
+
+/// A step that a rewind is asked about.
+pub(crate) struct Named {
+    pub position: Position,
+    pub at_us: u64,
+    pub hull: KeyRange,
+    pub ground: Ground,
+}
+
+/// Steps pass from `named` to `asked` and on to `jobs`, and each is empty before the next is begun.
+pub(crate) struct Piece {
+    within: Scope,
+    /// The part of that for which the named steps are in question.
+    scope: Scope,
+    earliest_us: u64,
+    named: VecDeque<(Position, Ground)>,
+    asked: Asked,
+    jobs: BTreeMap<Position, Job>,
+    pub stirred: Stirred,
+}
+
+impl Piece {
+    pub fn new<'n>(
+        named: impl Iterator<Item = &'n Named> + Clone,
+        within: Scope,
+        scope: Scope,
+    ) -> Option<Self> {
+        let earliest_us = named.clone().map(|it| it.at_us).min()?;
+        let named = named.map(|it| (it.position, it.ground)).collect();
+        let (asked, jobs, stirred) = Default::default();
+        let is_empty = scope.ranges().is_empty();
+        (!is_empty).then_some(Self { within, scope, earliest_us, named, asked, jobs, stirred })
+    }
+
+    /// Breaks if it is told to pause.
+    pub fn advance(
+        &mut self,
+        history: &History,
+        engine: &mut Engine,
+        shared: &mut Shared,
+        should_pause: Pause,
+    ) -> ControlFlow<()> {
+        if !self.named.is_empty() || !self.asked.is_empty() {
+            self.plan(history, engine, shared, should_pause)?;
+        }
+        while !self.jobs.is_empty() {
+            // Many recent steps and a few old ones mustn't take each other's headers far back.
+            let at_us = |position| history.get(position).map_or(0, |record| record.at_us);
+            let latest_us = self.jobs.keys().map(|&position| at_us(position)).max().unwrap_or(0);
+            let is_old = |position| at_us(position) + RECENT_US < latest_us;
+            let has_old = self.jobs.keys().any(|&position| is_old(position));
+            let mut jobs = self.jobs.extract_if(.., |&it, _| is_old(it) == has_old).collect();
+            if carry_out(&mut jobs, history, engine, shared, should_pause).is_break() {
+                self.jobs.append(&mut jobs);
+                return Break(());
+            }
+        }
+        Continue(())
+    }
+
+    fn plan(
+        &mut self,
+        history: &History,
+        engine: &Engine,
+        Shared { review, budget, found }: &mut Shared,
+        should_pause: Pause,
+    ) -> ControlFlow<()> {
+        let since_us = self.earliest_us.saturating_sub(review.look_ahead_us());
+        let mut steps = gather(history.since(since_us, review).collect(), &self.scope);
+        keep_switch_order(&mut steps);
+        steps.sort_by_key(|past| past.stamp.at_us);
+        let places: HashMap<_, _> = steps.iter().map(|past| (past.position, past)).collect();
+        let mut mix = Mix::new(engine, &steps);
+        (mix.stirred, mix.stirred_earlier) =
+            (std::mem::take(&mut self.stirred), Some(&history.stirred));
+        let (network, within, asked) = (engine.network(), &self.within, &mut self.asked);
+        let mut planner = Planner { network, review, within, mix: &mut mix, asked, budget };
+        let flow = loop {
+            if let Some((position, ground)) = self.named.pop_front() {
+                places.get(&position).into_iter().for_each(|past| planner.ask(past, ground));
+            } else if let Some((position, (ground, parts))) = planner.asked.pop_first() {
+                let job = places.get(&position).and_then(|own| planner.job(own, ground, parts));
+                found.extend(job.as_ref().filter(|it| it.is_crowded).map(|_| crowded(position)));
+                self.jobs.extend(job.map(|job| (position, job)));
+            } else {
+                break Continue(());
+            }
+            if should_pause() {
+                break Break(());
+            }
+        };
+        budget.looks = budget.looks.saturating_sub(mix.looks);
+        self.stirred = mix.stirred;
+        flow
+    }
+}
+
+/// If it breaks, `jobs` has what is left.
+fn carry_out(
+    jobs: &mut BTreeMap<Position, Job>,
+    history: &History,
+    engine: &mut Engine,
+    Shared { review, budget, found }: &mut Shared,
+    should_pause: Pause,
+) -> ControlFlow<()> {
+    jobs.retain(|_, job| job.scopes().next().is_some());
+    let ranges = jobs.values().flat_map(Job::scopes).flat_map(Scope::ranges);
+    let scope: Scope = ranges.copied().collect();
+    let times = jobs.keys().filter_map(|&position| Some(history.get(position)?.at_us));
+    let Some(earliest_us) = times.min() else { return Continue(()) };
+    let (records, has_job) = (history.since(earliest_us, review), |it| jobs.contains_key(&it));
+    let mut replay = Replay::new(records, &scope, Order::Time, review, has_job, engine);
+    while let Some(index) = replay.upcoming() {
+        let position = replay.steps[index].position;
+        let Some(job) = jobs.get_mut(&position) else {
+            replay.pass();
+            continue;
+        };
+        if !std::mem::replace(&mut job.is_begun, true) {
+            budget.renew();
+        }
+        let by_clocks = std::mem::take(&mut job.by_clocks);
+        if by_clocks.ranges().is_empty() {
+            replay.pass();
+        } else {
+            let stirs = replay.engine().0.stirs();
+            let own = verdict::judge(&mut replay, &by_clocks, None, budget);
+            if stirs.is_some() && stirs == replay.engine().0.stirs() {
+                job.rivalries.retain(|it| !it.below.is_empty());
+            }
+            job.known.extend(own.iter().flat_map(|it| &it.judgement.violations).cloned());
+            found.extend(own);
+            pause_if(should_pause())?;
+        }
+        while let Some(rivalry) = job.rivalries.pop() {
+            let (engine, steps) = replay.engine();
+            let mut window = Window::new(engine, (steps, index), &rivalry.scope, review, budget);
+            found.extend(window.try_rivalry(&rivalry, &mut job.known));
+            found.extend(window.is_crowded.then(|| crowded(position)));
+            pause_if(should_pause())?;
+        }
+    }
+    Continue(())
+}
+
+fn pause_if(should_pause: bool) -> ControlFlow<()> {
+    if should_pause { Break(()) } else { Continue(()) }
+}
+
+fn crowded(position: Position) -> Found {
+    Found { is_crowded: true, ..Found::new(position, Judgement::default()) }
+}

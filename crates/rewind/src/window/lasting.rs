@@ -1,0 +1,142 @@
+//! Whether a step's finding may have stood long enough to be reported.
+//!
+//! Let e be the clock error, and m the latest time in the step's cut. The step can't have been
+//! installed before m - e. So a finding that stood for more than 4e held all along some allowed way
+//! from that cut to one with every step up to m + 2e. A finding with no such way is never reported
+//! on these grounds, and one with such a way always is.
+
+use foldhash::HashSet;
+use hopcheck_engine::{Among, Doubt};
+use hopcheck_model::{Prefix, Reason, Violation};
+use hopcheck_order::Timing;
+
+use super::{Cut, Window, last_of};
+use crate::doubts::is_by_stale_switch;
+use crate::history::Past;
+use crate::inert::Mix;
+use crate::reach;
+
+impl Window<'_> {
+    /// For a witness of the step, which the engine is just after: see [`Self::lasting`].
+    pub fn outlast(&mut self, witness: &Violation) -> Result<Violation, Reason> {
+        self.lasting(&self.home.clone(), witness)
+    }
+
+    /// A firm witness of the same topic whose finding is new on `cut` and may have lasted. Otherwise
+    /// `Stale`, if there is one that rests on a stale switch.
+    pub(super) fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
+        let own = &self.steps[self.own];
+        let near_us = if own.stamp.timing == Timing::Untimed { 0 } else { self.review.near_us };
+        let until_us = self.steps[last_of(cut)].stamp.at_us + near_us;
+        let unsure = self.review.unsure.iter().filter(|&&(_, known_us)| known_us < until_us);
+        let stale: Vec<Doubt> = unsure.map(|&(switch, _)| Doubt::all_of(switch)).collect();
+        if is_by_stale_switch(own, own.stamp.at_us, self.review) {
+            return Err(Reason::Stale);
+        }
+        let (mut movers, mut may_have_lasted) =
+            (self.movers(cut, witness, Among::ItsHeader), false);
+        let was_crowded = self.is_crowded;
+        for among in [Among::ItsEntry, Among::ItsHeader, Among::AllHeaders] {
+            if among == Among::AllHeaders {
+                if may_have_lasted {
+                    break;
+                }
+                movers = self.movers(cut, witness, among);
+            }
+            let mut search = |doubts| self.search(cut, (witness, among), &movers, until_us, doubts);
+            // What doesn't last with every table believed doesn't last with some in doubt.
+            let mut found = if may_have_lasted { None } else { search(&[]) };
+            may_have_lasted |= found.is_some();
+            if may_have_lasted && !stale.is_empty() {
+                found = search(&stale);
+            }
+            if let Some(firm) = found {
+                self.is_crowded = was_crowded;
+                return Ok(firm);
+            }
+        }
+        if may_have_lasted {
+            // It is looked at again when the stale switches have caught up.
+            self.is_crowded = was_crowded;
+            return Err(Reason::Stale);
+        }
+        Err(Reason::Clock)
+    }
+
+    /// The steps that the cut lacks and that may end one of the findings.
+    fn movers(&self, cut: &Cut, witness: &Violation, among: Among) -> Vec<usize> {
+        let (own, scope) = (&self.steps[self.own], self.scope);
+        let header = witness.header.resolve(self.engine.network());
+        let mut parts = match header.filter(|_| among == Among::ItsHeader) {
+            Some(it) => vec![(it.vrf, Prefix::host(it.family, it.dst))],
+            None => reach::parts(&own.reach, scope, self.engine.network()),
+        };
+        parts.retain(|&(vrf, prefix)| scope.touches(vrf, prefix));
+        let (span, mut mix) = (self.span_us(), None);
+        let mut may_matter = |past: &Past| {
+            let mut cells = parts.iter().flat_map(|&part| reach::parts_within(&past.reach, part));
+            reach::overlap(&past.reach, &own.reach)
+                && cells.any(|cell| {
+                    let mix = mix.get_or_insert_with(|| Mix::new(self.engine, self.all));
+                    let stretch = mix.stretch(own, cell, span.0, span.1);
+                    scope.touches(cell.0, cell.1) && !mix.is_inert(past, &stretch)
+                })
+        };
+        (0..cut.len()).filter(|&index| !cut[index] && may_matter(&self.steps[index])).collect()
+    }
+
+    fn take_walks(&mut self, count: usize) -> Option<()> {
+        let has_them = (0..count).all(|_| self.budget.walks.take());
+        self.is_crowded |= !has_them;
+        has_them.then_some(())
+    }
+
+    /// Looks for a way, depth first and in the clocks' order first.
+    fn search(
+        &mut self,
+        start: &Cut,
+        sought: (&Violation, Among),
+        movers: &[usize],
+        until_us: u64,
+        doubts: &[Doubt],
+    ) -> Option<Violation> {
+        let (steps, own) = (self.steps, (&self.steps[self.own].step, self.scope));
+        // From one entry a walk is cheap, but only the clocks' order is worth trying.
+        let is_cheap = sought.1 == Among::ItsEntry;
+        if !is_cheap {
+            self.take_walks(2)?;
+        }
+        self.go_before(start);
+        let versions = steps.iter().flat_map(|past| [&past.step, &past.undo]);
+        let (mut new, standing) = self.engine.new_findings(own, sought, doubts, versions);
+        let mut cheap_moves = 0..movers.len();
+        let (mut open, mut seen) = (vec![(start.clone(), standing)], HashSet::default());
+        while let Some((cut, mut standing)) = open.pop() {
+            if cut != *start {
+                if is_cheap { cheap_moves.next().map(drop) } else { self.take_walks(1) }?;
+                self.go_to(&cut);
+                self.engine.keep_standing(&mut new, &mut standing);
+            }
+            if standing.is_empty() {
+                continue;
+            }
+            let lacking = || movers.iter().copied().filter(|&index| !cut[index]);
+            if lacking().all(|index| steps[index].stamp.at_us > until_us) {
+                self.go_before(start);
+                match self.engine.witness_of(own, &mut new, &standing) {
+                    None => continue,
+                    firm => return firm,
+                }
+            }
+            for index in lacking().rev() {
+                let next = self.with(cut.clone(), index);
+                let is_one_move = lacking().all(|other| other == index || !next[other]);
+                if is_one_move && seen.insert((next.clone(), standing.clone())) {
+                    open.push((next, standing.clone()));
+                }
+            }
+        }
+        self.is_crowded |= !new.is_whole();
+        None
+    }
+}

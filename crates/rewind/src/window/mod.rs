@@ -1,0 +1,141 @@
+//! Moves the engine among the cuts that the clocks allow around one step.
+
+mod lasting;
+mod rivals;
+
+use hopcheck_engine::{Detour, Engine};
+use hopcheck_model::Scope;
+use hopcheck_order::review::{Review, Swap};
+
+use crate::budget::Budget;
+use crate::doubts::follows;
+use crate::history::Past;
+use crate::reach;
+use crate::replay::{apply_net, begin_detour};
+
+/// For each step of a window, whether it is applied.
+type Cut = Vec<bool>;
+
+pub(crate) struct Window<'a> {
+    engine: &'a mut Engine,
+    review: &'a Review,
+    scope: &'a Scope,
+    /// The whole replay, in time order.
+    all: &'a [Past],
+    /// Those of it that a cut around `steps[own]` may hold or lack.
+    steps: &'a [Past],
+    own: usize,
+    applied: Cut,
+    /// Where the engine was, and is put back.
+    home: Cut,
+    detour: Option<Detour>,
+    budget: &'a mut Budget,
+    /// The budget didn't cover every cut, or every way on from one.
+    pub is_crowded: bool,
+}
+
+impl<'a> Window<'a> {
+    /// Around `all[own]`, which the engine is just after, for the headers in `scope`.
+    pub fn new(
+        engine: &'a mut Engine,
+        (all, own): (&'a [Past], usize),
+        scope: &'a Scope,
+        review: &'a Review,
+        budget: &'a mut Budget,
+    ) -> Self {
+        let at_us = all[own].stamp.at_us;
+        let is_inside = |past: &&Past| {
+            !reach::is_global(&past.step)
+                && past.position <= review.through
+                && past.stamp.at_us + review.near_us >= at_us
+                && past.stamp.at_us <= at_us + review.look_ahead_us()
+        };
+        let first = own - all[..own].iter().rev().take_while(is_inside).count();
+        let end = own + 1 + all[own + 1..].iter().take_while(is_inside).count();
+        let home: Cut = (first..end).map(|index| index <= own).collect();
+        let steps = &all[first..end];
+        let (own, detour) = (own - first, begin_detour(engine, steps, scope));
+        let (applied, is_crowded) = (home.clone(), false);
+        Self { engine, review, scope, all, steps, own, applied, home, detour, budget, is_crowded }
+    }
+
+    /// The cut before a step that is nearest to the clocks', and holds or lacks these others.
+    fn cut_before(&self, own: usize, sides: &[(usize, bool)]) -> Option<Cut> {
+        let mut cut: Cut = (0..self.steps.len()).map(|index| index < own).collect();
+        for &(index, _) in sides.iter().rev().filter(|it| it.1) {
+            cut = if cut[index] { cut } else { self.with(cut, index) };
+        }
+        let mut sides = sides.iter().copied().chain([(own, false)]);
+        let mut is_lacked = vec![false; cut.len()];
+        sides.clone().for_each(|(index, is_held)| is_lacked[index] = !is_held);
+        let mut lacked: Vec<usize> = Vec::new();
+        for (index, is_held) in cut.iter_mut().enumerate().filter(|it| *it.1) {
+            if is_lacked[index] || lacked.iter().any(|&earlier| self.must_precede(earlier, index)) {
+                *is_held = false;
+                lacked.push(index);
+            }
+        }
+        let is_in_time = |&index: &usize| index >= own || !self.must_precede(index, own);
+        (sides.all(|(index, is_held)| cut[index] == is_held) && lacked.iter().all(is_in_time))
+            .then_some(cut)
+    }
+
+    /// The span of the steps that may bear on the step's findings, and on how long they stood.
+    fn span_us(&self) -> (u64, u64) {
+        let at_us = self.steps[self.own].stamp.at_us;
+        (at_us.saturating_sub(self.review.near_us), at_us + self.review.look_ahead_us())
+    }
+
+    /// Adds a step to a cut, with all that must precede it.
+    fn with(&self, mut cut: Cut, last: usize) -> Cut {
+        let mut added = vec![last];
+        for index in (0..last).rev().filter(|&index| !cut[index]) {
+            if added.iter().any(|&later| self.must_precede(index, later)) {
+                added.push(index);
+            }
+        }
+        added.into_iter().for_each(|index| cut[index] = true);
+        cut
+    }
+
+    fn must_precede(&self, earlier: usize, later: usize) -> bool {
+        let (earlier, later) = (&self.steps[earlier], &self.steps[later]);
+        earlier.stamp.at_us + self.review.near_us < later.stamp.at_us
+            || follows(&later.step, &earlier.step)
+    }
+
+    fn name(&self, cut: &Cut) -> Swap {
+        let last = last_of(cut);
+        let without = (0..last).filter(|&index| !cut[index]).map(|it| self.steps[it].position);
+        Swap { last: self.steps[last].position, without: without.collect() }
+    }
+
+    /// Goes to just before the step on this cut. The caller applies it next.
+    fn go_before(&mut self, cut: &Cut) {
+        let mut before = cut.clone();
+        before[self.own] = false;
+        self.go_to(&before);
+        self.applied[self.own] = true;
+    }
+
+    fn go_to(&mut self, cut: &Cut) {
+        let differ = || (0..cut.len()).filter(|&index| cut[index] != self.applied[index]);
+        let back = differ().rev().filter(|&index| !cut[index]).map(|index| &self.steps[index].undo);
+        let on = differ().filter(|&index| cut[index]).map(|index| &self.steps[index].step);
+        let changes = back.chain(on).flat_map(|step| step.changes.iter().cloned()).collect();
+        apply_net(self.engine, changes);
+        self.applied.clone_from(cut);
+    }
+}
+
+impl Drop for Window<'_> {
+    fn drop(&mut self) {
+        let home = std::mem::take(&mut self.home);
+        self.go_to(&home);
+        self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
+    }
+}
+
+fn last_of(cut: &Cut) -> usize {
+    cut.iter().rposition(|&is_held| is_held).expect("it holds the step itself")
+}

@@ -1,0 +1,85 @@
+//! Many changes to one header within the clock error, and a fault that is new in few of their orders.
+
+use hopcheck_model::Notice;
+use hopcheck_model::json::{parse_base_line, parse_change, parse_network};
+use hopcheck_order::Settings;
+
+use crate::service::Trace;
+
+/// `in` sends to `out` by way of many spokes, and all but three deny. In truth those are mended, and
+/// then `spoke0` denies: the inconsistency clears and returns. By the clocks it never clears.
+///
+/// If `is_hidden`, `spoke1` denies soon after, so `spoke0` is neither first nor last. Meanwhile each
+/// of the `idle` switches, which send to `in`, moves to a parallel link.
+fn crowd(mended: usize, idle: usize, is_hidden: bool) -> Trace {
+    let names = |stem, count| (0..count).map(|it| format!("{stem}{it}")).collect::<Vec<_>>();
+    let (spokes, idle) = (names("spoke", 3 + mended), names("idle", idle));
+    let transit = spokes.iter().map(|name| format!(r#"{{"name": "{name}", "transit": true}}"#));
+    let entries = idle.iter().map(|name| format!(r#"{{"name": "{name}"}}"#));
+    let switches: Vec<_> = transit.chain(entries).collect();
+    let to_spoke = |it| format!(r#"["in", "{it}", "{it}", "in"], ["{it}", "out", "out", "{it}"]"#);
+    let to_in = |it| format!(r#"["{it}", "a", "in", "{it}a"], ["{it}", "b", "in", "{it}b"]"#);
+    let links: Vec<_> = spokes.iter().map(to_spoke).chain(idle.iter().map(to_in)).collect();
+    let network = format!(
+        r#"{{"switches": [{{"name": "in"}}, {{"name": "out"}}, {}], "links": [{}]}}"#,
+        switches.join(","),
+        links.join(","),
+    );
+    let network = parse_network(network.as_bytes()).unwrap();
+    let line = |switch: &str, more: &str, action: &str| {
+        let op = format!(r#"{{"op": "set_route", "dst": "10.0.0.0/8", "action": {action}}}"#);
+        format!(r#"{{"switch": "{switch}", {more} "ops": [{op}]}}"#)
+    };
+    let (out, deny) = (r#"{"ports": ["out"]}"#, r#""deny""#);
+    let mut base = vec![line("in", "", &format!(r#"{{"ports": {spokes:?}}}"#))];
+    base.push(line("out", "", r#""deliver""#));
+    base.extend(idle.iter().map(|it| line(it, "", r#"{"ports": ["a"]}"#)));
+    base.extend((0..).zip(&spokes).map(|(n, it)| line(it, "", if n < 3 { out } else { deny })));
+    let base = base.iter().map(|it| parse_base_line(&network, it.as_bytes()).unwrap()).collect();
+    let mut changes = Vec::new();
+    let mut add = |switch: &str, action: &str, true_us: u64, time_us: u64| {
+        let more = format!(r#""seq": 1, "time_us": {time_us}, "at_us": 20000,"#);
+        let change = parse_change(&network, line(switch, &more, action).as_bytes()).unwrap();
+        changes.push((change, true_us));
+    };
+    idle.iter().for_each(|it| add(it, r#"{"ports": ["b"]}"#, 10_000, 10_000));
+    spokes[3..].iter().for_each(|it| add(it, out, 10_000, 10_600));
+    add(&spokes[0], deny, 10_500, 10_200);
+    if is_hidden {
+        add(&spokes[1], deny, 10_700, 10_100);
+    }
+    Trace { network: network.into(), base, changes, ..Trace::default() }
+}
+
+/// Whether `spoke0` has a late finding, and whether it is called unchecked.
+fn told(trace: &Trace) -> (bool, bool) {
+    let log = trace.run(Settings::default());
+    assert!(log.steps.iter().all(|it| it.judgement().is_safe()));
+    let tally = trace.tally(&log, 1000);
+    assert_eq!((tally.violations, tally.phantoms), (1, vec![]));
+    let has = |is_it: fn(&Notice) -> bool| {
+        log.notices.iter().any(|(it, _)| it.switch == "spoke0" && is_it(it))
+    };
+    assert_eq!(tally.missed.is_empty(), has(|it| it.late));
+    (has(|it| it.late), has(|it| it.unchecked))
+}
+
+#[test]
+fn every_order_of_ten_is_tried() {
+    assert_eq!(told(&crowd(9, 0, true)), (true, false));
+}
+
+#[test]
+fn those_that_are_idle_in_every_order_do_not_count() {
+    assert_eq!(told(&crowd(3, 40, true)), (true, false));
+}
+
+#[test]
+fn with_too_many_to_try_a_change_is_called_unchecked() {
+    assert!(told(&crowd(30, 0, true)).1);
+}
+
+#[test]
+fn it_is_still_tried_after_all_the_others() {
+    assert_eq!(told(&crowd(30, 0, false)), (true, true));
+}
