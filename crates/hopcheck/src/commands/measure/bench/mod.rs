@@ -5,6 +5,7 @@ mod check;
 mod engine;
 mod firewall;
 mod jobs;
+mod overdue;
 mod recheck;
 mod report;
 mod rig;

@@ -187,7 +187,13 @@ impl<'a> Rig<'a> {
             let oracle =
                 self.rechecker.as_mut().expect("timed waves keep it").before_wave().clone();
             let told = (&notices[..], reviewed_after);
-            checked.add_timed(oracle, &events, &answers, told, args.wave.clock_error_us);
+            checked.add_timed(
+                oracle,
+                &events,
+                &answers,
+                told,
+                (args.wave.clock_error_us, report.outage.is_some()),
+            );
         } else {
             checked.add_labels(network, &events, &answers);
         }

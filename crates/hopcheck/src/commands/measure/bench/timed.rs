@@ -1,6 +1,7 @@
 //! Holds the alarms of a timed wave against the order in which its changes were installed.
 
 use super::check::Checked;
+use super::overdue::{DUE_US, last_needed_us};
 use crate::commands::measure::drive::Answer;
 use crate::output::progress;
 use foldhash::HashMap;
@@ -9,7 +10,7 @@ use hopcheck_oracle::Oracle;
 use hopcheck_truth::{Alarm, Installed};
 use hopcheck_workload::Event;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
@@ -20,9 +21,14 @@ pub struct Timed {
     pub answered_unsafe: usize,
     pub late_findings: usize,
     pub withdrawals: usize,
+    /// Changes with too many close ones to judge every order.
+    pub unchecked: usize,
     /// From a stalled report to its late finding, which may also wait for another stale switch.
     pub late_median_ms: u64,
     pub late_longest_ms: u64,
+    /// Those that came over a second after the last report that they need. They are wrong answers,
+    /// unless a node was taken out.
+    pub overdue: usize,
     /// From the last answer until no late report or suspicion was under review.
     pub reviewed_after_ms: u64,
     /// Not reported, having stood for less than four times the clock error.
@@ -39,7 +45,7 @@ impl Checked {
         events: &[Event],
         answers: &[Answer],
         (notices, reviewed_after): (&[Notice], Duration),
-        clock_error_us: u64,
+        (clock_error_us, had_outage): (u64, bool),
     ) {
         let _spinner = progress::spinner("looking for phantoms and misses");
         let network = oracle.network().clone();
@@ -54,7 +60,8 @@ impl Checked {
 
         let mut timed = Timed { late_findings: late.len(), ..Timed::default() };
         timed.reviewed_after_ms = reviewed_after.as_millis() as u64;
-        timed.withdrawals = notices.iter().filter(|notice| !notice.late).count();
+        timed.withdrawals = notices.iter().filter(|it| !it.withdrawn.is_empty()).count();
+        timed.unchecked = notices.iter().map(|it| usize::from(it.unchecked) + it.others).sum();
         for (event, answer) in events.iter().zip(answers) {
             let counts = !event.kinds.is_empty() && !event.stalled;
             timed.faults_outside_stalls += usize::from(counts);
@@ -66,10 +73,32 @@ impl Checked {
         // A notice is logged just before the first step that has a later position.
         let acks: BTreeMap<_, _> =
             answers.iter().filter_map(|it| it.position.zip(it.acked_us)).collect();
-        let delay_ms = |&(index, notice): &(usize, &Notice)| {
-            let logged_us = acks.range(notice.position.next()..).next()?.1;
-            Some(logged_us.saturating_sub(events[index].change.at_us?) / 1000)
+        let end_us = answers.iter().filter_map(|it| it.answered_us).max().unwrap_or(0);
+        let logged_us = |notice: &Notice| {
+            let next = acks.range(notice.position.next()..).next();
+            next.map_or(end_us + reviewed_after.as_micros() as u64, |it| *it.1)
         };
+        let delay_ms = |&(index, notice): &(usize, &Notice)| {
+            Some(logged_us(notice).saturating_sub(events[index].change.at_us?) / 1000)
+        };
+        let mut told = BTreeSet::new();
+        for it @ &(index, notice) in &late {
+            let own = &events[index];
+            let is_news =
+                notice.violations.iter().filter(|it| told.insert((index, it.kind))).count() > 0;
+            // Its cut may hold a change 2e later, and it has to outlast the next 4e.
+            let until_us = own.installed_us + 8 * clock_error_us;
+            let needed_us = || last_needed_us(oracle.clone(), events, (own, notice), until_us);
+            if is_news
+                && delay_ms(it) > Some(DUE_US / 1000)
+                && logged_us(notice) > needed_us() + DUE_US
+            {
+                timed.overdue += 1;
+                if !had_outage {
+                    self.wrong.add(&network, own, &answers[index], "its late finding was overdue");
+                }
+            }
+        }
         let mut delays: Vec<u64> =
             late.iter().filter(|it| events[it.0].stalled).filter_map(delay_ms).collect();
         delays.sort_unstable();
@@ -132,9 +161,9 @@ impl Display for Timed {
             "of {faults_outside_stalls} faults outside a stall, {answered_unsafe} were answered unsafe; \
              {missed} missed, {too_brief} too brief to count, {phantoms} phantoms\n  \
              {late_findings} late findings, {late_median_ms} ms after a stalled report (at most \
-             {late_longest_ms}); {withdrawals} suspicions withdrawn; reviews ended {} ms after the \
-             last answer",
-            self.reviewed_after_ms,
+             {late_longest_ms}), {} overdue; {withdrawals} suspicions withdrawn; {} changes unchecked; reviews \
+             ended {} ms after the last answer",
+            self.overdue, self.unchecked, self.reviewed_after_ms,
         )
     }
 }
