@@ -25,7 +25,7 @@ Reading the code for an argument found two more that no seed had shown:
 ## What can be promised
 
 Whether some subset of k changes makes a finding new is as hard as satisfiability, so there has to be a limit on k. The
-limit is eight that matter to one header, and `status` counts what meets it.
+limit was eight that matter to one header. [Crowds](crowds.md) has what replaced it.
 
 "None missed" and "no phantom" can also contradict each other. With a clock error of 1 ms, let `s` make a loop at 0 ms, `m`
 end it at 1.9, `x` bring it back at 3 and `y` end it at 4.5. In the order `s x m y` it stands for 6.5 ms. In the order

@@ -74,7 +74,7 @@ steps or more waits for the second replica, for 15 s at most. These are `bench -
 The loads differ too much to compare the waits. But the last column decided it: a held rewind becomes a huge one, and its cost grows
 faster than its size. With half of the switches silent for 7 s, 73,000 late reports took 14 s in the slowest shard. A quarter of that is each late step's
 look through all the others. Shards were also merged during that run, which starts a rewind again. The rule is worth another try
-once late steps are indexed by address, and a rewind's size is capped.
+once late steps are indexed by address, and a rewind's size is capped. [Rewinds pause now](rewinds-in-slices.md).
 
 ## Clocks 100 ms apart
 
