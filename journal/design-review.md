@@ -112,6 +112,7 @@ Every wrong answer lay where no second opinion reaches.
 | With the cluster down, a malformed line was `unknown` at its deadline | Refused, unless only its names are wrong |
 | `load` with no verifier, and `watch --until` a past position, said nothing | A note |
 | Seven experiments each cut shards by weight | `experiments/common` |
+| A second load that began just as a cluster's first gated change was judged stopped the leader | The gate judges it again on the new base |
 | The gateway's `inflow` had two jobs | A file for each |
 
 ## Left
@@ -127,8 +128,6 @@ Most costly first.
 - **The gate's blind spots look only downstream**, as unmodelled rules did. A blind switch upstream could be all that sends packets to a change. That is
   [documented](../docs/gate.md#blind-spots), and counting it would close the gate whenever any switch is stale.
 - **The simulation has no restore or recovery**, so lineages are tested only by scripts.
-- **A load that begins while a gated change is being judged** doesn't clear the gate's line. By reading, an answer from the old base could
-  then stop the leader or be used on the new one. It needs a second load racing a cluster's first change, and wasn't reproduced.
 - **Two approximations of one core.** `chart` and `sketch` each have their own form of a filter list (tolls, labels)
   and their own argument for a change of ports (both `absorb.rs`). They prove different things, so neither can go. But `Sketcher` has
   become the engine's scratch space: the open step, the fence, the pace and `only_from` are not about sketches, and the last is an argument passed

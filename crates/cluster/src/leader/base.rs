@@ -114,6 +114,7 @@ impl Leader {
     }
 
     fn restart_load(&mut self, load: u64) {
+        self.forget_judgements();
         self.fleet.clear(Some(load));
         self.propose_base(Entry::BaseBegin { load }.encode(), Base::Loading { load, chunks: 0 });
     }

@@ -147,3 +147,18 @@ fn an_atomic_step_with_a_gap_inside_is_refused() {
     let answer = format!("{:?}", world.sent[0].1);
     assert!(answer.contains("before and after seq 2"), "{answer}");
 }
+
+#[test]
+fn a_change_that_passed_on_one_base_is_judged_again_if_another_is_loaded_first() {
+    let mut world = ring_world();
+    let turn = route(2, 1, "10.0.3.0/24", "left");
+    // The change is a loop unless switch 1 delivers the prefix itself.
+    let base = Ring::new(0).base;
+    world.load_as(8, &[&base[..], &[route(1, 0, "10.0.3.0/24", "host")]].concat());
+    world.submit_if_safe(turn);
+    world.tick();
+    (0..20).for_each(|_| world.deliver());
+    world.load_as(9, &base);
+    world.run_until("it is answered", World::is_answered);
+    assert!(unrecorded(&world.sent[0].1).is_some(), "{:?}", world.sent[0].1);
+}

@@ -110,13 +110,17 @@ impl World {
     }
 
     pub fn load(&mut self, base: &[Change]) {
+        self.load_as(7, base);
+    }
+
+    pub fn load_as(&mut self, id: u64, base: &[Change]) {
         let mut rules = Rules::default();
         base.iter()
             .for_each(|change| change.ops.iter().for_each(|op| rules.push(change.switch, op)));
-        self.leader.begin_load(7).unwrap();
-        self.leader.load_chunk(7, 0, Entry::BaseRules(rules).encode()).unwrap();
-        self.leader.finish_load(7, 1).unwrap();
-        self.run_until("the base is loaded", |world| world.leader.has_loaded(7) == Ok(true));
+        self.leader.begin_load(id).unwrap();
+        self.leader.load_chunk(id, 0, Entry::BaseRules(rules).encode()).unwrap();
+        self.leader.finish_load(id, 1).unwrap();
+        self.run_until("the base is loaded", |world| world.leader.has_loaded(id) == Ok(true));
     }
 
     /// Starts a verifier with no replicas, in place of any that has this name.
@@ -204,6 +208,15 @@ impl World {
     }
 
     pub fn tick(&mut self) {
+        self.deliver();
+        self.leader.advance();
+        while let Some(output) = self.leader.poll_output() {
+            self.obey(output);
+        }
+    }
+
+    /// Gives the leader what has come for it, which it has yet to act on.
+    pub fn deliver(&mut self) {
         self.now_us += TICK_US;
         self.leader.handle_time(self.now_us);
         while !self.waiting.is_empty() && self.leader.wants_changes() {
@@ -232,10 +245,6 @@ impl World {
         if let Some(table) = self.filters_read.take_if(|_| self.now_us.is_multiple_of(8 * TICK_US))
         {
             self.leader.handle_filters(table);
-        }
-        self.leader.advance();
-        while let Some(output) = self.leader.poll_output() {
-            self.obey(output);
         }
     }
 

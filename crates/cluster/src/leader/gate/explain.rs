@@ -50,6 +50,21 @@ impl Leader {
         });
     }
 
+    /// Has every undecided candidate judged afresh, since the base is being replaced.
+    pub(in crate::leader) fn forget_judgements(&mut self) {
+        let gate = &mut self.gate;
+        let mut again = Vec::new();
+        for explanation in gate.explanations.drain(..) {
+            self.fleet.forget_question(explanation.question);
+            again.push(explanation.candidate);
+        }
+        again.append(&mut gate.yielding);
+        again.extend(gate.line.dissolve());
+        gate.queue.put_back(again);
+        gate.overtaken = None;
+        gate.fence.lower();
+    }
+
     pub(super) fn is_being_explained(&self, attempt: u64) -> bool {
         self.gate.explanations.iter().any(|it| it.candidate.attempt == attempt)
     }
