@@ -27,22 +27,51 @@ impl fmt::Display for Reason {
 
 /// What was found for one step, in one shard or in several. The default is "safe".
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self", default)]
+#[serde(remote = "Self", from = "Stored", into = "Stored")]
 pub struct Judgement {
     /// A witness for each kind, and each intent, that has a new finding.
-    #[serde(skip_serializing_if = "is_default")]
     pub violations: Vec<Violation>,
     /// Some new finding isn't covered by the step's `expect`.
-    #[serde(skip_serializing_if = "is_default")]
     pub unexpected: bool,
     /// Witnesses that may be phantoms.
-    #[serde(skip_serializing_if = "is_default")]
     pub suspected: Vec<Violation>,
     /// Why the step can't be called safe, even if it has no violation.
-    #[serde(skip_serializing_if = "is_default")]
     pub doubt: Option<Reason>,
 }
 json_even_in_binary!(Judgement);
+
+/// A [`Judgement`] as it is stored and sent.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Stored {
+    #[serde(skip_serializing_if = "is_default")]
+    violations: Vec<Violation>,
+    #[serde(skip_serializing_if = "is_default")]
+    unexpected: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    suspected: Vec<Violation>,
+    #[serde(skip_serializing_if = "is_default")]
+    doubt: Option<Reason>,
+    /// An unmodelled rule counts beside expected findings. In a verdict from 0.2.0 or before it
+    /// didn't, and such a verdict keeps its result.
+    #[serde(skip_serializing_if = "is_default")]
+    may_hide: bool,
+}
+
+impl From<Judgement> for Stored {
+    fn from(Judgement { violations, unexpected, suspected, doubt }: Judgement) -> Self {
+        let may_hide = doubt == Some(Reason::Unmodelled);
+        Stored { violations, unexpected, suspected, doubt, may_hide }
+    }
+}
+
+impl From<Stored> for Judgement {
+    fn from(Stored { violations, unexpected, suspected, doubt, may_hide }: Stored) -> Self {
+        let counts = |&it: &Reason| it != Reason::Unmodelled || may_hide || violations.is_empty();
+        let doubt = doubt.filter(counts);
+        Judgement { violations, unexpected, suspected, doubt }
+    }
+}
 
 impl Judgement {
     pub fn too_complex() -> Judgement {

@@ -1,7 +1,7 @@
 //! The parsers accept what the manual describes, refuse the rest by name, and never panic.
 
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Change, Network, Seq, Step, limits};
+use hopcheck_model::{Change, Judgement, Network, Outcome, Reason, Seq, Step, limits};
 use proptest::prelude::*;
 
 const NETWORK: &str = r#"{"vrfs": ["default", "blue"],
@@ -164,6 +164,19 @@ fn an_intent_uses_its_own_fields_and_places_that_exist() {
     ] {
         assert_eq!(parse(rest).unwrap_err().field, field, "{rest}");
     }
+}
+
+#[test]
+fn a_stored_verdict_beside_an_unmodelled_rule_keeps_its_result() {
+    let read = |text: &str| {
+        postcard::from_bytes::<Judgement>(&postcard::to_stdvec(text).unwrap()).unwrap()
+    };
+    let witness = r#"{"kind": "loop", "header": {"vrf": "default", "dst": "10.0.0.1", "src": "0.0.0.0", "proto": 0, "sport": 0, "dport": 0, "dscp": 0}, "paths": []}"#;
+    let old = read(&format!(r#"{{"violations": [{witness}], "doubt": "unmodelled"}}"#));
+    assert!(old.is_expected());
+    assert_eq!(read(r#"{"doubt": "unmodelled"}"#).outcome(), Outcome::Unknown);
+    let new = Judgement { doubt: Some(Reason::Unmodelled), ..old };
+    assert_eq!(read(&serde_json::to_string(&new).unwrap()).outcome(), Outcome::Unknown);
 }
 
 fn damage(mut bytes: Vec<u8>, edits: &[(prop::sample::Index, u8)]) -> Vec<u8> {
