@@ -57,12 +57,92 @@ wait from 2.7 to 5.7 ms. With everything on 8 cores, the p99 at that rate was 11
   1,491 and 1,296, and in one pair at 110,000 a second the p99 went from 80 to 104. Those two have targets, and little to spare.
 - **Keeping the backlog encoded** gained about 3% of a replica's time, which is within the noise. It stays [for the memory](memory.md#under-churn-on-a-cluster).
 
+## The cliff at 370,000
+
+The sweep had 24 ms at 298,000 a second and 2.3 s at 372,000, which is too steep for a machine that merely fills. I expected the
+leader's thread. A profile with call stacks, at 200,000 a second beside builds, showed three things that each make overload worse.
+
+**Lost answers.** Going back had 53% of the replicas' time, and three quarters of that wasn't asked for by the leader, so no ration saw it.
+A replica sent its answers so far before any step that "may be slow", and every filter and group counted, which is half of a shard's steps.
+That filled the link's queue. A replica whose message didn't fit followed afresh, was sent the feeds that it already had, and went back
+for each in turn. Now answers wait for room, and go early only if the step or its inverse is broad.
+
+**Repeats.** When a gateway's pulse was late its clients moved, and each message of their repeats got a thread, which read a page of the
+ledger for nearly every repeat. The leader's node then had 3.7 cores busy and 2.5 GiB. Now one thread takes all that wait, in position order.
+
+**Fresh pages.** In one run, 13.5 of the gateways' 15.8 core-seconds went to zeroing huge pages. The machine hands free pages to its host, and the
+allocator gave memory back after a second, so each wave began with none. Gateways, log nodes and `bench` now keep it for five minutes. On the
+machines below, whose pages were cheap, that made no difference.
+
+Each column is one machine of 8 cores that ran everything: `larkspur` at scale 0.4 in 15 shards, offered 130,000 a second for 6 s.
+Figures are thousands answered a second, and the p99 in ms, from one run each.
+
+| | first | second | third | fourth |
+|---|---|---|---|---|
+| Before | 77, 4,682 | 127, 980 | | 69, 6,778 |
+| No lost answers, and repeats together | 129, 377 | | 118, 1,922 | |
+| Also freed memory kept | 127, 305 | 128, 351 | 110, 2,598 | 121, 1,555 |
+| That, with no huge pages | 126, 581 | | | |
+| That, with no relief for stalled replicas | | | 120, 1,306 | |
+| That, with chunks of 256 | | 129, 251 | | |
+| That, with batches three to four times as large too | | 129, 217 | 116, 1,587 | 123, 1,649, with no relief either |
+
+On the second machine the larger pieces took the verifiers from 3.6 cores to 3.1. So their size now follows the rate, and so does the patience
+with a stalled replica. On 14 cores of the shared machine, at full size, 97,656 a second had a p99 of 1,564 ms before all this and 87 ms after.
+
+## Filters by their footprint
+
+[Dealing](dealing.md) had judged this not worth building, since the engine drops a foreign filter in 0.2 µs. But it must also be routed, sent,
+decoded, inverted and answered. For 1.5 million changes and one copy of 15 shards, with warm caches:
+
+| steps | count | µs for each change of the wave |
+|---|---|---|
+| routes | 1,385,434 | 4.9 |
+| filters that can match in the shard | 82,731 | 1.1 |
+| filters that can't | 1,158,204 | 0.85 |
+| groups, in their route's shard | 32,489 | 0.25 |
+| groups, in other shards | 454,846 | 0.65 |
+| broad changes | 800 | 0.3 |
+
+So foreign filters were 11% of the replicas' time, and 37% of the steps that the leader sends and hears of. They grow with the number of shards.
+
+| option | |
+|---|---|
+| Send each verifier a filter once, for all its replicas | Saves only bytes, and nothing where a verifier has one replica. Not built |
+| Have gateways encode steps | Decoding and encoding had 18% of the leader's thread, and the sequencer needs part of the decoding. Not built |
+| **Keep each filter's VRF and `dst` at the leader** | Steps sent fall from 2.07 a change to 1.3 |
+
+The objection had been reading the table back at each failover. Nothing waits for that: until it is there, filters go everywhere. One thing had
+leant on their doing so. A shard kept the plain filters that it had mirrored for a dry run, and they stayed right only because it heard of every
+deletion. They now go with the mirror.
+
+Groups still go everywhere, since a later route of any shard may use one.
+
+## A lower priority for replicas
+
+I expected the log and the gateways to gain if replicas gave way to them. On four machines of 8 cores at 95,000 a second, the p99 was 116 to 657 ms in eight
+runs as it is, 141 to 849 in eight at a niceness of 5, and 601 and 1,099 at 10. `SCHED_BATCH` had 269 and 305. Not kept.
+
+## A hot prefix that lasts
+
+`larkspur` at scale 0.1 in four shards had a wave of 10,000 a second for 25 s, while 24 more switches dropped and restored one next hop of one prefix.
+Each row is two machines of 8 cores that ran everything. The ranges are of the wave's waits, over stretches of 5 s.
+
+| the prefix's changes a second | p50 | p99 | the leader |
+|---|---|---|---|
+| 1,000 | 2 to 3 ms | 3 to 5 ms | |
+| 60,000 | 7 to 9 ms | 13 to 54 ms | gave the prefix a shard of its own |
+| 120,000 | 12 to 29 ms | 26 to 63 ms | left it, on a full machine. Its shard was a third busy |
+
+So the rest waits as it would beside any load of that size, and stays under 100 ms. These verdicts weren't held against labels.
+
+A burst of the hot prefix on every switch costs each of its shard's replicas 33 ms. On 8 cores its p99 was 60 to 100 ms in five runs, and much of the rest is 6,000 sockets
+that are each written and read once.
+
 ## What bounds it
 
-At 238,000 a second on the shared machine the p99 was 58 ms, and 20 cores were busy: 8.6 for verifiers, 4 for gateways, 3 for the log and 4
-for the switches. So 500,000 needs more than its 32 cores. No sweep had the machine to itself: the last, at a load of 26,
-held 97,656 at 42 ms and had 699 ms at 122,070. With verifiers to spare, the leader's one thread is 72% busy at 300,000.
-Next I would have gateways send each step encoded, with its footprint, and send a verifier each filter and group once for all its replicas.
+Cores. On a full machine of 8 a change costs about 55 µs: 26 to 30 in replicas, and about 9 each in gateways, the log nodes and the simulated switches.
+At that cost 32 cores would be full at 580,000 a second. The replicas' share is twice what they need with warm caches, and is spread over cache misses in the
+engine's tables. The leader's thread needed 2.2 to 2.7 µs a change there, before filters were routed, so it fills at about the same rate or sooner.
 
-The hot prefix costs each of its shard's replicas 33 ms. On 8 cores its p99 was 60 to 100 ms in five runs, and much of the rest is 6,000 sockets
-that are each written and read once.
+Next I would have a replica look a chunk's prefixes up together, so that their cache misses overlap, and move the leader's links to a second thread at high rates.

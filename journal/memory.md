@@ -101,6 +101,33 @@ that, but needs unsafe calls into the allocator.
 No leak was found. By a sampling allocator, four shards' live heap grew by 13% over 12 million changes, in many places: caches that start empty, and
 lists and outlines that are copied when edited.
 
+### Merging by peaks
+
+At 150,000 a second, later runs had 1.07 to 1.37 times on the way, and one ended at 1.29. A merge had to wait a minute after the last split, and then took the lightest
+pair that was cold at that moment. In a lull between two waves, that would be the parts of the shard that had just been cut. Each shard now keeps a peak that wears off
+over a minute or two, and the pairs whose peaks are low are merged with no wait.
+
+One run of `hopcheck bench larkspur --job churn --rate 150000 --seed 1 --recheck 0 --server ...`, with three verifiers on machines of 8 cores:
+
+| million changes | 0 | 1.5 | 4.5 | 7.5 | 15 | 30 | 45 |
+|---|---|---|---|---|---|---|---|
+| times the first 1.80 GiB | 1 | 1.12 | 1.18 | 1.09 | 1.13 | 1.17 | **1.19** |
+
+It was back at 15 shards by 5 million, and no sample was higher than the last. Every answer matched its label. Each 10 s had a p99 of 68 to 585 ms, through
+tunnels, but for the third, which had 13 s while one shard was busy. That step wasn't traced. What is left is the engines' own slow growth, so the margin is small.
+
+## What every shard must copy
+
+The same base in more shards shows it. Figures are for one copy, just after the load.
+
+| | shards | GiB | shards | GiB | each shard more | the rest, for each region |
+|---|---|---|---|---|---|---|
+| `larkspur` | 15 | 1.79 | 30 | 2.34 | 38 MiB | 1.23 GiB |
+| `five-regions` | 36 | 15.0 | 72 | 19.9 | 139 MiB | 2.02 GiB |
+
+So a third of the memory is such copies in both, and **the rest is 1.64 times as much** for each region, against a target of 1.25. A guess, which wasn't
+measured: a chart takes two bytes for every switch of the network, and so five regions have five times as many charts, each five times as large.
+
 ## What bounds it
 
 A shard's share of the routes is about 30 MB. The rest is what it keeps for each of the 6,000 switches: actions, fans, filter lists
