@@ -97,4 +97,8 @@ impl Backlog {
         self.forget_through(Position(0));
         judged
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.left.is_empty()
+    }
 }

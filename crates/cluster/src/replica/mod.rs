@@ -199,8 +199,10 @@ impl Replica {
             }
             None
         } else {
-            let undo = self.engine.inverse(step);
-            if let Some(send) = send.filter(|_| share == Share::All && may_be_slow(step, &undo)) {
+            let may_go_back = share != Share::All || !self.backlog.is_empty();
+            let undo = may_go_back.then(|| self.engine.inverse(step));
+            let is_slow = || share == Share::All && may_be_slow(step, undo.as_ref());
+            if let Some(send) = send.filter(|_| is_slow()) {
                 send(FromReplica::Judged(self.untold()));
             }
             let (history, engine) = (&mut self.history, &mut self.engine);
@@ -212,7 +214,9 @@ impl Replica {
                     None
                 }
             };
-            self.backlog.push(position, encoded, &undo, judgement.is_none());
+            if let Some(undo) = &undo {
+                self.backlog.push(position, encoded, undo, judgement.is_none());
+            }
             judgement
         };
         self.exceptions.extend(judgement.filter(is_exception).map(|it| (position, it)));
@@ -247,16 +251,17 @@ fn is_exception(judgement: &Judgement) -> bool {
     *judgement != Judgement::default()
 }
 
-/// A guess, which decides only whether earlier answers are sent before the step is judged. Half of
-/// a shard's steps are other shards' filters and groups, and a message for each would swamp the leader.
-fn may_be_slow(step: &Step, undo: &Step) -> bool {
+/// A guess, which decides only whether earlier answers are sent before the step is judged. Many of
+/// a shard's steps are other shards' groups and filters, and a message for each would swamp the leader.
+fn may_be_slow(step: &Step, undo: Option<&Step>) -> bool {
     let is_wide = |prefix: Prefix| prefix.length() <= WIDE_BITS;
     // A group that comes or goes with a route is most likely that route's own.
     let has_route = step.ops().any(|(_, op)| op.route().is_some());
     let is_broad = |(_, op): (_, &Op)| match op {
         Op::SetRoute { dst, .. } | Op::DeleteRoute { dst, .. } => is_wide(*dst),
         Op::SetFilter(filter) => filter.matching.dst.is_none_or(|dst| is_wide(dst.enclosing())),
-        Op::DeleteFilter { .. } => false,
+        // Only the inverse says what it matched.
+        Op::DeleteFilter { .. } => undo.is_none(),
         Op::SetGroup { .. } | Op::DeleteGroup { .. } => !has_route,
         _ => true,
     };
@@ -264,5 +269,5 @@ fn may_be_slow(step: &Step, undo: &Step) -> bool {
         || !step.edits.is_empty()
         || step.intents.is_some()
         || step.ops().nth(MANY_OPS).is_some()
-        || step.ops().chain(undo.ops()).any(is_broad)
+        || step.ops().chain(undo.into_iter().flat_map(Step::ops)).any(is_broad)
 }
