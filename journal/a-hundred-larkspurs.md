@@ -1,11 +1,11 @@
 # The next limit, and a hundred Larkspurs on paper
 
-Nothing on this page was built. Measured figures come from [leader-as-hub.md](leader-as-hub.md) and
+This page is on paper. Measured figures come from [leader-as-hub.md](leader-as-hub.md) and
 [shard-map.md](shard-map.md), and the rest is arithmetic on them.
 
 Later runs are in [five-regions.md](five-regions.md). They bear out both limits, with one change: a replica now drops a foreign filter
 in 0.2 µs, so what bounds the rate is the leader's sending of them. Broad steps bound five regions first. The third item below is built, as
-[dealing](dealing.md).
+[dealing](dealing.md), and so is the smaller step at the end, as [filters' footprints](high-rates.md#filters-by-their-footprint). Groups and ports still go to every shard.
 
 ## The next limit: what every shard is sent
 

@@ -1,7 +1,7 @@
 # Five regions, and more verifier machines
 
 **Both targets are missed.** Five regions keep up with five times the wave, but not with its waits, and the rate grows less than
-the number of verifiers. Each figure is one run. [The last section](#again-with-even-shards) has the latest.
+the number of verifiers. Each figure is one run. [The last section](#a-third-time) has the latest.
 
 ## Method
 
@@ -112,3 +112,45 @@ a hot shard left some machines with two replicas and no idle time, and others th
 The rates are 1.5 to 2.9 times the earlier ones, and the shares of linear are no better. On 8 machines a change costs the replicas 17 µs,
 against 15 on 2, so little is lost to what every shard is sent. But shards are cut by the share of a core that they use, and a machine
 that is half as fast, or has a quarter of its time stolen, is full first. On 32, 143 of the 149 ms came before the acknowledgement: the leader is the limit.
+
+## A third time
+
+These followed [the end of the cliff](high-rates.md#the-cliff-at-370000), and filters being sent only where they can match. All sizes ran at once, on
+machines of their own, and the median wait at the lowest rates was 8 to 28 ms, mostly in the tunnels. No answer differed from its label, and none was decided again from scratch.
+
+**More verifier machines.** The figures are the highest rate, in thousands a second, that had a p99 under 100 ms for its 5 s. The first two runs were on the
+same machines. The last had a later engine, and its 4 verifiers began with 80 s at the lowest rate.
+
+| verifiers | after 15 s at the lowest rate | after 30 s | after 45 s | the last as a share of linear | at its next rate |
+|---|---|---|---|---|---|
+| 2 | under 38, where it began | 31 | 54 | | 461 ms |
+| 4 | none for long | none for long | 58 | 54% | 622 ms |
+| 8 | 145 | 121 | 174 | 80% | 238 ms |
+| 16 | 274 | 190 | 228 | 53% | 121 ms |
+| 32 | 311 | 259 | 259 | 30% | 107 ms |
+
+In the last run the 2 had 176 ms at 45,000, the 4 had up to 392 ms at lower rates, and the 16 had 318 ms in their first 5 s. The first had up to 277 ms on 8 and 16 during cuts.
+A share of linear rests on one pair of machines, which varied by 1.7 times: against the second run's pair, its 8 and 16 had 96 and 76%. Only the 8 are
+clearly better than before. Each size has a limit of its own:
+
+- **On 4, building.** A machine of one core is full when its replica has 0.6 to 0.7 of it. A build gets what is left, and took 15 s to over a minute. The hot shard's cut,
+  two moves and a merge come one after another, and in no run did the cluster get to two even shards.
+- **On 8, the machines.** The shards were within a fifth of each other, and all were full together.
+- **On 16, uneven shards.** The busiest had three times the load of the idlest. A shard is cut only at 1.6 times the average, and only whole neighbours are merged.
+- **On 32, the leader.** Replicas were under half busy, and the wait came before the acknowledgement. In an earlier run, with filters still sent everywhere, its thread was 80%
+  busy at 350,000 to 400,000 a second: a third of that in the kernel, and half in placing steps. The tunnel took another core.
+
+Next I would move the boundaries between neighbours, to level shards with no change in their number, and build a cut's parts directly where they will stay.
+
+**Five regions**, on the same cluster as before, twice.
+
+| changes a second, 0.1% broad | p99, first run | p99, second | acknowledged, second | longest broad |
+|---|---|---|---|---|
+| 20,000 | 29 to 66 ms | 21 to 26 ms | 17 to 19 ms | 239 ms |
+| 50,000 | 51 to 133 ms | 91 to 124 ms | 23 to 25 ms | 254 ms |
+| 100,000 | 178 to 417 ms | 140 to 341 ms | 29 to 54 ms | 483 ms |
+
+That is no better, and nothing here was aimed at it: replicas were 10 to 40% busy, and the tail is the broad steps of 0.2 to 0.4 s that every shard meets. Only a cheaper
+broad step, or [cutting by region](a-hundred-larkspurs.md), would move it. [Memory](memory.md#what-every-shard-must-copy) is 1.64 times one region's, apart from what every shard must copy.
+
+The run with the switches on [1,000 machines](thousand-machines.md) wasn't repeated.

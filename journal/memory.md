@@ -115,6 +115,7 @@ One run of `hopcheck bench larkspur --job churn --rate 150000 --seed 1 --recheck
 
 It was back at 15 shards by 5 million, and no sample was higher than the last. Every answer matched its label. Each 10 s had a p99 of 68 to 585 ms, through
 tunnels, but for the third, which had 13 s while one shard was busy. That step wasn't traced. What is left is the engines' own slow growth, so the margin is small.
+A first try at 200,000 a second, with all 6,000 connections through one machine's tunnel, got 50,000 answered and 66 `unknown` (`held`) in its first wave, and was stopped.
 
 ## What every shard must copy
 
