@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import PATIENCE_S, ROOT, Cluster, free_ports, route
 
-from hopcheck import Client, Rejected, Unreachable, Verdict
+from hopcheck import Client, Incomplete, Rejected, Unreachable, Verdict
 
 LOOP = route("spine1", 1, 2, "t1")
 
@@ -24,6 +24,22 @@ def test_an_unsafe_change_has_a_witness_and_can_be_taken_back(client: Client) ->
     [mended] = client.submit([client.inverse("spine1", 1)])
     assert (mended.seq, mended.result, client.audit()) == (2, "safe", [])
     assert list(client.watch(0, mended.position)) == [safe, unsafe, mended]
+
+
+def test_an_audit_that_unmodelled_rules_may_belie_is_not_clean(client: Client) -> None:
+    client.submit(
+        [{"switch": "tor1", "seq": 1, "ops": [{"op": "set_unmodelled", "id": "nat", "why": "NAT"}]}]
+    )
+    with pytest.raises(Incomplete, match="switches that have some: 1"):
+        client.audit()
+    assert client.audit(allow_unmodelled=True) == []
+    assert client.faults() == [{"incomplete": True, "unmodelled_switches": 1}]
+
+    client.submit([LOOP])
+    assert [fault.kind for fault in client.audit()] == ["loop"]
+    client.submit([{"switch": "tor1", "seq": 2, "ops": [{"op": "delete_unmodelled", "id": "nat"}]}])
+    client.submit([client.inverse("spine1", 1)])
+    assert client.audit() == []
 
 
 def test_the_gate_and_dry_runs_record_nothing_that_fails(client: Client) -> None:

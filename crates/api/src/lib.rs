@@ -37,3 +37,8 @@ pub const PULSE: Duration = Duration::from_millis(50);
 pub fn unix_us() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
 }
+
+/// Whether a line is one of those that end an incomplete list, and say what it lacks.
+pub fn tells_of_a_gap(line: &str) -> bool {
+    line.starts_with(r#"{"incomplete""#)
+}

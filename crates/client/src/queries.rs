@@ -59,6 +59,9 @@ impl Client {
     /// The faults that stand, on a cut with every acknowledged change.
     pub async fn audit(&self) -> Result<Vec<Fault>, Error> {
         let lines = self.lines(async |mut stub| stub.audit(AuditRequest {}).await).await?;
+        if lines.last().is_some_and(|line| hopcheck_api::tells_of_a_gap(line)) {
+            return Err(Error::Rejected("the audit takes no account of unmodelled rules".into()));
+        }
         Ok(lines.iter().map(|line| serde_json::from_str(line)).collect::<Result<_, _>>()?)
     }
 

@@ -15,7 +15,7 @@ function age(unixMs) {
 
 function row(fault) {
   const { opened, cause } = fault;
-  const title = opened?.switch ? `${cause}, since ${opened.switch} seq ${opened.seq}` : cause;
+  const title = opened?.switch && !opened.unsure ? `${cause}, since ${opened.switch} seq ${opened.seq}` : cause;
   const choose = fault.paths.length ? () => showWitnesses(title, [fault]) : null;
   const label = badge(words(fault.kind), fault.expected ? "doubt" : "bad");
   return listRow(label, cause, opened?.unix_ms ? age(opened.unix_ms) : "", choose);
@@ -27,7 +27,7 @@ export function startFaults() {
     const lines = await get("faults", { quick: true, limit: LISTED });
     const faults = lines.filter((line) => !line.incomplete);
     const isWhole = faults.length === lines.length;
-    note.textContent = lines.length === LISTED ? `The widest ${LISTED}.` : "";
+    note.textContent = faults.length === LISTED ? `The widest ${LISTED}.` : "";
     if (!isWhole) note.textContent = "There may be more, which the cluster has not looked at.";
     list.dataset.empty = isWhole ? "None." : "";
     if (!list.matches(":hover, :has(:focus-visible)")) list.replaceChildren(...faults.map(row));

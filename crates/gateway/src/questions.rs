@@ -148,9 +148,12 @@ impl Questions {
 
     pub async fn audit(&self) -> Lines {
         self.ask(Request::Audit, |_, replies| {
-            let faults =
-                |reply| if let Reply::Faults { faults, .. } = reply { faults } else { vec![] };
-            replies.into_iter().flat_map(faults).map(|fault| json(&fault)).collect()
+            let lines = |reply| match reply {
+                Reply::Faults { faults, .. } => faults.iter().map(json).collect(),
+                Reply::Lines(lines) => lines,
+                _ => Vec::new(),
+            };
+            replies.into_iter().flat_map(lines).collect()
         })
         .await
     }

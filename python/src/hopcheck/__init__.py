@@ -2,7 +2,7 @@
 
 from hopcheck._changes import Action, Change, Expect, Match, Op
 from hopcheck._client import Client
-from hopcheck._errors import Error, Rejected, Unreachable
+from hopcheck._errors import Error, Incomplete, Rejected, Unreachable
 from hopcheck._verdicts import Cut, Hop, Notice, Path, Trace, Verdict, Violation
 
 __all__ = [
@@ -13,6 +13,7 @@ __all__ = [
     "Error",
     "Expect",
     "Hop",
+    "Incomplete",
     "Match",
     "Notice",
     "Op",

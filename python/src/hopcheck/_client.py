@@ -8,7 +8,7 @@ from typing import Any, Self
 from urllib.parse import urlencode
 
 from hopcheck._changes import Change
-from hopcheck._errors import Unreachable
+from hopcheck._errors import Incomplete, Unreachable
 from hopcheck._gateways import Gateways, Interrupted
 from hopcheck._verdicts import Cut, Json, Notice, Trace, Verdict, Violation
 
@@ -108,15 +108,23 @@ class Client:
         """The `seq` for a switch's next change. It fetches a whole cut, so count on from it."""
         return self.cut().seqs[switch] + 1
 
-    def audit(self) -> list[Violation]:
-        """A witness for each standing fault. Its `raw["cause"]` names the root cause."""
-        return [Violation.from_json(line) for line in self._get("audit")]
+    def audit(self, *, allow_unmodelled: bool = False) -> list[Violation]:
+        """A witness for each standing fault. Its `raw["cause"]` names the root cause.
+
+        It takes no account of unmodelled rules. If there are any, it raises `Incomplete` instead of
+        returning an empty list, unless they are allowed.
+        """
+        lines = self._get("audit")
+        faults = [Violation.from_json(line) for line in lines if "incomplete" not in line]
+        if lines and not faults and not allow_unmodelled:
+            raise Incomplete(lines[-1]["unmodelled_switches"])
+        return faults
 
     def faults(self, *, quick: bool = False) -> list[Json]:
         """The open faults, the widest first, each with its id and the change that opened it.
 
         `quick` answers from what is tracked, without an audit. A last `{"incomplete": True}` says
-        that there may be more.
+        that there may be more, and has `unmodelled_switches` if that is why.
         """
         return self._get("faults", quick=quick)
 

@@ -25,8 +25,9 @@ pub(super) struct Which {
 
 pub(super) async fn faults(State(gateway): Shared, Query(which): Query<Which>) -> Answer {
     let request = FaultsRequest { cleared: which.cleared, quick: which.quick };
-    let faults = gateway.patiently(gateway.questions.faults(request)).await?;
-    Ok(lines(faults.into_iter().take(which.limit.unwrap_or(usize::MAX))))
+    let mut faults = gateway.patiently(gateway.questions.faults(request)).await?;
+    let gaps = faults.split_off(faults.partition_point(|line| !hopcheck_api::tells_of_a_gap(line)));
+    Ok(lines(faults.into_iter().take(which.limit.unwrap_or(usize::MAX)).chain(gaps)))
 }
 
 /// Where a packet starts. Written out, it is the packet's header.

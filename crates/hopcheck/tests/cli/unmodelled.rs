@@ -100,9 +100,10 @@ fn a_cluster_says_so_too_and_a_trace_names_the_ones_that_it_meets() {
         json!(["spine1: nat (a NAT rule)"])
     );
     assert_eq!(trace("--proto=17").exits(0).json()[0].get("unmodelled"), None);
-    eventually("it is counted", || (cluster.status()["unmodelled_switches"] == 1).then_some(()));
     for (command, args) in [("audit", &[][..]), ("faults", &[]), ("diff", &["--from=0"])] {
         let run = cluster.run(command, args, "").exits(3);
         assert!(run.stderr.contains("no account of unmodelled rules"), "{command}");
     }
+    eventually("it is counted", || (cluster.status()["unmodelled_switches"] == 1).then_some(()));
+    cluster.run("faults", &["--quick"], "").exits(3);
 }

@@ -15,7 +15,7 @@ use hopcheck_model::Waiver;
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use super::inquiries::{INCOMPLETE, line};
+use super::inquiries::{INCOMPLETE, line, unmodelled};
 use super::requests::{Serving, Stop};
 use crate::process::in_background;
 
@@ -148,12 +148,20 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
     };
     let (waivers, now_ms) = in_force(serving).await?;
     let is_complete = audit.as_ref().is_none_or(|audit| audit.too_complex.is_empty());
+    let through = register.through;
+    let switches = match &audit {
+        _ if cleared => 0,
+        Some(_) => serving.read(move |it| super::past::unmodelled_switches(it, &[through])).await?,
+        None => serving.office.call(|leader| leader.status().unmodelled_switches).await? as usize,
+    };
     let faults = match audit {
         _ if cleared => register.cleared_faults(),
         Some(audit) => register.annotate(audit.faults, &waivers, now_ms),
         None => register.open_faults(&waivers),
     };
-    Ok(faults.iter().map(line).chain((!is_complete).then(|| INCOMPLETE.to_owned())).collect())
+    let gaps =
+        (!is_complete).then(|| INCOMPLETE.to_owned()).into_iter().chain(unmodelled(switches));
+    Ok(faults.iter().map(line).chain(gaps).collect())
 }
 
 /// The waivers in force, and the Unix time in milliseconds.

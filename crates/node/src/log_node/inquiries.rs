@@ -20,6 +20,11 @@ pub fn line(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("an answer is plain data")
 }
 
+/// The last line of an answer that takes the tables at their word, if some switches do more than they say.
+pub fn unmodelled(switches: usize) -> Option<String> {
+    (switches > 0).then(|| format!(r#"{{"incomplete":true,"unmodelled_switches":{switches}}}"#))
+}
+
 pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), Stop> {
     let head = serving.node.ledger.head();
     let (latest, setup) = (head.position, head.setup.ok_or(Error::NoNetwork)?);
@@ -40,6 +45,8 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             let (mut lines, is_complete) =
                 work(serving, move |it| past::diff(it, cuts, &proposed, &within)).await?;
             lines.extend((!is_complete).then(|| INCOMPLETE.to_owned()));
+            let count = move |it: &Ledger| past::unmodelled_switches(it, &[cuts.0, cuts.1]);
+            lines.extend(unmodelled(serving.read(count).await?));
             lines
         }
         Inquiry::Waivers(order) => super::waivers::serve(serving, order).await?,

@@ -1,5 +1,7 @@
 //! Questions about any retained cut. They are answered from the ledger, so no shard is held up.
 
+use std::collections::BTreeSet;
+
 use hopcheck_cluster::message::{Destination, Reply};
 use hopcheck_cluster::reads;
 use hopcheck_engine::Diff;
@@ -45,6 +47,19 @@ pub fn trace(
         }
         scope = wider;
     }
+}
+
+/// How many switches have unmodelled rules at any of these positions.
+pub fn unmodelled_switches(ledger: &Ledger, positions: &[Position]) -> Result<usize, Error> {
+    let mut switches = BTreeSet::new();
+    for &position in BTreeSet::from_iter(positions) {
+        for rules in ledger.tables(&Scope::default(), position)? {
+            rules?.for_each(|switch, op| {
+                switches.extend(matches!(op, Op::SetUnmodelled(_)).then_some(switch));
+            });
+        }
+    }
+    Ok(switches.len())
 }
 
 pub fn diff(

@@ -179,6 +179,10 @@ impl Serving<'_> {
     async fn audit(&mut self) -> Result<(), Stop> {
         let (position, Audit { faults, mut too_complex }) = self.audit_by(Question::Audit).await?;
         self.send(Reply::Faults { position, faults }).await?;
+        let switches = self.read(move |it| super::past::unmodelled_switches(it, &[position]));
+        if let Some(line) = super::inquiries::unmodelled(switches.await?) {
+            self.send(Reply::Lines(vec![line])).await?;
+        }
         if too_complex.is_empty() {
             return Ok(());
         }

@@ -40,9 +40,10 @@ impl Args {
             let request =
                 DiffRequest { from: self.from, to: self.to, proposed: proposed.collect(), within };
             let call = async |mut stub: hopcheck_client::Stub| stub.diff(request.clone()).await;
-            block_on(server.admit_unmodelled(printer))?;
-            let _spinner = progress::spinner("comparing");
-            super::parse_lines(block_on(async { Ok(server.connect()?.lines(call).await?) })?)?
+            let spinner = progress::spinner("comparing");
+            let lines = block_on(async { Ok(server.connect()?.lines(call).await?) })?;
+            drop(spinner);
+            super::parse_lines(lines, printer)?
         } else {
             let network = self.source.network()?;
             let (step, edited) = json::parse_step(&network, &lines, json::parse_proposal)

@@ -44,9 +44,19 @@ impl Command {
     }
 }
 
-/// Parses an answer, and says whether it is complete: a last line tells if it isn't.
-fn parse_lines<T: DeserializeOwned>(mut lines: Vec<String>) -> anyhow::Result<(Vec<T>, bool)> {
-    let is_complete = lines.pop_if(|line| line.starts_with(r#"{"incomplete""#)).is_none();
+/// Parses an answer, and says whether it is complete: its last lines tell what it lacks. If that is an
+/// account of unmodelled rules, it says so itself.
+pub fn parse_lines<T: DeserializeOwned>(
+    mut lines: Vec<String>,
+    printer: &mut Printer,
+) -> anyhow::Result<(Vec<T>, bool)> {
+    let mut is_complete = true;
+    while let Some(gap) = lines.pop_if(|line| hopcheck_api::tells_of_a_gap(line)) {
+        match gap.parse::<serde_json::Value>()?["unmodelled_switches"].as_u64() {
+            Some(switches) => printer.admit_unmodelled(switches as usize),
+            None => is_complete = false,
+        }
+    }
     let parsed = lines.iter().map(|line| serde_json::from_str(line));
     Ok((parsed.collect::<Result<_, _>>()?, is_complete))
 }

@@ -65,13 +65,6 @@ pub struct Server {
 }
 
 impl Server {
-    /// For the answers that take no account of unmodelled rules.
-    pub async fn admit_unmodelled(&self, printer: &mut Printer) -> anyhow::Result<()> {
-        let status = status_of(&self.connect()?).await?;
-        printer.admit_unmodelled(status.unmodelled_switches as usize);
-        Ok(())
-    }
-
     /// A client that says on standard error when it has been waiting for the cluster for a while.
     pub fn connect(&self) -> anyhow::Result<Client> {
         let mut target = Target::new(&self.server)?;

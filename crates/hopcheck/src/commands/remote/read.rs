@@ -96,8 +96,10 @@ async fn mention_blind_spots(client: &Client) -> std::convert::Infallible {
 
 pub async fn audit(server: &Server, printer: &mut Printer) -> anyhow::Result<()> {
     let spinner = progress::spinner("auditing");
-    let faults = server.connect()?.audit().await?;
+    let call =
+        async |mut stub: hopcheck_client::Stub| stub.audit(hopcheck_api::AuditRequest {}).await;
+    let lines = server.connect()?.lines(call).await?;
     drop(spinner);
-    printer.faults(&faults)?;
-    server.admit_unmodelled(printer).await
+    let (faults, _) = crate::commands::inquire::parse_lines(lines, printer)?;
+    Ok(printer.faults(&faults)?)
 }
