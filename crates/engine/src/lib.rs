@@ -36,7 +36,7 @@ mod store;
 mod together;
 mod walk;
 
-pub use audit::Audit;
+pub use audit::{Audit, Watch, Ways};
 pub use diff::Diff;
 pub use doubt::{Among, Detour, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
 pub use engine::Engine;

@@ -1,7 +1,7 @@
 //! Follows faults from opening to clearing, behind the verdicts and away from the shards.
 //!
 //! A [`Tracker`] replays the ledger's steps on an engine of its own. While it can keep up it *surveys*
-//! them, with an audit of what each touches. Otherwise it holds the rules of a few *probes* only: the
+//! them, and knows what an audit after each would list. Otherwise it holds the rules of a few *probes* only: the
 //! headers of unsafe verdicts' witnesses and of open faults. A fault is then open while some probe
 //! shows it, and an audit by the shards corrects whatever the probes have missed.
 //!

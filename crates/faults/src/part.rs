@@ -1,48 +1,64 @@
 //! The causes that stand in one range of destinations, followed exactly from step to step.
-//!
-//! A step opens or ends a cause only among the destinations that it touches, so only those are
-//! audited after it. A cause whose witness lies elsewhere still stands. One that has lost its witness
-//! is looked for in its *extent*, outside which it surely doesn't stand in this part.
 
 use std::collections::BTreeMap;
 
 use hopcheck_cluster::reads;
-use hopcheck_engine::{Audit, Engine};
+use hopcheck_engine::{Audit, Engine, Watch};
 use hopcheck_ledger::{Error, Ledger, Placed};
-use hopcheck_model::{Fault, Judgement, Key, KeyRange, Name, Position, Scope};
+use hopcheck_model::{
+    Blast, Fault, Footprint, Header, Judgement, Key, KeyRange, Name, Position, Scope,
+};
 
+use crate::probes::headers_like;
 use crate::register::id_of;
 
-/// An extent with more ranges becomes the whole part.
-const MOST_RANGES: usize = 256;
+/// While the log is busy, a fault's prefixes are counted once it has stood for this many steps.
+const UNCOUNTED_STEPS: u64 = 100_000;
+/// After a round of fewer steps, even its new faults are measured.
+const FEW_STEPS: usize = 1000;
 
-#[derive(Clone)]
-struct Stand {
-    fault: Fault,
-    /// The destination of its witness.
-    key: Key,
-    extent: Scope,
+pub(crate) struct Stand {
+    pub fault: Fault,
+    pub blast: Option<Blast>,
+    /// Headers that have it. Empty until they have been chosen, with the blast radius.
+    pub probes: Vec<Header>,
+    /// Where it came, if its prefixes haven't been counted since.
+    uncounted: Option<Position>,
 }
 
-#[derive(Clone)]
 pub(crate) struct Part {
     range: KeyRange,
+    /// With the tables, if they are loaded.
+    watch: Option<Box<Watch>>,
     /// `None` until it has been audited.
     stands: Option<BTreeMap<Name, Stand>>,
+    /// Whether a step has touched it since its faults' prefixes were counted.
+    pub is_uncounted: bool,
+    /// Whether a count has found other causes than stood, so that no step is to blame for them.
+    has_drifted: bool,
+    /// How many it held at first, and after its last round.
+    rules: [usize; 2],
 }
 
-/// The steps after a position, each with destinations that hold all that it may alter.
+/// The steps after a position.
 pub(crate) struct Stretch<'a> {
     pub from: Position,
     pub steps: &'a [(Placed, Judgement)],
-    pub touched: &'a [Scope],
+    pub footprints: &'a [Footprint],
+    /// Whether there is time to count the prefixes of all faults.
+    pub counts: bool,
+    /// Whether a fault that is open, or that one of the steps opens, may be expected.
+    pub expects: bool,
+    /// Whether the tables stay loaded afterwards.
+    pub stays: bool,
     /// Whether to break off.
     pub is_over: &'a (dyn Fn() -> bool + Sync),
 }
 
 pub(crate) enum Event {
-    Came(Box<Fault>),
-    Went(Name),
+    /// With whether it is sure to have come by this step.
+    Came(Box<Fault>, bool),
+    Went(Name, bool),
     /// An unexpected finding has this cause behind it.
     Alarmed(Name),
 }
@@ -60,139 +76,150 @@ pub(crate) struct Trail {
 
 impl Part {
     pub fn new(range: KeyRange) -> Self {
-        Self { range, stands: None }
+        Self {
+            range,
+            watch: None,
+            stands: None,
+            is_uncounted: false,
+            has_drifted: false,
+            rules: [0; 2],
+        }
     }
 
-    pub fn faults(&self) -> impl Iterator<Item = (&Name, &Fault)> {
-        self.stands.iter().flatten().map(|(id, stand)| (id, &stand.fault))
+    /// How many rules it has gained.
+    pub fn growth(&self) -> usize {
+        self.rules[1].saturating_sub(self.rules[0])
+    }
+
+    pub fn stands(&self) -> impl Iterator<Item = (&Name, &Stand)> {
+        self.stands.iter().flatten()
     }
 
     /// The part means nothing afterwards unless it has followed every step.
     pub fn follow(&mut self, ledger: &Ledger, stretch: &Stretch) -> Result<Trail, Error> {
-        let known =
-            || Audit { faults: self.faults().map(|it| it.1.clone()).collect(), ..Audit::default() };
-        let mut trail = Trail { start: self.stands.is_some().then(known), ..Trail::default() };
-        let scope = self.needed_for(stretch.touched);
-        if scope.ranges().is_empty() {
+        let (scope, targets) = (Scope::from(self.range), ledger.head().targets);
+        let faults = self.stands().map(|(_, stand)| stand.fault.clone()).collect();
+        let start = self.stands.is_some().then(|| Audit { faults, ..Audit::default() });
+        let mut trail = Trail { start, ..Trail::default() };
+        let is_own = |number: usize| {
+            stretch.footprints[number].touches(&scope)
+                || targets.is_written_by(&stretch.steps[number].0.step)
+        };
+        self.is_uncounted |= (0..stretch.steps.len()).any(is_own);
+        if self.stands.is_some() && !self.is_uncounted {
             return Ok(Trail { followed: stretch.steps.len(), ..trail });
         } else if (stretch.is_over)() {
             return Ok(trail);
         }
-        let targets = ledger.head().targets;
-        let engine = reads::engine_at(ledger, stretch.from, &scope, &targets, |_| true)?;
-        let stands = self.stands.get_or_insert_default();
-        let mut follower = Follower { engine, stands, events: Vec::new() };
-        if trail.start.is_none() {
-            trail.start = Some(follower.audit(&scope));
-            follower.events.clear();
-        }
-        for (placed, judgement) in stretch.steps.iter().take_while(|_| !(stretch.is_over)()) {
-            follower.follow(placed, judgement);
-            trail.events.extend(follower.events.drain(..).map(|it| (trail.followed, it)));
+        let loaded = self
+            .watch
+            .take()
+            .and_then(|mut watch| (*watch.engine().mirrored() == targets).then_some(watch));
+        let mut watch = match loaded {
+            Some(watch) => watch,
+            None => {
+                let engine = reads::engine_at(ledger, stretch.from, &scope, &targets, |_| true)?;
+                if self.stands.is_none() {
+                    self.rules[0] = rules_of(&engine);
+                }
+                let mut watch = Box::new(Watch::new(engine));
+                let audit = watch.count();
+                self.take_count(audit.faults.clone());
+                trail.start.get_or_insert(audit);
+                watch
+            }
+        };
+        for (number, (placed, judgement)) in stretch.steps.iter().enumerate() {
+            if is_own(number) {
+                if (stretch.is_over)() {
+                    return Ok(trail);
+                }
+                let mut events = self.follow_step(&mut watch, placed);
+                if stretch.expects && judgement.unexpected {
+                    events.extend(alarmed(watch.engine(), judgement));
+                }
+                trail.events.extend(events.into_iter().map(|event| (number, event)));
+            }
             trail.followed += 1;
         }
-        if self.range == KeyRange::ALL && trail.followed > 0 {
-            // A fault that was last seen after a narrow step lacks its other addresses.
-            follower.audit(&scope);
+        let to = stretch.steps.last().map_or(stretch.from, |(placed, _)| placed.position);
+        let is_old = |since: Position| since.0 + UNCOUNTED_STEPS <= to.0;
+        let is_due = self.stands().any(|(_, stand)| stand.uncounted.is_some_and(is_old));
+        if self.is_uncounted && (is_due || stretch.counts || !stretch.stays) {
+            self.take_count(watch.count().faults);
+            self.is_uncounted = false;
         }
-        for stand in stands.values_mut().filter(|it| it.extent.ranges().len() > MOST_RANGES) {
-            stand.extent = self.range.into();
-        }
+        let stands = self.stands.iter_mut().flat_map(BTreeMap::values_mut);
+        // In a wave most faults are gone by the next round, and aren't worth a pass over the network.
+        let lasts = |it: &Stand| {
+            stretch.steps.len() < FEW_STEPS
+                || it.uncounted.is_none_or(|since| since <= stretch.from)
+        };
+        let unmeasured = stands.filter(|it| it.probes.is_empty() && lasts(it));
+        unmeasured.for_each(|it| it.measure(watch.engine()));
+        self.rules[1] = rules_of(watch.engine());
+        self.watch = stretch.stays.then_some(watch);
         Ok(trail)
     }
 
-    /// The destinations whose tables it takes to follow steps that touch these.
-    fn needed_for(&self, touched: &[Scope]) -> Scope {
-        let own: Scope = touched.iter().flat_map(|it| it.within(self.range)).collect();
-        match &self.stands {
-            Some(_) if own.ranges().is_empty() => own,
-            Some(stands) if self.range != KeyRange::ALL => {
-                let at_risk = stands.values().filter(|stand| own.holds(stand.key));
-                union(at_risk.map(|stand| &stand.extent).chain([&own]))
-            }
-            _ => self.range.into(),
-        }
-    }
-}
-
-struct Follower<'a> {
-    engine: Engine,
-    stands: &'a mut BTreeMap<Name, Stand>,
-    /// Of the latest step.
-    events: Vec<Event>,
-}
-
-impl Follower<'_> {
-    fn follow(&mut self, placed: &Placed, judgement: &Judgement) {
-        let touched = self.engine.apply_and_locate(&placed.step);
-        if touched.ranges().is_empty() {
-            return;
-        }
-        self.audit(&touched);
-        // An alarm about a fault that was expected so far means that it has grown past that.
-        for witness in judgement.violations.iter().filter(|_| judgement.unexpected) {
-            let header = witness.header.resolve(self.engine.network());
-            let header = header.filter(|it| self.engine.scope().holds(Key::of(it)));
-            let faults = header.into_iter().flat_map(|it| self.engine.faults_of(&it));
-            let grown = faults.filter(|it| judgement.kinds().contains(&it.witness.kind));
-            self.events.extend(grown.map(|it| Event::Alarmed(id_of(&it))));
-        }
-    }
-
-    /// Takes in that causes may have come or gone among these destinations, and nowhere else.
-    fn audit(&mut self, touched: &Scope) -> Audit {
-        let (audit, lost) = self.look(touched);
-        let extents = union(lost.iter().map(|id| &self.stands[id].extent).chain([touched]));
-        let (is_sure, gone) = match extents == *touched {
-            true => (audit.too_complex.is_empty(), lost),
-            false => {
-                let extents = union(lost.iter().map(|id| &self.stands[id].extent));
-                let wider = self.engine.audit_within(&extents);
-                let mut gone = lost;
-                for fault in &wider.faults {
-                    let Some(place) = gone.iter().position(|id| *id == id_of(fault)) else {
-                        continue;
-                    };
-                    let key = self.key_of(fault);
-                    let stand = self.stands.get_mut(&gone.swap_remove(place)).expect("it stood");
-                    (stand.fault, stand.key) = (fault.clone(), key);
+    fn follow_step(&mut self, watch: &mut Watch, placed: &Placed) -> Vec<Event> {
+        let (stands, mut events) = (self.stands.get_or_insert_default(), Vec::new());
+        if watch.follow(&placed.step) {
+            let is_sure = !std::mem::take(&mut self.has_drifted) && watch.too_complex().is_empty();
+            let faults: BTreeMap<Name, Fault> = watch.faults().map(|it| (id_of(&it), it)).collect();
+            let gone = stands.extract_if(.., |id, _| !faults.contains_key(id));
+            events.extend(gone.map(|(id, _)| Event::Went(id, is_sure)));
+            for (id, fault) in faults {
+                let stand = stands.entry(id).or_insert_with(|| {
+                    events.push(Event::Came(fault.clone().into(), is_sure));
+                    Stand { uncounted: Some(placed.position), ..Stand::new(fault.clone()) }
+                });
+                if stand.fault.witness != fault.witness {
+                    stand.fault.witness = fault.witness;
+                    stand.probes.clear();
                 }
-                (audit.too_complex.is_empty() && wider.too_complex.is_empty(), gone)
-            }
-        };
-        for id in gone.into_iter().filter(|_| is_sure) {
-            self.stands.remove(&id);
-            self.events.push(Event::Went(id));
-        }
-        audit
-    }
-
-    /// Audits these destinations, and returns the causes that have lost their witnesses there.
-    fn look(&mut self, touched: &Scope) -> (Audit, Vec<Name>) {
-        let audit = self.engine.audit_within(touched);
-        let at_risk = self.stands.iter().filter(|(_, stand)| touched.holds(stand.key));
-        let mut lost: Vec<Name> = at_risk.map(|(id, _)| id.clone()).collect();
-        for fault in &audit.faults {
-            let (id, key) = (id_of(fault), self.key_of(fault));
-            let was_at_risk = lost.binary_search(&id).map(|place| lost.remove(place)).is_ok();
-            let stand = self.stands.entry(id).or_insert_with(|| {
-                self.events.push(Event::Came(fault.clone().into()));
-                Stand { fault: fault.clone(), key, extent: Scope::default() }
-            });
-            stand.extent = union([&stand.extent, touched]);
-            if was_at_risk {
-                (stand.fault, stand.key) = (fault.clone(), key);
             }
         }
-        (audit, lost)
+        events
     }
 
-    fn key_of(&self, fault: &Fault) -> Key {
-        let header = fault.witness.header.resolve(self.engine.network());
-        Key::of(&header.expect("the engine named its VRF"))
+    /// A count lists the causes that stood already, unless something was too complex.
+    fn take_count(&mut self, faults: Vec<Fault>) {
+        let counted: BTreeMap<Name, Stand> =
+            faults.into_iter().map(|fault| (id_of(&fault), Stand::new(fault))).collect();
+        let Some(stands) = &mut self.stands else { return self.stands = Some(counted) };
+        self.has_drifted = !stands.keys().eq(counted.keys());
+        counted.into_iter().for_each(|(id, new)| _ = stands.entry(id).and_modify(|it| *it = new));
     }
 }
 
-fn union<'a>(scopes: impl IntoIterator<Item = &'a Scope>) -> Scope {
-    scopes.into_iter().flat_map(Scope::ranges).copied().collect()
+impl Stand {
+    fn new(fault: Fault) -> Self {
+        Self { fault, blast: None, probes: Vec::new(), uncounted: None }
+    }
+
+    fn measure(&mut self, engine: &mut Engine) {
+        let (id, mut like) =
+            (id_of(&self.fault), headers_like(&self.fault.witness, engine.network()));
+        self.probes.extend(like.next());
+        self.probes.extend(like.filter(|header| {
+            engine.scope().holds(Key::of(header))
+                && engine.faults_of(header).iter().any(|it| id_of(it) == id)
+        }));
+        self.blast = engine.blast(&self.fault);
+    }
+}
+
+/// An alarm about a fault that was expected so far means that it has grown past that.
+fn alarmed(engine: &mut Engine, judgement: &Judgement) -> Vec<Event> {
+    let (network, scope) = (engine.network().clone(), engine.scope().clone());
+    let headers = judgement.violations.iter().filter_map(|it| it.header.resolve(&network));
+    let faults = headers.filter(|it| scope.holds(Key::of(it))).flat_map(|it| engine.faults_of(&it));
+    let grown = faults.filter(|it| judgement.kinds().contains(&it.witness.kind));
+    grown.map(|it| Event::Alarmed(id_of(&it))).collect()
+}
+
+fn rules_of(engine: &Engine) -> usize {
+    let stats = engine.stats();
+    (stats.routes + stats.filters) as usize
 }

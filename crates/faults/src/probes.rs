@@ -7,8 +7,8 @@ use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Fault, Footprint, Header, Judgement, Key, KeyRange, Match, Moment, Name, Op, Port, Position,
-    Prefix, Step,
+    Fault, Footprint, Header, Judgement, Key, KeyRange, Match, Moment, Name, Network, Op, Port,
+    Position, Prefix, Step, Violation,
 };
 
 use crate::register::{Register, id_of};
@@ -16,9 +16,6 @@ use crate::tracker::{before, moment_of};
 
 /// Looks at probes, times the network's switches, after which a replay stops being thorough.
 const THOROUGH_WORK: usize = 600_000;
-/// After this many looks a replay only applies steps, and looks again at its end. On a small network
-/// nearly every step is near every probe.
-const MOST_LOOKS: usize = 100_000;
 /// Seeing whether a step is near this many probes costs about one look.
 const SCANS_PER_LOOK: usize = 64;
 pub(crate) const PROBES_PER_FAULT: usize = 8;
@@ -41,6 +38,8 @@ pub(crate) struct Replay<'a> {
     shrunk: Vec<Name>,
     work: usize,
     looks: usize,
+    /// See [`Limits::looks`](crate::Limits).
+    pub most_looks: usize,
 }
 
 impl<'a> Replay<'a> {
@@ -61,7 +60,19 @@ impl<'a> Replay<'a> {
             Sieve { headers: targets.is_empty().then_some(headers), known: HashMap::default() };
         let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
         let (awaited, stale, touched, shrunk, work, looks) = Default::default();
-        Ok(Self { engine, register, seen, sieve, awaited, stale, touched, shrunk, work, looks })
+        Ok(Self {
+            engine,
+            register,
+            seen,
+            sieve,
+            awaited,
+            stale,
+            touched,
+            shrunk,
+            work,
+            looks,
+            most_looks: usize::MAX,
+        })
     }
 
     /// Looks at the probes that have yet to be.
@@ -86,7 +97,7 @@ impl<'a> Replay<'a> {
         {
             return;
         }
-        if self.looks > MOST_LOOKS {
+        if self.looks > self.most_looks {
             if self.stale.len() < self.seen.len() {
                 self.stale.extend(self.seen.keys());
             }
@@ -101,7 +112,8 @@ impl<'a> Replay<'a> {
         self.settle(&before(Position(placed.position.0 - 1), now_ms));
         let step = self.sieve.trimmed(&placed.step);
         self.engine.apply(&step);
-        let moment = moment_of(placed, self.engine.network(), now_ms);
+        // The fault may have stood before, or stand still, for a header that is no probe.
+        let moment = Moment { unsure: true, ..moment_of(placed, self.engine.network(), now_ms) };
         let changed = self.changed_switches(&step);
         let mut due: BTreeSet<Header> = joining.iter().copied().collect();
         for (&header, faults) in self.seen.iter().filter(|(header, _)| meets(&footprint, header)) {
@@ -230,4 +242,20 @@ impl Sieve {
         }
         step
     }
+}
+
+/// The witness's header, and the same for the first address of some other destinations that it lists.
+pub(crate) fn headers_like(
+    witness: &Violation,
+    network: &Network,
+) -> impl Iterator<Item = Header> + use<> {
+    let own = witness.header.resolve(network);
+    let prefixes =
+        witness.addresses.iter().filter_map(|it| it.split(' ').next()?.parse::<Prefix>().ok());
+    let others = prefixes.filter_map(|prefix| {
+        let own = own.filter(|own| !prefix.holds(own.family, own.dst))?;
+        let src = if own.family == prefix.family() { own.src } else { 0 };
+        Some(Header { family: prefix.family(), dst: prefix.bits(), src, ..own })
+    });
+    own.into_iter().chain(others).take(PROBES_PER_FAULT).collect::<Vec<_>>().into_iter()
 }

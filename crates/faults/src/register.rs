@@ -1,12 +1,18 @@
 //! The faults that are open, and those that cleared last.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{BufReader, Write};
 
+use flate2::Compression;
+use flate2::bufread::DeflateDecoder;
+use flate2::write::DeflateEncoder;
 use hopcheck_ledger::Base;
 use hopcheck_model::{Fault, Header, Moment, Name, Position, TrackedFault, Waiver};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
+/// The first byte of a stored register: whether its JSON is plain or deflated.
+const PLAIN: u8 = 1;
+const DEFLATED: u8 = 2;
 const MOST_CLEARED: usize = 1000;
 /// Past this many open faults, a further one gets no history, so that the log's entry stays small.
 const MOST_OPEN: usize = 10_000;
@@ -58,14 +64,21 @@ impl Register {
             fault.witness.addresses.truncate(STORED_ADDRESSES);
             fault.prefixes = Some(count).filter(|&it| it > fault.witness.addresses.len() as u64);
         }
-        let mut bytes = vec![FORMAT_VERSION];
-        serde_json::to_writer(&mut bytes, &stored).expect("a register is plain data");
-        bytes
+        // A wave changes it every round, and each copy holds up the log's entries behind it.
+        let json = serde_json::to_vec(&stored).expect("a register is plain data");
+        let mut bytes = DeflateEncoder::new(vec![DEFLATED], Compression::new(2));
+        bytes.write_all(&json).and_then(|()| bytes.finish()).expect("it writes to memory")
     }
 
     /// `None` if it is of a later format.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        serde_json::from_slice(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+        match bytes.split_first()? {
+            (&PLAIN, json) => serde_json::from_slice(json).ok(),
+            (&DEFLATED, rest) => {
+                serde_json::from_reader(BufReader::new(DeflateDecoder::new(rest))).ok()
+            }
+            _ => None,
+        }
     }
 
     /// Whether the two differ in more than how far they have got.

@@ -9,7 +9,7 @@ use hopcheck_faults::{Limits, Register, Tracker};
 use hopcheck_ledger::{Batch, Entry, LedgerMachine, Placed, Rules, Settings};
 use hopcheck_log::Machine;
 use hopcheck_model::{Op, Position, Scope, Seq, Targets, TrackedFault};
-use rayon::prelude::*;
+use tempfile::TempDir;
 
 /// A cause, and the positions at which it opened and cleared.
 type Life = (String, u64, Option<u64>);
@@ -45,6 +45,14 @@ fn play(case: &Case) -> (Vec<Entry>, Vec<Audit>) {
     (entries, audits)
 }
 
+fn store(entries: Vec<Entry>) -> (TempDir, LedgerMachine) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut machine = LedgerMachine::open(dir.path(), Settings::default()).unwrap();
+    machine.restore(None).unwrap();
+    (1..).zip(entries).for_each(|(index, entry)| machine.apply(index, entry.encode()).unwrap());
+    (dir, machine)
+}
+
 fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
     let (mut open, mut lives) = (BTreeMap::<String, u64>::new(), BTreeSet::new());
     for (position, audit) in (0..).zip(audits) {
@@ -70,24 +78,20 @@ fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
         step.intents = None;
     }
     let (entries, audits) = play(&case);
-    let dir = tempfile::tempdir().unwrap();
-    let mut machine = LedgerMachine::open(dir.path(), Settings::default()).unwrap();
-    machine.restore(None).unwrap();
-    (1..).zip(entries).for_each(|(index, entry)| machine.apply(index, entry.encode()).unwrap());
+    let (_dir, machine) = store(entries);
     let (ledger, last, mut tracker) = (machine.ledger(), audits.len() - 1, Tracker::default());
     tracker.limits = limits;
     for to in (0..last).step_by(seed as usize % 3 + 1).chain([last]) {
-        tracker.advance(&ledger, Position(to as u64), 0, &|| false).unwrap();
+        tracker.advance(&ledger, Position(to as u64), (0, seed % 7 < 3), &|| false).unwrap();
         if to == 0 && seed.is_multiple_of(2) {
             tracker.reconcile(&ledger, &audits[to], 0).unwrap();
         }
         if seed.is_multiple_of(5) {
-            tracker = Tracker::new(Register::decode(&tracker.register.encode()).unwrap());
-            tracker.limits = limits;
+            tracker = Tracker::new(Register::decode(&tracker.register.encode()).unwrap(), limits);
         }
     }
     let life = |it: TrackedFault| {
-        let is_vague = it.opened.or_before || it.cleared.as_ref().is_some_and(|at| at.or_before);
+        let is_vague = it.cleared.iter().chain([&it.opened]).any(|at| at.or_before || at.unsure);
         assert!(!is_vague, "seed {seed}: {it:?}");
         (it.fault.cause, it.opened.position.0, it.cleared.map(|at| at.position.0))
     };
@@ -101,7 +105,7 @@ fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
 fn check_many(limits: Limits) {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(150, |it| it.parse().unwrap());
     let both = |seed| check(seed, false, limits) + check(seed, true, limits);
-    assert!((0..seeds).into_par_iter().map(both).sum::<usize>() > 50);
+    assert!((0..seeds).map(both).sum::<usize>() > 50);
 }
 
 #[test]
@@ -112,4 +116,33 @@ fn small_tables_have_the_history_of_an_audit_after_every_step() {
 #[test]
 fn so_have_tables_that_are_surveyed_in_parts() {
     check_many(Limits { whole: 0, ..Limits::default() });
+}
+
+#[test]
+fn and_those_that_are_loaded_again_for_each_round() {
+    check_many(Limits { whole: 0, loaded: 0, ..Limits::default() });
+}
+
+/// Follows probes through all steps in one round, and returns the positions of the steps that it names.
+fn named_by_probes(seed: u64, looks: usize) -> BTreeSet<Position> {
+    let (entries, audits) =
+        play(&random_case(seed, Features { no_edits: true, ..Default::default() }));
+    let ((_dir, machine), last) = (store(entries), audits.len() - 1);
+    let mut tracker = Tracker::new(Register::default(), Limits { looks, ..Limits::default() });
+    tracker.advance(&machine.ledger(), Position(last as u64), (0, false), &|| true).unwrap();
+    let (open, cleared) = (tracker.register.open_faults(&[]), tracker.register.cleared_faults());
+    let stands =
+        |it: &TrackedFault| audits[last].faults.iter().any(|own| own.cause == it.fault.cause);
+    assert!(open.iter().all(stands), "seed {seed}: a probe wasn't looked at again");
+    let moments = open.iter().chain(&cleared).flat_map(|it| it.cleared.iter().chain([&it.opened]));
+    let named = moments.filter(|at| !at.or_before && at.position > Position(0));
+    assert!(named.clone().all(|at| at.unsure), "seed {seed}");
+    named.map(|at| at.position).collect()
+}
+
+#[test]
+fn a_round_of_probes_is_never_sure_of_a_step_and_names_none_once_its_looks_are_spent() {
+    let most_named = |looks| (0..40).map(|seed| named_by_probes(seed, looks).len()).max();
+    assert_eq!(most_named(0), Some(1));
+    assert!(most_named(Limits::default().looks) > Some(3));
 }

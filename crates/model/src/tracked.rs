@@ -42,6 +42,9 @@ pub struct Moment {
     /// The step isn't known: it was at this position or before.
     #[serde(skip_serializing_if = "is_default")]
     pub or_before: bool,
+    /// The step did this for some headers, but others weren't looked at, so it may be the wrong one.
+    #[serde(skip_serializing_if = "is_default")]
+    pub unsure: bool,
     /// When the service noticed.
     pub unix_ms: u64,
 }
@@ -76,6 +79,9 @@ impl Blast {
 impl fmt::Display for Moment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let position = self.position;
+        if self.unsure {
+            f.write_str("perhaps ")?;
+        }
         match (&self.switch, self.seq) {
             _ if position == Position(0) => f.write_str("in the base"),
             _ if self.or_before => write!(f, "at position {position} or before"),

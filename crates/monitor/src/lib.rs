@@ -21,7 +21,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::task::JoinSet;
 
 pub use door::{Door, NEEDS_CREDENTIAL};
-pub use process::{cpu_seconds, machine_ticks, memory_bytes};
+pub use process::{cpu_seconds, machine_memory_bytes, machine_ticks, memory_bytes};
 pub use readings::Readings;
 
 const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";

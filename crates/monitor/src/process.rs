@@ -24,3 +24,12 @@ pub fn machine_ticks() -> [u64; 2] {
     // The fourth is idle, and the fifth idle while a disk is waited for.
     [ticks.iter().skip(3).take(2).sum(), ticks.iter().sum()]
 }
+
+/// The machine's memory, or the limit of this process's container if that is less.
+pub fn machine_memory_bytes() -> Option<u64> {
+    let read = |path| std::fs::read_to_string(path).ok();
+    let kib: u64 = read("/proc/meminfo")?.split_whitespace().nth(1)?.parse().ok()?;
+    let limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
+    let limits = limits.into_iter().filter_map(|path| read(path)?.trim().parse().ok());
+    limits.chain([kib * 1024]).min()
+}

@@ -110,6 +110,11 @@ pub fn memory_bytes() -> u64 {
     if simulation::is_active() { 0 } else { hopcheck_monitor::memory_bytes() }
 }
 
+/// What the machine has, or the process's container if that is less.
+pub fn machine_memory_bytes() -> Option<u64> {
+    hopcheck_monitor::machine_memory_bytes().filter(|_| !simulation::is_active())
+}
+
 /// The time for which the machine's cores have been idle, and that in all. Zeros where the system
 /// doesn't tell.
 pub fn machine_ticks() -> [u64; 2] {

@@ -2,10 +2,10 @@
 //!
 //! ```sh
 //! shard-upkeep FOLDER cut SHAPE SCALE SEED SECONDS [SHARD...]    # of 15, each with its wave
-//! shard-upkeep FOLDER SHARD... [audit] [apply | narrow | judge] [audit-after] [STEPS]s [CACHE_ITEMS]c
+//! shard-upkeep FOLDER SHARD... [audit] [apply | narrow | judge | watch] [audit-after] [STEPS]s [CACHE_ITEMS]c
 //! ```
 //!
-//! `narrow` only applies the broad steps. Times are each thread's processor time.
+//! `narrow` only applies the broad steps, and `watch` follows the faults. Times are each thread's processor time.
 
 mod cut;
 
@@ -20,8 +20,8 @@ use std::sync::Arc;
 
 use clap::ValueEnum;
 use cut::Record;
-use hopcheck_engine::{Engine, Settings};
-use hopcheck_model::{Network, Op, Step};
+use hopcheck_engine::{Engine, Settings, Watch};
+use hopcheck_model::{Fault, Network, Op, Step};
 use hopcheck_workload::{Shape, Spec};
 use rayon::prelude::*;
 
@@ -127,7 +127,13 @@ fn shard_run(folder: &Path, shard: u64, network: Arc<Network>, words: &[String])
     if has("audit") {
         audit(&mut engine, &mut out);
     }
-    if has("apply") || has("narrow") || has("judge") {
+    let mut watch = Watch::new(engine);
+    if has("watch") {
+        let start = now_ms();
+        let faults = watch.count().faults.len();
+        write!(out, "\n  count {:.0} ms, {faults} faults", now_ms() - start).unwrap();
+    }
+    if has("apply") || has("narrow") || has("judge") || has("watch") {
         let mut times = BTreeMap::<String, Vec<(f32, u32)>>::new();
         for (number, record) in records.take(most.unwrap_or(usize::MAX)).enumerate() {
             let Record::Step(step, broad, safe) = record else { panic!("not a step") };
@@ -137,11 +143,13 @@ fn shard_run(folder: &Path, shard: u64, network: Arc<Network>, words: &[String])
                 write!(out, ", {} MB", live() - (noted >> 20) as isize).unwrap();
             }
             let start = now_ms();
-            if has("judge") || has("narrow") && !broad {
-                let judgement = engine.judge(&step);
+            if has("watch") {
+                watch.follow(&step);
+            } else if has("judge") || has("narrow") && !broad {
+                let judgement = watch.engine().judge(&step);
                 assert!(judgement.doubt.is_none() && (!safe || judgement.is_safe()), "{step:?}");
             } else {
-                engine.apply(&step);
+                watch.engine().apply(&step);
             }
             let ms = (now_ms() - start) as f32;
             times.entry(sort_of(&step, broad, safe)).or_default().push((ms, number as u32));
@@ -155,10 +163,14 @@ fn shard_run(folder: &Path, shard: u64, network: Arc<Network>, words: &[String])
         write!(out, "\n  after the wave {} MB", live()).unwrap();
     }
     if has("audit-after") {
-        audit(&mut engine, &mut out);
+        audit(watch.engine(), &mut out);
+        if has("watch") {
+            let causes = |faults: Vec<Fault>| Vec::from_iter(Fault::merge(faults).into_iter().map(|it| it.cause));
+            assert_eq!(causes(watch.faults().collect()), causes(watch.engine().audit().faults));
+        }
     }
     println!("{out}");
-    std::mem::forget(engine);
+    std::mem::forget(watch);
     live()
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Header, Kind, Network, Port, Row, Stage, SwitchId, Violation};
+use hopcheck_model::{End, Header, Kind, Network, Path, Port, Row, Stage, SwitchId, Violation};
 
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Side};
@@ -37,6 +37,15 @@ impl Denier {
 }
 
 impl Cause {
+    /// That of its kind among loops, black holes and inconsistencies.
+    pub fn place(&self) -> usize {
+        match self {
+            Cause::Cycle(_) => 0,
+            Cause::Loss(..) | Cause::LeakedLoss(_) => 1,
+            Cause::Deny(..) => 2,
+        }
+    }
+
     pub fn describe(&self, network: &Network) -> String {
         let name = |switch: &SwitchId| network.switch_name(*switch).as_str();
         match self {
@@ -229,6 +238,11 @@ impl<'a> Standing<'a> {
                 route.filter(|_| end == End::Discard && !ending.by_filter),
             ),
         }
+    }
+
+    /// A path of the header from any start.
+    pub fn path_to(&self, bdd: &Bdd, header: Header, end: End) -> Option<Path> {
+        Tracer::new(&self.analysis, bdd, header).path_to(&self.starts, |it, _| it.end == end)
     }
 
     /// `header` must be one for which the cause stands.

@@ -4,10 +4,10 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
-use hopcheck_model::{Action, Match, Stage, SwitchId};
+use hopcheck_model::{Action, Filter, Match, Stage, SwitchId};
 
 use super::{Cause, Denier};
-use crate::store::{Plane, Side};
+use crate::store::Plane;
 
 /// By a hash of the match, so a list may hold too many. A filter that neither permits nor denies has
 /// no stage here.
@@ -15,22 +15,33 @@ pub(super) struct Deniers(HashMap<u64, Vec<(SwitchId, Option<Stage>)>>);
 
 impl Deniers {
     pub fn new(plane: &Plane) -> Self {
-        let (view, mut deniers) = (plane.view(Side::After), HashMap::<u64, Vec<_>>::default());
-        for (switch, _) in view.network.switches() {
-            for filter in view
-                .config(switch)
-                .acls()
-                .flat_map(|acl| &acl.filters)
-                .filter(|filter| filter.action != Action::Permit)
-            {
-                let stage = (filter.action == Action::Deny).then_some(filter.stage);
-                deniers
-                    .entry(FixedState::default().hash_one(filter.matching))
-                    .or_default()
-                    .push((switch, stage));
-            }
+        let mut deniers = Self(HashMap::default());
+        for (switch, _) in plane.network().switches() {
+            plane.filters(switch).iter().for_each(|filter| deniers.note(switch, filter, true));
         }
-        Self(deniers)
+        deniers
+    }
+
+    /// Takes up the open step's filters.
+    pub fn follow(&mut self, plane: &Plane) {
+        plane.delta.filters.iter().for_each(|it| self.note(it.switch, &it.filter, it.came));
+    }
+
+    fn note(&mut self, switch: SwitchId, filter: &Filter, came: bool) {
+        if filter.action == Action::Permit {
+            return;
+        }
+        let own = (switch, (filter.action == Action::Deny).then_some(filter.stage));
+        let hash = FixedState::default().hash_one(filter.matching);
+        let alike = self.0.entry(hash).or_default();
+        if came {
+            alike.push(own);
+        } else if let Some(place) = alike.iter().position(|&it| it == own) {
+            alike.swap_remove(place);
+        }
+        if alike.is_empty() {
+            self.0.remove(&hash);
+        }
     }
 
     /// The causes that filters with this match can be, or `None` for one that steers packets.

@@ -4,20 +4,26 @@ use foldhash::HashMap;
 
 use super::{Auditor, Cause};
 use crate::sets::Set;
-use crate::sketch::{Kin, Leads, MOST_LEADS, Question, Survey, Variant, classes_of};
+use crate::sketch::{Kin, Leads, MOST_LEADS, Question, Sketch, Survey, Variant, classes_of};
 use crate::store::{Cell, ClassId, Side};
 use crate::walk::{Class, GuardId, Walker};
 
 impl<'a> Auditor<'a> {
     pub(super) fn family(&mut self, head: &Class<'a>) {
         let routes = &self.plane.routes;
-        if !matches!(head.id, ClassId::Trunk(trunk) if routes.trunk(trunk).inner) {
+        if self.is_done() || !matches!(head.id, ClassId::Trunk(trunk) if routes.trunk(trunk).inner)
+        {
             return self.single(head);
         }
         let (mut kin, mut own_sketches) = (Kin::default(), Vec::new());
         routes.visit_trunks_inside(head.dest, |id| {
-            let is_kin = !Kin::is_too_large(self.plane, id);
-            if is_kin { &mut kin.trunks } else { &mut own_sketches }.push(id);
+            // Another chart's region has sites of its own.
+            let is_elsewhere =
+                self.site.is_some() && self.walker.charts.is_head(routes.trunk(id).dest);
+            let is_kin = !is_elsewhere && !Kin::is_too_large(self.plane, id);
+            if !is_elsewhere {
+                if is_kin { &mut kin.trunks } else { &mut own_sketches }.push(id);
+            }
             kin.apart.extend((!is_kin && routes.trunk(id).inner).then_some(id));
             is_kin
         });
@@ -42,6 +48,7 @@ impl<'a> Auditor<'a> {
         );
         while let Some(takeover) =
             kin.common_takeover(&self.walker.digests, self.plane.settings.fewest_together)
+            && !self.is_done()
         {
             let (survey, group) = self.survey_kin(head, takeover.variant(), &mut kin);
             self.suspects_among(head, &survey, &Leads::default(), classes_of(&group));
@@ -52,7 +59,17 @@ impl<'a> Auditor<'a> {
         }
     }
 
+    /// Whether the family is worth a few more sketches.
+    pub(super) fn is_large(&self, head: &Class) -> bool {
+        let blocks = self.plane.routes.leaves().ranks_between(head.dest.first(), head.dest.last());
+        blocks.len() > self.plane.settings.fewest_together
+    }
+
     fn survey_kin(&mut self, head: &Class, variant: Variant, kin: &mut Kin) -> (Survey, Vec<Cell>) {
+        // The wrong way would have each class audited by itself.
+        if self.is_large(head) {
+            self.best_survey(head, Variant { surveys: true, ..variant }, self.enough_addresses);
+        }
         self.walker.tidy(&self.plane.settings);
         let is_doubtful = |survey: &Survey| {
             let has_many = |leads: &Leads| leads.fenced || leads.matches.len() > MOST_LEADS;
@@ -64,8 +81,8 @@ impl<'a> Auditor<'a> {
                     .chain(&survey.inconsistent)
                     .any(has_many)
         };
-        let question =
-            Question { rerouted: &[], ask: &|sketch| sketch.survey(), is_doubtful: &is_doubtful };
+        let ask = |sketch: &mut Sketch| super::survey::survey(sketch, self.site.as_ref());
+        let question = Question { rerouted: &[], ask: &ask, is_doubtful: &is_doubtful };
         let excused = &self.excused(self.excuses, self.enough_addresses);
         self.walker.sketch_kin(head, Variant { surveys: true, excused, ..variant }, &question, kin)
     }
@@ -88,6 +105,11 @@ impl<'a> Auditor<'a> {
         let mut cycles_seen = HashMap::<Vec<GuardId>, (Vec<Cause>, usize)>::default();
         let mut passed_over = Vec::new();
         for id in classes {
+            let seeks_cycles = || survey.cycles.is_some() && self.known_causes().is_none();
+            let has_leads = open.anywhere || !open.matches.is_empty() || !also.matches.is_empty();
+            if !(self.counts || has_leads || seeks_cycles()) {
+                return;
+            }
             let dest =
                 if id == head.id { head.dest } else { self.plane.routes.dest_and_rules(id).0 };
             let class = || if id == head.id { head.clone() } else { head.inside(id) };
@@ -103,7 +125,7 @@ impl<'a> Auditor<'a> {
                 continue;
             }
             self.walker.hits.audited_as_kin += 1;
-            if self.plane.scope.holds(dest.first()) {
+            if self.counts && self.plane.scope.holds(dest.first()) {
                 seen.into_iter().for_each(|(_, more)| *more += 1);
                 passed_over.push(dest);
             }
@@ -116,6 +138,9 @@ impl<'a> Auditor<'a> {
 
     /// Two of a survey's classes with the same answer here have the same cycles.
     fn cycle_guards(&mut self, survey: &Survey, class: &Class) -> Option<Vec<GuardId>> {
+        if self.known_causes().is_some() {
+            return Some(Vec::new());
+        }
         let cycles = survey.cycles.as_ref().filter(|cycles| !cycles.are_hidden)?;
         let mut sample = class.pick(&mut self.walker.bdd, Set::ALL).map(|_| Vec::new())?;
         for &(stage, door) in &cycles.doors {

@@ -3,7 +3,6 @@
 use hopcheck_model::{Blast, End, Fault, Header, Key, Scope, Step};
 
 use super::causes::Standing;
-use crate::judge::areas;
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Analysis, Class, Ending, State, Walker};
@@ -13,16 +12,6 @@ impl Engine {
     /// The faults that stand in a part of the scope.
     pub fn audit_within(&mut self, part: &Scope) -> Audit {
         self.across_within(&Step::default(), Some(part), super::audit)
-    }
-
-    /// Applies the step, and returns the part of the scope in which an audit may differ for it.
-    pub fn apply_and_locate(&mut self, step: &Step) -> Scope {
-        self.across(step, |plane, _| match step.intents {
-            Some(_) => plane.scope.clone(),
-            None => {
-                areas(plane).iter().flat_map(|it| plane.scope.within(it.dest.range())).collect()
-            }
-        })
     }
 
     /// The lines that an audit would have if there were no other header. It must be in the scope.
@@ -81,7 +70,11 @@ impl Engine {
 }
 
 /// `None` if the header's VRF has been removed.
-fn class_of<'a>(plane: &'a Plane, walker: &mut Walker, header: &Header) -> Option<Class<'a>> {
+pub(super) fn class_of<'a>(
+    plane: &'a Plane,
+    walker: &mut Walker,
+    header: &Header,
+) -> Option<Class<'a>> {
     walker.tidy(&plane.settings);
     walker.bdd.allow(plane.settings.work_limit);
     let class = || Class::over(plane, Dest::host(Key::of(header))).only(header);

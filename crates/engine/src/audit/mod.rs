@@ -2,16 +2,20 @@
 //!
 //! Sketches say which causes may stand in which classes, a family at a time. The exact core is run
 //! only to witness a cause that isn't known yet, or to name a few more of its addresses.
+//! A [`Watch`] keeps an audit true from step to step.
 
 mod causes;
 mod deniers;
 mod family;
 mod header;
+mod hold;
+mod quest;
 mod single;
 mod survey;
 mod tally;
+mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Fault, Match, SwitchId, Violation};
 use serde::{Deserialize, Serialize};
@@ -23,6 +27,8 @@ use crate::store::Plane;
 use crate::walk::{Class, Walker};
 pub(crate) use causes::{Cause, Denier, Standing};
 use deniers::Deniers;
+pub(crate) use quest::{Quest, Site};
+pub use watch::{Watch, Ways};
 
 /// A fault lists at most this many of its prefixes.
 const MOST_ADDRESSES: usize = 32;
@@ -40,43 +46,9 @@ pub struct Audit {
 }
 
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
-    let enough_addresses = (SWITCH_VISITS_FOR_ADDRESSES / plane.network().switch_slots().max(1))
-        .clamp(1, MOST_ADDRESSES);
-    let mut auditor = Auditor {
-        plane,
-        walker,
-        witnesses: BTreeMap::new(),
-        enough_addresses,
-        deniers: None,
-        excuses: false,
-        tally: Default::default(),
-        too_complex: Vec::new(),
-    };
-    for area in clip(plane, Area::of(plane, &Match::ANY).collect()) {
-        if plane.settings.shortcuts {
-            auditor.family(&area.first_class(plane));
-        }
-        if !plane.settings.shortcuts || plane.rewrites.meets(area.dest) {
-            let unsketched = area
-                .classes(plane)
-                .filter(|class| !plane.settings.shortcuts || !rewriters(class).is_empty());
-            unsketched.for_each(|class| auditor.counting(&class, |it| it.exactly(&class)));
-        }
-    }
-    let Auditor { witnesses, tally, mut too_complex, .. } = auditor;
-    let faults = witnesses.into_iter().map(|(cause, witness)| {
-        // A cycle is witnessed once for all the classes that have it alike.
-        let is_cycle = matches!(cause, Cause::Cycle(_));
-        let listed = witness.addresses.len();
-        let is_cut_short =
-            (is_cycle || listed >= enough_addresses) && tally.of(&cause) > listed as u64;
-        let prefixes = is_cut_short.then(|| tally.of(&cause));
-        Fault { prefixes, ..Fault::new(witness, cause.describe(plane.network())) }
-    });
-    too_complex.dedup();
-    let mut audit = Audit { faults: Fault::merge(faults), too_complex };
-    crate::intents::audit(plane, walker, &mut audit);
-    audit
+    let mut auditor = Auditor::new(plane, walker);
+    clip(plane, Area::of(plane, &Match::ANY).collect()).iter().for_each(|it| auditor.area(it));
+    auditor.finish()
 }
 
 #[derive(Clone, Copy)]
@@ -96,11 +68,73 @@ struct Auditor<'a> {
     excuses: bool,
     tally: tally::Tally,
     too_complex: Vec<String>,
+    /// Whether it names more addresses for a known cause, and counts its prefixes.
+    counts: bool,
+    /// If no other causes are sought.
+    only: Option<&'a BTreeSet<Cause>>,
+    /// What the charts have told of the classes at hand.
+    site: Option<Site>,
 }
 
-impl Auditor<'_> {
+impl<'a> Auditor<'a> {
+    fn new(plane: &'a Plane, walker: &'a mut Walker) -> Self {
+        let affordable = SWITCH_VISITS_FOR_ADDRESSES / plane.network().switch_slots().max(1);
+        Self {
+            plane,
+            walker,
+            witnesses: BTreeMap::new(),
+            enough_addresses: affordable.clamp(1, MOST_ADDRESSES),
+            deniers: None,
+            excuses: false,
+            tally: Default::default(),
+            too_complex: Vec::new(),
+            counts: true,
+            only: None,
+            site: None,
+        }
+    }
+
+    fn without_counts(self) -> Self {
+        Self { enough_addresses: 1, counts: false, ..self }
+    }
+
+    fn area(&mut self, area: &Area) {
+        let plane = self.plane;
+        if plane.settings.shortcuts {
+            self.family(&area.first_class(plane));
+        }
+        if !plane.settings.shortcuts || plane.rewrites.meets(area.dest) {
+            let unsketched = area
+                .classes(plane)
+                .filter(|class| !plane.settings.shortcuts || !rewriters(class).is_empty());
+            unsketched.for_each(|class| self.counting(&class, |it| it.exactly(&class)));
+        }
+    }
+
+    /// What it has found, and the broken intents.
+    fn finish(self) -> Audit {
+        let Auditor { plane, walker, witnesses, enough_addresses, tally, mut too_complex, .. } =
+            self;
+        let faults = witnesses.into_iter().map(|(cause, witness)| {
+            // A cycle is witnessed once for all the classes that have it alike.
+            let is_cycle = matches!(cause, Cause::Cycle(_));
+            let listed = witness.addresses.len();
+            let is_cut_short =
+                (is_cycle || listed >= enough_addresses) && tally.of(&cause) > listed as u64;
+            let prefixes = is_cut_short.then(|| tally.of(&cause));
+            Fault { prefixes, ..Fault::new(witness, cause.describe(plane.network())) }
+        });
+        too_complex.dedup();
+        let mut audit = Audit { faults: Fault::merge(faults), too_complex };
+        crate::intents::audit(plane, walker, &mut audit);
+        audit
+    }
+
     fn addresses_of(&self, cause: &Cause) -> usize {
-        self.witnesses.get(cause).map_or(0, |known| known.addresses.len())
+        match self.only {
+            Some(only) if !only.contains(cause) => usize::MAX,
+            _ => self.witnesses.get(cause).map_or(0, |known| known.addresses.len()),
+        }
     }
 
     /// Records every cause that stands in the class.
@@ -124,7 +158,7 @@ impl Auditor<'_> {
         self.begin();
         self.walker.bdd.allow(steps);
         let standing = match sought {
-            Sought::Everything => Standing::new(self.walker, class),
+            Sought::Everything => self.standing(class),
             Sought::CyclesFrom(switches) => Standing::of_switches(self.walker, class, switches),
         };
         let causes = match sought {
@@ -147,7 +181,8 @@ impl Auditor<'_> {
         for (cause, set) in causes {
             let Some(header) = class.pick(bdd, set) else { continue };
             self.tally.own.insert(cause.clone());
-            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
+            let most = if self.counts { MOST_ADDRESSES } else { 1 };
+            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= most) {
                 continue;
             }
             let witness = self

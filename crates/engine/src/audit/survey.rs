@@ -7,7 +7,7 @@
 
 use hopcheck_model::{Match, SwitchId};
 
-use super::{Auditor, Cause, Denier, Deniers};
+use super::{Auditor, Cause, Denier, Deniers, Site};
 use crate::sketch::{Leads, Sketch, Survey, Variant};
 use crate::walk::{Class, Walker};
 
@@ -33,7 +33,7 @@ impl Auditor<'_> {
         let first = look(self, self.excuses);
         let is_about_denies = first.0.gave_up || first.0.inconsistent.is_some();
         let is_best = self.excuses && count(&first.1) == 0;
-        if !is_about_denies || is_best || self.excused(true, enough).is_empty() {
+        if !is_about_denies || is_best || self.known_deniers(enough).next().is_none() {
             return first;
         }
         let second = look(self, !self.excuses);
@@ -49,17 +49,19 @@ impl Auditor<'_> {
         self.walker.tidy(&self.plane.settings);
         let Walker { sketcher, fans, .. } = &mut *self.walker;
         sketcher.tidy(&self.plane.settings);
-        Sketch::new(sketcher, fans, class, &[], variant).survey()
+        survey(&mut Sketch::new(sketcher, fans, class, &[], variant), self.site.as_ref())
     }
 
     /// If it `excuses` any, the deniers with `enough` addresses, sorted.
     pub(super) fn excused(&self, excuses: bool, enough: usize) -> Vec<(SwitchId, Denier)> {
-        let known = self.witnesses.iter().take_while(|_| excuses);
-        let deniers = known.filter_map(|(cause, witness)| match *cause {
+        self.known_deniers(enough).take_while(|_| excuses).collect()
+    }
+
+    fn known_deniers(&self, enough: usize) -> impl Iterator<Item = (SwitchId, Denier)> {
+        self.witnesses.iter().filter_map(move |(cause, witness)| match *cause {
             Cause::Deny(switch, by) if witness.addresses.len() >= enough => Some((switch, by)),
             _ => None,
-        });
-        deniers.collect()
+        })
     }
 
     /// The headers for which the survey has a cause with fewer than `enough` addresses, cycles apart.
@@ -86,4 +88,15 @@ impl Auditor<'_> {
         }
         open
     }
+}
+
+/// Leaves out what the site rules out.
+pub(super) fn survey(sketch: &mut Sketch, site: Option<&Site>) -> Survey {
+    let mut survey = sketch.survey(site.and_then(|site| site.from.as_deref()));
+    if let Some(Site { kinds, .. }) = site {
+        survey.cycles.take_if(|_| !kinds[0]);
+        survey.causes.retain(|(cause, _)| kinds[cause.place()]);
+        survey.inconsistent.take_if(|_| !kinds[2]);
+    }
+    survey
 }

@@ -1,6 +1,6 @@
 //! The intents that one header breaks, and from how many entries.
 
-use hopcheck_model::{Blast, Fault, Header, Must, Name, Row};
+use hopcheck_model::{Blast, Fault, Header, Must, Name, Row, Violation};
 
 use super::findings::{Case, Sought};
 use super::set::Watched;
@@ -19,6 +19,17 @@ pub(crate) fn faults_of(walker: &mut Walker, class: &Class, header: &Header) -> 
     let found =
         holding.filter_map(|watched| Case { class, watched, only_new: false }.finding(walker, ANY));
     found.map(|(witness, _)| fault(witness)).collect()
+}
+
+/// Of one intent, which must be about the header, with what it demands.
+pub(crate) fn witness_of(
+    walker: &mut Walker,
+    class: &Class,
+    id: &Name,
+) -> Option<(Violation, Must)> {
+    let watched = around(class).find(|watched| watched.intent.id == *id)?;
+    let (witness, _) = Case { class, watched, only_new: false }.finding(walker, ANY)?;
+    Some((witness, watched.intent.must))
 }
 
 /// Counts those of the entries that have a finding of the intent, or for `spread`, the switches.

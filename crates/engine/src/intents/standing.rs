@@ -15,23 +15,35 @@ use crate::walk::{Class, Vertex, Walker};
 
 /// Adds one fault for each intent that is broken in the scope.
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker, audit: &mut Audit) {
-    if plane.intents.is_empty() {
-        return;
-    }
-    let mut witnesses: BTreeMap<&Name, Violation> = BTreeMap::new();
-    for area in clip(plane, Area::of(plane, &Match::ANY).collect()) {
+    let broken = broken(plane, walker, |_| true, &mut audit.too_complex);
+    audit.faults.extend(broken.into_values().map(fault));
+}
+
+/// A witness for each of some intents that is broken in the scope.
+pub(crate) fn broken(
+    plane: &Plane,
+    walker: &mut Walker,
+    is_sought: impl Fn(&Name) -> bool,
+    too_complex: &mut Vec<String>,
+) -> BTreeMap<Name, Violation> {
+    let mut witnesses = BTreeMap::new();
+    let areas = Area::of(plane, &Match::ANY).take_while(|_| !plane.intents.is_empty());
+    for area in clip(plane, areas.collect()) {
         for (watched, part) in plane.intents.within(area) {
             let id = &watched.intent.id;
-            if !witnesses.contains_key(id) && may_be_broken(plane, walker, watched, part) {
-                let found = in_part(plane, walker, watched, part, &mut audit.too_complex);
-                witnesses.extend(found.map(|it| (id, it)));
+            if is_sought(id)
+                && !witnesses.contains_key(id)
+                && may_be_broken(plane, walker, watched, part)
+            {
+                let found = in_part(plane, walker, watched, part, too_complex);
+                witnesses.extend(found.map(|it| (id.clone(), it)));
             }
         }
     }
-    audit.faults.extend(witnesses.into_values().map(fault));
+    witnesses
 }
 
-pub(super) fn fault(witness: Violation) -> Fault {
+pub(crate) fn fault(witness: Violation) -> Fault {
     let cause = format!("the intent {} is broken", witness.intent.as_deref().unwrap_or_default());
     Fault::new(witness, cause)
 }

@@ -34,13 +34,14 @@ pub(crate) struct Survey {
 }
 
 impl Sketch<'_> {
-    /// The sketch must be of a variant that `surveys`. It visits every switch.
-    pub fn survey(&mut self) -> Survey {
+    /// The sketch must be of a variant that `surveys`. It starts `from` some switches, or from all.
+    pub fn survey(&mut self, from: Option<&[SwitchId]>) -> Survey {
         let (view, dest) = (self.views.after, self.class.dest);
-        let switches = || (0..view.network.switch_slots() as u32).map(SwitchId);
+        let others = 0..if from.is_some() { 0 } else { view.network.switch_slots() as u32 };
+        let switches = || from.into_iter().flatten().copied().chain(others.clone().map(SwitchId));
         // An entry's own denies make no fault, and joining them in would multiply the formulas.
         let entries = self.entry_outcomes(switches(), false);
-        self.is_whole = true;
+        self.is_whole = from.is_none();
         let mut looping = Outcome::default();
         for switch in switches() {
             if self.has_visited(switch) && !self.has_cycles && view.config(switch).plain_doors

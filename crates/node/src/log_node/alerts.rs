@@ -76,17 +76,17 @@ async fn send_due(
     repeat: bool,
 ) -> Result<(), Stop> {
     let is_alertmanager = settings.webhook.ends_with(ALERTMANAGER_PATH);
-    let state = faults::lock(serving).await;
+    // A round or an audit may hold the tracker for seconds.
+    let Some(register) = serving.office.desk.tracking.latest() else { return Ok(()) };
     let (waivers, now_ms) = faults::in_force(serving).await?;
-    let due = state.0.register.due_alerts(settings.after_ms, &waivers, repeat, now_ms);
-    drop(state);
+    let due = register.due_alerts(settings.after_ms, &waivers, repeat, now_ms);
     let Some(due) = due else { return Ok(()) };
     // A leader that has been cut off must not go on speaking for the cluster.
     serving.node.log.read_index(serving.office.term).await?;
     let body = line(&if is_alertmanager { due.for_alertmanager() } else { due.for_receiver() });
     serving.read(move |_| Ok(post(&settings.webhook, body))).await??;
     let mut state = faults::lock(serving).await;
-    let mut tracker = state.0.clone();
+    let mut tracker = state.0.fork();
     tracker.register.note_sent(&due);
     faults::keep(serving, &mut state, tracker).await
 }

@@ -9,20 +9,25 @@ use std::time::Duration;
 use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_engine::Audit;
-use hopcheck_faults::{Register, Tracker};
+use hopcheck_faults::{Limits, Register, Tracker};
 use hopcheck_ledger::{Entry, Error};
-use hopcheck_model::Waiver;
+use hopcheck_model::{Position, Waiver};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 use super::inquiries::{INCOMPLETE, line, unmodelled};
 use super::requests::{Serving, Stop};
-use crate::process::in_background;
+use crate::process::{in_background, machine_memory_bytes};
 
 const BLOB: &str = "faults";
-/// A round is followed by a pause this many times as long, within these bounds.
+/// A round that loads tables is followed by a pause this many times as long, within these bounds.
 const PAUSE_FACTOR: u32 = 4;
 const PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(10)];
+/// While the log is busy a survey has a round this often, since each stores the register.
+const BUSY_ROUND: Duration = Duration::from_secs(1);
+/// What a survey's tables take, and the share of the machine's memory that they may keep.
+const BYTES_PER_RULE: u64 = 40;
+const MEMORY_SHARE: u64 = 4;
 /// How long a round may survey steps one by one.
 const SURVEY: Duration = Duration::from_secs(60);
 /// How long it may wait for a burst of steps to end.
@@ -57,7 +62,7 @@ impl Tracking {
         self.latest().map_or(0, |register| register.open_count() as u64)
     }
 
-    fn latest(&self) -> Option<Arc<Register>> {
+    pub fn latest(&self) -> Option<Arc<Register>> {
         self.latest.lock().expect("nothing panics under it").clone()
     }
 
@@ -74,7 +79,10 @@ pub async fn lock<'a, S>(serving: &Serving<'a, S>) -> Locked<'a> {
                 serving.node.ledger.head().blobs.get(BLOB).and_then(|it| Register::decode(it));
             let register = stored.unwrap_or_default();
             serving.office.desk.tracking.publish(&register);
-            (Tracker::new(register.clone()), register)
+            let room = machine_memory_bytes().map(|all| all / MEMORY_SHARE / BYTES_PER_RULE);
+            let limits =
+                Limits { loaded: room.map_or(usize::MAX, |it| it as usize), ..Limits::default() };
+            (Tracker::new(register.clone(), limits), register)
         })
     })
 }
@@ -91,7 +99,8 @@ pub async fn run(node: Arc<super::LogNode>) {
 
 async fn track(serving: &Background<'_>) {
     let (mut pause, mut audited_at, mut audit_time) = (PAUSES[0], Instant::now(), Duration::ZERO);
-    let (mut last, mut calm_since) = (Default::default(), Instant::now());
+    let (mut last, mut last_at, mut calm_since) =
+        (Default::default(), Instant::now(), Instant::now());
     let mut put_off_since = None;
     loop {
         sleep(pause).await;
@@ -99,7 +108,8 @@ async fn track(serving: &Background<'_>) {
         let (head, started) = (serving.node.ledger.head(), Instant::now());
         let (base, position) = std::mem::replace(&mut last, (head.base, head.position));
         let steps = head.position.0.saturating_sub(position.0);
-        let is_busy = steps as f64 > CALM_RATE * pause.as_secs_f64();
+        let is_busy = steps as f64 > CALM_RATE * (started - last_at).as_secs_f64();
+        last_at = started;
         if base != head.base || is_busy {
             calm_since = started;
         }
@@ -119,18 +129,23 @@ async fn track(serving: &Background<'_>) {
         let is_calm = started - calm_since >= CALM[usize::from(can_wait)];
         let is_due = started - audited_at
             >= if is_calm { audit_time * AUDIT_PAUSE_FACTOR } else { AUDIT_EVERY };
-        let round = match tracker.is_in_doubt() && is_due {
+        // Counting waits for a round without steps, so that it delays no history.
+        let is_idle = head.stored <= tracker.register.through;
+        let round = match tracker.next_stop(&head, is_idle) {
             _ if head.is_loading() => Ok(()),
-            true => audit(serving, &mut state).await.map(|_| {
+            _ if tracker.is_in_doubt() && is_due => audit(serving, &mut state).await.map(|_| {
                 (audited_at, audit_time) =
                     (Instant::now(), started.elapsed().min(AUDIT_EVERY / AUDIT_PAUSE_FACTOR));
             }),
-            false if tracker.is_behind(&head) => {
-                advance(serving, &mut state, head.stored, None).await
-            }
-            false => Ok(()),
+            Some(to) => advance(serving, &mut state, (to, is_idle), None).await,
+            None => Ok(()),
         };
-        pause = (started.elapsed() * PAUSE_FACTOR).clamp(PAUSES[0], PAUSES[1]);
+        pause = match state.0.is_surveying() {
+            true if state.0.register.through < head.stored => Duration::ZERO,
+            true if is_busy => BUSY_ROUND.saturating_sub(started.elapsed()),
+            true => PAUSES[0],
+            false => (started.elapsed() * PAUSE_FACTOR).clamp(PAUSES[0], PAUSES[1]),
+        };
         if let Err(Stop::Failed(reason)) = round {
             tracing::debug!(reason, "faults couldn't be followed, and will be tried again");
         }
@@ -182,21 +197,21 @@ async fn audit<S: Sync>(serving: &Serving<'_, S>, state: &mut Locked<'_>) -> Res
     if serving.node.ledger.head().base != base {
         return Err(Error::Loading.into());
     }
-    advance(serving, state, position, Some(audit.clone())).await?;
+    advance(serving, state, (position, false), Some(audit.clone())).await?;
     Ok(audit)
 }
 
 async fn advance<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
-    to: hopcheck_model::Position,
+    (to, is_idle): (Position, bool),
     audit: Option<Audit>,
 ) -> Result<(), Stop> {
-    let (mut tracker, now_ms) = (state.0.clone(), in_force(serving).await?.1);
+    let (now_ms, mut tracker) = (in_force(serving).await?.1, state.0.fork());
     let ledger = serving.node.ledger.clone();
     let advanced = in_background("faults".into(), STACK_BYTES, async move {
         let (ledger, started) = (&ledger, Instant::now());
-        tracker.advance(ledger, to, now_ms, &|| started.elapsed() > SURVEY)?;
+        tracker.advance(ledger, to, (now_ms, is_idle), &|| started.elapsed() > SURVEY)?;
         audit.iter().try_for_each(|audit| tracker.reconcile(ledger, audit, now_ms))?;
         Ok::<_, Error>(tracker)
     });
