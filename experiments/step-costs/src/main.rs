@@ -59,7 +59,7 @@ fn judge(engine: &mut Engine, events: &[Event]) {
         let us = start.elapsed().as_secs_f64() * 1e6;
         assert_eq!(judgement.kinds(), event.kinds, "{:?}", event.change);
         let moved = engine.hits().named().into_iter().zip(before).filter(|(new, old)| new != old);
-        timed.push((us, event, moved.map(|it| it.0.0).collect::<Vec<_>>()));
+        timed.push((us, event, moved.map(|it| it.0.0).collect::<Vec<_>>().to_vec()));
     }
     let mut groups = BTreeMap::<_, Vec<(f64, &Event)>>::new();
     for (us, event, shortcuts) in timed {
