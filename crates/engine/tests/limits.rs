@@ -75,7 +75,8 @@ fn a_default_route_is_judged_without_visiting_its_hosts() {
 fn a_parallel_port_beside_a_loop_is_judged_without_visiting_the_hosts() {
     let mut engine = diamond(Scope::everything());
     let twin = [(SOURCE, "twin".into()), (LEFT, "twin".into())];
-    engine.apply(&Step { edits: vec![Edit::AddLink(twin)], ..Step::default() });
+    let ring = [(RIGHT, "out".into()), (RIGHT, "in".into())];
+    engine.apply(&Step { edits: [twin, ring].map(Edit::AddLink).into(), ..Step::default() });
     let (id, stage, action) = ("pin".into(), Stage::In, ports(&["left", "twin"]));
     let matching = Match { dport: Interval::only(22), ..Match::route(VRF, host(7)) };
     let pin = Filter { id, stage, ports: None, priority: 1, matching, action };
@@ -83,7 +84,7 @@ fn a_parallel_port_beside_a_loop_is_judged_without_visiting_the_hosts() {
     let spread = default_route(ports(&["left", "right", "twin"]));
     engine.apply(&set_twin(false));
     engine.apply(&step(SOURCE, vec![spread, Op::SetFilter(pin.into())]));
-    engine.apply(&step(SINK, vec![default_route(ports(&["right"]))]));
+    engine.apply(&step(RIGHT, vec![default_route(ports(&["on", "out"]))]));
     assert!(engine.judge(&set_twin(true)).is_safe());
     let hits = engine.hits();
     assert!(hits.sketched_class + hits.left_over_leaf + hits.whole_network < 10, "{hits:?}");

@@ -19,7 +19,7 @@ use crate::store::{Acl, ActionId, Dest, Rule, TrunkId, View};
 use crate::walk::{FanId, Fans, Target};
 
 /// A switch with more steering filters than this for one region keeps its routes in them.
-const MOST_STEERING: usize = 128;
+pub(super) const MOST_STEERING: usize = 128;
 
 /// What it takes to try things against one chart.
 pub(super) struct Fitting<'a> {

@@ -3,6 +3,7 @@
 use hopcheck_model::{Action, Match, PortSet, SwitchId};
 
 use super::Charts;
+use super::fit::MOST_STEERING;
 use super::gates::{Lists, deny_alike};
 use super::harm::Harm;
 use super::heads::{ChartId, is_widely_routed};
@@ -174,7 +175,9 @@ impl Charts {
         let start = self.touches.len();
         self.touches.extend(self.heads.all().map(|chart| Touch { chart, switch, what }));
         if grown.is_empty() {
-            return what == What::Steps && plane.view(Side::After).config(switch).u_turns;
+            return !is_changed
+                && plane.view(Side::After).config(switch).u_turns
+                && filters_lead_alike(plane, fans, switch);
         }
         // Usually all the routes with such an action are heads', and the others needn't be read.
         let count = |&id: &ActionId| plane.actions.find(switch, plane.actions.get(id));
@@ -190,6 +193,19 @@ impl Charts {
         }
         false
     }
+}
+
+/// Whether each of the switch's filters leads to the doors that it did.
+fn filters_lead_alike(plane: &Plane, fans: &mut Fans, switch: SwitchId) -> bool {
+    let acls = plane.view(Side::After).config(switch).acls();
+    let mut steering =
+        acls.flat_map(|acl| acl.steering.iter().map(|&rank| &acl.filters[rank as usize]));
+    let are_alike = steering.by_ref().take(MOST_STEERING).all(|filter| {
+        let leads = |side| fans.of_action(plane.view(side), switch, &filter.action, None);
+        let Sided { before, after } = Sided::from_fn(leads);
+        before == after
+    });
+    are_alike && steering.next().is_none()
 }
 
 /// Whether any of the switch's actions leads to other switches than it did, and, sorted, those that
