@@ -66,7 +66,7 @@ since any ranks and colours are sound.
 
 With no U-turns on any transit switch, each was a defect, which is more than a chart allows. A path that only goes down never asks
 for the port that it came by, so now only a climb counts. But sketches still set apart every leaf with a route at such a switch. One
-default route that the charts didn't clear was stopped after about half a minute.
+default route that the charts didn't clear was stopped after about half a minute. That was [mended later](stalls.md#no-u-turns).
 
 **Fewer shards** showed one more. In a single shard of `mesh`, the /0 had so many defects that it was given up before its 1,587 pools
 got charts of their own, and it fitted well once they had. Finding those first took the 400 broad steps of a short wave from 12.6 s to 0.8.
@@ -110,6 +110,4 @@ this case. Steering now counts as a visit.
 
 ## A stall under churn
 
-`bench larkspur --job churn --rate 150000 --seed 13696` stalled in its 23rd wave in two runs: for over a minute, and for 45 s. A profile of the second had
-the replicas of a few shards in `is_acyclic`, which takes a pass over the network for each class that is judged alone while only loops are sought. The step
-and the number of its classes weren't identified, and it isn't mended. One test for a whole family, over the union of its routes, is the next thing to try.
+A port that came up beside a standing loop once stalled a cluster for a minute. [Stalls](stalls.md) has the cause and the remedies.
