@@ -41,10 +41,14 @@ impl Block {
         [self.range.first.dst, self.range.last.dst]
     }
 
+    pub fn is_one_address(&self) -> bool {
+        self.range.last.dst <= Prefix::host(self.range.first.family, self.range.first.dst).last()
+    }
+
     /// The first destination of each slice, such that no route of the cuts tells apart two of one.
     pub fn slices(&self, before: &Cut, after: &Cut) -> Vec<u128> {
         let (first, last) = (self.range.first, self.range.last);
-        if last.dst <= Prefix::host(first.family, first.dst).last() {
+        if self.is_one_address() {
             return vec![first.dst];
         }
         let mut vrfs = after.rewrites.lookup_vrfs.clone();

@@ -44,6 +44,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 const SLICES_PER_BLOCK: usize = 2048;
+/// In a limit on blocks, this many that have one address each count as one.
+const ADDRESSES_PER_BLOCK: usize = 16;
 
 /// A network and its tables. A clone is cheap, and shares each switch's tables until they change.
 ///
@@ -171,9 +173,12 @@ impl Oracle {
         let blocks = self.blocks(cuts[1], [scope, &touched], bounds);
         let (question, begun) = (Question::new(Some(cuts[0]), cuts[1]), AtomicUsize::new(0));
         let expect: Vec<_> = step.expectations().collect();
-        let is_over = || begun.load(Ordering::Relaxed) > most_blocks;
+        // The hosts behind a tunnel end are scattered, so each is a block, and a cheap one.
+        let room = most_blocks.saturating_mul(ADDRESSES_PER_BLOCK);
+        let is_over = || begun.load(Ordering::Relaxed) > room;
         let answers = each_part(cuts, blocks, is_over, |sets, exact| {
-            let has_room = begun.fetch_add(1, Ordering::Relaxed) < most_blocks;
+            let cost = if sets.block.is_one_address() { 1 } else { ADDRESSES_PER_BLOCK };
+            let has_room = begun.fetch_add(cost, Ordering::Relaxed) + cost <= room;
             has_room.then(|| question.answer(sets, exact, &expect))
         });
         let answer = answers.into_iter().flatten().fold(Answer::default(), Answer::merge);
