@@ -3,7 +3,8 @@
     python3 make.py OUT --shape jellyfish --switches 600 --acls edge
 
 Unlike `gen`'s, these changes have no labels and take no care to be safe, so faults pile up.
-Each is undone after `--stay` changes, on average. `meta` names its sort.
+Each is undone after `--stay` changes, on average. `meta` names its sort. `overlays.py` lists
+the manners of `--overlay`.
 """
 
 import argparse
@@ -14,6 +15,8 @@ import math
 import pathlib
 import random
 from ipaddress import IPv4Address
+
+from overlays import MANNERS, Overlay
 
 
 def jellyfish(n):
@@ -62,6 +65,9 @@ parser.add_argument("--entries", type=int, default=1000)
 parser.add_argument("--changes", type=int, default=5000)
 parser.add_argument("--stay", type=int, default=50)
 parser.add_argument("--broad", type=float, default=0.02)
+parser.add_argument("--overlay", choices=MANNERS, nargs="*", default=[])
+parser.add_argument("--tenants", type=int, default=8)
+parser.add_argument("--tenant-hosts", type=int, default=40, help="for each rack")
 parser.add_argument("--seed", type=int, default=1)
 args = parser.parse_args()
 random.seed(args.seed)
@@ -156,12 +162,24 @@ for at, (s, stage, on) in enumerate(guarded):
         tables[s][f"acl{at}-{entry}"] = filter_(f"acl{at}-{entry}", flow(), stage, on)
 
 
+def routes_to(ends):
+    return [way and ports(way) for way in toward(ends)]
+
+
+overlay = args.overlay and Overlay(
+    args.overlay, args.tenants, args.tenant_hosts, tables, racks, borders, prefix, routes_to
+)
+
+
 def undo(s, op):
     key = op.get("dst") or op.get("id")
     if op["op"] == "set_port":
         return op | {"up": True}
     field = "dst" if "dst" in op else "id"
-    return tables[s].get(key) or {"op": op["op"].replace("set", "delete"), field: key}
+    gone = {"op": op["op"].replace("set", "delete"), field: key}
+    if "vrf" in op:
+        return tables[s].get((op["vrf"], key)) or gone | {"op": "delete_route", "vrf": op["vrf"]}
+    return tables[s].get(key) or gone
 
 
 def narrow(s, rack, name):
@@ -207,7 +225,8 @@ switches = [
     {"name": f"s{s}", "edge_ports": edges.get(s, []), "transit": s not in edges} for s in range(count)
 ]
 links = [[f"s{a}", f"p{b}", f"s{b}", f"p{a}"] for a, b in pairs]
-(args.out / "network.json").write_text(json.dumps({"switches": switches, "links": links}))
+network = {"switches": switches, "links": links} | ({"vrfs": overlay.vrfs} if overlay else {})
+(args.out / "network.json").write_text(json.dumps(network))
 with open(args.out / "base.jsonl", "w") as base:
     for s, table in enumerate(tables):
         print(json.dumps({"switch": f"s{s}", "ops": list(table.values())}), file=base)
@@ -219,6 +238,8 @@ with open(args.out / "changes.jsonl", "w") as changes:
         else:
             draw = broad if random.random() < args.broad else narrow
             sort, s, op = draw(random.randrange(count), random.choice(racks), f"f{turn}")
+            if overlay and random.random() < (0.1 if draw is broad else 0.5):
+                sort, s, op = overlay.broad() if draw is broad else overlay.narrow()
             when = turn + random.expovariate(1 / args.stay)
             heapq.heappush(due, (when, turn, f"{sort}, undone", s, undo(s, op)))
         seqs[s] += 1
