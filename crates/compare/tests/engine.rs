@@ -44,6 +44,16 @@ fn fabrics_whose_transit_switches_make_no_u_turns_get_the_same_answers() {
 }
 
 #[test]
+fn tenants_with_gateways_leaks_and_nat_get_the_same_answers() {
+    let features = Features { tiers: true, tenants: true, ..Features::default() };
+    let tally = compare_seeds(0..24, features).unwrap_or_else(|failure| panic!("{failure}"));
+    for name in ["course_from_all_senders", "nested_tunnel", "spread_in_pieces", "target_by_switch"]
+    {
+        assert!(tally.get(&format!("engine: {name}")) > 20, "{name}\n{tally}");
+    }
+}
+
+#[test]
 fn single_operations_on_nearly_sound_networks_get_the_same_answers() {
     let probing = Features { probing: true, no_rewrites: true, ..Features::default() };
     let tally = compare_seeds(0..100, probing).unwrap_or_else(|failure| panic!("{failure}"));

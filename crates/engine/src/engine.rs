@@ -84,11 +84,10 @@ impl Engine {
         let Walker { sketcher, fans, digests, charts, hits, .. } = &mut self.walker;
         self.plane.routes.take_altered().for_each(|cell| digests.forget(cell));
         sketcher.open(&self.plane, fans, digests, || {
-            let areas = self
-                .plane
-                .detour
-                .iter()
-                .fold(judge::areas(&self.plane), |areas, scope| judge::clip_to(scope, areas));
+            let areas =
+                self.plane.detour.iter().fold(judge::own_areas(&self.plane), |areas, scope| {
+                    judge::clip_to(scope, areas)
+                });
             areas.iter().map(|area| area.dest).collect()
         });
         charts.open(&self.plane, fans, sketcher, hits);

@@ -196,8 +196,28 @@ denied_inside_the_fence,
     overlay_class,
     /// A list that forwards many destinations was cut down to one class.
     part_of_a_table,
-    /// A class with rewrites had one sound path from each switch upstream of the change.
-    single_file,
+    /// A walk without sets ruled out every kind for a class with rewrites.
+    course_sound,
+    /// It ruled out some.
+    course_kinds,
+    /// It found that two ways pass the same denies.
+    course_choice_alike,
+    /// It started from stand-ins for all that send the class on.
+    course_from_all_senders,
+    /// A class that a lookup spreads over many was cut up.
+    spread_in_pieces,
+    /// A change of filters or ports needed no sketch of the families with rewrites.
+    overlay_unsketched,
+    /// Of a wide target, only the parts that a changed switch handles were taken to be harmed.
+    target_by_switch,
+    /// Most of a wide target meets the change only by the rewrites of the changed switches.
+    target_by_ingress,
+    /// Packets that are rewritten to one class meet no state that differs.
+    target_unchanged,
+    /// A tunnel's outer header may be rewritten in its turn.
+    nested_tunnel,
+    /// Among many tunnel ends, only those that a changed switch handles were looked at.
+    tunnels_by_switch,
     /// Among many classes with rewrites, only those that a changed switch handles were judged.
     overlay_by_switch,
     /// A class was judged for a change that its packets meet after a rewrite.
@@ -206,6 +226,8 @@ denied_inside_the_fence,
     abridged_tunnel,
     /// No tunnel to an address passes a changed switch.
     tunnel_passes_elsewhere,
+    /// The next hops that came or went lead tunnels on to the same doors as another.
+    tunnel_rejoins,
     /// The next hops that came or went lead tunnels to the same ends as the others.
     tunnel_kept_by_next_hops,
     /// The changed states lead tunnels to no other ends than they did.

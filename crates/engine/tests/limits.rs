@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hopcheck_engine::{Engine, Settings};
 use hopcheck_model::{
     Action, Change, Edit, Family, Filter, Interval, Key, KeyRange, Kind, Masked, Match, Network,
-    Op, PortSet, Prefix, Reason, Scope, Seq, Stage, Step, SwitchId, VrfId,
+    Op, PortSet, Prefix, Reason, Rewrite, Scope, Seq, Stage, Step, SwitchId, VrfId,
 };
 
 const VRF: VrfId = VrfId(0);
@@ -208,4 +208,21 @@ fn an_audit_counts_the_prefixes_that_it_has_no_room_to_list() {
     assert_eq!(counts(LEFT, default_route(ports(&["back"]))), [(Kind::Loop, hosts + 1)]);
     assert_eq!(counts(LEFT, deny(first_256)), [(Kind::Inconsistent, 256)]);
     assert_eq!(counts(LEFT, deny(host(7))), [(Kind::Inconsistent, 1)]);
+}
+
+#[test]
+fn a_default_route_leaked_into_a_large_vrf_stays_within_the_work_limit() {
+    let settings = Settings { work_limit: 20_000, ..Settings::default() };
+    let (mut engine, tenant) = (diamond_with(Scope::everything(), settings), VrfId(1));
+    let edits = vec![Edit::AddVrf { id: tenant, name: "tenant".into() }];
+    engine.apply(&Step { edits, ..Step::default() });
+    let default = |action| {
+        step(SOURCE, vec![Op::SetRoute { vrf: tenant, dst: Prefix::all(Family::V4), action }])
+    };
+    for (action, kinds) in
+        [(Rewrite::lookup(VRF).into(), vec![]), (Action::Discard, vec![Kind::BlackHole])]
+    {
+        let judgement = engine.judge(&default(action));
+        assert_eq!((judgement.kinds(), judgement.doubt), (kinds, None));
+    }
 }

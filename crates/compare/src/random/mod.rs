@@ -9,6 +9,7 @@ mod intents;
 mod kept;
 mod rewrites;
 mod routed;
+mod tenants;
 mod tiers;
 mod topology;
 
@@ -31,6 +32,9 @@ pub struct Features {
     /// Use them in every network, instead of one in four
     #[arg(long)]
     pub only_rewrites: bool,
+    /// Add tenants with tunnels, default routes, leaks and NAT, as operators have them
+    #[arg(long)]
+    pub tenants: bool,
     /// Leave the topology as it starts
     #[arg(long)]
     pub no_edits: bool,
@@ -67,6 +71,7 @@ struct Draw {
     /// Whether it has what `kept` adds.
     is_well_kept: bool,
     has_tiers: bool,
+    tenants: tenants::Tenants,
     has_few_u_turns: bool,
     /// The address that is handed back and forth.
     handed_over: Option<Destination>,
@@ -89,6 +94,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         filtering: [0.0, 0.1, 0.2, 0.5][rng.random_range(0..4)],
         rewriting: (rng.random_ratio(1, 4) || features.only_rewrites) && !features.no_rewrites,
         has_tiers: features.tiers,
+        tenants: Default::default(),
         has_few_u_turns: features.few_u_turns,
         handed_over: None,
         is_well_kept: seed % 3 == 2 || features.probing && seed % 3 == 1,
@@ -101,7 +107,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     };
     let (intending, editing) = (
         intending && !features.no_intents && !features.tiers,
-        editing && !features.no_edits && !features.tiers,
+        editing && !features.no_edits && !features.tiers && !features.tenants,
     );
     if features.tiers {
         (draw.chaos, draw.rewriting, draw.is_well_kept) = (0.0, false, true);
@@ -114,6 +120,9 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         if draw.is_well_kept {
             draw.keep_well();
         }
+    }
+    if features.tenants {
+        draw.lay_tenants();
     }
     let base = draw.tables.iter().map(|(&id, tables)| Change::new(id, Seq(0), tables.to_ops()));
     let (network, base) = (draw.network.clone().into(), base.collect());
@@ -255,6 +264,7 @@ impl Draw {
             }
             let (switch, most) = (self.switch(), if self.chance(0.15) { 4 } else { 1 });
             let ops = self.several(1, most, |draw| match draw.chance(draw.chaos.max(0.1)) {
+                _ if !draw.tenants.is_empty() && draw.chance(0.35) => draw.tenant_op(switch),
                 _ if draw.has_tiers => draw.tiers_op(switch),
                 true => draw.blind_op(switch),
                 false => draw.routine_op(switch),

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 
 impl Draw {
     /// Where a switch ends tunnels. It lies in the first destination, which is a default route.
-    fn tunnel_end(&self, switch: SwitchId) -> Destination {
+    pub(super) fn tunnel_end(&self, switch: SwitchId) -> Destination {
         let family = self.destinations[0].prefix.family();
         let prefix = Prefix::host(family, u128::from(0x0a00_0000 + switch.0) << 96);
         Destination { vrf: VrfId(0), prefix, owner: switch }

@@ -86,24 +86,38 @@ impl Address<'_> {
         if !around.is_some() && self.only_opens_the_fence(&defects) {
             let is_met = |fenced: &Match| class.restrict(fenced).is_some();
             let veils = if self.fitting.fence.iter().any(is_met) { self.veils(veils) } else { &[] };
-            if let Some(mut switches) = upstream_of(self.fitting.view, chart, veils) {
-                let (is_handed_over, count) = (defects.len() > 1, switches.len());
-                if !is_handed_over && count > 0 {
-                    self.keep_those_above(&changed, &mut switches);
-                }
-                let is_narrowed = switches.len() < count;
-                return Outlook::MixedFrom { switches, is_handed_over, is_narrowed };
+            if let Some(outlook) = self.mixed_from(&changed, veils, defects.len() > 1) {
+                return outlook;
             }
         }
         Outlook::Kinds((around | self.own_harm(&defects)).kinds())
     }
 
-    /// Keeps the switches whose entries may come to a changed state, where all that acts fits.
-    fn keep_those_above(&mut self, changed: &[SwitchId], switches: &mut Vec<SwitchId>) {
+    /// The entries that may come both to a veil and to a changed state, where all else that acts fits.
+    fn mixed_from(
+        &mut self,
+        changed: &[SwitchId],
+        veils: &[SwitchId],
+        is_handed_over: bool,
+    ) -> Option<Outlook> {
+        let (chart, view) = (self.chart, self.fitting.view);
+        if is_handed_over || veils.is_empty() {
+            let switches = upstream_of(view, chart, veils)?;
+            return Some(Outlook::MixedFrom { switches, is_handed_over, is_narrowed: false });
+        }
         let differing: SmallVec<[SwitchId; 4]> =
             changed.iter().copied().filter(|&it| !self.only_has_other_ports(it)).collect();
-        let (chart, reach) = (self.chart, &mut self.reach);
-        switches.retain(|&from| differing.iter().any(|&to| reach.may_descend(chart, from, to, to)));
+        let mut may_descend = |from, to, centre| self.reach.may_descend(chart, from, to, centre);
+        let mut met = veils.to_vec();
+        met.retain(|&veil| {
+            differing.iter().any(|&it| !chart.style(it).is_source || may_descend(it, veil, it))
+        });
+        let mut switches =
+            if met.is_empty() { Vec::new() } else { upstream_of(view, chart, &met)? };
+        let count = switches.len();
+        switches.retain(|&from| differing.iter().any(|&to| may_descend(from, to, to)));
+        let is_narrowed = met.len() < veils.len() || switches.len() < count;
+        Some(Outlook::MixedFrom { switches, is_handed_over, is_narrowed })
     }
 
     /// Whether the switch's states lead to the doors that they did, as most do when a port comes up.

@@ -72,6 +72,11 @@ impl Charts {
         if let Some(scope) = &plane.detour {
             touches.retain(|it| scope.within(self.heads.dest(it.chart).range()).next().is_some());
         }
+        if !plane.mirrored.is_empty() {
+            touches.retain(|it| {
+                plane.scope.within(self.heads.dest(it.chart).range()).next().is_some()
+            });
+        }
         touches.sort_by_key(|touch| touch.chart);
         let is_broad = touches.first().map(|it| it.chart) != touches.last().map(|it| it.chart)
             || delta.everywhere

@@ -57,15 +57,13 @@ pub(crate) fn changed_pairs(
 ) -> SmallVec<[Pair; 4]> {
     let views = Sided::from_fn(|side| class.plane.view(side));
     let delta = &class.plane.delta;
-    let rewriters =
-        if delta.entangled { crate::overlay::rewriters(class) } else { SmallVec::new() };
     let mut pairs = SmallVec::new();
     for &switch in switches {
         let configs = Sided::from_fn(|side| views[side].config(switch));
         let refiltered = delta.refiltered.binary_search(&switch).is_ok();
         let actions = Sided::from_fn(|side| class.action(side, switch));
         let leaves_otherwise = delta.replugged.binary_search(&switch).is_ok()
-            || rewriters.binary_search(&switch).is_ok()
+            || delta.entangled && crate::overlay::rewrites_at(class, switch)
             || refiltered
                 && configs.before.departures.pairs(&configs.after.departures).into_iter().any(
                     |indexes| {

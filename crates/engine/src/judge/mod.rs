@@ -40,7 +40,7 @@ pub(crate) use gains::changed_pairs;
 pub(crate) use gains::gaining;
 pub(crate) use gains::may_gain;
 pub(crate) use gains::suspected_kinds;
-pub(crate) use reach::{Area, areas, changed_switches, hull, own_changed_switches};
+pub(crate) use reach::{Area, areas, changed_switches, hull, own_areas, own_changed_switches};
 pub(crate) use search::KINDS;
 pub(crate) use upstream::Upstream;
 
@@ -81,9 +81,10 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgemen
         judge.walker.hits.redundant_filter += 1;
         areas = reach::narrowed_to(plane, &areas, &overridden);
     }
-    if areas.iter().try_for_each(|area| judge.area(area)).is_continue() {
-        let _ = judge.rewritten(&areas);
-    }
+    let _ = match plane.rewrites.is_empty() {
+        true => areas.iter().try_for_each(|area| judge.area(area)),
+        false => judge.with_rewrites(&areas),
+    };
     let mut judgement = judge.search.finish();
     walker.tunnels.abridged = false;
     if walker.sketcher.pace == crate::hurry::Pace::Left {
@@ -113,7 +114,7 @@ impl Judge<'_> {
     fn area(&mut self, area: &Area) -> ControlFlow<()> {
         let plane = self.plane;
         let exists = Sided::from_fn(|side| plane.view(side).network.has_vrf(area.dest.vrf));
-        if !exists.after || self.is_left_to_the_second_pass(area) {
+        if !exists.after {
             return ControlFlow::Continue(());
         }
         if !plane.settings.shortcuts || !exists.before {

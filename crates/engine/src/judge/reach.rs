@@ -26,7 +26,7 @@ pub(crate) fn areas(plane: &Plane) -> SmallVec<[Area; 2]> {
 }
 
 /// Likewise, less the headers that meet the step only after a rewrite.
-pub(super) fn own_areas(plane: &Plane) -> SmallVec<[Area; 2]> {
+pub(crate) fn own_areas(plane: &Plane) -> SmallVec<[Area; 2]> {
     let delta = &plane.delta;
     let mut areas: SmallVec<[Area; 2]> =
         delta.routes.iter().map(|edit| Area { dest: edit.dest, focus: None }).collect();

@@ -1,27 +1,50 @@
 //! The second pass, over the classes that a rewrite may act on.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Continue};
 
-use hopcheck_model::{Header, SwitchId, Violation};
+use hopcheck_model::{Header, Kind, SwitchId, Violation};
 
 use super::{Area, Comparison, Judge, changed_switches, clip, own_changed_switches};
-use crate::overlay::{Underlay, direct_areas, goes_in_single_file, rewriters, riders};
+use crate::overlay::{
+    Direct, Harm, Probe, Prospects, has_few_rewriters, pieces, rewrites_at, riders,
+};
+use crate::store::Dest;
 use crate::walk::{Class, Finding, Tracer};
 
 /// What it costs, in visits, to follow a tunnel to its ends.
 const TUNNEL_VISITS: usize = 100;
-/// And to see whether a step bears on the tunnels to one end.
-const END_VISITS: usize = 20;
 
 impl Judge<'_> {
-    /// Whether the second pass looks at every class of the area that the step touches.
-    pub(super) fn is_left_to_the_second_pass(&self, area: &Area) -> bool {
-        let (rewrites, delta) = (&self.plane.rewrites, &self.plane.delta);
-        !rewrites.is_empty()
-            && !delta.edited
-            && delta.refiltered.is_empty()
-            && delta.replugged.is_empty()
-            && rewrites.prefixes_meeting(area.dest).any(|prefix| prefix.covers(area.dest.prefix))
+    /// Both passes, in a shard with rewrites. `areas` are the open step's own.
+    pub(super) fn with_rewrites(&mut self, areas: &[Area]) -> ControlFlow<()> {
+        let plane = self.plane;
+        if self.is_idle() {
+            self.walker.hits.overlay_undisturbed += 1;
+            return Continue(());
+        }
+        let mut rewritten = Vec::new();
+        for area in areas {
+            if !plane.rewrites.meets(area.dest) {
+                self.area(area)?;
+                continue;
+            }
+            let direct = Direct::of(plane, self.walker, *area)?;
+            direct.sketched.iter().try_for_each(|part| self.area(part))?;
+            rewritten.extend(direct.rewritten);
+        }
+        let expects_loops = self.search.step.expectations().any(|it| it.kind == Kind::Loop);
+        let riders = riders(plane, Probe::new(plane, self.walker, expects_loops).as_mut());
+        self.walker.sketcher.pace.allow(0)?;
+        // Such a rider is judged for all of its changed states.
+        rewritten.retain(|part: &Area| riders.get(&part.dest) != Some(&Harm::ANY));
+        let mut prospects = Prospects::default();
+        for class in rewritten.iter().flat_map(|part| part.classes(plane)) {
+            self.walker.hits.overlay_class += 1;
+            let changed = own_changed_switches(&class);
+            self.rewritten_class(&mut prospects, &class, Some(&changed), [true; 3])?;
+        }
+        self.riders(&mut prospects, &riders)
     }
 
     /// Whether no state takes other steps for any header, apart from entries that only deny more.
@@ -33,64 +56,61 @@ impl Judge<'_> {
             && self.walker.sketcher.step.is_empty()
     }
 
-    /// `areas` are the open step's own.
-    pub(super) fn rewritten(&mut self, areas: &[Area]) -> ControlFlow<()> {
+    fn riders(
+        &mut self,
+        prospects: &mut Prospects,
+        riders: &BTreeMap<Dest, Harm>,
+    ) -> ControlFlow<()> {
         let plane = self.plane;
-        if plane.rewrites.is_empty() {
-            return Continue(());
-        }
-        if self.is_idle() {
-            self.walker.hits.overlay_undisturbed += 1;
-            return Continue(());
-        }
-        for &area in areas.iter().filter(|area| plane.rewrites.meets(area.dest)) {
-            let parts = direct_areas(plane, self.walker, area)?;
-            for class in parts.iter().flat_map(|it| it.classes(plane)) {
-                self.walker.hits.overlay_class += 1;
-                self.rewritten_class(&class, &own_changed_switches(&class), [true; 3])?;
-            }
-        }
-        let mut underlay = Underlay::default();
-        if plane.delta.entangled && plane.delta.everywhere {
-            self.walker.sketcher.pace.allow(plane.rewrites.target_count() * END_VISITS)?;
-        }
-        let riders = riders(plane, |end| {
-            self.walker.sketcher.pace.allow(END_VISITS).continue_value()?;
-            self.walker.sketcher.pace.spend(END_VISITS);
-            underlay.harm_to(plane, self.walker, end)
-        });
-        self.walker.sketcher.pace.allow(0)?;
-        for (dest, harm) in riders {
-            if !plane.scope.touches(dest.vrf, dest.prefix) || self.search.has_settled(harm.kinds) {
-                continue;
-            }
-            let parts = clip(plane, [Area { dest, focus: None }].into_iter().collect());
+        for (dest, harm) in riders.iter().filter(|it| plane.scope.touches(it.0.vrf, it.0.prefix)) {
+            let parts = clip(plane, [Area { dest: *dest, focus: None }].into_iter().collect());
             for class in parts.iter().flat_map(|part| part.classes(plane)) {
-                let may_pass =
-                    |ingress: &Vec<_>| rewriters(&class).iter().any(|it| ingress.contains(it));
-                if harm.ingress.as_ref().is_none_or(may_pass) {
-                    self.walker.hits.rider_class += 1;
-                    self.rewritten_class(&class, &changed_switches(&class), harm.kinds)?;
+                if self.search.has_settled(harm.kinds) {
+                    break;
                 }
+                let changed = match &harm.ingress {
+                    Some(all) => {
+                        Some(all.iter().copied().filter(|&it| rewrites_at(&class, it)).collect())
+                    }
+                    None => has_few_rewriters(&class, 4 * plane.settings.fewest_together)
+                        .then(|| changed_switches(&class)),
+                };
+                self.walker.hits.rider_class +=
+                    u64::from(changed.as_ref().is_none_or(|it| !it.is_empty()));
+                self.rewritten_class(prospects, &class, changed.as_deref(), harm.kinds)?;
             }
         }
         Continue(())
     }
 
+    /// For findings that come of the states of these switches, or else of any that changed or rewrite.
     fn rewritten_class(
         &mut self,
+        prospects: &mut Prospects,
         class: &Class,
-        changed: &[SwitchId],
+        changed: Option<&[SwitchId]>,
         kinds: [bool; 3],
     ) -> ControlFlow<()> {
-        self.walker.sketcher.pace.allow(TUNNEL_VISITS)?;
-        self.walker.sketcher.pace.spend(TUNNEL_VISITS);
-        if !changed.is_empty() && goes_in_single_file(self.walker, class, changed) {
-            self.walker.hits.single_file += 1;
-            self.walker.sketcher.stirred += 1;
+        if changed.is_some_and(<[_]>::is_empty) && !self.plane.delta.edited {
             return Continue(());
         }
-        self.class_at(class, changed, kinds)
+        self.walker.sketcher.stirred += 1;
+        let pieces = pieces(class);
+        self.walker.hits.spread_in_pieces += u64::from(pieces.len() > 1);
+        for piece in &pieces {
+            self.walker.sketcher.pace.allow(TUNNEL_VISITS)?;
+            self.walker.sketcher.pace.spend(TUNNEL_VISITS);
+            let sought = self.sought_kinds(piece);
+            let sought = std::array::from_fn(|kind| kinds[kind] && sought[kind]);
+            let left = prospects.kinds(self.walker, piece, changed, sought);
+            self.walker.hits.course_kinds += u64::from(left != sought && left != [false; 3]);
+            match changed {
+                _ if left == [false; 3] => self.walker.hits.course_sound += 1,
+                Some(changed) => self.class_at(piece, changed, left)?,
+                None => self.class(piece, left)?,
+            }
+        }
+        Continue(())
     }
 
     /// The witness of a finding that the header has. An abridged graph lacks some of its hops.
@@ -106,7 +126,11 @@ impl Judge<'_> {
         }
         let (class, abridged) =
             (after.class.only(&header), std::mem::take(&mut walker.tunnels.abridged));
-        let whole = Comparison::new(walker, &class, comparison.switches);
+        let starts = match finding {
+            Finding::Entry { entry, .. } => std::slice::from_ref(&entry.switch),
+            _ => comparison.switches,
+        };
+        let whole = Comparison::new(walker, &class, starts);
         walker.tunnels.abridged = abridged;
         whole.witness(&Tracer::new(&whole.sides.after, &walker.bdd, header), finding)
     }

@@ -15,6 +15,8 @@ use crate::walk::{Class, Walker};
 /// A fault that a chart foresees usually shows in any class. So for this many suspects, as many
 /// hosts are tried before the whole family is.
 const MOST_PROBED: usize = 4;
+/// What it costs, in visits, to hold one address against its chart. Every tunnel end may need that.
+const OUTLOOK_VISITS: usize = 64;
 
 /// Such a step leaves no path that is delivered or denied but those that were, so it makes nothing
 /// inconsistent.
@@ -37,7 +39,11 @@ impl<'a> Judge<'a> {
             return Continue(());
         }
         let (mut probes, only_cuts_paths) = (0..MOST_PROBED, only_takes_ports_down(self.plane));
-        for mut suspect in self.walker.charts.suspects(self.plane, area.dest) {
+        let suspects = self.walker.charts.suspects(self.plane, area.dest);
+        let hosts = suspects.iter().filter(|it| it.dest.is_host()).count();
+        self.walker.sketcher.pace.allow(hosts * OUTLOOK_VISITS)?;
+        self.walker.sketcher.pace.spend(hosts * OUTLOOK_VISITS);
+        for mut suspect in suspects {
             let is_foreseen = suspect.kinds != [true; 3] || suspect.named.is_some();
             if only_cuts_paths && std::mem::take(&mut suspect.kinds[2]) {
                 self.walker.hits.only_fewer_paths += 1;

@@ -28,24 +28,20 @@ impl Upstream {
         }
     }
 
-    /// Adds the switches whose rewrites may bring packets to one that is known.
-    fn add_rewriters(&mut self, class: &Class) {
-        for switch in overlay::rewriters(class) {
-            if !self.known.contains(&switch) && overlay::may_reappear(class, switch, &self.switches)
-            {
-                self.known.insert(switch);
-                self.switches.push(switch);
-                self.open.push((switch, 0));
-            }
-        }
+    /// Adds up to so many switches whose rewrites may bring packets to one that is known.
+    fn add_rewriters(&mut self, walker: &mut Walker, class: &Class, most: usize) {
+        let found = overlay::reappearing(class, &mut walker.fans, &self.switches);
+        let new: Vec<_> = found.filter(|&it| self.known.insert(it)).take(most).collect();
+        self.open.extend(new.iter().map(|&switch| (switch, 0)));
+        self.switches.extend(new);
     }
 
     /// Goes on until more than this many are found, and says whether that is all of them.
     pub fn extend(&mut self, walker: &mut Walker, class: &Class, most: usize) -> bool {
         let view = class.plane.view(Side::After);
         while self.switches.len() <= most {
-            if self.open.is_empty() {
-                self.add_rewriters(class);
+            if self.open.is_empty() && !class.plane.rewrites.is_empty() {
+                self.add_rewriters(walker, class, most + 1);
             }
             let Some((switch, tried)) = self.open.last_mut() else { return true };
             let (switch, peers) = (*switch, &view.config(*switch).peers);

@@ -4,26 +4,36 @@ use std::collections::BTreeMap;
 
 use hopcheck_model::{Match, SwitchId, Target};
 
+use super::Probe;
 use crate::judge::Area;
-use crate::store::{Dest, Plane, Tie};
+use crate::store::{Dest, Plane};
 
 /// What a step may do to some riders.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Harm {
     /// By kind, whether it may bring a new finding.
     pub kinds: [bool; 3],
-    /// If known, the only switches whose tunnels may pass a changed state.
+    /// If known, the only switches whose rewrites may lead to a changed state, sorted.
     pub ingress: Option<Vec<SwitchId>>,
 }
 
 impl Harm {
     pub const ANY: Harm = Harm { kinds: [true; 3], ingress: None };
 
-    fn add(&mut self, other: &Harm) {
+    /// Says whether it grew.
+    fn add(&mut self, other: &Harm) -> bool {
+        let had = (self.kinds, self.ingress.as_ref().map(Vec::len));
         self.kinds = std::array::from_fn(|kind| self.kinds[kind] || other.kinds[kind]);
-        if self.ingress != other.ingress {
-            self.ingress = None;
+        match (&mut self.ingress, &other.ingress) {
+            (Some(own), Some(more)) if own != more => {
+                own.extend(more);
+                own.sort_unstable();
+                own.dedup();
+            }
+            (own, None) => *own = None,
+            _ => {}
         }
+        had != (self.kinds, self.ingress.as_ref().map(Vec::len))
     }
 }
 
@@ -55,11 +65,8 @@ fn may_hold_outer(plane: &Plane, area: &Area) -> bool {
 
 /// Whether a rewrite may give a packet a header in the area.
 fn is_target(plane: &Plane, area: &Area) -> bool {
-    let tunnels = may_hold_outer(plane, area);
-    let mut ties = plane.rewrites.ties_meeting(area.dest);
-    ties.any(|(_, sources)| {
-        tunnels || sources.keys().next_back().is_some_and(|it| it.0 != Tie::Tunnel)
-    })
+    may_hold_outer(plane, area) && plane.rewrites.ends_in(area.dest).next().is_some()
+        || plane.rewrites.ties_meeting(area.dest).next().is_some()
 }
 
 /// Whether the open step may alter what happens to a packet after a rewrite.
@@ -71,27 +78,23 @@ pub(crate) fn may_be_rewritten_into(plane: &Plane, matching: &Match) -> bool {
     areas_of(plane, matching).any(|area| is_target(plane, &area))
 }
 
-/// The open step's riders, in the shard's scope or not. `harm_to` is asked about each tunnel end that
-/// the step touches and no rewrite acts on, and may clear all that is tunnelled to it.
-pub(crate) fn riders(
-    plane: &Plane,
-    harm_to: impl FnMut(Dest) -> Option<Harm>,
-) -> BTreeMap<Dest, Harm> {
+/// The open step's riders, in the shard's scope or not. Without a probe, it harms all that it touches.
+pub(crate) fn riders(plane: &Plane, probe: Option<&mut Probe>) -> BTreeMap<Dest, Harm> {
     if !plane.delta.entangled {
         return BTreeMap::new();
     }
-    close_over(plane, touched(plane), harm_to)
+    close_over(plane, touched(plane), probe)
 }
 
 /// Areas of the scope that hold all of the open step's riders.
 pub(crate) fn rider_areas(plane: &Plane) -> impl Iterator<Item = Area> {
-    in_scope(plane, riders(plane, |_| Some(Harm::ANY)))
+    in_scope(plane, riders(plane, None))
 }
 
 /// Areas of the scope that hold all headers that may be rewritten into the match.
 pub(crate) fn riding_on(plane: &Plane, matching: &Match) -> impl Iterator<Item = Area> {
     let areas = areas_of(plane, matching).take_while(|_| !plane.rewrites.is_empty());
-    in_scope(plane, close_over(plane, areas.collect(), |_| Some(Harm::ANY)))
+    in_scope(plane, close_over(plane, areas.collect(), None))
 }
 
 fn in_scope(plane: &Plane, riders: BTreeMap<Dest, Harm>) -> impl Iterator<Item = Area> {
@@ -101,38 +104,63 @@ fn in_scope(plane: &Plane, riders: BTreeMap<Dest, Harm>) -> impl Iterator<Item =
 
 fn close_over(
     plane: &Plane,
-    mut pending: Vec<Area>,
-    mut harm_to: impl FnMut(Dest) -> Option<Harm>,
+    touched: Vec<Area>,
+    probe: Option<&mut Probe>,
 ) -> BTreeMap<Dest, Harm> {
-    let mut riders = BTreeMap::<Dest, Harm>::new();
-    while let Some(area) = pending.pop() {
-        let tunnels = may_hold_outer(plane, &area);
-        for (prefix, sources) in plane.rewrites.ties_meeting(area.dest) {
-            let target = Dest { prefix, ..area.dest };
-            let is_end = tunnels && sources.keys().next().is_some_and(|it| it.0 == Tie::Tunnel);
-            let tunnelled = match is_end {
-                true if plane.rewrites.meets(target) => Some(Harm::ANY),
-                true => harm_to(target),
-                false => None,
+    let mut closure = Closure { plane, probe, riders: BTreeMap::new(), pending: Vec::new() };
+    touched.iter().for_each(|area| closure.follow(area, None));
+    while let Some(dest) = closure.pending.pop() {
+        let ridden = closure.riders[&dest].clone();
+        closure.follow(&Area { dest, focus: None }, Some(&ridden));
+    }
+    closure.riders
+}
+
+struct Closure<'a, 'w, 'p> {
+    plane: &'a Plane,
+    probe: Option<&'a mut Probe<'w, 'p>>,
+    riders: BTreeMap<Dest, Harm>,
+    /// The riders whose harm has grown since their own riders were found.
+    pending: Vec<Dest>,
+}
+
+impl Closure<'_, '_, '_> {
+    /// Adds those that are rewritten into an area. It is touched by the step, or else a rider with this harm.
+    fn follow(&mut self, area: &Area, ridden: Option<&Harm>) {
+        let rewrites = &self.plane.rewrites;
+        let parts = may_hold_outer(self.plane, area).then(|| {
+            let probe = self.probe.as_mut().filter(|_| ridden.is_none());
+            probe.and_then(|it| it.tunnelled_parts(area.dest)).unwrap_or(vec![area.dest])
+        });
+        for (end, sources) in parts.into_iter().flatten().flat_map(|part| rewrites.ends_in(part)) {
+            let harm = self.probe.as_mut().map_or(Some(Harm::ANY), |it| it.harm_to(end, ridden));
+            if let Some(harm) = harm {
+                sources.for_each(|source| self.add(source, &harm));
+            }
+        }
+        for (prefix, ties) in rewrites.ties_meeting(area.dest) {
+            let part = area.dest.max(Dest { prefix, ..area.dest });
+            let harmed = match &mut self.probe {
+                Some(probe) => probe.harm_within(part, ridden),
+                None => vec![(part, Harm::ANY)],
             };
-            // Tunnels sort first, so they are passed over at no cost.
-            for &(tie, source) in sources.keys().rev() {
-                let (harm, dst) = match (tie, &tunnelled) {
-                    (Tie::Tunnel, None) => break,
-                    (Tie::Tunnel, Some(harm)) => (harm, source.dst),
-                    (Tie::SameAddress, _) if prefix.covers(area.dest.prefix) => {
-                        (&Harm::ANY, area.dest.prefix)
-                    }
-                    _ => (&Harm::ANY, source.dst),
-                };
-                for dest in dests(plane, Target { dst, ..source }) {
-                    riders.entry(dest).and_modify(|known| known.add(harm)).or_insert_with(|| {
-                        pending.push(Area { dest, focus: None });
-                        harm.clone()
-                    });
+            for (harmed, harm) in &harmed {
+                for tie in ties.clone() {
+                    let dst = if tie.keeps_address { harmed.prefix } else { tie.source.dst };
+                    // A filter for any VRF leaves a packet in the one that it had.
+                    let vrf = tie.source.vrf.or(tie.keeps_vrf.then_some(harmed.vrf));
+                    let anywhere = tie.is_carried.then_some(Harm { ingress: None, ..*harm });
+                    self.add(Target { vrf, dst }, anywhere.as_ref().unwrap_or(harm));
                 }
             }
         }
     }
-    riders
+
+    fn add(&mut self, source: Target, harm: &Harm) {
+        for dest in dests(self.plane, source) {
+            let grew = self.riders.get_mut(&dest).is_none_or(|known| known.add(harm));
+            self.riders.entry(dest).or_insert_with(|| harm.clone());
+            self.pending.extend(grew.then_some(dest));
+        }
+    }
 }

@@ -65,7 +65,7 @@ pub(crate) use upstream::Entries;
 
 use crate::Settings;
 
-use crate::store::{Acl, Dest, Side};
+use crate::store::{Acl, Dest, Door, Side};
 
 use labels::Labels;
 use memo::Memo;
@@ -177,6 +177,12 @@ impl Sketcher {
     /// It may say so in vain of a switch that the open step touches.
     pub fn has_entry(&self, switch: SwitchId) -> bool {
         self.flags[switch.index()] & flag::NO_ENTRY == 0
+    }
+
+    /// True only if an arrival door has no filters and bars no port, on either side.
+    #[inline]
+    pub fn is_unguarded(&self, door: Door) -> bool {
+        door.index == 0 && self.flags[door.switch.index()] & flag::GUARDED == 0
     }
 
     /// Whether one of the list's denies that lie inside the fence may name some of the class.

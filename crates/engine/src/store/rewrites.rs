@@ -3,39 +3,79 @@
 //! While a step is open, it holds the rules of both sides. It leaves out routes that only
 //! decapsulate: to the packet as it starts, they are `deliver`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Action, Family, Fields, Filter, Header, Interval, Match, Prefix, Rewrite, SwitchId, Target,
+    Action, Family, Fields, Filter, Header, Interval, Key, Match, Prefix, Rewrite, SwitchId,
+    Target, VrfId,
 };
 
 use super::Dest;
+use super::prefixed::{ByPrefix, add, count};
 
-/// How a rule's packets come to be looked up under a target.
+/// How a rule's packets come to be looked up under a target, other than as a tunnel begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Tie {
-    /// Under an outer header, with the switch's routes acting first.
-    Tunnel,
+pub(crate) struct Tie {
+    /// The rule's own destinations.
+    pub source: Target,
     /// With the `dst` that they had.
-    SameAddress,
-    Other,
+    pub keeps_address: bool,
+    /// And in the same VRF.
+    pub keeps_vrf: bool,
+    /// Only once they have come out of a tunnel, somewhere else.
+    pub is_carried: bool,
 }
 
-/// How many rules tie each prefix to one target.
-pub(crate) type Sources = BTreeMap<(Tie, Target), u32>;
+/// The rewrites of one prefix.
+#[derive(Default, PartialEq)]
+pub(crate) struct Rewriting {
+    pub rules: u32,
+    /// How many do more than tunnel.
+    pub others: u32,
+    /// Where the rest lead, each with its count. There is usually one.
+    ends: Vec<(Dest, u32)>,
+}
+
+impl Rewriting {
+    pub fn ends(&self) -> impl Iterator<Item = Dest> {
+        self.ends.iter().map(|it| it.0)
+    }
+
+    fn count_end(&mut self, end: Dest, by: i32) {
+        match self.ends.iter().position(|it| it.0 == end) {
+            Some(place) if add(&mut self.ends[place].1, by) == 0 => {
+                _ = self.ends.swap_remove(place)
+            }
+            Some(_) => {}
+            None => {
+                self.ends.reserve_exact(1);
+                self.ends.push((end, 1));
+            }
+        }
+    }
+}
+
+pub(crate) type Placed = (SwitchId, Arc<Filter>);
 
 #[derive(Default)]
 pub(crate) struct Rewrites {
-    /// How many rules there are for each prefix.
-    prefixes: ByPrefix<u32>,
-    ties: ByPrefix<Sources>,
+    prefixes: ByPrefix<Rewriting>,
+    /// By its end, the prefixes whose rules begin a tunnel with a route lookup.
+    tunnels: ByPrefix<BTreeMap<Target, u32>>,
+    /// By target.
+    ties: ByPrefix<BTreeMap<Tie, u32>>,
+    /// The other VRFs that a prefix may be looked up in.
+    lookups: ByPrefix<BTreeMap<VrfId, u32>>,
     /// How many rules move packets to each target. A tie may also leave them where they are.
     targets: BTreeMap<Target, u32>,
-    pub filters: Vec<(SwitchId, Arc<Filter>)>,
+    pub filters: Vec<Placed>,
+    filters_by_prefix: ByPrefix<Vec<Placed>>,
     /// The filters that the open step removed.
-    leaving: Vec<(SwitchId, Arc<Filter>)>,
-    /// How many rules rewrite and then forward by a group.
+    leaving: Vec<Placed>,
+    /// By switch, how many rules rewrite and then forward.
+    forwarders: BTreeMap<SwitchId, u32>,
+    /// How many do that by a group.
     grouped: u32,
     /// How many put on a header and then forward.
     encap_and_forward: u32,
@@ -49,14 +89,29 @@ impl From<Dest> for Target {
     }
 }
 
+/// Whether it puts on an outer header, and leaves the one beneath as it is. `vrf` is the rule's own.
+pub(crate) fn only_tunnels(rewrite: &Rewrite, vrf: Option<VrfId>) -> bool {
+    let stays = Fields { vrf: vrf.filter(|_| !rewrite.decap), ..Fields::default() };
+    !rewrite.encap.is_empty() && (rewrite.set == Fields::default() || rewrite.set == stays)
+}
+
+pub(crate) fn end_of(outer: &Header) -> Dest {
+    Dest::host(Key::of(outer))
+}
+
 impl Rewrites {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.prefixes.map.is_empty()
+        self.prefixes.is_empty()
     }
 
     pub fn forwards_by_group(&self) -> bool {
         self.grouped > 0
+    }
+
+    /// The switches with a rewrite that names its own ports.
+    pub fn forwarders(&self) -> &BTreeMap<SwitchId, u32> {
+        &self.forwarders
     }
 
     /// Whether every tunnel begins with a route lookup. If not, its first link is a step of the
@@ -80,35 +135,61 @@ impl Rewrites {
         !self.is_empty() && self.prefixes_meeting(dest).next().is_some()
     }
 
-    pub fn has_prefix(&self, dest: Dest) -> bool {
-        self.prefixes.map.contains_key(&dest.into())
+    /// Whether one prefix of a rewrite holds them all.
+    pub fn covers(&self, dest: Dest) -> bool {
+        // For each VRF, a prefix comes before those inside it.
+        !self.is_empty() && self.prefixes_meeting(dest).any(|prefix| prefix.covers(dest.prefix))
     }
 
-    /// The targets that hold the destinations or lie inside them.
-    pub fn ties_meeting(&self, dest: Dest) -> impl Iterator<Item = (Prefix, &Sources)> {
-        self.ties.meeting(dest)
+    pub fn of_prefix(&self, dest: Dest) -> Option<&Rewriting> {
+        self.prefixes.get(dest.into())
+    }
+
+    /// The filters that may rewrite one of the destinations, and perhaps a few more.
+    pub fn filters_meeting(&self, dest: Dest) -> impl Iterator<Item = &Placed> {
+        self.filters_by_prefix.meeting(dest).flat_map(|(_, filters)| filters)
+    }
+
+    /// The tunnel ends among the destinations, each with the prefixes that are tunnelled to it.
+    pub fn ends_in(
+        &self,
+        dest: Dest,
+    ) -> impl Iterator<Item = (Dest, impl Iterator<Item = Target>)> {
+        let ends = self.tunnels.meeting(dest);
+        ends.map(move |(prefix, sources)| (Dest { prefix, ..dest }, sources.keys().copied()))
+    }
+
+    /// The other targets that hold the destinations or lie inside them.
+    pub fn ties_meeting(
+        &self,
+        dest: Dest,
+    ) -> impl Iterator<Item = (Prefix, impl Iterator<Item = Tie> + Clone)> {
+        self.ties.meeting(dest).map(|(prefix, ties)| (prefix, ties.keys().copied()))
+    }
+
+    /// The VRFs that one rewrite may look some of the destinations up in. One may come twice.
+    pub fn lookups_of(&self, dest: Dest) -> impl Iterator<Item = VrfId> {
+        self.lookups.meeting(dest).flat_map(|(_, vrfs)| vrfs.keys().copied())
     }
 
     pub fn targets(&self) -> impl Iterator<Item = Target> {
         self.targets.keys().copied()
     }
 
-    pub fn target_count(&self) -> usize {
-        self.targets.len()
-    }
-
     /// Counts a route in (1) or out (-1).
-    pub fn count_route(&mut self, dest: Dest, action: &Action, by: i32) {
+    pub fn count_route(&mut self, switch: SwitchId, dest: Dest, action: &Action, by: i32) {
         if let Some(rewrite) = action.rewrite().filter(|it| !it.only_decaps()) {
-            self.count(dest.into(), rewrite, by);
+            self.count(switch, dest.into(), rewrite, by);
         }
     }
 
     pub fn add_filter(&mut self, switch: SwitchId, filter: &Arc<Filter>) {
-        if let Some(rewrite) = filter.action.rewrite() {
-            Target::around(&filter.matching).for_each(|source| self.count(source, rewrite, 1));
-            self.filters.push((switch, filter.clone()));
+        let Some(rewrite) = filter.action.rewrite() else { return };
+        for source in Target::around(&filter.matching) {
+            self.count(switch, source, rewrite, 1);
+            self.filters_by_prefix.edit(source, |all| all.push((switch, filter.clone())));
         }
+        self.filters.push((switch, filter.clone()));
     }
 
     /// It stays until [`Self::close`].
@@ -118,47 +199,49 @@ impl Rewrites {
 
     pub fn close(&mut self) {
         while let Some(left) = self.leaving.pop() {
+            let take_out = |all: &mut Vec<Placed>| {
+                all.swap_remove(all.iter().position(|it| *it == left).expect("it was added"));
+            };
             let rewrite = left.1.action.rewrite().expect("only rewrites are listed");
-            Target::around(&left.1.matching).for_each(|source| self.count(source, rewrite, -1));
-            let place = self.filters.iter().position(|it| *it == left).expect("it was added");
-            self.filters.swap_remove(place);
+            for source in Target::around(&left.1.matching) {
+                self.count(left.0, source, rewrite, -1);
+                self.filters_by_prefix.edit(source, take_out);
+            }
+            take_out(&mut self.filters);
         }
     }
 
-    fn count(&mut self, source: Target, rewrite: &Rewrite, by: i32) {
-        if add(self.prefixes.entry(source), by) == 0 {
-            self.prefixes.map.remove(&source);
-        }
-        if matches!(rewrite.then, Some(Action::Group(_))) {
-            add(&mut self.grouped, by);
-        }
-        if rewrite.then.is_some() && !rewrite.encap.is_empty() {
-            add(&mut self.encap_and_forward, by);
+    fn count(&mut self, switch: SwitchId, source: Target, rewrite: &Rewrite, by: i32) {
+        self.prefixes.edit(source, |own| {
+            add(&mut own.rules, by);
+            match only_tunnels(rewrite, source.vrf) {
+                true => rewrite.encap.iter().for_each(|outer| own.count_end(end_of(outer), by)),
+                false => _ = add(&mut own.others, by),
+            }
+        });
+        if let Some(then) = &rewrite.then {
+            count(&mut self.forwarders, switch, by);
+            add(&mut self.grouped, by * i32::from(matches!(then, Action::Group(_))));
+            add(&mut self.encap_and_forward, by * i32::from(!rewrite.encap.is_empty()));
         }
         for outer in rewrite.encap.iter().filter(|_| by > 0) {
             let (known, own) = (&mut self.outer[outer.family as usize], fields_of(outer));
             *known = Some(known.map_or(own, |known| crate::judge::hull(&known, &own)));
         }
         for target in rewrite.moves_to(source).chain(rewrite.tunnel_ends()) {
-            if add(self.targets.entry(target).or_default(), by) == 0 {
-                self.targets.remove(&target);
-            }
+            count(&mut self.targets, target, by);
+        }
+        for end in rewrite.tunnel_ends().filter(|_| rewrite.then.is_none()) {
+            self.tunnels.edit(end, |sources| count(sources, source, by));
         }
         for (target, tie) in ties(source, rewrite) {
-            let sources = self.ties.entry(target);
-            if add(sources.entry((tie, source)).or_default(), by) == 0 {
-                sources.remove(&(tie, source));
-            }
-            if sources.is_empty() {
-                self.ties.map.remove(&target);
+            self.ties.edit(target, |ties| count(ties, tie, by));
+            if let Some(vrf) = rewrite.set.vrf.filter(|_| tie.keeps_address || rewrite.decap) {
+                let from = if rewrite.decap { Target { vrf: None, ..target } } else { source };
+                self.lookups.edit(from, |vrfs| count(vrfs, vrf, by));
             }
         }
     }
-}
-
-fn add(count: &mut u32, by: i32) -> u32 {
-    *count = count.checked_add_signed(by).expect("a rule is counted out once, after it came in");
-    *count
 }
 
 fn fields_of(header: &Header) -> Match {
@@ -172,55 +255,26 @@ fn fields_of(header: &Header) -> Match {
     }
 }
 
-/// Every destination under which a packet may be looked up with other headers than it started with.
+/// Every destination under which the rule's packets may be looked up next, apart from the ends of
+/// tunnels that begin with a route lookup, and from their own as they come out of a tunnel unchanged.
 fn ties(source: Target, rewrite: &Rewrite) -> Vec<(Target, Tie)> {
-    let tunnel = if rewrite.then.is_none() { Tie::Tunnel } else { Tie::Other };
-    let mut ties: Vec<_> = rewrite.tunnel_ends().map(|end| (end, tunnel)).collect();
-    let moved =
-        if rewrite.decap || rewrite.set.dst.is_some() { Tie::Other } else { Tie::SameAddress };
+    let Rewrite { decap, set, encap, then } = rewrite;
+    let other = Tie { source, keeps_address: false, keeps_vrf: false, is_carried: false };
+    let ends = rewrite.tunnel_ends().filter(|_| then.is_some());
+    let mut ties: Vec<_> = ends.map(|end| (end, other)).collect();
+    if only_tunnels(rewrite, source.vrf) {
+        return ties;
+    }
+    let other = Tie { is_carried: !encap.is_empty(), ..other };
+    let moved = Tie { keeps_address: !decap && set.dst.is_none(), ..other };
     ties.extend(rewrite.moves_to(source).map(|target| (target, moved)));
-    if rewrite.set.vrf.is_none() && rewrite.set != Fields::default() {
-        // The packet may keep its destination, and differ in another field.
-        match rewrite.decap {
-            true => ties.extend(Target::around(&Match::ANY).map(|target| (target, Tie::Other))),
-            false => ties.push((source, Tie::SameAddress)),
-        }
-    } else if rewrite.decap && rewrite.then.is_some() {
-        // The inner packet leaves past the `out` filters, whatever its destination.
-        ties.extend(Target::around(&Match::ANY).map(|target| (target, Tie::Other)));
+    // Under a header that is taken off, any destination may have other fields set, or leave past the
+    // `out` filters.
+    let is_set = set.vrf.is_none() && *set != Fields::default();
+    if *decap && (is_set || then.is_some()) {
+        ties.extend(Target::around(&Match::ANY).map(|target| (target, other)));
+    } else if !decap && set.vrf.is_none() {
+        ties.push((source, Tie { keeps_address: true, keeps_vrf: true, ..other }));
     }
     ties
-}
-
-struct ByPrefix<T> {
-    map: BTreeMap<Target, T>,
-    /// Includes the length of every key.
-    lengths: BTreeSet<u8>,
-}
-
-impl<T> Default for ByPrefix<T> {
-    fn default() -> Self {
-        Self { map: BTreeMap::new(), lengths: BTreeSet::new() }
-    }
-}
-
-impl<T: Default> ByPrefix<T> {
-    fn entry(&mut self, key: Target) -> &mut T {
-        self.lengths.insert(key.dst.length());
-        self.map.entry(key).or_default()
-    }
-
-    fn meeting(&self, Dest { vrf, prefix }: Dest) -> impl Iterator<Item = (Prefix, &T)> {
-        let has_any_vrf = self.map.first_key_value().is_some_and(|(key, _)| key.vrf.is_none());
-        let vrfs = has_any_vrf.then_some(None).into_iter().chain([Some(vrf)]);
-        let found = vrfs.flat_map(move |vrf| {
-            let around = self.lengths.range(..prefix.length()).filter_map(move |&length| {
-                let dst = Prefix::new(prefix.family(), prefix.bits(), length);
-                self.map.get_key_value(&Target { vrf, dst })
-            });
-            let later = self.map.range(Target { vrf, dst: prefix }..);
-            around.chain(later.take_while(move |(it, _)| it.vrf == vrf && prefix.covers(it.dst)))
-        });
-        found.map(|(key, value)| (key.dst, value))
-    }
 }

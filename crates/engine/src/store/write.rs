@@ -63,7 +63,7 @@ impl Plane {
             let same = (later.dest, later.switch) == (first.dest, first.switch);
             first.after = if same { later.after } else { first.after };
             if let Some(passing) = later.before.filter(|_| same) {
-                Self::uncount(&mut self.rewrites, &self.actions, later.dest, passing);
+                Self::uncount(&mut self.rewrites, &self.actions, later.switch, later.dest, passing);
                 self.actions.release(later.switch, passing);
             }
             same
@@ -79,7 +79,9 @@ impl Plane {
             if after.is_none() {
                 self.routes.settle(dest);
             }
-            before.inspect(|&old| Self::uncount(&mut self.rewrites, &self.actions, dest, old));
+            before.inspect(|&old| {
+                Self::uncount(&mut self.rewrites, &self.actions, switch, dest, old)
+            });
             closed.stale_actions.extend(before.filter(|&old| self.actions.release(switch, old)));
         }
         let delta = &mut self.delta;
@@ -198,13 +200,13 @@ impl Plane {
         if !self.holds(dest.into()) {
             return;
         }
-        action.inspect(|action| self.rewrites.count_route(dest, action, 1));
+        action.inspect(|action| self.rewrites.count_route(switch, dest, action, 1));
         let action = action.map(|action| self.actions.acquire(switch, action));
         if let Some(prefixes) = &mut self.loading {
             if let Some(old) =
                 prefixes.entry(dest).or_default().put(switch, action, self.settings.most_leaf_rules)
             {
-                Self::uncount(&mut self.rewrites, &self.actions, dest, old);
+                Self::uncount(&mut self.rewrites, &self.actions, switch, dest, old);
                 self.actions.release(switch, old);
             }
         } else {
@@ -224,9 +226,9 @@ impl Plane {
     }
 
     /// Takes a route that has gone out of the index of rewrites.
-    fn uncount(rewrites: &mut Rewrites, actions: &Actions, dest: Dest, action: ActionId) {
+    fn uncount(rewrites: &mut Rewrites, actions: &Actions, at: SwitchId, dest: Dest, id: ActionId) {
         if !rewrites.is_empty() {
-            rewrites.count_route(dest, actions.get(action), -1);
+            rewrites.count_route(at, dest, actions.get(id), -1);
         }
     }
 

@@ -96,6 +96,10 @@ impl Guards {
         self.guards[id.index()].only_denies
     }
 
+    pub fn actions(&self, id: GuardId) -> impl Iterator<Item = &Action> {
+        self.guards[id.index()].terms.iter().map(|(_, action)| action)
+    }
+
     /// Whether it tells some of its class's destinations from others.
     pub fn names_dst(&self, id: GuardId) -> bool {
         self.guards[id.index()].terms.iter().any(|(matching, _)| matching.dst.is_some())

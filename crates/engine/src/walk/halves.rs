@@ -22,7 +22,8 @@ impl<'a> Class<'a> {
         mut attempt: impl FnMut(&Class<'a>, u64) -> bool,
     ) -> Option<usize> {
         let settings = &self.plane.settings;
-        let (mut pieces, mut cuts) = (vec![self.clone()], 0);
+        let (mut pieces, mut cuts) = (crate::overlay::pieces(self), 0);
+        pieces.reverse();
         while let Some(piece) = pieces.pop() {
             if settings.shortcuts && cuts < MOST_CUTS {
                 let steps = settings.steps_before_halving * if cuts == 0 { patience } else { 1 };

@@ -42,6 +42,7 @@ pub(crate) use fan::{FanId, Fans, Spoke, Target};
 pub(crate) use graph::{Ending, Graph, Spot, Vertex, VertexId};
 pub(crate) use guard::{GuardId, Guards};
 pub(crate) use mask::{Mask, Masked};
+pub(crate) use rewrite::{Effect, Packet};
 pub(crate) use trace::Tracer;
 pub(crate) use tunnel::{Ends, Landing, Search, Tunnels};
 pub(crate) use twins::Twins;
@@ -125,6 +126,7 @@ impl Walker {
     /// Drops what a closed step made invalid.
     pub fn forget(&mut self, closed: &Closed) {
         self.tunnels.forget();
+        self.tunnels.forget_filters(&closed.switches);
         self.fans.forget(closed);
         self.room.note_step();
     }

@@ -82,6 +82,18 @@ impl<'p> Packet<'p> {
         self.is_as_put_on.then_some(&self.seen)
     }
 
+    /// The routes that may act at a switch, whatever their headers. One may come twice.
+    pub fn all_routes(
+        &self,
+        side: Side,
+        switch: SwitchId,
+    ) -> impl Iterator<Item = Option<ActionId>> {
+        let exists = self.seen.plane.view(side).network.has_vrf(self.seen.dest.vrf);
+        let longer = self.inside.iter().filter_map(move |it| it.levels[0].get(side, switch));
+        let routes = [self.seen.action(side, switch)].into_iter().chain(longer.map(Some));
+        routes.map(move |route| route.filter(|_| exists))
+    }
+
     /// The routes that act at a switch, each with its headers, and the headers that have none.
     pub(super) fn routes(
         &self,
@@ -145,7 +157,7 @@ impl<'p> Class<'p> {
 }
 
 /// What becomes of a packet that a rewrite acts on.
-pub(super) enum Effect<'a> {
+pub(crate) enum Effect<'a> {
     /// This action acts on the stack: ports, a group or `deliver`.
     Act(StackId, &'a Action),
     /// The switch's routes act on the stack.
@@ -155,7 +167,7 @@ pub(super) enum Effect<'a> {
 impl Walker {
     /// What the filters at a door do to the class's packets, as they start or as `packet`.
     #[inline]
-    pub(super) fn guard_for(
+    pub(crate) fn guard_for(
         &mut self,
         view: View,
         class: &Class,
@@ -173,7 +185,7 @@ impl Walker {
     }
 
     /// Each path that an action gives some headers, with those that take it.
-    pub(super) fn effects<'a>(
+    pub(crate) fn effects<'a>(
         &mut self,
         class: &Class,
         stack: StackId,

@@ -1,7 +1,7 @@
 //! Where a tunnel ends, by a plain search that builds no graph and needs no sets of headers.
 
 use foldhash::HashMap;
-use hopcheck_model::{Action, End, Family, Match, Stage, SwitchId};
+use hopcheck_model::{Action, End, Match, Stage, SwitchId};
 use smallvec::SmallVec;
 
 use super::{Class, FanId, GuardId, Spoke, Target, Walker};
@@ -10,7 +10,6 @@ use crate::store::{Acl, ActionId, Dest, Door, Side, View};
 
 /// A search that goes deeper than this has probably met a loop.
 const MOST_HOPS: u32 = 200;
-const MOST_LISTS: usize = 50_000;
 
 /// A rewrite counts as delivering.
 pub(crate) type Ends = SmallVec<[(SwitchId, End); 4]>;
@@ -22,18 +21,22 @@ pub(crate) struct Tunnels {
     pub abridged: bool,
     /// For the open step.
     known: HashMap<(Side, Dest, FanId), Option<Ends>>,
-    /// By list and family: the outer headers last asked about, and whether it passes them to any end.
-    lists: HashMap<(u64, Family), (Match, bool)>,
+    /// For each family, the outer headers last asked about. Then by switch and stage, whether all of its
+    /// lists pass them to any end, if that is known.
+    passing: [(Match, Vec<[Option<bool>; 2]>); 2],
     /// By fan, the search that last went through it.
     visits: Vec<u64>,
     searches: u64,
 }
 
 impl Tunnels {
-    pub fn forget(&mut self) {
-        if self.lists.len() > MOST_LISTS {
-            self.lists = HashMap::default();
+    pub fn forget_filters(&mut self, switches: &[SwitchId]) {
+        for (_, known) in self.passing.iter_mut().filter(|it| !it.1.is_empty()) {
+            switches.iter().for_each(|it| _ = known.get_mut(it.index()).map(std::mem::take));
         }
+    }
+
+    pub fn forget(&mut self) {
         if !self.known.is_empty() {
             self.known = HashMap::default();
         }
@@ -53,18 +56,26 @@ pub(crate) struct Search<'a, 'p> {
 
 impl Walker {
     /// Whether a door lets through all outer headers of a class, whose focus they are.
-    fn passes_outer(&mut self, view: View, class: &Class, stage: Stage, door: Door) -> bool {
-        let config = view.config(door.switch);
-        let doors = if stage == Stage::In { &config.arrivals } else { &config.departures };
-        let Some(acl) = &doors.ways[door.index as usize].acl else { return true };
-        let outer = class.focus.unwrap_or_default();
-        let work_out = || (outer, passes_to_any_end(acl, &outer));
-        let known =
-            self.tunnels.lists.entry((acl.serial, class.dest.family())).or_insert_with(work_out);
-        if known.0 != outer {
-            *known = work_out();
+    pub(crate) fn passes_outer(
+        &mut self,
+        view: View,
+        class: &Class,
+        stage: Stage,
+        door: Door,
+    ) -> bool {
+        let (outer, known) = &mut self.tunnels.passing[class.dest.family() as usize];
+        if class.focus.as_ref() != Some(outer) || known.len() <= door.switch.index() {
+            *outer = class.focus.unwrap_or_default();
+            *known = vec![[None; 2]; view.plane.network().switch_slots()];
         }
-        known.1 || self.guard(view, class, stage, door) == GuardId::PERMIT
+        let work_out = || {
+            let config = view.config(door.switch);
+            let doors = if stage == Stage::In { &config.arrivals } else { &config.departures };
+            doors.ways.iter().flat_map(|way| &way.acl).all(|acl| passes_to_any_end(acl, outer))
+        };
+        let is_refiltered = view.plane.delta.refiltered.binary_search(&door.switch).is_ok();
+        !is_refiltered && *known[door.switch.index()][stage as usize].get_or_insert_with(work_out)
+            || self.guard(view, class, stage, door) == GuardId::PERMIT
     }
 
     /// The ends of all paths from a fan, for the outer headers in `underlay`.
@@ -120,23 +131,30 @@ impl Search<'_, '_> {
             return Some(());
         }
         let Search { view, class, .. } = *self;
-        let mut passes = |stage, door| walker.passes_outer(view, class, stage, door);
-        spoke.departure.is_none_or(|door| passes(Stage::Out, door)).then_some(())?;
+        let leaves = |door| walker.passes_outer(view, class, Stage::Out, door);
+        spoke.departure.is_none_or(leaves).then_some(())?;
         let end = match spoke.to {
             Target::Edge(switch) => (switch, End::Delivered),
             Target::Unlinked(switch) => (switch, End::UnlinkedPort),
             Target::Door(door) => {
-                let is_plain = view.doorway(door).barred.is_none() && passes(Stage::In, door);
-                (is_plain && hops < MOST_HOPS && !self.barred.contains(&door.switch))
-                    .then_some(())?;
-                let fan =
-                    walker.fans.of_route(view, door.switch, class.action(view.side, door.switch));
+                let fan = self.behind(walker, door).filter(|_| hops < MOST_HOPS)?;
                 let Some(end) = fan.end() else { return self.fan(walker, fan, hops + 1, ends) };
                 (door.switch, end)
             }
         };
         ends.extend((!ends.contains(&end)).then_some(end));
         Some(())
+    }
+
+    /// Where the route leads behind a door that passes the class.
+    #[inline]
+    pub fn behind(&self, walker: &mut Walker, door: Door) -> Option<FanId> {
+        let Search { view, class, barred, .. } = *self;
+        let is_plain = walker.sketcher.is_unguarded(door)
+            || walker.passes_outer(view, class, Stage::In, door)
+                && view.doorway(door).barred.is_none();
+        (is_plain && !barred.contains(&door.switch))
+            .then(|| walker.fans.of_route(view, door.switch, class.action(view.side, door.switch)))
     }
 
     /// A fan is marked only once it is finished, so a loop runs into the limit on hops.
