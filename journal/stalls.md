@@ -23,7 +23,8 @@ A first touch of a huge page took up to 24 ms there, so a trivial step now and t
 
 That sort of step was then still the slowest in waves with 3% broad changes: 157 ms for step 295066 of seed 7101, in shard 9. So a chart now clears parallel
 ports whose switches lie on none of its cycles, and that step takes 0.4 ms. My first version left out switches whose filters forward, which were
-just the ones that mattered. Wave 23 wasn't timed again after that. In those waves (two seeds of `larkspur` and `mesh`, five shards each) no other step with much to do took over 45 ms.
+just the ones that mattered. Wave 23 wasn't timed again after that. In those waves (two seeds of `larkspur` and `mesh`, five shards each) three trivial steps
+took about 140 ms, and under 20 when played again with the allocator keeping its memory. No other took over 45.
 
 I first guessed that the aggregate itself had a standing loop, and then that its sketch had given up. Printing the chart's defects, and
 finding that the route's own test was never reached, left only the door.
