@@ -265,7 +265,8 @@ on a true cycle too. The test asks for the true order, so it fails on some fresh
 - It has only 700 rules. Checkpoints of large tables, retention, and the engine's shortcuts for large families are left to
   other tests.
 - Nothing counts whether charts are used or inert steps skipped. With the default thresholds, hardly any gated step is overtaken.
-- Waivers are granted, but never expire or are withdrawn. Reports are never older than the rewind window.
+- Waivers are withdrawn, but never expire. Reports are never older than the rewind window.
 - `blind_spot` is accepted whenever the gate says it, and nothing here shows that the gate should have said it.
-- An audit's witnesses and kinds are checked, but not that every root cause has a line.
+- An audit must have a line for each switch that loops or loses packets, but two causes at one switch may pass as one.
+- `Lives` sees a fault that is there on both sides of a step only for intents, and for black holes other than null routes.
 - Waits aren't checked, beyond two minutes.

@@ -66,8 +66,12 @@ pub enum Way {
     Edit(Mode),
     Intents,
     Waiver,
+    /// The next `Withdrawal` ends it, before another is granted.
+    BriefWaiver,
+    Withdrawal,
     Audit,
     Faults,
+    ClearedFaults,
     Cut(Position),
     Tables(Position),
     Watch {

@@ -41,6 +41,7 @@ const LIES: &[(&str, Promise, Lie)] = &[
     ("an unsafe change is called expected", Promise::Exact, |record| {
         alter(record, is_orderly, |it| (!it.violations.is_empty()).then(|| it.expected ^= true))
     }),
+    ("a withdrawn waiver still applies", Promise::Exact, revive_a_waiver),
     ("a safe dry run is called unsafe", Promise::Exact, |record| {
         let accuse = |it: &mut Verdict| is_safe(it).then(|| it.result = Outcome::Unsafe);
         alter(record, |it| it.client == "dry", accuse)
@@ -115,6 +116,26 @@ const LIES: &[(&str, Promise, Lie)] = &[
             }
         }
         Some(())
+    }),
+    ("audits show one black hole for all", Promise::Audit, |record| {
+        for (_, event) in &mut record.events {
+            if let Event::Audited(_, faults) = event {
+                faults.dedup_by(|a, b| [a.witness.kind, b.witness.kind] == [Kind::BlackHole; 2]);
+            }
+        }
+        Some(())
+    }),
+    ("faults open a step before their causes", Promise::Lives, |record| {
+        alter_lives(record, "opened", -1)
+    }),
+    ("faults open a step after their causes", Promise::Lives, |record| {
+        alter_lives(record, "opened", 1)
+    }),
+    ("faults clear a step before they are mended", Promise::Lives, |record| {
+        alter_lives(record, "cleared", -1)
+    }),
+    ("faults clear a step after they are mended", Promise::Lives, |record| {
+        alter_lives(record, "cleared", 1)
     }),
     ("no fault is ever listed as open", Promise::Faults, |record| {
         let asked = record.requests().filter(|(_, it)| it.way == Way::Faults);
@@ -229,6 +250,39 @@ fn reply_to(record: &mut Record, request: usize) -> Option<&mut Vec<String>> {
         Event::Replied(id, lines) if *id == request => Some(lines),
         _ => None,
     })
+}
+
+/// Moves this moment of each cleared fault by some positions.
+fn alter_lives(record: &mut Record, moment: &str, by: i64) -> Option<()> {
+    let asked = record.requests().filter(|(_, it)| it.way == Way::ClearedFaults);
+    for id in asked.map(|(id, _)| id).collect::<Vec<_>>() {
+        for line in reply_to(record, id).into_iter().flatten() {
+            let mut fault: Value = line.parse().ok()?;
+            let position = fault[moment]["position"].as_u64()?.saturating_add_signed(by);
+            fault[moment] = json!({"position": position});
+            *line = fault.to_string();
+        }
+    }
+    Some(())
+}
+
+/// Calls a step expected that was sent after a withdrawal, and answered before the next grant.
+fn revive_a_waiver(record: &mut Record) -> Option<()> {
+    let mut withdrawn_at = None;
+    let (index, _) = record.iter().find(|&(index, event)| {
+        match event {
+            Event::Sent(request) if request.way == Way::BriefWaiver => withdrawn_at = None,
+            Event::Replied(id, _) if record.request(*id).way == Way::Withdrawal => {
+                withdrawn_at = Some(index);
+            }
+            _ => {}
+        }
+        matches!(event, Event::Answered(id, _, it) if withdrawn_at.is_some_and(|at| at < *id)
+            && it.result == Outcome::Unsafe && !it.expected && it.suspected.is_empty())
+    })?;
+    let Event::Answered(_, _, verdict) = &mut record.events[index].1 else { return None };
+    verdict.expected = true;
+    Some(())
 }
 
 fn lose_a_change(record: &mut Record) -> Option<()> {

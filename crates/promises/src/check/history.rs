@@ -55,7 +55,7 @@ impl<'a> History<'a> {
                 Event::Saw(id, verdict) if *id == watch => verdicts.push((index, &**verdict)),
                 Event::Noticed(id, notice) if *id == watch => history.notices.push((index, notice)),
                 Event::Replied(id, lines) if record.request(*id).way == Way::Waiver => {
-                    history.note_waiver(*id, &lines.concat());
+                    history.waivers.push(history.waiver_of(*id, &lines.concat()));
                 }
                 _ => {}
             }
@@ -69,11 +69,12 @@ impl<'a> History<'a> {
         }
     }
 
-    fn note_waiver(&mut self, id: Id, reply: &str) {
+    /// It holds for the steps after the position.
+    pub fn waiver_of(&self, id: Id, reply: &str) -> (Position, Expect) {
         let expect = json::parse_expect(&self.network, self.record.request(id).lines[0].as_bytes());
         let reply: serde_json::Value = reply.parse().unwrap_or_default();
         let after = Position(reply["after_position"].as_u64().unwrap_or_default());
-        self.waivers.push((after, expect.expect("a waiver is well formed")));
+        (after, expect.expect("a waiver is well formed"))
     }
 
     fn take_steps(

@@ -5,10 +5,12 @@
 
 mod answers;
 mod history;
+mod lives;
 mod order;
 mod reads;
 mod time;
 mod verdicts;
+mod waivers;
 
 use crate::record::{Event, Record};
 use history::History;
@@ -37,6 +39,7 @@ pub enum Promise {
     Tables,
     Audit,
     Faults,
+    Lives,
     NoPhantom,
     NoneMissed,
     Suspicion,
@@ -101,6 +104,9 @@ pub(crate) fn check_some(
         reads::check_watches(&history, &findings);
         if any(&[Cut, Tables, Audit, Promise::Faults]) {
             reads::check_questions(&history, &findings);
+        }
+        if wanted(Promise::Lives) {
+            lives::check(&history, &findings);
         }
         if any(&[Exact, Witness, Gate, Unknown]) {
             verdicts::check(&history, &findings, in_doubt);

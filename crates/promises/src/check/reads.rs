@@ -9,7 +9,7 @@ use crate::record::{Event, Id, Way};
 use hopcheck_model::{
     Change, Fault, Kind, Name, Position, Scope, Seq, SwitchId, Tables, Verdict, json,
 };
-use hopcheck_oracle::Oracle;
+use hopcheck_oracle::{Finding, Oracle, Site};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -141,7 +141,7 @@ fn open_faults(
     audit(history, earliest, event, &parse_all(lines)?, |_| true)
 }
 
-fn parse_all<T: serde::de::DeserializeOwned>(lines: &[String]) -> Result<Vec<T>, String> {
+pub fn parse_all<T: serde::de::DeserializeOwned>(lines: &[String]) -> Result<Vec<T>, String> {
     lines
         .iter()
         .map(|line| serde_json::from_str(line).map_err(|it| format!("{it}: {line}")))
@@ -187,8 +187,32 @@ fn is_audit_of(oracle: &Oracle, faults: &[Fault], counts: fn(Kind) -> bool) -> R
     }
     let standing = oracle.standing(&Scope::everything(), |finding| counts(finding.kind));
     let due: BTreeSet<_> = standing.keys().map(|it| (it.kind, it.intent.as_ref())).collect();
-    match due == faults.iter().map(|fault| fault.witness.topic()).collect() {
-        true => Ok(()),
-        false => Err(format!("what stands is {due:?}")),
+    if due != faults.iter().map(|fault| fault.witness.topic()).collect() {
+        return Err(format!("what stands is {due:?}"));
     }
+    let has_line = |place| faults.iter().any(|fault| places_of(fault).contains(&place));
+    match standing.keys().filter_map(|it| place_of(oracle, it)).find(|&it| !has_line(it)) {
+        Some((kind, switch)) => Err(format!("no line has the {kind} at {switch}")),
+        None => Ok(()),
+    }
+}
+
+/// The switch that is on the loop, or loses the packet.
+pub fn place_of<'a>(oracle: &'a Oracle, finding: &Finding) -> Option<(Kind, &'a str)> {
+    match (finding.kind, &finding.site) {
+        (Kind::Loop, Site::Step(switch, _)) | (Kind::BlackHole, Site::Switch(switch)) => {
+            Some((finding.kind, oracle.network().switch_name(*switch).as_str()))
+        }
+        _ => None,
+    }
+}
+
+/// The switches that its cause names. A witness shows only one cycle of a loop.
+pub fn places_of(fault: &Fault) -> Vec<(Kind, &str)> {
+    let switches: Vec<&str> = match fault.witness.kind {
+        Kind::Loop => fault.cause.trim_start_matches("packets go round ").split(", ").collect(),
+        Kind::BlackHole => fault.cause.split(' ').take(1).collect(),
+        _ => Vec::new(),
+    };
+    switches.into_iter().map(|switch| (fault.witness.kind, switch)).collect()
 }

@@ -1,6 +1,7 @@
 //! Decides every verdict again from scratch, and walks every witness.
 
 use super::history::{History, Seqs};
+use super::waivers::BriefWaivers;
 use super::{Findings, Promise, show};
 use crate::record::{Event, Id, Mode, Way};
 use hopcheck_model::{Judgement, Outcome, Reason, Step, Verdict, Violation};
@@ -33,12 +34,14 @@ pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) ->
             _ => {}
         }
     }
+    let brief = BriefWaivers::read(history);
     recorded.par_iter().enumerate().for_each(|(index, said)| {
         let entry = &history.entries[index];
         if !in_doubt(entry.request) && !said.iter().any(|&(event, _)| in_doubt(event)) {
             return;
         }
-        let step = history.waived(&entry.step, entry.position);
+        let mut step = history.waived(&entry.step, entry.position);
+        step.expect.extend(brief.at(entry.position, entry.verdicts[0].1.expected));
         let truth = decide(history, findings, &mut history.after(index), &step, said);
         if history.record.request(entry.request).way.mode() == Some(Mode::Gated) {
             findings.count("gated steps recorded", 1);
@@ -49,13 +52,16 @@ pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) ->
         }
     });
     trials.retain(|_, answers| answers.iter().any(|&(_, event, _)| in_doubt(event)));
-    trials.par_iter().for_each(|(&id, answers)| check_trial(history, findings, id, answers));
+    trials
+        .par_iter()
+        .for_each(|(&id, answers)| check_trial(history, findings, &brief, id, answers));
 }
 
 /// A dry run, or a step that the gate turned down. Each answer has its line and its event.
 fn check_trial(
     history: &History,
     findings: &Findings,
+    brief: &BriefWaivers,
     id: Id,
     answers: &[(usize, usize, &Verdict)],
 ) {
@@ -79,13 +85,12 @@ fn check_trial(
     };
     for (index, step) in steps.iter().enumerate() {
         let own = answers.iter().filter(|(line, ..)| is_one_step || *line == index);
-        let said = own.map(|&(_, event, verdict)| (event, verdict)).collect();
+        let said: Said = own.map(|&(_, event, verdict)| (event, verdict)).collect();
         // A waiver that was granted at this very position may have come before the trial or after.
         let [early, late] = [position, position.next()].map(|it| history.waived(step, it));
-        let truth = match early == late || !first.expected {
-            true => decide(history, findings, &mut state, &early, &said),
-            false => decide(history, findings, &mut state, &late, &said),
-        };
+        let mut step = if first.expected { late } else { early };
+        step.expect.extend(brief.during(id..event, said.iter().any(|(_, it)| it.expected)));
+        let truth = decide(history, findings, &mut state, &step, &said);
         let passes = truth.is_safe() || truth.is_expected();
         if way.mode() == Some(Mode::Gated) && passes && first.result != Outcome::Unknown {
             findings.fail(Promise::Gate, event, format!("turned down: {}", show(first)));

@@ -2,14 +2,14 @@
 //! time, so its steps, which have no `seq`, are known in the history by their order.
 
 use super::Actor;
-use crate::record::{Event, Mode, Way};
+use crate::record::{Event, Id, Mode, Way};
 use crate::world::{self, LEAVES, Mix, SPINES};
 use hopcheck_api::{Change, Grant, IntentsRequest, WaiversRequest};
 use hopcheck_client::Error;
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-/// Waivers outlast the run, and many would leave nothing unexpected.
+/// These waivers outlast the run, and many would leave nothing unexpected.
 const WAIVERS: usize = 3;
 
 impl Actor<'_> {
@@ -75,15 +75,35 @@ impl Actor<'_> {
     async fn grant_waiver(&mut self) -> Result<(), Error> {
         let kind = ["loop", "black_hole"][self.rng.random_range(0..2)];
         let dst = format!("10.{}.0.0/16", self.rng.random_range(1..LEAVES));
-        let (id, mut lines) =
-            self.begin(Way::Waiver, vec![json!({"kind": kind, "match": {"dst": dst}})]);
+        self.grant(Way::Waiver, kind, &dst).await.map(drop)
+    }
+
+    /// Waives a kind for the whole fabric, a moment at a time.
+    pub(super) async fn waive_briefly(mut self) -> Result<(), Error> {
+        while self.rest(300..900).await {
+            let kind = ["loop", "black_hole", "inconsistent"][self.rng.random_range(0..3)];
+            let waiver: Value = self.grant(Way::BriefWaiver, kind, "10.0.0.0/12").await?.parse()?;
+            self.rest(0..150).await;
+            let withdraw = waiver["id"].as_str().unwrap_or_default().into();
+            let (id, _) = self.begin(Way::Withdrawal, Vec::new());
+            self.call_waivers(id, WaiversRequest { grant: None, withdraw }).await?;
+        }
+        Ok(())
+    }
+
+    async fn grant(&mut self, way: Way, kind: &str, dst: &str) -> Result<String, Error> {
+        let (id, mut lines) = self.begin(way, vec![json!({"kind": kind, "match": {"dst": dst}})]);
         let (expect, reason) = (lines.remove(0), "a test".into());
         let grant =
             Some(Grant { expect, reason, seconds: 30 * 86_400, attempt: self.rng.random() });
-        let request = WaiversRequest { grant, withdraw: String::new() };
+        self.call_waivers(id, WaiversRequest { grant, withdraw: String::new() }).await
+    }
+
+    async fn call_waivers(&self, id: Id, request: WaiversRequest) -> Result<String, Error> {
         let call = || self.client.lines(async |mut stub| stub.waivers(request.clone()).await);
-        self.stage.note(Event::Replied(id, insist(call).await?));
-        Ok(())
+        let reply = insist(call).await?.concat();
+        self.stage.note(Event::Replied(id, vec![reply.clone()]));
+        Ok(reply)
     }
 }
 

@@ -166,6 +166,9 @@ impl Stage {
             actor("historian").look_back().boxed_local(),
             actor("auditor").audit().boxed_local(),
             actor("operator").follow_shards().boxed_local(),
+            actor("waiver").waive_briefly().boxed_local(),
+            actor("chronicler").list_cleared_faults().boxed_local(),
+            actor("inspector").only_audit().boxed_local(),
         ]);
         let clients = names.into_iter().zip(clients).map(async |(name, client)| {
             let overdue = async {

@@ -41,9 +41,26 @@ impl Actor<'_> {
     pub(super) async fn audit(mut self) -> Result<(), Error> {
         while self.rest(30..200).await {
             match self.rng.random_ratio(1, 4) {
-                true => self.list_faults().await,
+                true => self.list_faults(Way::Faults).await,
                 false => self.audit_once().await,
             };
+        }
+        Ok(())
+    }
+
+    /// `faults` can keep the other auditor waiting for most of a run.
+    pub(super) async fn only_audit(mut self) -> Result<(), Error> {
+        while self.rest(200..600).await {
+            self.audit_once().await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn list_cleared_faults(mut self) -> Result<(), Error> {
+        while self.rest(100..101).await {
+            if self.rng.random_ratio(1, 100) {
+                self.list_faults(Way::ClearedFaults).await;
+            }
         }
         Ok(())
     }
@@ -79,22 +96,27 @@ impl Actor<'_> {
             }
             self.rest(100..101).await;
         }
-        self.leave_a_loop().await?;
+        self.leave_faults().await?;
         // Every late finding stands before this step, and is durable once it is.
         self.edit(Mode::Plain, json!([{"op": "add_vrf", "vrf": "end"}])).await?;
         Ok(())
     }
 
     /// Any other audit may be of a cut that has no fault, so only the last shows that none is left out.
-    async fn leave_a_loop(&self) -> Result<(), Error> {
+    async fn leave_faults(&self) -> Result<(), Error> {
         let last = Position(self.status().await?["position"].as_u64().unwrap_or_default());
         let cut: Value = insist(|| self.client.cut(last)).await?.parse()?;
         let mut stream = self.open(Mode::Plain, None);
-        for switch in [Leaf(6).name(), Leaf(7).name()] {
+        let route = |dst, action| json!({"op": "set_route", "dst": dst, "action": action});
+        let (a, b) = ("172.17.0.0/16", "172.18.0.0/16");
+        for (switch, own, other) in [(Leaf(6).name(), a, b), (Leaf(7).name(), b, a)] {
             let seq = cut["seqs"][&switch].as_u64().unwrap_or_default() + 1;
-            let op =
-                json!({"op": "set_route", "dst": "172.16.0.0/16", "action": {"ports": ["side"]}});
-            self.send(&mut stream, json!({"switch": switch, "seq": seq, "ops": [op]}));
+            let ops = [
+                route("172.16.0.0/16", json!({"ports": ["side"]})),
+                route(own, json!("deliver")),
+                route(other, json!("discard")),
+            ];
+            self.send(&mut stream, json!({"switch": switch, "seq": seq, "ops": ops}));
         }
         stream.close().await
     }
@@ -105,7 +127,8 @@ impl Actor<'_> {
         while !self.cut(last).await {}
         while !self.tables(last).await {}
         while !self.audit_once().await {}
-        while !self.list_faults().await {}
+        while !self.list_faults(Way::Faults).await {}
+        while !self.list_faults(Way::ClearedFaults).await {}
         Ok(())
     }
 
@@ -154,9 +177,10 @@ impl Actor<'_> {
     }
 
     /// The open faults are an audit's lines, with more fields.
-    async fn list_faults(&self) -> bool {
-        let (id, _) = self.begin(Way::Faults, Vec::new());
-        let lines = self.client.lines(async |mut stub| stub.faults(FaultsRequest::default()).await);
+    async fn list_faults(&self, way: Way) -> bool {
+        let (id, _) = self.begin(way, Vec::new());
+        let request = FaultsRequest { cleared: way == Way::ClearedFaults, quick: false };
+        let lines = self.client.lines(async |mut stub| stub.faults(request).await);
         self.end(id, lines.await.map(|lines| Event::Replied(id, lines)))
     }
 
