@@ -83,13 +83,23 @@ fn check_trial(
         true => vec![whole],
         false => whole.changes.into_iter().map(Step::from).collect(),
     };
+    let mut is_late = None;
     for (index, step) in steps.iter().enumerate() {
         let own = answers.iter().filter(|(line, ..)| is_one_step || *line == index);
         let said: Said = own.map(|&(_, event, verdict)| (event, verdict)).collect();
         // A waiver that was granted at this very position may have come before the trial or after.
-        let [early, late] = [position, position.next()].map(|it| history.waived(step, it));
-        let mut step = if first.expected { late } else { early };
-        step.expect.extend(brief.during(id..event, said.iter().any(|(_, it)| it.expected)));
+        // The first step to which that makes a difference decides for all.
+        let is_expected = said.iter().any(|(_, it)| it.expected);
+        let [early, late] = [position, position.next()].map(|it| {
+            let mut step = history.waived(step, it);
+            step.expect.extend(brief.during(id..event, is_expected));
+            step
+        });
+        let is_covered = |step| state.0.clone().judge(step).is_expected();
+        if is_late.is_none() && early != late && is_covered(&early) != is_covered(&late) {
+            is_late = Some(is_expected);
+        }
+        let step = if is_late == Some(true) { late } else { early };
         let truth = decide(history, findings, &mut state, &step, &said);
         let passes = truth.is_safe() || truth.is_expected();
         if way.mode() == Some(Mode::Gated) && passes && first.result != Outcome::Unknown {
