@@ -260,6 +260,42 @@ on a true cycle too. The test asks for the true order, so it fails on some fresh
 | The same | The comparison on 262,400 fresh networks | One is `too_complex`: seed 3782700896, with `--only-rewrites --few-u-turns`. No answer was wrong |
 | 59e0b2a, the waiver | 4 on loopback, seed 9131 among them: 138,968 positions | Every promise held. A seed doesn't fix timing, so a scripted test is what shows the race mended |
 
+## After the changes to rewinds, fault histories and feeds
+
+The checker had again written none of the product. These are release builds from 6a2e534 on, on loopback, while the
+machine's load average was 60 to 220.
+
+| added | because nothing could fail |
+|---|---|
+| Waivers that are withdrawn after a moment | One that outlives its withdrawal, and lets an unsafe change through the gate |
+| `Lives` | A fault that is blamed on the wrong step. Only its kind had to stand after that step |
+| A line in each audit for each switch that loops or loses packets | An audit that shows one black hole of two |
+| A second auditor | At `--haste` 8 the first waited for `faults`, and one run checked 4 audits |
+
+| where | runs | result |
+|---|---|---|
+| Loopback, 50 s, all mixes, `--haste` 1 to 8, before e6ca567 | 63, with 2,502,093 positions | **20 failed**: 17 `Lives`, 2 `Exact` and 1 `OnlyTime` |
+| A cluster against `check`, on changes with every field, while nodes are killed | 335 networks, 704,355 changes | **17 differed**, all with unmodelled rules |
+| Simulations of the cluster and of the log | 2,800 each | One of the log failed: two blank disks again, seed 51002631 |
+| Random timed traces, on 6a2e534 | 14,000 seeds | 5 late findings that no true state had, and one idle step |
+| Comparison, mostly with `--few-u-turns` | 11,500 networks | None failed |
+
+| seen | cause | what was done |
+|---|---|---|
+| `Lives`, nearly always at `--haste` 4 or 8. In seed 42003 a loop ended at 14760, and an unrelated group at 14762 was named | After a backlog the tracker follows probes, and gave their dates as sure | Such dates are now `unsure`. One failure, in seed 41000, was the check's: steps inside a tunnel have no finding |
+| `Exact`, seed 41001: a dry run was `expected` on position 5874, by a waiver granted after 5878 | It took the waivers of the moment, and the committed cut | It is judged again in that case |
+| `Exact`, seed 42024 | The check's. A waiver granted at a dry run's own position may count or not, and the check went by the first line, which was safe | The first line that the waiver affects decides |
+| `OnlyTime`, seed 41019: no verdict for 107 s, and `faults` was unanswered two minutes after the last fault | Not proven. Nodes had a tenth of a core, and leaders changed every 10 s. `stored` stood before one unsafe step, so each had up to 45,000 steps judged again | Nothing. The same seed then had no such stall |
+| `check` says `unknown` (`unmodelled`) where a cluster doesn't, and once the reverse | What a step may alter is guessed from the filters and rewrites that an engine holds, so it depends on the shards | Nothing. With rewrites it is about one change in 1,500 |
+| Seed 61008178: a group is taken for idle, and alters a state | Only a filter for a port that the switch lacks uses it, so no packet is in that state | Nothing |
+
+| change to a test | judged |
+|---|---|
+| The log's test waits for all nodes before it asks for snapshots. Background commands end with their tests | As strict |
+| A late finding may be real only up to the clock error | Looser, as the promise allows. No `unsafe` verdict is excused, and neither this check nor `bench` uses the excuse |
+| Two seeds in five pause their rewinds, and run until 1.2 s after the last | Slightly looser: those seeds no longer bound a finding's delay |
+| `bench --timed` fails an overdue finding. The tracker's history may not be `unsure`. The comparison also judges in two parts | Stricter |
+
 ## What it doesn't reach
 
 - It has only 700 rules. Checkpoints of large tables, retention, and the engine's shortcuts for large families are left to
