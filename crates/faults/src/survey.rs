@@ -19,6 +19,9 @@ use crate::register::{Register, id_of};
 use crate::tracker::moment_of;
 
 const MOST_PARTS: usize = 16;
+/// A survey runs all through a wave, and a low priority doesn't keep it from delaying verdicts once no
+/// core is free. So it takes one core in this many.
+const CORE_SHARE: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -133,7 +136,8 @@ impl Survey {
             stays,
             is_over,
         };
-        let mut trails = reads::side_by_side(&mut self.parts, |it| it.follow(ledger, &stretch))?;
+        let mut trails =
+            reads::side_by_side(&mut self.parts, CORE_SHARE, |it| it.follow(ledger, &stretch))?;
 
         let followed = trails.iter().map(|trail| trail.followed).min().unwrap_or(0);
         if followed < steps.len() || trails.iter().any(|trail| trail.start.is_none()) {

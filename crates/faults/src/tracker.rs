@@ -134,7 +134,11 @@ impl Tracker {
         let mut is_exact = false;
         while !is_exact || self.register.through < to {
             let through = self.register.through;
-            let is_over = || is_late() || progress.borrow().stored.0 > through.0 + most_steps;
+            let is_left_behind = || progress.borrow().stored.0 > through.0 + most_steps;
+            // The log's writer would wait for a part that lost its core while it asked. Only a dear
+            // survey can fall that far behind in one round.
+            let (was_behind, is_dear) = (is_left_behind(), self.is_dear);
+            let is_over = || was_behind || is_late() || is_dear && is_left_behind();
             let stop = to.min(Position(through.0 + ROUND_STEPS));
             is_exact = !is_over() && self.survey(ledger, stop, (now_ms, is_idle), &is_over)?;
             if !is_exact {

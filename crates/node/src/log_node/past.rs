@@ -87,7 +87,7 @@ pub fn diff(
     let is_large = buckets.iter().map(|bucket| bucket.rules).sum::<u64>() > RULES_IN_ONE_PART;
     let ranges = KeyRange::cut_at(buckets.iter().map(|bucket| bucket.first).filter(|_| is_large));
     let mut parts: Vec<Scope> = ranges.iter().map(|&it| scope.within(it).collect()).collect();
-    let diffs = reads::side_by_side(&mut parts, |part| {
+    let diffs = reads::side_by_side(&mut parts, 2, |part| {
         let mut diff = Diff::default();
         reads::engine_at(ledger, from, part, &targets, |_| true)?.diff(&step, part, &mut diff);
         Ok(diff)
