@@ -57,10 +57,67 @@ nine faults of the outage opened and cleared at the right steps. Alerts wait for
 
 What the parts know isn't stored, since it can be worked out again and would make the register several times larger.
 
-No design was found that is exact at the wave's pace: each of 20 broad steps a second can end or open a cause anywhere, and an audit takes all shards
-seconds. A burst is therefore waited out for five seconds, and a longer one is followed by probes.
+That couldn't keep the wave's pace: each of 20 broad steps a second can end or open a cause anywhere, and an audit takes all shards
+seconds. The next section replaced the extents, and the loading for each round.
 
 The test of this found a fault in a new shortcut of the intents' audit that 3,000 seeds of the random comparison had not.
+
+## Exact history in a wave
+
+[`fault-histories`](../experiments/fault-histories) holds a cluster's histories against the faults that the wave planted. At full size, with probes, 280 of 340 were
+right, 46 were missed, and 14 were cleared by the wrong change with nothing to say so. They were listed after 11 s (median), and up to 18 s. In another run `faults` hadn't
+answered over a minute after the wave.
+
+| option | outcome |
+|---|---|
+| Let verdicts name the openings, and probes the clearings | What the probes did. A safe step opens a cause when a cycle shrinks, when a header becomes wanted, and when an entry that was already inconsistent meets another deny. An unsafe one shows one cause of each kind |
+| Prove from one switch's rules that its cause is gone | Not built. It works for a null route or an unlinked port, but not for a switch with 700 denies |
+| Follow causes in the verifiers | Not built. It lies on the verdicts' path, where a look at a new cause takes up to 0.2 s |
+| **Keep the parts loaded, and audit only where the charts leave room for a cause that isn't known** | Chosen. It needs no message, and nothing to hand over |
+
+The charts already say that a path with no defect has no fault. What was missing is that most defects can be only one cause: a switch with no route is that
+cause and no other, and a climb between two switches is that cycle. Once it is known, the defect is passed over, however many classes and steps meet it. Only a
+deny needs a walk, and that starts from the entries upstream of both the defect and the change.
+
+Extents went away. A cause that loses its witness is sought in the whole part, by the same means, in about 10 ms.
+
+Thread CPU time for 10 s of the wave in single shards of `larkspur` (seed 14400), from `shard-upkeep FOLDER SHARD watch` on a machine with a load average over 50:
+
+| change | shard 0 | shard 12 |
+|---|---|---|
+| Survey each site from the entries upstream of its defects | 106 s | 14 s |
+| Pass over switches that nothing comes to. Stop at a site's only cycle | 5.4 s | 4.7 s |
+| A site for each kind, so that a loss doesn't widen the search for a deny. Run the exact core from the site's entries only | 3.4 s | 0.8 s |
+| Try one header for a cycle, and choose for each large family whether known lists are left out | about 1.3 s | 0.7 s |
+
+The last took three wrong guesses. In two pods' aggregates, a survey suspected each of 13,000 hosts, which took up to 12 s. I blamed the focus on one filter's
+headers, which hides the fence, and then the known lists that were kept in. It was the opposite: an earlier class had switched the auditor to leaving them out, and a pod's
+switch without its list then seemed to deliver what its seven neighbours deny. Ordinary audits could go wrong in the same way, and now choose too.
+
+A shard of `mesh` takes 0.3 to 0.5 s for 5 s of its wave. A count of all that stands in a part takes 0.1 s, where an audit takes 1 s. The shards' audit still does without the
+charts, so that it stays a second opinion.
+
+On a cluster, all 340 were then right, and listed after 2.1 s (median) and 6.3 s at most. An earlier run had 4.1 and 6.2 s. The first score was 382 of 493, and the fault was
+the scorer's: a handover's loop is mended by the neighbour, and no audit lists a null route at an address's own home, which leaves it unwanted.
+
+The watch agreed with an audit after every step on 11,500 random histories of four sorts.
+
+### What it costs the verdicts
+
+The machine never had a load average under 100 while this was measured, with 18 of its 32 cores kept for builds. Each figure is the p99 of one wave at full size.
+
+| the leader | p99 |
+|---|---|
+| Follows probes, as before | 6.7, 22 and 29 ms |
+| Surveys on 8 threads | 19, 55, 64 and 86 ms |
+| The same under `SCHED_IDLE` | 203 ms |
+| Surveys on 4 threads | 60 ms |
+| Has its survey kept on the busy cores, where it never finished loading | 20 ms |
+
+I suspected a lock that a starved thread held. But the threads of every node, verifiers and gateways too, spent three to four times as long waiting for a core as running, and the log's
+nodes were in uninterruptible sleep only for their syncs. So it looks like plain want of cores, which a low priority doesn't mend. The survey now takes an eighth of the cores. It hasn't been measured with cores to spare.
+
+The wave stores the register every second, so it is now deflated.
 
 ## Blast radius
 
