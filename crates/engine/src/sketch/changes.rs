@@ -77,6 +77,9 @@ impl Sketcher {
                     && self.filters_lead_elsewhere(fans, class, switch)
             {
                 doors = door_pairs(views, switch).into();
+                // No sketch looks behind a door whose ports the switch lacks, but an edit may add one.
+                let is_sketched = |index| doors.iter().any(|it| it.indexes.after == Some(index));
+                self.stirred += u64::from(!(0..config.arrivals.ways.len() as u32).all(is_sketched));
             }
             changes.places.extend(doors.into_iter().map(|pair| (switch, Place::Door(pair))));
         }
