@@ -13,6 +13,7 @@ mod tally;
 pub use case::{Case, Turn, Way, shared_folder};
 pub use random::{Features, random_case};
 pub use run::{Mismatch, compare};
+pub use shards::Shards;
 pub use shrink::shrink;
 pub use tally::Tally;
 

@@ -7,7 +7,7 @@ use hopcheck_model::{
 };
 use std::collections::BTreeMap;
 
-pub(crate) struct Shards {
+pub struct Shards {
     pub name: &'static str,
     engines: Vec<Engine>,
     /// What the log would know.

@@ -1,7 +1,8 @@
 //! Whatever an unmodelled rule really does, a step that passes with it has no unexpected finding.
+//! And how much it leaves unknown is the same in one shard as in several.
 
-use hopcheck_compare::{Case, Features, Way, random_case};
-use hopcheck_engine::Engine;
+use hopcheck_compare::{Case, Features, Shards, Turn, Way, random_case};
+use hopcheck_engine::{Engine, Settings};
 use hopcheck_model::{Action, Change, Filter, Judgement, Match, Op, Outcome, Scope, Seq, Stage};
 use hopcheck_model::{SwitchId, Unmodelled};
 use rand::prelude::*;
@@ -69,4 +70,40 @@ fn a_step_that_passes_does_so_whatever_the_rule_is() {
 #[test]
 fn even_if_only_packets_that_leave_a_tunnel_come_to_it() {
     try_seed(14277, Features { only_rewrites: true, ..Features::default() });
+}
+
+/// What one shard says of each turn and what several do, with two unmodelled rules.
+fn whole_and_cut_up(seed: u64, features: Features) -> Vec<[Judgement; 2]> {
+    let mut case = random_case(seed, features);
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let ops = case.base.iter().flat_map(|line| &line.ops);
+    let matches = ops.filter_map(|op| match op {
+        Op::SetFilter(filter) => Some(filter.matching),
+        _ => op.route().map(|(vrf, dst)| Match::route(vrf, dst)),
+    });
+    for (number, matching) in matches.choose_multiple(rng, 2).into_iter().enumerate() {
+        let switch = case.network.switches().choose(rng).unwrap().0;
+        let rule = Unmodelled { id: number.to_string().into(), matching, why: String::new() };
+        case = with_rule(&case, switch, Op::SetUnmodelled(rule.into()));
+    }
+    let mut set_ups =
+        [&[][..], &case.cuts].map(|cuts| Shards::new("", &case, Settings::default(), cuts));
+    let judge = |Turn { way, step }: &Turn| {
+        set_ups.each_mut().map(|shards| shards.judge(step, *way == Way::DryRun))
+    };
+    case.turns.iter().map(judge).collect()
+}
+
+#[test]
+fn without_rewrites_or_intents_the_result_does_not_depend_on_shards() {
+    let features = Features { no_rewrites: true, no_intents: true, ..Features::default() };
+    let unknown = (0..SEEDS).into_par_iter().map(|seed| {
+        let answers = whole_and_cut_up(seed, features);
+        for (number, both) in answers.iter().enumerate() {
+            let [one, several] = both.each_ref().map(|it| (it.outcome(), it.kinds(), passes(it)));
+            assert_eq!(one, several, "seed {seed}, turn {number}");
+        }
+        answers.iter().filter(|[one, _]| one.outcome() == Outcome::Unknown).count()
+    });
+    assert!(unknown.sum::<usize>() > 1000);
 }

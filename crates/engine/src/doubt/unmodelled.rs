@@ -5,11 +5,12 @@
 //! there, before or after, to a switch that has one for it. The rule may also lie upstream, since it
 //! may send its headers anywhere. So it counts too if a changed state's ends differ for one of those.
 
-use hopcheck_model::{Judgement, Reason, Step, SwitchId};
+use hopcheck_model::{Action, Judgement, Reason, Step, SwitchId};
 
 use super::Doubt;
 use super::firm::mask;
 use super::weigh::{Effort, weigh};
+use crate::chart::steering;
 use crate::judge::{Area, areas, changed_switches, gaining};
 use crate::overlay;
 use crate::sets::Set;
@@ -75,14 +76,15 @@ fn may_hide_in(walker: &mut Walker, class: &Class, doubts: &[Doubt]) -> bool {
     walker.tidy(&plane.settings);
     walker.bdd.allow(plane.settings.work_limit);
     let mut roots = Sided::<Vec<(Vertex, Set)>>::default();
+    let rewritten = rewritten(walker, class);
     for switch in changed_switches(class) {
         let altered = altered_at(walker, class, switch);
+        // A packet that has just been rewritten comes to the routes past any filter.
+        let inside = walker.bdd.and(altered, rewritten);
         for side in [Side::Before, Side::After].into_iter().filter(|_| !altered.is_empty()) {
             let doors = 0..plane.view(side).config(switch).arrivals.ways.len() as u32;
-            let doors = doors.map(|index| Vertex::Door(Door { switch, index }));
-            // A packet that has just been rewritten comes to the routes past any filter.
-            let inside = (!plane.rewrites.is_empty()).then_some(Vertex::Routes(switch));
-            roots[side].extend(doors.chain(inside).map(|root| (root, altered)));
+            let doors = doors.map(|index| (Vertex::Door(Door { switch, index }), altered));
+            roots[side].extend(doors.chain([(Vertex::Routes(switch), inside)]));
         }
     }
     if roots.after.is_empty() {
@@ -135,29 +137,56 @@ fn exposed(walker: &mut Walker, class: &Class, altered: Set) -> Set {
     walker.bdd.and(either, altered)
 }
 
-/// The class's headers that the switch may handle otherwise than it did.
+/// The class's headers that the switch may handle otherwise than it did. A shard lacks the rules for
+/// other headers, so those have no say.
 fn altered_at(walker: &mut Walker, class: &Class, switch: SwitchId) -> Set {
     let (plane, delta) = (class.plane, &class.plane.delta);
-    let actions = Sided::from_fn(|side| class.action(side, switch));
-    let is_replugged = delta.replugged.binary_search(&switch).is_ok() && {
-        let ports = Sided::from_fn(|side| {
-            let (view, action) =
-                (plane.view(side), actions[side].map(|action| plane.actions.get(action)));
-            action.into_iter().flat_map(move |action| view.live_ports(switch, action, None))
-        });
-        // An edit can make the same ports lead elsewhere, and an unmodelled rule can use any.
-        delta.edited
-            || !plane.tables(switch).unmodelled.is_empty()
-                && delta.reported.iter().any(|it| it.0 == switch)
-            || plane.view(Side::After).config(switch).filters_forward
-            || !ports.before.eq(ports.after)
-    };
-    let rewrites = delta.entangled && overlay::rewriters(class).contains(&switch);
-    if is_replugged || rewrites || actions.before != actions.after {
-        Set::ALL
-    } else if delta.refiltered.binary_search(&switch).is_ok() {
-        class.set_of(&mut walker.bdd, &delta.matches)
-    } else {
-        Set::NONE
+    let is_replugged = delta.replugged.binary_search(&switch).is_ok();
+    // An edit can make the same ports lead elsewhere, and an unmodelled rule can use any.
+    let any_port_counts = delta.edited
+        || !plane.tables(switch).unmodelled.is_empty()
+            && delta.reported.iter().any(|it| it.0 == switch);
+    if is_replugged && any_port_counts
+        || class.action(Side::Before, switch) != class.action(Side::After, switch)
+    {
+        return Set::ALL;
     }
+    let goes_otherwise = |action: &Action| {
+        let live = |side| plane.view(side).live_ports(switch, action.forwarding(), None);
+        delta.entangled && rewrites(action)
+            || is_replugged && !live(Side::Before).eq(live(Side::After))
+    };
+    let diverted = acted_on(walker, class, switch, goes_otherwise);
+    let filters = delta.filters_of(switch).iter().map(|edit| &edit.filter.matching);
+    let refiltered = class.set_of(&mut walker.bdd, filters);
+    walker.bdd.or(diverted, refiltered)
+}
+
+/// The class's headers that match a rule of the switch with such an action, on either side.
+fn acted_on(
+    walker: &mut Walker,
+    class: &Class,
+    switch: SwitchId,
+    counts: impl Fn(&Action) -> bool,
+) -> Set {
+    let (plane, sides) = (class.plane, [Side::Before, Side::After]);
+    let mut routes = sides.into_iter().filter_map(|side| class.action(side, switch));
+    if routes.any(|id| counts(plane.actions.get(id))) {
+        return Set::ALL;
+    }
+    let filters = sides.map(|side| steering(plane.view(side).config(switch), class.dest));
+    let filters = filters.into_iter().flatten().filter(|filter| counts(&filter.action));
+    class.set_of(&mut walker.bdd, filters.map(|filter| &filter.matching))
+}
+
+/// The class's headers that a rewrite may act on as they start.
+fn rewritten(walker: &mut Walker, class: &Class) -> Set {
+    let rewriters = overlay::rewriters(class).into_iter();
+    let sets = Vec::from_iter(rewriters.map(|switch| acted_on(walker, class, switch, rewrites)));
+    walker.bdd.union(&sets)
+}
+
+/// To a packet as it starts, an action that only decapsulates is `deliver`.
+fn rewrites(action: &Action) -> bool {
+    action.rewrite().is_some_and(|rewrite| !rewrite.only_decaps())
 }
