@@ -275,10 +275,12 @@ machine's load average was 60 to 220.
 | where | runs | result |
 |---|---|---|
 | Loopback, 50 s, all mixes, `--haste` 1 to 8, before e6ca567 | 63, with 2,502,093 positions | **20 failed**: 17 `Lives`, 2 `Exact` and 1 `OnlyTime` |
-| A cluster against `check`, on changes with every field, while nodes are killed | 335 networks, 704,355 changes | **17 differed**, all with unmodelled rules |
-| Simulations of the cluster and of the log | 2,800 each | One of the log failed: two blank disks again, seed 51002631 |
+| The same, on e6ca567 and f46ffb0 | 16, with 652,075 positions, and one deck | Every promise held, and all 34 lies were caught in the deck's record |
+| A cluster against `check`, on changes with every field, while nodes are killed | 405 networks | **20 differed**, all with unmodelled rules |
+| Simulations of the cluster and of the log | 2,960 each | One of the log failed: two blank disks again, seed 51002631 |
 | Random timed traces, on 6a2e534 | 14,000 seeds | 5 late findings that no true state had, and one idle step |
-| Comparison, mostly with `--few-u-turns` | 11,500 networks | None failed |
+| The same, on 91aeaa8 | 1,600 seeds, and those 5 | None failed. The 5 are real up to the clock error |
+| Comparison, mostly with `--few-u-turns` | 13,500 networks | None failed |
 
 | seen | cause | what was done |
 |---|---|---|
@@ -286,8 +288,8 @@ machine's load average was 60 to 220.
 | `Exact`, seed 41001: a dry run was `expected` on position 5874, by a waiver granted after 5878 | It took the waivers of the moment, and the committed cut | It is judged again in that case |
 | `Exact`, seed 42024 | The check's. A waiver granted at a dry run's own position may count or not, and the check went by the first line, which was safe | The first line that the waiver affects decides |
 | `OnlyTime`, seed 41019: no verdict for 107 s, and `faults` was unanswered two minutes after the last fault | Not proven. Nodes had a tenth of a core, and leaders changed every 10 s. `stored` stood before one unsafe step, so each had up to 45,000 steps judged again | Nothing. The same seed then had no such stall |
-| `check` says `unknown` (`unmodelled`) where a cluster doesn't, and once the reverse | What a step may alter is guessed from the filters and rewrites that an engine holds, so it depends on the shards | Nothing. With rewrites it is about one change in 1,500 |
-| Seed 61008178: a group is taken for idle, and alters a state | Only a filter for a port that the switch lacks uses it, so no packet is in that state | Nothing |
+| `check` says `unknown` (`unmodelled`) where a cluster doesn't, and once the reverse | What a step may alter is guessed from the filters and rewrites that an engine holds, so it depends on the shards | Mended in bb73def, after these runs |
+| Seed 61008178: a group is taken for idle, and alters a state | Only a filter for a port that the switch lacks uses it, so no packet is in that state | It counts as a stir since c490f4e |
 
 | change to a test | judged |
 |---|---|
