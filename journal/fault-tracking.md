@@ -65,7 +65,7 @@ The test of this found a fault in a new shortcut of the intents' audit that 3,00
 ## Exact history in a wave
 
 [`fault-histories`](../experiments/fault-histories) holds a cluster's histories against the faults that the wave planted. At full size, with probes, 280 of 340 were
-right, 46 were missed, and 14 were cleared by the wrong change with nothing to say so. They were listed after 11 s (median), and up to 18 s. In another run `faults` hadn't
+right, 46 were missed, and 14 had another change, or none, for their repair. They were listed after 11 s (median), and up to 18 s. In another run `faults` hadn't
 answered over a minute after the wave.
 
 | option | outcome |
