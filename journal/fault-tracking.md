@@ -115,7 +115,8 @@ The machine never had a load average under 100 while this was measured, with 18 
 | Has its survey kept on the busy cores, where it never finished loading | 20 ms |
 
 I suspected a lock that a starved thread held. But the threads of every node, verifiers and gateways too, spent three to four times as long waiting for a core as running, and the log's
-nodes were in uninterruptible sleep only for their syncs. So it looks like plain want of cores, which a low priority doesn't mend. The survey now takes an eighth of the cores. It hasn't been measured with cores to spare.
+nodes were in uninterruptible sleep only for their syncs. So it looks like plain want of cores, which a low priority doesn't mend. The survey now takes an eighth of the cores. That is barely enough: at a load average of 20 it stayed 15 to 18 s behind.
+That run's p99 was still 26 ms, with its worst second during the survey's loading, so want of cores may not be all. It hasn't been compared on an empty machine.
 
 The wave stores the register every second, so it is now deflated.
 
