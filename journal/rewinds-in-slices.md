@@ -54,3 +54,19 @@ Over 3 s of seed 4029:
 A quarter of what is left is planning, mostly asking where each prefix's packets can go. Another quarter follows brief faults through their close changes, at a walk
 over the network for each state. Those walks have since been put under the budget too. Next to try: answer reachability from the charts' ranks, and
 split a rewind's pieces between both replicas.
+
+## On the cluster
+
+`hopcheck bench larkspur --timed --seed 23101 --recheck 0`, one run each. None had a phantom or a miss. Every run shared the machine with builds, as the
+acknowledgements show, so **the target of 100 ms with a verifier killed hasn't been shown**. The last column counts from the stalled report.
+
+| version | flags | load | verdict p50 / p99 | acknowledged p99 | late findings: median, longest |
+|---|---|---|---|---|---|
+| before | `--seconds 20 --kill verifier` | 156 | 54 / 7,916 ms | 4,843 ms | 5.4, 5.4 s |
+| pauses | the same | 142 | 572 / 3,628 ms | 805 ms | 17, 27 s |
+| pauses | the same | 65 | 66 / 262 ms | 108 ms | 1.8, 4.3 s |
+| pauses | `--seconds 15 --kill verifier`, on 14 cores and 7 shards | 125 | 100 / 300 ms | 138 ms | 9.4, 19 s |
+| pauses | `--seconds 12` | 30 | 39 / 99 ms | 79 ms | 2.1, 2.2 s |
+
+On a starved machine many more reports are late, and a lone replica's rewinds fall far behind. In the last run 8 of 14 late findings were overdue, which
+`bench` now counts as wrong. That wasn't traced. This seed has rewinds of over a second in any case, and a replica with a partner may pause too often for its large pieces.
