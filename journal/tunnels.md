@@ -47,7 +47,7 @@ in thread time on a busy machine:
 The first try cleared only 15% of them, because most busy racks have a redirect for some other prefix. A route with
 several tunnel ends still goes to the core.
 
-Classes under a rewrite don't join families. That is the next thing to build: it is why a default route into a tunnel is slow.
+Classes under a rewrite don't join families. [Overlays](overlays.md) has what later took the place of the test for one path.
 
 ## Broad steps
 
@@ -82,6 +82,7 @@ got a sketch on every broad step. Its veils were found again each time too, sinc
 | 1826 | 41 | 119 ms | 238 ms | 22 ms |
 
 The index wasn't built. It would save about 10 of the 18 ms, and would have to follow every change to the underlay's routes.
+[Overlays](overlays.md) goes on from here.
 
 ## What rewrites cost a network without any
 
