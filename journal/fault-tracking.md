@@ -104,7 +104,7 @@ The watch agreed with an audit after every step on 11,500 random histories of fo
 
 ### What it costs the verdicts
 
-The machine never had a load average under 100 while this was measured, with 18 of its 32 cores kept for builds. Each figure is the p99 of one wave at full size.
+The machine had a load average of 100 or more for this table, with 18 of its 32 cores kept for builds. Each figure is the p99 of one wave at full size.
 
 | the leader | p99 |
 |---|---|
@@ -116,7 +116,7 @@ The machine never had a load average under 100 while this was measured, with 18 
 
 I suspected a lock that a starved thread held. But the threads of every node, verifiers and gateways too, spent three to four times as long waiting for a core as running, and the log's
 nodes were in uninterruptible sleep only for their syncs. So it looks like plain want of cores, which a low priority doesn't mend. The survey now takes an eighth of the cores. That is barely enough: at a load average of 20 it stayed 15 to 18 s behind.
-That run's p99 was still 26 ms, with its worst second during the survey's loading, so want of cores may not be all. It hasn't been compared on an empty machine.
+That run's p99 was still 26 ms, with its worst second during the survey's loading, so want of cores may not be all. A last pair at that load had 24 ms with the survey and 31 ms before it. They haven't been compared on an empty machine.
 
 The wave stores the register every second, so it is now deflated.
 
