@@ -21,6 +21,14 @@ pub fn keep_freed_memory() {
     }
 }
 
+/// Turns huge pages off for this process. In a virtual machine, the first touch of one that the host
+/// has yet to back takes up to 30 ms, and a process that grows meets several a second.
+pub fn use_small_pages() {
+    // A system that refuses is only slower.
+    #[cfg(target_os = "linux")]
+    let _ = nix::sys::prctl::set_thp_disable(true);
+}
+
 #[cfg(test)]
 mod tests {
     /// An upgrade of the allocator could renumber its options.

@@ -37,9 +37,11 @@ pub fn run(config: Config, name: &str) -> anyhow::Result<()> {
         Role::Verifier => 1,
         Role::Gateway => 4,
     };
-    // What a verifier frees is a whole replica, which must not stay resident.
+    // What a verifier frees is a whole replica, which must not stay resident. And while it waits
+    // for a page, its partner answers.
     if role != Role::Verifier {
         crate::allocator::keep_freed_memory();
+        crate::allocator::use_small_pages();
     }
     start_logging();
     crate::commands::block_on_threads(relays, async {
