@@ -25,13 +25,22 @@ impl Window<'_> {
     /// A firm witness of the same topic whose finding is new on `cut` and may have lasted. Otherwise
     /// `Stale`, if there is one that rests on a stale switch.
     pub(super) fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
-        let own = &self.steps[self.own];
+        let own = self.steps[self.own];
         let near_us = if own.stamp.timing == Timing::Untimed { 0 } else { self.review.near_us };
         let until_us = self.steps[last_of(cut)].stamp.at_us + near_us;
         let unsure = self.review.unsure.iter().filter(|&&(_, known_us)| known_us < until_us);
         let stale: Vec<Doubt> = unsure.map(|&(switch, _)| Doubt::all_of(switch)).collect();
         if is_by_stale_switch(own, own.stamp.at_us, self.review) {
             return Err(Reason::Stale);
+        }
+        let may_end_it = |past: &Past| {
+            past.stamp.at_us <= until_us
+                && !past.step.changes.is_empty()
+                && reach::overlap(&past.reach, &own.reach)
+        };
+        if self.out_of_reach.iter().any(may_end_it) {
+            self.is_crowded = true;
+            return Err(Reason::Clock);
         }
         let (mut movers, mut may_have_lasted) =
             (self.movers(cut, witness, Among::ItsHeader), false);
@@ -65,7 +74,7 @@ impl Window<'_> {
 
     /// The steps that the cut lacks and that may end one of the findings.
     fn movers(&self, cut: &Cut, witness: &Violation, among: Among) -> Vec<usize> {
-        let (own, scope) = (&self.steps[self.own], self.scope);
+        let (own, scope) = (self.steps[self.own], self.scope);
         let header = witness.header.resolve(self.engine.network());
         let mut parts = match header.filter(|_| among == Among::ItsHeader) {
             Some(it) => vec![(it.vrf, Prefix::host(it.family, it.dst))],
@@ -82,7 +91,7 @@ impl Window<'_> {
                     scope.touches(cell.0, cell.1) && !mix.is_inert(past, &stretch)
                 })
         };
-        (0..cut.len()).filter(|&index| !cut[index] && may_matter(&self.steps[index])).collect()
+        (0..cut.len()).filter(|&index| !cut[index] && may_matter(self.steps[index])).collect()
     }
 
     fn take_walks(&mut self, count: usize) -> Option<()> {
@@ -100,7 +109,7 @@ impl Window<'_> {
         until_us: u64,
         doubts: &[Doubt],
     ) -> Option<Violation> {
-        let (steps, own) = (self.steps, (&self.steps[self.own].step, self.scope));
+        let (steps, own) = (self.steps.clone(), (&self.steps[self.own].step, self.scope));
         // From one entry a walk is cheap, but only the clocks' order is worth trying.
         let is_cheap = sought.1 == Among::ItsEntry;
         if !is_cheap {

@@ -4,7 +4,7 @@ mod lasting;
 mod rivals;
 
 use hopcheck_engine::{Detour, Engine};
-use hopcheck_model::Scope;
+use hopcheck_model::{Change, Edit, Scope, Step};
 use hopcheck_order::review::{Review, Swap};
 
 use crate::budget::Budget;
@@ -23,8 +23,15 @@ pub(crate) struct Window<'a> {
     /// The whole replay, in time order.
     all: &'a [Past],
     /// Those of it that a cut around `steps[own]` may hold or lack.
-    steps: &'a [Past],
+    steps: Vec<&'a Past>,
     own: usize,
+    /// Those from here on follow an edit or new intents. They can end a finding, with the network
+    /// as it is, but the step is never judged after them.
+    fixed_from: usize,
+    /// Whether an edit or new intents lie close to the step.
+    is_beside_an_edit: bool,
+    /// The later steps that can't be applied without an edit.
+    out_of_reach: &'a [Past],
     applied: Cut,
     /// Where the engine was, and is put back.
     home: Cut,
@@ -44,19 +51,42 @@ impl<'a> Window<'a> {
         budget: &'a mut Budget,
     ) -> Self {
         let at_us = all[own].stamp.at_us;
-        let is_inside = |past: &&Past| {
-            !reach::is_global(&past.step)
-                && past.position <= review.through
+        let is_close = |past: &&Past| {
+            past.position <= review.through
                 && past.stamp.at_us + review.near_us >= at_us
                 && past.stamp.at_us <= at_us + review.look_ahead_us()
         };
-        let first = own - all[..own].iter().rev().take_while(is_inside).count();
-        let end = own + 1 + all[own + 1..].iter().take_while(is_inside).count();
-        let home: Cut = (first..end).map(|index| index <= own).collect();
-        let steps = &all[first..end];
-        let (own, detour) = (own - first, begin_detour(engine, steps, scope));
-        let (applied, is_crowded) = (home.clone(), false);
-        Self { engine, review, scope, all, steps, own, applied, home, detour, budget, is_crowded }
+        let is_plain = |past: &&Past| !reach::is_global(&past.step);
+        let before = || all[..own].iter().rev().take_while(is_close);
+        let later = &all[own + 1..][..all[own + 1..].iter().take_while(is_close).count()];
+        let first = own - before().take_while(is_plain).count();
+        let plain = later.iter().take_while(is_plain).count();
+        let is_beside_an_edit = plain < later.len() || !before().all(|it| is_plain(&it));
+        let passed = later.iter().take_while(|it| can_pass(&it.step)).count();
+        // A switch that the network has yet to get bears on nothing.
+        let has_switch = |change: &Change| engine.network().has_switch(change.switch);
+        let beyond = later[plain..passed].iter().filter(is_plain);
+        let beyond = beyond.filter(|it| it.step.changes.iter().all(has_switch));
+        let steps: Vec<_> = all[first..=own + plain].iter().chain(beyond).collect();
+        let detour = begin_detour(engine, &all[first..=own + passed], scope);
+        let own = own - first;
+        let home: Cut = (0..steps.len()).map(|index| index <= own).collect();
+        Self {
+            engine,
+            review,
+            scope,
+            all,
+            steps,
+            own,
+            fixed_from: own + 1 + plain,
+            is_beside_an_edit,
+            out_of_reach: &later[passed..],
+            applied: home.clone(),
+            home,
+            detour,
+            budget,
+            is_crowded: false,
+        }
     }
 
     /// The cut before a step that is nearest to the clocks', and holds or lacks these others.
@@ -99,7 +129,7 @@ impl<'a> Window<'a> {
     }
 
     fn must_precede(&self, earlier: usize, later: usize) -> bool {
-        let (earlier, later) = (&self.steps[earlier], &self.steps[later]);
+        let (earlier, later) = (self.steps[earlier], self.steps[later]);
         earlier.stamp.at_us + self.review.near_us < later.stamp.at_us
             || follows(&later.step, &earlier.step)
     }
@@ -134,6 +164,12 @@ impl Drop for Window<'_> {
         self.go_to(&home);
         self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
     }
+}
+
+/// Whether the changes after a step can be applied without it, if it does more than change tables.
+fn can_pass(step: &Step) -> bool {
+    let adds_vrf = |edit: &Edit| matches!(edit, Edit::AddVrf { .. });
+    !reach::is_global(step) || step.changes.is_empty() && !step.edits.iter().any(adds_vrf)
 }
 
 fn last_of(cut: &Cut) -> usize {

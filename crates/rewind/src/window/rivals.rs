@@ -33,6 +33,8 @@ impl Window<'_> {
     /// to which it adds them.
     pub fn try_rivalry(&mut self, rivalry: &Rivalry, known: &mut Vec<Violation>) -> Vec<Found> {
         let (below, others) = (self.places(&rivalry.below), self.places(&rivalry.others));
+        let left_out = rivalry.below.len() + rivalry.others.len() - below.len() - others.len();
+        self.is_crowded |= self.is_beside_an_edit && left_out > 0;
         let by_clocks = self.cut_before(self.own, &[]).expect("the clocks' order is allowed");
         let tried = [by_clocks.clone()].into_iter().collect();
         let mut trial = Trial { tried, is_idle: true, known, found: Vec::new() };
@@ -59,7 +61,7 @@ impl Window<'_> {
 
     fn places(&self, positions: &[Position]) -> Vec<usize> {
         let positions: HashSet<_> = positions.iter().collect();
-        (0..self.steps.len()).filter(|&it| positions.contains(&self.steps[it].position)).collect()
+        (0..self.fixed_from).filter(|&it| positions.contains(&self.steps[it].position)).collect()
     }
 
     /// Every way to put these steps before or after another, unless there are more than `most`.
@@ -151,19 +153,19 @@ impl Window<'_> {
             return None;
         }
         let (mut mix, (from_us, to_us)) = (Mix::new(self.engine, self.all), self.span_us());
-        let stretch = mix.stretch(&self.steps[self.own], cell, from_us, to_us);
+        let stretch = mix.stretch(self.steps[self.own], cell, from_us, to_us);
         let touches = |past: &Past| reach::parts_within(&past.reach, cell).next().is_some();
         let mut steps: Vec<usize> = (0..self.steps.len()).collect();
-        steps.retain(|&it| touches(&self.steps[it]));
-        if steps.iter().any(|&it| mix.may_alter_delivery(&self.steps[it], cell)) {
+        steps.retain(|&it| touches(self.steps[it]));
+        if steps.iter().any(|&it| mix.may_alter_delivery(self.steps[it], cell)) {
             return None;
         }
         let is_known = |past: &Past| stretch.steps.iter().any(|it| it.position == past.position);
-        steps.retain(|&it| !is_known(&self.steps[it]) || !mix.is_inert(&self.steps[it], &stretch));
+        steps.retain(|&it| !is_known(self.steps[it]) || !mix.is_inert(self.steps[it], &stretch));
         let below = |&rival: &usize| {
             let is_below = |&it: &usize| {
                 !self.must_precede(it.min(rival), it.max(rival))
-                    && mix.may_rest_on(&self.steps[rival], &self.steps[it], cell)
+                    && mix.may_rest_on(self.steps[rival], self.steps[it], cell)
             };
             steps.iter().copied().filter(is_below).collect()
         };

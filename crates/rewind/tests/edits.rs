@@ -1,0 +1,65 @@
+//! An edit of the topology that falls between two close changes.
+
+use hopcheck_engine::Engine;
+use hopcheck_model::json::{parse_change, parse_network};
+use hopcheck_model::{Edit, Position, Scope, Step, SwitchId, VrfId};
+use hopcheck_order::review::{Review, Task};
+use hopcheck_order::{Stamp, Timing};
+use hopcheck_rewind::History;
+
+const NETWORK: &str = r#"{"switches": [{"name": "a", "edge_ports": ["h"]}, {"name": "b", "edge_ports": ["h"]}],
+ "links": [["a", "p", "b", "p"]]}"#;
+const ACROSS: &str = r#"{"ports": ["p"]}"#;
+const DELIVER: &str = r#""deliver""#;
+
+/// `b` closes a loop, the edit follows, and then `a` does `action`, all within the clock error.
+/// Returns whether the loop is reported, and whether it is called unchecked.
+fn told(edit: Edit, action: &str) -> (bool, bool) {
+    let network = std::sync::Arc::new(parse_network(NETWORK.as_bytes()).unwrap());
+    let route = |switch: &str, action: &str| {
+        let op = format!(r#"{{"op": "set_route", "dst": "10.0.0.0/8", "action": {action}}}"#);
+        let line = format!(r#"{{"switch": "{switch}", "seq": 1, "ops": [{op}]}}"#);
+        Step::from(parse_change(&network, line.as_bytes()).unwrap())
+    };
+    let mut engine = Engine::new(network.clone(), Scope::everything());
+    engine.finish_load();
+    [route("a", ACROSS), route("b", DELIVER)].iter().for_each(|step| engine.apply(step));
+    let steps =
+        [route("b", ACROSS), Step { edits: vec![edit], ..Step::default() }, route("a", action)];
+    let mut history = History::default();
+    for (number, step) in (1..).zip(&steps) {
+        let timing = if step.edits.is_empty() { Timing::Reported } else { Timing::Untimed };
+        let stamp =
+            Stamp { at_us: 1_000_000 + 400 * number, behind_us: 0, timing, unchecked: false };
+        history.judge(&mut engine, Position(number), step, Some(stamp));
+    }
+    let fresh = Position(1)..Position(4);
+    let task = Task::Rewind { late: Vec::new(), again: vec![Position(1)], fresh };
+    let (through, (unsure, told)) = (Position(3), Default::default());
+    let review = Review { through, unsure, near_us: 2000, blur_us: 50_000, told, task };
+    let found = history.review(&mut engine, &review);
+    (
+        found.iter().any(|it| !it.judgement.violations.is_empty()),
+        found.iter().any(|it| it.is_crowded),
+    )
+}
+
+fn spare() -> Edit {
+    Edit::AddSwitch { id: SwitchId(2), name: "spare".into(), transit: true, u_turns: true }
+}
+
+#[test]
+fn a_loop_that_the_next_change_ends_is_not_reported() {
+    assert!(!told(spare(), DELIVER).0);
+}
+
+#[test]
+fn one_that_outlasts_it_is() {
+    assert!(told(spare(), ACROSS).0);
+}
+
+#[test]
+fn where_the_next_change_may_need_the_edit_the_step_is_called_unchecked() {
+    let vrf = Edit::AddVrf { id: VrfId(1), name: "blue".into() };
+    assert_eq!(told(vrf, DELIVER), (false, true));
+}
