@@ -10,10 +10,9 @@ use tokio::time::Instant;
 
 use super::worker::Order;
 
-/// Steps that another replica judges wait longer, since each pause costs a way back and forth. But
-/// the leader stops sending, even what is urgent, once many are unanswered.
-const LONGEST: Duration = Duration::from_millis(300);
-const MOST_WAITING: usize = 192;
+/// Steps that another replica judges wait this long, since with large pieces each pause is dear. No
+/// longer, or the leader would take the replica for one that trails.
+const LONGEST: Duration = Duration::from_millis(700);
 /// A replica is alone if it has had steps to judge in this time, and its partner has had none.
 const RECENT: Duration = Duration::from_millis(100);
 
@@ -46,13 +45,14 @@ impl Pacer {
         waiting: &mut VecDeque<Order>,
     ) -> Option<FromReplica> {
         let (start, mut slice, mut has_urgent) = (Instant::now(), Slice::default(), false);
-        let response = replica.go_on_rewinding(self.is_alone(), || {
+        let is_alone = self.is_alone();
+        let response = replica.go_on_rewinding(is_alone, || {
             while let Ok(order) = orders.try_recv() {
-                has_urgent |= is_urgent(&order);
+                has_urgent |= is_urgent(&order, is_alone);
                 waiting.push_back(order);
             }
             let elapsed = start.elapsed();
-            let is_overdue = waiting.len() >= if elapsed < LONGEST { MOST_WAITING } else { 1 };
+            let is_overdue = elapsed >= LONGEST && !waiting.is_empty();
             slice.is_over(elapsed) && (has_urgent || is_overdue)
         });
         // More have come while it returned to the present.
@@ -61,6 +61,11 @@ impl Pacer {
     }
 }
 
-fn is_urgent(order: &Order) -> bool {
-    !matches!(order, Order::Message(ToReplica::Feed(feed)) if feed.share != Share::All)
+/// A question can wait for a replica that has a partner, since the leader then asks that one.
+fn is_urgent(order: &Order, is_alone: bool) -> bool {
+    match order {
+        Order::Message(ToReplica::Feed(feed)) => feed.share == Share::All,
+        Order::Message(ToReplica::Ask { .. }) => is_alone,
+        _ => true,
+    }
 }

@@ -17,8 +17,8 @@ const APPLY_US: u64 = 4;
 /// To take a step back and apply it again.
 const REDO_US: u64 = 12;
 const QUESTION_US: u64 = 1_000;
-/// Until a replica that is rewinding can turn to something else.
-const SLICE_US: u64 = 10_000;
+/// What it costs to have a replica that has a partner pause its rewind.
+const SLICE_US: u64 = 100_000;
 
 /// Tells a cursor from every other that its shard has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

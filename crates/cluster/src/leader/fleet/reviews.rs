@@ -19,7 +19,7 @@ use crate::message::Question;
 /// Sets their ids on the wire apart from those of other questions.
 const WIRE_BIT: u64 = 1 << 63;
 const BRIEF_PATIENCE_US: u64 = 25_000;
-/// How long a search for a firm witness waits behind an audit.
+/// How long a search for a firm witness waits behind a rewind.
 const SEARCH_PATIENCE_US: u64 = 500_000;
 
 #[derive(Default)]
@@ -76,8 +76,8 @@ impl Fleet {
     /// Asks whoever has yet to be asked.
     pub fn send_reviews(&mut self, outbox: &mut Outbox) {
         let (mut reviews, committed) = (std::mem::take(&mut self.reviews), self.marks.committed);
-        // The shards that have yet to answer an earlier audit.
-        let mut auditing = Vec::new();
+        // The shards that have yet to answer an earlier rewind or audit.
+        let mut rewinding = Vec::new();
         for (&id, open) in reviews.0.iter_mut().filter(|(_, open)| open.review.through <= committed)
         {
             let is_there = |id: &ShardId| self.shards.iter().any(|shard| shard.id == *id);
@@ -94,10 +94,9 @@ impl Fleet {
                 let is_urgent = match task {
                     _ if task.is_brief() => waited_us >= BRIEF_PATIENCE_US,
                     // A search that is slow by itself would be as slow for the others.
-                    Task::Weigh(_) => waited_us >= SEARCH_PATIENCE_US && auditing.contains(&shard),
-                    Task::Rewind { .. } => false,
-                    Task::Audit { .. } => {
-                        auditing.push(shard);
+                    Task::Weigh(_) => waited_us >= SEARCH_PATIENCE_US && rewinding.contains(&shard),
+                    Task::Rewind { .. } | Task::Audit { .. } => {
+                        rewinding.push(shard);
                         false
                     }
                 };
