@@ -21,7 +21,7 @@ use crate::tracker::moment_of;
 const MOST_PARTS: usize = 16;
 /// A survey runs all through a wave, and a low priority doesn't keep it from delaying verdicts once no
 /// core is free. So it takes one core in this many.
-const CORE_SHARE: usize = 8;
+const CORE_SHARE: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
