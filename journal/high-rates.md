@@ -146,3 +146,20 @@ At that cost 32 cores would be full at 580,000 a second. The replicas' share is 
 engine's tables. The leader's thread needed 2.2 to 2.7 µs a change there, before filters were routed, so it fills at about the same rate or sooner.
 
 Next I would have a replica look a chunk's prefixes up together, so that their cache misses overlap, and move the leader's links to a second thread at high rates.
+
+## Huge pages on the commit path
+
+Once the leader kept a copy of the tables for [fault histories](fault-tracking.md), the wave's p99 on an idle machine went from 3.6 to 25 ms. Nearly all of it came before the acknowledgement.
+I guessed at the ledger's lock, and at the register that each round stores. A profile of the gaps in the leader's threads showed neither: one thread or another spent 15 to 30 ms
+zeroing a page, three or four times a second. The survey had used up the memory that the process had to spare, so every step's history now needed pages that the host had yet to back.
+
+| `bench larkspur --seconds 12 --seed 14400`, one run each | p99 | p99.9 | load |
+|---|---|---|---|
+| Before the survey | 3.6 ms | 13 ms | 19 s |
+| With it | 25 | 43 | 30 |
+| With it, and freed memory returned after a second | 21, 26 | 27, 35 | 21, 29 |
+| The tables not kept loaded | 3.6 | 19 | 33 |
+| No huge pages in log nodes and gateways, and freed memory returned | 4.6 | 19 | 27 |
+| **No huge pages there, and freed memory kept** | 3.7 | 10 | 25 |
+
+Small pages spread the same cost thinly. Verifiers keep huge ones, which [make the engine faster](memory.md), and a partner answers while one waits.

@@ -70,3 +70,28 @@ acknowledgements show, so **the target of 100 ms with a verifier killed hasn't b
 
 On a starved machine many more reports are late, and a lone replica's rewinds fall far behind. In the last run 8 of 14 late findings were overdue, which
 `bench` now counts as wrong. That wasn't traced. This seed has rewinds of over a second in any case, and a replica with a partner may pause too often for its large pieces.
+
+## On a quiet machine
+
+It did pause too often. A replica with a partner paused for every question, for every 192 feeds, and whenever its partner had been slow for 10 ms. Each pause
+of a large piece is a way back and forth over seconds of history, and a rewind that waits has further to go. It now pauses only for steps to judge, which it is given only
+if its partner is 100 ms behind, or after 0.7 s. A search that waits behind a rewind goes to the partner after half a second, as before the pauses.
+
+| `--timed`, one run each | p99 | late findings: median, longest | overdue |
+|---|---|---|---|
+| `--seconds 20 --seed 9517`, pausing often | 69 ms | 5.9, 6.9 s | 10 of 12 |
+| The same, pausing seldom | 63 ms | 1.4, 2.7 s | 7 of 12 |
+| `--seconds 30 --seed 12848 --kill verifier`, pausing often | 681 ms | 11, 12 s | an outage |
+
+The build without any pauses wasn't run on these seeds, so it isn't known how much of the 2.7 s is theirs.
+
+## An edit among close changes
+
+A window of close changes ended at any edit or new intents, since the engine's moves between cuts only write tables. The change that ended a brief loop could then be out of sight, and the loop was
+reported as lasting. The promise check met that once, with an edit inside a gap of a millisecond. No random trace has edits.
+
+| option | outcome |
+|---|---|
+| Call every such step unchecked, and report nothing | It would drop real findings whenever an edit is near |
+| Move across the edit as well | Exact, but each move would drop all charts |
+| **Apply the later changes on the network as it is, only to see whether the finding ends** | Kept. Judging the step itself on such a cut could show a state that never existed, so a rival beyond the edit makes it `unchecked` |
