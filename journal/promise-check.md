@@ -308,3 +308,37 @@ machine's load average was 60 to 220.
 - An audit must have a line for each switch that loops or loses packets, but two causes at one switch may pass as one.
 - `Lives` sees a fault that is there on both sides of a step only for intents, and for black holes other than null routes.
 - Waits aren't checked, beyond two minutes.
+
+## The last pass for 0.4.0
+
+Another checker, who had written none of it, ran release builds on 13 virtual machines for 32 core-hours. The check itself was that of 0185809 throughout.
+
+| commit | where | runs | positions | result |
+|---|---|---|---|---|
+| 0185809 | Nine machines, 240 s | 6 | 1,087,711 | Every promise held |
+| | Loopback, 60 s | 45, with 2,061 faults | 2,322,743 | **Two failed** |
+| 4a83385 | Nine machines, 200 s | 3 | 446,563 | Every promise held |
+| | Loopback, 60 s | 12, with 546 faults | 656,370 | Every promise held |
+| 3851c9e | Nine machines, 140 s | 3 | 320,497 | Every promise held |
+| | Loopback, 60 s | 11, with 493 faults | 555,527 | Every promise held |
+
+Each row has every mix, on fresh seeds, with `--haste` from 1 to 4. All 34 lies were caught in four records. Three clusters shared the eight servers.
+Every round there had power losses of each log node, the leader among them, and of all eight within about a second; partitions, one-way ones too; a leader paused, killed
+and stopped; a paused verifier; and an emptied disk. One also had slow disks, lost and reordered packets, and a power loss just after the log nodes had stopped.
+
+**An edit between two close changes** caused both failures, in 14 `full` runs. A rewind's window ended at any edit or new intents, so it didn't see the close change beyond.
+No failover is needed. The random timed traces have no edits.
+
+| seed | broken | what happened |
+|---|---|---|
+| 782102, `full` at 1 | `NoPhantom` | Two changes 156 µs apart were swapped by their clocks, with a switch's removal between. A late finding showed a loop that never existed |
+| 781009, `full` at 2 | `NoneMissed` | Two were 602 µs apart, with new intents between. The loop was reported, but not of the change that made it in true order |
+
+A script with three switches and a clock error of 0.5 s gave the phantom, and also a black hole that stood with no alarm at all. Without the edit, both answers were right.
+
+Since e90dfbe the script's phantom is gone, and its miss is called `unchecked`. **The other order still isn't judged**, and the check doesn't excuse `unchecked`, so it can
+still fail `NoneMissed`. The eight later `full` runs on loopback are too few to say otherwise. If the edit adds a VRF, the suspicion of a loop that really stands is `withdrawn`, beside the `unchecked` line.
+
+| read | judged |
+|---|---|
+| e75c120: the line that a waiver covers decides whether a dry run had it | As strict. The lines must still all have the waiver or all lack it, and only one granted at the dry run's own position is in doubt. It also drops the reverse false alarm, where the first line was expected on other grounds |

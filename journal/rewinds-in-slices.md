@@ -94,4 +94,5 @@ reported as lasting. The promise check met that once, with an edit inside a gap 
 |---|---|
 | Call every such step unchecked, and report nothing | It would drop real findings whenever an edit is near |
 | Move across the edit as well | Exact, but each move would drop all charts |
-| **Apply the later changes on the network as it is, only to see whether the finding ends** | Kept. Judging the step itself on such a cut could show a state that never existed, so a rival beyond the edit makes it `unchecked` |
+| Apply the later changes on the network as it is, only to see whether the finding ends | Built first. A rival beyond the edit made the step `unchecked`, and the promise check showed that this still misses faults: 1 of 14 runs had one |
+| **Pass over the edit in both directions, on the network as it is** | Kept. The edit is within the clock error of those changes too, so the clocks allow such a cut. Only a change that is part of an edit, or may need its new VRF, is still `unchecked` |

@@ -13,8 +13,8 @@ const ACROSS: &str = r#"{"ports": ["p"]}"#;
 const DELIVER: &str = r#""deliver""#;
 
 /// `b` closes a loop, the edit follows, and then `a` does `action`, all within the clock error.
-/// Returns whether the loop is reported, and whether it is called unchecked.
-fn told(edit: Edit, action: &str) -> (bool, bool) {
+/// If `is_joined`, the edit's own step does that too. Returns whether the loop is reported, and whether it is called unchecked.
+fn told(edit: Edit, action: &str, is_joined: bool) -> (bool, bool) {
     let network = std::sync::Arc::new(parse_network(NETWORK.as_bytes()).unwrap());
     let route = |switch: &str, action: &str| {
         let op = format!(r#"{{"op": "set_route", "dst": "10.0.0.0/8", "action": {action}}}"#);
@@ -24,8 +24,11 @@ fn told(edit: Edit, action: &str) -> (bool, bool) {
     let mut engine = Engine::new(network.clone(), Scope::everything());
     engine.finish_load();
     [route("a", ACROSS), route("b", DELIVER)].iter().for_each(|step| engine.apply(step));
-    let steps =
+    let mut steps =
         [route("b", ACROSS), Step { edits: vec![edit], ..Step::default() }, route("a", action)];
+    if is_joined {
+        steps[1].changes = steps[2].changes.clone();
+    }
     let mut history = History::default();
     for (number, step) in (1..).zip(&steps) {
         let timing = if step.edits.is_empty() { Timing::Reported } else { Timing::Untimed };
@@ -44,22 +47,29 @@ fn told(edit: Edit, action: &str) -> (bool, bool) {
     )
 }
 
-fn spare() -> Edit {
-    Edit::AddSwitch { id: SwitchId(2), name: "spare".into(), transit: true, u_turns: true }
+fn edits() -> [Edit; 2] {
+    let (id, name) = (SwitchId(2), "spare".into());
+    let switch = Edit::AddSwitch { id, name, transit: true, u_turns: true };
+    [switch, Edit::AddVrf { id: VrfId(1), name: "blue".into() }]
 }
 
 #[test]
 fn a_loop_that_the_next_change_ends_is_not_reported() {
-    assert!(!told(spare(), DELIVER).0);
+    for edit in edits() {
+        assert_eq!(told(edit, DELIVER, false), (false, false));
+    }
 }
 
 #[test]
 fn one_that_outlasts_it_is() {
-    assert!(told(spare(), ACROSS).0);
+    for edit in edits() {
+        assert_eq!(told(edit, ACROSS, false), (true, false));
+    }
 }
 
 #[test]
-fn where_the_next_change_may_need_the_edit_the_step_is_called_unchecked() {
-    let vrf = Edit::AddVrf { id: VrfId(1), name: "blue".into() };
-    assert_eq!(told(vrf, DELIVER), (false, true));
+fn where_the_next_change_is_part_of_the_edit_the_step_is_called_unchecked() {
+    for edit in edits() {
+        assert_eq!(told(edit, DELIVER, true), (false, true));
+    }
 }

@@ -4,13 +4,13 @@ mod lasting;
 mod rivals;
 
 use hopcheck_engine::{Detour, Engine};
-use hopcheck_model::{Change, Edit, Scope, Step};
+use hopcheck_model::{Edit, Network, Scope, Step};
 use hopcheck_order::review::{Review, Swap};
 
 use crate::budget::Budget;
 use crate::doubts::follows;
 use crate::history::Past;
-use crate::reach;
+use crate::reach::{self, is_global};
 use crate::replay::{apply_net, begin_detour};
 
 /// For each step of a window, whether it is applied.
@@ -22,15 +22,13 @@ pub(crate) struct Window<'a> {
     scope: &'a Scope,
     /// The whole replay, in time order.
     all: &'a [Past],
-    /// Those of it that a cut around `steps[own]` may hold or lack.
+    /// Those of it that a cut around `steps[own]` may hold or lack. Edits and new intents aren't
+    /// among them: every cut has the network and the intents that the step had.
     steps: Vec<&'a Past>,
     own: usize,
-    /// Those from here on follow an edit or new intents. They can end a finding, with the network
-    /// as it is, but the step is never judged after them.
-    fixed_from: usize,
-    /// Whether an edit or new intents lie close to the step.
-    is_beside_an_edit: bool,
-    /// The later steps that can't be applied without an edit.
+    /// Whether some close steps are left out, since they can't be moved without an edit.
+    is_cut_short: bool,
+    /// The later ones of those.
     out_of_reach: &'a [Past],
     applied: Cut,
     /// Where the engine was, and is put back.
@@ -56,20 +54,25 @@ impl<'a> Window<'a> {
                 && past.stamp.at_us + review.near_us >= at_us
                 && past.stamp.at_us <= at_us + review.look_ahead_us()
         };
-        let is_plain = |past: &&Past| !reach::is_global(&past.step);
-        let before = || all[..own].iter().rev().take_while(is_close);
+        let earlier = &all[own - all[..own].iter().rev().take_while(is_close).count()..own];
         let later = &all[own + 1..][..all[own + 1..].iter().take_while(is_close).count()];
-        let first = own - before().take_while(is_plain).count();
-        let plain = later.iter().take_while(is_plain).count();
-        let is_beside_an_edit = plain < later.len() || !before().all(|it| is_plain(&it));
-        let passed = later.iter().take_while(|it| can_pass(&it.step)).count();
-        // A switch that the network has yet to get bears on nothing.
-        let has_switch = |change: &Change| engine.network().has_switch(change.switch);
-        let beyond = later[plain..passed].iter().filter(is_plain);
-        let beyond = beyond.filter(|it| it.step.changes.iter().all(has_switch));
-        let steps: Vec<_> = all[first..=own + plain].iter().chain(beyond).collect();
-        let detour = begin_detour(engine, &all[first..=own + passed], scope);
-        let own = own - first;
+        let network = engine.network();
+        let can_pass = |past: &&Past| !is_global(&past.step) || past.step.changes.is_empty();
+        let gains_vrf =
+            later.iter().flat_map(|it| &it.step.edits).any(|it| matches!(it, Edit::AddVrf { .. }));
+        let can_apply = |past: &&Past| !gains_vrf || !may_need_a_new_vrf(&past.step, network);
+        let before = earlier.iter().rev().take_while(can_pass).count();
+        let after = later.iter().take_while(can_pass).take_while(can_apply).count();
+        // A switch that the network lacks bears on nothing.
+        let counts = |past: &&Past| {
+            !is_global(&past.step)
+                && past.step.changes.iter().all(|it| network.has_switch(it.switch))
+        };
+        let mut steps: Vec<_> = all[own - before..own].iter().filter(counts).collect();
+        let (span, own_step) = (&all[own - before..=own + after], &all[own]);
+        let own = steps.len();
+        steps.extend([own_step].into_iter().chain(later[..after].iter().filter(counts)));
+        let detour = begin_detour(engine, span, scope);
         let home: Cut = (0..steps.len()).map(|index| index <= own).collect();
         Self {
             engine,
@@ -78,9 +81,8 @@ impl<'a> Window<'a> {
             all,
             steps,
             own,
-            fixed_from: own + 1 + plain,
-            is_beside_an_edit,
-            out_of_reach: &later[passed..],
+            is_cut_short: before < earlier.len() || after < later.len(),
+            out_of_reach: &later[after..],
             applied: home.clone(),
             home,
             detour,
@@ -166,10 +168,11 @@ impl Drop for Window<'_> {
     }
 }
 
-/// Whether the changes after a step can be applied without it, if it does more than change tables.
-fn can_pass(step: &Step) -> bool {
-    let adds_vrf = |edit: &Edit| matches!(edit, Edit::AddVrf { .. });
-    !reach::is_global(step) || step.changes.is_empty() && !step.edits.iter().any(adds_vrf)
+fn may_need_a_new_vrf(step: &Step, network: &Network) -> bool {
+    step.ops().any(|(_, op)| {
+        let vrf = reach::of_op(op).and_then(|matching| matching.vrf);
+        op.rewrite().is_some() || vrf.is_some_and(|vrf| !network.has_vrf(vrf))
+    })
 }
 
 fn last_of(cut: &Cut) -> usize {

@@ -34,7 +34,7 @@ impl Window<'_> {
     pub fn try_rivalry(&mut self, rivalry: &Rivalry, known: &mut Vec<Violation>) -> Vec<Found> {
         let (below, others) = (self.places(&rivalry.below), self.places(&rivalry.others));
         let left_out = rivalry.below.len() + rivalry.others.len() - below.len() - others.len();
-        self.is_crowded |= self.is_beside_an_edit && left_out > 0;
+        self.is_crowded |= self.is_cut_short && left_out > 0;
         let by_clocks = self.cut_before(self.own, &[]).expect("the clocks' order is allowed");
         let tried = [by_clocks.clone()].into_iter().collect();
         let mut trial = Trial { tried, is_idle: true, known, found: Vec::new() };
@@ -61,7 +61,7 @@ impl Window<'_> {
 
     fn places(&self, positions: &[Position]) -> Vec<usize> {
         let positions: HashSet<_> = positions.iter().collect();
-        (0..self.fixed_from).filter(|&it| positions.contains(&self.steps[it].position)).collect()
+        (0..self.steps.len()).filter(|&it| positions.contains(&self.steps[it].position)).collect()
     }
 
     /// Every way to put these steps before or after another, unless there are more than `most`.
