@@ -342,3 +342,6 @@ still fail `NoneMissed`. The eight later `full` runs on loopback are too few to 
 | read | judged |
 |---|---|
 | e75c120: the line that a waiver covers decides whether a dry run had it | As strict. The lines must still all have the waiver or all lack it, and only one granted at the dry run's own position is in doubt. It also drops the reverse false alarm, where the first line was expected on other grounds |
+
+**Repeated on d6d6741**, which judges both orders across an edit, by a further checker. Every promise held in 72 loopback runs of 60 s on fresh seeds (60 `full`, 6 `plain`, 6 `gated`),
+with 3,352 faults and 3,643,948 positions. The script's three cases now give what they do without the edit. Power loss wasn't repeated on that commit.
