@@ -10,7 +10,7 @@ use axum::response::Response;
 use hopcheck_api::bare::PREFACE;
 use hopcheck_api::hopcheck_server::HopcheckServer;
 use hopcheck_api::{CONNECTION_WINDOW_BYTES, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES};
-use hopcheck_monitor::{Door, NEEDS_CREDENTIAL};
+use hopcheck_monitor::{Door, HostNames, NEEDS_CREDENTIAL};
 use hopcheck_net::{Access, Credential, Node};
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
@@ -123,8 +123,7 @@ impl Server {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let grpc = HopcheckServer::new(grpc::Service(gateway.clone()))
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let host = node.address.rsplit_once(':').map(|(host, _)| host);
-        let http = http::routes(gateway, host.filter(|_| credential.is_none()));
+        let http = http::routes(gateway, HostNames::new(&node.address, credential));
         Self { gateway: gateway.clone(), door: Door::new(credential), grpc, http, protocols }
     }
 

@@ -3,13 +3,14 @@
 //! Nothing is counted here. A node is asked for its [`Readings`] at each scrape.
 
 mod door;
+mod host;
 mod process;
 mod readings;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -21,6 +22,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::task::JoinSet;
 
 pub use door::{Door, NEEDS_CREDENTIAL};
+pub use host::{HostNames, NEEDS_LOCAL_NAME};
 pub use process::{cpu_seconds, machine_memory_bytes, machine_ticks, memory_bytes};
 pub use readings::Readings;
 
@@ -37,11 +39,11 @@ pub trait Monitored: Send + Sync + 'static {
 }
 
 /// The three routes. `/metrics` wants the caller's `Arc<Access>` as an extension of the request.
-pub fn routes<M: Monitored>(node: Arc<M>) -> Router {
+pub fn routes<M: Monitored>(node: Arc<M>, names: HostNames) -> Router {
     Router::new()
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readiness::<M>))
-        .route("/metrics", get(metrics::<M>))
+        .route("/metrics", get(metrics::<M>).layer(Extension(names)))
         .with_state(node)
 }
 
@@ -54,10 +56,14 @@ async fn readiness<M: Monitored>(State(node): State<Arc<M>>) -> (StatusCode, Str
 
 async fn metrics<M: Monitored>(
     State(node): State<Arc<M>>,
-    access: Option<Extension<Arc<Access>>>,
+    Extension(names): Extension<HostNames>,
+    request: Request,
 ) -> Response {
-    if access.is_none() {
+    if request.extensions().get::<Arc<Access>>().is_none() {
         return (StatusCode::UNAUTHORIZED, NEEDS_CREDENTIAL).into_response();
+    }
+    if names.named_by(&request).is_none() {
+        return (StatusCode::FORBIDDEN, NEEDS_LOCAL_NAME).into_response();
     }
     let mut readings = Readings::default();
     readings.gauge("ready", "Whether the node can do its job", node.obstacle().is_none());
@@ -76,7 +82,8 @@ pub async fn serve(
     let address = own.http.as_ref().filter(|_| !simulation::is_active());
     let Some(address) = address else { return std::future::pending().await };
     let listener = transport.bind(&Node::new(&own.name, own.role, address)).await?;
-    let (door, routes) = (Door::new(transport.credential()), routes(node));
+    let credential = transport.credential();
+    let (door, routes) = (Door::new(credential), routes(node, HostNames::new(address, credential)));
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}

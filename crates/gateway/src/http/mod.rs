@@ -15,10 +15,10 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use hopcheck_monitor::HostNames;
 use serde::de::DeserializeOwned;
 use tonic::{Code, Status};
 
-use self::guard::Guard;
 use crate::Gateway;
 use crate::grpc::FILE_BYTES;
 use crate::inflow::BUSY;
@@ -26,9 +26,7 @@ use crate::inflow::BUSY;
 const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
 
-/// `own_host` is given for a gateway without TLS, which answers only to local names.
-pub(crate) fn routes(gateway: &Arc<Gateway>, own_host: Option<&str>) -> Router {
-    let guard = Arc::new(Guard::new(own_host));
+pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
     let api = Router::new()
         .route("/v1/changes", post(changes::submit))
         .route("/v1/edits", post(changes::edit))
@@ -50,9 +48,9 @@ pub(crate) fn routes(gateway: &Arc<Gateway>, own_host: Option<&str>) -> Router {
         .route("/openapi.json", get(async || object(include_str!("../../openapi.json").into())))
         .fallback(console::file)
         .layer(DefaultBodyLimit::max(FILE_BYTES))
-        .layer(axum::middleware::from_fn_with_state(guard, guard::check))
+        .layer(axum::middleware::from_fn_with_state(names.clone(), guard::check))
         .with_state(gateway.clone());
-    hopcheck_monitor::routes(gateway.clone()).merge(api)
+    hopcheck_monitor::routes(gateway.clone(), names).merge(api)
 }
 
 /// A failure, which the caller gets as `{"error": "..."}`.

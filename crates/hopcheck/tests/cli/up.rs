@@ -1,7 +1,8 @@
-//! `up`, and the nodes of its folder that aren't its children.
+//! `up`: who may ask its nodes, and those of its folder that aren't its children.
 
 use crate::harness::{Cluster, change, eventually};
 use nix::sys::signal::Signal;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 #[test]
@@ -23,4 +24,23 @@ fn up_stops_a_node_that_was_started_again_from_its_command() {
     eventually("the node listens", || TcpStream::connect(&address).ok());
     cluster.end_up(Signal::SIGTERM);
     assert!(TcpStream::connect(&address).is_err());
+}
+
+#[test]
+fn without_tls_every_nodes_metrics_answer_only_to_local_names() {
+    let cluster = Cluster::fabric(&[]);
+    for name in ["gateway1", "log1", "verifier1"] {
+        let node = cluster.node(name);
+        let address = node["http"].as_str().or(node["address"].as_str()).unwrap().to_owned();
+        let status = |path: &str, host: &str| {
+            let (mut socket, mut answer) = (TcpStream::connect(&address).unwrap(), String::new());
+            write!(socket, "GET {path} HTTP/1.0\r\nHost: {host}\r\n\r\n").unwrap();
+            socket.read_to_string(&mut answer).unwrap();
+            answer.split(' ').nth(1).unwrap().to_owned()
+        };
+        assert_eq!(status("/metrics", &address), "200", "{name}");
+        assert_eq!(status("/metrics", "localhost:1"), "200", "{name}");
+        assert_eq!(status("/metrics", "other.example"), "403", "{name}");
+        assert_eq!(status("/healthz", "other.example"), "200", "{name}");
+    }
 }
