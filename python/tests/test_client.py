@@ -114,3 +114,10 @@ def test_the_example_deploys_only_what_is_safe(cluster: Cluster) -> None:
     stopped = deploy("spine1", "t1")
     assert (stopped.returncode, stopped.stdout) == (1, "")
     assert "loop to 10.1.2." in stopped.stderr
+
+
+def test_an_audit_that_gave_up_on_some_destinations_raises(monkeypatch: pytest.MonkeyPatch) -> None:
+    gap = {"incomplete": True, "too_complex": ["::/0 in default"]}
+    monkeypatch.setattr(Client, "_get", lambda *_: [gap])
+    with pytest.raises(Incomplete, match="too complex to audit: ::/0 in default"):
+        Client("127.0.0.1:1").audit(allow_unmodelled=True)

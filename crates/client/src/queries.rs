@@ -56,11 +56,11 @@ impl Client {
         Ok(self.lines(async |mut stub| stub.network(NetworkRequest {}).await).await?.concat())
     }
 
-    /// The faults that stand, on a cut with every acknowledged change.
+    /// The faults that stand, on a cut with every acknowledged change. It fails if there may be others.
     pub async fn audit(&self) -> Result<Vec<Fault>, Error> {
         let lines = self.lines(async |mut stub| stub.audit(AuditRequest {}).await).await?;
-        if lines.last().is_some_and(|line| hopcheck_api::tells_of_a_gap(line)) {
-            return Err(Error::Rejected("the audit takes no account of unmodelled rules".into()));
+        if let Some(gap) = lines.last().filter(|line| hopcheck_api::tells_of_a_gap(line)) {
+            return Err(Error::Rejected(format!("the audit may lack faults: {gap}")));
         }
         Ok(lines.iter().map(|line| serde_json::from_str(line)).collect::<Result<_, _>>()?)
     }

@@ -112,19 +112,21 @@ class Client:
         """A witness for each standing fault. Its `raw["cause"]` names the root cause.
 
         It takes no account of unmodelled rules. If there are any, it raises `Incomplete` instead of
-        returning an empty list, unless they are allowed.
+        returning an empty list, unless they are allowed. It always raises that if some destinations
+        are too complex to audit.
         """
         lines = self._get("audit")
         faults = [Violation.from_json(line) for line in lines if "incomplete" not in line]
-        if lines and not faults and not allow_unmodelled:
-            raise Incomplete(lines[-1]["unmodelled_switches"])
+        gaps: Json = {key: value for line in lines[len(faults) :] for key, value in line.items()}
+        if "too_complex" in gaps or (gaps and not faults and not allow_unmodelled):
+            raise Incomplete(gaps.get("unmodelled_switches", 0), gaps.get("too_complex", []))
         return faults
 
     def faults(self, *, quick: bool = False) -> list[Json]:
         """The open faults, the widest first, each with its id and the change that opened it.
 
-        `quick` answers from what is tracked, without an audit. A last `{"incomplete": True}` says
-        that there may be more, and has `unmodelled_switches` if that is why.
+        `quick` answers from what is tracked, without an audit. Last lines with `incomplete` say
+        that there may be more, and why: `too_complex` or `unmodelled_switches`.
         """
         return self._get("faults", quick=quick)
 

@@ -155,9 +155,18 @@ impl Printer {
             self.either(fault, Plain(fault))?;
         }
         match faults.len() {
+            0 if self.exit == Exit::Unknown => self.text("No fault was found, but some may stand."),
             0 => self.text("No standing faults."),
             1 => self.text("1 standing fault."),
             count => self.text(format_args!("{count} standing faults.")),
+        }
+    }
+
+    /// For an audit that gave up on these destinations.
+    pub fn admit_too_complex(&mut self, destinations: &[String]) {
+        for each in destinations.iter().map(Escaped) {
+            eprintln!("unknown: {each} is too complex to audit, and may have faults too");
+            self.raise(Exit::Unknown);
         }
     }
 

@@ -1,9 +1,9 @@
 //! Faults that open and clear, and their alerts.
 
-use crate::harness::{Cluster, PATIENCE, change, route};
+use crate::harness::{Cluster, PATIENCE, Run, change, fabric, route};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{Ipv6Addr, TcpListener};
 use std::sync::mpsc::{Receiver, channel};
 
 fn null(switch: &str, seq: u64, dst: &str) -> String {
@@ -190,4 +190,31 @@ fn an_alert_fires_for_a_fault_that_lasts_and_is_resolved_by_the_next_leader() {
         (&resolved[0]["labels"], &resolved[0]["annotations"]["cleared"]),
         (&alert["labels"], &json!("by spine1 #6 at position 6"))
     );
+}
+
+#[test]
+fn an_audit_that_is_too_complex_is_unknown_in_files_and_on_a_cluster() {
+    // Each filter ties a bit of `dst` to a bit of `src`, so the diagram doubles with every one. The
+    // two lists deny the same, in other words.
+    let tied = |switch, last_proto: u8| {
+        let filter = |bit: u32| {
+            let bit = format!("{0}/{0}", Ipv6Addr::from_bits(1 << bit));
+            json!({"op": "set_filter", "id": bit, "priority": 1, "action": "permit",
+                "match": {"dst": bit, "src": bit, "proto": [0, last_proto]}})
+        };
+        let rest = [
+            json!({"op": "set_filter", "id": "tcp", "priority": 0, "match": {"proto": 6}, "action": "deny"}),
+            json!({"op": "set_route", "dst": "::/0", "action": "deliver"}),
+        ];
+        change(switch, 0, &Vec::from_iter((0..64).map(filter).chain(rest)))
+    };
+    let spread = change("tor1", 0, &[route("::/0", &["up1", "up2"])]);
+    let nowhere = change("tor2", 0, &[json!({"op": "set_route", "dst": "::/0", "action": "deny"})]);
+    let base = [tied("spine1", 254), tied("spine2", 255), spread, nowhere].concat();
+    let (dir, cluster) = (fabric(), Cluster::fabric(&[]));
+    cluster.run("load", &["-"], &base).exits(0);
+    let files = Run::new(dir.path(), &["audit", "--network", "network.json", "--base", "-"], &base);
+    for run in [files, cluster.run("audit", &[], "")] {
+        assert!(run.exits(3).stderr.contains("::/0 in default is too complex to audit"));
+    }
 }

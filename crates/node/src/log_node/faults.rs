@@ -15,7 +15,7 @@ use hopcheck_model::{Position, Waiver};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use super::inquiries::{INCOMPLETE, line, unmodelled};
+use super::inquiries::{line, too_complex, unmodelled};
 use super::requests::{Serving, Stop};
 use crate::process::{in_background, machine_memory_bytes};
 
@@ -162,7 +162,7 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
         }
     };
     let (waivers, now_ms) = in_force(serving).await?;
-    let is_complete = audit.as_ref().is_none_or(|audit| audit.too_complex.is_empty());
+    let unaudited = audit.as_ref().and_then(|audit| too_complex(&audit.too_complex));
     let through = register.through;
     let switches = match &audit {
         _ if cleared => 0,
@@ -174,9 +174,7 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
         Some(audit) => register.annotate(audit.faults, &waivers, now_ms),
         None => register.open_faults(&waivers),
     };
-    let gaps =
-        (!is_complete).then(|| INCOMPLETE.to_owned()).into_iter().chain(unmodelled(switches));
-    Ok(faults.iter().map(line).chain(gaps).collect())
+    Ok(faults.iter().map(line).chain(unaudited).chain(unmodelled(switches)).collect())
 }
 
 /// The waivers in force, and the Unix time in milliseconds.

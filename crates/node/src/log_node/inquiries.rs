@@ -14,10 +14,16 @@ use serde::Serialize;
 use super::past;
 use super::requests::{Serving, Stop};
 
-pub const INCOMPLETE: &str = r#"{"incomplete":true}"#;
+const INCOMPLETE: &str = r#"{"incomplete":true}"#;
 
 pub fn line(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("an answer is plain data")
+}
+
+/// The line that follows an audit's faults, if these destinations may have more.
+pub fn too_complex(destinations: &[String]) -> Option<String> {
+    let gap = || format!(r#"{{"incomplete":true,"too_complex":{}}}"#, line(&destinations));
+    (!destinations.is_empty()).then(gap)
 }
 
 /// The last line of an answer that takes the tables at their word, if some switches do more than they say.
@@ -99,6 +105,5 @@ async fn declare(serving: &Serving<'_>, attempt: u64, file: Bytes) -> Result<Vec
         }
     }
     let (_, audit) = serving.audit_by(Question::AuditIntents).await?;
-    let unknown = (!audit.too_complex.is_empty()).then(|| INCOMPLETE.to_owned());
-    Ok(audit.faults.iter().map(line).chain(unknown).collect())
+    Ok(audit.faults.iter().map(line).chain(too_complex(&audit.too_complex)).collect())
 }

@@ -14,7 +14,7 @@ use hopcheck_model::{Fault, Network, Position, Seq, SwitchId};
 use hopcheck_net::{Link, LinkError, LinkSender};
 
 use super::office::{Event, Office};
-use super::{LogNode, load, status, watch};
+use super::{LogNode, inquiries, load, status, watch};
 
 /// Why a request has ended early.
 #[derive(Debug)]
@@ -160,7 +160,7 @@ impl Serving<'_> {
             Request::Tables { switch, at, within } => {
                 super::past::tables(self, switch, at.unwrap_or(latest), within).await
             }
-            Request::Inquire(inquiry) => super::inquiries::serve(self, inquiry).await,
+            Request::Inquire(inquiry) => inquiries::serve(self, inquiry).await,
             Request::Retire { verifier } => {
                 let name = verifier.clone();
                 self.office.call(move |leader| leader.retire(&name)).await??;
@@ -177,20 +177,11 @@ impl Serving<'_> {
     }
 
     async fn audit(&mut self) -> Result<(), Stop> {
-        let (position, Audit { faults, mut too_complex }) = self.audit_by(Question::Audit).await?;
+        let (position, Audit { faults, too_complex }) = self.audit_by(Question::Audit).await?;
         self.send(Reply::Faults { position, faults }).await?;
         let switches = self.read(move |it| super::past::unmodelled_switches(it, &[position]));
-        if let Some(line) = super::inquiries::unmodelled(switches.await?) {
-            self.send(Reply::Lines(vec![line])).await?;
-        }
-        if too_complex.is_empty() {
-            return Ok(());
-        }
-        let count = too_complex.len();
-        too_complex.truncate(10);
-        let some = too_complex.join(", ");
-        Err(format!("the audit is incomplete: {count} destinations are too complex ({some})")
-            .into())
+        let gaps = [inquiries::too_complex(&too_complex), inquiries::unmodelled(switches.await?)];
+        self.send(Reply::Lines(gaps.into_iter().flatten().collect())).await
     }
 }
 

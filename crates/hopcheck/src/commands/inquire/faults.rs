@@ -27,11 +27,8 @@ impl Args {
         let lines =
             self.server.connect()?.lines(async |mut stub| stub.faults(request).await).await?;
         drop(spinner);
-        let (faults, is_complete): (Vec<TrackedFault>, _) = super::parse_lines(lines, printer)?;
+        let faults: Vec<TrackedFault> = super::parse_faults(lines, printer)?;
         faults.iter().try_for_each(|fault| printer.either(fault, plain(fault)))?;
-        if !is_complete {
-            super::admit_incomplete(printer, "some destinations are too complex to audit");
-        }
         if !self.cleared && !faults.is_empty() {
             printer.raise(Exit::Unsafe);
         }

@@ -69,11 +69,8 @@ async fn replace(server: &Server, path: &Path, printer: &mut Printer) -> anyhow:
     let spinner = progress::spinner("checking the intents");
     let lines = client.lines(async |mut stub| stub.intents(request.clone()).await).await?;
     drop(spinner);
-    let (broken, is_complete): (Vec<Fault>, _) = super::parse_lines(lines, printer)?;
+    let broken: Vec<Fault> = super::parse_faults(lines, printer)?;
     broken.iter().try_for_each(|fault| printer.either(fault, Plain(fault)))?;
-    if !is_complete {
-        super::admit_incomplete(printer, "some destinations are too complex to audit");
-    }
     Ok(printer
         .text(format_args!("Intents in force: {count}. Already broken: {}.", broken.len()))?)
 }

@@ -44,21 +44,41 @@ impl Command {
     }
 }
 
-/// Parses an answer, and says whether it is complete: its last lines tell what it lacks. If that is an
-/// account of unmodelled rules, it says so itself.
+/// One of the lines that end an incomplete answer.
+#[derive(Default, serde::Deserialize)]
+#[serde(default)]
+struct Gap {
+    too_complex: Vec<String>,
+    unmodelled_switches: usize,
+}
+
+/// Parses an answer, and admits what its last lines say that it lacks. Returns false with it if it was
+/// cut short for no reason given, as a diff may be.
 pub fn parse_lines<T: DeserializeOwned>(
     mut lines: Vec<String>,
     printer: &mut Printer,
 ) -> anyhow::Result<(Vec<T>, bool)> {
     let mut is_complete = true;
-    while let Some(gap) = lines.pop_if(|line| hopcheck_api::tells_of_a_gap(line)) {
-        match gap.parse::<serde_json::Value>()?["unmodelled_switches"].as_u64() {
-            Some(switches) => printer.admit_unmodelled(switches as usize),
-            None => is_complete = false,
-        }
+    while let Some(line) = lines.pop_if(|line| hopcheck_api::tells_of_a_gap(line)) {
+        let Gap { too_complex, unmodelled_switches } = serde_json::from_str(&line)?;
+        printer.admit_too_complex(&too_complex);
+        printer.admit_unmodelled(unmodelled_switches);
+        is_complete &= !too_complex.is_empty() || unmodelled_switches > 0;
     }
     let parsed = lines.iter().map(|line| serde_json::from_str(line));
     Ok((parsed.collect::<Result<_, _>>()?, is_complete))
+}
+
+/// Likewise, for the lines of an audit.
+pub fn parse_faults<T: DeserializeOwned>(
+    lines: Vec<String>,
+    printer: &mut Printer,
+) -> anyhow::Result<Vec<T>> {
+    let (faults, is_complete) = parse_lines(lines, printer)?;
+    if !is_complete {
+        admit_incomplete(printer, "some destinations weren't audited");
+    }
+    Ok(faults)
 }
 
 fn admit_incomplete(printer: &mut Printer, why: &str) {

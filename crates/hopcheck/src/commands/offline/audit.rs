@@ -53,10 +53,7 @@ impl Args {
         for fault in &mut audit.faults {
             fault.witness.fill_seqs(|switch| cut.get(switch).copied().unwrap_or_default());
         }
-        for destinations in audit.too_complex {
-            eprintln!("unknown: {destinations} is too complex to audit, and may have faults too");
-            printer.raise(Exit::Unknown);
-        }
+        printer.admit_too_complex(&audit.too_complex);
         printer.admit_unmodelled(checker.unmodelled_switches());
         Ok(printer.faults(&audit.faults)?)
     }

@@ -100,6 +100,6 @@ pub async fn audit(server: &Server, printer: &mut Printer) -> anyhow::Result<()>
         async |mut stub: hopcheck_client::Stub| stub.audit(hopcheck_api::AuditRequest {}).await;
     let lines = server.connect()?.lines(call).await?;
     drop(spinner);
-    let (faults, _) = crate::commands::inquire::parse_lines(lines, printer)?;
+    let faults = crate::commands::inquire::parse_faults(lines, printer)?;
     Ok(printer.faults(&faults)?)
 }
