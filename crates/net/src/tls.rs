@@ -47,7 +47,12 @@ pub struct Credential {
 
 impl Credential {
     pub fn load(path: &Path) -> Result<Self, TlsError> {
-        let pem = std::fs::read(path).map_err(|e| TlsError::file(path, e))?;
+        let pem = std::fs::read(path).map_err(|error| match error.kind() {
+            std::io::ErrorKind::NotFound => {
+                TlsError::file(path, "there is no such credential; make it with `hopcheck certs`")
+            }
+            _ => TlsError::file(path, error),
+        })?;
         let incomplete = || {
             let problem = "a credential has a key, its certificate and the authority's certificate; \
                            make one with `hopcheck certs`";

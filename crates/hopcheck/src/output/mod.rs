@@ -9,7 +9,7 @@ pub use folder::Folder;
 pub use plain::{Escaped, Plain};
 pub use report::ReportFiles;
 
-use hopcheck_model::{Fault, Notice, Outcome, Verdict};
+use hopcheck_model::{Fault, Notice, Outcome, Position, Verdict};
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, BufWriter, Stdout, Write};
@@ -88,13 +88,15 @@ pub struct Printer {
     out: BufWriter<Stdout>,
     exit: Exit,
     tally: Tally,
+    least_position: Option<Position>,
     report: Option<report::Report>,
 }
 
 impl Printer {
     pub fn new(json: bool) -> Printer {
         let out = BufWriter::with_capacity(1 << 16, io::stdout());
-        Printer { json, out, exit: Exit::Safe, tally: Tally::default(), report: None }
+        let (exit, tally, least_position, report) = Default::default();
+        Printer { json, out, exit, tally, least_position, report }
     }
 
     pub fn is_json(&self) -> bool {
@@ -103,6 +105,11 @@ impl Printer {
 
     pub fn exit(&self) -> Exit {
         self.exit
+    }
+
+    /// Of the verdicts printed so far.
+    pub fn least_position(&self) -> Option<Position> {
+        self.least_position
     }
 
     /// Has the verdicts from now on written to these files too, by [`Printer::summary`].
@@ -131,6 +138,7 @@ impl Printer {
             Outcome::Unknown => &mut self.tally.unknown,
             Outcome::Refused => &mut self.tally.refused,
         } += 1;
+        self.least_position = self.least_position.into_iter().chain(verdict.position).min();
         self.report.iter_mut().for_each(|report| report.add(verdict));
         if self.json && verdict.result == Outcome::Refused {
             // In one write, since a replay's processes share standard error.

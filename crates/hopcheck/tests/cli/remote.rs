@@ -137,3 +137,16 @@ fn with_no_cluster_a_deadline_is_kept_and_a_question_fails() {
     let run = Run::new(dir.path(), &["status", "--server", "localhost"], "").exits(2);
     assert!(run.stderr.contains("host:port"), "{}", run.stderr);
 }
+
+#[test]
+fn a_cluster_that_was_never_loaded_says_so_beside_its_clean_answers() {
+    let cluster = Cluster::start_in(fabric(), &[]);
+    let notes = || {
+        let dry_run = cluster.run("submit", &["--dry-run", "-"], &change("tor1", 1, &[]));
+        let runs = [dry_run, cluster.run("audit", &[], "")];
+        runs.map(|run| run.exits(0).stderr.contains("no base was loaded"))
+    };
+    assert_eq!(notes(), [true, true]);
+    cluster.run("load", &["base.jsonl"], "").exits(0);
+    assert_eq!(notes(), [false, false]);
+}

@@ -98,8 +98,10 @@ pub async fn audit(server: &Server, printer: &mut Printer) -> anyhow::Result<()>
     let spinner = progress::spinner("auditing");
     let call =
         async |mut stub: hopcheck_client::Stub| stub.audit(hopcheck_api::AuditRequest {}).await;
-    let lines = server.connect()?.lines(call).await?;
+    let client = server.connect()?;
+    let lines = client.lines(call).await?;
     drop(spinner);
+    super::mention_a_missing_base(&client).await;
     let faults = crate::commands::inquire::parse_faults(lines, printer)?;
     Ok(printer.faults(&faults)?)
 }

@@ -4,6 +4,7 @@ use super::Server;
 use crate::output::{Escaped, Printer};
 use comfy_table::{Table, presets};
 use hopcheck_cluster::message::{BaseStatus, NodeStatus, ReplicaStatus, Status};
+use hopcheck_model::Position;
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::value::RawValue;
 use std::fmt::{self, Display};
@@ -40,6 +41,9 @@ impl Display for Overview<'_> {
             }
             Status { redundant: false, .. } => "Ready, but some shard is short of replicas.",
             Status { nodes, .. } if nodes.iter().any(|it| !it.up) => "Ready, but a node is down.",
+            Status { base: BaseStatus::Empty, position: Position(0), .. } => {
+                "Ready, but no base has been loaded."
+            }
             _ => "Ready.",
         };
         writeln!(f, "{health} The leader is {leader}.")?;

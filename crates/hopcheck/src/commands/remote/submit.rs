@@ -4,7 +4,7 @@ use super::{Server, locate};
 use crate::output::{Escaped, Printer, ReportFiles, progress};
 use hopcheck_client::{Client, Event, Proposal, Session, SessionOptions};
 use hopcheck_model::input::{Input, ReadError};
-use hopcheck_model::json;
+use hopcheck_model::{Position, json};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -54,6 +54,10 @@ impl Args {
         } else {
             let options = SessionOptions { if_safe, deadline, ..SessionOptions::default() };
             stream(&client, options, input, printer).await?;
+        }
+        // Asking takes a round trip, so only a cluster's first verdicts lead to it.
+        if printer.least_position().is_some_and(|position| position <= Position(1)) {
+            super::mention_a_missing_base(&client).await;
         }
         Ok(printer.summary()?)
     }
