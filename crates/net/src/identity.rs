@@ -32,7 +32,9 @@ impl Access {
     pub fn may_change(&self, switch: &str) -> bool {
         match self {
             Access::ReadOnly => false,
-            Access::Switches(names) => names.iter().any(|name| wildmatch(name).matches(switch)),
+            Access::Switches(names) => {
+                names.iter().any(|name| hopcheck_model::fits_pattern(name, switch))
+            }
             Access::Admin | Access::Node(_) => true,
         }
     }
@@ -41,11 +43,6 @@ impl Access {
     pub fn is_admin(&self) -> bool {
         matches!(self, Access::Admin | Access::Node(_))
     }
-}
-
-/// Only `*` is special: the one-character wildcard is set to NUL, which no name has.
-fn wildmatch(pattern: &str) -> wildmatch::WildMatchPattern<'*', '\0'> {
-    wildmatch::WildMatchPattern::new(pattern)
 }
 
 impl Identity {
