@@ -123,11 +123,11 @@ fn time(unix_ms: u64) -> String {
 
 #[cfg(test)]
 mod tests {
-    use hopcheck_model::{Family, Fault, Header, Network, Position, Violation, VrfId};
+    use hopcheck_model::Position;
 
     use super::*;
     use crate::register::id_of;
-    use crate::tracker::before;
+    use crate::register::tests::{a_loop, at};
 
     /// Sends what is due, and returns whether each alert fires.
     fn send(register: &mut Register) -> Vec<bool> {
@@ -138,15 +138,7 @@ mod tests {
 
     #[test]
     fn an_alert_outlasts_clearings_that_no_audit_has_confirmed() {
-        let mut network = Network::default();
-        network.add_vrf("default").unwrap();
-        let header = Header::to(VrfId(0), Family::V4, 0).named(&network);
-        let fault = Fault {
-            prefixes: None,
-            witness: Violation::new(Kind::Loop, header, Vec::new()),
-            cause: "a loop".into(),
-        };
-        let (mut register, at) = (Register::default(), |position| before(Position(position), 0));
+        let (fault, mut register) = (a_loop(), Register::default());
         register.sight(&fault, &at(1), false);
         assert_eq!(send(&mut register), [true]);
         for position in [2, 4] {

@@ -13,6 +13,7 @@ mod probes;
 mod register;
 mod survey;
 mod tracker;
+mod waivers;
 
 pub use alerts::Notification;
 pub use register::Register;

@@ -244,15 +244,18 @@ impl Sieve {
     }
 }
 
+/// Each of a witness's addresses begins with a prefix that holds it.
+pub(crate) fn listed_prefixes(witness: &Violation) -> impl Iterator<Item = Prefix> {
+    witness.addresses.iter().filter_map(|it| it.split(' ').next()?.parse().ok())
+}
+
 /// The witness's header, and the same for the first address of some other destinations that it lists.
 pub(crate) fn headers_like(
     witness: &Violation,
     network: &Network,
 ) -> impl Iterator<Item = Header> + use<> {
     let own = witness.header.resolve(network);
-    let prefixes =
-        witness.addresses.iter().filter_map(|it| it.split(' ').next()?.parse::<Prefix>().ok());
-    let others = prefixes.filter_map(|prefix| {
+    let others = listed_prefixes(witness).filter_map(|prefix| {
         let own = own.filter(|own| !prefix.holds(own.family, own.dst))?;
         let src = if own.family == prefix.family() { own.src } else { 0 };
         Some(Header { family: prefix.family(), dst: prefix.bits(), src, ..own })

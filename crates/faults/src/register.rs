@@ -10,13 +10,16 @@ use hopcheck_ledger::Base;
 use hopcheck_model::{Fault, Header, Moment, Name, Position, TrackedFault, Waiver};
 use serde::{Deserialize, Serialize};
 
+use crate::tracker::before;
+
 /// The first byte of a stored register: whether its JSON is plain or deflated.
 const PLAIN: u8 = 1;
 const DEFLATED: u8 = 2;
 const MOST_CLEARED: usize = 1000;
 /// Past this many open faults, a further one gets no history, so that the log's entry stays small.
 const MOST_OPEN: usize = 10_000;
-const STORED_ADDRESSES: usize = 8;
+/// As many as an audit of a small network lists.
+pub(crate) const STORED_ADDRESSES: usize = 32;
 
 /// Stored as a version byte and JSON, so fields may be added.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -106,12 +109,7 @@ impl Register {
         waivers: &[Waiver],
         now_ms: u64,
     ) -> Vec<TrackedFault> {
-        let by_now = Moment {
-            position: self.through,
-            or_before: true,
-            unix_ms: now_ms,
-            ..Moment::default()
-        };
+        let by_now = Moment { or_before: true, ..before(self.through, now_ms) };
         let annotated = audit.into_iter().map(|fault| match self.open.get(&id_of(&fault)) {
             Some(record) => TrackedFault { fault, ..record.shown(waivers) },
             None => tracked(&fault, &by_now, false),
@@ -201,23 +199,27 @@ impl Record {
     pub fn shown(&self, waivers: &[Waiver]) -> TrackedFault {
         TrackedFault { waiver: self.waiver(waivers), ..self.tracked.clone() }
     }
-
-    /// One of those that between them cover every probe.
-    pub fn waiver(&self, waivers: &[Waiver]) -> Option<Name> {
-        let witness = &self.tracked.fault.witness;
-        let covering = |header| {
-            waivers.iter().find(|Waiver { expect, .. }| {
-                expect.kind == witness.kind
-                    && (expect.intent.is_none() || expect.intent == witness.intent)
-                    && expect.matching.holds(header)
-            })
-        };
-        let all: Option<Vec<&Waiver>> = self.probes.iter().map(covering).collect();
-        Some(all?.first()?.id.clone())
-    }
 }
 
 fn ranked(mut faults: Vec<TrackedFault>) -> Vec<TrackedFault> {
     faults.sort_by_key(|fault| std::cmp::Reverse(fault.blast.map(|blast| blast.rank())));
     faults
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use hopcheck_model::{Family, Kind, Network, Violation, VrfId};
+
+    use super::*;
+
+    pub fn a_loop() -> Fault {
+        let mut network = Network::default();
+        network.add_vrf("default").unwrap();
+        let header = Header::to(VrfId(0), Family::V4, 0).named(&network);
+        Fault::new(Violation::new(Kind::Loop, header, Vec::new()), "a loop".into())
+    }
+
+    pub fn at(position: u64) -> Moment {
+        before(Position(position), 0)
+    }
 }
