@@ -123,6 +123,7 @@ fn time(unix_ms: u64) -> String {
 
 #[cfg(test)]
 mod tests {
+    use hopcheck_ledger::Base;
     use hopcheck_model::Position;
 
     use super::*;
@@ -149,5 +150,20 @@ mod tests {
         register.audited = Some(Position(4));
         assert_eq!(send(&mut register), [false]);
         assert!(send(&mut register).is_empty() && !register.holds_an_alert());
+    }
+
+    #[test]
+    fn an_alert_is_resolved_by_a_new_base_unless_that_has_the_fault_too() {
+        for (faults, sent) in [(&[][..], &[false][..]), (&[a_loop()], &[])] {
+            let mut register = Register::default();
+            register.sight(&a_loop(), &at(0), false);
+            assert_eq!(send(&mut register), [true]);
+            register = register.rebased(Base::Done { load: 2 }, 0);
+            assert!(send(&mut register).is_empty());
+            register.take_audit(faults, true, &at(0));
+            register.audited = Some(Position(0));
+            assert_eq!(send(&mut register), sent);
+            assert_eq!(register.open.values().filter(|it| it.firing).count(), faults.len());
+        }
     }
 }

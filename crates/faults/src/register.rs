@@ -84,6 +84,14 @@ impl Register {
         }
     }
 
+    /// A register for another base. It keeps only the alerts that are still to be resolved.
+    pub(crate) fn rebased(mut self, base: Base, now_ms: u64) -> Self {
+        self.open.retain(|_, record| record.firing);
+        self.cleared.retain(|record| record.firing);
+        self.clear_unless(|_| false, &before(Position(0), now_ms));
+        Self { base, cleared: self.cleared, ..Self::default() }
+    }
+
     /// Whether the two differ in more than how far they have got.
     pub fn has_news_for(&self, older: &Self) -> bool {
         let key = |it: &Record| {

@@ -110,7 +110,8 @@ impl Tracker {
     ) -> Result<(), Error> {
         let base = ledger.head().base;
         if self.register.base != base {
-            *self = Self::new(Register { base, ..Register::default() }, self.limits);
+            *self =
+                Self::new(std::mem::take(&mut self.register).rebased(base, now_ms), self.limits);
         }
         if self.register.through < ledger.oldest() {
             self.register.through = ledger.oldest();
