@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `store` | the tables, compactly, on both sides of a step |
 //! | `sets` | sets of headers |
+//! | `kinds` | sets of kinds of finding |
 //! | `walk` | the exact core: the paths and findings of one class |
 //! | `sketch` | a fast approximation of the core, which can only rule findings out |
 //! | `chart` | standing proofs that whole families of classes are sound, which clear most steps |
@@ -26,6 +27,7 @@ mod engine;
 mod hurry;
 mod intents;
 mod judge;
+mod kinds;
 mod meet;
 mod overlay;
 mod sets;

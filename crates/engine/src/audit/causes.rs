@@ -37,12 +37,11 @@ impl Denier {
 }
 
 impl Cause {
-    /// That of its kind among loops, black holes and inconsistencies.
-    pub fn place(&self) -> usize {
+    pub fn kind(&self) -> Kind {
         match self {
-            Cause::Cycle(_) => 0,
-            Cause::Loss(..) | Cause::LeakedLoss(_) => 1,
-            Cause::Deny(..) => 2,
+            Cause::Cycle(_) => Kind::Loop,
+            Cause::Loss(..) | Cause::LeakedLoss(_) => Kind::BlackHole,
+            Cause::Deny(..) => Kind::Inconsistent,
         }
     }
 

@@ -1,10 +1,11 @@
 //! An audit for only some causes, which looks only where the charts leave room for them.
 
-use hopcheck_model::{Match, SwitchId};
+use hopcheck_model::{Kind, Match, SwitchId};
 use smallvec::SmallVec;
 
 use super::{Auditor, Cause, Standing};
 use crate::judge::{Area, Upstream};
+use crate::kinds::Kinds;
 use crate::store::{ClassId, Dest, Plane, Side};
 use crate::walk::{Class, Walker};
 
@@ -16,8 +17,8 @@ const MOST_TRIED_FIRST: usize = 4;
 pub(crate) type Switches = SmallVec<[SwitchId; 4]>;
 
 pub(crate) struct Quest<'a> {
-    /// Whether any cycle, loss or deny is sought.
-    pub kinds: [bool; 3],
+    /// Those of which any cause is sought.
+    pub kinds: Kinds,
     pub is_sought: &'a dyn Fn(&Cause) -> bool,
     /// If only those are sought that the last step brought about.
     pub touch: Option<&'a Touch>,
@@ -28,7 +29,7 @@ pub(crate) struct Site {
     pub dest: Dest,
     /// Only among the headers that meet this.
     pub named: Option<Match>,
-    pub kinds: [bool; 3],
+    pub kinds: Kinds,
     /// All those that are sought, if they can be told.
     pub only: Option<Vec<Cause>>,
     /// Only from the starts of these switches.
@@ -82,8 +83,8 @@ impl Touch {
 
     /// Whether a new cause of this kind must be had from upstream of a changed switch. A loss may come to
     /// count far from a change, which made its header wanted.
-    pub fn is_behind(&self, kind: usize) -> bool {
-        [!self.is_on_a_cycle, false, true][kind]
+    pub fn is_behind(&self, kind: Kind) -> bool {
+        kind == Kind::Inconsistent || kind == Kind::Loop && !self.is_on_a_cycle
     }
 
     pub fn switches(&self) -> impl Iterator<Item = SwitchId> {
@@ -129,7 +130,12 @@ impl Auditor<'_> {
 
     /// The class's graph, from as few starts as the site allows. Whether a loss counts depends on all.
     pub(super) fn standing<'c>(&mut self, class: &'c Class<'c>) -> Standing<'c> {
-        match self.site.as_ref().filter(|it| !it.kinds[1]).and_then(|it| it.from.as_deref()) {
+        match self
+            .site
+            .as_ref()
+            .filter(|it| !it.kinds.has(Kind::BlackHole))
+            .and_then(|it| it.from.as_deref())
+        {
             Some(from) => Standing::of_switches(self.walker, class, from),
             None => Standing::new(self.walker, class),
         }
@@ -153,7 +159,10 @@ impl Auditor<'_> {
             }
         }
         let has_entry = |&switch: &SwitchId| self.walker.sketcher.has_entry(switch);
-        if site.from.as_ref().is_some_and(|it| !it.iter().any(|it| site.kinds[0] || has_entry(it)))
+        if site
+            .from
+            .as_ref()
+            .is_some_and(|it| !it.iter().any(|it| site.kinds.has(Kind::Loop) || has_entry(it)))
         {
             return;
         }

@@ -8,6 +8,7 @@
 use hopcheck_model::{Match, SwitchId};
 
 use super::{Auditor, Cause, Denier, Deniers, Site};
+use crate::kinds::Kinds;
 use crate::sketch::{Leads, Sketch, Survey, Variant};
 use crate::walk::{Class, Walker};
 
@@ -94,9 +95,9 @@ impl Auditor<'_> {
 pub(super) fn survey(sketch: &mut Sketch, site: Option<&Site>) -> Survey {
     let mut survey = sketch.survey(site.and_then(|site| site.from.as_deref()));
     if let Some(Site { kinds, .. }) = site {
-        survey.cycles.take_if(|_| !kinds[0]);
-        survey.causes.retain(|(cause, _)| kinds[cause.place()]);
-        survey.inconsistent.take_if(|_| !kinds[2]);
+        survey.cycles.take_if(|_| !kinds.contains(Kinds::LOOP));
+        survey.causes.retain(|(cause, _)| kinds.has(cause.kind()));
+        survey.inconsistent.take_if(|_| !kinds.contains(Kinds::INCONSISTENT));
     }
     survey
 }

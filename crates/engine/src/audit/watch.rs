@@ -13,6 +13,7 @@ use super::hold::{Hold, start_of};
 use super::quest::{Quest, Touch};
 use super::{Audit, Auditor, Cause, Deniers};
 use crate::judge::Area;
+use crate::kinds::Kinds;
 use crate::{Engine, intents, judge};
 
 /// An engine, and the faults that stand in its scope.
@@ -71,7 +72,7 @@ impl Watch {
     /// Audits the whole scope afresh, and counts the prefixes of each fault.
     pub fn count(&mut self) -> Audit {
         let Engine { plane, walker, .. } = &mut self.engine;
-        let quest = Quest { kinds: [true; 3], is_sought: &|_| true, touch: None };
+        let quest = Quest { kinds: Kinds::all(), is_sought: &|_| true, touch: None };
         let areas: Vec<Area> = Area::of(plane, &Match::ANY).collect();
         let mut auditor = Auditor { deniers: self.deniers.take(), ..Auditor::new(plane, walker) };
         for area in &areas {
@@ -132,9 +133,8 @@ impl Watch {
         only: Option<&BTreeSet<Cause>>,
     ) {
         let Engine { plane, walker, .. } = &mut self.engine;
-        let kinds = std::array::from_fn(|kind| {
-            only.is_none_or(|it| it.iter().any(|it| it.place() == kind))
-        });
+        let kinds =
+            Kinds::all().those(|kind| only.is_none_or(|it| it.iter().any(|it| it.kind() == kind)));
         for area in areas.iter().filter(|it| plane.network().has_vrf(it.dest.vrf)) {
             let is_sought = |cause: &Cause| {
                 only.map_or_else(|| !self.witnesses.contains_key(cause), |it| it.contains(cause))

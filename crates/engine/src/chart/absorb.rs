@@ -52,10 +52,10 @@ impl Spot<'_, '_> {
     /// another climb.
     pub fn may_be_on_a_cycle(&mut self, switch: SwitchId) -> bool {
         let (chart, reach) = (self.chart, &mut *self.reach);
-        reach.straight_below(chart, switch).at(self.dest).has(Harm::LOOP)
+        reach.straight_below(chart, switch).at(self.dest).contains(Harm::LOOP)
             || self.defects.iter().flat_map(|defect| &defect.climbs).any(|&climbed| {
                 reach.may_descend(chart, climbed, switch, switch)
-                    || reach.straight_below(chart, climbed).at(self.dest).has(Harm::LOOP)
+                    || reach.straight_below(chart, climbed).at(self.dest).contains(Harm::LOOP)
             })
     }
 

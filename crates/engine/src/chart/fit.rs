@@ -81,7 +81,7 @@ impl Fitting<'_> {
 
     #[inline]
     pub fn route_defect(&mut self, chart: &Chart, switch: SwitchId, fan: FanId) -> Defect {
-        let mut defect = Defect::new(switch, Part::Route, Harm::NONE);
+        let mut defect = Defect::new(switch, Part::Route, Harm::empty());
         self.add_harm(chart, fan, &mut defect);
         defect
     }
@@ -99,7 +99,7 @@ impl Fitting<'_> {
         let ends = |ending: Ending| style.is_end && chart.ending == ending;
         let stray = Harm::MIXED | Harm::DELIVERS;
         defect.harm |= match fan.end() {
-            None => Harm::NONE,
+            None => Harm::empty(),
             Some(End::Delivered) => {
                 let is_free = ends(Ending::Anycast) && style.delivering == Toll::FREE;
                 stray.when(chart.is_fenced || !ends(Ending::Home) && !is_free)
@@ -126,7 +126,7 @@ impl Fitting<'_> {
                         | Harm::MIXED.when(!is_alike && !style.is_mixed || style.is_end)
                 }
                 Target::Edge(_) if ends(Ending::Anycast) || ends(Ending::Home) && is_lone => {
-                    Harm::NONE
+                    Harm::empty()
                 }
                 Target::Edge(_) => stray | Harm::LOSS.when(bars(defect.switch)),
                 // No toll accounts for the filters of a port that faces nothing.
@@ -137,7 +137,7 @@ impl Fitting<'_> {
 
     /// A filter that steers counts as one more action, whatever hides it.
     pub fn filter_defect(&mut self, chart: &Chart, switch: SwitchId) -> Defect {
-        let mut defect = Defect::new(switch, Part::Filters, Harm::NONE);
+        let mut defect = Defect::new(switch, Part::Filters, Harm::empty());
         let (style, gate) = (chart.style(switch), self.gates.get(switch));
         let config = self.view.config(switch);
         let within = &mut defect.within;
@@ -154,7 +154,7 @@ impl Fitting<'_> {
         // What all of a source's paths pay, its own entries being all that it has, sets none apart.
         let is_free_to_differ = style.is_source && !style.is_end;
         defect.harm = match (arriving, leaving) {
-            (None, None) => Harm::NONE,
+            (None, None) => Harm::empty(),
             (_, None | Some(true)) if is_free_to_differ => Harm::RETOLLED,
             _ if is_free_to_differ && self.head_leaves_by_one_door(switch) => {
                 Harm::RETOLLED | Harm::BY_HEAD_ALONE
@@ -183,7 +183,8 @@ impl Fitting<'_> {
                 let others = std::mem::take(&mut defect.harm);
                 self.add_harm(chart, fan, &mut defect);
                 // It may act at some doors only, and then the class has two tails.
-                defect.harm |= Harm::MIXED.when(style.is_end || others.has(Harm::BY_HEAD_ALONE));
+                defect.harm |=
+                    Harm::MIXED.when(style.is_end || others.contains(Harm::BY_HEAD_ALONE));
                 if defect.harm.is_some() {
                     defect.within.add_match(&filter.matching);
                 }

@@ -3,78 +3,51 @@
 //! A chart makes three claims, and each defect says which it breaks. Paths that meet no defect of
 //! one sort have no fault of that kind, whatever other defects they meet.
 
-use std::ops::{BitOr, BitOrAssign};
-
 use hopcheck_model::{Match, SwitchId};
 use smallvec::{SmallVec, smallvec};
 
 use super::distances::{Distances, MOST_TABLES};
 use super::marks::{Chart, Defect};
 use super::within::{MOST_MATCHES, Within};
+use crate::kinds::Kinds;
 use crate::store::{Dest, View};
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Harm(u8);
+bitflags::bitflags! {
+    #[derive(Clone, Copy, Default, PartialEq, Eq)]
+    pub(super) struct Harm: u8 {
+        /// It leads to a switch of no lower rank.
+        const LOOP = Kinds::LOOP.bits();
+        const LOSS = Kinds::BLACK_HOLE.bits();
+        /// Its paths may pay other tolls than the chart says, or end otherwise.
+        const MIXED = Kinds::INCONSISTENT.bits();
+        const ALL_KINDS = Kinds::all().bits();
+        /// It delivers, which makes losses anywhere in the network count.
+        const DELIVERS = 1 << 3;
+        /// A source's links all have another toll than they had. That is `MIXED` once a path enters it.
+        const RETOLLED = 1 << 4;
+        /// The same goes only for those that the head's route takes.
+        const BY_HEAD_ALONE = 1 << 5;
+        /// Too much to go through. The chart is given up.
+        const UNCHARTED = 1 << 6;
+    }
+}
 
 impl Harm {
-    pub const NONE: Self = Self(0);
-    /// It leads to a switch of no lower rank.
-    pub const LOOP: Self = Self(1);
-    pub const LOSS: Self = Self(2);
-    /// Its paths may pay other tolls than the chart says, or end otherwise.
-    pub const MIXED: Self = Self(4);
-    pub const ALL: Self = Self(7);
-    /// It delivers, which makes losses anywhere in the network count.
-    pub const DELIVERS: Self = Self(8);
-    /// A source's links all have another toll than they had. That is `MIXED` once a path enters it.
-    pub const RETOLLED: Self = Self(16);
-    /// The same goes only for those that the head's route takes.
-    pub const BY_HEAD_ALONE: Self = Self(32);
-    /// Too much to go through. The chart is given up.
-    pub const UNCHARTED: Self = Self(64);
-
     /// Whether it can make a finding of some kind.
     pub fn is_harmful(self) -> bool {
-        self.0 & Self::ALL.0 != 0
+        self.intersects(Self::ALL_KINDS)
     }
 
     pub fn is_some(self) -> bool {
-        self != Self::NONE
-    }
-
-    pub fn has(self, other: Self) -> bool {
-        self.0 & other.0 == other.0
-    }
-
-    pub fn without(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
+        !self.is_empty()
     }
 
     pub fn when(self, holds: bool) -> Self {
-        if holds { self } else { Self::NONE }
+        if holds { self } else { Self::empty() }
     }
 
-    pub fn bits(self) -> u8 {
-        self.0
-    }
-
-    /// Loop, black hole, inconsistent.
-    pub fn kinds(self) -> [bool; 3] {
-        [Self::LOOP, Self::LOSS, Self::MIXED].map(|kind| self.has(kind))
-    }
-}
-
-impl BitOr for Harm {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-impl BitOrAssign for Harm {
-    fn bitor_assign(&mut self, other: Self) {
-        self.0 |= other.0;
+    pub fn kinds(self) -> Kinds {
+        Kinds::from_bits_truncate(self.bits())
     }
 }
 
@@ -89,7 +62,7 @@ pub(super) struct Risk {
 }
 
 impl Risk {
-    pub const NONE: Self = Self::of(Harm::NONE);
+    pub const NONE: Self = Self::of(Harm::empty());
 
     pub const fn of(harm: Harm) -> Self {
         Self { anywhere: harm, in_all: harm, within: Within::NOWHERE }
@@ -184,7 +157,7 @@ impl<'a> Reach<'a> {
     /// A cycle comes to each of its switches from a climb, by actions that fit, and goes on to one.
     pub fn may_be_on_a_cycle(&mut self, chart: &Chart, switch: SwitchId) -> bool {
         let mut climbed = chart.defects.iter().flat_map(|defect| &defect.climbs);
-        self.straight_below(chart, switch).in_all.has(Harm::LOOP)
+        self.straight_below(chart, switch).in_all.contains(Harm::LOOP)
             && climbed.any(|&top| self.may_descend(chart, top, switch, top))
     }
 
@@ -251,19 +224,20 @@ fn gather(
     let mut points: SmallVec<[SwitchId; 8]> = smallvec![start];
     let (mut risk, mut next, mut has_climbs) = (Risk::NONE, 0, false);
     let mut retolled = Within::NOWHERE;
-    while let Some(&point) = points.get(next).filter(|_| !risk.anywhere.has(Harm::ALL)) {
+    while let Some(&point) = points.get(next).filter(|_| !risk.anywhere.contains(Harm::ALL_KINDS)) {
         next += 1;
         for defect @ &Defect { switch, mut harm, .. } in &chart.defects {
-            if harm.has(Harm::RETOLLED) {
-                let has_others = harm.has(Harm::BY_HEAD_ALONE) && chart.has_longer_route(switch);
+            if harm.contains(Harm::RETOLLED) {
+                let has_others =
+                    harm.contains(Harm::BY_HEAD_ALONE) && chart.has_longer_route(switch);
                 harm |= Harm::MIXED.when(has_others || chart.is_on_own_path(switch));
-            } else if risk.anywhere.has(harm) && defect.climbs.is_empty() {
+            } else if risk.anywhere.contains(harm) && defect.climbs.is_empty() {
                 continue;
             }
             if among.is_some_and(|among| !defect.within.overlaps(among)) || !bears(point, defect) {
                 continue;
             }
-            if harm.has(Harm::RETOLLED) {
+            if harm.contains(Harm::RETOLLED) {
                 retolled.add(&defect.within);
             }
             for &climbed in &defect.climbs {
@@ -278,7 +252,7 @@ fn gather(
             }
             risk.add(harm, &defect.within);
             if points.len() > MOST_TABLES / 4 {
-                return Risk::of(Harm::ALL);
+                return Risk::of(Harm::ALL_KINDS);
             }
         }
     }

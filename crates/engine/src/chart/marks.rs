@@ -214,9 +214,10 @@ impl Chart {
         let broad = self.defects.iter().filter(|it| it.within == Within::Anywhere);
         self.is_riddled = self.defects.len() > (self.marks.len() / 8).max(64)
             || broad.filter(|it| is_inner(it.switch)).count() > (self.marks.len() / 32).max(16)
-            || self.defects.iter().any(|defect| defect.harm.has(Harm::UNCHARTED));
+            || self.defects.iter().any(|defect| defect.harm.contains(Harm::UNCHARTED));
         self.inner_defects = inner_defects;
-        self.has_stray_delivery = self.defects.iter().any(|defect| defect.harm.has(Harm::DELIVERS));
+        self.has_stray_delivery =
+            self.defects.iter().any(|defect| defect.harm.contains(Harm::DELIVERS));
     }
 
     fn wear(&self) -> (u64, usize) {

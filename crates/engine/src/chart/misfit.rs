@@ -15,6 +15,7 @@ use super::marks::{Chart, Defect, Ending};
 use super::tolls::Toll;
 use super::upstream::upstream_of;
 use super::veils::Veils;
+use crate::kinds::Kinds;
 use crate::sketch::Sketcher;
 use crate::store::{Door, Side};
 use crate::walk::{Class, FanId, Fans, Spoke, Target};
@@ -25,8 +26,8 @@ pub(crate) enum Outlook {
     Unchanged,
     /// Every state keeps its outcome.
     Steady,
-    /// By kind, whether it may have any finding after the step.
-    Kinds([bool; 3]),
+    /// Those of which it may have any finding after the step.
+    Kinds(Kinds),
     /// It can have no finding but an inconsistency, from an entry of one of these switches.
     MixedFrom { switches: Vec<SwitchId>, is_handed_over: bool, is_narrowed: bool },
 }
@@ -41,7 +42,7 @@ impl Charts {
         let mut veils = std::mem::take(&mut self.veils);
         let (fitting, sheet, distances) = self.fitting(class.plane, fans, id);
         let outlook = match sheet.chart.as_ref().filter(|_| !class.plane.delta.edited) {
-            None => Outlook::Kinds([true; 3]),
+            None => Outlook::Kinds(Kinds::all()),
             Some(chart) => {
                 let reach = Reach::new(fitting.view, distances);
                 Address { class, chart, fitting, reach, sketcher, is_mended }.outlook(&mut veils)
@@ -190,20 +191,20 @@ impl Address<'_> {
     /// that. These are the chart's.
     fn harm_around(&mut self, defects: &[Defect], changed: &[SwitchId]) -> Harm {
         let ends = defects.iter().flat_map(|defect| defect.climbs.iter().chain([&defect.switch]));
-        let mut harm = Harm::NONE;
+        let mut harm = Harm::empty();
         for &switch in changed.iter().chain(ends) {
-            if !harm.has(Harm::ALL) {
+            if !harm.contains(Harm::ALL_KINDS) {
                 harm |= self.reach.around(self.chart, switch).at(self.class.dest);
             }
         }
-        harm | Harm::MIXED.when(harm.has(Harm::RETOLLED))
+        harm | Harm::MIXED.when(harm.contains(Harm::RETOLLED))
     }
 
     fn own_harm(&mut self, defects: &[Defect]) -> Harm {
-        let mut harm = defects.iter().fold(Harm::NONE, |harm, defect| harm | defect.harm);
+        let mut harm = defects.iter().fold(Harm::empty(), |harm, defect| harm | defect.harm);
         // No cycle goes up to a switch at which all paths end.
         if defects.iter().flat_map(|it| &it.climbs).all(|&climbed| self.ends_at(climbed)) {
-            harm = harm.without(Harm::LOOP);
+            harm -= Harm::LOOP;
         }
         // The address may be wanted, and then null routes and denies count.
         if self.chart.ending == Ending::Nowhere {

@@ -66,6 +66,7 @@ mod within;
 use hopcheck_model::Match;
 
 use crate::Hits;
+use crate::kinds::Kinds;
 use crate::sketch::Sketcher;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::Fans;
@@ -89,7 +90,7 @@ const MOST_BEFORE_MISFITS: usize = 3;
 #[derive(Clone, Copy)]
 pub(crate) struct Suspect {
     pub dest: Dest,
-    pub kinds: [bool; 3],
+    pub kinds: Kinds,
     /// Only among the headers that meet this.
     pub named: Option<Match>,
     /// No longer prefix lies in it, other than in those charts.
@@ -265,13 +266,13 @@ impl Charts {
             let (dest, Sheet { chart, is_bare, .. }) = (area.max(*head), &self.sheets[*id]);
             let unfit = Suspect {
                 dest,
-                kinds: [true; 3],
+                kinds: Kinds::all(),
                 named: None,
                 is_bare: *is_bare,
                 needs_a_defect: false,
             };
             // A stray delivery, on either side, makes losses of the null routes at a chart's ends.
-            let needs_a_defect = !risk.anywhere.has(Harm::DELIVERS);
+            let needs_a_defect = !risk.anywhere.contains(Harm::DELIVERS);
             let suspect = |harm: Harm| Suspect { kinds: harm.kinds(), needs_a_defect, ..unfit };
             let Some(few) = chart.as_ref().and_then(|chart| chart.few_misfits(plane, dest)) else {
                 regions.push(unfit);
@@ -285,14 +286,14 @@ impl Charts {
                 for &matching in matches.iter().filter(|it| dest.is_named_by(it)) {
                     let prefix = matching.dst.map_or(dest.prefix, |dst| dst.enclosing());
                     let dest = Some(Dest { prefix, ..dest }).filter(|&it| dest.contains(it));
-                    let others = risk.in_all.without(risk.anywhere);
+                    let others = risk.in_all - risk.anywhere;
                     let whole = Suspect { named: Some(matching), ..suspect(others) };
                     regions.push(dest.map_or(whole, |dest| Suspect { dest, ..whole }));
                 }
             }
         }
         let (mut suspects, whole): (Vec<_>, Vec<_>) =
-            regions.into_iter().partition(|it: &Suspect| it.kinds != [true; 3]);
+            regions.into_iter().partition(|it: &Suspect| !it.kinds.is_all());
         let later = suspects.split_off(suspects.len().min(MOST_BEFORE_MISFITS));
         [suspects, misfits, later, whole].concat()
     }

@@ -3,7 +3,7 @@
 //! A path that meets no defect has no fault, so a cause is had only from the entries upstream of a
 //! defect of its kind. Most defects can be just one cause, and are passed over once that is known.
 
-use hopcheck_model::{End, Match, SwitchId};
+use hopcheck_model::{End, Kind, Match, SwitchId};
 
 use super::Charts;
 use super::fit::Fitting;
@@ -14,6 +14,7 @@ use super::marks::{Chart, Defect, Ending, Part};
 use super::upstream::upstream_of;
 use super::within::Within;
 use crate::audit::{Cause, Quest, Site};
+use crate::kinds::{ByKind, KINDS, Kinds};
 use crate::store::{ActionId, Dest, Plane, Side, View};
 use crate::walk::{Class, Fans, Target};
 
@@ -24,11 +25,12 @@ const MOST_NEAR_A_CLIMB: usize = 256;
 type Room = Option<Vec<Cause>>;
 
 const NO_ROOM: Room = Some(Vec::new());
+const NO_ROOMS: ByKind<Room> = ByKind([NO_ROOM; 3]);
 
 /// A defect, with its room for loops, black holes and inconsistencies.
 struct Lead<'a> {
     defect: &'a Defect,
-    rooms: [Room; 3],
+    rooms: ByKind<Room>,
 }
 
 impl Charts {
@@ -86,7 +88,7 @@ impl Finder<'_, '_> {
         // A defect for a few headers may lead to one for all, as it climbs or changes the colour.
         let climbs = defects.iter().any(|it| !it.climbs.is_empty());
         let mut named: Vec<Match> = Vec::new();
-        for lead in leads.iter().filter(|it| climbs || it.rooms != [NO_ROOM; 3]) {
+        for lead in leads.iter().filter(|it| climbs || it.rooms != NO_ROOMS) {
             let Within::Matches(matches) = &lead.defect.within else { continue };
             for matching in matches.iter().filter(|it| dest.is_named_by(it)) {
                 if !named.contains(matching) {
@@ -138,38 +140,40 @@ impl Finder<'_, '_> {
         // Nothing comes to a switch that is out of service.
         if chart.style(*switch).is_source
             && self.fitting.view.config(*switch).entries.is_empty()
-            && !(harm.has(Harm::LOOP) || self.makes_wanted(defect))
+            && !(harm.contains(Harm::LOOP) || self.makes_wanted(defect))
             && !(chart.is_on_own_path(*switch) || is_climbed_into())
         {
-            return Lead { defect, rooms: [NO_ROOM; 3] };
+            return Lead { defect, rooms: NO_ROOMS };
         }
         let is_entered = || {
             host.is_some()
                 || chart.is_on_own_path(*switch)
-                || harm.has(Harm::BY_HEAD_ALONE) && chart.has_longer_route(*switch)
+                || harm.contains(Harm::BY_HEAD_ALONE) && chart.has_longer_route(*switch)
                 || is_climbed_into()
         };
-        let is_mixed = harm.has(Harm::MIXED)
-            || harm.has(Harm::RETOLLED) && is_entered()
+        let is_mixed = harm.contains(Harm::MIXED)
+            || harm.contains(Harm::RETOLLED) && is_entered()
             // A leaf may have another colour there than the chart.
             || defect.climbs.iter().any(|&it| chart.is_on_own_path(it));
-        let climbs = defect.climbs.iter().filter(|_| quest.kinds[0]);
+        let climbs = defect.climbs.iter().filter(|_| quest.kinds.contains(Kinds::LOOP));
         let cycles = climbs.map(|&to| sole_cycle(self.fitting.view, chart, all, *switch, to));
         let cycles = cycles.collect::<Option<Vec<_>>>().map(|cycles| {
             let causes = cycles.into_iter().filter(|it| !it.is_empty()).map(Cause::Cycle);
             causes.filter(|it| (quest.is_sought)(it)).collect::<Vec<_>>()
         });
-        let losses = match quest.kinds[1] {
+        let losses = match quest.kinds.contains(Kinds::BLACK_HOLE) {
             true if host.is_none() && self.makes_wanted(defect) => None,
-            true if harm.has(Harm::LOSS) => self.losses(defect, host),
+            true if harm.contains(Harm::LOSS) => self.losses(defect, host),
             _ => NO_ROOM,
         };
-        Lead { defect, rooms: [cycles, losses, NO_ROOM.filter(|_| !(quest.kinds[2] && is_mixed))] }
+        let denies =
+            if is_mixed && quest.kinds.contains(Kinds::INCONSISTENT) { None } else { NO_ROOM };
+        Lead { defect, rooms: ByKind([cycles, losses, denies]) }
     }
 
     /// Whether the null routes at the chart's ends count for what it delivers.
     fn makes_wanted(&self, defect: &Defect) -> bool {
-        self.chart.ending == Ending::Nowhere && defect.harm.has(Harm::DELIVERS)
+        self.chart.ending == Ending::Nowhere && defect.harm.contains(Harm::DELIVERS)
     }
 
     fn losses(&mut self, defect: &Defect, host: Option<&Class>) -> Room {
@@ -198,7 +202,7 @@ impl Finder<'_, '_> {
     /// Adds a site for each kind that the leads have room for.
     fn add(&mut self, dest: Dest, named: Option<Match>, leads: &[&Lead]) {
         let (chart, view, touch) = (self.chart, self.fitting.view, self.quest.touch);
-        if leads.iter().all(|it| it.rooms == [NO_ROOM; 3]) {
+        if leads.iter().all(|it| it.rooms == NO_ROOMS) {
             return;
         }
         let changed = touch.map(|it| it.switches_in(view.plane, dest));
@@ -206,15 +210,15 @@ impl Finder<'_, '_> {
             return;
         }
         let all: Vec<&Defect> = leads.iter().map(|it| it.defect).collect();
-        for kind in 0..3 {
+        for kind in KINDS {
             let open: Vec<_> = leads.iter().filter(|it| it.rooms[kind] != NO_ROOM).collect();
             if open.is_empty() {
                 continue;
             }
             // Any switch may lead to a leaf's own paths, which meet no defect but that of a list.
             let is_anywhere = open.iter().any(|Lead { defect, .. }| match kind {
-                0 => false,
-                1 => self.makes_wanted(defect),
+                Kind::Loop => false,
+                Kind::BlackHole => self.makes_wanted(defect),
                 _ => defect.part != Part::Route && chart.is_on_own_path(defect.switch),
             });
             let faulty = open.iter().map(|it| it.defect.switch).collect();
@@ -223,7 +227,7 @@ impl Finder<'_, '_> {
             let mut site = Site {
                 dest,
                 named,
-                kinds: std::array::from_fn(|own| own == kind),
+                kinds: Kinds::only(kind),
                 only: only.map(|it| it.concat()),
                 from,
                 changed: changed.clone().filter(|_| touch.is_some_and(|it| it.is_behind(kind))),

@@ -41,8 +41,11 @@ impl Charts {
                 && (sketcher.fence() != self.fence || self.tolls.is_overgrown(&plane.settings))
         {
             self.start_afresh(plane, sketcher);
-            self.open =
-                self.heads.all().map(|id| (self.heads.dest(id), id, Risk::of(Harm::ALL))).collect();
+            self.open = self
+                .heads
+                .all()
+                .map(|id| (self.heads.dest(id), id, Risk::of(Harm::ALL_KINDS)))
+                .collect();
             return;
         }
         self.follow_heads(plane);
@@ -116,7 +119,7 @@ impl Charts {
         let (mut mended, keeps_all_ends) = (std::mem::take(&mut self.mended), self.keeps_all_ends);
         let (mut fitting, sheet, distances) = self.fitting(plane, fans, id);
         sheet.is_bare &= !touches.iter().any(|touch| matches!(touch.what, What::Edit(_)));
-        let (mut risk, mut is_stirred) = (Risk::of(Harm::ALL), false);
+        let (mut risk, mut is_stirred) = (Risk::of(Harm::ALL_KINDS), false);
         if let Some(chart) = sheet.chart.as_mut().filter(|_| fitting.trunk.is_some()) {
             let mut reach = Reach::new(fitting.view, distances);
             let mut belows: SmallVec<[(SwitchId, Risk); 2]> = SmallVec::new();
@@ -143,7 +146,7 @@ impl Charts {
                         // It is steady for all other headers.
                         let in_all = reach.among(&below.within).around(chart, switch).in_all;
                         is_stirred |= !in_all.is_harmful();
-                        risk.join(&Risk { anywhere: Harm::NONE, in_all, ..below });
+                        risk.join(&Risk { anywhere: Harm::empty(), in_all, ..below });
                     } else {
                         let around = reach.around(chart, switch);
                         is_stirred |= !around.anywhere.is_harmful();
@@ -152,7 +155,7 @@ impl Charts {
                 }
             }
             if keeps_all_ends
-                && risk.in_all.has(Harm::LOOP)
+                && risk.in_all.contains(Harm::LOOP)
                 && !touches.iter().any(|touch| reach.may_be_on_a_cycle(chart, touch.switch))
             {
                 hits.charted_off_the_cycles += 1;
@@ -160,15 +163,16 @@ impl Charts {
             }
             hits.charted_steady += u64::from(!risk.in_all.is_some() && !is_stirred);
             hits.charted_harmless += u64::from(!risk.in_all.is_harmful() && is_stirred);
-            hits.charted_retolled +=
-                u64::from(risk.in_all.has(Harm::RETOLLED) && !risk.in_all.has(Harm::MIXED));
+            hits.charted_retolled += u64::from(
+                risk.in_all.contains(Harm::RETOLLED) && !risk.in_all.contains(Harm::MIXED),
+            );
             hits.charted_within_matches += u64::from(risk.anywhere.kinds() != risk.in_all.kinds());
             hits.charted_kinds +=
-                u64::from(risk.anywhere.is_harmful() && !risk.anywhere.has(Harm::ALL));
+                u64::from(risk.anywhere.is_harmful() && !risk.anywhere.contains(Harm::ALL_KINDS));
         }
         if sheet.chart.as_ref().is_some_and(|it| it.is_overrun() || fitting.trunk.is_none()) {
             sheet.abandon();
-            risk = Risk::of(Harm::ALL);
+            risk = Risk::of(Harm::ALL_KINDS);
         }
         self.mended = mended;
         (risk, is_stirred)

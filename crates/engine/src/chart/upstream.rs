@@ -5,6 +5,7 @@ use hopcheck_model::SwitchId;
 use super::harm::Harm;
 use super::marks::{Chart, Defect};
 use super::{Charts, Suspect};
+use crate::kinds::Kinds;
 use crate::sketch::{Disturbance, Entries};
 use crate::store::{Plane, Side, View};
 
@@ -21,13 +22,15 @@ impl Charts {
         suspect: &Suspect,
     ) -> Option<Entries> {
         let chart = self.sheets[self.heads.over(suspect.dest)].chart.as_ref()?;
-        let ([_, seeks_losses, seeks_mixed], view) = (suspect.kinds, plane.view(Side::After));
-        if !suspect.needs_a_defect || seeks_mixed {
+        let (seeks_losses, view) =
+            (suspect.kinds.contains(Kinds::BLACK_HOLE), plane.view(Side::After));
+        if !suspect.needs_a_defect || suspect.kinds.contains(Kinds::INCONSISTENT) {
             return None;
         }
         let mut faulty = Vec::new();
         for defect in chart.defects.iter().filter(|it| it.within.may_name(suspect.dest)) {
-            if defect.harm.has(Harm::LOOP) || seeks_losses && defect.harm.has(Harm::LOSS) {
+            if defect.harm.contains(Harm::LOOP) || seeks_losses && defect.harm.contains(Harm::LOSS)
+            {
                 faulty.push(defect.switch);
             }
         }

@@ -8,7 +8,7 @@ use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, Switch
 use super::Doubt;
 use super::firm::{Firm, all_switches, mask};
 use crate::chart::Suspect;
-use crate::judge::{Area, Comparison, KINDS, areas, blame, changed_switches, may_gain};
+use crate::judge::{Area, Comparison, areas, blame, changed_switches, may_gain};
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Analysis, Class, Vertex, Walker};
@@ -121,9 +121,7 @@ impl<'a> Scales<'a> {
         let is_charted =
             plane.settings.shortcuts && plane.rewrites.is_empty() && !plane.delta.edited;
         if effort == Effort::Brief && is_charted {
-            let is_sought = |it: &Suspect| {
-                KINDS.iter().zip(it.kinds).any(|(kind, may)| may && self.kinds.contains(kind))
-            };
+            let is_sought = |it: &Suspect| self.kinds.iter().any(|&kind| it.kinds.has(kind));
             let parts = areas.iter().flat_map(|area| {
                 let suspects = self.walker.charts.suspects(plane, area.dest).into_iter();
                 suspects.filter(is_sought).map(|it| Area { dest: it.dest, ..*area })

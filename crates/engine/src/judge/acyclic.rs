@@ -8,6 +8,7 @@ use hopcheck_model::SwitchId;
 
 use super::Judge;
 use crate::chart::steering;
+use crate::kinds::Kinds;
 use crate::sketch::{Changes, Variant};
 use crate::store::Side;
 use crate::walk::{Class, FanId, Target, Walker};
@@ -25,7 +26,7 @@ impl Judge<'_> {
     }
 
     pub(super) fn seeks_only_loops(&mut self, class: &Class) -> bool {
-        self.sought_kinds(class) == [true, false, false]
+        self.sought_kinds(class) == Kinds::LOOP
     }
 
     pub(super) fn rules_out_cycles(&mut self, class: &Class) -> bool {

@@ -7,8 +7,8 @@ use hopcheck_model::{Kind, SwitchId, Violation};
 
 use super::Judge;
 use super::gains::{self, Suspects};
-use super::search::KINDS;
 use super::upstream::Upstream;
+use crate::kinds::{KINDS, Kinds};
 use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
 use crate::walk::{
@@ -140,7 +140,7 @@ enum Extent {
 }
 
 impl Judge<'_> {
-    pub(super) fn exactly(&mut self, class: &Class, changed: &[SwitchId], kinds: [bool; 3]) {
+    pub(super) fn exactly(&mut self, class: &Class, changed: &[SwitchId], kinds: Kinds) {
         let (settings, network) = (&self.plane.settings, self.plane.network());
         let mut suspects = Suspects::ALL.of_kinds(kinds);
         if settings.shortcuts && !self.plane.delta.edited {
@@ -177,7 +177,7 @@ impl Judge<'_> {
         &mut self,
         class: &Class,
         changed: &[SwitchId],
-        kinds: [bool; 3],
+        kinds: Kinds,
     ) -> bool {
         self.walker.tidy(&self.plane.settings);
         self.walker.bdd.allow(self.plane.settings.work_limit);
@@ -198,7 +198,7 @@ impl Judge<'_> {
     }
 
     /// Records what a few entries upstream of the changed switches show.
-    pub(super) fn nearby(&mut self, class: &Class, changed: &[SwitchId], kinds: [bool; 3]) {
+    pub(super) fn nearby(&mut self, class: &Class, changed: &[SwitchId], kinds: Kinds) {
         let mut upstream = Upstream::of(changed);
         upstream.extend(self.walker, class, self.plane.settings.fewest_together);
         let switches = self.with_home(class, &upstream, kinds);
@@ -206,9 +206,10 @@ impl Judge<'_> {
     }
 
     /// If the change's own packets are all lost, the switch that delivers the class shows that it is wanted.
-    fn with_home(&mut self, class: &Class, upstream: &Upstream, kinds: [bool; 3]) -> Vec<SwitchId> {
+    fn with_home(&mut self, class: &Class, upstream: &Upstream, kinds: Kinds) -> Vec<SwitchId> {
         let Walker { sketcher, fans, .. } = &mut *self.walker;
-        let home = kinds[1].then(|| sketcher.first_variant(fans, class).home).flatten();
+        let home =
+            kinds.has(Kind::BlackHole).then(|| sketcher.first_variant(fans, class).home).flatten();
         let home = home.filter(|home| !upstream.switches.contains(home));
         upstream.switches.iter().copied().chain(home).collect()
     }

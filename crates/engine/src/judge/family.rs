@@ -98,7 +98,7 @@ impl<'a> Judge<'a> {
         self.walker.hits.kin_by_open_routes += u64::from(!plain.is_empty());
         self.walker.hits.kin_trunk += u64::from(!kin.trunks.is_empty());
         self.walker.sketcher.pace.allow(1)?;
-        if suspicion.iter().any(Option::is_some) && self.has_headers(head) {
+        if !suspicion.is_empty() && self.has_headers(head) {
             self.confirm(head, changes, variant.unwanted, &suspicion)?;
         }
         let trunks = kin.trunks.iter().map(|&id| ClassId::Trunk(id));
@@ -134,7 +134,7 @@ impl<'a> Judge<'a> {
         let question = Question {
             rerouted: &changes.rerouted,
             ask: &|sketch| sketch.suspicion(changes, sought),
-            is_doubtful: &|suspicion: &Suspicion| suspicion.iter().any(Option::is_some),
+            is_doubtful: &|suspicion: &Suspicion| !suspicion.is_empty(),
         };
         self.walker.sketch_kin(head, variant, &question, kin)
     }
@@ -167,13 +167,9 @@ impl<'a> Judge<'a> {
         head: &Class,
         suspicion: &'s Suspicion,
     ) -> Vec<&'s Leads> {
-        if suspicion.iter().all(Option::is_none) {
+        if suspicion.is_empty() {
             return Vec::new();
         }
-        suspicion
-            .iter()
-            .zip(self.sought_kinds(head))
-            .filter_map(|(leads, sought)| leads.as_ref().filter(|_| sought))
-            .collect()
+        self.sought_kinds(head).members().filter_map(|kind| suspicion[kind].as_ref()).collect()
     }
 }

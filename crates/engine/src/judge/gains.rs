@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Kind, Stage, SwitchId};
 use smallvec::SmallVec;
 
-use super::search::KINDS;
+use crate::kinds::{ByKind, KINDS, Kinds};
 use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
 use crate::walk::{Analysis, Class, Ending, Finding, Vertex, VertexId, Walker};
@@ -37,9 +37,9 @@ impl Suspects {
     pub const ALL: Self =
         Self { from_entries: [Set::ALL; 3], causes: [Set::ALL, Set::ALL, Set::NONE] };
 
-    pub fn of_kinds(self, kinds: [bool; 3]) -> Self {
+    pub fn of_kinds(self, kinds: Kinds) -> Self {
         let keep = |sets: [Set; 3]| {
-            std::array::from_fn(|kind| if kinds[kind] { sets[kind] } else { Set::NONE })
+            std::array::from_fn(|kind| if kinds.has(KINDS[kind]) { sets[kind] } else { Set::NONE })
         };
         Self { from_entries: keep(self.from_entries), causes: keep(self.causes) }
     }
@@ -144,11 +144,11 @@ pub(super) fn suspects(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Su
     suspects
 }
 
-/// By kind, whether the changed states leave room for a new finding in the class, in the scope or not.
-pub(crate) fn suspected_kinds(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> [bool; 3] {
+/// The kinds of new finding that the changed states leave room for in the class, in the scope or not.
+pub(crate) fn suspected_kinds(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Kinds {
     let Suspects { from_entries, causes } = suspects(walker, class, pairs);
-    std::array::from_fn(|kind| {
-        let set = walker.bdd.or(from_entries[kind], causes[kind]);
+    Kinds::all().those(|kind| {
+        let set = walker.bdd.or(ByKind(from_entries)[kind], ByKind(causes)[kind]);
         !class.focused(&mut walker.bdd, set).is_empty()
     })
 }

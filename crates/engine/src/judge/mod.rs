@@ -29,6 +29,7 @@ use std::ops::ControlFlow;
 use foldhash::HashMap;
 use hopcheck_model::{Judgement, Step};
 
+use crate::kinds::Kinds;
 use crate::store::{Plane, Sided};
 use crate::walk::Walker;
 use search::Search;
@@ -41,7 +42,6 @@ pub(crate) use gains::gaining;
 pub(crate) use gains::may_gain;
 pub(crate) use gains::suspected_kinds;
 pub(crate) use reach::{Area, areas, changed_switches, hull, own_areas, own_changed_switches};
-pub(crate) use search::KINDS;
 pub(crate) use upstream::Upstream;
 
 /// Cutting a class in two takes a look at every filter, so a verdict does that later than an audit.
@@ -51,7 +51,7 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgemen
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();
     let search = Search::new(step, walker.witnessed);
     // No sketch will show what a settled kind's findings stir.
-    walker.sketcher.stirred += u64::from(search.unsettled([true; 3]) != [true; 3]);
+    walker.sketcher.stirred += u64::from(!search.unsettled(Kinds::all()).is_all());
     let (covered, unreal) = Default::default();
     let mut judge = Judge {
         plane,
@@ -118,7 +118,7 @@ impl Judge<'_> {
             return ControlFlow::Continue(());
         }
         if !plane.settings.shortcuts || !exists.before {
-            return area.classes(plane).try_for_each(|class| self.class(&class, [true; 3]));
+            return area.classes(plane).try_for_each(|class| self.class(&class, Kinds::all()));
         }
         self.suspects_in(area)
     }

@@ -6,6 +6,7 @@ use std::ops::ControlFlow::{self, Continue};
 use hopcheck_model::{Header, Kind, SwitchId, Violation};
 
 use super::{Area, Comparison, Judge, changed_switches, clip, own_changed_switches};
+use crate::kinds::Kinds;
 use crate::overlay::{
     Direct, Harm, Probe, Prospects, has_few_rewriters, pieces, rewrites_at, riders,
 };
@@ -42,7 +43,7 @@ impl Judge<'_> {
         for class in rewritten.iter().flat_map(|part| part.classes(plane)) {
             self.walker.hits.overlay_class += 1;
             let changed = own_changed_switches(&class);
-            self.rewritten_class(&mut prospects, &class, Some(&changed), [true; 3])?;
+            self.rewritten_class(&mut prospects, &class, Some(&changed), Kinds::all())?;
         }
         self.riders(&mut prospects, &riders)
     }
@@ -89,7 +90,7 @@ impl Judge<'_> {
         prospects: &mut Prospects,
         class: &Class,
         changed: Option<&[SwitchId]>,
-        kinds: [bool; 3],
+        kinds: Kinds,
     ) -> ControlFlow<()> {
         if changed.is_some_and(<[_]>::is_empty) && !self.plane.delta.edited {
             return Continue(());
@@ -101,11 +102,11 @@ impl Judge<'_> {
             self.walker.sketcher.pace.allow(TUNNEL_VISITS)?;
             self.walker.sketcher.pace.spend(TUNNEL_VISITS);
             let sought = self.sought_kinds(piece);
-            let sought = std::array::from_fn(|kind| kinds[kind] && sought[kind]);
+            let sought = kinds & sought;
             let left = prospects.kinds(self.walker, piece, changed, sought);
-            self.walker.hits.course_kinds += u64::from(left != sought && left != [false; 3]);
+            self.walker.hits.course_kinds += u64::from(left != sought && !left.is_empty());
             match changed {
-                _ if left == [false; 3] => self.walker.hits.course_sound += 1,
+                _ if left.is_empty() => self.walker.hits.course_sound += 1,
                 Some(changed) => self.class_at(piece, changed, left)?,
                 None => self.class(piece, left)?,
             }

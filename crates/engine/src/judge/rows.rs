@@ -65,7 +65,7 @@ impl<'a> Judge<'a> {
         let (suspicion, unfit) =
             self.sketch_group(&widened, &changes, &group.near, Detail::RoughWithout(steered));
         self.walker.sketcher.pace.allow(1)?;
-        if suspicion.iter().any(Option::is_some) {
+        if !suspicion.is_empty() {
             return Continue(false);
         }
         self.walker.hits.routed_alike_roughly += 1;

@@ -5,28 +5,27 @@
 
 use hopcheck_model::{Expect, Judgement, Kind, Match, Step, Violation};
 
+use crate::kinds::Kinds;
 use crate::sets::{Bdd, Set};
 use crate::walk::Class;
-
-pub(crate) const KINDS: [Kind; 3] = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
 
 pub(super) struct Search<'a> {
     pub step: &'a Step,
     /// The kinds that the classes at hand may have new findings of.
-    pub kinds: [bool; 3],
+    pub kinds: Kinds,
     /// The kinds that the caller has a witness of, or wants none of. Only an unexpected one matters.
-    witnessed: [bool; 3],
+    witnessed: Kinds,
     judgement: Judgement,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(step: &'a Step, witnessed: [bool; 3]) -> Self {
-        Self { step, kinds: [true; 3], witnessed, judgement: Judgement::default() }
+    pub fn new(step: &'a Step, witnessed: Kinds) -> Self {
+        Self { step, kinds: Kinds::all(), witnessed, judgement: Judgement::default() }
     }
 
     /// Whether the kind needs no witness but an unexpected one.
     fn has_witness(&self, kind: Kind) -> bool {
-        KINDS.into_iter().zip(self.witnessed).any(|it| it == (kind, true))
+        self.witnessed.has(kind)
             || self.judgement.violations.iter().any(|witness| witness.kind == kind)
     }
 
@@ -39,18 +38,17 @@ impl<'a> Search<'a> {
 
     /// Whether every kind is still sought for every header.
     pub fn is_blank(&self) -> bool {
-        let passes_over =
-            self.witnessed.contains(&true) && self.step.expectations().next().is_some();
-        !passes_over && self.judgement.violations.is_empty() && self.kinds == [true; 3]
+        let passes_over = !self.witnessed.is_empty() && self.step.expectations().next().is_some();
+        !passes_over && self.judgement.violations.is_empty() && self.kinds.is_all()
     }
 
     /// Those of these kinds that aren't settled.
-    pub fn unsettled(&self, kinds: [bool; 3]) -> [bool; 3] {
-        std::array::from_fn(|place| kinds[place] && !self.is_settled(KINDS[place]))
+    pub fn unsettled(&self, kinds: Kinds) -> Kinds {
+        kinds.those(|kind| !self.is_settled(kind))
     }
 
-    pub fn has_settled(&self, kinds: [bool; 3]) -> bool {
-        self.unsettled(kinds) == [false; 3]
+    pub fn has_settled(&self, kinds: Kinds) -> bool {
+        self.unsettled(kinds).is_empty()
     }
 
     pub fn is_over(&self) -> bool {
@@ -66,7 +64,7 @@ impl<'a> Search<'a> {
     /// The class's headers for which a new finding of this kind would alter the judgement.
     pub fn sought(&self, bdd: &mut Bdd, class: &Class, kind: Kind) -> Set {
         match self.has_witness(kind) {
-            _ if KINDS.into_iter().zip(self.kinds).any(|it| it == (kind, false)) => Set::NONE,
+            _ if !self.kinds.has(kind) => Set::NONE,
             false => Set::ALL,
             true if self.judgement.unexpected => Set::NONE,
             true => self.unexpected(bdd, class, kind),

@@ -2,10 +2,10 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use hopcheck_model::SwitchId;
+use hopcheck_model::{Kind, SwitchId};
 
-use super::search::KINDS;
 use super::{HALVING_FACTOR, Judge, changed_switches};
+use crate::kinds::Kinds;
 use crate::sketch::{Changes, Detail, MOST_LEADS, Sketch, Suspicion, Variant};
 use crate::store::ClassId;
 use crate::walk::{Class, Walker};
@@ -59,7 +59,7 @@ impl<'a> Judge<'a> {
                 self.sketch(class, &changes, variant)
             }
         };
-        self.walker.hits.sketched_class += u64::from(suspicion.iter().all(Option::is_none));
+        self.walker.hits.sketched_class += u64::from(suspicion.is_empty());
         self.confirm(class, &changes, unwanted, &suspicion)
     }
 
@@ -98,40 +98,39 @@ impl<'a> Judge<'a> {
         let variant = Variant { unwanted, detail: first_detail(head), ..Variant::default() };
         let glaring = self.new_sketch(head, &changes, variant).glaring(&changes);
         let sought = self.sought_kinds(head);
-        let glaring = std::array::from_fn(|kind| glaring[kind] && sought[kind]);
-        self.probe_nearby(head, glaring)
+        self.probe_nearby(head, glaring & sought)
     }
 
     /// Tries one header for each of these kinds, from a few entries near the change. It rules nothing out.
-    fn probe_nearby(&mut self, class: &Class, kinds: [bool; 3]) -> ControlFlow<()> {
+    fn probe_nearby(&mut self, class: &Class, kinds: Kinds) -> ControlFlow<()> {
         // A fault may be only for the headers of a filter that was written beside a route.
         let filters = self.plane.delta.matches.iter().take(MOST_PROBED_FILTERS);
         let parts = filters.filter(|_| class.focus.is_none()).filter_map(|it| class.meeting(it));
         let parts: Vec<Class> = [class.clone()].into_iter().chain(parts).collect();
-        for place in (0..KINDS.len()).filter(|&place| kinds[place] && !self.plane.delta.edited) {
+        for kind in kinds.when(!self.plane.delta.edited).members() {
             for part in &parts {
-                self.with_one_header(part, place, |judge, one, kinds| {
+                self.with_one_header(part, kind, |judge, one, kinds| {
                     judge.nearby(one, &changed_switches(one), kinds);
-                    judge.walker.hits.glaring_fault +=
-                        u64::from(judge.search.is_settled(KINDS[place]));
+                    judge.walker.hits.glaring_fault += u64::from(judge.search.is_settled(kind));
                     if judge.search.is_over() { Break(()) } else { Continue(()) }
                 })?;
             }
         }
         self.probes_in_vain +=
-            usize::from(kinds.contains(&true) && self.search.unsettled(kinds) == kinds);
+            usize::from(!kinds.is_empty() && self.search.unsettled(kinds) == kinds);
         Continue(())
     }
 
-    /// By kind, whether a new finding within the class's prefix could alter the judgement.
-    pub(super) fn sought_kinds(&mut self, class: &Class) -> [bool; 3] {
+    /// The kinds of which a new finding within the class's prefix could alter the judgement.
+    pub(super) fn sought_kinds(&mut self, class: &Class) -> Kinds {
         if self.search.is_blank() {
-            return [true; 3];
+            return Kinds::all();
         }
         self.walker.tidy(&self.plane.settings);
         let bdd = &mut self.walker.bdd;
         bdd.allow(self.plane.settings.work_limit);
-        KINDS.map(|kind| !self.search.sought(bdd, class, kind).is_empty() || bdd.exhausted())
+        Kinds::all()
+            .those(|kind| !self.search.sought(bdd, class, kind).is_empty() || bdd.exhausted())
     }
 
     /// Shows or rules out each kind that a sketch of the class suspects, by ever dearer means.
@@ -142,22 +141,20 @@ impl<'a> Judge<'a> {
         unwanted: bool,
         rough: &Suspicion,
     ) -> ControlFlow<()> {
-        let rough = &rough
-            .each_ref()
-            .map(|leads| leads.as_ref().filter(|it| self.is_real(it, class, class.dest)).cloned());
-        if rough.iter().all(Option::is_none) {
+        let rough = &Suspicion::from_fn(|kind| {
+            rough[kind].as_ref().filter(|it| self.is_real(it, class, class.dest)).cloned()
+        });
+        if rough.is_empty() {
             return Continue(());
         }
         // Once a rough sketch has misled a few times, the precise one is the cheaper next try.
         let probes_first = !self.unreal.is_misleading(&self.plane.settings);
         self.walker.hits.unprobed_suspicion += u64::from(!probes_first);
-        for (place, leads) in rough.iter().enumerate().filter(|_| probes_first) {
-            match leads {
-                Some(leads) if leads.anywhere => self.probe(class, place)?,
-                Some(leads) if leads.matches.len() == 1 && !leads.fenced => {
-                    leads.parts_of(class).iter().try_for_each(|part| self.probe(part, place))?
-                }
-                _ => {}
+        for (kind, leads) in rough.present().filter(|_| probes_first) {
+            if leads.anywhere {
+                self.probe(class, kind)?;
+            } else if leads.matches.len() == 1 && !leads.fenced {
+                leads.parts_of(class).iter().try_for_each(|part| self.probe(part, kind))?;
             }
         }
         if self.still_sought(class, rough).is_empty() {
@@ -172,21 +169,20 @@ impl<'a> Judge<'a> {
             changes,
             Variant { unwanted, detail: Detail::OwnClass, ..Variant::default() },
         );
-        self.walker.hits.precise_sketch += u64::from(suspicion.iter().all(Option::is_none));
-        for (place, leads) in suspicion.iter().enumerate() {
-            let Some(leads) = leads.as_ref().filter(|_| rough[place].is_some()) else { continue };
+        self.walker.hits.precise_sketch += u64::from(suspicion.is_empty());
+        for (kind, leads) in suspicion.present().filter(|&(kind, _)| rough[kind].is_some()) {
             let mut parts = leads.parts_of(class);
             if leads.anywhere && !probes_first {
-                self.probe(class, place)?;
+                self.probe(class, kind)?;
             }
-            parts.iter().take(MOST_LEADS).try_for_each(|part| self.probe(part, place))?;
+            parts.iter().take(MOST_LEADS).try_for_each(|part| self.probe(part, kind))?;
             if leads.anywhere || parts.len() > MOST_LEADS {
                 parts = vec![class.clone()];
             }
             for part in &parts {
-                if self.sought_kinds(part)[place] {
+                if self.sought_kinds(part).has(kind) {
                     self.walker.hits.followed_lead += u64::from(!leads.anywhere);
-                    self.class(part, std::array::from_fn(|kind| kind == place))?;
+                    self.class(part, Kinds::only(kind))?;
                 }
             }
         }
@@ -194,10 +190,10 @@ impl<'a> Judge<'a> {
     }
 
     /// Tries one header for one kind. That needs no symbolic work, and usually shows what there is.
-    fn probe(&mut self, class: &Class, place: usize) -> ControlFlow<()> {
-        self.with_one_header(class, place, |judge, one, kinds| {
+    fn probe(&mut self, class: &Class, kind: Kind) -> ControlFlow<()> {
+        self.with_one_header(class, kind, |judge, one, kinds| {
             let flow = judge.class(one, kinds);
-            judge.walker.hits.probed_header += u64::from(judge.search.is_settled(KINDS[place]));
+            judge.walker.hits.probed_header += u64::from(judge.search.is_settled(kind));
             flow
         })
     }
@@ -206,22 +202,22 @@ impl<'a> Judge<'a> {
     fn with_one_header(
         &mut self,
         class: &Class,
-        place: usize,
-        look: impl FnOnce(&mut Self, &Class, [bool; 3]) -> ControlFlow<()>,
+        kind: Kind,
+        look: impl FnOnce(&mut Self, &Class, Kinds) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         self.walker.tidy(&self.plane.settings);
         let bdd = &mut self.walker.bdd;
         bdd.allow(self.plane.settings.work_limit);
-        let sought = self.search.sought(bdd, class, KINDS[place]);
+        let sought = self.search.sought(bdd, class, kind);
         let Some(header) = class.pick(bdd, sought) else { return Continue(()) };
         self.shown = Some(class.addresses(bdd, sought, &header));
-        let flow = look(self, &class.only(&header), std::array::from_fn(|kind| kind == place));
+        let flow = look(self, &class.only(&header), Kinds::only(kind));
         self.shown = None;
         flow
     }
 
     /// Runs the exact core for these kinds. Breaks off when no other class can alter the judgement.
-    pub(super) fn class(&mut self, class: &Class, kinds: [bool; 3]) -> ControlFlow<()> {
+    pub(super) fn class(&mut self, class: &Class, kinds: Kinds) -> ControlFlow<()> {
         self.class_at(class, &changed_switches(class), kinds)
     }
 
@@ -230,7 +226,7 @@ impl<'a> Judge<'a> {
         &mut self,
         class: &Class,
         changed: &[SwitchId],
-        kinds: [bool; 3],
+        kinds: Kinds,
     ) -> ControlFlow<()> {
         if changed.is_empty() && !self.plane.delta.edited {
             return Continue(());

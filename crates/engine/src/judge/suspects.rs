@@ -7,6 +7,7 @@ use hopcheck_model::Action;
 use super::{Area, Judge};
 use crate::chart::{Outlook, Suspect};
 use crate::hurry::Pace;
+use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::sketch::Entries;
 use crate::store::{ClassId, LeafId, Plane, Side};
@@ -44,17 +45,18 @@ impl<'a> Judge<'a> {
         self.walker.sketcher.pace.allow(hosts * OUTLOOK_VISITS)?;
         self.walker.sketcher.pace.spend(hosts * OUTLOOK_VISITS);
         for mut suspect in suspects {
-            let is_foreseen = suspect.kinds != [true; 3] || suspect.named.is_some();
-            if only_cuts_paths && std::mem::take(&mut suspect.kinds[2]) {
+            let is_foreseen = !suspect.kinds.is_all() || suspect.named.is_some();
+            if only_cuts_paths && suspect.kinds.contains(Kinds::INCONSISTENT) {
+                suspect.kinds -= Kinds::INCONSISTENT;
                 self.walker.hits.only_fewer_paths += 1;
                 self.walker.sketcher.stirred += 1;
             }
             if self.walker.charts.keeps_all_ends {
                 self.walker.hits.only_parallel_ports += 1;
-                suspect.kinds[1..].fill(false);
+                suspect.kinds &= Kinds::LOOP;
             }
             suspect.kinds = self.search.unsettled(suspect.kinds);
-            if suspect.kinds == [false; 3] {
+            if suspect.kinds.is_empty() {
                 continue;
             }
             let first = Area { dest: suspect.dest, ..*area }.first_class(self.plane);
@@ -77,7 +79,7 @@ impl<'a> Judge<'a> {
             self.search.kinds = suspect.kinds;
             self.covered.clear();
             let _ = self.suspect(&first, suspect, is_foreseen && probes.next().is_some());
-            (self.search.kinds, self.walker.sketcher.only_from) = ([true; 3], None);
+            (self.search.kinds, self.walker.sketcher.only_from) = (Kinds::all(), None);
             if self.search.is_over() || self.walker.sketcher.pace == Pace::Left {
                 return Break(());
             }
@@ -94,16 +96,16 @@ impl<'a> Judge<'a> {
 
     /// Drops the kinds that have a witness and are expected in the whole prefix, and says whether any
     /// is left.
-    fn narrow_by_expect(&mut self, first: &Class, kinds: &mut [bool; 3]) -> bool {
+    fn narrow_by_expect(&mut self, first: &Class, kinds: &mut Kinds) -> bool {
         let (had, sought) = (*kinds, self.sought_kinds(first));
-        *kinds = std::array::from_fn(|kind| had[kind] && sought[kind]);
+        *kinds = had & sought;
         self.walker.hits.expected_in_a_prefix += u64::from(had != *kinds);
         self.walker.sketcher.stirred += u64::from(had != *kinds);
-        kinds.contains(&true)
+        !kinds.is_empty()
     }
 
     /// Keeps the kinds that the charts leave room for at one address, and says whether any is sought.
-    fn narrow_for_host(&mut self, host: &Class, kinds: &mut [bool; 3]) -> bool {
+    fn narrow_for_host(&mut self, host: &Class, kinds: &mut Kinds) -> bool {
         let Walker { charts, fans, sketcher, hits, .. } = &mut *self.walker;
         let room = match charts.outlook(host, fans, sketcher) {
             Outlook::Unchanged => return false,
@@ -116,13 +118,13 @@ impl<'a> Judge<'a> {
                 hits.veil_off_the_change += u64::from(is_narrowed);
                 hits.misfit_handed_over += u64::from(is_handed_over);
                 hits.misfit_opens_the_fence += 1;
-                let room = [false, false, !switches.is_empty()];
+                let room = Kinds::INCONSISTENT.when(!switches.is_empty());
                 sketcher.only_from = Some(Entries { faulty: switches.clone(), changed: switches });
                 room
             }
         };
         let had = *kinds;
-        *kinds = std::array::from_fn(|kind| had[kind] && room[kind]);
+        *kinds = had & room;
         hits.misfit_kinds += u64::from(had != *kinds);
         let is_settled = self.search.has_settled(*kinds);
         sketcher.stirred += u64::from(is_settled);

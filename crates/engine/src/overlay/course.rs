@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use hopcheck_model::{Action, End, Name, Rewrite, Stage, SwitchId};
 use smallvec::{SmallVec, smallvec};
 
+use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::store::{ActionId, Door, Side, StackId, View, end_of, only_tunnels};
 use crate::walk::{Class, Effect, FanId, GuardId, Landing, Packet, Spot, Target, Vertex, Walker};
@@ -104,8 +105,8 @@ pub(super) struct Course<'a, 'p> {
     /// Whether a choice has had unlike colours, and whether anything may be denied.
     is_uneven: bool,
     denies: bool,
-    /// By kind, whether what has been walked so far leaves room for it, or it isn't sought.
-    pub room: [bool; 3],
+    /// The kinds that what has been walked so far leaves room for, and those that aren't sought.
+    pub room: Kinds,
 }
 
 impl<'a, 'p> Course<'a, 'p> {
@@ -113,9 +114,9 @@ impl<'a, 'p> Course<'a, 'p> {
         walker: &'a mut Walker,
         crossings: &'a mut Crossings,
         class: &'a Class<'p>,
-        sought: [bool; 3],
+        sought: Kinds,
     ) -> Self {
-        let (view, room) = (class.plane.view(Side::After), sought.map(|is_sought| !is_sought));
+        let (view, room) = (class.plane.view(Side::After), !sought);
         let (packets, seen, tolls, effects, depth, is_uneven, denies) = Default::default();
         Self {
             walker,
@@ -157,12 +158,12 @@ impl<'a, 'p> Course<'a, 'p> {
 
     /// Works a vertex out once.
     fn visit(&mut self, vertex: Vertex, work_out: impl FnOnce(&mut Self) -> Colour) -> Colour {
-        if self.depth == MOST_DEPTH || self.room == [true; 3] {
-            self.room = [true; 3];
+        if self.depth == MOST_DEPTH || self.room.is_all() {
+            self.room = Kinds::all();
             return Colour::NONE;
         }
         if let Some(&known) = self.seen.get(&vertex) {
-            self.room[0] |= known.is_none();
+            self.room |= Kinds::LOOP.when(known.is_none());
             return known.unwrap_or_else(|| self.charge(None));
         }
         self.seen.insert(vertex, None);
@@ -196,7 +197,7 @@ impl<'a, 'p> Course<'a, 'p> {
 
     fn inside(&mut self, stack: StackId, switch: SwitchId) -> Colour {
         if stack == StackId::TOO_DEEP {
-            self.room[0] = true;
+            self.room |= Kinds::LOOP;
             return Colour::NONE;
         }
         self.visit(Vertex::at(stack, Spot::Routes(switch)), |this| this.routes(stack, switch, None))
@@ -291,11 +292,11 @@ impl<'a, 'p> Course<'a, 'p> {
             End::Delivered => Colour::DELIVERED,
             End::Denied => {
                 self.denies = true;
-                self.room[2] |= self.is_uneven;
+                self.room |= Kinds::INCONSISTENT.when(self.is_uneven);
                 Colour::DENIED
             }
             _ => {
-                self.room[1] = true;
+                self.room |= Kinds::BLACK_HOLE;
                 Colour::NONE
             }
         }
@@ -303,8 +304,8 @@ impl<'a, 'p> Course<'a, 'p> {
 
     fn charge(&mut self, toll: Toll) -> Colour {
         self.tolls.push(toll);
-        if self.is_uneven && !self.room[2] {
-            self.room[2] = self.may_deny(toll);
+        if self.is_uneven && !self.room.contains(Kinds::INCONSISTENT) && self.may_deny(toll) {
+            self.room |= Kinds::INCONSISTENT;
         }
         Colour(self.tolls.len() as u32 - 1)
     }
@@ -318,15 +319,17 @@ impl<'a, 'p> Course<'a, 'p> {
 
     /// The colour of a choice. Filters are read only here, so a class with one path costs nothing for them.
     fn either(&mut self, a: Colour, b: Colour) -> Colour {
-        if a == Colour::NONE || b == Colour::NONE || a == b || self.is_uneven || self.room[2] {
+        let is_moot = self.is_uneven || self.room.contains(Kinds::INCONSISTENT);
+        if a == Colour::NONE || b == Colour::NONE || a == b || is_moot {
             return if a == Colour::NONE { b } else { a };
         }
         let [first, second] = [a, b].map(|colour| self.spell_out(colour));
         let is_none = |spelt: &(SmallVec<_>, _)| spelt.0.is_empty() && spelt.1 == Colour::NONE;
         self.is_uneven = first != second && !is_none(&first) && !is_none(&second);
         self.walker.hits.course_choice_alike += u64::from(!self.is_uneven);
-        self.room[2] = self.is_uneven
+        let is_mixed = self.is_uneven
             && (self.denies || (0..self.tolls.len()).any(|it| self.may_deny(self.tolls[it])));
+        self.room.set(Kinds::INCONSISTENT, is_mixed);
         if is_none(&first) { b } else { a }
     }
 

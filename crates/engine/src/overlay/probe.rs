@@ -13,6 +13,7 @@ use super::riders::Harm;
 use super::tunnels::Reroute;
 use super::usage::{Usage, is_replugged, leads_to};
 use crate::judge::{Upstream, own_changed_switches};
+use crate::kinds::Kinds;
 use crate::store::{ClassId, Dest, Plane, Rule, Side, Sided};
 use crate::walk::{Class, Walker};
 
@@ -86,7 +87,7 @@ impl<'w, 'p> Probe<'w, 'p> {
         let harmed =
             parts.chain(sent.into_iter().map(|part| (part, None))).filter_map(|(part, ingress)| {
                 self.has_time().then_some(())?;
-                let kinds = ridden.map_or([true; 3], |harm| harm.kinds);
+                let kinds = ridden.map_or(Kinds::all(), |harm| harm.kinds);
                 match is_one_class(part) {
                     true => Some((part, self.harm_to_class(&Class::over(plane, part), ridden)?)),
                     false => Some((part, Harm { kinds, ingress })),
@@ -109,7 +110,7 @@ impl<'w, 'p> Probe<'w, 'p> {
             Some(harm) => return Some(harm.clone()),
         };
         self.walker.hits.target_unchanged += u64::from(changed.is_empty());
-        let kinds = ridden.map_or([true; 3], |harm| harm.kinds);
+        let kinds = ridden.map_or(Kinds::all(), |harm| harm.kinds);
         (!changed.is_empty()).then(|| Harm { kinds, ingress: self.ingress(class, &changed) })
     }
 

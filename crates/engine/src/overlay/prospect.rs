@@ -12,6 +12,7 @@ use hopcheck_model::SwitchId;
 
 use super::course::{Course, Crossings, Exits};
 use crate::judge::{Upstream, changed_pairs, own_changed_switches, suspected_kinds};
+use crate::kinds::Kinds;
 use crate::store::{ActionId, Dest, Door, Side, StackId};
 use crate::walk::{Class, FanId, Walker};
 
@@ -42,8 +43,8 @@ impl Prospects {
         walker: &mut Walker,
         class: &Class,
         changed: Option<&[SwitchId]>,
-        mut kinds: [bool; 3],
-    ) -> [bool; 3] {
+        mut kinds: Kinds,
+    ) -> Kinds {
         let (plane, together) = (class.plane, class.plane.settings.fewest_together);
         if plane.delta.edited || !plane.settings.shortcuts {
             return kinds;
@@ -62,12 +63,12 @@ impl Prospects {
                 let pairs = changed_pairs(walker, class, changed);
                 let suspected = suspected_kinds(walker, class, &pairs);
                 if !walker.bdd.exhausted() {
-                    kinds = std::array::from_fn(|kind| kinds[kind] && suspected[kind]);
+                    kinds &= suspected;
                 }
                 walker.tidy(&plane.settings);
             }
         }
-        if kinds == [false; 3] || walker.sketcher.pace.allow_slow().is_break() {
+        if kinds.is_empty() || walker.sketcher.pace.allow_slow().is_break() {
             return kinds;
         }
         walker.hits.course_from_all_senders += 1;
@@ -89,8 +90,8 @@ impl Prospects {
         walker: &mut Walker,
         class: &Class,
         starts: impl Iterator<Item = Start> + Clone,
-        kinds: [bool; 3],
-    ) -> [bool; 3] {
+        kinds: Kinds,
+    ) -> Kinds {
         let view = class.plane.view(Side::After);
         let starts = starts.filter(|start| view.network.has_switch(start.0));
         walker.bdd.allow(class.plane.settings.work_limit);
@@ -104,8 +105,8 @@ impl Prospects {
             }
         }
         // The other starts count only for loops.
-        let [_, is_lost, is_mixed] = course.room;
-        course.room[1..].fill(true);
+        let from_entries = course.room;
+        course.room |= !Kinds::LOOP;
         for (switch, route) in starts {
             match route {
                 Some(route) if view.config(switch).entries.is_empty() => {
@@ -115,8 +116,8 @@ impl Prospects {
                 None => course.start_at(Door { switch, index: 0 }),
             }
         }
-        let room = [course.room[0], is_lost, is_mixed];
-        std::array::from_fn(|kind| kinds[kind] && (room[kind] || walker.bdd.exhausted()))
+        let room = (course.room & Kinds::LOOP) | (from_entries - Kinds::LOOP);
+        if walker.bdd.exhausted() { kinds } else { kinds & room }
     }
 
     /// Starts that have all the paths of the switches that steer the class or send it on by its routes.

@@ -6,24 +6,25 @@ use hopcheck_model::{Match, SwitchId, Target};
 
 use super::Probe;
 use crate::judge::Area;
+use crate::kinds::Kinds;
 use crate::store::{Dest, Plane};
 
 /// What a step may do to some riders.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Harm {
-    /// By kind, whether it may bring a new finding.
-    pub kinds: [bool; 3],
+    /// Those of which it may bring a new finding.
+    pub kinds: Kinds,
     /// If known, the only switches whose rewrites may lead to a changed state, sorted.
     pub ingress: Option<Vec<SwitchId>>,
 }
 
 impl Harm {
-    pub const ANY: Harm = Harm { kinds: [true; 3], ingress: None };
+    pub const ANY: Harm = Harm { kinds: Kinds::all(), ingress: None };
 
     /// Says whether it grew.
     fn add(&mut self, other: &Harm) -> bool {
         let had = (self.kinds, self.ingress.as_ref().map(Vec::len));
-        self.kinds = std::array::from_fn(|kind| self.kinds[kind] || other.kinds[kind]);
+        self.kinds |= other.kinds;
         match (&mut self.ingress, &other.ingress) {
             (Some(own), Some(more)) if own != more => {
                 own.extend(more);

@@ -15,6 +15,7 @@ use super::Probe;
 use super::riders::Harm;
 use super::usage::Usage;
 use crate::judge::{changed_pairs, own_changed_switches, suspected_kinds};
+use crate::kinds::Kinds;
 use crate::store::{ActionId, Dest, Door, Side, Sided, end_of};
 use crate::walk::{Class, Ending, Ends, FanId, Graph, Landing, Search, Spoke, Target, Walker};
 
@@ -89,8 +90,8 @@ impl Probe<'_, '_> {
         if walker.bdd.exhausted() {
             return Some(Harm::ANY);
         }
-        walker.hits.tunnel_kept_its_ends += u64::from(kinds == [false; 3]);
-        (kinds != [false; 3]).then(|| Harm { kinds, ingress: self.ingress(&class, &differing) })
+        walker.hits.tunnel_kept_its_ends += u64::from(kinds.is_empty());
+        (!kinds.is_empty()).then(|| Harm { kinds, ingress: self.ingress(&class, &differing) })
     }
 
     fn tunnels_from(&mut self, switch: SwitchId) -> &[Dest] {
@@ -220,8 +221,8 @@ fn keeps_its_ends(walker: &mut Walker, class: &Class, rerouted: &Rerouted) -> Op
     Some(())
 }
 
-/// By kind, whether the changed states' ends differ in a way that can make a finding new.
-fn compare(walker: &mut Walker, class: &Class, changed: &[SwitchId]) -> [bool; 3] {
+/// The kinds of finding that can be new, by how the changed states' ends differ.
+fn compare(walker: &mut Walker, class: &Class, changed: &[SwitchId]) -> Kinds {
     let plane = class.plane;
     let pairs = changed_pairs(walker, class, changed);
     let mut kinds = suspected_kinds(walker, class, &pairs);
@@ -245,10 +246,10 @@ fn compare(walker: &mut Walker, class: &Class, changed: &[SwitchId]) -> [bool; 3
                 Sided::from_fn(|side| leading[side][graphs[side].id(pair[side])]);
             let [gained, lost] = [bdd.minus(after, before), bdd.minus(before, after)];
             if !class.focused(bdd, gained).is_empty() {
-                return [true; 3];
+                return Kinds::all();
             }
             if !class.focused(bdd, lost).is_empty() {
-                kinds = [true, true, kinds[2]];
+                kinds |= Kinds::LOOP | Kinds::BLACK_HOLE;
             }
         }
     }

@@ -11,23 +11,24 @@ use super::outcome::Outcome;
 use super::real::Formula;
 use super::step::DoorPair;
 use super::{Changes, Leads, Sketch, Sketcher};
+use crate::kinds::{ByKind, Kinds};
 use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
 use crate::walk::Spoke;
 
-/// By kind: loop, black hole, inconsistent. `None` if it has no new finding.
-pub(crate) type Suspicion = [Option<Leads>; 3];
+/// `None` for a kind that has no new finding.
+pub(crate) type Suspicion = ByKind<Option<Leads>>;
 
 /// Formulas outside which there is no new finding.
 #[derive(Default)]
 pub(super) struct Suspects {
-    /// By kind, in the rows that name an entry.
-    pub from_entries: [Set; 3],
+    /// In the rows that name an entry.
+    pub from_entries: ByKind<Set>,
     on: Set,
     /// In the rows `at` and `dead end`.
     pub at: Set,
-    /// By kind, whether a changed state has that fault itself, for some header that it hadn't.
-    glaring: [bool; 3],
+    /// The faults that a changed state has itself, for some header that it hadn't.
+    glaring: Kinds,
     /// Whether a changed state has another outcome than it had, better or worse, or loops.
     stirred: bool,
 }
@@ -43,7 +44,7 @@ impl Suspects {
             let excess = bdd.minus(set, less);
             bdd.grow_by(total, excess);
         };
-        let [looping, lost, inconsistent] = &mut self.from_entries;
+        let [looping, lost, inconsistent] = &mut self.from_entries.0;
         add(&mut self.at, after.causes, before.causes);
         add(&mut self.at, after.stuck, before.stuck);
         let (before, after) = (before.fate, after.fate);
@@ -55,16 +56,22 @@ impl Suspects {
         add(inconsistent, after.denied, before.denied);
     }
 
+    fn keep(&mut self, kinds: Kinds) {
+        let kept = |kind, set| if kinds.has(kind) { set } else { Set::NONE };
+        self.from_entries = ByKind::from_fn(|kind| kept(kind, self.from_entries[kind]));
+        (self.on, self.at) = (kept(Kind::Loop, self.on), kept(Kind::BlackHole, self.at));
+    }
+
     /// Which of the rows that depend on entries have any suspect.
     pub fn open_rows(&self) -> [bool; 4] {
-        let [looping, lost, inconsistent] = self.from_entries;
+        let [looping, lost, inconsistent] = self.from_entries.0;
         [looping, lost, inconsistent, self.at].map(|set| !set.is_empty())
     }
 }
 
 impl Sketch<'_> {
     /// Leaves out the kinds that aren't `sought`.
-    pub fn suspicion(&mut self, changes: &Changes, sought: [bool; 3]) -> Suspicion {
+    pub fn suspicion(&mut self, changes: &Changes, sought: Kinds) -> Suspicion {
         let suspects = self.suspects(changes);
         self.narrowed(changes, suspects, sought)
     }
@@ -74,19 +81,15 @@ impl Sketch<'_> {
     pub fn suspicion_unless_glaring(
         &mut self,
         changes: &Changes,
-        sought: [bool; 3],
-    ) -> Result<Suspicion, [bool; 3]> {
+        sought: Kinds,
+    ) -> Result<Suspicion, Kinds> {
         let suspects = self.suspects(changes);
-        let glaring: [bool; 3] = std::array::from_fn(|kind| suspects.glaring[kind] && sought[kind]);
-        if glaring.contains(&true) {
-            Err(glaring)
-        } else {
-            Ok(self.narrowed(changes, suspects, sought))
-        }
+        let glaring = suspects.glaring & sought;
+        if glaring.is_empty() { Ok(self.narrowed(changes, suspects, sought)) } else { Err(glaring) }
     }
 
     /// The kinds of fault that a changed state gains itself.
-    pub fn glaring(&mut self, changes: &Changes) -> [bool; 3] {
+    pub fn glaring(&mut self, changes: &Changes) -> Kinds {
         self.suspects(changes).glaring
     }
 
@@ -108,38 +111,21 @@ impl Sketch<'_> {
         suspects
     }
 
-    fn narrowed(
-        &mut self,
-        changes: &Changes,
-        mut suspects: Suspects,
-        sought: [bool; 3],
-    ) -> Suspicion {
-        let keep_sought = |suspects: &mut Suspects| {
-            let [looping, lost, inconsistent] = &mut suspects.from_entries;
-            for (set, kind) in [
-                (looping, 0),
-                (&mut suspects.on, 0),
-                (lost, 1),
-                (&mut suspects.at, 1),
-                (inconsistent, 2),
-            ] {
-                *set = if sought[kind] { *set } else { Set::NONE };
-            }
-        };
-        keep_sought(&mut suspects);
+    fn narrowed(&mut self, changes: &Changes, mut suspects: Suspects, sought: Kinds) -> Suspicion {
+        suspects.keep(sought);
         if suspects.open_rows().contains(&true) && !self.gave_up() {
             self.look_upstream(changes, &mut suspects);
         }
         let Sketcher { outcomes, labels, .. } = &mut *self.sketcher;
-        let [looping, lost, inconsistent] = suspects.from_entries;
-        let sets = [
+        let [looping, lost, inconsistent] = suspects.from_entries.0;
+        let sets = ByKind([
             outcomes.bdd.or(looping, suspects.on),
             outcomes.bdd.or(lost, suspects.at),
             inconsistent,
-        ];
-        std::array::from_fn(|kind| {
+        ]);
+        ByKind::from_fn(|kind| {
             let set = if outcomes.bdd.exhausted() { Set::ALL } else { sets[kind] };
-            (sought[kind] && !set.is_empty()).then(|| Leads {
+            (sought.has(kind) && !set.is_empty()).then(|| Leads {
                 formula: Some(Formula { set, clearings: outcomes.clearings }),
                 ..labels.narrowest_leads(&outcomes.bdd, set, self.class.dest)
             })
@@ -176,18 +162,17 @@ impl Sketch<'_> {
         }
         suspects.add_gains(self.bdd(), before, after);
         let bdd = self.bdd();
-        for (glaring, kind) in
-            suspects.glaring.iter_mut().zip([Kind::Loop, Kind::BlackHole, Kind::Inconsistent])
-        {
+        suspects.glaring |= Kinds::all().those(|kind| {
             let [had, has] = [before, after].map(|it| it.fate.finding(bdd, kind, Row::From));
-            *glaring |= !bdd.minus(has, had).is_empty();
-        }
+            !bdd.minus(has, had).is_empty()
+        });
         // Other paths usually get round a switch that denies what it used to pass on.
-        suspects.glaring[2] |= matches!(place, Place::Door(pair) if pair.linked)
+        let denies_more = matches!(place, Place::Door(pair) if pair.linked)
             && !bdd.minus(after.fate.denied, before.fate.denied).is_empty()
             || matches!(place, Place::Routes)
                 && after.fate.denied == Set::ALL
                 && before.fate.denied != Set::ALL;
+        suspects.glaring |= Kinds::INCONSISTENT.when(denies_more);
     }
 
     /// A cycle's step is new only if a new step lies on the cycle, or on the only way into it. These

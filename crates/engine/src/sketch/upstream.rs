@@ -8,6 +8,7 @@ use super::outcome::Outcome;
 use super::step::{DoorPair, door_pairs, is_on_both_sides};
 use super::suspect::Suspects;
 use super::{Changes, Sketch, flag};
+use crate::kinds::ByKind;
 use crate::sets::Set;
 use crate::store::{Door, Side, Sided};
 use crate::walk::{FanId, Fate, entry_doors};
@@ -35,19 +36,15 @@ impl Sketch<'_> {
                 self.entry_outcomes(all, exact)
             }
         };
-        let (mut from_entries, mut at) = ([Set::NONE; 3], Set::NONE);
+        let (mut from_entries, mut at) = (ByKind([Set::NONE; 3]), Set::NONE);
         let bdd = self.bdd();
         for Sided { before, after } in entries.iter().filter(|entry| entry.before != entry.after) {
             for (kind, row) in Fate::ROWS {
-                let place = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent]
-                    .iter()
-                    .position(|&own| own == kind)
-                    .expect("listed");
-                if !suspects.from_entries[place].is_empty() {
+                if !suspects.from_entries[kind].is_empty() {
                     let (had, has) =
                         (before.fate.finding(bdd, kind, row), after.fate.finding(bdd, kind, row));
                     let new = bdd.minus(has, had);
-                    bdd.grow_by(&mut from_entries[place], new);
+                    bdd.grow_by(&mut from_entries[kind], new);
                 }
             }
             let new = if suspects.at.is_empty() {
@@ -58,8 +55,11 @@ impl Sketch<'_> {
             bdd.grow_by(&mut at, new);
         }
         // If an entry has a new black hole, the exact core is needed whatever the other rows say.
-        suspects.at =
-            if from_entries[1] == Set::ALL { at } else { self.not_had_by_others(changes, at) };
+        suspects.at = if from_entries[Kind::BlackHole] == Set::ALL {
+            at
+        } else {
+            self.not_had_by_others(changes, at)
+        };
         suspects.from_entries = from_entries;
     }
 

@@ -48,6 +48,7 @@ pub(crate) use tunnel::{Ends, Landing, Search, Tunnels};
 pub(crate) use twins::Twins;
 
 use crate::chart::Charts;
+use crate::kinds::Kinds;
 use crate::sets::Bdd;
 use crate::sketch::{Digests, Sketcher};
 use crate::store::{Closed, Door, View};
@@ -64,7 +65,7 @@ pub(crate) struct Walker {
     pub charts: Charts,
     pub hits: Hits,
     /// For these kinds, judging passes over expected findings.
-    pub witnessed: [bool; 3],
+    pub witnessed: Kinds,
     room: Room,
 }
 
@@ -107,7 +108,7 @@ impl Walker {
             digests: Digests::default(),
             charts: Charts::default(),
             hits: Hits::default(),
-            witnessed: [false; 3],
+            witnessed: Kinds::empty(),
             room: Room::default(),
         }
     }
