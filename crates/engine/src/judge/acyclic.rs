@@ -19,7 +19,7 @@ impl Judge<'_> {
     /// that has had a suspicion that no header confirmed.
     pub(super) fn seeks_loops_in_vain(&mut self, class: &Class, changes: &Changes) -> bool {
         self.unreal.has_unconfirmed()
-            && self.walker.sketcher.only_from.is_none()
+            && self.search.only_from.is_none()
             && self.seeks_only_loops(class)
             && self.new_sketch(class, changes, Variant::default()).may_make_entries_loop(changes)
             && self.rules_out_cycles(class)

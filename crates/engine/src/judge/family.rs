@@ -130,10 +130,10 @@ impl<'a> Judge<'a> {
         variant: Variant,
         kin: &mut Kin,
     ) -> (Suspicion, Vec<Cell>) {
-        let sought = self.sought_kinds(head);
+        let sought = self.sought(head);
         let question = Question {
             rerouted: &changes.rerouted,
-            ask: &|sketch| sketch.suspicion(changes, sought),
+            ask: &|sketch| sketch.suspicion(changes, &sought),
             is_doubtful: &|suspicion: &Suspicion| !suspicion.is_empty(),
         };
         self.walker.sketch_kin(head, variant, &question, kin)

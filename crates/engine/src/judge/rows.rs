@@ -123,10 +123,10 @@ impl<'a> Judge<'a> {
         detail: Detail,
     ) -> (Suspicion, Vec<bool>) {
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, widened);
-        let (sought, routes) = (self.sought_kinds(widened), &self.plane.routes);
+        let (sought, routes) = (self.sought(widened), &self.plane.routes);
         let mut sketch =
             self.new_sketch(widened, changes, Variant { unwanted, detail, ..Variant::default() });
-        let suspicion = sketch.suspicion(changes, sought);
+        let suspicion = sketch.suspicion(changes, &sought);
         let mut unfit = sketch.sift(near.iter().map(|&(id, _)| routes.dest_and_rules(id).1));
         for (place, &(_, around)) in near.iter().enumerate() {
             unfit[place] |= around.is_some_and(|around| unfit[around]);

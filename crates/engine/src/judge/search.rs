@@ -3,16 +3,21 @@
 //! One witness settles a kind, unless all that has been found is expected: then the search goes on
 //! among the headers that `expect` leaves out.
 
+use std::rc::Rc;
+
 use hopcheck_model::{Expect, Judgement, Kind, Match, Step, Violation};
 
 use crate::kinds::Kinds;
 use crate::sets::{Bdd, Set};
+use crate::sketch::Entries;
 use crate::walk::Class;
 
 pub(super) struct Search<'a> {
     pub step: &'a Step,
     /// The kinds that the classes at hand may have new findings of.
     pub kinds: Kinds,
+    /// The entries that may have them, if a chart has told.
+    pub only_from: Option<Rc<Entries>>,
     /// The kinds that the caller has a witness of, or wants none of. Only an unexpected one matters.
     witnessed: Kinds,
     judgement: Judgement,
@@ -20,7 +25,13 @@ pub(super) struct Search<'a> {
 
 impl<'a> Search<'a> {
     pub fn new(step: &'a Step, witnessed: Kinds) -> Self {
-        Self { step, kinds: Kinds::all(), witnessed, judgement: Judgement::default() }
+        Self {
+            step,
+            kinds: Kinds::all(),
+            only_from: None,
+            witnessed,
+            judgement: Judgement::default(),
+        }
     }
 
     /// Whether the kind needs no witness but an unexpected one.

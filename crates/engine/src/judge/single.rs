@@ -6,7 +6,7 @@ use hopcheck_model::{Kind, SwitchId};
 
 use super::{HALVING_FACTOR, Judge, changed_switches};
 use crate::kinds::Kinds;
-use crate::sketch::{Changes, Detail, MOST_LEADS, Sketch, Suspicion, Variant};
+use crate::sketch::{Changes, Detail, MOST_LEADS, Sketch, Sought, Suspicion, Variant};
 use crate::store::ClassId;
 use crate::walk::{Class, Walker};
 
@@ -44,12 +44,12 @@ impl<'a> Judge<'a> {
         let unwanted = self.walker.sketcher.is_unwanted(&mut self.walker.fans, class);
         let (variant, sought) = (
             Variant { unwanted, detail: first_detail(class), ..Variant::default() },
-            self.sought_kinds(class),
+            self.sought(class),
         );
         let first = match self.probes_in_vain < MOST_PROBES_IN_VAIN {
-            true => {
-                self.new_sketch(class, &changes, variant).suspicion_unless_glaring(&changes, sought)
-            }
+            true => self
+                .new_sketch(class, &changes, variant)
+                .suspicion_unless_glaring(&changes, &sought),
             false => Ok(self.sketch(class, &changes, variant)),
         };
         let suspicion = match first {
@@ -69,8 +69,8 @@ impl<'a> Judge<'a> {
         changes: &Changes,
         variant: Variant,
     ) -> Suspicion {
-        let sought = self.sought_kinds(class);
-        self.new_sketch(class, changes, variant).suspicion(changes, sought)
+        let sought = self.sought(class);
+        self.new_sketch(class, changes, variant).suspicion(changes, &sought)
     }
 
     pub(super) fn new_sketch<'s>(
@@ -119,6 +119,11 @@ impl<'a> Judge<'a> {
         self.probes_in_vain +=
             usize::from(!kinds.is_empty() && self.search.unsettled(kinds) == kinds);
         Continue(())
+    }
+
+    /// What to ask a sketch of the class.
+    pub(super) fn sought(&mut self, class: &Class) -> Sought {
+        Sought { kinds: self.sought_kinds(class), only_from: self.search.only_from.clone() }
     }
 
     /// The kinds of which a new finding within the class's prefix could alter the judgement.

@@ -1,6 +1,7 @@
 //! Goes through the parts of an area that the charts don't clear.
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::rc::Rc;
 
 use hopcheck_model::Action;
 
@@ -64,22 +65,25 @@ impl<'a> Judge<'a> {
             else {
                 continue;
             };
-            if !self.narrow_by_expect(&first, &mut suspect.kinds)
-                || suspect.dest.is_host() && !self.narrow_for_host(&first, &mut suspect.kinds)
-            {
+            if !self.narrow_by_expect(&first, &mut suspect.kinds) {
                 continue;
+            }
+            let mut only_from = None;
+            if suspect.dest.is_host() {
+                let Some(left) = self.narrow_for_host(&first, suspect.kinds) else { continue };
+                (suspect.kinds, only_from) = left;
             }
             let Walker { charts, sketcher, hits, .. } = &mut *self.walker;
             if let Some(entries) = charts.faulty_entries(self.plane, &sketcher.step, &suspect) {
                 hits.charted_faulty_entries += 1;
                 hits.charted_changed_entries +=
                     u64::from(entries.changed.len() < entries.faulty.len());
-                sketcher.only_from = Some(entries);
+                only_from = Some(entries);
             }
-            self.search.kinds = suspect.kinds;
+            (self.search.kinds, self.search.only_from) = (suspect.kinds, only_from.map(Rc::new));
             self.covered.clear();
             let _ = self.suspect(&first, suspect, is_foreseen && probes.next().is_some());
-            (self.search.kinds, self.walker.sketcher.only_from) = (Kinds::all(), None);
+            (self.search.kinds, self.search.only_from) = (Kinds::all(), None);
             if self.search.is_over() || self.walker.sketcher.pace == Pace::Left {
                 return Break(());
             }
@@ -104,32 +108,29 @@ impl<'a> Judge<'a> {
         !kinds.is_empty()
     }
 
-    /// Keeps the kinds that the charts leave room for at one address, and says whether any is sought.
-    fn narrow_for_host(&mut self, host: &Class, kinds: &mut Kinds) -> bool {
+    /// Those of the kinds that the charts leave room for at one address, and from which entries if they
+    /// can tell. `None` if none of them is sought.
+    fn narrow_for_host(&mut self, host: &Class, kinds: Kinds) -> Option<(Kinds, Option<Entries>)> {
         let Walker { charts, fans, sketcher, hits, .. } = &mut *self.walker;
-        let room = match charts.outlook(host, fans, sketcher) {
-            Outlook::Unchanged => return false,
+        let (room, only_from) = match charts.outlook(host, fans, sketcher) {
+            Outlook::Unchanged => return None,
             Outlook::Steady => {
                 hits.misfit_steady += 1;
-                return false;
+                return None;
             }
-            Outlook::Kinds(room) => room,
+            Outlook::Kinds(room) => (room, None),
             Outlook::MixedFrom { switches, is_handed_over, is_narrowed } => {
                 hits.veil_off_the_change += u64::from(is_narrowed);
                 hits.misfit_handed_over += u64::from(is_handed_over);
                 hits.misfit_opens_the_fence += 1;
                 let room = Kinds::INCONSISTENT.when(!switches.is_empty());
-                sketcher.only_from = Some(Entries { faulty: switches.clone(), changed: switches });
-                room
+                (room, Some(Entries { faulty: switches.clone(), changed: switches }))
             }
         };
-        let had = *kinds;
-        *kinds = had & room;
-        hits.misfit_kinds += u64::from(had != *kinds);
-        let is_settled = self.search.has_settled(*kinds);
+        hits.misfit_kinds += u64::from(!room.contains(kinds));
+        let is_settled = self.search.has_settled(kinds & room);
         sketcher.stirred += u64::from(is_settled);
-        sketcher.only_from.take_if(|_| is_settled);
-        !is_settled
+        (!is_settled).then_some((kinds & room, only_from))
     }
 
     fn suspect(&mut self, first: &Class<'a>, suspect: Suspect, probes: bool) -> ControlFlow<()> {

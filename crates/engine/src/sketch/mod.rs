@@ -60,7 +60,7 @@ pub(crate) use labels::Detail;
 pub(crate) use real::Meanings;
 pub(crate) use step::Disturbance;
 pub(crate) use survey::Survey;
-pub(crate) use suspect::Suspicion;
+pub(crate) use suspect::{Sought, Suspicion};
 pub(crate) use upstream::Entries;
 
 use crate::Settings;
@@ -104,8 +104,6 @@ pub(crate) struct Sketcher {
     glances: glance::Glances,
     passed: doors::Passed,
     turns: turns::Turns,
-    /// What a chart has told of the classes at hand.
-    pub only_from: Option<Entries>,
     outcomes: Outcomes,
     marks: marks::Marks,
     /// How many atoms and variables there were when all lists were last learnt.
@@ -156,7 +154,6 @@ impl Sketcher {
             visited: Vec::new(),
             glances: Default::default(),
             passed: Default::default(),
-            only_from: None,
             memos: Vec::new(),
             on_cycles: Vec::new(),
         }

@@ -3,6 +3,8 @@
 //! It reasons as the exact core does: first from the changed states alone, then from the entries
 //! upstream of them, and only if need be from all entries.
 
+use std::rc::Rc;
+
 use hopcheck_model::{Action, Kind, Row, Stage, SwitchId};
 
 use super::changes::Place;
@@ -10,11 +12,18 @@ use super::memo::Value;
 use super::outcome::Outcome;
 use super::real::Formula;
 use super::step::DoorPair;
-use super::{Changes, Leads, Sketch, Sketcher};
+use super::{Changes, Entries, Leads, Sketch, Sketcher};
 use crate::kinds::{ByKind, Kinds};
 use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
 use crate::walk::Spoke;
+
+/// The findings that a sketch is asked about.
+pub(crate) struct Sought {
+    pub kinds: Kinds,
+    /// If a chart has told which entries can have them.
+    pub only_from: Option<Rc<Entries>>,
+}
 
 /// `None` for a kind that has no new finding.
 pub(crate) type Suspicion = ByKind<Option<Leads>>;
@@ -70,8 +79,7 @@ impl Suspects {
 }
 
 impl Sketch<'_> {
-    /// Leaves out the kinds that aren't `sought`.
-    pub fn suspicion(&mut self, changes: &Changes, sought: Kinds) -> Suspicion {
+    pub fn suspicion(&mut self, changes: &Changes, sought: &Sought) -> Suspicion {
         let suspects = self.suspects(changes);
         self.narrowed(changes, suspects, sought)
     }
@@ -81,10 +89,10 @@ impl Sketch<'_> {
     pub fn suspicion_unless_glaring(
         &mut self,
         changes: &Changes,
-        sought: Kinds,
+        sought: &Sought,
     ) -> Result<Suspicion, Kinds> {
         let suspects = self.suspects(changes);
-        let glaring = suspects.glaring & sought;
+        let glaring = suspects.glaring & sought.kinds;
         if glaring.is_empty() { Ok(self.narrowed(changes, suspects, sought)) } else { Err(glaring) }
     }
 
@@ -111,10 +119,15 @@ impl Sketch<'_> {
         suspects
     }
 
-    fn narrowed(&mut self, changes: &Changes, mut suspects: Suspects, sought: Kinds) -> Suspicion {
-        suspects.keep(sought);
+    fn narrowed(
+        &mut self,
+        changes: &Changes,
+        mut suspects: Suspects,
+        sought: &Sought,
+    ) -> Suspicion {
+        suspects.keep(sought.kinds);
         if suspects.open_rows().contains(&true) && !self.gave_up() {
-            self.look_upstream(changes, &mut suspects);
+            self.look_upstream(changes, sought.only_from.as_deref(), &mut suspects);
         }
         let Sketcher { outcomes, labels, .. } = &mut *self.sketcher;
         let [looping, lost, inconsistent] = suspects.from_entries.0;
@@ -125,7 +138,7 @@ impl Sketch<'_> {
         ]);
         ByKind::from_fn(|kind| {
             let set = if outcomes.bdd.exhausted() { Set::ALL } else { sets[kind] };
-            (sought.has(kind) && !set.is_empty()).then(|| Leads {
+            (sought.kinds.has(kind) && !set.is_empty()).then(|| Leads {
                 formula: Some(Formula { set, clearings: outcomes.clearings }),
                 ..labels.narrowest_leads(&outcomes.bdd, set, self.class.dest)
             })

@@ -23,9 +23,14 @@ pub(crate) struct Entries {
 
 impl Sketch<'_> {
     /// Narrows the suspects to what some entry really gains.
-    pub(super) fn look_upstream(&mut self, changes: &Changes, suspects: &mut Suspects) {
+    pub(super) fn look_upstream(
+        &mut self,
+        changes: &Changes,
+        only_from: Option<&Entries>,
+        suspects: &mut Suspects,
+    ) {
         let all = (0..self.class.plane.network().switch_slots() as u32).map(SwitchId);
-        let told = self.sketcher.only_from.as_ref().map(|entries| entries.changed.clone());
+        let told = only_from.map(|entries| entries.changed.clone());
         let upstream = told.or_else(|| self.gainers(changes, suspects.open_rows()));
         let exact = !self.detail.is_rough();
         let entries = match &upstream {
@@ -58,7 +63,7 @@ impl Sketch<'_> {
         suspects.at = if from_entries[Kind::BlackHole] == Set::ALL {
             at
         } else {
-            self.not_had_by_others(changes, at)
+            self.not_had_by_others(changes, only_from, at)
         };
         suspects.from_entries = from_entries;
     }
@@ -67,8 +72,13 @@ impl Sketch<'_> {
     ///
     /// Each entry that is asked in vain sets apart the leaves that have a route there. So those that have
     /// losses now come first, and then the switches with the same peers as a changed one.
-    fn not_had_by_others(&mut self, changes: &Changes, mut losses: Set) -> Set {
-        let told = self.sketcher.only_from.as_ref().filter(|_| !losses.is_empty());
+    fn not_had_by_others(
+        &mut self,
+        changes: &Changes,
+        only_from: Option<&Entries>,
+        mut losses: Set,
+    ) -> Set {
+        let told = only_from.filter(|_| !losses.is_empty());
         let likely = told.map_or(Vec::new(), |entries| entries.faulty.clone());
         // If the change lies among them, the others fare as they did, and had none.
         let are_all = changes.places.iter().all(|(switch, _)| likely.contains(switch));
