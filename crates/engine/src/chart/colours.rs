@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::tolls::{IndexSet, Term, Toll, Tolls};
+use super::tolls::{Clause, IndexSet, Toll, Tolls};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(super) struct Colour(u32);
@@ -36,7 +36,7 @@ impl Colours {
         self.0.get_index((colour.0 as usize).checked_sub(1)?).copied()
     }
 
-    pub fn denies(&self, colour: Colour, tolls: &Tolls) -> BTreeSet<Term> {
+    pub fn denies(&self, colour: Colour, tolls: &Tolls) -> BTreeSet<Clause> {
         let steps = std::iter::successors(self.first(colour), |&(_, then)| self.first(then));
         steps.flat_map(|(toll, _)| tolls.denies_of(toll)).collect()
     }

@@ -7,7 +7,7 @@ use super::fit::Fitting;
 use super::harm::Harm;
 use super::longer::Fit;
 use super::marks::{Chart, Defect, Ending, Part};
-use super::paint::Outline;
+use super::paint::Draft;
 use super::ranks::Ranks;
 use super::within::MOST_MATCHES;
 use crate::Hits;
@@ -30,22 +30,22 @@ impl Fitting<'_> {
             .collect();
         let (ending, ends) = self.ends(&fans);
         let denies_the_fence =
-            |end: &SwitchId| fans[end.index()].end().is_none() && self.gates.get(*end).is_fenced;
+            |end: &SwitchId| fans[end.index()].end().is_none() && self.booths.get(*end).is_fenced;
         let is_fenced = !self.fence.is_empty()
             && (ending == Ending::Nowhere || ends.iter().all(denies_the_fence));
         let ranks = Ranks::new(self.fans, &self.as_if_mended(&fans, hits));
-        let outline = Outline { ranks, ending, ends, is_fenced };
+        let draft = Draft { ranks, ending, ends, is_fenced };
         // A few denies that only some parallel paths have are better left out of the colours. They are
         // then defects for their own headers alone.
-        let (mut chart, odd) = self.paint(&outline, &[])?;
+        let (mut chart, odd) = self.paint(&draft, &[])?;
         if (1..=MOST_MATCHES).contains(&odd.len()) {
             hits.charted_odd_denies += 1;
-            chart = self.paint(&outline, &odd)?.0;
+            chart = self.paint(&draft, &odd)?.0;
         }
         let is_as_painted = |this: &Self, switch: SwitchId| {
-            let gate = this.gates.get(switch);
+            let booth = this.booths.get(switch);
             odd.is_empty()
-                && gate.arriving.len().max(gate.leaving.len()) <= 1
+                && booth.arriving.len().max(booth.leaving.len()) <= 1
                 && this.view.config(switch).plain_doors
         };
         let mut fitted = None;
@@ -58,7 +58,7 @@ impl Fitting<'_> {
                 fitted = key.filter(|_| !defect.harm.is_some() && !style.is_end);
                 chart.defects.extend(defect.harm.is_some().then_some(defect));
             }
-            if style.is_end || !self.gates.is_plain(switch) && !is_as_painted(self, switch) {
+            if style.is_end || !self.booths.is_plain(switch) && !is_as_painted(self, switch) {
                 let defect = self.filter_defect(&chart, switch);
                 chart.defects.extend(defect.harm.is_some().then_some(defect));
             }

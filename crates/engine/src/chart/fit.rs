@@ -9,7 +9,7 @@ use std::sync::Arc;
 use hopcheck_model::{End, Match, SwitchId};
 use smallvec::SmallVec;
 
-use super::gates::{Gates, Lists, steering};
+use super::booths::{Booths, Lists, steering};
 use super::harm::Harm;
 use super::heads::{ChartId, Heads};
 use super::marks::{Chart, Defect, Ending, Part};
@@ -26,7 +26,7 @@ pub(super) struct Fitting<'a> {
     pub view: View<'a>,
     pub fans: &'a mut Fans,
     pub heads: &'a Heads,
-    pub gates: &'a Gates,
+    pub booths: &'a Booths,
     pub tolls: &'a mut Tolls,
     pub fence: &'a [Match],
     pub id: ChartId,
@@ -138,7 +138,7 @@ impl Fitting<'_> {
     /// A filter that steers counts as one more action, whatever hides it.
     pub fn filter_defect(&mut self, chart: &Chart, switch: SwitchId) -> Defect {
         let mut defect = Defect::new(switch, Part::Filters, Harm::empty());
-        let (style, gate) = (chart.style(switch), self.gates.get(switch));
+        let (style, booth) = (chart.style(switch), self.booths.get(switch));
         let config = self.view.config(switch);
         let within = &mut defect.within;
         let (arriving, leaving) = match chart.ported(style) {
@@ -147,8 +147,8 @@ impl Fitting<'_> {
                 (None, (!within.is_nowhere()).then_some(false))
             }
             None => (
-                self.compare(chart, &gate.arriving, style.arriving, within),
-                self.compare(chart, &gate.leaving, style.leaving, within),
+                self.compare(chart, &booth.arriving, style.arriving, within),
+                self.compare(chart, &booth.leaving, style.leaving, within),
             ),
         };
         // What all of a source's paths pay, its own entries being all that it has, sets none apart.
@@ -162,14 +162,14 @@ impl Fitting<'_> {
             _ => Harm::MIXED,
         };
         if style.is_end && chart.ending == Ending::Anycast {
-            let delivering = self.compare(chart, &gate.delivering, style.delivering, within);
+            let delivering = self.compare(chart, &booth.delivering, style.delivering, within);
             defect.harm |= Harm::MIXED.when(delivering.is_some());
         }
         let may_deliver =
             style.is_end && chart.ending != Ending::Nowhere || chart.is_on_own_path(switch);
         // Its own entries can't leave by the edge port that they came in at.
         let bars_an_edge = style.is_end && chart.ending != Ending::Nowhere && !config.u_turns;
-        if may_deliver && chart.is_fenced && !gate.is_fenced || bars_an_edge {
+        if may_deliver && chart.is_fenced && !booth.is_fenced || bars_an_edge {
             defect.harm |= Harm::MIXED | Harm::LOSS.when(bars_an_edge);
             defect.within = Within::Anywhere;
         }

@@ -3,8 +3,8 @@
 use hopcheck_model::{End, SwitchId};
 use smallvec::SmallVec;
 
+use super::booths::steering;
 use super::fit::Fitting;
-use super::gates::steering;
 use super::marks::{Chart, Ending};
 use super::tolls::Toll;
 use crate::store::{ClassId, Dest, Rule, Rules};
@@ -55,11 +55,11 @@ impl Fitting<'_> {
         let fit = self.routes_of(chart, class);
         chart.is_fenced = true;
         let switches = (0..self.view.network.switch_slots() as u32).map(SwitchId);
-        let mut gates =
-            switches.filter(|&it| !self.gates.is_plain(it)).map(|it| self.gates.get(it));
+        let mut booths =
+            switches.filter(|&it| !self.booths.is_plain(it)).map(|it| self.booths.get(it));
         // The open step's filters may be looked at only later.
         let is_known = was_unfenced && self.view.plane.delta.refiltered.is_empty();
-        if fit == Fit::Misfit || !is_known && gates.any(|gate| gate.veils(self.fence, dest)) {
+        if fit == Fit::Misfit || !is_known && booths.any(|booth| booth.veils(self.fence, dest)) {
             return Fit::Misfit;
         }
         chart.unfenced.insert(dest);
@@ -160,8 +160,8 @@ impl Fitting<'_> {
         place: usize,
         colours: &mut [Own],
     ) -> Option<OwnColour> {
-        let (Rule { switch, action }, gates) = (rules[place], self.gates);
-        if !gates.is_plain(switch) && steering(self.view.config(switch), dest).next().is_some() {
+        let (Rule { switch, action }, booths) = (rules[place], self.booths);
+        if !booths.is_plain(switch) && steering(self.view.config(switch), dest).next().is_some() {
             return None;
         }
         let fan = self.fans.of_route(self.view, switch, Some(action));
@@ -169,7 +169,7 @@ impl Fitting<'_> {
         let is_tail = match fan.end() {
             Some(end) => end == End::Denied || end == End::Delivered && !chart.is_fenced,
             None if span.len() == 1 && self.fans.delivers(fan) => {
-                (!chart.is_fenced || gates.get(switch).is_fenced)
+                (!chart.is_fenced || booths.get(switch).is_fenced)
                     && self.view.config(switch).u_turns
             }
             _ => false,

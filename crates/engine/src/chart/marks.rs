@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::colours::Colour;
 use super::harm::Harm;
-use super::paint::Outline;
+use super::paint::Draft;
 use super::ported::Ported;
 use super::tolls::Toll;
 use super::within::Within;
@@ -121,16 +121,16 @@ impl Chart {
         marks: Box<[u16]>,
         styles: Box<[Style]>,
         ported: Box<[Ported]>,
-        outline: &Outline,
+        draft: &Draft,
     ) -> Self {
         Self {
             marks,
             top_rank: styles.iter().map(|style| style.rank).max().unwrap_or(0),
             styles,
             ported,
-            ending: outline.ending,
-            ends: outline.ends.clone(),
-            is_fenced: outline.is_fenced,
+            ending: draft.ending,
+            ends: draft.ends.clone(),
+            is_fenced: draft.is_fenced,
             defects: Vec::new(),
             inner_defects: 0,
             has_stray_delivery: false,

@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 
 use super::Charts;
 use super::absorb::Spot;
+use super::booths::steering;
 use super::fit::Fitting;
-use super::gates::steering;
 use super::harm::{Harm, Reach};
 use super::marks::{Chart, Defect, Ending};
 use super::tolls::Toll;
@@ -265,6 +265,6 @@ impl Address<'_> {
     }
 
     fn veils<'v>(&self, known: &'v mut Veils) -> &'v [SwitchId] {
-        known.of(self.fitting.gates, self.fitting.fence, self.sketcher, self.class)
+        known.of(self.fitting.booths, self.fitting.fence, self.sketcher, self.class)
     }
 }

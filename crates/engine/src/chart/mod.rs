@@ -23,13 +23,13 @@
 //! | climb | a link that an action takes against the ranks |
 //! | own paths | those of a leaf whose routes take over from the head's, as a moved host's do |
 //! | veil | a switch whose links deny some of an address inside the fence |
-//! | gate | the filter lists on one switch's ports. It has nothing to do with gated changes |
+//! | booth | the filter lists on one switch's ports, where its tolls are paid |
 //!
 //! | module | job |
 //! |---|---|
 //! | `heads` | which prefixes have charts, and which chart speaks for an address |
 //! | `marks` | what one chart holds |
-//! | `gates`, `tolls` | the filters that paths meet at a switch, and an id for what they deny |
+//! | `booths`, `tolls` | the filters that paths meet at a switch, and an id for what they deny |
 //! | `fit`, `longer` | whether an action, a switch's filters or a longer prefix fits |
 //! | `colours`, `ported` | an id for the tolls of a whole path, and switches whose links differ in them |
 //! | `draw`, `ranks`, `paint` | make a chart from the tables |
@@ -41,11 +41,11 @@
 //! | `sites` | where root causes may stand that aren't known yet |
 
 mod absorb;
+mod booths;
 mod colours;
 mod distances;
 mod draw;
 mod fit;
-mod gates;
 mod harm;
 mod heads;
 mod longer;
@@ -70,8 +70,8 @@ use crate::kinds::Kinds;
 use crate::sketch::Sketcher;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::Fans;
+pub(crate) use booths::steering;
 use fit::Fitting;
-pub(crate) use gates::steering;
 use harm::{Harm, Risk};
 use heads::{ChartId, Heads};
 pub(crate) use misfit::Outlook;
@@ -104,10 +104,10 @@ pub(crate) struct Charts {
     heads: Heads,
     /// By chart.
     sheets: Vec<Sheet>,
-    gates: gates::Gates,
+    booths: booths::Booths,
     tolls: tolls::Tolls,
     distances: distances::Distances,
-    /// What `gates` and `tolls` take to be denied at the far end.
+    /// What `booths` and `tolls` take to be denied at the far end.
     fence: Vec<Match>,
     touches: Vec<touch::Touch>,
     /// In address order, the charts that the open step touched and that don't clear it whole.
@@ -148,7 +148,7 @@ impl Charts {
     /// Forgets every chart. They are drawn again one by one, as steps miss them.
     fn start_afresh(&mut self, plane: &Plane, sketcher: &mut Sketcher) {
         *self = Self { fence: sketcher.fence().to_vec(), ..Self::default() };
-        self.gates = gates::Gates::new(plane.view(Side::After), sketcher);
+        self.booths = booths::Booths::new(plane.view(Side::After), sketcher);
         for trunk in plane.routes.trunks().map(|id| plane.routes.trunk(id)) {
             if trunk.dest.is_root() || heads::is_widely_routed(plane, &trunk.rules) {
                 self.add_head(plane, trunk.dest);
@@ -235,9 +235,9 @@ impl Charts {
         id: ChartId,
     ) -> (Fitting<'a>, &'a mut Sheet, &'a mut distances::Distances) {
         let trunk = self.heads.trunk(plane, id);
-        let Self { heads, sheets, gates, tolls, fence, distances, .. } = self;
+        let Self { heads, sheets, booths, tolls, fence, distances, .. } = self;
         let (view, head) = (plane.view(Side::After), heads.dest(id));
-        let fitting = Fitting { view, fans, heads, gates, tolls, fence, id, head, trunk };
+        let fitting = Fitting { view, fans, heads, booths, tolls, fence, id, head, trunk };
         (fitting, &mut sheets[id], distances)
     }
 

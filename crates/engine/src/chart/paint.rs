@@ -5,19 +5,19 @@ use std::collections::BTreeSet;
 use foldhash::HashSet;
 use hopcheck_model::{Action, SwitchId};
 
+use super::booths::{Lists, is_fenced_deny};
 use super::colours::{Colour, Colours};
 use super::fit::Fitting;
-use super::gates::{Lists, is_fenced_deny};
 use super::marks::{Chart, Ending, MOST_STYLES, Style};
 use super::ported::{Ported, toll_at};
 use super::ranks::Ranks;
-use super::tolls::{IndexSet, Term, Toll};
+use super::tolls::{Clause, IndexSet, Toll};
 use super::within::MOST_MATCHES;
 use crate::store::Door;
 use crate::walk::{FanId, Target};
 
 /// What is settled before any switch has a colour.
-pub(super) struct Outline {
+pub(super) struct Draft {
     pub ranks: Ranks,
     pub ending: Ending,
     pub ends: Box<[SwitchId]>,
@@ -46,12 +46,12 @@ impl Palette {
 impl Fitting<'_> {
     /// A chart with no defects yet, and the denies that set its parallel paths apart. Those in `struck`
     /// are left out.
-    pub fn paint(&mut self, outline: &Outline, struck: &[Term]) -> Option<(Chart, Vec<Term>)> {
+    pub fn paint(&mut self, draft: &Draft, struck: &[Clause]) -> Option<(Chart, Vec<Clause>)> {
         let mut palette =
-            Palette { marks: vec![0; outline.ranks.places.len()], ..Palette::default() };
+            Palette { marks: vec![0; draft.ranks.places.len()], ..Palette::default() };
         let mut last = 0;
-        for &switch in &outline.ranks.order {
-            let style = self.style(outline, struck, switch, &mut palette);
+        for &switch in &draft.ranks.order {
+            let style = self.style(draft, struck, switch, &mut palette);
             if palette.styles.get_index(last) != Some(&style) {
                 last = palette.styles.insert_full(style).0;
             }
@@ -68,31 +68,31 @@ impl Fitting<'_> {
         }
         let Palette { marks, styles, ported, .. } = palette;
         let (styles, ported) = (styles.into_iter().collect(), ported.into_iter().collect());
-        Some((Chart::new(marks.into(), styles, ported, outline), odd.into_iter().collect()))
+        Some((Chart::new(marks.into(), styles, ported, draft), odd.into_iter().collect()))
     }
 
     fn style(
         &mut self,
-        outline: &Outline,
-        struck: &[Term],
+        draft: &Draft,
+        struck: &[Clause],
         switch: SwitchId,
         palette: &mut Palette,
     ) -> Style {
-        let (place, is_fenced) = (outline.ranks.places[switch.index()], outline.is_fenced);
+        let (place, is_fenced) = (draft.ranks.places[switch.index()], draft.is_fenced);
         let mut style = Style {
             rank: place.rank.unwrap_or_default(),
             is_source: !place.is_entered,
-            is_end: place.rank == Some(0) && outline.ends.binary_search(&switch).is_ok(),
+            is_end: place.rank == Some(0) && draft.ends.binary_search(&switch).is_ok(),
             ..Style::default()
         };
-        let (gates, is_home) = (self.gates, style.is_end && outline.ending == Ending::Home);
-        let by_door = (!gates.is_plain(switch) && !style.is_source && !is_home)
+        let (booths, is_home) = (self.booths, style.is_end && draft.ending == Ending::Home);
+        let by_door = (!booths.is_plain(switch) && !style.is_source && !is_home)
             .then(|| self.door_tolls(switch, is_fenced, struck))
             .flatten();
         // A list with such a deny has a toll in every region, and which it is won't be asked.
         let is_untold = (style.is_source || is_home)
-            && !gates.is_plain(switch)
-            && gates.get(switch).arriving.iter().flatten().any(|acl| {
+            && !booths.is_plain(switch)
+            && booths.get(switch).arriving.iter().flatten().any(|acl| {
                 let mut wide = acl.wide_ranks().iter().map(|&rank| &acl.filters[rank as usize]);
                 wide.any(|it| it.action == Action::Deny && !is_fenced_deny(self.fence, it))
             });
@@ -100,13 +100,13 @@ impl Fitting<'_> {
             let toll = lists.first().map_or(Toll::FREE, |acl| self.toll(acl, is_fenced));
             self.tolls.without(toll, struck)
         };
-        if style.is_end && outline.ending == Ending::Anycast {
-            style.delivering = toll(&gates.get(switch).delivering);
+        if style.is_end && draft.ending == Ending::Anycast {
+            style.delivering = toll(&booths.get(switch).delivering);
         }
-        if !gates.is_plain(switch) && by_door.is_none() {
-            let gate = gates.get(switch);
-            style.arriving = if is_untold { Toll::UNTOLD } else { toll(&gate.arriving) };
-            style.leaving = toll(&gate.leaving);
+        if !booths.is_plain(switch) && by_door.is_none() {
+            let booth = booths.get(switch);
+            style.arriving = if is_untold { Toll::UNTOLD } else { toll(&booth.arriving) };
+            style.leaving = toll(&booth.leaving);
         }
         if style.arriving != Toll::FREE && (style.is_source || is_home) {
             style.arriving = Toll::UNTOLD;
@@ -122,7 +122,7 @@ impl Fitting<'_> {
         let mut is_mixed = known.unwrap_or_default();
         for spoke in self.fans.spokes(place.fan).take_while(|_| known.is_none()) {
             let Target::Door(door) = spoke.to else { continue };
-            if outline.ranks.places[door.switch.index()].rank < place.rank {
+            if draft.ranks.places[door.switch.index()].rank < place.rank {
                 let (toll, beyond) = (leaving(spoke.departure), palette.colour(door));
                 if (toll, beyond) != (first, onward) {
                     let other = palette.colours.paying(toll, beyond);

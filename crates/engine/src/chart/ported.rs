@@ -8,7 +8,7 @@ use hopcheck_model::SwitchId;
 use super::colours::{Colour, Colours};
 use super::fit::Fitting;
 use super::marks::Chart;
-use super::tolls::{Term, Toll};
+use super::tolls::{Clause, Toll};
 use super::within::Within;
 use crate::store::{Door, Doors};
 
@@ -65,10 +65,10 @@ impl Fitting<'_> {
         &mut self,
         switch: SwitchId,
         is_fenced: bool,
-        struck: &[Term],
+        struck: &[Clause],
     ) -> Option<[DoorTolls; 2]> {
-        let (config, gate) = (self.view.config(switch), self.gates.get(switch));
-        if !config.u_turns || gate.arriving.len().max(gate.leaving.len()) < 2 {
+        let (config, booth) = (self.view.config(switch), self.booths.get(switch));
+        if !config.u_turns || booth.arriving.len().max(booth.leaving.len()) < 2 {
             return None;
         }
         let mut are_alike = true;
@@ -82,16 +82,16 @@ impl Fitting<'_> {
             tolls.into()
         };
         let tolls =
-            [of(&config.arrivals, &gate.linked[0]), of(&config.departures, &gate.linked[1])];
+            [of(&config.arrivals, &booth.linked[0]), of(&config.departures, &booth.linked[1])];
         (!are_alike).then_some(tolls)
     }
 
     /// The headers for which some door departs from its charted toll.
     pub fn compare_doors(&mut self, chart: &Chart, switch: SwitchId, ported: &Ported) -> Within {
-        let (config, gate) = (self.view.config(switch), self.gates.get(switch));
+        let (config, booth) = (self.view.config(switch), self.booths.get(switch));
         let stages = [(&config.arrivals, &ported.arriving), (&config.departures, &ported.leaving)];
         let mut within = Within::NOWHERE;
-        for ((doors, charted), linked) in stages.into_iter().zip(&gate.linked) {
+        for ((doors, charted), linked) in stages.into_iter().zip(&booth.linked) {
             for &index in linked {
                 let toll = self.toll(&doors.ways[index as usize].acl, chart.is_fenced);
                 let charted = toll_at(charted, Some(Door { switch, index }));

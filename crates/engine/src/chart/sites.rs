@@ -6,8 +6,8 @@
 use hopcheck_model::{End, Kind, Match, SwitchId};
 
 use super::Charts;
+use super::booths::steering;
 use super::fit::Fitting;
-use super::gates::steering;
 use super::harm::Harm;
 use super::heads::ChartId;
 use super::marks::{Chart, Defect, Ending, Part};

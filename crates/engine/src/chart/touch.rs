@@ -3,8 +3,8 @@
 use hopcheck_model::{Action, Match, PortSet, SwitchId};
 
 use super::Charts;
+use super::booths::{Lists, deny_alike};
 use super::fit::MOST_STEERING;
-use super::gates::{Lists, deny_alike};
 use super::harm::Harm;
 use super::heads::{ChartId, is_widely_routed};
 use super::marks::{Defect, Part};
@@ -89,8 +89,8 @@ impl Charts {
         areas: &[Dest],
     ) -> bool {
         let configs = Sided::from_fn(|side| plane.view(side).config(switch));
-        let old = self.gates.renew(plane.view(Side::After), switch, sketcher);
-        let new = self.gates.get(switch).clone();
+        let old = self.booths.renew(plane.view(Side::After), switch, sketcher);
+        let new = self.booths.get(switch).clone();
         let gone = old.acls().filter(|old| new.acls().all(|new| new.serial != old.serial));
         gone.for_each(|old| self.tolls.replace_list(old, new.acls().map(|acl| &**acl)));
 

@@ -197,7 +197,7 @@ impl Fitting<'_> {
                 if touch.what == What::Route {
                     self.follow_route(chart, touch, mended, hits);
                 }
-                if chart.has_defect(switch) && !self.gates.is_plain(switch) {
+                if chart.has_defect(switch) && !self.booths.is_plain(switch) {
                     // Which of its `out` filters count may depend on the route's live ports.
                     let defect = self.filter_defect(chart, switch);
                     chart.note(defect);
@@ -209,7 +209,7 @@ impl Fitting<'_> {
                 let defect = self.filter_defect(chart, switch);
                 chart.note(defect);
                 if denies_otherwise {
-                    let is_veiled = |dest: &Dest| self.gates.get(switch).veils(self.fence, *dest);
+                    let is_veiled = |dest: &Dest| self.booths.get(switch).veils(self.fence, *dest);
                     let veiled = chart.unfenced.extract_if(.., is_veiled);
                     chart.misfits.extend(veiled);
                 }

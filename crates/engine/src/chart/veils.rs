@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use hopcheck_model::{Match, SwitchId};
 
 use super::Charts;
-use super::gates::{Gate, Gates};
+use super::booths::{Booth, Booths};
 use super::marks::Ending;
 use crate::sketch::Sketcher;
 use crate::store::{Dest, Plane};
@@ -24,7 +24,7 @@ pub(super) struct Veils(HashMap<Dest, Vec<SwitchId>>);
 impl Veils {
     pub fn of(
         &mut self,
-        gates: &Gates,
+        booths: &Booths,
         fence: &[Match],
         sketcher: &Sketcher,
         class: &Class,
@@ -33,10 +33,10 @@ impl Veils {
             self.0.clear();
         }
         let is_veiled =
-            |&switch: &SwitchId| is_veil(gates.get(switch), fence, sketcher, class.dest);
+            |&switch: &SwitchId| is_veil(booths.get(switch), fence, sketcher, class.dest);
         self.0.entry(class.dest).or_insert_with(|| {
             let all = (0..class.plane.network().switch_slots() as u32).map(SwitchId);
-            all.filter(|&switch| !gates.is_plain(switch)).filter(is_veiled).collect()
+            all.filter(|&switch| !booths.is_plain(switch)).filter(is_veiled).collect()
         })
     }
 }
@@ -48,11 +48,11 @@ impl Charts {
         let fenced = charts.filter(|chart| chart.is_fenced && chart.ending == Ending::Home);
         let hosts = fenced.flat_map(|chart| &chart.misfits).filter(|misfit| misfit.is_host());
         for &host in hosts.take(MOST_VEILED) {
-            self.veils.of(&self.gates, &self.fence, sketcher, &Class::over(plane, host));
+            self.veils.of(&self.booths, &self.fence, sketcher, &Class::over(plane, host));
         }
     }
 
-    /// Call it once the gate of a switch with other filters is renewed. Says whether a veil came or went.
+    /// Call it once the booth of a switch with other filters is renewed. Says whether a veil came or went.
     pub(super) fn follow_veils(
         &mut self,
         plane: &Plane,
@@ -62,10 +62,10 @@ impl Charts {
         let matches = plane.delta.filters_of(switch).iter().map(|edit| &edit.filter.matching);
         let fenced: Vec<_> =
             matches.filter(|own| self.fence.iter().any(|it| it.overlaps(own))).collect();
-        let (gate, mut is_altered) = (self.gates.get(switch), false);
+        let (booth, mut is_altered) = (self.booths.get(switch), false);
         for (&dest, veils) in self.veils.0.iter_mut().take_while(|_| !fenced.is_empty()) {
             if fenced.iter().any(|matching| dest.is_named_by(matching)) {
-                match (veils.binary_search(&switch), is_veil(gate, &self.fence, sketcher, dest)) {
+                match (veils.binary_search(&switch), is_veil(booth, &self.fence, sketcher, dest)) {
                     (Err(place), true) => veils.insert(place, switch),
                     (Ok(place), false) => drop(veils.remove(place)),
                     _ => continue,
@@ -77,8 +77,8 @@ impl Charts {
     }
 }
 
-fn is_veil(gate: &Gate, fence: &[Match], sketcher: &Sketcher, dest: Dest) -> bool {
-    let mut lists = gate.arriving.iter().chain(&gate.leaving).flatten();
+fn is_veil(booth: &Booth, fence: &[Match], sketcher: &Sketcher, dest: Dest) -> bool {
+    let mut lists = booth.arriving.iter().chain(&booth.leaving).flatten();
     // The first test is far quicker, but knows nothing of VRFs.
-    lists.any(|acl| sketcher.may_deny_inside_the_fence(acl, dest)) && gate.veils(fence, dest)
+    lists.any(|acl| sketcher.may_deny_inside_the_fence(acl, dest)) && booth.veils(fence, dest)
 }

@@ -179,7 +179,7 @@ impl<'a> Sketch<'a> {
             };
         }
         for (filter, set) in &label.others {
-            // Packets leave it even if they never come to its routes, so it may be a home's gate.
+            // Packets leave it even if they never come to its routes, so it may be a home's approach.
             self.visit(switch);
             self.by_filter = filter.action == Action::Discard;
             let fan = self.fans.of_action(view, switch, &filter.action, barred);

@@ -19,7 +19,7 @@ pub(super) struct Home {
     /// Whether an answer rests on the outcome of one of its states as such.
     pub is_root: bool,
     /// The visited switches that can send packets to it. `None` if packets may come some other way.
-    gates: Option<SmallVec<[SwitchId; 8]>>,
+    approaches: Option<SmallVec<[SwitchId; 8]>>,
 }
 
 impl Sketch<'_> {
@@ -34,7 +34,7 @@ impl Sketch<'_> {
         }
         let value = self.settled(|sketch| sketch.fan(Side::After, switch, fan));
         let fate = self.outcome(value).fate;
-        let home = Home { switch, fan, is_root: false, gates: None };
+        let home = Home { switch, fan, is_root: false, approaches: None };
         (fate.delivered == !fate.denied && fate.lost.is_empty())
             .then(|| (home, self.sketcher.outcomes.denies_the_fence(value.outcome)))
     }
@@ -51,24 +51,25 @@ impl Sketch<'_> {
     }
 
     /// Call it whenever more switches have been visited.
-    pub(super) fn find_gates(&mut self) {
+    pub(super) fn find_approaches(&mut self) {
         let Some(home) = self.home.as_ref().filter(|home| !home.is_root && !self.is_whole) else {
             return;
         };
         let peers = self.views.after.config(home.switch).peers.iter().copied();
-        let gates: SmallVec<[SwitchId; 8]> = peers.filter(|&peer| self.has_visited(peer)).collect();
-        let are_all = gates.iter().all(|&gate| self.has_plain_doors(gate));
-        self.home.as_mut().expect("checked").gates = are_all.then_some(gates);
+        let approaches: SmallVec<[SwitchId; 8]> =
+            peers.filter(|&peer| self.has_visited(peer)).collect();
+        let are_all = approaches.iter().all(|&approach| self.has_plain_doors(approach));
+        self.home.as_mut().expect("checked").approaches = are_all.then_some(approaches);
     }
 
-    /// The leaves whose packets never come to the home, since they take over at all its gates.
+    /// The leaves whose packets never come to the home, since they take over at all its approaches.
     pub(super) fn shielded(&self, digest: &Digest) -> u64 {
-        let gates = self.home.as_ref().and_then(|home| home.gates.as_ref());
-        gates.map_or(0, |gates| {
-            gates
+        let approaches = self.home.as_ref().and_then(|home| home.approaches.as_ref());
+        approaches.map_or(0, |approaches| {
+            approaches
                 .iter()
-                .try_fold(u64::MAX, |all, &gate| {
-                    Some(all & digest.exits_at(gate)).filter(|&all| all != 0)
+                .try_fold(u64::MAX, |all, &approach| {
+                    Some(all & digest.exits_at(approach)).filter(|&all| all != 0)
                 })
                 .unwrap_or(0)
         })

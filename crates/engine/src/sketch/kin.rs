@@ -195,7 +195,7 @@ impl Kin {
         let mut members = self.leaves.clone();
         let mut loners: Vec<Cell> = members.iter().map(|&cell| Cell { mask: 0, ..cell }).collect();
         loop {
-            sketch.find_gates();
+            sketch.find_approaches();
             unfit.iter().for_each(|&id| take_out(plane, &mut members, id));
             for (member, loner) in
                 members.iter_mut().zip(&mut loners).filter(|(member, _)| member.mask != 0)

@@ -26,7 +26,7 @@ impl GuardId {
 }
 
 /// The first that matches acts. The last is never `Permit`.
-type Terms = Arc<[(Match, Action)]>;
+type Clauses = Arc<[(Match, Action)]>;
 
 /// Disjoint sets for the actions other than `Permit`, and their union.
 #[derive(Clone, Default)]
@@ -36,7 +36,7 @@ pub(crate) struct Split {
 }
 
 struct Guard {
-    terms: Terms,
+    clauses: Clauses,
     only_denies: bool,
     split: Option<Split>,
     /// Making its sets alone took more than the work limit.
@@ -57,14 +57,14 @@ type Specifics = SmallVec<[(u32, u8); 4]>;
 
 pub(crate) struct Guards {
     guards: Vec<Guard>,
-    ids: HashMap<Terms, GuardId>,
+    ids: HashMap<Clauses, GuardId>,
     plain: HashMap<Context, GuardId>,
     specific: HashMap<(Context, Specifics), GuardId>,
     /// A number for each focus, from 1.
     foci: HashMap<Match, u32>,
     /// The focus last asked about, and its number.
     focus: (Match, u32),
-    term_count: usize,
+    clause_count: usize,
 }
 
 impl Guards {
@@ -76,7 +76,7 @@ impl Guards {
             specific: HashMap::default(),
             foci: HashMap::default(),
             focus: (Match::ANY, 0),
-            term_count: 0,
+            clause_count: 0,
         };
         guards.intern(Vec::new());
 
@@ -84,7 +84,7 @@ impl Guards {
     }
 
     pub fn items(&self) -> usize {
-        self.term_count + self.foci.len() + self.plain.len() + self.specific.len()
+        self.clause_count + self.foci.len() + self.plain.len() + self.specific.len()
     }
 
     pub fn forget_sets(&mut self) {
@@ -97,12 +97,12 @@ impl Guards {
     }
 
     pub fn actions(&self, id: GuardId) -> impl Iterator<Item = &Action> {
-        self.guards[id.index()].terms.iter().map(|(_, action)| action)
+        self.guards[id.index()].clauses.iter().map(|(_, action)| action)
     }
 
     /// Whether it tells some of its class's destinations from others.
     pub fn names_dst(&self, id: GuardId) -> bool {
-        self.guards[id.index()].terms.iter().any(|(matching, _)| matching.dst.is_some())
+        self.guards[id.index()].clauses.iter().any(|(matching, _)| matching.dst.is_some())
     }
 
     pub fn within(&mut self, acl: &Acl, class: &Class) -> GuardId {
@@ -143,48 +143,48 @@ impl Guards {
             .collect();
         ranks.sort();
         let filters = ranks.into_iter().map(|rank| &acl.filters[rank as usize]);
-        self.of_terms(filters.filter_map(|it| Some((class.restrict(&it.matching)?, &it.action))))
+        self.of_clauses(filters.filter_map(|it| Some((class.restrict(&it.matching)?, &it.action))))
     }
 
-    /// The guard whose terms match what `translate` makes of this one's.
+    /// The guard whose clauses match what `translate` makes of this one's.
     pub fn translated(
         &mut self,
         id: GuardId,
         translate: impl Fn(&Match) -> Option<Match>,
     ) -> GuardId {
-        let terms = self.guards[id.index()].terms.clone();
-        self.of_terms(
-            terms.iter().filter_map(|(matching, action)| Some((translate(matching)?, action))),
+        let clauses = self.guards[id.index()].clauses.clone();
+        self.of_clauses(
+            clauses.iter().filter_map(|(matching, action)| Some((translate(matching)?, action))),
         )
     }
 
-    fn of_terms<'a>(&mut self, all: impl Iterator<Item = (Match, &'a Action)>) -> GuardId {
-        let mut terms = Vec::new();
+    fn of_clauses<'a>(&mut self, all: impl Iterator<Item = (Match, &'a Action)>) -> GuardId {
+        let mut clauses = Vec::new();
         for (matching, action) in all {
-            terms.push((matching, action.clone()));
+            clauses.push((matching, action.clone()));
             if matching == Match::ANY {
                 break;
             }
         }
         // What comes just before a catch-all, and does the same, makes no difference.
-        let last = terms
+        let last = clauses
             .pop_if(|(matching, _)| *matching == Match::ANY)
             .map_or(Action::Permit, |(_, action)| action);
-        while terms.pop_if(|(_, action)| *action == last).is_some() {}
-        terms.extend((last != Action::Permit).then_some((Match::ANY, last)));
-        self.intern(terms)
+        while clauses.pop_if(|(_, action)| *action == last).is_some() {}
+        clauses.extend((last != Action::Permit).then_some((Match::ANY, last)));
+        self.intern(clauses)
     }
 
-    fn intern(&mut self, terms: Vec<(Match, Action)>) -> GuardId {
-        if let Some(&id) = self.ids.get(&terms[..]) {
+    fn intern(&mut self, clauses: Vec<(Match, Action)>) -> GuardId {
+        if let Some(&id) = self.ids.get(&clauses[..]) {
             return id;
         }
-        let (id, terms) = (GuardId(self.guards.len() as u32), Terms::from(terms));
+        let (id, clauses) = (GuardId(self.guards.len() as u32), Clauses::from(clauses));
         let only_denies =
-            terms.iter().all(|(_, action)| matches!(action, Action::Permit | Action::Deny));
-        self.term_count += terms.len();
-        self.ids.insert(terms.clone(), id);
-        self.guards.push(Guard { terms, only_denies, split: None, hopeless: false });
+            clauses.iter().all(|(_, action)| matches!(action, Action::Permit | Action::Deny));
+        self.clause_count += clauses.len();
+        self.ids.insert(clauses.clone(), id);
+        self.guards.push(Guard { clauses, only_denies, split: None, hopeless: false });
         id
     }
 
@@ -196,7 +196,7 @@ impl Guards {
         }
         guard.split.get_or_insert_with(|| {
             let start = bdd.steps();
-            let actions = first_match(bdd, &guard.terms).1;
+            let actions = first_match(bdd, &guard.clauses).1;
             guard.hopeless |= bdd.steps() - start >= work_limit / 8 * 7 && bdd.exhausted();
             let sets: SmallVec<[Set; 2]> = actions.iter().map(|&(_, set)| set).collect();
             Split { acted_on: bdd.union(&sets), actions }
@@ -213,16 +213,16 @@ fn decided(acl: &Acl, rank: u32, class: &Class) -> Option<(u32, u8)> {
     relevant.then(|| (rank, class.dest.prefix.length().min(128 - dst.mask.trailing_zeros() as u8)))
 }
 
-/// The headers that match any term, and those that each action other than `Permit` takes.
-fn first_match(bdd: &mut Bdd, terms: &[(Match, Action)]) -> (Set, SmallVec<[(Action, Set); 1]>) {
-    match terms {
-        _ if terms.is_empty() || bdd.exhausted() => Default::default(),
+/// The headers that match any clause, and those that each action other than `Permit` takes.
+fn first_match(bdd: &mut Bdd, clauses: &[(Match, Action)]) -> (Set, SmallVec<[(Action, Set); 1]>) {
+    match clauses {
+        _ if clauses.is_empty() || bdd.exhausted() => Default::default(),
         [(matching, action)] => {
             let set = bdd.matching(matching);
             (set, (*action != Action::Permit).then(|| (action.clone(), set)).into_iter().collect())
         }
         _ => {
-            let (early, late) = terms.split_at(terms.len() / 2);
+            let (early, late) = clauses.split_at(clauses.len() / 2);
             let ((early_any, mut actions), (late_any, late_actions)) =
                 (first_match(bdd, early), first_match(bdd, late));
             let early_permits = early.iter().any(|(_, action)| *action == Action::Permit);

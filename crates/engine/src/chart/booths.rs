@@ -12,7 +12,7 @@ use crate::store::{Acl, Config, Dest, Doors, View, steers};
 pub(super) type Lists = SmallVec<[Option<Arc<Acl>>; 1]>;
 
 #[derive(Clone, Default)]
-pub(super) struct Gate {
+pub(super) struct Booth {
     /// The `in` and the `out` lists of its links.
     pub arriving: Lists,
     pub leaving: Lists,
@@ -24,9 +24,9 @@ pub(super) struct Gate {
     pub is_fenced: bool,
 }
 
-impl Gate {
+impl Booth {
     fn new(view: View, switch: SwitchId, sketcher: &mut Sketcher) -> Self {
-        let (config, mut gate) = (view.config(switch), Self::default());
+        let (config, mut booth) = (view.config(switch), Self::default());
         let add = |lists: &mut Lists, doors: &Doors, port| {
             let acl = &doors.way_of(Some(port)).acl;
             if !lists.iter().any(|known| serial(known) == serial(acl)) {
@@ -35,23 +35,23 @@ impl Gate {
         };
         for (name, port) in &view.network.switch(switch).ports {
             if *port == Port::Edge {
-                add(&mut gate.delivering, &config.departures, name);
+                add(&mut booth.delivering, &config.departures, name);
             } else {
-                add(&mut gate.arriving, &config.arrivals, name);
-                add(&mut gate.leaving, &config.departures, name);
+                add(&mut booth.arriving, &config.arrivals, name);
+                add(&mut booth.leaving, &config.departures, name);
                 for (linked, doors) in
-                    gate.linked.iter_mut().zip([&config.arrivals, &config.departures])
+                    booth.linked.iter_mut().zip([&config.arrivals, &config.departures])
                 {
                     let index = doors.index_of(Some(name));
                     linked.extend((!linked.contains(&index)).then_some(index));
                 }
             }
         }
-        gate.is_fenced = gate
+        booth.is_fenced = booth
             .delivering
             .iter()
             .all(|acl| acl.as_ref().is_some_and(|acl| sketcher.denies_the_fence(acl)));
-        gate
+        booth
     }
 
     /// Whether one of its links may deny some of the prefix inside the fence.
@@ -121,31 +121,31 @@ pub(super) fn deny_alike(a: &Option<Arc<Acl>>, b: &Option<Arc<Acl>>) -> bool {
 }
 
 #[derive(Default)]
-pub(super) struct Gates {
-    gates: Vec<Gate>,
+pub(super) struct Booths {
+    booths: Vec<Booth>,
     /// By switch: it has U-turns, no filter on a link, and none that steers.
     plain: Vec<bool>,
 }
 
-impl Gates {
+impl Booths {
     pub fn new(view: View, sketcher: &mut Sketcher) -> Self {
         let slots = view.network.switch_slots();
-        let mut gates = Self { gates: vec![Gate::default(); slots], plain: vec![true; slots] };
-        view.network.switches().for_each(|(switch, _)| _ = gates.renew(view, switch, sketcher));
-        gates
+        let mut booths = Self { booths: vec![Booth::default(); slots], plain: vec![true; slots] };
+        view.network.switches().for_each(|(switch, _)| _ = booths.renew(view, switch, sketcher));
+        booths
     }
 
     /// Returns what the switch had.
-    pub fn renew(&mut self, view: View, switch: SwitchId, sketcher: &mut Sketcher) -> Gate {
-        let gate = Gate::new(view, switch, sketcher);
+    pub fn renew(&mut self, view: View, switch: SwitchId, sketcher: &mut Sketcher) -> Booth {
+        let booth = Booth::new(view, switch, sketcher);
         self.plain[switch.index()] = view.config(switch).u_turns
             && steering_lists(view.config(switch)).next().is_none()
-            && gate.arriving.iter().chain(&gate.leaving).all(Option::is_none);
-        std::mem::replace(&mut self.gates[switch.index()], gate)
+            && booth.arriving.iter().chain(&booth.leaving).all(Option::is_none);
+        std::mem::replace(&mut self.booths[switch.index()], booth)
     }
 
-    pub fn get(&self, switch: SwitchId) -> &Gate {
-        &self.gates[switch.index()]
+    pub fn get(&self, switch: SwitchId) -> &Booth {
+        &self.booths[switch.index()]
     }
 
     #[inline]
