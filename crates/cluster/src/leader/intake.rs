@@ -36,7 +36,7 @@ impl Leader {
         }
     }
 
-    /// Takes in what came while the gate's fence was up, if it is down.
+    /// Takes in what came while the gate's cordon was up, if it is down.
     pub(super) fn take_deferred(&mut self) {
         while (self.can_place() || self.is_loading())
             && let Some((link, message)) = self.gate.next_deferred()
@@ -142,9 +142,9 @@ impl Leader {
         }
     }
 
-    /// Behind the gate's fence, no further change is given a position.
+    /// Behind the gate's cordon, no further change is given a position.
     fn next_sequenced(&mut self) -> Option<Event<Tag>> {
-        if self.gate.is_fenced() {
+        if self.gate.is_cordoned() {
             self.sequencer.poll_decided()
         } else {
             self.sequencer.poll(self.now_us)

@@ -10,15 +10,15 @@ use bytes::Bytes;
 use hopcheck_model::Network;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
-type Packed = (Arc<Network>, Bytes);
+type Encoded = (Arc<Network>, Bytes);
 
-static LAST: Mutex<Option<Packed>> = Mutex::new(None);
+static LAST: Mutex<Option<Encoded>> = Mutex::new(None);
 
 /// The lock is held meanwhile, so that links which want the same network do the work once.
 fn reuse_or_make<E>(
-    is_same: impl FnOnce(&Packed) -> bool,
-    make: impl FnOnce() -> Result<Packed, E>,
-) -> Result<Packed, E> {
+    is_same: impl FnOnce(&Encoded) -> bool,
+    make: impl FnOnce() -> Result<Encoded, E>,
+) -> Result<Encoded, E> {
     let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
     match last.as_ref().filter(|it| is_same(it)) {
         Some(same) => Ok(same.clone()),

@@ -6,7 +6,7 @@ use hopcheck_ledger::Placed;
 use hopcheck_model::{Judgement, KeyRange, Reason, SwitchId, Verdict};
 
 use super::explain::Purpose;
-use super::line::Entry;
+use super::line::LineEntry;
 use super::slow::must_yield;
 use super::{Asker, Candidate};
 use crate::leader::Leader;
@@ -54,14 +54,14 @@ impl Leader {
         if self.gate.line.entries.is_empty() {
             return;
         }
-        self.gate.fence.fall_if_due(self.now_us);
+        self.gate.cordon.fall_if_due(self.now_us);
         // Placing a candidate may release other changes, which must not get in between.
-        let was_fenced = self.gate.fence.is_up();
-        self.gate.fence.raise(self.now_us);
+        let was_cordoned = self.gate.cordon.is_up();
+        self.gate.cordon.raise(self.now_us);
         let (mut again, mut answers, count) =
             (Vec::new(), Vec::new(), self.gate.line.entries.len());
         while let Some(entry) = self.gate.line.pop_judged() {
-            let Entry { candidate, judgement, blind, .. } = &entry;
+            let LineEntry { candidate, judgement, blind, .. } = &entry;
             let is_due = self.sequencer.can_place(&candidate.step.changes).is_ok()
                 && self.has_current_waivers(candidate);
             let is_copy = self.gate.memory.was_turned_down(candidate.attempt);
@@ -97,11 +97,11 @@ impl Leader {
         if self.gate.line.is_closed && self.gate.line.entries.len() < count {
             self.settle();
         }
-        if was_fenced && self.gate.line.entries.is_empty() {
-            self.gate.fence.note_answered();
+        if was_cordoned && self.gate.line.entries.is_empty() {
+            self.gate.cordon.note_answered();
         }
-        if !was_fenced || self.gate.line.entries.is_empty() {
-            self.gate.fence.lower();
+        if !was_cordoned || self.gate.line.entries.is_empty() {
+            self.gate.cordon.lower();
         }
     }
 
@@ -132,8 +132,8 @@ impl Leader {
     }
 
     /// The answers for one that can't pass, unless it has to wait for a blind switch or for its verdict.
-    fn keep_back(&mut self, entry: Entry, is_copy: bool) -> Vec<(Asker, Vec<Verdict>)> {
-        let Entry { mut candidate, judgement, blind, packed, is_suspect, is_wide, .. } = entry;
+    fn keep_back(&mut self, entry: LineEntry, is_copy: bool) -> Vec<(Asker, Vec<Verdict>)> {
+        let LineEntry { mut candidate, judgement, blind, packed, is_suspect, is_wide, .. } = entry;
         let (position, seq_of) = (self.sequencer.position(), |it| self.sequencer.placed_seq(it));
         let verdict = match blind {
             _ if is_suspect => {

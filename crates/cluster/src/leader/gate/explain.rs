@@ -62,7 +62,7 @@ impl Leader {
         again.extend(gate.line.dissolve());
         gate.queue.put_back(again);
         gate.overtaken = None;
-        gate.fence.lower();
+        gate.cordon.lower();
     }
 
     pub(super) fn is_being_explained(&self, attempt: u64) -> bool {

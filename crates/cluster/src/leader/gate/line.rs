@@ -12,11 +12,11 @@ use smallvec::SmallVec;
 
 use super::Candidate;
 use super::decide::{Outcomes, passes};
+use super::footprints::{Footprints, ranges};
 use super::slow::Proof;
-use super::touched::{Touched, ranges};
 use crate::message::{Packed, Role, Trial};
 
-pub struct Entry {
+pub struct LineEntry {
     /// Rises along the line.
     pub id: usize,
     pub candidate: Candidate,
@@ -43,19 +43,19 @@ pub struct Entry {
 
 #[derive(Default)]
 pub struct Line {
-    pub entries: VecDeque<Entry>,
+    pub entries: VecDeque<LineEntry>,
     /// Steps that the entries were judged on top of, and that won't be placed, each with its id.
     dropped: Vec<(usize, Packed)>,
     /// What those may have altered.
-    doubted: Touched,
+    doubted: Footprints,
     /// What the steps that got in may have.
-    pub intruded: Touched,
+    pub intruded: Footprints,
     /// It has a step that no other may be judged on top of, and takes no more.
     pub is_closed: bool,
     ids: usize,
 }
 
-impl Entry {
+impl LineEntry {
     /// The destinations that it may bear on.
     pub fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let footprint = self.reach.is_none().then(|| ranges(&self.footprint));
@@ -96,7 +96,7 @@ impl Entry {
 impl Line {
     pub fn push(&mut self, candidate: Candidate) {
         self.ids += 1;
-        self.entries.push_back(Entry {
+        self.entries.push_back(LineEntry {
             id: self.ids,
             packed: Packed::new(&candidate.step),
             footprint: candidate.step.footprint(),
@@ -122,13 +122,13 @@ impl Line {
     }
 
     /// Whether a step ahead of the entry has dropped out or got in, and may bear on it.
-    fn is_doubted(&self, entry: &Entry) -> bool {
+    fn is_doubted(&self, entry: &LineEntry) -> bool {
         self.intruded.meets(ranges(&entry.footprint))
             || self.doubted.meets(entry.ranges())
                 && self.dropped.iter().any(|(id, _)| *id < entry.id)
     }
 
-    pub fn counted_on(&self) -> impl Iterator<Item = &Entry> {
+    pub fn counted_on(&self) -> impl Iterator<Item = &LineEntry> {
         self.entries.iter().filter(|entry| !entry.is_suspect)
     }
 
@@ -139,7 +139,7 @@ impl Line {
     }
 
     /// The first entry, if it is a suspect, or its judgement is that of the next position.
-    pub fn pop_judged(&mut self) -> Option<Entry> {
+    pub fn pop_judged(&mut self) -> Option<LineEntry> {
         let first = self.entries.front()?;
         let is_judged = !first.is_unjudged && first.awaited.is_empty() && !self.is_doubted(first);
         let is_ready = first.is_suspect || is_judged;
@@ -147,7 +147,7 @@ impl Line {
     }
 
     /// Call this for each entry that is taken out and not placed.
-    pub fn note_dropped(&mut self, entry: &Entry) {
+    pub fn note_dropped(&mut self, entry: &LineEntry) {
         if !entry.is_suspect {
             self.doubted.add(entry.ranges());
             self.dropped.push((entry.id, entry.packed.clone()));

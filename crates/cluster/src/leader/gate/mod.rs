@@ -2,7 +2,7 @@
 //!
 //! Candidates leave the `queue` for a `line`, which the shards judge in each `round`, ahead of the
 //! log, and whose head the leader then has to `decide`. Once other steps have got in the way, the line
-//! is judged behind a `fence`, which keeps those out. Its first candidate is then always decided, so
+//! is judged behind a `cordon`, which keeps those out. Its first candidate is then always decided, so
 //! nothing starves. Further attempts for a `seq` wait among the `rivals`, and `cycles`
 //! finds those that would wait for ever.
 //!
@@ -13,19 +13,19 @@
 //! A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
 
 mod blind;
+mod cordon;
 mod cycles;
 mod decide;
 mod dry_run;
 mod edit;
 mod explain;
-mod fence;
+mod footprints;
 mod line;
 mod memory;
 mod queue;
 mod rivals;
 mod round;
 mod slow;
-mod touched;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -35,10 +35,10 @@ use hopcheck_model::{Change, Position, Step, Verdict};
 use smallvec::SmallVec;
 
 use self::blind::Blind;
+use self::cordon::Cordon;
 use self::dry_run::DryRun;
 pub use self::edit::{EditId, EditOutcome};
 use self::explain::Explanation;
-use self::fence::Fence;
 use self::line::Line;
 use self::memory::Memory;
 use self::queue::Queue;
@@ -87,8 +87,8 @@ pub struct Gate {
     overtaken: Option<Overtaken>,
     /// The wide candidates that wait for it.
     yielding: Vec<Candidate>,
-    fence: Fence,
-    /// Messages that came while the fence was up, and how many changes they have. Leaving them in
+    cordon: Cordon,
+    /// Messages that came while the cordon was up, and how many changes they have. Leaving them in
     /// the links' short queues would let only a few into each round.
     deferred: VecDeque<(LinkId, ToLeader)>,
     deferred_changes: usize,
@@ -111,7 +111,7 @@ impl Gate {
             explanations: Vec::new(),
             overtaken: None,
             yielding: Vec::new(),
-            fence: Fence::default(),
+            cordon: Cordon::default(),
             deferred: VecDeque::new(),
             deferred_changes: 0,
             dry_runs: Vec::new(),
@@ -124,8 +124,8 @@ impl Gate {
     }
 
     /// Whether other steps must wait.
-    pub fn is_fenced(&self) -> bool {
-        self.fence.is_up()
+    pub fn is_cordoned(&self) -> bool {
+        self.cordon.is_up()
     }
 
     pub fn can_defer(&self) -> bool {
@@ -134,7 +134,7 @@ impl Gate {
 
     /// Gives the message back if it needn't wait.
     pub fn defer(&mut self, link: LinkId, message: ToLeader) -> Option<ToLeader> {
-        if !self.is_fenced() && self.deferred.is_empty() {
+        if !self.is_cordoned() && self.deferred.is_empty() {
             return Some(message);
         }
         self.deferred_changes += size(&message);
@@ -143,7 +143,7 @@ impl Gate {
     }
 
     pub fn next_deferred(&mut self) -> Option<(LinkId, ToLeader)> {
-        let is_down = !self.is_fenced();
+        let is_down = !self.is_cordoned();
         let (link, message) = self.deferred.pop_front_if(|_| is_down)?;
         self.deferred_changes -= size(&message);
         Some((link, message))
@@ -213,7 +213,7 @@ impl Leader {
         self.finish_rounds();
         self.decide();
         self.finish_explanations();
-        // A fence also falls when no candidate is left for the round that it went up for.
+        // A cordon also falls when no candidate is left for the round that it went up for.
         for _ in 0..2 {
             self.take_deferred();
             self.take_sequenced();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hopcheck_model::{Footprint, Position, Step};
 
 use super::decide::Outcomes;
-use super::touched::ranges;
+use super::footprints::ranges;
 use crate::leader::{Leader, QuestionId, Responses};
 use crate::message::{Packed, Question, Role, Trial};
 
@@ -46,7 +46,7 @@ impl Leader {
         }
         let line = &self.gate.line;
         if line.counted_on().any(|entry| line.intruded.meets(ranges(&entry.footprint))) {
-            self.gate.fence.note_conflict(self.now_us);
+            self.gate.cordon.note_conflict(self.now_us);
         }
         let mut is_needed = line.needs_round();
         if !is_needed {
@@ -57,8 +57,8 @@ impl Leader {
         }
         while self.admit(is_needed) | std::mem::take(&mut is_needed) {
             self.ask_round();
-            if self.gate.line.is_closed || self.gate.fence.is_wanted(self.now_us) {
-                self.gate.fence.raise(self.now_us);
+            if self.gate.line.is_closed || self.gate.cordon.is_wanted(self.now_us) {
+                self.gate.cordon.raise(self.now_us);
             }
         }
         if self.gate.line.entries.is_empty() {
@@ -66,11 +66,11 @@ impl Leader {
                 self.fleet.forget_question(round.question);
             }
             match self.gate.queue.is_empty() || self.is_settled() {
-                true => self.gate.fence.lower(),
-                false => self.gate.fence.raise(self.now_us),
+                true => self.gate.cordon.lower(),
+                false => self.gate.cordon.raise(self.now_us),
             }
-        } else if !self.gate.line.is_closed && !self.gate.fence.is_wanted(self.now_us) {
-            self.gate.fence.lower();
+        } else if !self.gate.line.is_closed && !self.gate.cordon.is_wanted(self.now_us) {
+            self.gate.cordon.lower();
         }
     }
 
@@ -81,8 +81,8 @@ impl Leader {
         let is_due = is_round_due
             || self.now_us >= rounds.started_us + apart_us
             || self.gate.queue.len() >= ROUND_STEPS;
-        // Behind a fence, other steps get their turn whenever the line is empty.
-        let is_open = !line.is_closed && !self.gate.fence.is_wanted(self.now_us);
+        // Behind a cordon, other steps get their turn whenever the line is empty.
+        let is_open = !line.is_closed && !self.gate.cordon.is_wanted(self.now_us);
         let room = LINE_STEPS - line.entries.len();
         if !(line.entries.is_empty() || is_open && is_due && room >= ROUND_STEPS / 4) {
             return false;
@@ -91,9 +91,9 @@ impl Leader {
         if self.gate.queue.is_empty() {
             return false;
         }
-        let is_fenced = self.gate.fence.is_wanted(self.now_us);
+        let is_cordoned = self.gate.cordon.is_wanted(self.now_us);
         let mut candidates =
-            self.choose_round(if is_fenced { room } else { room.min(ROUND_STEPS) });
+            self.choose_round(if is_cordoned { room } else { room.min(ROUND_STEPS) });
         if candidates.is_empty() {
             return false;
         }

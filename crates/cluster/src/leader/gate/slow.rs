@@ -11,7 +11,7 @@
 use hopcheck_model::{Judgement, Key, KeyRange, Kind, Network, Scope, Violation};
 
 use super::Candidate;
-use super::line::Entry;
+use super::line::LineEntry;
 use crate::leader::Leader;
 
 /// One slow step is out at a time. With more waiting than this, the line gets through them sooner.
@@ -22,7 +22,7 @@ const VAST_LENGTH: u32 = 8;
 
 /// Whether a wide entry waits while a slow step is out. A busy prefix can have classes enough to be
 /// wide, but holding its changes would soon hold every busy switch.
-pub fn must_yield(entry: &Entry) -> bool {
+pub fn must_yield(entry: &LineEntry) -> bool {
     let is_vast = |it: KeyRange| (it.first.dst ^ it.last.dst).leading_zeros() <= VAST_LENGTH;
     entry.is_wide && (entry.is_suspect || entry.ranges().any(is_vast))
 }
@@ -84,7 +84,7 @@ impl Leader {
     /// gets in the way has no known reach.
     pub(super) fn may_hurry(&self) -> bool {
         self.targets.is_empty()
-            && !self.gate.fence.is_wanted(self.now_us)
+            && !self.gate.cordon.is_wanted(self.now_us)
             && self.gate.yielding.len() < MOST_YIELDING
     }
 

@@ -7,9 +7,9 @@ use hopcheck_model::{Footprint, Key, KeyRange, Scope};
 /// The last key of each range, by its first. Ranges of prefixes nest or are disjoint, and only the
 /// outermost are kept.
 #[derive(Default)]
-pub struct Touched(BTreeMap<Key, Key>);
+pub struct Footprints(BTreeMap<Key, Key>);
 
-impl Touched {
+impl Footprints {
     pub fn add(&mut self, ranges: impl Iterator<Item = KeyRange>) {
         for range in ranges {
             if !self.last_up_to(range).is_some_and(|known| known.covers(&range)) {
@@ -52,7 +52,7 @@ mod tests {
 
     #[test]
     fn prefixes_meet_those_inside_and_around_them_and_no_others() {
-        let mut touched = Touched::default();
+        let mut touched = Footprints::default();
         for dst in ["10.1.2.0/24", "10.1.0.0/16", "10.1.3.0/24", "10.3.0.1"] {
             touched.add(ranges(&route(dst)));
         }

@@ -1,20 +1,20 @@
 //! Keeps other steps out while the line is judged, once they have begun to get in its way.
 
-/// A shard that is down must not keep other changes from being acknowledged, so a fence falls after
+/// A shard that is down must not keep other changes from being acknowledged, so a cordon falls after
 /// this long. It doubles each time that it does, so that even the slowest step gets through.
-const FENCE_US: u64 = 100_000;
-/// A fence stays in use for this long after a conflict, since traffic that made one will make more.
+const CORDON_US: u64 = 100_000;
+/// A cordon stays in use for this long after a conflict, since traffic that made one will make more.
 const WARY_US: u64 = 1_000_000;
 
 #[derive(Default)]
-pub struct Fence {
+pub struct Cordon {
     wanted_until_us: u64,
     /// Set while it is up.
     falls_us: Option<u64>,
     falls: u32,
 }
 
-impl Fence {
+impl Cordon {
     pub fn is_up(&self) -> bool {
         self.falls_us.is_some()
     }
@@ -28,7 +28,7 @@ impl Fence {
     }
 
     pub fn raise(&mut self, now_us: u64) {
-        self.falls_us.get_or_insert(now_us + (FENCE_US << self.falls.min(10)));
+        self.falls_us.get_or_insert(now_us + (CORDON_US << self.falls.min(10)));
     }
 
     pub fn lower(&mut self) {
