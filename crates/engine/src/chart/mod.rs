@@ -35,6 +35,7 @@
 //! | `draw`, `ranks`, `paint` | make a chart from the tables |
 //! | `sheet` | when a chart is worth drawing again |
 //! | `touch`, `upkeep` | what a step does to which chart, and what follows from that |
+//! | `suspects` | the prefixes and kinds that it leaves open |
 //! | `harm`, `within`, `distances` | which defects a switch's packets, or those upstream of it, may meet |
 //! | `upstream` | the few switches from which packets may meet a fault |
 //! | `misfit`, `absorb`, `veils` | what can still be said of an address that doesn't fit |
@@ -56,6 +57,7 @@ mod ported;
 mod ranks;
 mod sheet;
 mod sites;
+mod suspects;
 mod tolls;
 mod touch;
 mod upkeep;
@@ -66,38 +68,20 @@ mod within;
 use hopcheck_model::Match;
 
 use crate::Hits;
-use crate::kinds::Kinds;
 use crate::sketch::Sketcher;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::Fans;
 pub(crate) use booths::steering;
 use fit::Fitting;
-use harm::{Harm, Risk};
+use harm::Risk;
 use heads::{ChartId, Heads};
 pub(crate) use misfit::Outlook;
 use sheet::Sheet;
-use within::Within;
+pub(crate) use suspects::Suspect;
 
 const MOST_DRAWN_AT_ONCE: usize = 4;
 /// No more charts are drawn after a step once their regions have had this many blocks of leaves.
 const MOST_BLOCKS_AT_ONCE: usize = 32;
-/// A misfit often has the foreseen fault already, and what is new in it then shows only from the whole
-/// network. More than one region goes first, since the first is often a /0 with no address here.
-const MOST_BEFORE_MISFITS: usize = 3;
-
-/// A prefix in which the open step may make findings of these kinds new. Charts inside it speak for
-/// themselves.
-#[derive(Clone, Copy)]
-pub(crate) struct Suspect {
-    pub dest: Dest,
-    pub kinds: Kinds,
-    /// Only among the headers that meet this.
-    pub named: Option<Match>,
-    /// No longer prefix lies in it, other than in those charts.
-    pub is_bare: bool,
-    /// A path can go wrong only at one of the chart's defects. Misfits are suspects of their own.
-    needs_a_defect: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct Charts {
@@ -249,52 +233,5 @@ impl Charts {
     /// Whether one chart speaks for the own addresses of both prefixes.
     pub fn is_one_region(&self, a: Dest, b: Dest) -> bool {
         self.heads.over(a) == self.heads.over(b)
-    }
-
-    /// The parts of an area outside which the open step makes nothing new. Those where a defect
-    /// is foreseen come first, since a fault there is plain to see. Then the misfits, which are small.
-    pub fn suspects(&self, plane: &Plane, area: Dest) -> Vec<Suspect> {
-        if self.open.is_empty() {
-            return Vec::new();
-        }
-        let over = self.heads.dest(self.heads.over(area));
-        let around = self.open.binary_search_by_key(&over, |open| open.0).ok();
-        let inside = self.open[self.open.partition_point(|open| open.0 <= area)..].iter();
-        let inside = inside.take_while(|open| area.contains(open.0));
-        let (mut misfits, mut regions) = (Vec::new(), Vec::new());
-        for (head, id, risk) in around.map(|place| &self.open[place]).into_iter().chain(inside) {
-            let (dest, Sheet { chart, is_bare, .. }) = (area.max(*head), &self.sheets[*id]);
-            let unfit = Suspect {
-                dest,
-                kinds: Kinds::all(),
-                named: None,
-                is_bare: *is_bare,
-                needs_a_defect: false,
-            };
-            // A stray delivery, on either side, makes losses of the null routes at a chart's ends.
-            let needs_a_defect = !risk.anywhere.contains(Harm::DELIVERS);
-            let suspect = |harm: Harm| Suspect { kinds: harm.kinds(), needs_a_defect, ..unfit };
-            let Some(few) = chart.as_ref().and_then(|chart| chart.few_misfits(plane, dest)) else {
-                regions.push(unfit);
-                continue;
-            };
-            misfits.extend(few.into_iter().map(|dest| Suspect { dest, ..unfit }));
-            regions.extend(risk.anywhere.is_harmful().then(|| suspect(risk.anywhere)));
-            if let Within::Matches(matches) = &risk.within
-                && risk.in_all.kinds() != risk.anywhere.kinds()
-            {
-                for &matching in matches.iter().filter(|it| dest.is_named_by(it)) {
-                    let prefix = matching.dst.map_or(dest.prefix, |dst| dst.enclosing());
-                    let dest = Some(Dest { prefix, ..dest }).filter(|&it| dest.contains(it));
-                    let others = risk.in_all - risk.anywhere;
-                    let whole = Suspect { named: Some(matching), ..suspect(others) };
-                    regions.push(dest.map_or(whole, |dest| Suspect { dest, ..whole }));
-                }
-            }
-        }
-        let (mut suspects, whole): (Vec<_>, Vec<_>) =
-            regions.into_iter().partition(|it: &Suspect| !it.kinds.is_all());
-        let later = suspects.split_off(suspects.len().min(MOST_BEFORE_MISFITS));
-        [suspects, misfits, later, whole].concat()
     }
 }

@@ -2,8 +2,9 @@
 
 use hopcheck_model::SwitchId;
 
+use super::takeover::Takeover;
 use super::{Detail, Digests, Sketch, Variant};
-use crate::store::{Cell, ClassId, Dest, Plane, Rule, TrunkId};
+use crate::store::{Cell, ClassId, Dest, Plane, TrunkId};
 use crate::walk::{Class, Walker};
 
 /// Once this many more than half of the groups were too small to pay, the rest are left over.
@@ -36,62 +37,8 @@ pub(crate) fn classes_of(cells: &[Cell]) -> impl Iterator<Item = ClassId> {
     cells.iter().flat_map(|cell| cell.leaves()).map(ClassId::Leaf)
 }
 
-fn count(cells: &[Cell]) -> u32 {
+pub(super) fn count(cells: &[Cell]) -> u32 {
     cells.iter().map(|cell| { cell.mask }.count_ones()).sum()
-}
-
-/// Routes that a group of leaves have in common.
-pub(crate) struct Takeover {
-    exits: Vec<SwitchId>,
-    /// Open routes, such as the one that a moved host leaves at its old switch.
-    pub detours: Vec<Rule>,
-    fenced: bool,
-}
-
-impl Takeover {
-    fn of_most(digests: &Digests, voters: &[Cell]) -> Self {
-        let (count, mut fenced) = (count(voters), 0);
-        let (mut exits, mut open) = (Vec::new(), Vec::new());
-        for cell in voters {
-            let digest = digests.get(cell.block);
-            let shared = digest
-                .exits
-                .iter()
-                .map(|exit| (exit.switch, (exit.leaves & cell.mask).count_ones()));
-            exits.extend(shared.filter(|&(_, votes)| votes > 0));
-
-            let routes =
-                digest.open.iter().filter(|route| route.stays && cell.mask >> route.slot & 1 == 1);
-            open.extend(
-                routes.map(|route| (Rule { switch: route.switch, action: route.action }, 1)),
-            );
-            fenced += (cell.mask & digest.fenced).count_ones();
-        }
-        Self {
-            exits: majority(&mut exits, count),
-            detours: majority(&mut open, count),
-            fenced: fenced * 2 > count,
-        }
-    }
-
-    pub fn variant(&self) -> Variant<'_> {
-        Variant {
-            exits: &self.exits,
-            detours: &self.detours,
-            fenced: self.fenced,
-            ..Variant::default()
-        }
-    }
-}
-
-/// Those with more than half of `count` votes.
-fn majority<T: Copy + Ord>(votes: &mut [(T, u32)], count: u32) -> Vec<T> {
-    votes.sort_unstable();
-    let tallies = votes.chunk_by(|a, b| a.0 == b.0);
-    tallies
-        .filter(|tally| tally.iter().map(|&(_, votes)| votes).sum::<u32>() * 2 > count)
-        .map(|tally| tally[0].0)
-        .collect()
 }
 
 impl Kin {

@@ -88,6 +88,7 @@ impl Labels {
             (plane.settings.fewest_together * 2).max(plane.routes.class_count() / 64);
     }
 
+    /// A table is never outlined whole. Its short prefixes would be new atoms after every edit.
     pub fn is_table(&self, acl: &Acl) -> bool {
         acl.steering.len() > self.most_steering
     }
@@ -130,7 +131,6 @@ impl Labels {
         }
     }
 
-    /// A table is never outlined whole. Its short prefixes would be new atoms after every edit.
     /// Whether one of the list's denies inside the fence may name some of the class's prefix.
     pub fn fences_off_some(&self, acl: &Acl, dest: Dest) -> bool {
         self.outlines.get(&acl.serial).is_none_or(|outline| {

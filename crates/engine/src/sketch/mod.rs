@@ -11,11 +11,12 @@
 //! |---|---|
 //! | `atoms`, `outline`, `learn`, `labels`, `glance`, `sweep` | filter lists as formulas, and their upkeep |
 //! | `fence`, `leaks` | what most edge ports deny, and where that is delivered all the same |
+//! | `upkeep` | what a load and each step do to the caches |
 //! | `step`, `changes`, `differ` | what the open step changed: at each switch, for a class, for an action |
 //! | `eval`, `doors`, `memo`, `outcome`, `ends`, `marks` | the walk, and what it gives for a state |
 //! | `suspect`, `upstream`, `absorb`, `wanted` | which kinds a step may make new |
 //! | `real` | whether any real header meets a suspicion |
-//! | `kin`, `digest`, `indifference`, `home`, `turns` | which classes one sketch stands for |
+//! | `kin`, `takeover`, `digest`, `indifference`, `home`, `turns` | which classes one sketch stands for |
 //! | `survey`, `fates` | what audits and intents ask |
 
 mod absorb;
@@ -44,7 +45,9 @@ mod step;
 mod survey;
 mod suspect;
 mod sweep;
+mod takeover;
 mod turns;
+mod upkeep;
 mod upstream;
 mod wanted;
 

@@ -13,6 +13,7 @@
 //! hold anything outside the class's focus. [`Class::pick`] finds a real header in one. Sets last
 //! until the step ends, and mean nothing once [`Bdd::exhausted`] is true.
 
+mod acting;
 mod analysis;
 mod class;
 mod cycles;
