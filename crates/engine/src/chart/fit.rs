@@ -16,10 +16,12 @@ use super::marks::{Chart, Defect, Ending, Part};
 use super::tolls::{Toll, Tolls};
 use super::within::Within;
 use crate::store::{Acl, ActionId, Dest, Rule, TrunkId, View};
-use crate::walk::{FanId, Fans, Target};
+use crate::walk::{FanId, Fans, Level, Target};
 
 /// A switch with more steering filters than this for one region keeps its routes in them.
 pub(super) const MOST_STEERING: usize = 128;
+
+pub(super) type Defects = SmallVec<[Defect; 2]>;
 
 /// What it takes to try things against one chart.
 pub(super) struct Fitting<'a> {
@@ -46,8 +48,14 @@ impl Fitting<'_> {
     /// The route that the head has at a switch, or inherits.
     #[inline]
     pub fn head_route(&self, switch: SwitchId) -> Option<ActionId> {
+        self.head_route_and_prefix(switch).map(|(action, _)| action)
+    }
+
+    #[inline]
+    pub fn head_route_and_prefix(&self, switch: SwitchId) -> Option<(ActionId, Dest)> {
         let routes = &self.view.plane.routes;
-        routes.outward(self.trunk).find_map(|id| routes.trunk(id).rules.get(switch))
+        let mut trunks = routes.outward(self.trunk).map(|id| routes.trunk(id));
+        trunks.find_map(|trunk| Some((trunk.rules.get(switch)?, trunk.dest)))
     }
 
     /// What a list denies in the region.
@@ -84,6 +92,19 @@ impl Fitting<'_> {
         let mut defect = Defect::new(switch, Part::Route, Harm::empty());
         self.add_harm(chart, fan, &mut defect);
         defect
+    }
+
+    /// The routes that don't fit, of those of a class's prefixes that are longer than the head.
+    pub fn unfit_routes(&mut self, chart: &Chart, levels: &[Level]) -> Defects {
+        let (view, head, mut defects) = (self.view, self.head, Defects::new());
+        for level in levels.iter().take_while(|level| level.dest != head) {
+            for rule in level.rules.iter().filter(|it| view.network.has_switch(it.switch)) {
+                let fan = self.fans.of_route(view, rule.switch, Some(rule.action));
+                let defect = self.route_defect(chart, rule.switch, fan);
+                defects.extend(defect.harm.is_some().then_some(defect));
+            }
+        }
+        defects
     }
 
     pub fn fits(&mut self, view: View, chart: &Chart, Rule { switch, action }: Rule) -> bool {

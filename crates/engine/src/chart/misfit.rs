@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::Charts;
 use super::absorb::Spot;
 use super::booths::steering;
-use super::fit::Fitting;
+use super::fit::{Defects, Fitting};
 use super::harm::{Harm, Reach};
 use super::marks::{Chart, Defect, Ending};
 use super::tolls::Toll;
@@ -31,8 +31,6 @@ pub(crate) enum Outlook {
     /// It can have no finding but an inconsistency, from an entry of one of these switches.
     MixedFrom { switches: Vec<SwitchId>, is_handed_over: bool, is_narrowed: bool },
 }
-
-type Defects = SmallVec<[Defect; 2]>;
 
 impl Charts {
     /// The class must be a single address.
@@ -171,20 +169,12 @@ impl Address<'_> {
 
     /// Where the address doesn't fit after the step, apart from the chart's own defects.
     fn defects(&mut self) -> Defects {
-        let (levels, view, head) = (&self.class.levels, self.fitting.view, self.fitting.head);
+        let levels = &self.class.levels;
         let is_in_a_misfit =
             levels[1..].iter().any(|level| self.chart.misfits.contains(&level.dest));
         // Once it is mended its own paths are sound, unless a prefix around it spoils them.
         let unknown = if is_in_a_misfit { levels.len() } else { usize::from(!self.is_mended) };
-        let mut defects = Defects::new();
-        for level in levels[..unknown].iter().take_while(|level| level.dest != head) {
-            for rule in level.rules.iter().filter(|it| view.network.has_switch(it.switch)) {
-                let fan = self.fitting.fans.of_route(view, rule.switch, Some(rule.action));
-                let defect = self.fitting.route_defect(self.chart, rule.switch, fan);
-                defects.extend(defect.harm.is_some().then_some(defect));
-            }
-        }
-        defects
+        self.fitting.unfit_routes(self.chart, &levels[..unknown])
     }
 
     /// A new finding is had from upstream of a changed switch, and needs a defect of its kind below

@@ -11,12 +11,12 @@ use super::fit::Fitting;
 use super::harm::Harm;
 use super::heads::ChartId;
 use super::marks::{Chart, Defect, Ending, Part};
-use super::upstream::upstream_of;
+use super::upstream::upstream_through;
 use super::within::Within;
 use crate::audit::{Cause, Quest, Site};
 use crate::kinds::{ByKind, KINDS, Kinds};
-use crate::store::{ActionId, Dest, Plane, Side, View};
-use crate::walk::{Class, Fans, Target};
+use crate::store::{Dest, Plane, Side, View};
+use crate::walk::{Class, Fans, Spoke, Target};
 
 /// A climb that may come to more switches than this is taken to close any cycle.
 const MOST_NEAR_A_CLIMB: usize = 256;
@@ -110,14 +110,8 @@ impl Finder<'_, '_> {
         if !dest.is_host() {
             return self.sites.extend(Site::whole(view.plane, dest, self.quest));
         }
-        let (class, head, mut own) = (Class::over(view.plane, dest), self.fitting.head, Vec::new());
-        for level in class.levels.iter().take_while(|level| level.dest != head) {
-            for rule in level.rules.iter().filter(|it| view.network.has_switch(it.switch)) {
-                let fan = self.fitting.fans.of_route(view, rule.switch, Some(rule.action));
-                let defect = self.fitting.route_defect(chart, rule.switch, fan);
-                own.extend(defect.harm.is_some().then_some(defect));
-            }
-        }
+        let class = Class::over(view.plane, dest);
+        let mut own = self.fitting.unfit_routes(chart, &class.levels);
         // The address may be wanted, and then the null routes at the ends count.
         for &end in chart.ends.iter().filter(|_| chart.ending == Ending::Nowhere) {
             let fan = self.fitting.fans.of_route(view, end, class.action(Side::After, end));
@@ -183,20 +177,14 @@ impl Finder<'_, '_> {
         }
         let (action, prefix) = match host {
             Some(class) => class.route(Side::After, switch).map(|it| (it.0, it.1.dest)).unzip(),
-            None => self.head_route(switch).unzip(),
+            None => self.fitting.head_route_and_prefix(switch).unzip(),
         };
         let fan = self.fitting.fans.of_route(view, switch, action);
-        let is_unlinked = |it: crate::walk::Spoke| matches!(it.to, Target::Unlinked(_));
+        let is_unlinked = |it: Spoke| matches!(it.to, Target::Unlinked(_));
         let unlinked = self.fitting.fans.spokes(fan).any(is_unlinked).then_some(End::UnlinkedPort);
         let end = fan.end().or(unlinked).filter(|end| end.is_lost());
         let cause = end.map(|end| Cause::Loss(switch, end, prefix.filter(|_| end == End::Discard)));
         Some(cause.into_iter().filter(|it| (self.quest.is_sought)(it)).collect())
-    }
-
-    fn head_route(&self, switch: SwitchId) -> Option<(ActionId, Dest)> {
-        let routes = &self.fitting.view.plane.routes;
-        let mut trunks = routes.outward(self.fitting.trunk).map(|id| routes.trunk(id));
-        trunks.find_map(|trunk| Some((trunk.rules.get(switch)?, trunk.dest)))
     }
 
     /// Adds a site for each kind that the leads have room for.
@@ -209,7 +197,7 @@ impl Finder<'_, '_> {
         if changed.as_ref().is_some_and(|it| it.is_empty()) {
             return;
         }
-        let all: Vec<&Defect> = leads.iter().map(|it| it.defect).collect();
+        let all = leads.iter().map(|it| it.defect);
         for kind in KINDS {
             let open: Vec<_> = leads.iter().filter(|it| it.rooms[kind] != NO_ROOM).collect();
             if open.is_empty() {
@@ -221,8 +209,9 @@ impl Finder<'_, '_> {
                 Kind::BlackHole => self.makes_wanted(defect),
                 _ => defect.part != Part::Route && chart.is_on_own_path(defect.switch),
             });
-            let faulty = open.iter().map(|it| it.defect.switch).collect();
-            let from = if is_anywhere { None } else { upstream(view, chart, &all, faulty) };
+            let faulty = open.iter().map(|it| it.defect.switch);
+            let from =
+                if is_anywhere { None } else { upstream_through(view, chart, all.clone(), faulty) };
             let only = open.iter().map(|it| it.rooms[kind].clone()).collect::<Option<Vec<_>>>();
             let mut site = Site {
                 dest,
@@ -232,35 +221,15 @@ impl Finder<'_, '_> {
                 from,
                 changed: changed.clone().filter(|_| touch.is_some_and(|it| it.is_behind(kind))),
             };
-            let near =
-                site.changed.as_ref().and_then(|it| upstream(view, chart, &all, it.to_vec()));
+            let near = site
+                .changed
+                .as_ref()
+                .and_then(|it| upstream_through(view, chart, all.clone(), it.iter().copied()));
             if let Some(near) = near.filter(|it| !it.iter().any(|&it| chart.is_on_own_path(it))) {
                 site.narrow_to(near);
             }
             self.sites.extend(site.from.as_ref().is_none_or(|it| !it.is_empty()).then_some(site));
         }
-    }
-}
-
-/// The switches that may lead to these, by actions that fit and by the defects' climbs. `None` if they
-/// are many.
-fn upstream(
-    view: View,
-    chart: &Chart,
-    defects: &[&Defect],
-    mut switches: Vec<SwitchId>,
-) -> Option<Vec<SwitchId>> {
-    loop {
-        switches = upstream_of(view, chart, &switches)?;
-        let climbs_in = |it: &&&Defect| {
-            it.climbs.iter().any(|to| switches.contains(to)) && !switches.contains(&it.switch)
-        };
-        let climbing: Vec<SwitchId> =
-            defects.iter().filter(climbs_in).map(|it| it.switch).collect();
-        if climbing.is_empty() {
-            return Some(switches);
-        }
-        switches.extend(climbing);
     }
 }
 

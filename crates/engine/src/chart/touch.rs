@@ -116,7 +116,7 @@ impl Charts {
         let edits = plane.delta.filters_of(switch);
         let what = match denies_otherwise
             || edits.iter().any(|edit| steers(&edit.filter))
-            || plane.delta.rewired.binary_search(&switch).is_ok()
+            || plane.delta.is_rewired(switch)
         {
             true => What::Filters { denies_otherwise },
             false => What::Steps,

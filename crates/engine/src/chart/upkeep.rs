@@ -65,8 +65,7 @@ impl Charts {
             delta.routes.is_empty() && delta.refiltered.is_empty() && delta.everywhere;
         for place in (0..sketcher.step.switch_count()).filter(|_| delta.everywhere) {
             let switch = sketcher.step.switch(place);
-            if delta.replugged.binary_search(&switch).is_ok() && plane.network().has_switch(switch)
-            {
+            if delta.is_replugged(switch) && plane.network().has_switch(switch) {
                 self.keeps_all_ends &= self.touch_ports(plane, fans, switch);
             }
         }

@@ -54,6 +54,18 @@ pub(super) fn upstream_of(
     Some(upstream.found)
 }
 
+/// Likewise, and by the climbs of these defects.
+pub(super) fn upstream_through<'d>(
+    view: View,
+    chart: &Chart,
+    defects: impl Iterator<Item = &'d Defect> + Clone,
+    switches: impl Iterator<Item = SwitchId>,
+) -> Option<Vec<SwitchId>> {
+    let mut upstream = Upstream::new(view, chart);
+    upstream.add_through(defects, switches)?;
+    Some(upstream.found)
+}
+
 struct Upstream<'a> {
     view: View<'a>,
     chart: &'a Chart,
@@ -72,14 +84,22 @@ impl<'a> Upstream<'a> {
         let mut upstream = Self::new(view, chart);
         let disturbed = (0..step.switch_count()).map(|place| step.switch(place));
         let rerouted = view.plane.delta.routes.iter().map(|edit| edit.switch);
-        rerouted.chain(disturbed).try_for_each(|switch| upstream.add(switch))?;
-        while let Some(defect) =
-            chart.defects.iter().find(|defect| upstream.is_climbed_into(defect))
-        {
-            upstream.add(defect.switch)?;
-        }
+        upstream.add_through(chart.defects.iter(), rerouted.chain(disturbed))?;
         // Any switch may lead to a leaf's own paths.
         (!upstream.found.iter().any(|&switch| chart.is_on_own_path(switch))).then_some(upstream)
+    }
+
+    /// Adds switches, and those that may lead to them by actions that fit and by the defects' climbs.
+    fn add_through<'d>(
+        &mut self,
+        defects: impl Iterator<Item = &'d Defect> + Clone,
+        mut switches: impl Iterator<Item = SwitchId>,
+    ) -> Option<()> {
+        switches.try_for_each(|switch| self.add(switch))?;
+        while let Some(defect) = defects.clone().find(|defect| self.is_climbed_into(defect)) {
+            self.add(defect.switch)?;
+        }
+        Some(())
     }
 
     fn is_climbed_into(&self, defect: &Defect) -> bool {

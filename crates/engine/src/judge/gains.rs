@@ -10,7 +10,7 @@ use hopcheck_model::{Kind, Stage, SwitchId};
 use smallvec::SmallVec;
 
 use crate::kinds::{ByKind, KINDS, Kinds};
-use crate::sets::{Bdd, Set};
+use crate::sets::Set;
 use crate::store::{Door, Side, Sided};
 use crate::walk::{Analysis, Class, Ending, Finding, Vertex, VertexId, Walker};
 
@@ -108,20 +108,14 @@ pub(super) fn suspects(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Su
     let stuck =
         Sided::from_fn(|side| sides[side].graph.ending_in(&mut walker.bdd, Ending::is_stuck));
     let mut suspects = Suspects::default();
-    let [looping, lost, inconsistent] = &mut suspects.from_entries;
     let [on, at, _] = &mut suspects.causes;
     for pair in pairs {
         let ids = Sided::from_fn(|side| sides[side].graph.id(pair[side]));
-        let Sided { before, after } = Sided::from_fn(|side| sides[side].fate(ids[side]));
+        let fates @ Sided { after, .. } = Sided::from_fn(|side| sides[side].fate(ids[side]));
         let bdd = &mut walker.bdd;
-        add_excess(bdd, looping, after.looping, before.looping);
-        add_excess(bdd, looping, before.delivered, after.delivered);
-        add_excess(bdd, lost, after.lost, before.lost);
-        add_excess(bdd, lost, before.delivered, after.delivered);
-        add_excess(bdd, inconsistent, after.delivered, before.delivered);
-        add_excess(bdd, inconsistent, after.denied, before.denied);
+        fates.add_gains(bdd, &mut suspects.from_entries);
         // The state may have been come to over a link, and then being stuck in it is a dead end.
-        add_excess(bdd, at, stuck.after[ids.after], stuck.before[ids.before]);
+        bdd.grow_by_excess(at, stuck.after[ids.after], stuck.before[ids.before]);
         for (kind, gained, failing) in
             [(Kind::Loop, &mut *on, after.looping), (Kind::BlackHole, &mut *at, after.lost)]
         {
@@ -131,8 +125,7 @@ pub(super) fn suspects(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Su
                 let found =
                     Sided::from_fn(|side: Side| causes(walker, &sides[side], kind, &[ids[side]]));
                 for (finding, &set) in &found.after {
-                    add_excess(
-                        &mut walker.bdd,
+                    walker.bdd.grow_by_excess(
                         gained,
                         set,
                         found.before.get(finding).copied().unwrap_or_default(),
@@ -211,9 +204,4 @@ pub(super) fn had_by_no_state(
     })
     .filter(|(_, set)| !set.is_empty())
     .collect()
-}
-
-fn add_excess(bdd: &mut Bdd, total: &mut Set, set: Set, less: Set) {
-    let excess = bdd.minus(set, less);
-    bdd.grow_by(total, excess);
 }

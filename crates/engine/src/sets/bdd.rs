@@ -236,6 +236,12 @@ impl Bdd {
         std::mem::replace(set, union) != union
     }
 
+    /// Adds to `total` what `set` has and `less` lacks.
+    pub fn grow_by_excess(&mut self, total: &mut Set, set: Set, less: Set) {
+        let excess = self.minus(set, less);
+        self.grow_by(total, excess);
+    }
+
     /// The union of many sets, taken in pairs so that the large operands come last and are few.
     pub fn union(&mut self, sets: &[Set]) -> Set {
         match sets {

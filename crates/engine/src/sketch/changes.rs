@@ -14,6 +14,13 @@ pub(super) enum Place {
     Door(DoorPair),
 }
 
+impl Place {
+    pub fn of_entry(doors: Sided<Option<Door>>) -> Self {
+        let indexes = Sided::from_fn(|side| doors[side].map(|door| door.index));
+        Place::Door(DoorPair { indexes, linked: false })
+    }
+}
+
 /// Where a step changes a class, or any class inside it that has no route of its own there.
 #[derive(Default)]
 pub(crate) struct Changes {

@@ -35,7 +35,7 @@ impl<'a> Sketch<'a> {
         let label = acl
             .map(|acl| labels.label(&mut outcomes.bdd, acl, self.class, self.detail))
             .unwrap_or_default();
-        if view.plane.delta.refiltered.binary_search(&door.switch).is_ok() {
+        if view.plane.delta.is_refiltered(door.switch) {
             return label;
         }
         if label.others.is_empty()
@@ -132,7 +132,7 @@ impl<'a> Sketch<'a> {
             Some(_) if self.detail != Detail::Rough || !class.dest.is_host() => None,
             Some(acl) => labels.fenced_part(&mut outcomes.bdd, acl, class),
         };
-        if class.plane.delta.refiltered.binary_search(&door.switch).is_err() {
+        if !class.plane.delta.is_refiltered(door.switch) {
             passed.parts_of_fence.insert((stage, door), part);
         }
         part

@@ -33,13 +33,9 @@ impl Sketch<'_> {
             let strays = Sided::from_fn(|side| {
                 bdd.union(&[fates[side].denied, fates[side].lost, fates[side].looping])
             });
-            let mut add = |total: &mut Set, set: Set, less: Set| {
-                let excess = bdd.minus(set, less);
-                bdd.grow_by(total, excess);
-            };
-            add(&mut worse, strays.after, strays.before);
-            add(&mut worse, fates.before.delivered, fates.after.delivered);
-            add(&mut better, fates.after.delivered, fates.before.delivered);
+            bdd.grow_by_excess(&mut worse, strays.after, strays.before);
+            bdd.grow_by_excess(&mut worse, fates.before.delivered, fates.after.delivered);
+            bdd.grow_by_excess(&mut better, fates.after.delivered, fates.before.delivered);
         }
         let Sketcher { outcomes, labels, .. } = &mut *self.sketcher;
         if outcomes.bdd.exhausted() {

@@ -26,7 +26,7 @@ impl Sketch<'_> {
     /// The switch as a home, and whether its tail is fenced, if the class's route there is a tail.
     pub(super) fn try_home(&mut self, switch: SwitchId) -> Option<(Home, bool)> {
         let is_quiet = self.sketcher.flags[switch.index()] & (flag::CHANGED | flag::REROUTED) == 0
-            && self.class.plane.delta.rewired.binary_search(&switch).is_err()
+            && !self.class.plane.delta.is_rewired(switch)
             && self.views.after.config(switch).u_turns;
         let fan = is_quiet.then(|| self.route_fan(Side::After, switch))?;
         if self.fans.spokes(fan).any(|spoke| !matches!(spoke.to, Target::Edge(_))) {

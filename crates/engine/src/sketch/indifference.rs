@@ -36,7 +36,7 @@ impl Sketch<'_> {
         }
         let is_quiet = flags & (flag::CHANGED | flag::REROUTED | flag::EXIT | flag::GUARDED) == 0
             && !self.has_cycles
-            && self.class.plane.delta.rewired.binary_search(&switch).is_err();
+            && !self.class.plane.delta.is_rewired(switch);
         if is_quiet
             && self.fans.of_route(self.views.after, switch, Some(action))
                 == self.route_fan(Side::After, switch)
@@ -75,7 +75,7 @@ impl Sketch<'_> {
             && !self.has_entered(switch)
             && self.sketcher.flags[switch.index()] & (flag::CHANGED | flag::EXIT) == 0
             && self.views.after.config(switch).u_turns
-            && self.class.plane.delta.refiltered.binary_search(&switch).is_err();
+            && !self.class.plane.delta.is_refiltered(switch);
         self.sketcher.at_a_source += u64::from(is_source);
         is_source
     }

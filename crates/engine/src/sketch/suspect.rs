@@ -49,20 +49,9 @@ impl Suspects {
         if before == after {
             return;
         }
-        let mut add = |total: &mut Set, set: Set, less: Set| {
-            let excess = bdd.minus(set, less);
-            bdd.grow_by(total, excess);
-        };
-        let [looping, lost, inconsistent] = &mut self.from_entries.0;
-        add(&mut self.at, after.causes, before.causes);
-        add(&mut self.at, after.stuck, before.stuck);
-        let (before, after) = (before.fate, after.fate);
-        add(looping, after.looping, before.looping);
-        add(looping, before.delivered, after.delivered);
-        add(lost, after.lost, before.lost);
-        add(lost, before.delivered, after.delivered);
-        add(inconsistent, after.delivered, before.delivered);
-        add(inconsistent, after.denied, before.denied);
+        bdd.grow_by_excess(&mut self.at, after.causes, before.causes);
+        bdd.grow_by_excess(&mut self.at, after.stuck, before.stuck);
+        Sided { before: before.fate, after: after.fate }.add_gains(bdd, &mut self.from_entries.0);
     }
 
     fn keep(&mut self, kinds: Kinds) {

@@ -98,12 +98,10 @@ impl Sketcher {
             self.glances.forget(switch);
             let standing = Sided::from_fn(|side| standing_flags(plane.view(side).config(switch)));
             self.flags[switch.index()] = (standing.before | standing.after) & flag::GUARDED;
-            if delta.replugged.binary_search(&switch).is_ok()
-                && !self.is_replugged_in_vain(plane, fans, switch)
-            {
+            if delta.is_replugged(switch) && !self.is_replugged_in_vain(plane, fans, switch) {
                 self.flags[switch.index()] |= flag::REPLUGGED;
             }
-            let refiltered = delta.refiltered.binary_search(&switch).is_ok();
+            let refiltered = delta.is_refiltered(switch);
             let doors = if refiltered { self.compare_doors(plane, switch) } else { Vec::new() };
             if !doors.is_empty() || self.flags[switch.index()] & flag::CHANGED != 0 {
                 self.step.switches.push((switch, doors));

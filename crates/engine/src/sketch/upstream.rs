@@ -48,16 +48,12 @@ impl Sketch<'_> {
                 if !suspects.from_entries[kind].is_empty() {
                     let (had, has) =
                         (before.fate.finding(bdd, kind, row), after.fate.finding(bdd, kind, row));
-                    let new = bdd.minus(has, had);
-                    bdd.grow_by(&mut from_entries[kind], new);
+                    bdd.grow_by_excess(&mut from_entries[kind], has, had);
                 }
             }
-            let new = if suspects.at.is_empty() {
-                Set::NONE
-            } else {
-                bdd.minus(after.causes, before.causes)
-            };
-            bdd.grow_by(&mut at, new);
+            if !suspects.at.is_empty() {
+                bdd.grow_by_excess(&mut at, after.causes, before.causes);
+            }
         }
         // If an entry has a new black hole, the exact core is needed whatever the other rows say.
         suspects.at = if from_entries[Kind::BlackHole] == Set::ALL {
@@ -104,11 +100,7 @@ impl Sketch<'_> {
                 entry_doors(self.class.plane, switch, &mut doors);
             }
             for (_, doors) in doors.drain(..) {
-                let pair = DoorPair {
-                    indexes: Sided::from_fn(|side| doors[side].map(|door| door.index)),
-                    linked: false,
-                };
-                let value = self.value_at(Side::Before, switch, Place::Door(pair));
+                let value = self.value_at(Side::Before, switch, Place::of_entry(doors));
                 let had = self.outcome(value).causes;
                 let left = self.bdd().minus(losses, had);
                 self.counts_on_others |= std::mem::replace(&mut losses, left) != left;
@@ -138,7 +130,7 @@ impl Sketch<'_> {
                 continue;
             }
             // Most switches just look their route up, and share its fan with their neighbours.
-            if flags == flag::OPEN_ENTRY && delta.rewired.binary_search(&switch).is_err() {
+            if flags == flag::OPEN_ENTRY && !delta.is_rewired(switch) {
                 self.visit(switch);
                 let fan = self.route_fan(Side::After, switch);
                 if std::mem::replace(&mut last_fan, fan) == fan && fan.end().is_none() {
@@ -151,11 +143,7 @@ impl Sketch<'_> {
             }
             entry_doors(self.class.plane, switch, &mut doors);
             for (_, doors) in doors.drain(..) {
-                let pair = DoorPair {
-                    indexes: Sided::from_fn(|side| doors[side].map(|door| door.index)),
-                    linked: false,
-                };
-                add(self, switch, Place::Door(pair));
+                add(self, switch, Place::of_entry(doors));
             }
         }
         outcomes
@@ -164,7 +152,7 @@ impl Sketch<'_> {
     /// Whether, for this class, the switch's doors only deny, and as they did before the step.
     pub(super) fn has_plain_doors(&mut self, switch: SwitchId) -> bool {
         let (config, door) = (self.views.after.config(switch), Door { switch, index: 0 });
-        self.class.plane.delta.refiltered.binary_search(&switch).is_err()
+        !self.class.plane.delta.is_refiltered(switch)
             && (config.plain_doors
                 || config.doors_steer_alike
                     && (self.glance(Stage::In, door).is_some()
@@ -198,7 +186,7 @@ impl Sketch<'_> {
             for &peer in view.config(switch).peers.iter().filter(|&&peer| is_untried(peer)) {
                 let is_simple =
                     self.sketcher.flags[peer.index()] & !(flag::NO_ENTRY | flag::OPEN_ENTRY) == 0
-                        && view.plane.delta.rewired.binary_search(&peer).is_err();
+                        && !view.plane.delta.is_rewired(peer);
                 let gains = if is_simple {
                     self.visit(peer);
                     let fan = self.route_fan(Side::After, peer);

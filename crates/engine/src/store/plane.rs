@@ -110,6 +110,21 @@ pub(crate) struct Delta {
 }
 
 impl Delta {
+    #[inline]
+    pub fn is_refiltered(&self, switch: SwitchId) -> bool {
+        self.refiltered.binary_search(&switch).is_ok()
+    }
+
+    #[inline]
+    pub fn is_replugged(&self, switch: SwitchId) -> bool {
+        self.replugged.binary_search(&switch).is_ok()
+    }
+
+    #[inline]
+    pub fn is_rewired(&self, switch: SwitchId) -> bool {
+        self.rewired.binary_search(&switch).is_ok()
+    }
+
     pub fn filters_of(&self, switch: SwitchId) -> &[FilterEdit] {
         let edits = &self.filters[self.filters.partition_point(|edit| edit.switch < switch)..];
         &edits[..edits.partition_point(|edit| edit.switch == switch)]

@@ -205,7 +205,7 @@ impl Fans {
     #[inline(always)]
     pub fn of_route(&mut self, view: View, switch: SwitchId, action: Option<ActionId>) -> FanId {
         let Some(action) = action else { return FanId::NO_ROUTE };
-        if view.plane.delta.rewired.binary_search(&switch).is_ok() {
+        if view.plane.delta.is_rewired(switch) {
             return self.of_action(view, switch, view.plane.actions.get(action), None);
         }
         match self.of_route.get(action.index()) {
@@ -223,7 +223,7 @@ impl Fans {
     #[inline(always)]
     pub fn short(&self, view: View, switch: SwitchId, action: Option<ActionId>) -> Option<Short> {
         let short = *self.shorts.get(action?.index())?;
-        (short.len > 0 && view.plane.delta.rewired.binary_search(&switch).is_err()).then_some(short)
+        (short.len > 0 && !view.plane.delta.is_rewired(switch)).then_some(short)
     }
 
     #[cold]

@@ -37,7 +37,7 @@ mod witness;
 use hopcheck_model::Stage;
 
 pub(crate) use analysis::{Analysis, Fate, Finding, State};
-pub(crate) use class::Class;
+pub(crate) use class::{Class, Level};
 pub(crate) use entries::entry_doors;
 pub(crate) use fan::{FanId, Fans, Spoke, Target};
 pub(crate) use graph::{Ending, Graph, Spot, Vertex, VertexId};
