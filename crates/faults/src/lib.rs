@@ -6,8 +6,17 @@
 //! shows it, and an audit by the shards corrects whatever the probes have missed.
 //!
 //! All that must last is in the [`Register`]. This crate reads files, but has no socket or clock.
+//!
+//! | module | job |
+//! |---|---|
+//! | `tracker` | chooses between the two ways, and takes audits in |
+//! | `survey`, `part` | follow every step exactly, a range of destinations at a time |
+//! | `probes` | follows a few headers |
+//! | `register`, `moments` | the faults' histories |
+//! | `alerts`, `waivers` | which faults page, and in what words |
 
 mod alerts;
+mod moments;
 mod part;
 mod probes;
 mod register;
@@ -15,7 +24,16 @@ mod survey;
 mod tracker;
 mod waivers;
 
+use std::sync::Arc;
+
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::Network;
+
 pub use alerts::Notification;
 pub use register::Register;
 pub use survey::Limits;
 pub use tracker::Tracker;
+
+fn network_of(ledger: &Ledger) -> Result<Arc<Network>, Error> {
+    Ok(ledger.head().setup.ok_or(Error::NoNetwork)?.network)
+}

@@ -10,7 +10,7 @@ use hopcheck_ledger::Base;
 use hopcheck_model::{Fault, Header, Moment, Name, Position, TrackedFault, Waiver};
 use serde::{Deserialize, Serialize};
 
-use crate::tracker::before;
+use crate::moments::before;
 
 /// The first byte of a stored register: whether its JSON is plain or deflated.
 const PLAIN: u8 = 1;

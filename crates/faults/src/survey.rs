@@ -13,10 +13,10 @@ use hopcheck_model::{
     Blast, Fault, Judgement, KeyRange, Moment, Name, Network, Position, Scope, Targets,
 };
 
+use crate::moments::moment_of;
 use crate::part::{Event, Part, Stand, Stretch, Trail};
 use crate::probes::PROBES_PER_FAULT;
 use crate::register::{Register, id_of};
-use crate::tracker::moment_of;
 
 const MOST_PARTS: usize = 16;
 /// A survey runs all through a wave, and a low priority doesn't keep it from delaying verdicts once no

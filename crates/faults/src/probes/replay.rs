@@ -2,29 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Fault, Footprint, Header, Judgement, Key, KeyRange, Match, Moment, Name, Network, Op, Port,
-    Position, Prefix, Step, Violation,
+    Fault, Footprint, Header, Judgement, Key, KeyRange, Moment, Name, Op, Port, Position, Prefix,
+    Step,
 };
 
+use super::PROBES_PER_FAULT;
+use super::sieve::Sieve;
+use crate::moments::{before, moment_of};
 use crate::register::{Register, id_of};
-use crate::tracker::{before, moment_of};
 
 /// Looks at probes, times the network's switches, after which a replay stops being thorough.
 const THOROUGH_WORK: usize = 600_000;
 /// Seeing whether a step is near this many probes costs about one look.
 const SCANS_PER_LOOK: usize = 64;
-pub(crate) const PROBES_PER_FAULT: usize = 8;
 
 /// What each probe was last seen to have. `None` if it has yet to be looked at.
-pub(crate) type Seen = BTreeMap<Header, Option<Vec<Fault>>>;
+pub(super) type Seen = BTreeMap<Header, Option<Vec<Fault>>>;
 
-pub(crate) struct Replay<'a> {
-    pub engine: Engine,
+pub(super) struct Replay<'a> {
+    engine: Engine,
     register: &'a mut Register,
     seen: &'a mut Seen,
     sieve: Sieve,
@@ -56,8 +57,7 @@ impl<'a> Replay<'a> {
             .map(|it| KeyRange::of(it.vrf, Prefix::host(it.family, it.dst)))
             .collect();
         let targets = ledger.head().targets;
-        let mut sieve =
-            Sieve { headers: targets.is_empty().then_some(headers), known: HashMap::default() };
+        let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
         let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
         let (awaited, stale, touched, shrunk, work, looks) = Default::default();
         Ok(Self {
@@ -83,14 +83,26 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Applies a step. `joining` become probes, and are looked at on both sides of it.
-    pub fn follow(
+    /// Follows the steps after `from`, through `to`. `joining` has the probes that join at some.
+    pub fn run(
         &mut self,
-        placed: &Placed,
-        judgement: &Judgement,
-        joining: &[Header],
+        ledger: &Ledger,
+        (from, to): (Position, Position),
+        joining: &BTreeMap<Position, Vec<Header>>,
         now_ms: u64,
-    ) {
+    ) -> Result<(), Error> {
+        self.look_at_new(&before(from, now_ms));
+        for verdict in ledger.verdicts(from).take((to.0 - from.0) as usize) {
+            let (placed, judgement) = verdict?;
+            let joining = joining.get(&placed.position).map_or(&[][..], Vec::as_slice);
+            self.follow(&placed, &judgement, joining, now_ms);
+        }
+        self.catch_up(&before(to, now_ms));
+        Ok(())
+    }
+
+    /// Applies a step. `joining` become probes, and are looked at on both sides of it.
+    fn follow(&mut self, placed: &Placed, judgement: &Judgement, joining: &[Header], now_ms: u64) {
         let footprint = placed.step.footprint();
         if !footprint.touches(self.engine.scope())
             && !self.engine.mirrored().is_written_by(&placed.step)
@@ -104,12 +116,13 @@ impl<'a> Replay<'a> {
             return self.engine.apply(&self.sieve.trimmed(&placed.step));
         }
         self.looks += self.seen.len() / SCANS_PER_LOOK;
+        let earlier = before(Position(placed.position.0 - 1), now_ms);
         for &header in joining {
             if self.stale.contains(&header) || !self.seen.contains_key(&header) {
-                self.look(header, &before(Position(placed.position.0 - 1), now_ms), None);
+                self.look(header, &earlier, None);
             }
         }
-        self.settle(&before(Position(placed.position.0 - 1), now_ms));
+        self.settle(&earlier);
         let step = self.sieve.trimmed(&placed.step);
         self.engine.apply(&step);
         // The fault may have stood before, or stand still, for a header that is no probe.
@@ -138,7 +151,7 @@ impl<'a> Replay<'a> {
     }
 
     /// Looks at every probe that a step may have affected unseen.
-    pub fn catch_up(&mut self, moment: &Moment) {
+    fn catch_up(&mut self, moment: &Moment) {
         while let Some(&header) = self.stale.first() {
             self.look(header, moment, None);
         }
@@ -215,50 +228,4 @@ impl<'a> Replay<'a> {
 fn meets(footprint: &Footprint, header: &Header) -> bool {
     let Footprint::Routes(routes) = footprint else { return true };
     routes.iter().any(|&(vrf, dst)| KeyRange::of(vrf, dst).holds(Key::of(header)))
-}
-
-/// Keeps the engine's filter lists short.
-struct Sieve {
-    /// Every header that is a probe at some time. `None` if rewrites may turn them into others.
-    headers: Option<Vec<Header>>,
-    /// Whether a match holds any of them.
-    known: HashMap<Match, bool>,
-}
-
-impl Sieve {
-    /// False for a filter that matches no probe.
-    fn keeps(&mut self, op: &Op) -> bool {
-        let (Op::SetFilter(filter), Some(headers)) = (op, &self.headers) else { return true };
-        let holds_any = |matching: &Match| headers.iter().any(|header| matching.holds(header));
-        *self.known.entry(filter.matching).or_insert_with_key(holds_any)
-    }
-
-    fn trimmed(&mut self, step: &Step) -> Step {
-        let mut step = step.clone();
-        for op in step.changes.iter_mut().flat_map(|change| &mut change.ops) {
-            if let (false, Op::SetFilter(filter)) = (self.keeps(op), &*op) {
-                *op = Op::DeleteFilter { id: filter.id.clone() };
-            }
-        }
-        step
-    }
-}
-
-/// Each of a witness's addresses begins with a prefix that holds it.
-pub(crate) fn listed_prefixes(witness: &Violation) -> impl Iterator<Item = Prefix> {
-    witness.addresses.iter().filter_map(|it| it.split(' ').next()?.parse().ok())
-}
-
-/// The witness's header, and the same for the first address of some other destinations that it lists.
-pub(crate) fn headers_like(
-    witness: &Violation,
-    network: &Network,
-) -> impl Iterator<Item = Header> + use<> {
-    let own = witness.header.resolve(network);
-    let others = listed_prefixes(witness).filter_map(|prefix| {
-        let own = own.filter(|own| !prefix.holds(own.family, own.dst))?;
-        let src = if own.family == prefix.family() { own.src } else { 0 };
-        Some(Header { family: prefix.family(), dst: prefix.bits(), src, ..own })
-    });
-    own.into_iter().chain(others).take(PROBES_PER_FAULT).collect::<Vec<_>>().into_iter()
 }
