@@ -6,18 +6,13 @@ use hopcheck_model::{Header, Kind, Match, Row, SwitchId, Violation};
 
 use super::Doubt;
 use crate::judge::Comparison;
-use crate::overlay;
 use crate::sets::{Bdd, Set};
 use crate::walk::{Analysis, Class, Finding, Mask, Masked, State, Tracer, Vertex, Walker};
 
-pub(super) fn mask(bdd: &mut Bdd, class: &Class, doubts: &[Doubt]) -> Mask {
-    let (mut mask, is_rewritten) = (Mask::default(), class.plane.rewrites.meets(class.dest));
+pub(super) fn mask(doubts: &[Doubt]) -> Mask {
+    let mut mask = Mask::default();
     for doubt in doubts {
-        let rides = is_rewritten && overlay::may_be_rewritten_into(class.plane, &doubt.headers);
-        let set = if rides { Set::ALL } else { class.set_of(bdd, [&doubt.headers]) };
-        if !set.is_empty() {
-            bdd.grow_by(mask.rules.entry(doubt.switch).or_default(), set);
-        }
+        mask.rules.entry(doubt.switch).or_default().push(doubt.headers);
         mask.ports.extend(doubt.ports.then_some(doubt.switch));
     }
     mask.ports.sort_unstable();
@@ -56,7 +51,7 @@ pub(super) struct Firm<'a> {
 
 impl<'a> Firm<'a> {
     pub fn new(walker: &mut Walker, comparison: &'a Comparison<'a>, doubts: &[Doubt]) -> Self {
-        let mask = mask(&mut walker.bdd, comparison.sides.after.class, doubts);
+        let mask = mask(doubts);
         let after = comparison.sides.after.masked(walker, &mask);
         Self { comparison, mask, after, before: None, causes: BTreeMap::new() }
     }

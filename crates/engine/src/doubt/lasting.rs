@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use foldhash::HashMap;
 use hopcheck_model::{Key, Kind, Match, Name, Op, Scope, Step, SwitchId, Violation};
 
-use super::firm::{entry_finding, mask};
+use super::firm::{all_switches, entry_finding, mask};
+use super::prior::Prior;
 use super::weigh::{BRIEF_CLASSES, BRIEF_COMPARED, Effort, MOST_FILTERS_FOR_SETS, weigh};
-use super::{Doubt, with_unmodelled};
+use super::{Doubt, unmodelled, with_unmodelled};
 use crate::Engine;
 use crate::intents::{Breach, Breaches};
 use crate::judge::{Area, areas, blame, changed_switches, may_gain};
@@ -68,6 +69,8 @@ struct Query {
     kind: Kind,
     intent: Option<Name>,
     doubts: Vec<Doubt>,
+    /// The unmodelled rules among them.
+    rules: Mask,
     /// The switches whose filters may change, so that none of their entries stands for another.
     detailed: Vec<SwitchId>,
     /// Only the findings that name one of this switch's entries are wanted.
@@ -100,7 +103,8 @@ impl Engine {
         let only = first.and_then(|hop| self.network().switch_id(&hop.switch));
         self.across_within(step, Some(scope), |plane, walker| {
             let doubts = with_unmodelled(plane, doubts);
-            let query = Query { kind, intent, doubts, detailed, only };
+            let query =
+                Query { kind, intent, doubts, rules: unmodelled::rules(plane), detailed, only };
             let (all, is_whole) = classes(plane, walker, witness, among);
             let (bdd, mut standing) = (Bdd::new(), Standing(Vec::new()));
             let mut new = NewFindings { query, bdd, classes: Vec::new(), written, is_whole };
@@ -196,10 +200,18 @@ impl Query {
         if !self.doubts.is_empty() && self.kind == Kind::BlackHole {
             wanted = self.list(walker, class, Side::Before, &self.doubts).1;
         }
+        let prior = (self.intent.is_none() && !self.rules.rules.is_empty()).then(|| {
+            let switches = self.only.map_or_else(|| all_switches(class, &[]), |it| vec![it]);
+            Prior::new(walker, class, &self.rules, &switches)
+        });
         let bdd = &mut walker.bdd;
         bdd.grow_by(&mut wanted, wanted_after);
         found.retain(|fact, set| {
             *set = bdd.minus(*set, before.get(fact).copied().unwrap_or_default());
+            if let (Fact::Core(finding), Some(Some(prior))) = (fact, &prior) {
+                let had = prior.may_have_had(bdd, finding);
+                *set = bdd.minus(*set, had);
+            }
             if matches!(fact, Fact::Core(finding) if finding.needs_wanted()) {
                 *set = bdd.and(*set, wanted);
             }
@@ -265,7 +277,7 @@ impl Query {
         }
         let entries = starts.len();
         starts.extend(switches.map(|switch| State { switch, arrival: None }));
-        let mask = mask(&mut walker.bdd, class, doubts);
+        let mask = mask(doubts);
         let roots = starts.iter().map(|start| start.vertex(view));
         let masked = Analysis::new(walker, view, class, roots).masked(walker, &mask);
         Walk { starts, entries, masked, mask }

@@ -3,12 +3,20 @@
 //! A finding is **firm** if it holds whatever the doubted tables really say: some witness of it
 //! uses none of their rules or ports, nor does some path that makes its header wanted, nor, for
 //! `cuts off`, any path from its entry.
+//!
+//! `unmodelled` weighs a step against the rules that the model can't express. `prior` says what they
+//! may have made stand before it, and `hidden` whether they may hide a finding. Those two use
+//! `roam`, for where the rules may send packets, and `altered`, for which ones the step touches.
 
+mod altered;
 mod detour;
 mod firm;
 mod flow;
+mod hidden;
 mod idle;
 mod lasting;
+mod prior;
+mod roam;
 mod spread;
 mod unmodelled;
 mod weigh;

@@ -5,13 +5,15 @@ use std::cmp::Reverse;
 use foldhash::HashSet;
 use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, SwitchId, Violation};
 
-use super::Doubt;
 use super::firm::{Firm, all_switches, mask};
+use super::prior::Prior;
+use super::{Doubt, unmodelled};
 use crate::chart::Suspect;
 use crate::judge::{Area, Comparison, areas, blame, changed_switches, may_gain};
+use crate::overlay::pieces;
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
-use crate::walk::{Analysis, Class, Vertex, Walker};
+use crate::walk::{Analysis, Class, Mask, Vertex, Walker};
 
 /// Past this many filters, comparing a whole class across the whole network can take seconds.
 pub(super) const MOST_FILTERS_FOR_SETS: usize = 5000;
@@ -39,11 +41,12 @@ pub(super) fn weigh(
     open: &[Violation],
     effort: Effort,
 ) -> Vec<Violation> {
-    let mut scales = Scales { plane, walker, step, doubts, kinds: Vec::new(), firm: Vec::new() };
+    let (rules, kinds, firm) = (unmodelled::rules(plane), Vec::new(), Vec::new());
+    let mut scales = Scales { plane, walker, step, doubts, rules, kinds, firm };
     let mut headers = Vec::new();
     for witness in open {
         let Some(header) = witness.header.resolve(plane.network()) else { continue };
-        if witness.kind == Kind::Intent || witness.hops().any(|hop| !hop.headers.is_empty()) {
+        if witness.kind == Kind::Intent {
             scales.take_as_it_is(witness, header);
             continue;
         }
@@ -72,6 +75,8 @@ struct Scales<'a> {
     walker: &'a mut Walker,
     step: &'a Step,
     doubts: &'a [Doubt],
+    /// The unmodelled rules among them.
+    rules: Mask,
     /// Those that have no firm witness yet.
     kinds: Vec<Kind>,
     firm: Vec<Violation>,
@@ -92,7 +97,7 @@ impl<'a> Scales<'a> {
         homes.dedup();
         let first = homes.iter().filter(|_| by_sets).map(|&id| Class::new(plane, id));
         let rest = classes.filter(|class| !homes.contains(&class.id));
-        for mut class in first.chain(rest).take(most_classes) {
+        for mut class in first.chain(rest).flat_map(|it| pieces(&it)).take(most_classes) {
             if self.kinds.is_empty() || comparisons == 0 {
                 break;
             }
@@ -136,7 +141,7 @@ impl<'a> Scales<'a> {
         classes.filter(move |class| seen.insert((class.id, class.dest)))
     }
 
-    /// For findings that the core doesn't list, only the witness at hand is tried.
+    /// For an intent, only the witness at hand is tried.
     fn take_as_it_is(&mut self, witness: &Violation, header: Header) {
         let rewritten = witness.hops().any(|hop| !hop.headers.is_empty());
         let bears = |doubt: &Doubt| {
@@ -171,7 +176,7 @@ impl<'a> Scales<'a> {
                 view.door(view.network.switch_id(&hop.switch)?, hop.arrival.as_ref()),
             ))
         });
-        let mask = mask(&mut walker.bdd, &class, self.doubts);
+        let mask = mask(self.doubts);
         let analysis = Analysis::new(walker, view, &class, roots);
         let denials_in_doubt =
             witness.paths.iter().filter_map(|path| path.hops.last()).any(|hop| {
@@ -180,7 +185,7 @@ impl<'a> Scales<'a> {
                 let faced = ports.zip(hop.out.as_ref()).and_then(|(ports, out)| ports.get(out));
                 matches!(faced, Some(Port::Link { peer, .. }) if mask.has_ports_of(*peer))
             });
-        denials_in_doubt || analysis.masked(walker, &mask).unsure.iter().any(|set| !set.is_empty())
+        denials_in_doubt || analysis.unsure(walker, &mask).iter().any(|set| !set.is_empty())
     }
 
     /// With `only`, it looks at the findings of that switch's entries alone.
@@ -195,6 +200,7 @@ impl<'a> Scales<'a> {
             only.map_or_else(|| all_switches(class, &changed_switches(class)), |it| vec![it]);
         let comparison = Comparison::new(walker, class, &switches);
         let mut firm = Firm::new(walker, &comparison, self.doubts);
+        let mut prior = None;
         let mut found: Vec<Violation> = Vec::new();
         for &kind in &self.kinds {
             let expected = self.step.expectations().filter(|expect| expect.kind == kind);
@@ -212,6 +218,13 @@ impl<'a> Scales<'a> {
                     set = firm.wanted(walker, asked);
                     let refused = walker.bdd.minus(asked, set);
                     walker.bdd.grow_by(&mut unwanted, refused);
+                }
+                if !set.is_empty() {
+                    let new = || Prior::new(walker, class, &self.rules, &switches);
+                    if let Some(prior) = prior.get_or_insert_with(new) {
+                        let had = prior.may_have_had(&mut walker.bdd, &finding);
+                        set = walker.bdd.minus(set, had);
+                    }
                 }
                 let (header, witness) = firm.witness(&mut walker.bdd, &finding, set, unexpected)?;
                 Some(Violation { blame: blame(self.plane, self.step, &header), ..witness })

@@ -9,7 +9,7 @@ use super::spread;
 use crate::judge::changed_pairs;
 use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
-use crate::walk::{Class, State, Tracer, Vertex, Walker};
+use crate::walk::{Class, Mask, State, Tracer, Vertex, Walker};
 
 /// The headers whose findings are of interest.
 #[derive(Clone, Copy)]
@@ -71,6 +71,8 @@ pub(super) struct Case<'a> {
     pub watched: &'a Watched,
     /// Whether findings count only if the state before the open step lacks them.
     pub only_new: bool,
+    /// With these in doubt, the findings are those that surely hold after the step, or may before it.
+    pub rules: Option<&'a Mask>,
 }
 
 /// An entry that stands for all that the intent picks behind the same doors.
@@ -148,7 +150,7 @@ impl<'a> Case<'a> {
         lasting.retain(|&it| views.before.network.has_switch(it) && plane.network().has_switch(it));
         let pairs = changed_pairs(walker, class, &lasting);
         let sides = Sided::from_fn(|side| {
-            Paths::new(walker, views[side], class, self.watched, pairs.iter().map(|it| it[side]))
+            Paths::new(walker, side, Case { rules: None, ..self }, pairs.iter().map(|it| it[side]))
         });
         let (bdd, must) = (&mut walker.bdd, self.watched.intent.must);
         let mut suspects = Vec::new();
@@ -254,13 +256,21 @@ impl<'a> Case<'a> {
     /// The paths on one side, and the headers of each row of each entry, the gravest row first.
     pub fn side(self, walker: &mut Walker, side: Side, entries: &[Entry]) -> (Paths<'a>, Rows) {
         let roots = || entries.iter().map(|(_, doors)| doors[side].map(Vertex::Door));
-        let view = self.class.plane.view(side);
-        let paths = Paths::new(walker, view, self.class, self.watched, roots().flatten());
+        let paths = Paths::new(walker, side, self, roots().flatten());
         let ids: Vec<_> = roots().map(|root| root.map(|root| paths.id(root))).collect();
         let (bdd, must) = (&mut walker.bdd, self.watched.intent.must);
+        // What is unsure counts for a finding before the step, and against one after it.
+        let [in_favour, against] = [Side::Before, Side::After].map(|own| {
+            let unsure = &paths.unsure;
+            move |bdd: &mut Bdd, sets: &[Set], id: usize| match unsure.get(id) {
+                Some(&unsure) if side == own => bdd.or(sets[id], unsure),
+                _ => sets[id],
+            }
+        });
         let mut from_some = Set::NONE;
         for &id in ids.iter().flatten().filter(|_| must == Must::Agree) {
-            bdd.grow_by(&mut from_some, paths.hits[id]);
+            let hits = in_favour(bdd, &paths.hits, id);
+            bdd.grow_by(&mut from_some, hits);
         }
         let rows: &[Row] =
             if must == Must::Reach { &[Row::CutsOff, Row::From] } else { &[Row::From] };
@@ -268,10 +278,13 @@ impl<'a> Case<'a> {
         for &row in rows {
             findings.extend(ids.iter().enumerate().map(|(place, id)| {
                 let set = id.map_or(Set::NONE, |id| match (must, row) {
-                    (Must::Reach, Row::CutsOff) => !paths.hits[id],
-                    (Must::Reach, _) => paths.strays[id],
-                    (Must::Agree, _) => bdd.minus(from_some, paths.hits[id]),
-                    _ => paths.hits[id],
+                    (Must::Reach, Row::CutsOff) => !against(bdd, &paths.hits, id),
+                    (Must::Reach, _) => in_favour(bdd, &paths.strays, id),
+                    (Must::Agree, _) => {
+                        let hits = against(bdd, &paths.hits, id);
+                        bdd.minus(from_some, hits)
+                    }
+                    _ => in_favour(bdd, &paths.hits, id),
                 });
                 ((row, place), set)
             }));

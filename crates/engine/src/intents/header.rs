@@ -16,8 +16,9 @@ const ANY: Sought = Sought { any: Set::ALL, preferred: Set::NONE };
 /// `class` is the header alone.
 pub(crate) fn faults_of(walker: &mut Walker, class: &Class, header: &Header) -> Vec<Fault> {
     let holding = around(class).filter(|watched| watched.intent.holds_header(header));
-    let found =
-        holding.filter_map(|watched| Case { class, watched, only_new: false }.finding(walker, ANY));
+    let found = holding.filter_map(|watched| {
+        Case { class, watched, only_new: false, rules: None }.finding(walker, ANY)
+    });
     found.map(|(witness, _)| fault(witness)).collect()
 }
 
@@ -28,7 +29,8 @@ pub(crate) fn witness_of(
     id: &Name,
 ) -> Option<(Violation, Must)> {
     let watched = around(class).find(|watched| watched.intent.id == *id)?;
-    let (witness, _) = Case { class, watched, only_new: false }.finding(walker, ANY)?;
+    let (witness, _) =
+        Case { class, watched, only_new: false, rules: None }.finding(walker, ANY)?;
     Some((witness, watched.intent.must))
 }
 
@@ -40,7 +42,8 @@ pub(crate) fn blast(
     entries: impl Iterator<Item = State>,
 ) -> Option<Blast> {
     let watched = around(class).find(|watched| watched.intent.id == *id)?;
-    let (case, view) = (Case { class, watched, only_new: false }, class.plane.view(Side::After));
+    let (case, view) =
+        (Case { class, watched, only_new: false, rules: None }, class.plane.view(Side::After));
     if watched.intent.must == Must::Spread {
         let is_short =
             |&switch: &_| spread::finding(case, walker, [switch].into_iter(), ANY).is_some();

@@ -43,7 +43,7 @@ impl<'a> Breaches<'a> {
                 entries.push((State { switch, arrival: arrival.cloned() }, doors));
             }
         }
-        Some(Self { case: Case { class, watched, only_new: true }, entries })
+        Some(Self { case: Case { class, watched, only_new: true, rules: None }, entries })
     }
 
     /// The headers of each finding on one side.

@@ -34,7 +34,7 @@ use hopcheck_model::Step;
 pub(crate) use header::{blast, faults_of, witness_of};
 pub(crate) use listed::{Breach, Breaches};
 pub(crate) use moved::moved_classes;
-pub(crate) use search::judge;
+pub(crate) use search::{judge, surely_broken};
 pub(crate) use set::Intents;
 pub(crate) use standing::{audit, broken, fault};
 

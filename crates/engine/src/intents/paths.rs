@@ -6,13 +6,12 @@
 use foldhash::HashMap;
 use hopcheck_model::{End, Must, Name, Path};
 
+use super::findings::Case;
 use super::places::Share;
 use super::set::Watched;
 use crate::sets::Set;
-use crate::store::View;
-use crate::walk::{
-    Analysis, Class, Ending, Graph, State, Target, Tracer, Vertex, VertexId, Walker,
-};
+use crate::store::{Side, View};
+use crate::walk::{Analysis, Ending, Graph, State, Target, Tracer, Vertex, VertexId, Walker};
 
 /// Where a path hits or strays.
 struct Goal {
@@ -27,6 +26,10 @@ struct Goal {
 pub(super) struct Paths<'a> {
     watched: &'a Watched,
     pub analysis: Analysis<'a>,
+    /// If some rules are in doubt, the paths that meet none. Only those then hit or stray.
+    firm: Option<Analysis<'a>>,
+    /// By vertex, the headers that may have other paths from it. Empty if no rule is in doubt.
+    pub unsure: Vec<Set>,
     hit_goals: Vec<Goal>,
     stray_goals: Vec<Goal>,
     /// By vertex, the headers with a path from it that hits.
@@ -38,13 +41,17 @@ pub(super) struct Paths<'a> {
 impl<'a> Paths<'a> {
     pub fn new(
         walker: &mut Walker,
-        view: View<'a>,
-        class: &'a Class<'a>,
-        watched: &'a Watched,
+        side: Side,
+        case: Case<'a>,
         roots: impl IntoIterator<Item = Vertex>,
     ) -> Self {
+        let (Case { class, watched, .. }, view) = (case, case.class.plane.view(side));
         let graph = Graph::explore(walker, view, class, roots);
-        let (hit_goals, stray_goals) = goals(walker, view, class, watched, &graph);
+        let analysis = Analysis::without_fates(view, class, graph);
+        let masked = case.rules.map(|rules| analysis.masked(walker, rules));
+        let (firm, unsure) = masked.map_or((None, Vec::new()), |it| (Some(it.firm), it.unsure));
+        let graph = &firm.as_ref().unwrap_or(&analysis).graph;
+        let (hit_goals, stray_goals) = goals(walker, view, case, graph);
         let bdd = &mut walker.bdd;
         let seeds = |goals: &[Goal]| goals.iter().map(|it| (it.vertex, it.set)).collect::<Vec<_>>();
         let hits = graph.backward(bdd, seeds(&hit_goals), |it| may_pass(watched, graph.vertex(it)));
@@ -54,8 +61,7 @@ impl<'a> Paths<'a> {
                 bdd.grow_by(strays, looping);
             }
         }
-        let analysis = Analysis::without_fates(view, class, graph);
-        Self { watched, analysis, hit_goals, stray_goals, hits, strays }
+        Self { watched, analysis, firm, unsure, hit_goals, stray_goals, hits, strays }
     }
 
     pub fn id(&self, root: Vertex) -> VertexId {
@@ -65,12 +71,32 @@ impl<'a> Paths<'a> {
     /// A path of the tracer's header that hits.
     pub fn hitting(&self, tracer: Tracer, start: &State) -> Option<Path> {
         let allowed = |vertex| may_pass(self.watched, vertex);
-        path_to(Tracer { allowed: &allowed, ..tracer }, start, &self.hit_goals)
+        self.path_to(Tracer { allowed: &allowed, ..tracer }, start, &self.hit_goals)
     }
 
     /// A path of the tracer's header that doesn't arrive.
     pub fn straying(&self, tracer: Tracer, start: &State) -> Option<Path> {
-        path_to(tracer, start, &self.stray_goals).or_else(|| tracer.path_round(start))
+        let ending = self.path_to(tracer, start, &self.stray_goals);
+        ending.or_else(|| self.firmly(tracer).path_round(start))
+    }
+
+    fn firmly<'t>(&'t self, tracer: Tracer<'t>) -> Tracer<'t> {
+        Tracer { analysis: self.firm.as_ref().unwrap_or(tracer.analysis), ..tracer }
+    }
+
+    fn path_to(&self, tracer: Tracer, start: &State, goals: &[Goal]) -> Option<Path> {
+        let met = goals.iter().filter(|goal| tracer.bdd.holds(goal.set, &tracer.header));
+        let met: HashMap<VertexId, &Goal> = met.map(|goal| (goal.vertex, goal)).collect();
+        let way = self
+            .firmly(tracer)
+            .way([tracer.vertex_of(start)], |vertex, _| met.contains_key(&vertex))?;
+        let goal = met[way.last()?];
+        let Some(end) = goal.end else { return Some(tracer.path_onward(start, way)) };
+        let mut path = tracer.path(start, &way, end, None);
+        if let Some(port) = &goal.port {
+            path.hops.last_mut()?.out = Some(port.clone());
+        }
+        Some(path)
     }
 }
 
@@ -82,8 +108,7 @@ fn may_pass(watched: &Watched, vertex: Vertex) -> bool {
 fn goals(
     walker: &mut Walker,
     view: View,
-    class: &Class,
-    watched: &Watched,
+    Case { class, watched, rules, .. }: Case,
     graph: &Graph,
 ) -> (Vec<Goal>, Vec<Goal>) {
     let (mut hits, mut strays) = (Vec::new(), Vec::new());
@@ -115,26 +140,15 @@ fn goals(
     // A fan has forgotten its ports, so these deliveries are taken one vertex earlier.
     for (vertex, switch) in switches.filter(|it| by_port && watched.to.share(it.1) == Share::Ports)
     {
+        let doubted =
+            rules.map_or(Set::NONE, |it| it.at(walker, view, class, graph.vertex(vertex)));
         for step in walker.port_steps(view, class, graph.vertex(vertex)) {
             if step.to == Target::Edge(switch) {
                 let arrives = watched.to.holds(view.network, switch, Some(&step.port));
                 let (end, port) = (Some(End::Delivered), Some(step.port));
-                add(arrives, Goal { vertex, set: step.set, end, port });
+                add(arrives, Goal { vertex, set: walker.bdd.minus(step.set, doubted), end, port });
             }
         }
     }
     (hits, strays)
-}
-
-fn path_to(tracer: Tracer, start: &State, goals: &[Goal]) -> Option<Path> {
-    let met = goals.iter().filter(|goal| tracer.bdd.holds(goal.set, &tracer.header));
-    let met: HashMap<VertexId, &Goal> = met.map(|goal| (goal.vertex, goal)).collect();
-    let way = tracer.way([tracer.vertex_of(start)], |vertex, _| met.contains_key(&vertex))?;
-    let goal = met[way.last()?];
-    let Some(end) = goal.end else { return Some(tracer.path_onward(start, way)) };
-    let mut path = tracer.path(start, &way, end, None);
-    if let Some(port) = &goal.port {
-        path.hops.last_mut()?.out = Some(port.clone());
-    }
-    Some(path)
 }

@@ -12,7 +12,7 @@ use super::sift::{Look, sift};
 use crate::hurry::Pace;
 use crate::judge::{Area, HALVING_FACTOR, areas, blame, changed_switches};
 use crate::store::{Dest, Plane};
-use crate::walk::{Class, Walker};
+use crate::walk::{Class, Mask, Walker};
 
 /// What a look at one intent in one class is taken to cost, in the visits of a [`Pace`].
 const CLASS_VISITS: usize = 256;
@@ -22,20 +22,42 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, judgement: 
     if plane.intents.is_empty() || judgement.doubt.is_some() {
         return;
     }
-    let mut search = Search { walker, step, judgement, witnesses: BTreeMap::new() };
-    areas(plane).into_iter().for_each(|area| search.area(plane, area));
-    let witnesses = search.witnesses;
-    judgement.violations.extend(witnesses.into_values());
+    let search = Search { walker, step, judgement, again: None, witnesses: BTreeMap::new() };
+    let witnesses = search.run(plane);
+    judgement.violations.extend(witnesses);
+}
+
+/// For each of the witnesses' intents that has one, a witness of a finding that is new whatever
+/// these unmodelled rules do.
+pub(crate) fn surely_broken(
+    plane: &Plane,
+    walker: &mut Walker,
+    step: &Step,
+    rules: &Mask,
+    broken: &[Violation],
+) -> Vec<Violation> {
+    if broken.is_empty() {
+        return Vec::new();
+    }
+    let (judgement, again) = (&mut Judgement::default(), Some((rules, broken)));
+    Search { walker, step, judgement, again, witnesses: BTreeMap::new() }.run(plane)
 }
 
 struct Search<'a> {
     walker: &'a mut Walker,
     step: &'a Step,
     judgement: &'a mut Judgement,
+    /// In a second search, the rules to allow for and the witnesses of the first.
+    again: Option<(&'a Mask, &'a [Violation])>,
     witnesses: BTreeMap<Name, Violation>,
 }
 
 impl Search<'_> {
+    fn run(mut self, plane: &Plane) -> Vec<Violation> {
+        areas(plane).into_iter().for_each(|area| self.area(plane, area));
+        self.witnesses.into_values().collect()
+    }
+
     fn area(&mut self, plane: &Plane, area: Area) {
         let mut overlapping = plane.intents.within(area).peekable();
         if overlapping.peek().is_none() || !plane.network().has_vrf(area.dest.vrf) {
@@ -68,10 +90,15 @@ impl Search<'_> {
 
     /// Looks at these intents in those of the head's classes whose fate may move against them.
     fn where_moved(&mut self, head: &Class, numbers: &[usize]) {
-        let (plane, Search { walker, step, judgement, witnesses }) = (head.plane, self);
+        let (plane, Search { walker, step, judgement, again, witnesses }) = (head.plane, self);
         moved_classes(walker, head, &mut |walker, class, moves| {
-            let mut search =
-                Search { walker, step, judgement, witnesses: std::mem::take(witnesses) };
+            let mut search = Search {
+                walker,
+                step,
+                judgement,
+                again: *again,
+                witnesses: std::mem::take(witnesses),
+            };
             for (watched, part) in plane.intents.within(Area { dest: class.dest, focus: None }) {
                 let Intent { must, matching, .. } = &watched.intent;
                 let is_against = *must != Must::NotReach
@@ -99,7 +126,9 @@ impl Search<'_> {
 
     /// Whether no finding of the intent, in any class, can alter the judgement.
     fn is_settled(&self, watched: &Watched) -> bool {
+        let is_own = |it: &Violation| it.intent.as_ref() == Some(&watched.intent.id);
         self.judgement.doubt.is_some()
+            || self.again.is_some_and(|(_, broken)| !broken.iter().any(is_own))
             || self.walker.sketcher.pace == Pace::Left
             || self.judgement.unexpected && self.witnesses.contains_key(&watched.intent.id)
     }
@@ -144,7 +173,8 @@ impl Search<'_> {
         let headers = watched.headers(bdd, class);
         let any =
             if self.witnesses.contains_key(id) { bdd.and(headers, preferred) } else { headers };
-        let (case, sought) = (Case { class, watched, only_new: true }, Sought { any, preferred });
+        let case = Case { class, watched, only_new: true, rules: self.again.map(|it| it.0) };
+        let sought = Sought { any, preferred };
         let found =
             if any.is_empty() { None } else { case.new_finding(self.walker, changed, sought) };
         if self.walker.bdd.exhausted() {

@@ -52,7 +52,8 @@ pub(super) fn sift(
     }
     let needs_all = |&switch: &SwitchId| {
         let is_new = || {
-            Case { class: &part.first_class(plane), watched, only_new: true }.has_new_states(switch)
+            Case { class: &part.first_class(plane), watched, only_new: true, rules: None }
+                .has_new_states(switch)
         };
         is_picked(&switch)
             && (plane.delta.edited && is_new()

@@ -69,7 +69,7 @@ pub(super) fn may_find(
             let levels = Class::new(plane, id).levels;
             let class = Class { levels, is_whole_prefix: true, ..head.clone() };
             let (case, headers) = (
-                Case { class: &class, watched, only_new },
+                Case { class: &class, watched, only_new, rules: None },
                 watched.headers(&mut walker.bdd, &class),
             );
             new_sets(case, walker, switch)
@@ -107,8 +107,14 @@ pub(super) fn too_few(case: Case, walker: &mut Walker, side: Side, switch: Switc
         let set = walker.bdd.and(arriving[ending.vertex], ending.set);
         walker.bdd.grow_by(&mut excused, set);
     }
+    let mut unsure = Set::NONE;
     for (id, arriving) in arriving.into_iter().enumerate() {
         let vertex = graph.vertex(id);
+        if let Some(rules) = case.rules {
+            let doubted = rules.at(walker, view, class, vertex);
+            let met = walker.bdd.and(arriving, doubted);
+            walker.bdd.grow_by(&mut unsure, met);
+        }
         for step in walker.port_steps(view, class, vertex) {
             let set = walker.bdd.and(arriving, step.set);
             let is_edge = matches!(step.to, Target::Edge(_));
@@ -127,5 +133,9 @@ pub(super) fn too_few(case: Case, walker: &mut Walker, side: Side, switch: Switc
             bdd.grow_by(&mut at_least[count], more);
         }
     }
-    at_least[1..].iter().map(|&enough| bdd.minus(!excused, enough)).collect()
+    let too_few = at_least[1..].iter().map(|&enough| {
+        let set = bdd.minus(!excused, enough);
+        if side == Side::After { bdd.minus(set, unsure) } else { bdd.or(set, unsure) }
+    });
+    too_few.collect()
 }

@@ -116,9 +116,9 @@ fn is_kept_from(
     doors: impl Iterator<Item = Door>,
 ) -> bool {
     let headers = begin(walker, class, watched, class.plane.settings.work_limit);
-    let view = class.plane.view(Side::After);
     let doors: Vec<Vertex> = doors.take_while(|_| !headers.is_empty()).map(Vertex::Door).collect();
-    let paths = Paths::new(walker, view, class, watched, doors.iter().copied());
+    let case = Case { class, watched, only_new: false, rules: None };
+    let paths = Paths::new(walker, Side::After, case, doors.iter().copied());
     let failing = if watched.intent.must == Must::Reach { &paths.strays } else { &paths.hits };
     let bdd = &mut walker.bdd;
     doors.iter().all(|&door| bdd.and(failing[paths.id(door)], headers).is_empty())
@@ -145,7 +145,7 @@ fn standing(
             return true;
         }
         let any = begin(walker, class, watched, steps);
-        let case = Case { class, watched, only_new: false };
+        let case = Case { class, watched, only_new: false, rules: None };
         let found = class
             .pick(&mut walker.bdd, any)
             .and_then(|_| case.standing(walker, Sought { any, preferred: Set::NONE }));

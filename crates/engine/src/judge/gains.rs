@@ -105,6 +105,11 @@ pub(super) fn suspects(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Su
     let sides = Sided::from_fn(|side| {
         Analysis::new(walker, class.plane.view(side), class, pairs.iter().map(|pair| pair[side]))
     });
+    suspects_on(walker, &sides, pairs)
+}
+
+/// Each side's graph must have its half of every pair.
+fn suspects_on(walker: &mut Walker, sides: &Sided<Analysis>, pairs: &[Pair]) -> Suspects {
     let stuck =
         Sided::from_fn(|side| sides[side].graph.ending_in(&mut walker.bdd, Ending::is_stuck));
     let mut suspects = Suspects::default();
@@ -146,10 +151,9 @@ pub(crate) fn suspected_kinds(walker: &mut Walker, class: &Class, pairs: &[Pair]
     })
 }
 
-/// The class's headers for which some changed state gains an end or loses "delivered", reached or not.
-pub(crate) fn gaining(walker: &mut Walker, class: &Class) -> Set {
-    let pairs = changed_pairs(walker, class, &super::changed_switches(class));
-    let Suspects { from_entries, causes } = suspects(walker, class, &pairs);
+/// The headers for which one state gains an end or loses "delivered", reached or not.
+pub(crate) fn gaining(walker: &mut Walker, sides: &Sided<Analysis>, pair: Pair) -> Set {
+    let Suspects { from_entries, causes } = suspects_on(walker, sides, &[pair]);
     walker.bdd.union(&[from_entries, causes].concat())
 }
 

@@ -75,10 +75,6 @@ pub(crate) fn is_entangled(plane: &Plane) -> bool {
     touched(plane).iter().any(|area| is_target(plane, area))
 }
 
-pub(crate) fn may_be_rewritten_into(plane: &Plane, matching: &Match) -> bool {
-    areas_of(plane, matching).any(|area| is_target(plane, &area))
-}
-
 /// The open step's riders, in the shard's scope or not. Without a probe, it harms all that it touches.
 pub(crate) fn riders(plane: &Plane, probe: Option<&mut Probe>) -> BTreeMap<Dest, Harm> {
     if !plane.delta.entangled {

@@ -104,6 +104,7 @@ impl Plane {
         delta.filters.clear();
         delta.matches.clear();
         delta.remodelled = false;
+        delta.unmodelled_gone.clear();
         delta.entangled = false;
         self.rewrites.close();
         self.stacks.clear();
@@ -182,7 +183,10 @@ impl Plane {
         let tables = &mut self.tables[switch.index()];
         let old = tables.unmodelled.get(id).cloned();
         tables.apply(op);
-        self.delta.remodelled |= old.as_ref() != tables.unmodelled.get(id);
+        if old.as_ref() != tables.unmodelled.get(id) {
+            self.delta.remodelled = true;
+            self.delta.unmodelled_gone.extend(old.map(|rule| (switch, rule.matching)));
+        }
         match tables.unmodelled.is_empty() {
             true => self.unmodelled.remove(&switch),
             false => self.unmodelled.insert(switch),
@@ -268,6 +272,8 @@ impl Plane {
         let groups = std::mem::take(&mut tables.groups).into_iter();
         let edits = groups.map(|(id, ports)| GroupEdit { switch, id, before: Some(ports) });
         self.delta.regrouped.extend(edits);
+        let gone = tables.unmodelled.values().map(|rule| (switch, rule.matching));
+        self.delta.unmodelled_gone.extend(gone);
         tables.apply(&Op::Clear);
         self.delta.remodelled |= self.unmodelled.remove(&switch);
     }

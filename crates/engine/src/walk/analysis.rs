@@ -233,7 +233,7 @@ impl<'a> Analysis<'a> {
     }
 
     /// Each step from a vertex to another state: the finding if it is on a cycle, and where it leads.
-    fn steps_from(&self, walker: &mut Walker, id: VertexId) -> Vec<(Finding, VertexId, Set)> {
+    pub fn steps_from(&self, walker: &mut Walker, id: VertexId) -> Vec<(Finding, VertexId, Set)> {
         let (graph, vertex) = (&self.graph, self.graph.vertex(id));
         let Some(switch) = vertex.switch() else { return Vec::new() };
         let links =

@@ -1,20 +1,20 @@
 //! A graph without the steps and endings that rest on switches whose tables are in doubt.
 
 use foldhash::HashMap;
-use hopcheck_model::{End, Name, Port, SwitchId};
+use hopcheck_model::{End, Match, Name, Port, SwitchId};
 
 use super::cycles::Components;
 use super::graph::Arrow;
-use super::rewrite::Packet;
-use super::{Analysis, Ending, Graph, Spot, Target, VertexId, Walker};
+use super::rewrite::{Effect, Packet};
+use super::{Analysis, Class, Ending, Graph, Spot, Target, Vertex, VertexId, Walker};
 use crate::sets::Set;
-use crate::store::View;
+use crate::store::{StackId, View};
 
-/// What is in doubt, within one class.
+/// What is in doubt.
 #[derive(Default)]
 pub(crate) struct Mask {
-    /// The headers that each switch may handle otherwise than its tables say.
-    pub rules: HashMap<SwitchId, Set>,
+    /// The outermost headers that each switch may handle otherwise than its tables say.
+    pub rules: HashMap<SwitchId, Vec<Match>>,
     /// The switches whose ports may be up or down, sorted.
     pub ports: Vec<SwitchId>,
 }
@@ -23,6 +23,41 @@ impl Mask {
     /// Whether a link to this switch may not be as it seems.
     pub fn has_ports_of(&self, switch: SwitchId) -> bool {
         self.ports.binary_search(&switch).is_ok()
+    }
+
+    /// The headers in doubt at a vertex, with the stack under which they are. A switch sees a packet
+    /// as it comes, and again as a rewrite sends it out.
+    pub fn meetings(
+        &self,
+        walker: &mut Walker,
+        view: View,
+        class: &Class,
+        vertex: Vertex,
+    ) -> Vec<(StackId, Set)> {
+        let stack = vertex.parts().0;
+        let matches = vertex.switch().and_then(|switch| self.rules.get(&switch));
+        let Some(matches) = matches.filter(|_| stack != StackId::TOO_DEEP) else {
+            return Vec::new();
+        };
+        let mut met = vec![(stack, class.outermost_in(&mut walker.bdd, stack, matches))];
+        if stack == StackId::PLAIN && !class.plane.rewrites.meets(class.dest) {
+            return met;
+        }
+        for (action, set) in walker.actions_at(view, class, vertex).0 {
+            for (effect, set) in walker.effects(class, stack, &action, set) {
+                if let Effect::Act(leaving, _) = effect {
+                    let matched = class.outermost_in(&mut walker.bdd, leaving, matches);
+                    met.push((leaving, walker.bdd.and(matched, set)));
+                }
+            }
+        }
+        met
+    }
+
+    /// Likewise, under any stack.
+    pub fn at(&self, walker: &mut Walker, view: View, class: &Class, vertex: Vertex) -> Set {
+        let met = self.meetings(walker, view, class, vertex);
+        met.into_iter().fold(Set::NONE, |all, (_, set)| walker.bdd.or(all, set))
     }
 
     /// For each switch, its ports that are up and seem dead only on the word of a peer in doubt.
@@ -52,18 +87,10 @@ pub(crate) struct Masked<'a> {
 
 impl<'a> Analysis<'a> {
     pub fn masked(&self, walker: &mut Walker, mask: &Mask) -> Masked<'a> {
-        let (graph, links) = (&self.graph, mask.doubtful_links(self.view));
+        let (graph, doubts) = (&self.graph, self.doubts(walker, mask));
         let mut firm =
             Graph { vertices: graph.vertices.clone(), ids: graph.ids.clone(), ..Graph::default() };
-        let mut seeds = Vec::new();
-        for id in 0..graph.len() {
-            let switch = graph.vertex(id).switch();
-            let doubted =
-                switch.and_then(|switch| mask.rules.get(&switch)).copied().unwrap_or_default();
-            let ports = switch.and_then(|switch| links.get(&switch));
-            let may_leave = ports.map_or(Set::NONE, |ports| self.sent_to(walker, id, ports));
-            seeds.push((id, walker.bdd.or(doubted, may_leave)));
-
+        for (id, &[doubted, with_ports]) in doubts.iter().enumerate() {
             firm.arc_starts.push(firm.arcs.len() as u32);
             let arcs = graph
                 .arcs(id)
@@ -76,15 +103,38 @@ impl<'a> Analysis<'a> {
             for ending in endings.chain(denials.iter().flatten()) {
                 let set = walker.bdd.minus(
                     ending.set,
-                    if ending.end == End::NoLivePort { seeds[id].1 } else { doubted },
+                    if ending.end == End::NoLivePort { with_ports } else { doubted },
                 );
                 firm.endings.extend((!set.is_empty()).then_some(Ending { set, ..*ending }));
             }
         }
         firm.arc_starts.push(firm.arcs.len() as u32);
         firm.components = Components::of(&firm);
-        let unsure = graph.backward(&mut walker.bdd, seeds, |_| true);
+        let unsure = self.leading_to(walker, &doubts);
         Masked { firm: Analysis::of(walker, self.view, self.class, firm), unsure }
+    }
+
+    /// Just [`Masked::unsure`].
+    pub fn unsure(&self, walker: &mut Walker, mask: &Mask) -> Vec<Set> {
+        let doubts = self.doubts(walker, mask);
+        self.leading_to(walker, &doubts)
+    }
+
+    fn leading_to(&self, walker: &mut Walker, doubts: &[[Set; 2]]) -> Vec<Set> {
+        self.graph.backward(&mut walker.bdd, doubts.iter().map(|it| it[1]).enumerate(), |_| true)
+    }
+
+    /// By vertex, the headers whose rules are in doubt, and those whose rules or ports are.
+    fn doubts(&self, walker: &mut Walker, mask: &Mask) -> Vec<[Set; 2]> {
+        let links = mask.doubtful_links(self.view);
+        let at = |id| {
+            let vertex = self.graph.vertex(id);
+            let doubted = mask.at(walker, self.view, self.class, vertex);
+            let ports = vertex.switch().and_then(|switch| links.get(&switch));
+            let may_leave = ports.map_or(Set::NONE, |ports| self.sent_to(walker, id, ports));
+            [doubted, walker.bdd.or(doubted, may_leave)]
+        };
+        (0..self.graph.len()).map(at).collect()
     }
 
     /// The headers whose action at a vertex names one of these ports, live or not.

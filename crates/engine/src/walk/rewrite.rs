@@ -145,6 +145,22 @@ impl<'p> Class<'p> {
         Self { focus: plane.rewrites.outer_fields(end.family()), ..Self::over(plane, end) }
     }
 
+    /// The headers whose packets, under a stack, have an outermost header that meets any of the matches.
+    pub fn outermost_in<'m>(
+        &self,
+        bdd: &mut Bdd,
+        stack: StackId,
+        matches: impl IntoIterator<Item = &'m Match>,
+    ) -> Set {
+        let Some(Packet { seen, fixed, .. }) = Packet::of(self, stack) else {
+            return self.set_of(bdd, matches);
+        };
+        let terms = matches.into_iter().filter_map(|matching| seen.restrict(matching));
+        let own =
+            terms.filter_map(|term| Packet::requires(self, &fixed.unwrap_or_default(), &term));
+        self.set_of(bdd, &Vec::from_iter(own))
+    }
+
     /// The class of the outermost header, unless a VRF lookup has spread the packets over several.
     pub fn under(&self, stack: StackId) -> Option<Cow<'_, Class<'p>>> {
         if stack == StackId::PLAIN {

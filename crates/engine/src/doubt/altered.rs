@@ -1,0 +1,114 @@
+//! The packets that a switch may handle otherwise than it did, going by the rules that match them.
+
+use foldhash::HashMap;
+use hopcheck_model::{Stage, SwitchId};
+
+use super::roam::{Roaming, states};
+use crate::sets::Set;
+use crate::store::{Side, Sided, StackId};
+use crate::walk::{Class, Effect, Spot, Vertex, Walker};
+
+/// Those of a class's packets that have one stack, at one switch.
+pub(super) struct Altered {
+    pub switch: SwitchId,
+    pub stack: StackId,
+    /// Those that come by a door.
+    at_doors: Set,
+    /// Those that come to the routes past any filter, as they do when they have just been rewritten.
+    at_routes: Set,
+}
+
+impl Altered {
+    /// `None` if there are none among these headers.
+    pub fn at(
+        walker: &mut Walker,
+        class: &Class,
+        switch: SwitchId,
+        stack: StackId,
+        among: Set,
+    ) -> Option<Self> {
+        let (plane, delta) = (class.plane, &class.plane.delta);
+        // A shard leaves out the groups that it doesn't use, but they count wherever the cuts are.
+        let is_replugged = delta.replugged.binary_search(&switch).is_ok()
+            || delta.regrouped_in_vain.contains(&switch);
+        // An edit can make the same ports lead elsewhere, and an unmodelled rule can use any.
+        let any_port_counts = delta.edited
+            || !plane.tables(switch).unmodelled.is_empty()
+                && delta.reported.iter().any(|it| it.0 == switch);
+        if is_replugged && any_port_counts {
+            return Some(Self { switch, stack, at_doors: among, at_routes: among });
+        }
+        let refiltered = |walker: &mut Walker, stage: Stage, stack| {
+            let edits = delta.filters_of(switch).iter().filter(|it| it.filter.stage == stage);
+            class.outermost_in(&mut walker.bdd, stack, edits.map(|it| &it.filter.matching))
+        };
+        let mut at_doors = vec![refiltered(walker, Stage::In, stack)];
+        let mut at_routes =
+            vec![refiltered(walker, Stage::Out, stack), rerouted(walker, class, switch, stack)];
+        let sides = [Side::Before, Side::After].map(|side| plane.view(side));
+        for (view, state) in
+            sides.iter().flat_map(|&it| states(it, switch, stack).map(move |at| (it, at)))
+        {
+            let sets = if is_routes(state) { &mut at_routes } else { &mut at_doors };
+            for (action, set) in walker.actions_at(view, class, state).0 {
+                for (effect, mut set) in walker.effects(class, stack, &action, set) {
+                    let Effect::Act(leaving, action) = effect else { continue };
+                    let [before, after] = sides.map(|it| it.live_ports(switch, action, None));
+                    if !is_replugged || before.eq(after) {
+                        let refiltered = refiltered(walker, Stage::Out, leaving);
+                        set = walker.bdd.and(set, refiltered);
+                    }
+                    sets.push(set);
+                }
+            }
+        }
+        at_doors.extend(&at_routes);
+        let [at_doors, at_routes] = [at_doors, at_routes].map(|sets| {
+            let all = walker.bdd.union(&sets);
+            walker.bdd.and(all, among)
+        });
+        (!at_doors.is_empty()).then_some(Self { switch, stack, at_doors, at_routes })
+    }
+
+    /// All of them for the packets that have been rewritten.
+    pub fn after_rewrites(walker: &mut Walker, class: &Class, roaming: &Roaming) -> Vec<Self> {
+        let delta = &class.plane.delta;
+        let rerouted = delta.routes.iter().map(|edit| &edit.switch);
+        let changed: foldhash::HashSet<_> =
+            rerouted.chain(&delta.refiltered).chain(&delta.replugged).collect();
+        let mut present = HashMap::<_, Set>::default();
+        for (id, &arriving) in roaming.arriving.iter().enumerate() {
+            let vertex = roaming.graph.vertex(id);
+            let stack = vertex.parts().0;
+            if let Some(switch) = vertex.switch().filter(|it| delta.edited || changed.contains(it))
+                && ![StackId::PLAIN, StackId::TOO_DEEP].contains(&stack)
+            {
+                walker.bdd.grow_by(present.entry((switch, stack)).or_default(), arriving);
+            }
+        }
+        let present = present.into_iter().filter(|it| !it.1.is_empty());
+        present.filter_map(|((at, stack), set)| Self::at(walker, class, at, stack, set)).collect()
+    }
+
+    /// `state` is one of the switch's.
+    pub fn at_state(&self, state: Vertex) -> Set {
+        if is_routes(state) { self.at_routes } else { self.at_doors }
+    }
+}
+
+fn is_routes(state: Vertex) -> bool {
+    matches!(state.parts().1, Spot::Routes(_))
+}
+
+/// The headers whose packets have another route at the switch than they had.
+fn rerouted(walker: &mut Walker, class: &Class, switch: SwitchId, stack: StackId) -> Set {
+    let routes = Vertex::at(stack, Spot::Routes(switch));
+    let Sided { before, after } =
+        Sided::from_fn(|side| walker.actions_at(class.plane.view(side), class, routes));
+    let mut alike = vec![walker.bdd.and(before.1, after.1)];
+    for (action, had) in &before.0 {
+        let same = after.0.iter().filter(|it| it.0 == *action);
+        alike.extend(same.map(|&(_, has)| walker.bdd.and(*had, has)));
+    }
+    !walker.bdd.union(&alike)
+}

@@ -1,0 +1,78 @@
+//! Where a class's packets may be, if unmodelled rules may send theirs anywhere.
+//!
+//! A packet may be in any state as it starts. Once it has been rewritten, it goes by the tables until
+//! it meets a rule, and may then be in any state with the headers that it has there.
+
+use foldhash::HashMap;
+use hopcheck_model::SwitchId;
+
+use super::firm::all_switches;
+use crate::sets::Set;
+use crate::store::{Door, StackId, View};
+use crate::walk::{Class, Graph, Mask, Spot, Vertex, Walker};
+
+pub(super) struct Roaming {
+    pub graph: Graph,
+    /// By vertex, the headers that may come to it.
+    pub arriving: Vec<Set>,
+    /// By switch, those that may meet a rule there after a rewrite, or as they are rewritten.
+    pub met: HashMap<SwitchId, Set>,
+}
+
+impl Roaming {
+    /// `starts` are the switches at which packets are followed as they start.
+    pub fn new<'p>(
+        walker: &mut Walker,
+        (view, class): (View<'p>, &Class<'p>),
+        rules: &Mask,
+        starts: &[SwitchId],
+    ) -> Self {
+        let mut strays = HashMap::<StackId, Set>::default();
+        loop {
+            let plain = starts.iter().map(|&switch| (StackId::PLAIN, switch, Set::ALL));
+            let strayed = strays.iter().flat_map(|(&stack, &set)| {
+                all_switches(class, &[]).into_iter().map(move |switch| (stack, switch, set))
+            });
+            let present = plain.chain(strayed).filter(|it| view.network.has_switch(it.1));
+            let roots = Vec::from_iter(present.flat_map(|(stack, switch, set)| {
+                states(view, switch, stack).map(move |root| (root, set))
+            }));
+            let graph = Graph::explore(walker, view, class, roots.iter().map(|it| it.0));
+            let seeds = roots.iter().map(|&(root, set)| (graph.id(root), set));
+            let arriving = graph.forward(&mut walker.bdd, seeds, |_| true);
+            let (mut met, mut grew) = (HashMap::<_, Set>::default(), false);
+            for (id, &arriving) in arriving.iter().enumerate() {
+                let vertex = graph.vertex(id);
+                let Some(switch) = vertex.switch() else { continue };
+                for (stack, set) in rules.meetings(walker, view, class, vertex) {
+                    let set = walker.bdd.and(set, arriving);
+                    if stack != StackId::PLAIN && !set.is_empty() {
+                        walker.bdd.grow_by(met.entry(switch).or_default(), set);
+                        grew |= walker.bdd.grow_by(strays.entry(stack).or_default(), set);
+                    }
+                }
+            }
+            if !grew || walker.bdd.exhausted() {
+                return Self { graph, arriving, met };
+            }
+        }
+    }
+}
+
+/// Every state of a switch, for the packets with one stack.
+pub(super) fn states(view: View, switch: SwitchId, stack: StackId) -> impl Iterator<Item = Vertex> {
+    let doors = 0..view.config(switch).arrivals.ways.len() as u32;
+    let doors = doors.map(move |index| Spot::Door(Door { switch, index }));
+    doors.chain([Spot::Routes(switch)]).map(move |spot| Vertex::at(stack, spot))
+}
+
+/// The headers that may meet a rule anywhere. `met` is that of a [`Roaming`], or empty.
+pub(super) fn doubted(
+    walker: &mut Walker,
+    class: &Class,
+    rules: &Mask,
+    met: &HashMap<SwitchId, Set>,
+) -> Set {
+    let plain = class.set_of(&mut walker.bdd, rules.rules.values().flatten());
+    walker.bdd.union(&Vec::from_iter(met.values().copied().chain([plain])))
+}
