@@ -1,4 +1,4 @@
-//! Sizes and limits. Only the work limit can alter an answer, and only to `too_complex`.
+//! Sizes and limits. Only `work_limit` and `visits_in_doubt` can alter an answer, and only by a doubt.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -16,6 +16,9 @@ pub struct Settings {
     pub fewest_together: usize,
     /// How many switches the sketches of a quick step may visit, which takes about a millisecond.
     pub quick_visits: usize,
+    /// Beside unmodelled rules, the search for a finding that is surely new gives up after this many
+    /// classes with doubtful ones, times the switches.
+    pub visits_in_doubt: usize,
     /// With `false`, every class that a step may touch is analysed over the whole network.
     pub shortcuts: bool,
 }
@@ -30,6 +33,7 @@ impl Default for Settings {
             cache_items: 500_000,
             fewest_together: 8,
             quick_visits: 16_000,
+            visits_in_doubt: 1_000_000,
             shortcuts: true,
         }
     }

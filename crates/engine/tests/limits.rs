@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hopcheck_engine::{Engine, Settings};
 use hopcheck_model::{
     Action, Change, Edit, Family, Filter, Interval, Key, KeyRange, Kind, Masked, Match, Network,
-    Op, PortSet, Prefix, Reason, Rewrite, Scope, Seq, Stage, Step, SwitchId, VrfId,
+    Op, PortSet, Prefix, Reason, Rewrite, Scope, Seq, Stage, Step, SwitchId, Unmodelled, VrfId,
 };
 
 const VRF: VrfId = VrfId(0);
@@ -225,4 +225,25 @@ fn a_default_route_leaked_into_a_large_vrf_stays_within_the_work_limit() {
         let judgement = engine.judge(&default(action));
         assert_eq!((judgement.kinds(), judgement.doubt), (kinds, None));
     }
+}
+
+#[test]
+fn the_search_for_a_finding_that_is_surely_new_has_a_limit() {
+    let judge_with = |settings| {
+        let mut engine = diamond_with(Scope::everything(), settings);
+        // The first 4,096 hosts have a rule on their way, which may have denied some of their paths.
+        let matching = Match::route(VRF, Prefix::new(Family::V4, host(0).bits(), 20));
+        let rule = Unmodelled { id: "".into(), matching, why: String::new() };
+        engine.apply(&step(LEFT, vec![Op::SetUnmodelled(rule.into())]));
+        engine.apply(&step(SOURCE, vec![default_route(ports(&["left", "right", "out"]))]));
+        engine.apply(&Step {
+            edits: vec![Edit::AddEdgePort(SOURCE, "out".into())],
+            ..Step::default()
+        });
+        let hosts = (0..HOSTS).map(|number| route(host(number), Action::Deny));
+        engine.judge(&step(RIGHT, hosts.collect()))
+    };
+    assert_eq!(judge_with(Settings::default()).kinds(), [Kind::Inconsistent]);
+    let limited = judge_with(Settings { visits_in_doubt: 1000, ..Settings::default() });
+    assert_eq!((limited.kinds(), limited.doubt), (vec![], Some(Reason::Unmodelled)));
 }

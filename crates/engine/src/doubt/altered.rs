@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use hopcheck_model::{Stage, SwitchId};
 
 use super::roam::{Roaming, states};
+use crate::judge::own_changed_switches;
 use crate::sets::Set;
 use crate::store::{Side, Sided, StackId};
 use crate::walk::{Class, Effect, Spot, Vertex, Walker};
@@ -12,15 +13,21 @@ use crate::walk::{Class, Effect, Spot, Vertex, Walker};
 pub(super) struct Altered {
     pub switch: SwitchId,
     pub stack: StackId,
-    /// Those that come by a door.
-    at_doors: Set,
+    /// Those that come by a door, which are all of them.
+    pub at_doors: Set,
     /// Those that come to the routes past any filter, as they do when they have just been rewritten.
     at_routes: Set,
 }
 
 impl Altered {
+    /// All of them among these headers, for the packets as they start.
+    pub fn as_they_start(walker: &mut Walker, class: &Class, among: Set) -> Vec<Self> {
+        let changed = own_changed_switches(class).into_iter();
+        changed.filter_map(|it| Self::at(walker, class, it, StackId::PLAIN, among)).collect()
+    }
+
     /// `None` if there are none among these headers.
-    pub fn at(
+    fn at(
         walker: &mut Walker,
         class: &Class,
         switch: SwitchId,
@@ -70,17 +77,18 @@ impl Altered {
         (!at_doors.is_empty()).then_some(Self { switch, stack, at_doors, at_routes })
     }
 
-    /// All of them for the packets that have been rewritten.
-    pub fn after_rewrites(walker: &mut Walker, class: &Class, roaming: &Roaming) -> Vec<Self> {
-        let delta = &class.plane.delta;
-        let rerouted = delta.routes.iter().map(|edit| &edit.switch);
-        let changed: foldhash::HashSet<_> =
-            rerouted.chain(&delta.refiltered).chain(&delta.replugged).collect();
+    /// All of them at these switches, which are sorted, for the packets that have been rewritten.
+    pub fn after_rewrites(
+        walker: &mut Walker,
+        class: &Class,
+        roaming: &Roaming,
+        changed: &[SwitchId],
+    ) -> Vec<Self> {
         let mut present = HashMap::<_, Set>::default();
         for (id, &arriving) in roaming.arriving.iter().enumerate() {
             let vertex = roaming.graph.vertex(id);
             let stack = vertex.parts().0;
-            if let Some(switch) = vertex.switch().filter(|it| delta.edited || changed.contains(it))
+            if let Some(switch) = vertex.switch().filter(|it| changed.binary_search(it).is_ok())
                 && ![StackId::PLAIN, StackId::TOO_DEEP].contains(&stack)
             {
                 walker.bdd.grow_by(present.entry((switch, stack)).or_default(), arriving);

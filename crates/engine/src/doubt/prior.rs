@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_model::{Row, SwitchId};
 
-use super::roam::{Roaming, doubted};
+use super::roam::Roaming;
 use crate::sets::{Bdd, Set};
 use crate::store::Side;
 use crate::walk::{Analysis, Class, Finding, Mask, Masked, Walker};
@@ -32,8 +32,10 @@ impl<'a> Prior<'a> {
             || rules.rules.values().flatten().any(|it| class.restrict(it).is_some());
         (!rules.rules.is_empty() && may_meet && view.network.has_vrf(class.dest.vrf))
             .then_some(())?;
-        let Roaming { graph, arriving, met } = Roaming::new(walker, (view, class), rules, switches);
-        let doubted = doubted(walker, class, rules, &met);
+        let roaming = Roaming::new(walker, (view, class), rules, switches, switches);
+        let matched = class.set_of(&mut walker.bdd, rules.rules.values().flatten());
+        let doubted = roaming.doubted(&mut walker.bdd, matched);
+        let Roaming { graph, arriving, met } = roaming;
         let analysis = Analysis::of(walker, view, class, graph);
         let masked = analysis.masked(walker, rules);
         let mut causes = BTreeMap::from([(Finding::DeadEnd, doubted)]);

@@ -6,10 +6,9 @@
 use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 
-use super::firm::all_switches;
-use crate::sets::Set;
+use crate::sets::{Bdd, Set};
 use crate::store::{Door, StackId, View};
-use crate::walk::{Class, Graph, Mask, Spot, Vertex, Walker};
+use crate::walk::{Class, Graph, Mask, Packet, Spot, Vertex, Walker};
 
 pub(super) struct Roaming {
     pub graph: Graph,
@@ -20,18 +19,24 @@ pub(super) struct Roaming {
 }
 
 impl Roaming {
-    /// `starts` are the switches at which packets are followed as they start.
+    /// Packets are followed as they start at `starts`. It has all that may come to `watched`, if the
+    /// starts include every switch that rewrites them.
     pub fn new<'p>(
         walker: &mut Walker,
         (view, class): (View<'p>, &Class<'p>),
         rules: &Mask,
         starts: &[SwitchId],
+        watched: &[SwitchId],
     ) -> Self {
         let mut strays = HashMap::<StackId, Set>::default();
         loop {
             let plain = starts.iter().map(|&switch| (StackId::PLAIN, switch, Set::ALL));
             let strayed = strays.iter().flat_map(|(&stack, &set)| {
-                all_switches(class, &[]).into_iter().map(move |switch| (stack, switch, set))
+                let turning = turning_points(view, class, rules, stack);
+                turning
+                    .into_iter()
+                    .chain(watched.iter().copied())
+                    .map(move |switch| (stack, switch, set))
             });
             let present = plain.chain(strayed).filter(|it| view.network.has_switch(it.1));
             let roots = Vec::from_iter(present.flat_map(|(stack, switch, set)| {
@@ -57,6 +62,11 @@ impl Roaming {
             }
         }
     }
+
+    /// The headers that may meet a rule anywhere. `matched` are those that one matches as they start.
+    pub fn doubted(&self, bdd: &mut Bdd, matched: Set) -> Set {
+        self.met.values().fold(matched, |all, &set| bdd.or(all, set))
+    }
 }
 
 /// Every state of a switch, for the packets with one stack.
@@ -66,13 +76,15 @@ pub(super) fn states(view: View, switch: SwitchId, stack: StackId) -> impl Itera
     doors.chain([Spot::Routes(switch)]).map(move |spot| Vertex::at(stack, spot))
 }
 
-/// The headers that may meet a rule anywhere. `met` is that of a [`Roaming`], or empty.
-pub(super) fn doubted(
-    walker: &mut Walker,
-    class: &Class,
-    rules: &Mask,
-    met: &HashMap<SwitchId, Set>,
-) -> Set {
-    let plain = class.set_of(&mut walker.bdd, rules.rules.values().flatten());
-    walker.bdd.union(&Vec::from_iter(met.values().copied().chain([plain])))
+/// The switches at which a stray packet may be rewritten or meet a rule. From any other, it comes only
+/// to more states with the same stack.
+fn turning_points(view: View, class: &Class, rules: &Mask, stack: StackId) -> Vec<SwitchId> {
+    let packet = Packet::new(class, stack);
+    let rewrites = |route| class.plane.actions.get(route).rewrite().is_some();
+    let switches = view.network.switches().map(|it| it.0).filter(|&switch| {
+        rules.rules.contains_key(&switch)
+            || !view.config(switch).plain_doors
+            || packet.all_routes(view.side, switch).flatten().any(rewrites)
+    });
+    switches.collect()
 }

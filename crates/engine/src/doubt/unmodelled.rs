@@ -1,8 +1,8 @@
 //! Makes a verdict `unknown` where it depends on a rule that the model can't express.
 //!
 //! A finding counts if it is firm, and no such rule can have made it stand before the step. A topic
-//! with only other findings is suspected. The search goes through every header, since a limit on it
-//! would make the result depend on where shards are cut.
+//! with only other findings is suspected. The search must not stop early, or the result would
+//! depend on where shards are cut. Its one limit keeps a broad fault from holding a shard up for hours.
 
 use hopcheck_model::{Judgement, Kind, Reason, Step};
 

@@ -28,7 +28,7 @@ pub enum Effort {
     Least,
     /// Then others, for some tens of milliseconds. In a small network that is all of them.
     Brief,
-    /// Every header.
+    /// Every header, until [`Settings::visits_in_doubt`](crate::Settings::visits_in_doubt) is used up.
     Full,
 }
 
@@ -42,7 +42,8 @@ pub(super) fn weigh(
     effort: Effort,
 ) -> Vec<Violation> {
     let (rules, kinds, firm) = (unmodelled::rules(plane), Vec::new(), Vec::new());
-    let mut scales = Scales { plane, walker, step, doubts, rules, kinds, firm };
+    let visits_left = plane.settings.visits_in_doubt;
+    let mut scales = Scales { plane, walker, step, doubts, rules, kinds, firm, visits_left };
     let mut headers = Vec::new();
     for witness in open {
         let Some(header) = witness.header.resolve(plane.network()) else { continue };
@@ -80,6 +81,8 @@ struct Scales<'a> {
     /// Those that have no firm witness yet.
     kinds: Vec<Kind>,
     firm: Vec<Violation>,
+    /// Spent on the classes whose firm findings may all have stood before.
+    visits_left: usize,
 }
 
 impl<'a> Scales<'a> {
@@ -98,7 +101,7 @@ impl<'a> Scales<'a> {
         let first = homes.iter().filter(|_| by_sets).map(|&id| Class::new(plane, id));
         let rest = classes.filter(|class| !homes.contains(&class.id));
         for mut class in first.chain(rest).flat_map(|it| pieces(&it)).take(most_classes) {
-            if self.kinds.is_empty() || comparisons == 0 {
+            if self.kinds.is_empty() || comparisons == 0 || self.visits_left == 0 {
                 break;
             }
             if !by_sets {
@@ -229,6 +232,9 @@ impl<'a> Scales<'a> {
                 let (header, witness) = firm.witness(&mut walker.bdd, &finding, set, unexpected)?;
                 Some(Violation { blame: blame(self.plane, self.step, &header), ..witness })
             }));
+        }
+        if prior.is_some() && found.is_empty() {
+            self.visits_left = self.visits_left.saturating_sub(switches.len());
         }
         if !walker.bdd.exhausted() {
             self.kinds.retain(|&kind| found.iter().all(|witness| witness.kind != kind));

@@ -1,5 +1,6 @@
 //! Goes through the intents and classes that a step has to look at.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use hopcheck_model::{Intent, Judgement, Kind, Must, Name, Step, SwitchId, Violation};
@@ -39,16 +40,27 @@ pub(crate) fn surely_broken(
     if broken.is_empty() {
         return Vec::new();
     }
-    let (judgement, again) = (&mut Judgement::default(), Some((rules, broken)));
+    let visits_left = &Cell::new(plane.settings.visits_in_doubt);
+    let (judgement, again) =
+        (&mut Judgement::default(), Some(Again { rules, broken, visits_left }));
     Search { walker, step, judgement, again, witnesses: BTreeMap::new() }.run(plane)
+}
+
+/// A second search, which allows for unmodelled rules.
+#[derive(Clone, Copy)]
+struct Again<'a> {
+    rules: &'a Mask,
+    /// What the first one found.
+    broken: &'a [Violation],
+    /// Spent on the classes that have only doubtful findings.
+    visits_left: &'a Cell<usize>,
 }
 
 struct Search<'a> {
     walker: &'a mut Walker,
     step: &'a Step,
     judgement: &'a mut Judgement,
-    /// In a second search, the rules to allow for and the witnesses of the first.
-    again: Option<(&'a Mask, &'a [Violation])>,
+    again: Option<Again<'a>>,
     witnesses: BTreeMap<Name, Violation>,
 }
 
@@ -128,7 +140,9 @@ impl Search<'_> {
     fn is_settled(&self, watched: &Watched) -> bool {
         let is_own = |it: &Violation| it.intent.as_ref() == Some(&watched.intent.id);
         self.judgement.doubt.is_some()
-            || self.again.is_some_and(|(_, broken)| !broken.iter().any(is_own))
+            || self
+                .again
+                .is_some_and(|it| it.visits_left.get() == 0 || !it.broken.iter().any(is_own))
             || self.walker.sketcher.pace == Pace::Left
             || self.judgement.unexpected && self.witnesses.contains_key(&watched.intent.id)
     }
@@ -173,10 +187,16 @@ impl Search<'_> {
         let headers = watched.headers(bdd, class);
         let any =
             if self.witnesses.contains_key(id) { bdd.and(headers, preferred) } else { headers };
-        let case = Case { class, watched, only_new: true, rules: self.again.map(|it| it.0) };
+        let case = Case { class, watched, only_new: true, rules: self.again.map(|it| it.rules) };
         let sought = Sought { any, preferred };
         let found =
             if any.is_empty() { None } else { case.new_finding(self.walker, changed, sought) };
+        if let Some(Again { visits_left, .. }) =
+            self.again.filter(|_| found.is_none() && !any.is_empty())
+            && (Case { rules: None, ..case }).new_finding(self.walker, changed, sought).is_some()
+        {
+            visits_left.set(visits_left.get().saturating_sub(plane.network().switch_slots()));
+        }
         if self.walker.bdd.exhausted() {
             return false;
         }

@@ -29,5 +29,5 @@ pub(crate) use direct::Direct;
 pub(crate) use probe::Probe;
 pub(crate) use prospect::Prospects;
 pub(crate) use rewriters::{has_few_rewriters, reappearing, rewriters, rewrites_at};
-pub(crate) use riders::{Harm, is_entangled, rider_areas, riders, riding_on};
+pub(crate) use riders::{Harm, is_entangled, rider_areas, riders, riders_through, riding_on};
 pub(crate) use spread::pieces;

@@ -88,6 +88,21 @@ pub(crate) fn rider_areas(plane: &Plane) -> impl Iterator<Item = Area> {
     in_scope(plane, riders(plane, None))
 }
 
+/// The open step's riders, less those that meet it only in tunnels to ends that don't count.
+pub(crate) fn riders_through(
+    plane: &Plane,
+    mut counts: impl FnMut(Dest) -> bool,
+) -> impl Iterator<Item = Dest> {
+    let mut parts = Vec::new();
+    for area in touched(plane).into_iter().take_while(|_| plane.delta.entangled) {
+        let ends = plane.rewrites.ends_in(area.dest).map(|it| it.0).filter(|&end| counts(end));
+        let ties = plane.rewrites.ties_meeting(area.dest);
+        let ties = ties.map(|(prefix, _)| area.dest.max(Dest { prefix, ..area.dest }));
+        parts.extend(ends.chain(ties).map(|dest| Area { dest, ..area }));
+    }
+    close_over(plane, parts, None).into_keys()
+}
+
 /// Areas of the scope that hold all headers that may be rewritten into the match.
 pub(crate) fn riding_on(plane: &Plane, matching: &Match) -> impl Iterator<Item = Area> {
     let areas = areas_of(plane, matching).take_while(|_| !plane.rewrites.is_empty());
