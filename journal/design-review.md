@@ -122,9 +122,6 @@ Most costly first.
 - **One counter carries a promise.** Whether a step was idle, and so whether a rewind may skip it or a plan put it in any round, is told by `Sketcher::stirred` staying
   the same. A dozen places in `chart`, `sketch`, `judge` and `doubt` must remember to raise it, and a new shortcut that forgets can hide
   a late finding or spoil a plan. A test holds it against the exact core. Judging should return it, with "stirred" as the default.
-- **Unmodelled rules are judged by each shard's own knowledge.** With rewrites, or filters that forward, one cut of the shards may say
-  `unknown` where another is sure. A verdict that a new leader has judged again could then differ from the one given. An `unsafe`
-  may also be for a fault that the rule had already made stand: 20 of 8,300 trials.
 - **The gate's blind spots look only downstream**, as unmodelled rules did. A blind switch upstream could be all that sends packets to a change. That is
   [documented](../docs/gate.md#blind-spots), and counting it would close the gate whenever any switch is stale.
 - **The simulation has no restore or recovery**, so lineages are tested only by scripts.

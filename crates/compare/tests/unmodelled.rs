@@ -125,8 +125,11 @@ fn whole_and_cut_up(seed: u64, features: Features) -> Vec<[Judgement; 2]> {
 }
 
 /// Returns how many steps were unknown, and how many there were.
-fn assert_shards_agree(count: u64, features: Features) -> (usize, usize) {
-    let counts = seeds(count).map(|seed| {
+fn assert_shards_agree(
+    seeds: impl ParallelIterator<Item = u64>,
+    features: Features,
+) -> (usize, usize) {
+    let counts = seeds.map(|seed| {
         let answers = whole_and_cut_up(seed, features);
         for (number, both) in answers.iter().enumerate() {
             let [one, several] = both.each_ref().map(|it| (it.outcome(), topics(it), passes(it)));
@@ -141,13 +144,13 @@ fn assert_shards_agree(count: u64, features: Features) -> (usize, usize) {
 #[test]
 fn the_result_does_not_depend_on_shards() {
     let features = Features { no_rewrites: true, no_intents: true, ..Features::default() };
-    assert!(assert_shards_agree(SEEDS, features).0 > 1000);
+    assert!(assert_shards_agree(seeds(SEEDS), features).0 > 1000);
 }
 
 #[test]
 fn nor_does_it_with_intents() {
     let features = Features { no_rewrites: true, ..Features::default() };
-    assert!(assert_shards_agree(SEEDS, features).0 > 1000);
+    assert!(assert_shards_agree(seeds(SEEDS), features).0 > 1000);
 }
 
 #[test]
@@ -155,7 +158,13 @@ fn nor_with_rewrites_and_most_results_are_still_known() {
     let rewrites = Features { only_rewrites: true, ..Features::default() };
     let tenants = Features { tenants: true, ..Features::default() };
     for (count, features) in [(SEEDS / 5, rewrites), (SEEDS / 25, tenants)] {
-        let (unknown, all) = assert_shards_agree(count, features);
+        let (unknown, all) = assert_shards_agree(seeds(count), features);
         assert!(all / 10 < unknown && unknown < all / 3, "{unknown} of {all} were unknown");
     }
+}
+
+#[test]
+fn nor_if_an_edit_comes_with_a_group_that_only_another_shard_uses() {
+    let features = Features { only_rewrites: true, ..Features::default() };
+    assert_shards_agree([7_000_296].into_par_iter(), features);
 }

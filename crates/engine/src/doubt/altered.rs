@@ -22,7 +22,9 @@ pub(super) struct Altered {
 impl Altered {
     /// All of them among these headers, for the packets as they start.
     pub fn as_they_start(walker: &mut Walker, class: &Class, among: Set) -> Vec<Self> {
-        let changed = own_changed_switches(class).into_iter();
+        let delta = &class.plane.delta;
+        let regrouped = delta.regrouped_in_vain.iter().copied().filter(|_| delta.edited);
+        let changed = own_changed_switches(class).into_iter().chain(regrouped);
         changed.filter_map(|it| Self::at(walker, class, it, StackId::PLAIN, among)).collect()
     }
 
