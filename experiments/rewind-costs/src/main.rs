@@ -118,7 +118,7 @@ fn main() {
                     }
                 }
             };
-            spent_ms[0] += timed(c"judging", judge).0;
+            spent_ms[0] += timed("judging", judge).0;
         }
         for ((position, step, stamp), judgement) in placed.iter().zip(judgements) {
             if Reviewer::must_weigh(&judgement) {
@@ -144,9 +144,10 @@ fn main() {
                 Action::Remember(_) => continue,
             };
             let is_weighing = matches!(review.task, Task::Weigh(_));
-            let ask = |(engine, history): &mut (Engine, History)| {
+            let ask = |(shard, (engine, history)): (usize, &mut (Engine, History))| {
                 let is_asked = footprint.touches(engine.scope());
-                timed(if is_weighing { c"weighing" } else { c"rewinding" }, || {
+                let sort = if is_weighing { "weighing" } else { "rewinding" };
+                timed(&format!("{sort}-{shard}"), || {
                     if is_asked {
                         answer(history, engine, &review, is_sliced)
                     } else {
@@ -154,7 +155,8 @@ fn main() {
                     }
                 })
             };
-            let (times_ms, found): (Vec<f64>, Vec<_>) = shards.par_iter_mut().map(ask).unzip();
+            let (times_ms, found): (Vec<f64>, Vec<_>) =
+                shards.par_iter_mut().enumerate().map(ask).unzip();
             let (found, holds): (Vec<_>, Vec<_>) = found.into_iter().unzip();
             holds_ms.extend(holds.concat());
             let longest_ms = times_ms.iter().copied().fold(0.0, f64::max);
@@ -236,8 +238,8 @@ fn cpu_time() -> Duration {
 }
 
 /// The thread's name lets `perf report --sort comm,sym` tell the sorts of work apart.
-fn timed<T>(name: &std::ffi::CStr, work: impl FnOnce() -> T) -> (f64, T) {
-    let _ = rustix::thread::set_name(name);
+fn timed<T>(name: &str, work: impl FnOnce() -> T) -> (f64, T) {
+    let _ = rustix::thread::set_name(&std::ffi::CString::new(name).unwrap());
     let start = cpu_time();
     let done = work();
     let took = cpu_time() - start;
