@@ -114,6 +114,11 @@ impl Engine {
         self.plane.inverse(step)
     }
 
+    /// Whether the switch's tables are already as the operation would leave them.
+    pub fn has(&self, switch: SwitchId, op: &Op) -> bool {
+        self.plane.restoring(switch, op) == std::slice::from_ref(op)
+    }
+
     /// The faults that stand in the scope.
     pub fn audit(&mut self) -> Audit {
         audit::audit(&self.plane, &mut self.walker)

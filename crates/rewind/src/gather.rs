@@ -6,18 +6,21 @@
 //! its switch, so those pull in others.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use hopcheck_engine::Spread;
-use hopcheck_model::{Action, KeyRange, Name, Op, Scope, Step, SwitchId};
+use hopcheck_model::{Action, Change, KeyRange, Name, Op, Scope, Step, SwitchId};
 
-use crate::history::{Past, Record};
+use crate::history::{Body, Past, Record};
 use crate::reach;
 
 /// How a step may be pulled in although it touches nothing in the scope, or may pull in others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ties {
+    /// It writes one route, which names no group on either side. Its hull says all, as with most steps.
+    Route,
     None,
     /// It writes one filter, group or unmodelled rule, whose [`key`] this is.
     One(u32),
@@ -27,11 +30,15 @@ pub(crate) enum Ties {
 }
 
 impl Ties {
-    pub fn of(step: &Step, spread: Spread) -> Self {
+    pub fn of(step: &Step, undo: &Step, spread: Spread) -> Self {
+        let is_plain = |(_, op): (_, &Op)| op.route().is_some() && group_used_by(op).is_none();
         let mut keys = step.ops().filter_map(|(switch, op)| Some(key(switch, id_of(op)?)));
         match (keys.next(), keys.next()) {
             _ if spread == Spread::Everything => Self::Everything,
             _ if step.ops().any(|(_, op)| *op == Op::Clear) => Self::Clears,
+            (None, _) if step.ops().count() == 1 && step.ops().chain(undo.ops()).all(is_plain) => {
+                Self::Route
+            }
             (None, _) => Self::None,
             (Some(key), None) => Self::One(key),
             _ => Self::Several,
@@ -40,26 +47,24 @@ impl Ties {
 }
 
 /// In position order, with only the operations that matter.
-pub(crate) fn gather(records: Vec<&Record>, scope: &Scope) -> Vec<Past> {
-    if records.iter().any(|record| record.ties == Ties::Everything) {
-        return records.into_iter().map(Record::unpack).collect();
-    }
-    let (Some(first), Some(last)) = (scope.ranges().first(), scope.ranges().last()) else {
-        return Vec::new();
+pub(crate) fn gather<'a>(records: impl Iterator<Item = &'a Record>, scope: &Scope) -> Vec<Past> {
+    let ends = scope.ranges().first().zip(scope.ranges().last());
+    let is_near = |hull: &KeyRange| {
+        ends.is_some_and(|(first, last)| hull.first <= last.last && first.first <= hull.last)
     };
-    let is_near = |hull: &KeyRange| hull.first <= last.last && first.first <= hull.last;
     let in_scope = |record: &Record| {
-        record
-            .hull
-            .as_ref()
-            .is_some_and(|hull| is_near(hull) && scope.within(*hull).next().is_some())
+        let hull = record.hull.as_ref();
+        hull.is_some_and(|hull| is_near(hull) && scope.within(*hull).next().is_some())
     };
-    let unpacked: Vec<Past> =
-        records.iter().filter(|record| in_scope(record)).map(|record| record.unpack()).collect();
+    let records: Vec<_> = records.map(|it| (it, it.ties, in_scope(it))).collect();
+    if records.iter().any(|&(_, ties, _)| ties == Ties::Everything) {
+        return records.into_iter().map(|(record, ..)| record.unpack()).collect();
+    }
     let touches =
         |op: &Op| reach::of_op(op).is_some_and(|matching| reach::touches(&[matching], scope));
     let (mut keys, mut cleared) = (HashSet::default(), HashSet::default());
-    for past in unpacked.iter().filter(|past| reach::touches(&past.reach, scope)) {
+    let tying = records.iter().filter(|&&(_, ties, in_scope)| in_scope && ties != Ties::Route);
+    for past in tying.map(|it| it.0.unpack()).filter(|past| reach::touches(&past.reach, scope)) {
         for (switch, op) in past.step.ops().chain(past.undo.ops()) {
             let is_group = matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. });
             if is_group || touches(op) {
@@ -70,25 +75,29 @@ pub(crate) fn gather(records: Vec<&Record>, scope: &Scope) -> Vec<Past> {
             cleared.extend((*op == Op::Clear).then_some(switch));
         }
     }
-    let is_tied = |record: &Record| match record.ties {
+    let is_tied = |ties| match ties {
         _ if !cleared.is_empty() => true,
         Ties::One(key) => keys.contains(&key),
         ties => ties == Ties::Several,
     };
-    let mut unpacked = unpacked.into_iter().peekable();
-    let steps = records.into_iter().filter_map(|record| {
-        let past = unpacked.next_if(|past| past.position == record.position);
-        let mut past = past.or_else(|| is_tied(record).then(|| record.unpack()))?;
-        let changes = past.step.changes.iter_mut().chain(&mut past.undo.changes);
-        for change in changes.filter(|change| !cleared.contains(&change.switch)) {
-            let switch = change.switch;
-            change.ops.retain(|op| match id_of(op) {
-                Some(id) => keys.contains(&key(switch, id)),
-                None => op.route().is_none() || touches(op),
-            });
+    let matters = |switch, op: &Op| match id_of(op) {
+        _ if cleared.contains(&switch) => true,
+        Some(id) => keys.contains(&key(switch, id)),
+        None => op.route().is_none() || touches(op),
+    };
+    let steps = records.into_iter().filter_map(|(record, ties, in_scope)| {
+        let mut past = (in_scope || is_tied(ties)).then(|| record.unpack())?;
+        if in_scope && ties == Ties::Route {
+            return Some(past);
         }
-        let is_empty = past.step.ops().next().is_none();
-        (!is_empty).then_some(past)
+        past.step.ops().any(|(switch, op)| matters(switch, op)).then_some(())?;
+        if !past.step.ops().chain(past.undo.ops()).all(|(switch, op)| matters(switch, op)) {
+            let Body { step, undo, .. } = Arc::make_mut(&mut past.body);
+            for Change { switch, ops, .. } in step.changes.iter_mut().chain(&mut undo.changes) {
+                ops.retain(|op| matters(*switch, op));
+            }
+        }
+        Some(past)
     });
     steps.collect()
 }

@@ -1,22 +1,27 @@
 //! A shard's stamped steps, each with the step that takes it back.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::ops::{Deref, Range};
+use std::sync::Arc;
 
 use hopcheck_engine::{Engine, Spread};
 use hopcheck_model::{Judgement, KeyRange, Position, Step};
+use hopcheck_order::Stamp;
 use hopcheck_order::review::Review;
-use hopcheck_order::{Stamp, Timing};
 
 use crate::gather::Ties;
 use crate::inert::Stirred;
 use crate::reach::{self, Reach};
 
+/// The last so many records stay decoded once a rewind has read them, since the next few will too.
+const RECENT_RECORDS: usize = 1 << 16;
+
 /// Few steps are ever looked at again, so they are kept encoded, behind what a search needs.
 #[derive(Debug)]
 pub(crate) struct Record {
     pub position: Position,
-    pub at_us: u64,
+    pub stamp: Stamp,
     /// The latest `at_us` in the whole log up to here.
     pub frontier_us: u64,
     /// Holds all that the step touches, if it touches anything.
@@ -25,10 +30,10 @@ pub(crate) struct Record {
     pub was_safe: bool,
     /// On its own cut, every state kept its outcome.
     pub was_idle: bool,
-    /// It has a time of its own, so it may have come on either side of a close step.
-    pub is_timed: bool,
     pub ties: Ties,
     packed: Box<[u8]>,
+    /// `None` unless it is one of the [`RECENT_RECORDS`].
+    unpacked: Option<OnceCell<Arc<Body>>>,
 }
 
 /// A step of the past.
@@ -36,23 +41,45 @@ pub(crate) struct Record {
 pub(crate) struct Past {
     pub position: Position,
     pub stamp: Stamp,
+    pub hull: Option<KeyRange>,
+    pub was_idle: bool,
+    pub body: Arc<Body>,
+}
+
+/// What a step does, wherever it is put.
+#[derive(Clone, Debug)]
+pub(crate) struct Body {
     pub step: Step,
     /// Holds whatever the order of other switches' steps, since a switch's own never changes.
     pub undo: Step,
     pub reach: Reach,
-    pub hull: Option<KeyRange>,
-    pub was_idle: bool,
     /// It can alter no path but by its own rules and ports.
     pub is_local: bool,
 }
 
+impl Deref for Past {
+    type Target = Body;
+
+    fn deref(&self) -> &Body {
+        &self.body
+    }
+}
+
 impl Record {
     pub fn unpack(&self) -> Past {
-        let (stamp, spread, step, undo) =
+        let body = match &self.unpacked {
+            Some(kept) => kept.get_or_init(|| self.decode()).clone(),
+            None => self.decode(),
+        };
+        let Self { position, stamp, hull, was_idle, .. } = *self;
+        Past { position, stamp, hull, was_idle, body }
+    }
+
+    fn decode(&self) -> Arc<Body> {
+        let (spread, step, undo) =
             postcard::from_bytes(&self.packed).expect("this process encoded it");
-        let Self { position, hull, was_idle, .. } = *self;
         let (reach, is_local) = (reach::of(&step, &undo, spread), spread != Spread::Everything);
-        Past { position, stamp, step, undo, reach, hull, was_idle, is_local }
+        Arc::new(Body { step, undo, reach, is_local })
     }
 }
 
@@ -145,7 +172,7 @@ impl History {
         let first = self.records.partition_point(|record| record.frontier_us + near_us < time_us);
         let records = self.records.range(first..);
         let records = records.take_while(move |it| it.frontier_us <= time_us + near_us);
-        records.filter(move |record| record.at_us.abs_diff(time_us) <= near_us)
+        records.filter(move |record| record.stamp.at_us.abs_diff(time_us) <= near_us)
     }
 
     /// Takes the judgement of the step that was recorded last.
@@ -167,19 +194,22 @@ impl History {
         let spread = engine.spread(step, &undo);
         self.scratch.clear();
         self.scratch =
-            postcard::to_extend(&(stamp, spread, step, &undo), std::mem::take(&mut self.scratch))
+            postcard::to_extend(&(spread, step, &undo), std::mem::take(&mut self.scratch))
                 .expect("steps always encode");
         let own_us = if stamp.is_late() { stamp.as_of_us() } else { stamp.at_us };
         self.records.push_back(Record {
             position,
-            at_us: stamp.at_us,
+            stamp,
             frontier_us: self.records.back().map_or(0, |last| last.frontier_us).max(own_us),
             hull: reach::hull(step, &undo, spread),
             was_safe: false,
             was_idle: false,
-            is_timed: stamp.timing != Timing::Untimed,
-            ties: Ties::of(step, spread),
+            ties: Ties::of(step, &undo, spread),
             packed: self.scratch.as_slice().into(),
+            unpacked: Some(OnceCell::new()),
         });
+        if let Some(aged) = self.records.len().checked_sub(RECENT_RECORDS + 1) {
+            self.records[aged].unpacked = None;
+        }
     }
 }

@@ -8,7 +8,7 @@
 //! | `history`, `reach` | the recent steps, and the headers that each may alter |
 //! | `plan`, `inert` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out, a little at a time and within bounds |
-//! | `gather`, `replay`, `window` | take steps back and do them again, in one order or in several |
+//! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
 //! | `verdict`, `doubts` | judge one step on the way, and tell firm witnesses from suspected ones |
 
 mod budget;
@@ -16,6 +16,7 @@ mod doubts;
 mod gather;
 mod history;
 mod inert;
+mod net;
 mod piece;
 mod plan;
 mod reach;

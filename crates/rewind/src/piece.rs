@@ -75,7 +75,7 @@ impl Piece {
         }
         while !self.jobs.is_empty() {
             // Many recent steps and a few old ones mustn't take each other's headers far back.
-            let at_us = |position| history.get(position).map_or(0, |record| record.at_us);
+            let at_us = |position| history.get(position).map_or(0, |record| record.stamp.at_us);
             let latest_us = self.jobs.keys().map(|&position| at_us(position)).max().unwrap_or(0);
             let is_old = |position| at_us(position) + RECENT_US < latest_us;
             let has_old = self.jobs.keys().any(|&position| is_old(position));
@@ -96,7 +96,7 @@ impl Piece {
         should_pause: Pause,
     ) -> ControlFlow<()> {
         let since_us = self.earliest_us.saturating_sub(review.look_ahead_us());
-        let mut steps = gather(history.since(since_us, review).collect(), &self.scope);
+        let mut steps = gather(history.since(since_us, review), &self.scope);
         keep_switch_order(&mut steps);
         steps.sort_by_key(|past| past.stamp.at_us);
         let places: HashMap<_, _> = steps.iter().map(|past| (past.position, past)).collect();
@@ -136,7 +136,7 @@ fn carry_out(
     jobs.retain(|_, job| job.scopes().next().is_some());
     let ranges = jobs.values().flat_map(Job::scopes).flat_map(Scope::ranges);
     let scope: Scope = ranges.copied().collect();
-    let times = jobs.keys().filter_map(|&position| Some(history.get(position)?.at_us));
+    let times = jobs.keys().filter_map(|&position| Some(history.get(position)?.stamp.at_us));
     let Some(earliest_us) = times.min() else { return Continue(()) };
     let (records, has_job) = (history.since(earliest_us, review), |it| jobs.contains_key(&it));
     let mut replay = Replay::new(records, &scope, Order::Time, review, has_job, engine);

@@ -3,14 +3,17 @@
 //! Operations on other headers commute with these, and stay as they are. Each switch's own order is
 //! kept, so once every step has been done again the tables are as they were.
 
-use foldhash::{HashMap, HashSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::HashMap;
 use hopcheck_engine::{Detour, Engine};
-use hopcheck_model::{Change, Op, Position, Scope, Step, SwitchId};
+use hopcheck_model::{Position, Scope, SwitchId};
 use hopcheck_order::review::Review;
 
-use crate::gather::{gather, id_of};
-use crate::history::{Past, Record};
-use crate::reach;
+use crate::gather::gather;
+use crate::history::{Body, Past, Record};
+use crate::net::apply_net;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Order {
@@ -26,8 +29,10 @@ pub(crate) struct Replay<'a> {
     pub steps: Vec<Past>,
     /// The index of the upcoming step.
     pub next: usize,
-    /// Steps that have been passed, to be applied as one when the engine is next needed.
-    passed: Vec<Change>,
+    /// The engine has yet to take back these, and then to do the steps that have been passed. It
+    /// catches up only when it is needed.
+    undone: Vec<Arc<Body>>,
+    passed: Range<usize>,
     detour: Option<Detour>,
 }
 
@@ -41,7 +46,7 @@ impl<'a> Replay<'a> {
         is_named: impl Fn(Position) -> bool,
         engine: &'a mut Engine,
     ) -> Self {
-        let mut steps = gather(records.collect(), scope);
+        let mut steps = gather(records, scope);
         let mut places: Vec<usize> = (0..steps.len()).collect();
         if order == Order::Time {
             keep_switch_order(&mut steps);
@@ -59,15 +64,10 @@ impl<'a> Replay<'a> {
             .take_while(|&(index, &place)| index == place && !is_named(steps[place].position))
             .count();
         let detour = begin_detour(engine, &steps, scope);
-        let passed = Vec::new();
-        let mut replay =
-            Self { engine, review, order, steps: Vec::new(), next: kept, passed, detour };
-        for past in steps[kept..].iter().rev() {
-            replay.queue(past.undo.clone());
-        }
+        let undone = steps[kept..].iter().rev().map(|past| past.body.clone()).collect();
         let mut steps: Vec<_> = steps.into_iter().map(Some).collect();
-        replay.steps = places.into_iter().filter_map(|place| steps[place].take()).collect();
-        replay
+        let steps = places.into_iter().filter_map(|place| steps[place].take()).collect();
+        Self { engine, review, order, steps, next: kept, undone, passed: kept..kept, detour }
     }
 
     /// The next step to do. `None` once the engine is back in the present.
@@ -80,8 +80,9 @@ impl<'a> Replay<'a> {
 
     /// Does the upcoming step without judging it.
     pub fn pass(&mut self) {
-        self.queue(self.steps[self.next].step.clone());
+        let first = if self.passed.is_empty() { self.next } else { self.passed.start };
         self.next += 1;
+        self.passed = first..self.next;
     }
 
     /// The engine, just before the upcoming step, and all the steps. Whoever moves it on moves `next` too.
@@ -90,17 +91,10 @@ impl<'a> Replay<'a> {
         (self.engine, &self.steps)
     }
 
-    fn queue(&mut self, step: Step) {
-        if reach::is_global(&step) {
-            self.flush();
-            self.engine.apply(&step);
-        } else {
-            self.passed.extend(step.changes);
-        }
-    }
-
     fn flush(&mut self) {
-        apply_net(self.engine, std::mem::take(&mut self.passed));
+        let (undone, passed) = (std::mem::take(&mut self.undone), std::mem::take(&mut self.passed));
+        let back = undone.iter().map(|body| &body.undo);
+        apply_net(self.engine, back.chain(self.steps[passed].iter().map(|past| &past.step)));
     }
 }
 
@@ -111,40 +105,6 @@ impl Drop for Replay<'_> {
             self.pass();
         }
         self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
-    }
-}
-
-/// Applies changes as one step. Over seconds most are undone by others, and a broad one is dear even
-/// if it comes to nothing, so only the operations that leave a mark are kept.
-pub(crate) fn apply_net(engine: &mut Engine, changes: Vec<Change>) {
-    let mut step = Step { changes: changes.into(), ..Step::default() };
-    if step.changes.len() > 1 && step.ops().all(|(_, op)| *op != Op::Clear) {
-        let mut written = HashSet::default();
-        for Change { switch, ops, .. } in step.changes.iter_mut().rev() {
-            ops.reverse();
-            ops.retain(|op| {
-                let name = match op {
-                    Op::SetPort { port, .. } => Some(port),
-                    op => id_of(op),
-                };
-                let table = match op {
-                    Op::SetFilter(_) | Op::DeleteFilter { .. } => 0,
-                    Op::SetGroup { .. } | Op::DeleteGroup { .. } => 1,
-                    Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => 2,
-                    _ => 3,
-                };
-                written.insert((*switch, table, op.route(), name.cloned()))
-            });
-        }
-        let present = engine.inverse(&step);
-        for (change, present) in step.changes.iter_mut().zip(present.changes) {
-            let mut present = present.ops.iter();
-            change.ops.retain(|op| present.next() != Some(op));
-        }
-        step.changes.retain(|change| !change.ops.is_empty());
-    }
-    if !step.changes.is_empty() {
-        engine.apply(&step);
     }
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{Key, KeyRange, Position, Scope};
+use hopcheck_order::Timing;
 use hopcheck_order::review::{Found, Review, Task};
 
 use crate::budget::Budget;
@@ -125,8 +126,8 @@ impl History {
     ) -> (Records<'_>, Scope) {
         // Thousands of steps can be close, so only the longest range from each key is kept.
         let (mut named, mut lasts) = (Vec::new(), BTreeMap::new());
-        for own in self.between(fresh).filter(|own| own.is_timed) {
-            let others = self.around(own.at_us, review.near_us);
+        for own in self.between(fresh).filter(|own| own.stamp.timing != Timing::Untimed) {
+            let others = self.around(own.stamp.at_us, review.near_us);
             let shared = others.filter(|other| other.position != own.position);
             let mut is_shared = false;
             for range in shared.filter_map(|other| other.hull?.intersection(&own.hull?)) {
@@ -146,7 +147,7 @@ impl History {
 
 impl Question {
     fn new(history: &History, review: &Review, named: &Records, scope: Scope) -> Self {
-        let earliest_us = named.iter().map(|(record, _)| record.at_us).min();
+        let earliest_us = named.iter().map(|(record, _)| record.stamp.at_us).min();
         let since = |it: u64| history.since(it.saturating_sub(review.look_ahead_us()), review);
         // Past a step that is tied to everything, every piece would take back every step.
         let first = |record: &Record| {
@@ -156,8 +157,8 @@ impl Question {
         let firsts: Option<Vec<_>> = earliest_us.into_iter().flat_map(since).map(first).collect();
         let mut firsts: Vec<Key> = firsts.into_iter().flatten().flatten().collect();
         firsts.sort_unstable();
-        let named = named.iter().filter_map(|&(&Record { position, at_us, hull, .. }, ground)| {
-            Some(Named { position, at_us, hull: hull?, ground })
+        let named = named.iter().filter_map(|&(&Record { position, stamp, hull, .. }, ground)| {
+            Some(Named { position, at_us: stamp.at_us, hull: hull?, ground })
         });
         Self { named: named.collect(), scope, rest: Some(KeyRange::ALL), firsts, piece: None }
     }

@@ -18,6 +18,9 @@ use crate::walk::{Class, FanId, Fans, Target};
 const MOST_ROUTES_INSIDE: usize = 60_000;
 /// With more switches upstream than this, the search goes downstream instead.
 const MOST_UPSTREAM: usize = 64;
+/// So it does once a prefix has had this many searches upstream. Those downstream have most of their
+/// switches in common, and these come to cover the whole network.
+const MOST_SEARCHES_UPSTREAM: usize = 8;
 
 /// Each with its id, if it is a route's of the present tables.
 type Actions<'a> = SmallVec<[(Option<ActionId>, &'a Action); 4]>;
@@ -184,11 +187,11 @@ impl<'a> Ways<'a> {
     /// The switches that may lead to this one, unless they are many. Most are sent a prefix only
     /// from nearby, while a packet from anywhere crosses the whole core.
     fn upstream(&mut self, rules: &mut Rules<'a>, switch: SwitchId) -> Option<&[SwitchId]> {
-        if !self.upstream.contains_key(&switch) {
+        if self.upstream.len() < MOST_SEARCHES_UPSTREAM && !self.upstream.contains_key(&switch) {
             let found = self.find_upstream(rules, switch);
             self.upstream.insert(switch, found);
         }
-        self.upstream[&switch].as_deref()
+        self.upstream.get(&switch)?.as_deref()
     }
 
     fn find_upstream(&mut self, rules: &mut Rules<'a>, switch: SwitchId) -> Option<Vec<SwitchId>> {

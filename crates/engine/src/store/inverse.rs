@@ -20,7 +20,7 @@ impl Plane {
         }
     }
 
-    fn restoring(&self, switch: SwitchId, op: &Op) -> Vec<Op> {
+    pub fn restoring(&self, switch: SwitchId, op: &Op) -> Vec<Op> {
         let empty = Tables::default();
         let tables = self.tables.get(switch.index()).unwrap_or(&empty);
         let filters = self.filters.get(switch.index());

@@ -10,8 +10,9 @@ use hopcheck_order::review::{Review, Swap};
 use crate::budget::Budget;
 use crate::doubts::follows;
 use crate::history::Past;
+use crate::net::apply_net;
 use crate::reach::{self, is_global};
-use crate::replay::{apply_net, begin_detour};
+use crate::replay::begin_detour;
 
 /// For each step of a window, whether it is applied.
 type Cut = Vec<bool>;
@@ -154,8 +155,7 @@ impl<'a> Window<'a> {
         let differ = || (0..cut.len()).filter(|&index| cut[index] != self.applied[index]);
         let back = differ().rev().filter(|&index| !cut[index]).map(|index| &self.steps[index].undo);
         let on = differ().filter(|&index| cut[index]).map(|index| &self.steps[index].step);
-        let changes = back.chain(on).flat_map(|step| step.changes.iter().cloned()).collect();
-        apply_net(self.engine, changes);
+        apply_net(self.engine, back.chain(on));
         self.applied.clone_from(cut);
     }
 }
