@@ -12,6 +12,7 @@ use hopcheck_order::review::Review;
 
 use crate::gather::Ties;
 use crate::inert::Stirred;
+use crate::leads::Leads;
 use crate::reach::{self, Reach};
 
 /// The last so many records stay decoded once a rewind has read them, since the next few will too.
@@ -89,8 +90,9 @@ pub struct History {
     records: VecDeque<Record>,
     /// The judgements that weren't safe, so that weighing one needn't work it out again.
     pub(crate) alarms: BTreeMap<Position, Judgement>,
-    /// What earlier rewinds here have found. Without it a later one only judges more.
+    /// What earlier rewinds here have found. Without these two a later one only judges more.
     pub(crate) stirred: Stirred,
+    pub(crate) leads: Leads,
     scratch: Vec<u8>,
 }
 
@@ -147,6 +149,7 @@ impl History {
         self.records.drain(..self.records.partition_point(|record| record.position < floor));
         self.alarms.extract_if(..floor, |_, _| true).for_each(drop);
         self.stirred.extract_if(..floor, |_, _| true).for_each(drop);
+        self.leads.extract_if(..floor, |_, _| true).for_each(drop);
     }
 
     pub(crate) fn get(&self, position: Position) -> Option<&Record> {
@@ -162,7 +165,7 @@ impl History {
         self.records.range(self.records.partition_point(|record| record.frontier_us < time_us)..)
     }
 
-    pub(crate) fn between(&self, positions: &Range<Position>) -> impl Iterator<Item = &Record> {
+    pub(crate) fn between(&self, positions: Range<Position>) -> impl Iterator<Item = &Record> {
         let index = |position| self.records.partition_point(|record| record.position < position);
         self.records.range(index(positions.start)..index(positions.end))
     }
@@ -187,7 +190,7 @@ impl History {
 
     fn record(&mut self, engine: &Engine, position: Position, step: &Step, stamp: Option<Stamp>) {
         let Some(stamp) = stamp else {
-            (self.records, self.alarms, self.stirred) = Default::default();
+            (self.records, self.alarms, self.stirred, self.leads) = Default::default();
             return;
         };
         let undo = engine.inverse(step);

@@ -6,7 +6,7 @@
 //! | module | job |
 //! |---|---|
 //! | `history`, `reach` | the recent steps, and the headers that each may alter |
-//! | `plan`, `inert` | which steps to judge again, for which headers and on which cuts |
+//! | `plan`, `inert`, `leads` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out, a little at a time and within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
 //! | `verdict`, `doubts` | judge one step on the way, and tell firm witnesses from suspected ones |
@@ -16,6 +16,7 @@ mod doubts;
 mod gather;
 mod history;
 mod inert;
+mod leads;
 mod net;
 mod piece;
 mod plan;

@@ -13,6 +13,7 @@ use crate::gather::gather;
 use crate::history::History;
 use crate::inert::{Mix, Stirred};
 use crate::plan::{Asked, Ground, Job, Planner};
+use crate::reach::Reach;
 use crate::replay::{Order, Replay, keep_switch_order};
 use crate::verdict;
 use crate::window::Window;
@@ -30,11 +31,14 @@ pub(crate) struct Shared {
 }
 
 /// A step that a rewind is asked about.
+#[derive(Clone)]
 pub(crate) struct Named {
     pub position: Position,
     pub at_us: u64,
     pub hull: KeyRange,
     pub ground: Ground,
+    /// If it is in question for only some of its headers.
+    pub only: Option<Reach>,
 }
 
 /// Steps pass from `named` to `asked` and on to `jobs`, and each is empty before the next is begun.
@@ -43,7 +47,7 @@ pub(crate) struct Piece {
     /// The part of that for which the named steps are in question.
     scope: Scope,
     earliest_us: u64,
-    named: VecDeque<(Position, Ground)>,
+    named: VecDeque<Named>,
     asked: Asked,
     jobs: BTreeMap<Position, Job>,
     pub stirred: Stirred,
@@ -56,7 +60,7 @@ impl Piece {
         scope: Scope,
     ) -> Option<Self> {
         let earliest_us = named.clone().map(|it| it.at_us).min()?;
-        let named = named.map(|it| (it.position, it.ground)).collect();
+        let named = named.cloned().collect();
         let (asked, jobs, stirred) = Default::default();
         let is_empty = scope.ranges().is_empty();
         (!is_empty).then_some(Self { within, scope, earliest_us, named, asked, jobs, stirred })
@@ -106,8 +110,9 @@ impl Piece {
         let (network, within, asked) = (engine.network(), &self.within, &mut self.asked);
         let mut planner = Planner { network, review, within, mix: &mut mix, asked, budget };
         let flow = loop {
-            if let Some((position, ground)) = self.named.pop_front() {
-                places.get(&position).into_iter().for_each(|past| planner.ask(past, ground));
+            if let Some(Named { position, ground, only, .. }) = self.named.pop_front() {
+                let own = places.get(&position).into_iter();
+                own.for_each(|own| planner.ask(own, ground, only.as_deref()));
             } else if let Some((position, (ground, parts))) = planner.asked.pop_first() {
                 let job = places.get(&position).and_then(|own| planner.job(own, ground, parts));
                 found.extend(job.as_ref().filter(|it| it.is_crowded).map(|_| crowded(position)));

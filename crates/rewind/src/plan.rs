@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use hopcheck_engine::Spread;
-use hopcheck_model::{Network, Position, Scope, Violation};
+use hopcheck_model::{Match, Network, Position, Scope, Violation};
 use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
@@ -75,8 +75,12 @@ pub(crate) struct Planner<'a, 'm> {
 }
 
 impl<'a> Planner<'a, '_> {
-    pub fn ask(&mut self, own: &'a Past, ground: Ground) {
-        let parts = reach::parts(&own.reach, self.within, self.network).into_iter();
+    pub fn ask(&mut self, own: &'a Past, ground: Ground, only: Option<&[Match]>) {
+        let mut parts = reach::parts(&own.reach, self.within, self.network);
+        if let Some(only) = only {
+            parts = parts.into_iter().flat_map(|part| reach::parts_within(only, part)).collect();
+        }
+        let parts = parts.into_iter();
         if ground == Ground::Late {
             let stirred = parts.flat_map(|part| self.ask_late(own, part)).collect();
             self.mix.stirred.insert(own.position, stirred);

@@ -4,7 +4,7 @@
 //! needn't wait for its end. To keep that way back short, a large one goes through the addresses in
 //! pieces, each as if it were a shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,9 +17,10 @@ use crate::budget::Budget;
 use crate::gather::Ties;
 use crate::history::{History, Record};
 use crate::inert::Stirred;
+use crate::leads::Lead;
 use crate::piece::{Named, Pause, Piece, Shared};
 use crate::plan::Ground;
-use crate::reach;
+use crate::reach::{self, Reach};
 
 /// With pieces of this many steps, the way back and forth takes a few tens of milliseconds.
 pub const SMALL_PIECES: usize = 512;
@@ -44,9 +45,9 @@ impl Slice {
 /// A rewind that is under way.
 pub struct Rewind {
     shared: Shared,
-    for_reports: Question,
-    /// These are apart, since they may be wide but never go far back.
-    for_close_steps: Question,
+    questions: VecDeque<Question>,
+    /// The suspected steps, each with whether it is judged only along its lead.
+    suspected: Vec<(Position, bool)>,
     /// It says nothing until all the pieces have added theirs.
     stirred: Stirred,
 }
@@ -62,20 +63,26 @@ struct Question {
     piece: Option<Piece>,
 }
 
-type Records<'a> = Vec<(&'a Record, Ground)>;
-
 impl Rewind {
     /// `None` if the review is of another sort.
     pub fn new(history: &History, engine: &Engine, review: &Review) -> Option<Self> {
         let Task::Rewind { late, again, fresh } = &review.task else { return None };
-        let questions =
-            [history.reported(engine, late, again), history.close(engine, review, fresh)];
-        let steps = questions.iter().map(|(named, _)| named.len()).sum();
-        let budget = Budget::new(engine.network().switch_slots(), steps);
-        let [for_reports, for_close_steps] =
-            questions.map(|(named, scope)| Question::new(history, review, &named, scope));
+        let late = late.iter().filter_map(|&it| history.named(engine, it, Ground::Late, None));
+        let (mut reported, mut suspected): (Vec<_>, Vec<_>) = (late.collect(), Vec::new());
+        for own in again.iter().filter_map(|&position| history.get(position)) {
+            let only = history.follow_lead(own, review);
+            suspected.push((own.position, only.is_some()));
+            reported.extend(history.named(engine, own.position, Ground::Suspected, only));
+        }
+        // Close steps have a question of their own, since they may be wide but never go far back.
+        let (close, shared) = history.close(engine, review, fresh);
+        let budget = Budget::new(engine.network().switch_slots(), reported.len() + close.len());
+        let questions = [
+            Question::about(history, review, reported),
+            Question::new(history, review, close, shared),
+        ];
         let shared = Shared { review: review.clone(), budget, found: Vec::new() };
-        Some(Self { shared, for_reports, for_close_steps, stirred: Stirred::new() })
+        Some(Self { shared, questions: questions.into(), suspected, stirred: Stirred::new() })
     }
 
     /// Goes on until it is done, or `should_pause` says so. Each call gets somewhere. Any steps may
@@ -88,7 +95,7 @@ impl Rewind {
         piece_steps: usize,
         should_pause: Pause,
     ) -> Option<Vec<Found>> {
-        for question in [&mut self.for_reports, &mut self.for_close_steps] {
+        while let Some(question) = self.questions.front_mut() {
             while let Some(piece) = question.piece(engine, piece_steps) {
                 piece.advance(history, engine, &mut self.shared, should_pause).continue_value()?;
                 for (position, parts) in std::mem::take(&mut piece.stirred) {
@@ -96,25 +103,53 @@ impl Rewind {
                 }
                 question.piece = None;
             }
+            self.questions.pop_front();
             history.stirred.extend(std::mem::take(&mut self.stirred));
+            self.note_leads(history, engine);
         }
         Some(std::mem::take(&mut self.shared.found))
+    }
+
+    /// Once the suspected steps have been judged. Those whose leads were lost are asked about again.
+    fn note_leads(&mut self, history: &mut History, engine: &Engine) {
+        let (Shared { review, found, .. }, mut lost) = (&self.shared, Vec::new());
+        for (position, is_narrowed) in std::mem::take(&mut self.suspected) {
+            let earlier = history.leads.remove(&position);
+            let keeps_up = |lead: &Lead| earlier.is_some_and(|it| lead.keeps_up_with(&it));
+            match Lead::new(position, review, found, engine.network()) {
+                Some(lead) if !is_narrowed || keeps_up(&lead) => {
+                    history.leads.insert(position, lead);
+                }
+                _ if is_narrowed => {
+                    self.suspected.push((position, false));
+                    lost.extend(history.named(engine, position, Ground::Suspected, None));
+                }
+                _ => {}
+            }
+        }
+        if !lost.is_empty() {
+            self.questions.push_front(Question::about(history, review, lost));
+        }
     }
 }
 
 impl History {
-    fn reported(
+    /// With the addresses for which it is in question, if this shard has any.
+    fn named(
         &self,
         engine: &Engine,
-        late: &[Position],
-        again: &[Position],
-    ) -> (Records<'_>, Scope) {
-        let late = late.iter().map(|&position| (position, Ground::Late));
-        let named = late.chain(again.iter().map(|&position| (position, Ground::Suspected)));
-        let named = named.filter_map(|(position, ground)| Some((self.get(position)?, ground)));
-        let named: Vec<_> = named.filter(|(record, _)| record.hull.is_some()).collect();
-        let scope = reach::scope_of(named.iter().map(|(record, _)| record.unpack()), engine);
-        (named, scope)
+        position: Position,
+        ground: Ground,
+        only: Option<Reach>,
+    ) -> Option<(Named, Scope)> {
+        let record = self.get(position).filter(|it| it.hull.is_some())?;
+        let mut scope = reach::scope_of([record.unpack()], engine);
+        if let Some(only) = &only {
+            scope = reach::within(only, &scope, engine.network());
+        }
+        let hull =
+            KeyRange { first: scope.ranges().first()?.first, last: scope.ranges().last()?.last };
+        Some((Named { position, at_us: record.stamp.at_us, hull, ground, only }, scope))
     }
 
     /// The steps that have close ones on their headers, and those headers.
@@ -123,10 +158,10 @@ impl History {
         engine: &Engine,
         review: &Review,
         fresh: &Range<Position>,
-    ) -> (Records<'_>, Scope) {
+    ) -> (Vec<Named>, Scope) {
         // Thousands of steps can be close, so only the longest range from each key is kept.
         let (mut named, mut lasts) = (Vec::new(), BTreeMap::new());
-        for own in self.between(fresh).filter(|own| own.stamp.timing != Timing::Untimed) {
+        for own in self.between(fresh.clone()).filter(|own| own.stamp.timing != Timing::Untimed) {
             let others = self.around(own.stamp.at_us, review.near_us);
             let shared = others.filter(|other| other.position != own.position);
             let mut is_shared = false;
@@ -137,7 +172,9 @@ impl History {
                     break;
                 }
             }
-            named.extend(is_shared.then_some((own, Ground::Fresh)));
+            let (position, at_us, ground) = (own.position, own.stamp.at_us, Ground::Fresh);
+            let hull = own.hull.filter(|_| is_shared);
+            named.extend(hull.map(|hull| Named { position, at_us, hull, ground, only: None }));
         }
         let ranges = lasts.into_iter().map(|(first, last)| KeyRange { first, last });
         let scope = ranges.flat_map(|range| engine.scope().within(range)).collect();
@@ -146,8 +183,13 @@ impl History {
 }
 
 impl Question {
-    fn new(history: &History, review: &Review, named: &Records, scope: Scope) -> Self {
-        let earliest_us = named.iter().map(|(record, _)| record.stamp.at_us).min();
+    fn about(history: &History, review: &Review, steps: Vec<(Named, Scope)>) -> Self {
+        let scope = steps.iter().flat_map(|it| it.1.ranges()).copied().collect();
+        Self::new(history, review, steps.into_iter().map(|it| it.0).collect(), scope)
+    }
+
+    fn new(history: &History, review: &Review, named: Vec<Named>, scope: Scope) -> Self {
+        let earliest_us = named.iter().map(|it| it.at_us).min();
         let since = |it: u64| history.since(it.saturating_sub(review.look_ahead_us()), review);
         // Past a step that is tied to everything, every piece would take back every step.
         let first = |record: &Record| {
@@ -157,10 +199,7 @@ impl Question {
         let firsts: Option<Vec<_>> = earliest_us.into_iter().flat_map(since).map(first).collect();
         let mut firsts: Vec<Key> = firsts.into_iter().flatten().flatten().collect();
         firsts.sort_unstable();
-        let named = named.iter().filter_map(|&(&Record { position, stamp, hull, .. }, ground)| {
-            Some(Named { position, at_us: stamp.at_us, hull: hull?, ground })
-        });
-        Self { named: named.collect(), scope, rest: Some(KeyRange::ALL), firsts, piece: None }
+        Self { named, scope, rest: Some(KeyRange::ALL), firsts, piece: None }
     }
 
     /// The piece at hand, or else the next.
