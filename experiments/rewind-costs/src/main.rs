@@ -1,9 +1,9 @@
 //! Plays a full-size timed wave on a simulated clock, and times each review in each of 15 shards.
 //!
-//! `cargo run --release -- [mesh] [truth] [sliced] SECONDS SEED CLOCK_ERROR_US LAG_MS`
+//! `cargo run --release -- [mesh] [truth] [sliced] [outage] SECONDS SEED CLOCK_ERROR_US LAG_MS`
 //!
-//! `truth` also counts phantoms and misses, and `sliced` pauses rewinds as a lone replica does. For
-//! `LAG_MS`, half of the switches send nothing. Slow steps are printed too. It takes about 10 GB.
+//! `truth` also counts phantoms and misses, and `sliced` pauses rewinds as a lone replica does. With
+//! `outage`, shards lack their partners for the middle two thirds. For `LAG_MS`, half of the switches send nothing. Slow steps are printed too. It takes about 10 GB.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -68,6 +68,7 @@ fn main() {
     let (mut spent_ms, mut rewinds_ms, mut notices) = ([0.0; 3], Vec::new(), 0);
     let (mut placed_changes, mut witnesses) = (Vec::new(), Vec::new());
     let (is_sliced, mut holds_ms) = (words.iter().any(|it| it == "sliced"), Vec::new());
+    let has_outage = words.iter().any(|it| it == "outage");
     let mut end_us = events.last().unwrap().change.at_us.unwrap() + 1_000_000;
     for at_us in (0..).step_by(TICK_US as usize) {
         if !replies.is_empty() || reviewer.backlog() != (0, 0) {
@@ -125,6 +126,8 @@ fn main() {
                 reviewer.handle_judgement(*position, step, stamp.unwrap(), judgement, &sequencer);
             }
         }
+        let is_out = has_outage && (1..5).contains(&(6 * at_us / (seconds * 1_000_000)));
+        reviewer.limit_depth(is_out.then_some(20_000), &sequencer);
         for (_, id, found) in replies.extract_if(.., |it| it.0 <= now_us) {
             reviewer.handle_reply(id, found);
         }
@@ -149,7 +152,7 @@ fn main() {
                 let sort = if is_weighing { "weighing" } else { "rewinding" };
                 timed(&format!("{sort}-{shard}"), || {
                     if is_asked {
-                        answer(history, engine, &review, is_sliced)
+                        answer(history, engine, &review, is_sliced || is_out)
                     } else {
                         Default::default()
                     }

@@ -84,9 +84,7 @@ async fn run(
     loop {
         let order = match ahead.pop_front() {
             None if replica.is_rewinding() => {
-                let before = thread_time();
                 let response = pacer.rewind(&mut replica, &mut orders, &mut ahead);
-                meter.used += thread_time() - before;
                 response.into_iter().for_each(|response| upstream.send(response));
                 None
             }

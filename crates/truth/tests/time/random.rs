@@ -132,8 +132,16 @@ pub fn seeds(count: u64) -> Range<u64> {
 }
 
 fn run(seeds: impl IntoParallelIterator<Item = u64>, gap_us: u64, error_us: u64) -> Counts {
+    run_traces(seeds, error_us, |seed| trace(seed, gap_us, error_us as i64))
+}
+
+fn run_traces(
+    seeds: impl IntoParallelIterator<Item = u64>,
+    error_us: u64,
+    trace: impl Fn(u64) -> Trace + Sync,
+) -> Counts {
     let runs = seeds.into_par_iter().map(|seed: u64| {
-        let trace = trace(seed, gap_us, error_us as i64);
+        let trace = trace(seed);
         let log = trace.run(Settings::new(error_us, 50, 60));
         check_answers(&trace, &log, seed);
         let mut by_clocks = trace.clone();
@@ -199,6 +207,17 @@ fn nor_when_many_are() {
     let counts = run(seeds(150), 700, 1000);
     assert_eq!((&counts.phantoms, &counts.missed), (&vec![], &vec![]), "these seeds fail");
     assert!(counts.truly_missed.is_empty(), "these seeds fail: {:?}", counts.truly_missed);
+}
+
+#[test]
+fn nor_when_suspicions_are_reviewed_before_the_late_reports() {
+    let short_handed_us = |seed| seed % 7 * 50_000..700_000;
+    let counts = run_traces(seeds(150), 1000, |seed| Trace {
+        short_handed_us: short_handed_us(seed),
+        ..trace(seed, 3000, 1000)
+    });
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+    assert!(counts.late > 0 && counts.withdrawn > 0);
 }
 
 #[test]

@@ -103,6 +103,23 @@ fn a_loop_of_20_ms_is_found_although_its_reports_hide_it() {
 }
 
 #[test]
+fn without_a_second_replica_only_suspicions_are_reviewed() {
+    let at_ms = |changes: &[_], until_us| {
+        let trace = Trace { short_handed_us: 0..until_us, ..trace(&[], changes) };
+        let log = trace.run(Settings::default());
+        (told(&trace, &log), log.notices[0].1 / 1000)
+    };
+    let hidden = [("b", "a", 100.0, 900.0), ("a", "out", 120.0, 121.0)];
+    assert_eq!(at_ms(&hidden, 1_500_000).0, "safe safe late:b1:loop");
+    assert!(at_ms(&hidden, 1_500_000).1 >= 1500);
+    let suspected = at_ms(&[("a", "out", 100.0, 900.0), ("b", "a", 110.0, 111.0)], 1_500_000);
+    assert!(suspected.0 == "safe stale withdrawn:b1" && suspected.1 < 1200, "{suspected:?}");
+    // The limit lapses, if the replica never comes.
+    let long = [&hidden[..], &[("idle", "deny", 61_000.0, 61_001.0)]].concat();
+    assert!((60_000..61_000).contains(&at_ms(&long, 100_000_000).1));
+}
+
+#[test]
 fn a_late_report_can_make_another_change_the_cause() {
     let trace = trace(
         &[("a", "out")],

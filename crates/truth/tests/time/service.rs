@@ -1,6 +1,7 @@
 //! The sequencer, the reviewer and some shards, joined by queues, on a simulated clock.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,8 @@ pub struct Trace {
     pub failovers_us: Vec<u64>,
     /// Rewinds go in pieces of so many steps, and pause wherever they can while more steps come.
     pub piece_steps: Option<usize>,
+    /// In this time, rewinds that go back over any step are put off, as for a lost replica.
+    pub short_handed_us: Range<u64>,
 }
 
 pub struct Placed {
@@ -177,6 +180,8 @@ impl<'a> Service<'a> {
             }
         }
         log.spent[0] += start.elapsed();
+        let is_short_handed = self.trace.short_handed_us.contains(&now_us.wrapping_sub(START_US));
+        self.reviewer.limit_depth(is_short_handed.then_some(0), &self.sequencer);
         (0..SLICES_PER_TICK).for_each(|_| self.go_on_rewinding());
         while let Some(action) =
             self.reviewer.poll(&self.sequencer, &self.trace.network, Position(self.fed as u64))

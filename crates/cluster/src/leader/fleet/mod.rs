@@ -78,6 +78,8 @@ pub struct Fleet {
     maps_under_way: usize,
     questions: Questions,
     reviews: Reviews,
+    /// Whether a shard lacked a partner at the last upkeep.
+    pub is_short_handed: bool,
     routed: Position,
     pub pace: Pace,
     pub marks: Marks,
@@ -118,6 +120,7 @@ impl Fleet {
             maps_under_way: 0,
             questions: Questions::default(),
             reviews: Reviews::default(),
+            is_short_handed: false,
             routed: stored,
             pace: Pace::after(stored),
             marks: Marks { committed: stored, stored, floor: Position(0) },
@@ -276,6 +279,7 @@ impl Fleet {
             }
             self.reshape();
             self.place();
+            self.is_short_handed = self.lacks_a_partner();
             self.assign(outbox);
             changed_map = self.changed_map();
         }

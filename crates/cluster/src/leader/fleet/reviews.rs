@@ -19,8 +19,8 @@ use crate::message::Question;
 /// Sets their ids on the wire apart from those of other questions.
 const WIRE_BIT: u64 = 1 << 63;
 const BRIEF_PATIENCE_US: u64 = 25_000;
-/// How long a search for a firm witness waits behind a rewind.
-const SEARCH_PATIENCE_US: u64 = 500_000;
+/// A search for a firm witness waits behind a rewind until that has been under way for this long.
+const SEARCH_PATIENCE_US: u64 = 300_000;
 
 #[derive(Default)]
 pub struct Reviews(BTreeMap<u64, Open>);
@@ -76,7 +76,7 @@ impl Fleet {
     /// Asks whoever has yet to be asked.
     pub fn send_reviews(&mut self, outbox: &mut Outbox) {
         let (mut reviews, committed) = (std::mem::take(&mut self.reviews), self.marks.committed);
-        // The shards that have yet to answer an earlier rewind or audit.
+        // The shards that have long been at an earlier rewind or audit.
         let mut rewinding = Vec::new();
         for (&id, open) in reviews.0.iter_mut().filter(|(_, open)| open.review.through <= committed)
         {
@@ -94,9 +94,9 @@ impl Fleet {
                 let is_urgent = match task {
                     _ if task.is_brief() => waited_us >= BRIEF_PATIENCE_US,
                     // A search that is slow by itself would be as slow for the others.
-                    Task::Weigh(_) => waited_us >= SEARCH_PATIENCE_US && rewinding.contains(&shard),
+                    Task::Weigh(_) => rewinding.contains(&shard),
                     Task::Rewind { .. } | Task::Audit { .. } => {
-                        rewinding.push(shard);
+                        rewinding.extend((waited_us >= SEARCH_PATIENCE_US).then_some(shard));
                         false
                     }
                 };

@@ -45,6 +45,8 @@ pub struct Reviewer {
     cases: Cases,
     weighing: Weighing,
     pass: Option<Pass>,
+    /// How many steps rewinds may go back, and since when, on the steady clock, that has been limited.
+    depth_limit: Option<(u64, u64)>,
     /// The last step that the last rewind knew of, and the latest time that any was about.
     reviewed: (Position, u64),
     /// The cut for the next audit, and the steady time by which to ask even if it isn't settled.
@@ -75,6 +77,7 @@ impl Reviewer {
             cases: Cases::default(),
             weighing: Weighing::default(),
             pass: None,
+            depth_limit: None,
             reviewed: (Position(0), 0),
             audit_cut: None,
             drafts: VecDeque::new(),
@@ -136,6 +139,13 @@ impl Reviewer {
         } else if let Some(pass) = self.pass.as_mut().filter(|pass| pass.id == id) {
             pass.reply = Some(found);
         }
+    }
+
+    /// Once late reports and close steps need a rewind over more than so many steps, they wait until
+    /// the limit is lifted, or for a minute. Suspicions are reviewed all the same.
+    pub fn limit_depth<T>(&mut self, steps: Option<u64>, sequencer: &Sequencer<T>) {
+        let since_us = self.depth_limit.map_or(sequencer.steady_us(), |it| it.1);
+        self.depth_limit = steps.map(|steps| (steps, since_us));
     }
 
     /// The next thing to do. Poll the sequencer until `None` first. Every step up to `judged` is

@@ -12,6 +12,8 @@ use crate::{Sequencer, Settings, Stamp};
 
 /// Rewinds start no more often than this, so that each serves many late reports.
 const REWIND_EVERY_US: u64 = 200_000;
+/// A limit on the depth of rewinds lapses after this long.
+const LONGEST_LIMIT_US: u64 = 60_000_000;
 /// Audits get one part in this many of the time.
 const AUDIT_SHARE: u64 = 20;
 /// A rewind names this many unchecked changes, and counts the rest, so that findings don't queue.
@@ -56,8 +58,9 @@ impl Reviewer {
         let is_past =
             |time_us: u64| sequencer.is_settled(time_us + ahead_us) || time_us < overdue_us;
         self.cases.note_stragglers(self.reviewed.0, self.reviewed.1 + ahead_us);
-        let late: Vec<_> =
-            self.cases.late.extract_if(.., |_, stamp| is_past(stamp.as_of_us())).collect();
+        let takes_all = !self.is_too_deep(sequencer);
+        let is_ripe = |_: &_, stamp: &mut Stamp| takes_all && is_past(stamp.as_of_us());
+        let late: Vec<_> = self.cases.late.extract_if(.., is_ripe).collect();
         let mut spans: Vec<_> = late
             .iter()
             .map(|&(position, stamp)| (position, stamp.at_us, stamp.as_of_us()))
@@ -77,7 +80,8 @@ impl Reviewer {
         }
         let mut fresh = Position(0)..Position(0);
         // A time that the leader had wrong may never come.
-        let is_due = |at_us| is_past(at_us) || at_us > sequencer.now_us() + self.settings.rewind_us;
+        let far_us = sequencer.now_us() + self.settings.rewind_us;
+        let is_due = |at_us| takes_all && (is_past(at_us) || at_us > far_us);
         while let Some((position, stamp)) = self.cases.fresh.pop_front_if(|it| is_due(it.1.at_us)) {
             fresh = if fresh.is_empty() { position } else { fresh.start }..position.next();
             spans.push((position, stamp.at_us, stamp.at_us));
@@ -88,6 +92,16 @@ impl Reviewer {
             (sequencer.position(), self.reviewed.1.max(latest_us).min(sequencer.now_us()));
         let late = late.into_iter().map(|(position, _)| position).collect();
         Some((Task::Rewind { late, again, fresh }, (first, earliest_us), latest_us + near_us))
+    }
+
+    fn is_too_deep<T>(&self, sequencer: &Sequencer<T>) -> bool {
+        let Some((most, since_us)) = self.depth_limit else { return false };
+        let depth = |stamp: &Stamp| {
+            sequencer.position().0.saturating_sub(self.timeline.first_at(stamp.at_us).0)
+        };
+        let oldest_fresh = self.cases.fresh.front().map(|it| &it.1);
+        sequencer.steady_us() < since_us + LONGEST_LIMIT_US
+            && oldest_fresh.into_iter().chain(self.cases.late.values()).any(|it| depth(it) > most)
     }
 
     fn plan_audit<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
