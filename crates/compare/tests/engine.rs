@@ -11,7 +11,9 @@ fn random_networks_get_the_same_answers_and_reach_every_shortcut() {
     let [early, later] = [0..600, 900..1000].map(|seeds| {
         compare_seeds(seeds, Features::default()).unwrap_or_else(|failure| panic!("{failure}"))
     });
-    let tally = early.merge(later);
+    let marks = Features { marks: true, ..Features::default() };
+    let marked = compare_seeds(0..60, marks).unwrap_or_else(|failure| panic!("{failure}"));
+    let tally = early.merge(later).merge(marked);
     assert_eq!(tally.never_reached(), [""; 0], "\n{tally}");
     for name in
         ["verdicts: safe", "verdicts: expected", "new: loop", "new: inconsistent", "new: intent"]

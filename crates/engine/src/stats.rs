@@ -196,6 +196,8 @@ denied_inside_the_fence,
     overlay_class,
     /// A list that forwards many destinations was cut down to one class.
     part_of_a_table,
+    /// A class's only rewrites were marks that decide nothing.
+    only_marked,
     /// A walk without sets ruled out every kind for a class with rewrites.
     course_sound,
     /// It ruled out some.

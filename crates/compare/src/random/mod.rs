@@ -7,6 +7,7 @@
 mod blind;
 mod intents;
 mod kept;
+mod marks;
 mod rewrites;
 mod routed;
 mod tenants;
@@ -50,6 +51,9 @@ pub struct Features {
     /// Let most transit switches make no U-turns
     #[arg(long)]
     pub few_u_turns: bool,
+    /// Mark the DSCP at edge ports, and let few filters read it
+    #[arg(long)]
+    pub marks: bool,
 }
 
 const PROBES: usize = 4;
@@ -136,7 +140,11 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     for change in turns.iter_mut().flat_map(|turn| &mut turn.step.changes) {
         change.seq = *seqs.entry(change.switch).and_modify(|it| *it = it.next()).or_insert(Seq(1));
     }
-    Case { network, base, intents, turns, cuts: draw.several(1, 5, Draw::cut) }
+    let mut case = Case { network, base, intents, turns, cuts: draw.several(1, 5, Draw::cut) };
+    if features.marks {
+        draw.add_marks(&mut case);
+    }
+    case
 }
 
 impl Draw {

@@ -8,7 +8,8 @@ use hopcheck_model::{Header, Kind, SwitchId, Violation};
 use super::{Area, Comparison, Judge, changed_switches, clip, own_changed_switches};
 use crate::kinds::Kinds;
 use crate::overlay::{
-    Direct, Harm, Probe, Prospects, has_few_rewriters, pieces, rewrites_at, riders,
+    Direct, Harm, Probe, Prospects, has_few_rewriters, is_only_marked, marks_are_moot, pieces,
+    rewrites_at, riders,
 };
 use crate::store::Dest;
 use crate::walk::{Class, Finding, Tracer};
@@ -24,6 +25,8 @@ impl Judge<'_> {
             self.walker.hits.overlay_undisturbed += 1;
             return Continue(());
         }
+        // Telling takes a look at every mark, which a single address doesn't repay.
+        let ignores_marks = areas.iter().any(|it| !it.dest.is_host()) && marks_are_moot(plane);
         let mut rewritten = Vec::new();
         for area in areas {
             if !plane.rewrites.meets(area.dest) {
@@ -31,18 +34,25 @@ impl Judge<'_> {
                 continue;
             }
             let direct = Direct::of(plane, self.walker, *area)?;
-            direct.sketched.iter().try_for_each(|part| self.area(part))?;
+            let sketched = if ignores_marks { &[*area][..] } else { &direct.sketched };
+            sketched.iter().try_for_each(|part| self.area(part))?;
             rewritten.extend(direct.rewritten);
         }
         let expects_loops = self.search.step.expectations().any(|it| it.kind == Kind::Loop);
-        let riders = riders(plane, Probe::new(plane, self.walker, expects_loops).as_mut());
+        let riders =
+            riders(plane, Probe::new(plane, self.walker, expects_loops, ignores_marks).as_mut());
         self.walker.sketcher.pace.allow(0)?;
         // Such a rider is judged for all of its changed states.
         rewritten.retain(|part: &Area| riders.get(&part.dest) != Some(&Harm::ANY));
-        let mut prospects = Prospects::default();
+        let mut prospects = Prospects::new(ignores_marks);
         for class in rewritten.iter().flat_map(|part| part.classes(plane)) {
             self.walker.hits.overlay_class += 1;
             let changed = own_changed_switches(&class);
+            if ignores_marks && is_only_marked(&class, &changed) {
+                self.walker.hits.only_marked += 1;
+                self.walker.sketcher.stirred += 1;
+                continue;
+            }
             self.rewritten_class(&mut prospects, &class, Some(&changed), Kinds::all())?;
         }
         self.riders(&mut prospects, &riders)

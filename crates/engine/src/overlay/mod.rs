@@ -11,11 +11,13 @@
 //! | `riders` | the classes whose packets are rewritten into what a step touches |
 //! | `probe`, `tunnels` | whether a step alters what becomes of the packets at one target, or in one tunnel |
 //! | `course`, `prospect` | the kinds that a class may have at all, and the starts to ask that of |
+//! | `marks` | DSCP marks that decide nothing, which the second pass passes over |
 //! | `spread` | cuts up a class that a VRF lookup spreads over many others |
 //! | `mirror` | the tables that a shard holds beyond its scope, to follow its packets there |
 
 mod course;
 mod direct;
+mod marks;
 mod mirror;
 mod probe;
 mod prospect;
@@ -26,6 +28,7 @@ mod tunnels;
 mod usage;
 
 pub(crate) use direct::Direct;
+pub(crate) use marks::{is_only_marked, marks_are_moot};
 pub(crate) use probe::Probe;
 pub(crate) use prospect::Prospects;
 pub(crate) use rewriters::{has_few_rewriters, reappearing, rewriters, rewrites_at};

@@ -28,6 +28,8 @@ pub(crate) struct Probe<'w, 'p> {
     pub(super) walker: &'w mut Walker,
     /// Whether the step expects a loop, so that one which a tunnel's own header has may not stand for its riders'.
     pub(super) expects_loops: bool,
+    /// Whether [`marks_are_moot`](super::marks_are_moot).
+    pub(super) ignores_marks: bool,
     /// For some changed switches, the ends of the tunnels that they begin, sorted.
     pub(super) tunnels_from: HashMap<SwitchId, Vec<Dest>>,
     /// For some changed switches, the last routes asked about, and where they lead.
@@ -38,12 +40,18 @@ pub(crate) struct Probe<'w, 'p> {
 
 impl<'w, 'p> Probe<'w, 'p> {
     /// `None` if there is nothing to go by.
-    pub fn new(plane: &'p Plane, walker: &'w mut Walker, expects_loops: bool) -> Option<Self> {
+    pub fn new(
+        plane: &'p Plane,
+        walker: &'w mut Walker,
+        expects_loops: bool,
+        ignores_marks: bool,
+    ) -> Option<Self> {
         let (tunnels_from, reroutes, asked) = Default::default();
         (!plane.delta.edited && plane.settings.shortcuts).then_some(Self {
             plane,
             walker,
             expects_loops,
+            ignores_marks,
             tunnels_from,
             reroutes,
             asked,

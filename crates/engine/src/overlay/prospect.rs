@@ -11,9 +11,10 @@ use foldhash::{HashMap, HashSet};
 use hopcheck_model::SwitchId;
 
 use super::course::{Course, Crossings, Exits};
+use crate::chart::steering;
 use crate::judge::{Upstream, changed_pairs, own_changed_switches, suspected_kinds};
 use crate::kinds::Kinds;
-use crate::store::{ActionId, Dest, Door, Side, StackId};
+use crate::store::{ActionId, Dest, Door, Side, StackId, is_mark};
 use crate::walk::{Class, FanId, Walker};
 
 /// A switch, and perhaps a route of its own to take whether or not that acts.
@@ -33,9 +34,15 @@ pub(crate) struct Prospects {
     stand_ins: HashMap<Dest, Rc<[Start]>>,
     /// How many classes have had too many switches upstream.
     crowded: usize,
+    /// Whether [`marks_are_moot`](super::marks_are_moot).
+    ignores_marks: bool,
 }
 
 impl Prospects {
+    pub fn new(ignores_marks: bool) -> Self {
+        Self { ignores_marks, ..Self::default() }
+    }
+
     /// Those of these kinds of which the class may have a new finding. `changed` are the switches that
     /// it may come of, or else any that rewrite.
     pub fn kinds(
@@ -126,7 +133,8 @@ impl Prospects {
         let mut leads = HashSet::default();
         let starts = view.network.switches().filter_map(|(switch, _)| {
             let config = view.config(switch);
-            if config.may_steer(class.dest) {
+            let only_marks = || self.ignores_marks && steering(config, class.dest).all(is_mark);
+            if config.may_steer(class.dest) && !only_marks() {
                 return Some((switch, None));
             }
             let route = class.action(Side::After, switch)?;

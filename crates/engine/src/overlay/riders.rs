@@ -150,7 +150,12 @@ impl Closure<'_, '_, '_> {
                 sources.for_each(|source| self.add(source, &harm));
             }
         }
+        let ignores_marks = self.probe.as_ref().is_some_and(|it| it.ignores_marks);
         for (prefix, ties) in rewrites.ties_meeting(area.dest) {
+            let ties = ties.filter(|tie| !(ignores_marks && tie.is_mark));
+            if ties.clone().next().is_none() {
+                continue;
+            }
             let part = area.dest.max(Dest { prefix, ..area.dest });
             let harmed = match &mut self.probe {
                 Some(probe) => probe.harm_within(part, ridden),

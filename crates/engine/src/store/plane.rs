@@ -157,6 +157,8 @@ pub(crate) struct Plane {
     pub(super) filters: Vec<Filters>,
     pub(super) configs: Sided<Vec<Config>>,
     pub filter_count: usize,
+    /// How many of those match on the DSCP.
+    pub dscp_readers: usize,
     pub(super) serials: u64,
     /// The base's routes, until loading ends.
     pub(super) loading: Option<HashMap<Dest, Rules>>,
@@ -182,6 +184,7 @@ impl Plane {
             configs: Sided::from_fn(|_| vec![Config::default(); network.switch_slots()]),
             networks: Sided::from_fn(|_| network.clone()),
             filter_count: 0,
+            dscp_readers: 0,
             serials: 0,
             loading: Some(HashMap::default()),
         }

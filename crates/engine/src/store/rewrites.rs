@@ -25,6 +25,8 @@ pub(crate) struct Tie {
     pub keeps_vrf: bool,
     /// Only once they have come out of a tunnel, somewhere else.
     pub is_carried: bool,
+    /// The rule is a filter that only sets the DSCP.
+    pub is_mark: bool,
 }
 
 /// The rewrites of one prefix.
@@ -93,6 +95,20 @@ impl From<Dest> for Target {
 pub(crate) fn only_tunnels(rewrite: &Rewrite, vrf: Option<VrfId>) -> bool {
     let stays = Fields { vrf: vrf.filter(|_| !rewrite.decap), ..Fields::default() };
     !rewrite.encap.is_empty() && (rewrite.set == Fields::default() || rewrite.set == stays)
+}
+
+/// Whether it only sets the DSCP, and hands the packet to the routes.
+pub(crate) fn is_mark(filter: &Filter) -> bool {
+    filter.action.rewrite().is_some_and(|Rewrite { decap, set, encap, then }| {
+        !decap
+            && encap.is_empty()
+            && then.is_none()
+            && Fields { dscp: None, ..*set } == Fields::default()
+    })
+}
+
+pub(crate) fn reads_dscp(matching: &Match) -> bool {
+    matching.dscp != Match::ANY.dscp
 }
 
 pub(crate) fn end_of(outer: &Header) -> Dest {
@@ -179,14 +195,14 @@ impl Rewrites {
     /// Counts a route in (1) or out (-1).
     pub fn count_route(&mut self, switch: SwitchId, dest: Dest, action: &Action, by: i32) {
         if let Some(rewrite) = action.rewrite().filter(|it| !it.only_decaps()) {
-            self.count(switch, dest.into(), rewrite, by);
+            self.count(switch, dest.into(), rewrite, false, by);
         }
     }
 
     pub fn add_filter(&mut self, switch: SwitchId, filter: &Arc<Filter>) {
         let Some(rewrite) = filter.action.rewrite() else { return };
         for source in Target::around(&filter.matching) {
-            self.count(switch, source, rewrite, 1);
+            self.count(switch, source, rewrite, is_mark(filter), 1);
             self.filters_by_prefix.edit(source, |all| all.push((switch, filter.clone())));
         }
         self.filters.push((switch, filter.clone()));
@@ -204,14 +220,21 @@ impl Rewrites {
             };
             let rewrite = left.1.action.rewrite().expect("only rewrites are listed");
             for source in Target::around(&left.1.matching) {
-                self.count(left.0, source, rewrite, -1);
+                self.count(left.0, source, rewrite, is_mark(&left.1), -1);
                 self.filters_by_prefix.edit(source, take_out);
             }
             take_out(&mut self.filters);
         }
     }
 
-    fn count(&mut self, switch: SwitchId, source: Target, rewrite: &Rewrite, by: i32) {
+    fn count(
+        &mut self,
+        switch: SwitchId,
+        source: Target,
+        rewrite: &Rewrite,
+        is_mark: bool,
+        by: i32,
+    ) {
         self.prefixes.edit(source, |own| {
             add(&mut own.rules, by);
             match only_tunnels(rewrite, source.vrf) {
@@ -235,7 +258,7 @@ impl Rewrites {
             self.tunnels.edit(end, |sources| count(sources, source, by));
         }
         for (target, tie) in ties(source, rewrite) {
-            self.ties.edit(target, |ties| count(ties, tie, by));
+            self.ties.edit(target, |ties| count(ties, Tie { is_mark, ..tie }, by));
             if let Some(vrf) = rewrite.set.vrf.filter(|_| tie.keeps_address || rewrite.decap) {
                 let from = if rewrite.decap { Target { vrf: None, ..target } } else { source };
                 self.lookups.edit(from, |vrfs| count(vrfs, vrf, by));
@@ -259,7 +282,8 @@ fn fields_of(header: &Header) -> Match {
 /// tunnels that begin with a route lookup, and from their own as they come out of a tunnel unchanged.
 fn ties(source: Target, rewrite: &Rewrite) -> Vec<(Target, Tie)> {
     let Rewrite { decap, set, encap, then } = rewrite;
-    let other = Tie { source, keeps_address: false, keeps_vrf: false, is_carried: false };
+    let other =
+        Tie { source, keeps_address: false, keeps_vrf: false, is_carried: false, is_mark: false };
     let ends = rewrite.tunnel_ends().filter(|_| then.is_some());
     let mut ties: Vec<_> = ends.map(|end| (end, other)).collect();
     if only_tunnels(rewrite, source.vrf) {

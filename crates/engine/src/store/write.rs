@@ -11,6 +11,7 @@ use super::pool::pooled;
 use super::rewire::peer_of;
 use super::{
     ActionId, Actions, Config, Dest, FilterEdit, GroupEdit, Plane, Rewrites, RouteEdit, Routes,
+    reads_dscp,
 };
 
 /// What a closed step made invalid.
@@ -241,6 +242,9 @@ impl Plane {
         if old != new {
             self.filter_count =
                 self.filter_count + usize::from(new.is_some()) - usize::from(old.is_some());
+            let [reads, read] =
+                [&new, &old].map(|it| it.iter().filter(|it| reads_dscp(&it.matching)).count());
+            self.dscp_readers = self.dscp_readers + reads - read;
             new.iter().for_each(|new| self.rewrites.add_filter(switch, new));
             old.iter().for_each(|old| self.rewrites.remove_filter(switch, old));
             self.delta.matches.extend(old.iter().chain(&new).map(|filter| filter.matching));
