@@ -4,7 +4,7 @@ use hopcheck_model::{Rewrite, SwitchId};
 use smallvec::SmallVec;
 
 use crate::chart::steering;
-use crate::store::{Dest, Side, end_of, only_tunnels};
+use crate::store::{Dest, Side, end_of, is_mark, only_tunnels};
 use crate::walk::{Class, Fans, Target};
 
 pub(super) type Switches = SmallVec<[SwitchId; 16]>;
@@ -88,6 +88,7 @@ pub(crate) fn reappearing<'a>(
     });
     let filters = plane.rewrites.filters_meeting(class.dest).filter_map(move |(switch, filter)| {
         let rewrite = filter.action.rewrite().filter(|it| is_target || !it.encap.is_empty())?;
+        (!is_mark(filter)).then_some(())?;
         class.restrict(&filter.matching).map(|_| (*switch, rewrite))
     });
     let goes_on = move |&(switch, rewrite): &(SwitchId, &Rewrite)| match &rewrite.then {

@@ -5,6 +5,7 @@
 //! never splits the class.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 
 use hopcheck_model::{
     Action, Family, Fields, Header, Interval, Key, Masked, Match, Rewrite, Stage, SwitchId,
@@ -21,7 +22,8 @@ pub(crate) struct Packet<'p> {
     /// Holds the outermost header.
     seen: Class<'p>,
     /// The classes inside `seen`, each before those inside it. Only a VRF lookup has any.
-    inside: Vec<Class<'p>>,
+    /// Each has its set of headers, once that is needed.
+    inside: Vec<(Class<'p>, OnceCell<Set>)>,
     /// The outermost header's constants, if it has any beside its VRF and `dst`.
     fixed: Option<Fields>,
     /// Whether the outermost is among the outer headers that rules put on, which are `seen`'s focus.
@@ -67,8 +69,9 @@ impl<'p> Packet<'p> {
                 is_as_put_on: false,
             };
         }
-        let mut inside: Vec<Class> = area.classes(plane).skip(1).collect();
-        inside.sort_unstable_by_key(|it| it.dest);
+        let mut inside =
+            Vec::from_iter(area.classes(plane).skip(1).map(|it| (it, OnceCell::new())));
+        inside.sort_unstable_by_key(|it| it.0.dest);
         Self {
             seen: Class { is_whole_prefix: true, ..area.first_class(plane) },
             inside,
@@ -89,7 +92,7 @@ impl<'p> Packet<'p> {
         switch: SwitchId,
     ) -> impl Iterator<Item = Option<ActionId>> {
         let exists = self.seen.plane.view(side).network.has_vrf(self.seen.dest.vrf);
-        let longer = self.inside.iter().filter_map(move |it| it.levels[0].get(side, switch));
+        let longer = self.inside.iter().filter_map(move |it| it.0.levels[0].get(side, switch));
         let routes = [self.seen.action(side, switch)].into_iter().chain(longer.map(Some));
         routes.map(move |route| route.filter(|_| exists))
     }
@@ -106,9 +109,10 @@ impl<'p> Packet<'p> {
             return smallvec![(None, Set::ALL)];
         }
         let mut routes: SmallVec<[_; 1]> = smallvec![(self.seen.action(side, switch), Set::ALL)];
-        for level in self.inside.iter().map(|inside| &inside.levels[0]) {
+        for (level, own) in self.inside.iter().map(|(inside, own)| (&inside.levels[0], own)) {
             let Some(action) = level.get(side, switch) else { continue };
-            let own = class.set_of(bdd, [&Match::route(class.dest.vrf, level.dest.prefix)]);
+            let matching = Match::route(class.dest.vrf, level.dest.prefix);
+            let own = *own.get_or_init(|| class.set_of(bdd, [&matching]));
             routes.iter_mut().for_each(|(_, set)| *set = bdd.minus(*set, own));
             match routes.iter_mut().find(|(known, _)| *known == Some(action)) {
                 Some((_, set)) => *set = bdd.or(*set, own),
