@@ -71,8 +71,34 @@ The last row trades a quick `unknown` for a slow answer. Its time goes to pieces
 |---|---|
 | Teach sketches and charts to follow rewrites | Digests would depend on the underlay, and every argument about entries would need redoing. Not built |
 | Sketch a leak's target once for all tenants | Mirrors have no charts, and without them most of these hosts are sketched one by one. Not built |
-| Take a mark that no filter reads for `permit` | It would cure that row, but every list's meaning would flip when a filter first reads the field. The next thing to try |
+| Take a mark that no filter reads for `permit` | Every list's meaning would flip when a filter first reads the field, and witnesses would lack a hop. [Marks](#marks) has what was built |
 | A walk without sets, from stand-ins for the switches that share a route | Chosen. It replaced the test for a single path, which was a case of it |
+
+## Marks
+
+A mark for any destination made every class a rider of every broad step, walked from every rack under two stacks. Further into
+the trace than the 16 s above, a wide deny took 151 s while a redirect stood elsewhere.
+
+If no filter reads the DSCP, a packet marked at an edge port has the paths of an unmarked one that starts at that switch, and the first pass
+judges that one. So the second pass passes over marks, and the tables keep their meaning. A rack with a filter for every port has no such twin.
+At first one such rack turned the shortcut off, which left the 151 s as it was. Now only its own marks are followed.
+
+| slowest change, with marks | before | after |
+|---|---|---|
+| 320 switches | 1.3 s, of the first 415 | 0.15 s, of 1,000 |
+| 1,280 switches | 151 s, of the first 216 | 2.2 s, of 1,646 |
+
+What is left is a walk for each class from a rack whose list was edited. `hopcheck-compare --marks` was written for this.
+
+## Leaked defaults
+
+At 320 switches, a broad step takes the exact core to 170 pieces in each of eight tenants, at 2 to 3 ms each. Building each leaked prefix's
+set once for a walk took the slowest step at 1,280 switches from 38 s to 34 s. No exact cure was found.
+
+| option | |
+|---|---|
+| The argument for marks: a leaked packet has the paths of an underlay packet from its rack | The underlay has more entries, so a loss can be new for a tenant and old for the underlay. It is also another shard's |
+| Judge a piece once for all tenants with the same default | It would save a factor of the number of tenants, but their longer routes, filters and `expect` differ. Not built, and the next thing to try |
 
 ## Checks
 

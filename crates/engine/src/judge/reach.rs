@@ -41,7 +41,7 @@ pub(crate) fn own_areas(plane: &Plane) -> SmallVec<[Area; 2]> {
     disjoint(plane, areas)
 }
 
-fn disjoint(plane: &Plane, mut areas: SmallVec<[Area; 2]>) -> SmallVec<[Area; 2]> {
+pub(super) fn disjoint(plane: &Plane, mut areas: SmallVec<[Area; 2]>) -> SmallVec<[Area; 2]> {
     areas.sort_by_key(|area| area.dest);
     areas.dedup_by(|inside, around| {
         let merges = around.dest.contains(inside.dest);

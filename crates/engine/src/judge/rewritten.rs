@@ -5,11 +5,11 @@ use std::ops::ControlFlow::{self, Continue};
 
 use hopcheck_model::{Header, Kind, SwitchId, Violation};
 
+use super::reach::disjoint;
 use super::{Area, Comparison, Judge, changed_switches, clip, own_changed_switches};
 use crate::kinds::Kinds;
 use crate::overlay::{
-    Direct, Harm, Probe, Prospects, has_few_rewriters, is_only_marked, marks_are_moot, pieces,
-    rewrites_at, riders,
+    Direct, Harm, Marks, Probe, Prospects, has_few_rewriters, pieces, rewrites_at, riders,
 };
 use crate::store::Dest;
 use crate::walk::{Class, Finding, Tracer};
@@ -26,7 +26,7 @@ impl Judge<'_> {
             return Continue(());
         }
         // Telling takes a look at every mark, which a single address doesn't repay.
-        let ignores_marks = areas.iter().any(|it| !it.dest.is_host()) && marks_are_moot(plane);
+        let marks = areas.iter().any(|it| !it.dest.is_host()).then(|| Marks::of(plane)).flatten();
         let mut rewritten = Vec::new();
         for area in areas {
             if !plane.rewrites.meets(area.dest) {
@@ -34,28 +34,44 @@ impl Judge<'_> {
                 continue;
             }
             let direct = Direct::of(plane, self.walker, *area)?;
-            let sketched = if ignores_marks { &[*area][..] } else { &direct.sketched };
+            let sketched = if marks.is_some() { &[*area][..] } else { &direct.sketched };
             sketched.iter().try_for_each(|part| self.area(part))?;
             rewritten.extend(direct.rewritten);
         }
         let expects_loops = self.search.step.expectations().any(|it| it.kind == Kind::Loop);
         let riders =
-            riders(plane, Probe::new(plane, self.walker, expects_loops, ignores_marks).as_mut());
+            riders(plane, Probe::new(plane, self.walker, expects_loops, marks.is_some()).as_mut());
         self.walker.sketcher.pace.allow(0)?;
         // Such a rider is judged for all of its changed states.
         rewritten.retain(|part: &Area| riders.get(&part.dest) != Some(&Harm::ANY));
-        let mut prospects = Prospects::new(ignores_marks);
+        let mut prospects = Prospects::new(marks.as_ref());
         for class in rewritten.iter().flat_map(|part| part.classes(plane)) {
             self.walker.hits.overlay_class += 1;
             let changed = own_changed_switches(&class);
-            if ignores_marks && is_only_marked(&class, &changed) {
+            if marks.as_ref().is_some_and(|it| it.are_all_of(&class)) {
                 self.walker.hits.only_marked += 1;
                 self.walker.sketcher.stirred += 1;
                 continue;
             }
             self.rewritten_class(&mut prospects, &class, Some(&changed), Kinds::all())?;
         }
-        self.riders(&mut prospects, &riders)
+        self.riders(&mut prospects, &riders)?;
+        let Some(Marks { unmatched }) = marks.filter(|it| !it.unmatched.is_empty()) else {
+            return Continue(());
+        };
+        let ridden = riders.keys().filter(|it| plane.scope.touches(it.vrf, it.prefix));
+        let ridden = ridden.map(|&dest| Area { dest, focus: None });
+        let touched = disjoint(plane, areas.iter().copied().chain(ridden).collect());
+        for class in touched.iter().flat_map(|area| area.classes(plane)) {
+            let marking = unmatched.iter().copied().filter(|&it| rewrites_at(&class, it));
+            self.rewritten_class(
+                &mut prospects,
+                &class,
+                Some(&Vec::from_iter(marking)),
+                Kinds::all(),
+            )?;
+        }
+        Continue(())
     }
 
     /// Whether no state takes other steps for any header, apart from entries that only deny more.

@@ -3,39 +3,42 @@
 //!
 //! A marked packet then has the paths of an unmarked one that starts at the same switch, if no filter
 //! meets that one. So a finding of the first is new only if the same one of the second is, unless the
-//! step edits the lists that tell them apart.
+//! step edits the lists that tell them apart. The second pass needn't follow such a packet.
 
 use hopcheck_model::{Port, Stage, SwitchId};
 
 use crate::store::{Door, Plane, Side, is_mark, reads_dscp};
 use crate::walk::Class;
 
-/// Whether filters rewrite, and all that do are such marks on both sides of the open step.
-pub(crate) fn marks_are_moot(plane: &Plane) -> bool {
-    let (delta, marks) = (&plane.delta, &plane.rewrites.filters);
-    plane.settings.shortcuts
-        && !marks.is_empty()
-        && !delta.edited
-        && plane.dscp_readers == 0
-        && !delta.matches.iter().any(reads_dscp)
-        && marks.iter().all(|(id, filter)| {
-            let (switch, start) = (plane.network().switch(*id), Door { switch: *id, index: 0 });
-            let is_link = |port: &str| matches!(switch.ports.get(port), Some(Port::Link { .. }));
-            let is_open = |side| plane.view(side).doorway(start).acl.is_none();
-            is_mark(filter)
-                && filter.ports.as_ref().is_some_and(|ports| !ports.iter().any(is_link))
-                && !switch.transit
-                && [Side::Before, Side::After].into_iter().all(is_open)
-        })
+/// Every filter that rewrites is such a mark, on both sides of the open step.
+pub(crate) struct Marks {
+    /// The switches whose marked packets have no such twin, sorted and distinct.
+    pub unmatched: Vec<SwitchId>,
 }
 
-/// With moot marks, whether the first pass has seen all that is new in a class. `changed` are the
-/// switches at which the step touches it.
-pub(crate) fn is_only_marked(class: &Class, changed: &[SwitchId]) -> bool {
-    let plane = class.plane;
-    let edits_a_list = |&switch: &SwitchId| {
-        plane.delta.filters_of(switch).iter().any(|edit| edit.filter.stage == Stage::In)
-    };
-    class.levels.iter().all(|level| plane.rewrites.of_prefix(level.dest).is_none())
-        && !changed.iter().any(|it| edits_a_list(it) && super::rewrites_at(class, *it))
+impl Marks {
+    /// `None` too if there is no mark.
+    pub fn of(plane: &Plane) -> Option<Self> {
+        let (delta, marks) = (&plane.delta, &plane.rewrites.filters);
+        let is_unread = plane.dscp_readers == 0 && !delta.matches.iter().any(reads_dscp);
+        (plane.settings.shortcuts && !marks.is_empty() && !delta.edited && is_unread)
+            .then_some(())?;
+        let mut unmatched = Vec::new();
+        for &(id, ref filter) in marks {
+            let switch = plane.network().switch(id);
+            let is_link = |port: &str| matches!(switch.ports.get(port), Some(Port::Link { .. }));
+            (is_mark(filter) && !filter.ports.as_ref()?.iter().any(is_link)).then_some(())?;
+            let start = plane.view(Side::After).doorway(Door { switch: id, index: 0 });
+            let is_edited = delta.filters_of(id).iter().any(|it| it.filter.stage == Stage::In);
+            unmatched.extend((switch.transit || start.acl.is_some() || is_edited).then_some(id));
+        }
+        unmatched.sort_unstable();
+        unmatched.dedup();
+        Some(Self { unmatched })
+    }
+
+    /// Whether no route rewrites the class either.
+    pub fn are_all_of(&self, class: &Class) -> bool {
+        class.levels.iter().all(|level| class.plane.rewrites.of_prefix(level.dest).is_none())
+    }
 }

@@ -28,7 +28,7 @@ mod tunnels;
 mod usage;
 
 pub(crate) use direct::Direct;
-pub(crate) use marks::{is_only_marked, marks_are_moot};
+pub(crate) use marks::Marks;
 pub(crate) use probe::Probe;
 pub(crate) use prospect::Prospects;
 pub(crate) use rewriters::{has_few_rewriters, reappearing, rewriters, rewrites_at};

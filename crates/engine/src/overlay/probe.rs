@@ -28,7 +28,7 @@ pub(crate) struct Probe<'w, 'p> {
     pub(super) walker: &'w mut Walker,
     /// Whether the step expects a loop, so that one which a tunnel's own header has may not stand for its riders'.
     pub(super) expects_loops: bool,
-    /// Whether [`marks_are_moot`](super::marks_are_moot).
+    /// Whether the [`Marks`](super::Marks) are followed apart, if at all.
     pub(super) ignores_marks: bool,
     /// For some changed switches, the ends of the tunnels that they begin, sorted.
     pub(super) tunnels_from: HashMap<SwitchId, Vec<Dest>>,

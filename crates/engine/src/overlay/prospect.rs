@@ -10,6 +10,7 @@ use std::rc::Rc;
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::SwitchId;
 
+use super::Marks;
 use super::course::{Course, Crossings, Exits};
 use crate::chart::steering;
 use crate::judge::{Upstream, changed_pairs, own_changed_switches, suspected_kinds};
@@ -34,13 +35,13 @@ pub(crate) struct Prospects {
     stand_ins: HashMap<Dest, Rc<[Start]>>,
     /// How many classes have had too many switches upstream.
     crowded: usize,
-    /// Whether [`marks_are_moot`](super::marks_are_moot).
-    ignores_marks: bool,
+    /// If most marks needn't be followed, the switches whose marks must be.
+    unmatched: Option<Vec<SwitchId>>,
 }
 
 impl Prospects {
-    pub fn new(ignores_marks: bool) -> Self {
-        Self { ignores_marks, ..Self::default() }
+    pub fn new(marks: Option<&Marks>) -> Self {
+        Self { unmatched: marks.map(|it| it.unmatched.clone()), ..Self::default() }
     }
 
     /// Those of these kinds of which the class may have a new finding. `changed` are the switches that
@@ -133,7 +134,10 @@ impl Prospects {
         let mut leads = HashSet::default();
         let starts = view.network.switches().filter_map(|(switch, _)| {
             let config = view.config(switch);
-            let only_marks = || self.ignores_marks && steering(config, class.dest).all(is_mark);
+            let only_marks = || {
+                self.unmatched.as_ref().is_some_and(|it| it.binary_search(&switch).is_err())
+                    && steering(config, class.dest).all(is_mark)
+            };
             if config.may_steer(class.dest) && !only_marks() {
                 return Some((switch, None));
             }
