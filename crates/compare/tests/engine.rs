@@ -89,6 +89,22 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
 }
 
 #[test]
+fn marked_packets_without_an_unmarked_twin_get_the_same_answers() {
+    let plain =
+        Features { no_rewrites: true, no_intents: true, no_edits: true, ..Features::default() };
+    for (seed, what) in [
+        (32, "the step edits the marking switch's list"),
+        (697, "a filter reads the mark"),
+        (768, "a transit switch marks"),
+        (1996, "what comes over a link is marked"),
+        (4792, "the switch's own packets are filtered"),
+    ] {
+        compare_seeds(seed..seed + 1, Features { marks: true, ..plain })
+            .unwrap_or_else(|failure| panic!("{what}: {failure}"));
+    }
+}
+
+#[test]
 fn stanfords_acl_trace_gets_the_same_answers() {
     let Some(folder) = shared_folder("real/stanford") else { return };
     let case = Case::read(&folder, "acl.").unwrap();
