@@ -9,7 +9,7 @@ use hopcheck_model::{
     Blast, Fault, Footprint, Header, Judgement, Key, KeyRange, Name, Position, Scope,
 };
 
-use crate::probes::headers_like;
+use crate::probes::{causes_behind, headers_like};
 use crate::register::id_of;
 
 /// While the log is busy, a fault's prefixes are counted once it has stood for this many steps.
@@ -210,13 +210,11 @@ impl Stand {
     }
 }
 
-/// An alarm about a fault that was expected so far means that it has grown past that.
 fn alarmed(engine: &mut Engine, judgement: &Judgement) -> Vec<Event> {
     let (network, scope) = (engine.network().clone(), engine.scope().clone());
     let headers = judgement.violations.iter().filter_map(|it| it.header.resolve(&network));
-    let faults = headers.filter(|it| scope.holds(Key::of(it))).flat_map(|it| engine.faults_of(&it));
-    let grown = faults.filter(|it| judgement.kinds().contains(&it.witness.kind));
-    grown.map(|it| Event::Alarmed(id_of(&it))).collect()
+    let (own, kinds) = (headers.filter(|it| scope.holds(Key::of(it))), judgement.kinds());
+    own.flat_map(|it| causes_behind(engine, &it, &kinds)).map(Event::Alarmed).collect()
 }
 
 fn rules_of(engine: &Engine) -> usize {

@@ -150,6 +150,15 @@ impl Register {
         Some(self.open.entry(id.clone()).or_insert_with(open))
     }
 
+    pub(crate) fn has_expected(&self) -> bool {
+        self.open.values().any(|record| record.tracked.expected)
+    }
+
+    /// An alarm about a fault that was expected so far means that it has grown past that.
+    pub(crate) fn alarm(&mut self, id: &Name) {
+        self.open.get_mut(id).into_iter().for_each(|record| record.tracked.expected = false);
+    }
+
     /// Whether it seemed to clear, but may stand where nothing has looked since.
     pub(crate) fn is_unconfirmed(&self, record: &Record) -> bool {
         record.tracked.cleared.as_ref().is_some_and(|at| Some(at.position) > self.audited)

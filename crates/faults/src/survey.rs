@@ -125,8 +125,8 @@ impl Survey {
         }
         self.targets = targets;
         let (counts, stays) = (is_idle || self.parts.len() == 1, self.is_loaded(limits));
-        let expects = register.open.values().any(|record| record.tracked.expected)
-            || steps.iter().any(|(_, judgement)| judgement.is_expected());
+        let expects =
+            register.has_expected() || steps.iter().any(|(_, judgement)| judgement.is_expected());
         let stretch = Stretch {
             expects,
             from,
@@ -212,9 +212,7 @@ impl Report {
                         register.clear(&id, &moment(is_sure));
                     }
                 }
-                Event::Alarmed(id) => {
-                    register.open.entry(id).and_modify(|it| it.tracked.expected = false);
-                }
+                Event::Alarmed(id) => register.alarm(&id),
             }
         }
         register.through = self.steps.last().map_or(register.through, |it| it.0.position);

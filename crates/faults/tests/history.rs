@@ -146,3 +146,30 @@ fn a_round_of_probes_is_never_sure_of_a_step_and_names_none_once_its_looks_are_s
     assert_eq!(most_named(0), Some(1));
     assert!(most_named(Limits::default().looks) > Some(3));
 }
+
+/// By cause and opening position, whether each fault that is open at the end is expected. With `looks`
+/// it follows probes.
+fn expected_faults(seed: u64, looks: Option<usize>) -> BTreeMap<(String, Position), bool> {
+    let (entries, audits) =
+        play(&random_case(seed, Features { no_edits: true, ..Default::default() }));
+    let ((_dir, machine), mut tracker) = (store(entries), Tracker::default());
+    tracker.limits.looks = looks.unwrap_or_default();
+    let last = Position(audits.len() as u64 - 1);
+    tracker.advance(&machine.ledger(), last, (0, false), &|| looks.is_some()).unwrap();
+    let faults = tracker.register.open_faults(&[]).into_iter();
+    faults.map(|it| ((it.fault.cause, it.opened.position), it.expected)).collect()
+}
+
+#[test]
+fn probes_keep_no_fault_expected_that_an_alarm_has_added_to() {
+    let mut compared = 0;
+    for seed in (0..200).chain([942, 1012]) {
+        let surveyed = expected_faults(seed, None);
+        let probed = [40, usize::MAX].map(|looks| expected_faults(seed, Some(looks)));
+        for (fault, _) in probed.into_iter().flatten().filter(|it| it.1) {
+            assert_ne!(surveyed.get(&fault), Some(&false), "seed {seed}: {fault:?}");
+            compared += usize::from(surveyed.contains_key(&fault));
+        }
+    }
+    assert!(compared > 10, "{compared}");
+}

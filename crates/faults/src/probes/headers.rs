@@ -1,8 +1,11 @@
-//! Which headers become probes.
+//! Which headers become probes, and the faults that they show.
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Header, Judgement, Network, Prefix, Violation};
+use hopcheck_engine::Engine;
+use hopcheck_model::{Header, Judgement, Kind, Name, Network, Prefix, Violation};
+
+use crate::register::id_of;
 
 pub(crate) const PROBES_PER_FAULT: usize = 8;
 
@@ -30,4 +33,14 @@ pub(crate) fn headers_like(
         Some(Header { family: prefix.family(), dst: prefix.bits(), src, ..own })
     });
     own.into_iter().chain(others).take(PROBES_PER_FAULT).collect::<Vec<_>>().into_iter()
+}
+
+/// The ids of the header's faults of these kinds.
+pub(crate) fn causes_behind<'a>(
+    engine: &mut Engine,
+    header: &Header,
+    kinds: &'a [Kind],
+) -> impl Iterator<Item = Name> + use<'a> {
+    let faults = engine.faults_of(header).into_iter();
+    faults.filter(|it| kinds.contains(&it.witness.kind)).map(|it| id_of(&it))
 }

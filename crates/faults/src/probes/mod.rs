@@ -13,7 +13,7 @@ use crate::moments::before;
 use crate::network_of;
 use crate::register::{Register, id_of};
 use headers::headers_of;
-pub(crate) use headers::{PROBES_PER_FAULT, headers_like, listed_prefixes};
+pub(crate) use headers::{PROBES_PER_FAULT, causes_behind, headers_like, listed_prefixes};
 use replay::{Replay, Seen};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.

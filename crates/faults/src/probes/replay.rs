@@ -11,8 +11,8 @@ use hopcheck_model::{
     Step,
 };
 
-use super::PROBES_PER_FAULT;
 use super::sieve::Sieve;
+use super::{PROBES_PER_FAULT, causes_behind};
 use crate::moments::{before, moment_of};
 use crate::register::{Register, id_of};
 
@@ -113,7 +113,8 @@ impl<'a> Replay<'a> {
             if self.stale.len() < self.seen.len() {
                 self.stale.extend(self.seen.keys());
             }
-            return self.engine.apply(&self.sieve.trimmed(&placed.step));
+            self.engine.apply(&self.sieve.trimmed(&placed.step));
+            return self.take_alarm(judgement, joining);
         }
         self.looks += self.seen.len() / SCANS_PER_LOOK;
         let earlier = before(Position(placed.position.0 - 1), now_ms);
@@ -147,6 +148,7 @@ impl<'a> Replay<'a> {
                 self.seen.remove(&header);
             }
         }
+        self.take_alarm(judgement, joining);
         self.settle(&moment);
     }
 
@@ -156,6 +158,15 @@ impl<'a> Replay<'a> {
             self.look(header, moment, None);
         }
         self.settle(moment);
+    }
+
+    /// `headers` are those of the witnesses of the step that was just applied.
+    fn take_alarm(&mut self, judgement: &Judgement, headers: &[Header]) {
+        if judgement.unexpected && self.register.has_expected() {
+            let kinds = judgement.kinds();
+            let ids = headers.iter().flat_map(|it| causes_behind(&mut self.engine, it, &kinds));
+            ids.for_each(|id| self.register.alarm(&id));
+        }
     }
 
     /// Gives a fault the witness and destinations of its probes.
