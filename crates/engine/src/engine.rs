@@ -140,7 +140,7 @@ impl Engine {
             freed_atom: self.walker.sketcher.freed_atoms(),
             part_of_a_table: self.walker.sketcher.table_parts(),
             kin_without_u_turns: self.walker.sketcher.unbarred,
-            kin_at_a_source: self.walker.sketcher.at_a_source,
+            kin_at_an_origin: self.walker.sketcher.at_an_origin,
             ..self.walker.hits
         }
     }

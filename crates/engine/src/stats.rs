@@ -44,7 +44,7 @@ hits! {
     charted_within_matches,
     /// A chart left a few denies out of its colours, since only some parallel paths have them.
     charted_odd_denies,
-    /// A source's filters had changed, but alike for all its paths.
+    /// An origin's filters had changed, but alike for all its paths.
     charted_retolled,
     /// A chart gave a switch a toll and a colour for each door.
     charted_by_door,
@@ -101,7 +101,7 @@ absorbed_ports,
     /// A sketch stood for leaves that take over at the same switches.
     kin_by_exits,
     /// A route made no difference, since only its own switch's entries come to it.
-kin_at_a_source,
+kin_at_an_origin,
 /// A route made no difference at a switch without U-turns, since it names no port that packets come by.
 kin_without_u_turns,
 /// A family was sketched with the one switch that delivers its head as an exit.

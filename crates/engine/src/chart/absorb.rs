@@ -69,7 +69,7 @@ impl Spot<'_, '_> {
         let view = self.reach.view;
         let is_met_by_all = |it: SwitchId| chart.style(it).is_end && view.has_one_link_door(it);
         let mut obstacles = unfit.chain(self.veils.iter().filter(|&&it| !is_met_by_all(it)));
-        !chart.style(next).is_source
+        !chart.style(next).is_origin
             && chart.style(next).rank < chart.style(from).rank
             && !self.reach.straight_below(chart, next).at(self.dest).is_some()
             && !obstacles.any(|&obstacle| self.reach.may_descend(chart, next, obstacle, next))

@@ -138,7 +138,7 @@ impl Fitting<'_> {
                     let next = chart.style(door.switch);
                     let onward = ported.map_or(Some(style.onward), |it| it.onward(spoke.departure));
                     let is_alike = onward == Some(chart.colour(door));
-                    let climbs = next.rank >= style.rank || next.is_source;
+                    let climbs = next.rank >= style.rank || next.is_origin;
                     if climbs {
                         defect.climbs.push(door.switch);
                     }
@@ -172,8 +172,8 @@ impl Fitting<'_> {
                 self.compare(chart, &booth.leaving, style.leaving, within),
             ),
         };
-        // What all of a source's paths pay, its own entries being all that it has, sets none apart.
-        let is_free_to_differ = style.is_source && !style.is_end;
+        // What all of an origin's paths pay, its own entries being all that it has, sets none apart.
+        let is_free_to_differ = style.is_origin && !style.is_end;
         defect.harm = match (arriving, leaving) {
             (None, None) => Harm::empty(),
             (_, None | Some(true)) if is_free_to_differ => Harm::RETOLLED,

@@ -23,7 +23,7 @@ bitflags::bitflags! {
         const ALL_KINDS = Kinds::all().bits();
         /// It delivers, which makes losses anywhere in the network count.
         const DELIVERS = 1 << 3;
-        /// A source's links all have another toll than they had. That is `MIXED` once a path enters it.
+        /// An origin's links all have another toll than they had. That is `MIXED` once a path enters it.
         const RETOLLED = 1 << 4;
         /// The same goes only for those that the head's route takes.
         const BY_HEAD_ALONE = 1 << 5;
@@ -180,17 +180,17 @@ impl<'a> Reach<'a> {
         let (other, links) =
             (if centre == from { to } else { from }, high.rank.saturating_sub(low.rank));
         from == to
-            || !low.is_source && links > 0 && {
+            || !low.is_origin && links > 0 && {
                 let links = usize::from(high.rank - low.rank);
-                let is_near = links > 2 && self.is_below_sources_alone(chart, to);
+                let is_near = links > 2 && self.is_below_origins_alone(chart, to);
                 self.distances.are_within(self.view, centre, other, if is_near { 1 } else { links })
             }
     }
 
     /// Whether nothing comes down to the switch from further away than its peers.
-    fn is_below_sources_alone(&self, chart: &Chart, switch: SwitchId) -> bool {
+    fn is_below_origins_alone(&self, chart: &Chart, switch: SwitchId) -> bool {
         let (rank, peers) = (chart.style(switch).rank, &self.view.config(switch).peers);
-        peers.iter().map(|&peer| chart.style(peer)).all(|peer| peer.rank <= rank || peer.is_source)
+        peers.iter().map(|&peer| chart.style(peer)).all(|peer| peer.rank <= rank || peer.is_origin)
     }
 
     /// It measures from `a`.
@@ -198,10 +198,10 @@ impl<'a> Reach<'a> {
         let styles = [a, b].map(|switch| chart.style(switch));
         if a != b && (chart.is_on_own_path(a) || chart.is_on_own_path(b)) {
             return [a, b].into_iter().zip(styles).all(|(switch, style)| {
-                !style.is_source || style.rank > 0 || chart.is_on_own_path(switch)
+                !style.is_origin || style.rank > 0 || chart.is_on_own_path(switch)
             });
         }
-        if styles.iter().any(|style| style.is_source) {
+        if styles.iter().any(|style| style.is_origin) {
             return self.may_reach(chart, a, b, a) || self.may_reach(chart, b, a, a);
         }
         if a != b && styles.iter().all(|style| chart.top_rank - style.rank == 1) {

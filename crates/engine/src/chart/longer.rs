@@ -113,7 +113,7 @@ impl Fitting<'_> {
             let sends = |peer: &SwitchId| chart.style(*peer).rank > style.rank && !is_own(peer);
             // Peers of one tier are usually numbered together, so one at either end is likely to do.
             let peers = &view.config(switch).peers;
-            !style.is_source && peers.last().into_iter().chain(peers.iter()).any(sends)
+            !style.is_origin && peers.last().into_iter().chain(peers.iter()).any(sends)
         };
         let mut tail = None;
         for (rule, colour) in rules.iter().zip(colours) {

@@ -38,7 +38,7 @@ pub(super) struct Style {
     pub rank: u8,
     pub is_end: bool,
     /// No action fits that leads here.
-    pub is_source: bool,
+    pub is_origin: bool,
     /// Whether only the tail is left after its `in` filters.
     pub is_last: bool,
     /// The head's route led to several colours, so any route may. It has that defect for good.
@@ -209,7 +209,7 @@ impl Chart {
     /// Call it after changing `defects`.
     pub fn sum_up_defects(&mut self) {
         self.defects.iter().for_each(|defect| self.marks[defect.switch.index()] |= HAS_DEFECT);
-        let is_inner = |switch| !self.style(switch).is_source || self.is_on_own_path(switch);
+        let is_inner = |switch| !self.style(switch).is_origin || self.is_on_own_path(switch);
         let inner_defects = self.defects.iter().filter(|it| is_inner(it.switch)).count();
         let broad = self.defects.iter().filter(|it| it.within == Within::Anywhere);
         self.is_riddled = self.defects.len() > (self.marks.len() / 8).max(64)

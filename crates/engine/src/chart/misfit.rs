@@ -109,7 +109,7 @@ impl Address<'_> {
         let mut may_descend = |from, to, centre| self.reach.may_descend(chart, from, to, centre);
         let mut met = veils.to_vec();
         met.retain(|&veil| {
-            differing.iter().any(|&it| !chart.style(it).is_source || may_descend(it, veil, it))
+            differing.iter().any(|&it| !chart.style(it).is_origin || may_descend(it, veil, it))
         });
         let mut switches =
             if met.is_empty() { Vec::new() } else { upstream_of(view, chart, &met)? };
@@ -248,7 +248,7 @@ impl Address<'_> {
             return false;
         };
         chart.style(home).leaving == Toll::FREE
-            && !chart.style(next).is_source
+            && !chart.style(next).is_origin
             && view.has_one_link_door(next)
             && !self.is_steered(next)
             && self.delivers(next)

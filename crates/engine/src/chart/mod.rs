@@ -19,7 +19,7 @@
 //! | tail | what its last switch does to a class |
 //! | toll | what one filter list denies in the region, fenced denies apart |
 //! | colour | the tolls of every path from some point to the tail |
-//! | source | a switch that no route of the head leads to |
+//! | origin | a switch that no route of the head leads to |
 //! | climb | a link that an action takes against the ranks |
 //! | own paths | those of a leaf whose routes take over from the head's, as a moved host's do |
 //! | veil | a switch whose links deny some of an address inside the fence |

@@ -81,16 +81,16 @@ impl Fitting<'_> {
         let (place, is_fenced) = (draft.ranks.places[switch.index()], draft.is_fenced);
         let mut style = Style {
             rank: place.rank.unwrap_or_default(),
-            is_source: !place.is_entered,
+            is_origin: !place.is_entered,
             is_end: place.rank == Some(0) && draft.ends.binary_search(&switch).is_ok(),
             ..Style::default()
         };
         let (booths, is_home) = (self.booths, style.is_end && draft.ending == Ending::Home);
-        let by_door = (!booths.is_plain(switch) && !style.is_source && !is_home)
+        let by_door = (!booths.is_plain(switch) && !style.is_origin && !is_home)
             .then(|| self.door_tolls(switch, is_fenced, struck))
             .flatten();
         // A list with such a deny has a toll in every region, and which it is won't be asked.
-        let is_untold = (style.is_source || is_home)
+        let is_untold = (style.is_origin || is_home)
             && !booths.is_plain(switch)
             && booths.get(switch).arriving.iter().flatten().any(|acl| {
                 let mut wide = acl.wide_ranks().iter().map(|&rank| &acl.filters[rank as usize]);
@@ -108,7 +108,7 @@ impl Fitting<'_> {
             style.arriving = if is_untold { Toll::UNTOLD } else { toll(&booth.arriving) };
             style.leaving = toll(&booth.leaving);
         }
-        if style.arriving != Toll::FREE && (style.is_source || is_home) {
+        if style.arriving != Toll::FREE && (style.is_origin || is_home) {
             style.arriving = Toll::UNTOLD;
         }
 

@@ -132,7 +132,7 @@ impl Finder<'_, '_> {
         let (chart, quest, Defect { switch, harm, .. }) = (self.chart, self.quest, defect);
         let is_climbed_into = || all.iter().any(|it| it.climbs.contains(switch));
         // Nothing comes to a switch that is out of service.
-        if chart.style(*switch).is_source
+        if chart.style(*switch).is_origin
             && self.fitting.view.config(*switch).entries.is_empty()
             && !(harm.contains(Harm::LOOP) || self.makes_wanted(defect))
             && !(chart.is_on_own_path(*switch) || is_climbed_into())
@@ -252,7 +252,7 @@ fn sole_cycle(
         let fits = |it: &&SwitchId| ranks.contains(&chart.style(**it).rank);
         let peers = view.config(switch).peers.iter().take_while(|_| !ranks.is_empty());
         let climbs = climbers().filter(|it| it.switch == switch).flat_map(|it| &it.climbs);
-        for &peer in peers.filter(fits).filter(|it| !chart.style(**it).is_source).chain(climbs) {
+        for &peer in peers.filter(fits).filter(|it| !chart.style(**it).is_origin).chain(climbs) {
             links.push((switch, peer));
             found.extend((!found.contains(&peer)).then_some(peer));
         }

@@ -115,7 +115,7 @@ impl<'a> Upstream<'a> {
         while let Some(&switch) = self.found.get(next) {
             next += 1;
             let style = chart.style(switch);
-            for &peer in view.config(switch).peers.iter().take_while(|_| !style.is_source) {
+            for &peer in view.config(switch).peers.iter().take_while(|_| !style.is_origin) {
                 if chart.style(peer).rank > style.rank {
                     self.note(peer);
                 }

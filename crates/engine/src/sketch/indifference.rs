@@ -58,7 +58,7 @@ impl Sketch<'_> {
                     && !own.cyclic
             });
         is_alike
-            || self.is_mere_source(switch) && {
+            || self.is_mere_origin(switch) && {
                 let fan = self.fans.of_route(self.views.after, switch, Some(action));
                 let value = self.settled(|sketch| sketch.fan(Side::After, switch, fan));
                 let Outcome { fate, causes, .. } = self.outcome(value);
@@ -70,14 +70,14 @@ impl Sketch<'_> {
 
     /// Whether a route here bears on no other visited switch, and the answer doesn't count on
     /// their having a finding already.
-    fn is_mere_source(&mut self, switch: SwitchId) -> bool {
-        let is_source = !self.counts_on_others
+    fn is_mere_origin(&mut self, switch: SwitchId) -> bool {
+        let is_origin = !self.counts_on_others
             && !self.has_entered(switch)
             && self.sketcher.flags[switch.index()] & (flag::CHANGED | flag::EXIT) == 0
             && self.views.after.config(switch).u_turns
             && !self.class.plane.delta.is_refiltered(switch);
-        self.sketcher.at_a_source += u64::from(is_source);
-        is_source
+        self.sketcher.at_an_origin += u64::from(is_origin);
+        is_origin
     }
 
     /// Whether a leaf's own routes may take over at this switch too, as they do at the variant's exits.
@@ -90,7 +90,7 @@ impl Sketch<'_> {
                     (flags & flag::CHANGED == 0 || self.views[side].network.has_switch(switch))
                         && self.settled(|sketch| sketch.routes(side, switch)).outcome == self.tail
                 })
-            || !self.unwanted && self.is_mere_source(switch)
+            || !self.unwanted && self.is_mere_origin(switch)
     }
 
     #[inline]

@@ -120,8 +120,8 @@ pub(crate) struct Sketcher {
     pub absorbed: u64,
     /// How often judging couldn't show that the changed states keep their outcomes.
     pub stirred: u64,
-    /// For [`Hits::kin_at_a_source`](crate::Hits).
-    pub at_a_source: u64,
+    /// For [`Hits::kin_at_an_origin`](crate::Hits).
+    pub at_an_origin: u64,
     /// For [`Hits::kin_without_u_turns`](crate::Hits).
     pub unbarred: u64,
 
@@ -149,7 +149,7 @@ impl Sketcher {
             leaky: None,
             absorbed: 0,
             stirred: 0,
-            at_a_source: 0,
+            at_an_origin: 0,
             unbarred: 0,
             turns: Default::default(),
             epoch: 0,
