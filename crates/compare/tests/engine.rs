@@ -82,6 +82,7 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
         (958_133_308, rewrites, "a changed filter steers everything to a prefix's home"),
         (30_406_209, Features::default(), "the nearer looks use up the work limit"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),
+        (930_003_111, rewrites, "an audit comes to a looping switch only by a door that denies"),
     ] {
         compare_seeds(seed..seed + 1, features)
             .unwrap_or_else(|failure| panic!("{what}: {failure}"));

@@ -44,9 +44,7 @@ impl Sketch<'_> {
         self.is_whole = from.is_none();
         let mut looping = Outcome::default();
         for switch in switches() {
-            if self.has_visited(switch) && !self.has_cycles && view.config(switch).plain_doors
-                || !view.network.has_switch(switch)
-            {
+            if !view.network.has_switch(switch) || self.is_known_not_to_loop(switch) {
                 continue;
             }
             let routes = self.settled(|sketch| sketch.routes(Side::After, switch));
@@ -101,6 +99,19 @@ impl Sketch<'_> {
             cycles: (!looping.fate.looping.is_empty()).then_some(cycles),
             gave_up: bdd.exhausted(),
         }
+    }
+
+    /// Whether the walks from the entries have shown that the switch's start doesn't loop.
+    fn is_known_not_to_loop(&mut self, switch: SwitchId) -> bool {
+        let config = self.views.after.config(switch);
+        if !self.has_visited(switch) || self.has_cycles || !config.plain_doors {
+            return false;
+        }
+        // A walk that a door denies altogether visits the switch, but never comes to its routes.
+        if !self.sketcher.has_entry(switch) && config.acls().next().is_some() {
+            self.settled(|sketch| sketch.routes(Side::After, switch));
+        }
+        !self.has_cycles
     }
 
     fn with_loops(&mut self, mut so_far: Outcome, more: Outcome) -> Outcome {

@@ -162,3 +162,19 @@ fn reports_keep_users_text_as_text() {
         markdown.lines().filter(|it| !it.is_empty() && !it.starts_with("    ")).collect();
     assert_eq!(outside_code, ["## hopcheck: failed", "2 changes: 1 unsafe, 1 refused."]);
 }
+
+#[test]
+fn an_audit_lists_a_loop_among_transit_switches_that_deny_all_that_comes_to_them() {
+    let dir = fabric();
+    let network = json!({
+        "switches": [{"name": "tor"}, {"name": "a", "transit": true}, {"name": "b", "transit": true}],
+        "links": [["tor", "a", "a", "down"], ["tor", "b", "b", "down"], ["a", "across", "b", "across"]]});
+    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
+    let shut = json!({"op": "set_filter", "id": "shut", "priority": 1, "ports": ["down"],
+        "match": {}, "action": "deny"});
+    let bounce = |switch| change(switch, 0, &[route("10.0.0.1", &["across"]), shut.clone()]);
+    let base = change("tor", 0, &[route("10.0.0.1", &["a", "b"])]) + &bounce("a") + &bounce("b");
+    let args = ["audit", "--json", "--network", "network.json", "--base", "-"];
+    let faults = Run::new(dir.path(), &args, &base).exits(1).json();
+    assert_eq!(Vec::from_iter(faults.iter().map(|it| &it["cause"])), ["packets go round a, b"]);
+}
