@@ -1,6 +1,6 @@
 # Reviews by a reader who wrote none of it
 
-[What is left](#left) of all three is at the end.
+[What is left](#left) of all four is at the end.
 
 ## At 0.1.0
 
@@ -115,6 +115,49 @@ Every wrong answer lay where no second opinion reaches.
 | A second load that began just as a cluster's first gated change was judged stopped the leader | The gate judges it again on the new base |
 | The gateway's `inflow` had two jobs | A file for each |
 
+## At 0.4.0
+
+A fourth model had about eighty minutes, while others changed rewinds and unmodelled rules.
+
+| | |
+|---|---|
+| Read | `chart`, `sketch`, `faults`, and `walk` but for half of `rewrite`. The reading looked for limits that small random networks never reach, and for what no test compares. It doesn't prove the charts' arguments |
+| Run | A clean build and the `demo`. The README, and the manual's commands for the gate, faults, alerts, waivers, intents and HTTP. Each import format. Nine nodes with TLS in network namespaces, with client credentials, a replaced log node, a restore and a recovery. An agent, the package, Python's example, the simulation and a 20 s promise check |
+| Not run | `cargo install`, systemd, containers, a browser, FRR's feed, full-size benchmarks, the ledger's timing and the experiments |
+| On fresh seeds | The engine on 35,000 networks of seven sorts, the watch on 15,000, and fault histories with edits on 400. One seed failed: the first row below |
+
+| wrong answer | why no test saw it | now |
+|---|---|---|
+| An audit missed a loop among transit switches that entries reached only by doors that deny everything, and could be clean | One seed in 35,000 has it | A visit to a switch no longer counts as a look at its routes. An audit of 646,000 rules, loading included, takes 0.8% more instructions |
+| A waiver for 10.1.0.0/16 silenced the alert for a spine that had lost every route | It was held against eight probes, and the test's faults had one address | See below |
+| An expected fault stayed silent after an alarm had added to it, while the tracker followed probes | Nothing compared `expected` | Probes take alarms as a survey does, and a test compares the two |
+| An alert for a fault in the base was never resolved after a second load | No test loaded twice with a webhook | The new register keeps alerts that are firing |
+
+| also found | now |
+|---|---|
+| A cluster's audit that was too complex failed with 2, and printed none of its faults | As on files: the faults, the destinations, and 3 unless a fault stands |
+| `/metrics` without TLS answered under any host name | It shares the API's check, on every node |
+| A cluster that was never loaded gave clean audits and `safe` dry runs without a word | A note. The contract makes an empty start legal |
+| Sets of kinds were `[bool; 3]`, and `Harm` was flags by hand | `bitflags` |
+| `Sketcher::only_from` was an argument passed in a field | Part of what a sketch is asked |
+| Two matchers for `*`. The library's compiled each pattern again for every change | The model's nine lines, which allocate nothing |
+| Gate, term, outline, source and fence each meant two things | Booth, clause, draft and origin in the charts, and cordon at the gate |
+| Five files had two jobs, and four pieces of logic were written twice | Split, and shared |
+
+The refactors left the count of every shortcut the same on 7,000 networks. Under Valgrind, `bench --job engine --seconds 2 --recheck 0`
+went from 10.17 to 10.11 billion instructions on `peer` at scale 0.1, and from 6.92 to 6.89 on `larkspur` at 0.02. Those counts include making and loading the
+workload. A narrow change on `peer` took 3.5 to 4.5 µs before, and 4.5 after, in two runs each on a busy machine.
+
+#### Which faults a waiver silences
+
+| option | cost |
+|---|---|
+| Audit each waived fault for headers outside the waivers | Exact, but the audit has no focus of that shape, and it would run in each round |
+| None: only a verdict's `expected` silences | A fault that stands already could never be silenced |
+| Those whose listed destinations all lie inside, if the list is whole | A broad fault, or a waiver that names ports, pages anyway |
+
+The third was built, and the others only reasoned about.
+
 ## Left
 
 Most costly first.
@@ -125,19 +168,16 @@ Most costly first.
 - **The gate's blind spots look only downstream**, as unmodelled rules did. A blind switch upstream could be all that sends packets to a change. That is
   [documented](../docs/gate.md#blind-spots), and counting it would close the gate whenever any switch is stale.
 - **The simulation has no restore or recovery**, so lineages are tested only by scripts.
+- **Waivers go by the destinations that a fault lists.** A list names no VRF, and one prefix for each class. So a waiver for a prefix in one VRF also
+  silences the same cause for that prefix in another, and likewise for other parts of a class that filters cut up.
+- **`waive` without `--match` is for all headers**, as an `expect` is. Requiring it would be safer, but would break scripts that follow the help.
 - **Two approximations of one core.** `chart` and `sketch` each have their own form of a filter list (tolls, labels)
   and their own argument for a change of ports (both `absorb.rs`). They prove different things, so neither can go. But `Sketcher` has
-  become the engine's scratch space: the open step, the fence, the pace and `only_from` are not about sketches, and the last is an argument passed
-  by setting a field.
-- **Logic written more than once.** Whether a switch veils a prefix is worked out from the filters in `Gate::veils`, and again from
-  the sketches' labels. A `*` in a name is matched by `wildmatch` for credentials, and by hand for intents.
-- **Words with two meanings.** [The architecture page](../docs/architecture.md#words-with-two-meanings) lists five. There are also two
-  `Outline`s in the engine, a `Term` that isn't Raft's, and in `cluster` two `Packed`s, two `Entry`s and two `touched.rs`. The cheapest
-  renames are the chart's `Gate` and `Term`, and the gate's `Fence`.
-- **Sets of kinds have no type.** They are `[bool; 3]` on over 30 lines of 13 files. `Harm` is a set of flags by hand, which `bitflags` does.
+  become the engine's scratch space: the open step, the fence and the pace are not about sketches.
+- **Veils are worked out twice**: from the sketches' labels, which is quick but knows no VRFs, and then from the filters in `Booth::veils`.
+- **Words with two meanings.** [The architecture page](../docs/architecture.md#words-with-two-meanings) lists two. Within the engine, `Harm`, `Ending`,
+  `Spot` and `Reach` each name private types of two or more modules.
 - **`Leader` is a hub in all but lines.** It has over 20 fields and `impl` blocks in 19 files. The fleet is a type of its own, but the
   gate's rounds, queue and decisions are methods of `Leader`, and can reach all of it.
 - **Two statics in state machines.** The engine's pool of filters and the cluster's last packed network are shared by a whole process. Both
   are caches that alter no answer.
-- `/metrics` on a cluster without TLS answers under any host name, unlike the API. It gives counts only.
-- An audit that is too complex exits with 3 on files, but with 2 on a cluster.
