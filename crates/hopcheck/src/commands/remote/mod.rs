@@ -90,9 +90,7 @@ pub async fn status_of(client: &Client) -> anyhow::Result<Status> {
 
 /// An empty start is legal, but more often `load` was forgotten, or the cluster has lost its disks.
 async fn mention_a_missing_base(client: &Client) {
-    if let Ok(Ok(status)) = tokio::time::timeout(QUIET_OUTAGE, status_of(client)).await
-        && status.base == BaseStatus::Empty
-    {
+    if status_of(client).await.is_ok_and(|status| status.base == BaseStatus::Empty) {
         eprintln!("note: no base was loaded, so the switches started with no rules");
     }
 }

@@ -57,7 +57,8 @@ impl Args {
         }
         // Asking takes a round trip, so only a cluster's first verdicts lead to it.
         if printer.least_position().is_some_and(|position| position <= Position(1)) {
-            super::mention_a_missing_base(&client).await;
+            let mention = super::mention_a_missing_base(&client);
+            _ = tokio::time::timeout(deadline.unwrap_or(Duration::MAX), mention).await;
         }
         Ok(printer.summary()?)
     }
