@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hopcheck_model::{Judgement, Key, Network, Op, Scope, Step, SwitchId};
 
+use crate::judge::Known;
 use crate::store::{Closed, Plane};
 use crate::walk::Walker;
 use crate::{Audit, Hits, Settings, Stats, audit, judge};
@@ -56,7 +57,7 @@ impl Engine {
 
     /// Applies the step and says what is new. Hops' `seq`s are left 0 for the caller to fill in.
     pub fn judge(&mut self, step: &Step) -> Judgement {
-        self.across(step, |plane, walker| judge::judge(plane, walker, step))
+        self.across(step, |plane, walker| judge::judge(plane, walker, step, Known::default()))
     }
 
     /// Applies the step without judging it.

@@ -4,7 +4,7 @@
 use hopcheck_model::{Judgement, KeyRange, Kind, Match, Op, Port, Scope, Step, SwitchId};
 
 use crate::hurry::Pace;
-use crate::judge::{Area, areas, changed_pairs, changed_switches, judge};
+use crate::judge::{Area, Known, areas, changed_pairs, changed_switches, judge};
 use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::store::{Plane, Side, View};
@@ -99,9 +99,8 @@ impl Engine {
         self.across_within(step, scope, |plane, walker| {
             // Whether an unmodelled rule leaves a doubt depends on the expected findings too.
             let is_modelled = plane.unmodelled.is_empty() && !plane.delta.remodelled;
-            walker.witnessed = Kinds::all().those(|kind| is_modelled && depth.passes_over(kind));
-            let judgement = judge(plane, walker, step);
-            walker.witnessed = Kinds::empty();
+            let witnessed = Kinds::all().those(|kind| is_modelled && depth.passes_over(kind));
+            let judgement = judge(plane, walker, step, Known { witnessed, ..Known::default() });
             let matters = !switches.is_empty() && (judgement.is_safe() || judgement.is_expected());
             (judgement, matters.then(|| own.or_else(|| meet(plane, walker, switches))).flatten())
         })

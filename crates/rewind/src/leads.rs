@@ -32,7 +32,7 @@ impl Lead {
         found: &[Found],
         network: &Network,
     ) -> Option<Self> {
-        let told = review.told.iter().filter(|it| it.0 == step).map(|it| (it.1, it.2.clone()));
+        let told = review.told_of(step).map(|(kind, intent)| (kind, intent.cloned()));
         let mut lead = Self { through: review.through, topics: told.collect(), addresses: vec![] };
         for found in found.iter().filter(|it| it.position == step) {
             (!found.is_crowded).then_some(())?;

@@ -1,11 +1,12 @@
 //! Judges a step of a replay, and sorts its witnesses into firm and suspected.
 
-use hopcheck_engine::{Doubt, Effort};
-use hopcheck_model::{Judgement, Reason, Scope, Violation};
-use hopcheck_order::review::Found;
+use hopcheck_engine::{Doubt, Effort, Engine};
+use hopcheck_model::{Judgement, Kind, Reason, Scope, Violation};
+use hopcheck_order::review::{Found, Review};
 
 use crate::budget::Budget;
 use crate::doubts::{Doubts, is_by_stale_switch};
+use crate::history::Past;
 use crate::reach;
 use crate::replay::{Order, Replay};
 use crate::window::Window;
@@ -28,7 +29,7 @@ pub(crate) fn judge(
             engine.apply(&own.step);
             known.clone()
         }
-        None => engine.judge_within(&own.step, scope),
+        None => judge_news(engine, own, scope, review),
     };
     let mut open = std::mem::take(&mut judgement.violations);
     open.retain(|witness| !review.has_told(own.position, witness));
@@ -81,6 +82,18 @@ pub(crate) fn judge(
     let doubt = (!open.is_empty()).then_some(reason);
     judgement.merge(Judgement { violations: firm, suspected: open, doubt, ..Judgement::default() });
     Some(Found { is_crowded, ..Found::new(own.position, judgement) })
+}
+
+/// Applies a step, and looks for the kinds that haven't been reported of it. Where a fault is plain
+/// to see elsewhere, settling its kind in one part of a shard can take seconds.
+pub(crate) fn judge_news(
+    engine: &mut Engine,
+    own: &Past,
+    scope: &Scope,
+    review: &Review,
+) -> Judgement {
+    let told: Vec<Kind> = review.told_of(own.position).map(|(kind, _)| kind).collect();
+    engine.judge_within(&own.step, scope, &told)
 }
 
 /// The firm witnesses of what stands before the upcoming step.

@@ -97,7 +97,8 @@ impl Watch {
         let (mut touch, judgement, rewrites) = self.engine.across(step, |plane, walker| {
             deniers.iter_mut().for_each(|it| it.follow(plane));
             // Every finding of an intent is new when it comes, so a verdict names each that breaks.
-            let judgement = (!plane.intents.is_empty()).then(|| judge::judge(plane, walker, step));
+            let judgement = (!plane.intents.is_empty())
+                .then(|| judge::judge(plane, walker, step, judge::Known::default()));
             (Touch::new(plane), judgement, plane.delta.entangled)
         });
         if !step.edits.is_empty() || step.intents.is_some() {

@@ -23,10 +23,12 @@ mod weigh;
 
 use hopcheck_model::{Header, Judgement, Key, Kind, Match, Row, Scope, Step, SwitchId, Violation};
 
+use crate::Engine;
+use crate::judge::{Comparison, Known};
+use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::store::{Dest, Plane};
 use crate::walk::{Class, Finding, Walker};
-use crate::{Engine, judge::Comparison};
 pub use detour::Detour;
 use firm::{Firm, all_switches};
 pub use flow::{Flow, Region};
@@ -47,9 +49,11 @@ pub struct Doubt {
 
 impl Engine {
     /// Applies the step, and judges it only for the destinations in `scope`, a part of the engine's.
-    pub fn judge_within(&mut self, step: &Step, scope: &Scope) -> Judgement {
+    /// Of the three kinds, it needn't look for those that have been `told`.
+    pub fn judge_within(&mut self, step: &Step, scope: &Scope, told: &[Kind]) -> Judgement {
+        let known = Known { told: Kinds::all().those(|it| told.contains(&it)), ..Known::default() };
         self.across_within(step, Some(scope), |plane, walker| {
-            crate::judge::judge(plane, walker, step)
+            crate::judge::judge(plane, walker, step, known)
         })
     }
 

@@ -42,14 +42,15 @@ pub(crate) use gains::gaining;
 pub(crate) use gains::may_gain;
 pub(crate) use gains::suspected_kinds;
 pub(crate) use reach::{Area, areas, changed_switches, hull, own_areas, own_changed_switches};
+pub(crate) use search::Known;
 pub(crate) use upstream::Upstream;
 
 /// Cutting a class in two takes a look at every filter, so a verdict does that later than an audit.
 pub(crate) const HALVING_FACTOR: u64 = 10;
 
-pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step) -> Judgement {
+pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, known: Known) -> Judgement {
     walker.tunnels.abridged = plane.settings.shortcuts && plane.rewrites.tunnels_begin_inside();
-    let search = Search::new(step, walker.witnessed);
+    let search = Search::new(step, known);
     // No sketch will show what a settled kind's findings stir.
     walker.sketcher.stirred += u64::from(!search.unsettled(Kinds::all()).is_all());
     let (covered, unreal) = Default::default();

@@ -12,45 +12,52 @@ use crate::sets::{Bdd, Set};
 use crate::sketch::Entries;
 use crate::walk::Class;
 
+/// What the caller has no need of.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Known {
+    /// It has a witness of these kinds, or wants none. Only an unexpected one matters.
+    pub witnessed: Kinds,
+    /// No finding of these matters.
+    pub told: Kinds,
+}
+
 pub(super) struct Search<'a> {
     pub step: &'a Step,
     /// The kinds that the classes at hand may have new findings of.
     pub kinds: Kinds,
     /// The entries that may have them, if a chart has told.
     pub only_from: Option<Rc<Entries>>,
-    /// The kinds that the caller has a witness of, or wants none of. Only an unexpected one matters.
-    witnessed: Kinds,
+    known: Known,
     judgement: Judgement,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(step: &'a Step, witnessed: Kinds) -> Self {
-        Self {
-            step,
-            kinds: Kinds::all(),
-            only_from: None,
-            witnessed,
-            judgement: Judgement::default(),
-        }
+    pub fn new(step: &'a Step, known: Known) -> Self {
+        Self { step, kinds: Kinds::all(), only_from: None, known, judgement: Judgement::default() }
     }
 
     /// Whether the kind needs no witness but an unexpected one.
     fn has_witness(&self, kind: Kind) -> bool {
-        self.witnessed.has(kind)
+        self.known.witnessed.has(kind)
             || self.judgement.violations.iter().any(|witness| witness.kind == kind)
     }
 
     /// Whether no finding of this kind, in any class, can alter the judgement.
     pub fn is_settled(&self, kind: Kind) -> bool {
         let expects_all = |it: &Expect| it.kind == kind && it.matching == Match::ANY;
-        self.has_witness(kind)
-            && (self.judgement.unexpected || self.step.expectations().any(expects_all))
+        self.known.told.has(kind)
+            || self.has_witness(kind)
+                && (self.judgement.unexpected || self.step.expectations().any(expects_all))
     }
 
     /// Whether every kind is still sought for every header.
     pub fn is_blank(&self) -> bool {
-        let passes_over = !self.witnessed.is_empty() && self.step.expectations().next().is_some();
-        !passes_over && self.judgement.violations.is_empty() && self.kinds.is_all()
+        let passes_over =
+            !self.known.witnessed.is_empty() && self.step.expectations().next().is_some();
+        !passes_over
+            && self.known.told.is_empty()
+            && self.judgement.violations.is_empty()
+            && self.kinds.is_all()
     }
 
     /// Those of these kinds that aren't settled.
@@ -75,7 +82,7 @@ impl<'a> Search<'a> {
     /// The class's headers for which a new finding of this kind would alter the judgement.
     pub fn sought(&self, bdd: &mut Bdd, class: &Class, kind: Kind) -> Set {
         match self.has_witness(kind) {
-            _ if !self.kinds.has(kind) => Set::NONE,
+            _ if !self.kinds.has(kind) || self.known.told.has(kind) => Set::NONE,
             false => Set::ALL,
             true if self.judgement.unexpected => Set::NONE,
             true => self.unexpected(bdd, class, kind),

@@ -145,12 +145,14 @@ impl<'a> Judge<'a> {
         if is_here && (probes || !plane.delta.refiltered.is_empty()) {
             self.probe_glaring(first)?;
         }
-        let cells = probes.then(|| plane.routes.leaves().between(dest.first(), dest.last()));
+        // A narrowed scope may be a small part of the prefix, and a host outside it shows nothing.
+        let ranges = plane.scope.within(dest.range()).filter(|_| probes);
+        let cells = ranges.flat_map(|it| plane.routes.leaves().between(it.first, it.last));
         let is_own = |leaf: &LeafId| {
             let own = plane.routes.leaves().get(*leaf).dest;
             own.is_host() && self.walker.charts.is_one_region(own, dest)
         };
-        let firsts = cells.into_iter().flatten().filter_map(|cell| cell.leaves().next());
+        let firsts = cells.filter_map(|cell| cell.leaves().next());
         let hosts: Vec<LeafId> = firsts.filter(is_own).take(MOST_PROBED).collect();
         for leaf in hosts {
             self.probe_glaring(&first.inside(ClassId::Leaf(leaf)))?;

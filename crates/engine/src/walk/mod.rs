@@ -49,7 +49,6 @@ pub(crate) use tunnel::{Ends, Landing, Search, Tunnels};
 pub(crate) use twins::Twins;
 
 use crate::chart::Charts;
-use crate::kinds::Kinds;
 use crate::sets::Bdd;
 use crate::sketch::{Digests, Sketcher};
 use crate::store::{Closed, Door, View};
@@ -65,8 +64,6 @@ pub(crate) struct Walker {
     pub digests: Digests,
     pub charts: Charts,
     pub hits: Hits,
-    /// For these kinds, judging passes over expected findings.
-    pub witnessed: Kinds,
     room: Room,
 }
 
@@ -109,7 +106,6 @@ impl Walker {
             digests: Digests::default(),
             charts: Charts::default(),
             hits: Hits::default(),
-            witnessed: Kinds::empty(),
             room: Room::default(),
         }
     }

@@ -35,9 +35,15 @@ impl Review {
         settings::look_back_us(self.near_us)
     }
 
+    /// What has been reported of one step.
+    pub fn told_of(&self, step: Position) -> impl Iterator<Item = (Kind, Option<&Name>)> {
+        let rest = &self.told[self.told.partition_point(|it| it.0 < step)..];
+        rest.iter().take_while(move |it| it.0 == step).map(|it| (it.1, it.2.as_ref()))
+    }
+
     /// Whether the step already has an alarm of the witness's topic.
     pub fn has_told(&self, position: Position, witness: &Violation) -> bool {
-        self.told.binary_search(&(position, witness.kind, witness.intent.clone())).is_ok()
+        self.told_of(position).any(|topic| topic == witness.topic())
     }
 }
 

@@ -13,6 +13,7 @@ use crate::history::Past;
 use crate::inert::Mix;
 use crate::plan::Rivalry;
 use crate::reach::{self, Part};
+use crate::verdict::judge_news;
 
 /// With no more cuts than this, it is quicker to try them than to look for idle rivals.
 const FEW_CUTS: usize = 16;
@@ -126,7 +127,7 @@ impl Window<'_> {
     fn judge(&mut self, index: usize, cut: &Cut) -> (Judgement, bool) {
         self.go_to(cut);
         let stirs = self.engine.stirs();
-        let judgement = self.engine.judge_within(&self.steps[index].step, self.scope);
+        let judgement = judge_news(self.engine, self.steps[index], self.scope, self.review);
         self.applied[index] = true;
         let is_idle = judgement.is_safe() && stirs.is_some() && stirs == self.engine.stirs();
         (judgement, is_idle)

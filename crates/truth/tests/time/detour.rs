@@ -2,7 +2,7 @@
 
 use hopcheck_compare::{Features, random_case};
 use hopcheck_engine::{Engine, Settings};
-use hopcheck_model::{Footprint, KeyRange, Scope, Step};
+use hopcheck_model::{Footprint, KeyRange, Kind, Scope, Step};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -26,7 +26,7 @@ fn compare(seed: u64) -> [usize; 2] {
     let routes: Vec<_> = routes.collect();
     let (mut done, mut counts) = (Vec::new(), [0, 0]);
     let is_unsafe = |engines: &mut [Engine; 2], step: &Step, scope: &Scope| {
-        let [quick, exact] = engines.each_mut().map(|it| it.judge_within(step, scope).kinds());
+        let [quick, exact] = engines.each_mut().map(|it| it.judge_within(step, scope, &[]).kinds());
         assert_eq!(quick, exact, "seed {seed}: {:?}", step.changes[0].ops);
         usize::from(!exact.is_empty())
     };
@@ -65,4 +65,31 @@ fn compare(seed: u64) -> [usize; 2] {
 fn verdicts_on_a_detour_and_after_it_are_those_of_the_exact_core() {
     let counts: Vec<_> = crate::random::seeds(300).into_par_iter().map(compare).collect();
     assert!((0..2).all(|index| counts.iter().map(|it| it[index]).sum::<usize>() > 100));
+}
+
+#[test]
+fn a_kind_that_has_been_told_hides_no_other() {
+    let beside_a_told_one = |seed: u64| {
+        let features =
+            Features { no_edits: true, tiers: !seed.is_multiple_of(3), ..Features::default() };
+        let (case, scope) = (random_case(seed, features), Scope::everything());
+        let mut engines = [(); 2].map(|()| {
+            let mut engine =
+                Engine::with_settings(case.network.clone(), scope.clone(), Settings::tiny());
+            case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
+            engine.finish_load();
+            engine
+        });
+        let mut count = 0;
+        for (index, turn) in case.turns.iter().enumerate() {
+            let told = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent][index % 3];
+            let all = engines[0].judge(&turn.step).kinds();
+            let news = engines[1].judge_within(&turn.step, &scope, &[told]).kinds();
+            let others: Vec<Kind> = all.iter().copied().filter(|&kind| kind != told).collect();
+            assert_eq!(news, others, "seed {seed}, step {index}");
+            count += usize::from(!others.is_empty() && others != all);
+        }
+        count
+    };
+    assert!(crate::random::seeds(200).into_par_iter().map(beside_a_told_one).sum::<usize>() > 0);
 }
