@@ -2,6 +2,7 @@
 
 mod crowds;
 mod detour;
+mod edits;
 mod idle;
 mod random;
 mod scripts;

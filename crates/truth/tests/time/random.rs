@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use crate::service::{Log, Trace};
 
 /// Changes come `gap_us` apart on average, and clocks are up to `error_us` off.
-fn trace(seed: u64, gap_us: u64, error_us: i64) -> Trace {
+pub fn trace(seed: u64, gap_us: u64, error_us: i64) -> Trace {
     let case = random_case(
         seed,
         Features { no_intents: seed.is_multiple_of(2), no_edits: true, ..Features::default() },
@@ -103,20 +103,20 @@ fn check_answers(trace: &Trace, log: &Log, seed: u64) {
 }
 
 #[derive(Debug, Default)]
-struct Counts {
+pub struct Counts {
     violations: usize,
     unsafe_: usize,
     stale: usize,
     clock: usize,
-    late: usize,
-    withdrawn: usize,
-    phantoms: Vec<u64>,
+    pub late: usize,
+    pub withdrawn: usize,
+    pub phantoms: Vec<u64>,
     /// Late findings that no true state had, but that stood in an order which gives the same reports.
     within_clock_error: usize,
     /// In the order that the clocks give.
-    missed: Vec<u64>,
+    pub missed: Vec<u64>,
     /// In true order. Whether a finding is new can turn on which of two close changes came first.
-    truly_missed: Vec<u64>,
+    pub truly_missed: Vec<u64>,
     /// Changes that were called unchecked. That excuses no miss here.
     unchecked: u64,
     amid_rewinds: usize,
@@ -135,7 +135,7 @@ fn run(seeds: impl IntoParallelIterator<Item = u64>, gap_us: u64, error_us: u64)
     run_traces(seeds, error_us, |seed| trace(seed, gap_us, error_us as i64))
 }
 
-fn run_traces(
+pub fn run_traces(
     seeds: impl IntoParallelIterator<Item = u64>,
     error_us: u64,
     trace: impl Fn(u64) -> Trace + Sync,

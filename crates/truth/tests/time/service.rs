@@ -42,6 +42,8 @@ pub struct Trace {
     pub piece_steps: Option<usize>,
     /// In this time, rewinds that go back over any step are put off, as for a lost replica.
     pub short_handed_us: Range<u64>,
+    /// Steps with no changes, each with when it is placed, in that order. None may alter a finding.
+    pub edits: Vec<(Step, u64)>,
 }
 
 pub struct Placed {
@@ -54,11 +56,12 @@ pub struct Placed {
 /// What outlives a leader.
 #[derive(Default)]
 pub struct Log {
-    /// The first is at position 1.
+    /// The first is at position 1. The trace's edits are taken out at the end.
     pub steps: Vec<Placed>,
     /// Each with its time.
     pub notices: Vec<(Notice, u64)>,
     memory: Memory,
+    edits: usize,
     /// Taken every 100 ms.
     pub statuses: Vec<Status>,
     /// In the shards: on judging, on weighing alarms, and on rewinds.
@@ -79,9 +82,8 @@ impl Log {
 
     fn cut(&self, network: &Network, count: usize) -> Vec<Seq> {
         let mut seqs = vec![Seq(0); network.switch_slots()];
-        self.steps[..count]
-            .iter()
-            .for_each(|it| seqs[it.step.changes[0].switch.index()] = it.step.changes[0].seq);
+        let changes = self.steps[..count].iter().flat_map(|it| &it.step.changes);
+        changes.for_each(|it| seqs[it.switch.index()] = it.seq);
         seqs
     }
 }
@@ -152,6 +154,14 @@ impl<'a> Service<'a> {
                 self.reviewer.handle_step(position, &step, stamp);
                 log.steps.push(Placed { step, stamp, answer: None });
             }
+        }
+        while let Some((step, at_us)) = self.trace.edits.get(log.edits)
+            && START_US + at_us <= now_us
+        {
+            let (position, stamp) = self.sequencer.place(&[], now_us).expect("it has no changes");
+            self.reviewer.handle_step(position, step, stamp);
+            log.steps.push(Placed { step: step.clone(), stamp, answer: None });
+            log.edits += 1;
         }
         let start = Instant::now();
         for placed in &mut log.steps[self.fed..] {
@@ -314,6 +324,7 @@ impl Trace {
                 log.statuses.push(service.sequencer.status(&self.network));
             }
         }
+        log.steps.retain(|it| !it.step.changes.is_empty());
         assert_eq!(log.steps.len(), self.changes.len(), "a change is never placed");
         log
     }
