@@ -3,6 +3,7 @@
 mod crowds;
 mod detour;
 mod edits;
+mod found;
 mod idle;
 mod random;
 mod scripts;

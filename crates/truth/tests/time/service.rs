@@ -42,6 +42,8 @@ pub struct Trace {
     pub piece_steps: Option<usize>,
     /// In this time, rewinds that go back over any step are put off, as for a lost replica.
     pub short_handed_us: Range<u64>,
+    /// At this time every switch signs off, and the trace goes on until its edits and outage are over.
+    pub sign_off_us: Option<u64>,
     /// Steps with no changes, each with when it is placed, in that order. None may alter a finding.
     pub edits: Vec<(Step, u64)>,
 }
@@ -277,6 +279,10 @@ impl Trace {
         unsent.iter().for_each(|&change| lanes[change.switch.index()].push_back(change));
         let mut end_us =
             START_US + unsent.back().and_then(|change| change.at_us).unwrap_or(0) + 1_200_000;
+        let sign_off_us = self.sign_off_us.map_or(u64::MAX - MARK_EVERY_US, |it| START_US + it);
+        if self.sign_off_us.is_some() {
+            end_us = end_us.max(START_US + self.short_handed_us.end + 1_200_000);
+        }
         let (mut log, mut sent, mut last_seqs) =
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
         let mut service = Service::start(self, settings, &log, START_US - 2 * MARK_EVERY_US);
@@ -306,6 +312,7 @@ impl Trace {
                 .for_each(|change| _ = service.sequencer.handle_change(change.clone(), (), now_us));
             let due = (0..lanes.len()).filter(|&index| {
                 (now_us / TICK_US + index as u64).is_multiple_of(MARK_EVERY_US / TICK_US)
+                    && now_us < sign_off_us + MARK_EVERY_US
             });
             let mark = |index: usize| {
                 let switch = SwitchId(index as u32);
@@ -316,7 +323,12 @@ impl Trace {
                 let time_us = unsent_us.map_or(clock_us, |unsent_us| {
                     clock_us.min(START_US.saturating_add_signed(unsent_us - 1))
                 });
-                Progress { switch, time_us, last_seq: last_seqs[index], sign_off: false }
+                Progress {
+                    switch,
+                    time_us,
+                    last_seq: last_seqs[index],
+                    sign_off: now_us >= sign_off_us,
+                }
             };
             service.sequencer.handle_progress(&due.map(mark).collect::<Vec<_>>(), now_us);
             service.advance(&mut log, now_us);

@@ -1,0 +1,169 @@
+//! Scripted traces in which a fault stands for long and all its reports come in time.
+
+use hopcheck_model::json::{parse_base_line, parse_change, parse_network};
+use hopcheck_order::Settings;
+
+use crate::service::{Log, Trace};
+
+const NETWORK: &str = r#"{"vrfs": ["default", "blue"],
+  "switches": [{"name": "in"}, {"name": "x", "transit": true}, {"name": "y", "transit": true},
+               {"name": "mid", "transit": true}, {"name": "out", "transit": true}],
+  "links": [["in", "x", "x", "in"], ["in", "y", "y", "in"], ["x", "mid", "mid", "x"],
+            ["y", "mid", "mid", "y"], ["mid", "out", "out", "mid"]]}"#;
+
+fn route(vrf: &str, dst: &str, action: &str) -> String {
+    format!(r#"{{"op": "set_route", "vrf": "{vrf}", "dst": "{dst}", "action": {action}}}"#)
+}
+
+fn to(dst: &str, port: &str) -> String {
+    route("default", dst, &format!(r#"{{"ports": ["{port}"]}}"#))
+}
+
+/// Each change is (switch, operation, when it is installed, when it is reported), in ms.
+fn trace(base: &[(&str, String)], changes: &[(&str, String, u64, u64)]) -> Trace {
+    let (network, mut trace) = (parse_network(NETWORK.as_bytes()).unwrap(), Trace::default());
+    for (switch, op) in base {
+        let line = format!(r#"{{"switch": "{switch}", "ops": [{op}]}}"#);
+        trace.base.push(parse_base_line(&network, line.as_bytes()).unwrap());
+    }
+    for (index, (switch, op, time_ms, at_ms)) in changes.iter().enumerate() {
+        let seq = 1 + changes[..index].iter().filter(|it| it.0 == *switch).count();
+        let (time_us, at_us) = (time_ms * 1000, at_ms * 1000);
+        let line = format!(
+            r#"{{"switch": "{switch}", "seq": {seq}, "time_us": {time_us}, "at_us": {at_us}, "ops": [{op}]}}"#
+        );
+        trace.changes.push((parse_change(&network, line.as_bytes()).unwrap(), time_us));
+    }
+    Trace { network: network.into(), ..trace }
+}
+
+fn none_missed(trace: &Trace, settings: Settings) -> Log {
+    let log = trace.run(settings);
+    let tally = trace.tally(&log, 1000);
+    let verdicts: Vec<_> = log.steps.iter().map(|it| it.judgement().outcome()).collect();
+    assert!(tally.violations > 0);
+    assert_eq!((tally.phantoms, tally.missed), (vec![], vec![]), "{verdicts:?} {:?}", log.notices);
+    log
+}
+
+/// `mid` drops two prefixes, which come by way of `x` and of `y`. Both are stale, and `y` catches up at 0.5 s.
+fn two_stale(x_back_ms: u64) -> Trace {
+    let elsewhere = || route("default", "192.0.2.0/24", r#""deny""#);
+    trace(
+        &[
+            ("in", to("10.0.0.0/16", "x")),
+            ("in", to("10.1.0.0/16", "y")),
+            ("x", to("10.0.0.0/16", "mid")),
+            ("y", to("10.1.0.0/16", "mid")),
+            ("mid", to("10.0.0.0/15", "out")),
+            ("out", route("default", "10.0.0.0/15", r#""deliver""#)),
+        ],
+        &[
+            ("x", elsewhere(), 100, x_back_ms),
+            ("y", elsewhere(), 110, 500),
+            ("mid", route("default", "10.0.0.0/15", r#""discard""#), 200, 201),
+        ],
+    )
+}
+
+#[test]
+fn a_switch_that_stays_stale_does_not_hide_a_fault_that_rests_on_another() {
+    none_missed(&two_stale(4000), Settings::new(1000, 50, 1));
+}
+
+#[test]
+fn nor_hold_its_late_finding_up() {
+    let log = none_missed(&two_stale(4000), Settings::default());
+    assert!(log.notices[0].1 < 1_500_000, "{}", log.notices[0].1);
+}
+
+/// For 200 ms `mid` drops what `x` rewrites, and then the rewrite goes.
+fn rewritten(mid_reports_ms: u64) -> Trace {
+    let nat = r#"{"set": {"dst": "10.9.0.1"}, "ports": ["mid"]}"#;
+    trace(
+        &[
+            ("in", route("default", "10.0.0.0/16", r#""deny""#)),
+            ("x", route("default", "10.0.0.0/16", nat)),
+            ("mid", route("default", "10.9.0.0/16", r#""deliver""#)),
+            ("out", route("default", "10.0.0.0/16", r#""deliver""#)),
+        ],
+        &[
+            ("in", to("10.0.0.0/16", "x"), 50, 51),
+            ("mid", route("default", "10.9.0.0/16", r#""discard""#), 100, mid_reports_ms),
+            ("x", route("default", "10.0.0.0/16", r#""deny""#), 300, 301),
+        ],
+    )
+}
+
+#[test]
+fn a_late_report_bears_on_packets_that_were_rewritten_at_its_time() {
+    none_missed(&rewritten(101), Settings::default());
+    none_missed(&rewritten(900), Settings::default());
+}
+
+/// `mid` drops a prefix for 20 ms, and says so late. A replica is missing for 8 s, and the switches sign off at 1 s.
+#[test]
+fn a_deferred_report_outlives_the_last_source() {
+    let deliver = route("default", "10.0.0.0/8", r#""deliver""#);
+    let mut trace = trace(
+        &[
+            ("in", to("10.0.0.0/8", "x")),
+            ("x", to("10.0.0.0/8", "mid")),
+            ("mid", deliver.clone()),
+            ("out", deliver.clone()),
+        ],
+        &[
+            ("mid", route("default", "10.0.0.0/8", r#""discard""#), 100, 900),
+            ("x", deliver, 120, 121),
+        ],
+    );
+    (trace.short_handed_us, trace.sign_off_us) = (0..8_000_000, Some(1_000_000));
+    none_missed(&trace, Settings::new(1000, 50, 2));
+    println!("found without an untimed step");
+    // Any untimed step will do.
+    trace.edits = vec![(hopcheck_model::Step::default(), 6_000_000)];
+    none_missed(&Trace { short_handed_us: 0..0, ..trace.clone() }, Settings::new(1000, 50, 2));
+    println!("found without the deferral");
+    none_missed(&trace, Settings::new(1000, 50, 2));
+}
+
+/// Only a close step's other order is put off, so `backlog` is empty.
+#[test]
+fn so_does_a_deferred_close_step() {
+    let does = |action| route("default", "10.0.0.0/8", action);
+    let mut trace = trace(
+        &[("in", does(r#""deny""#)), ("out", does(r#""deny""#))],
+        &[("out", does(r#""deliver""#), 10, 10), ("in", does(r#""discard""#), 11, 11)],
+    );
+    (trace.changes[0].0.time_us, trace.changes[1].0.time_us) = (Some(10_900), Some(10_100));
+    for (change, true_us) in &trace.changes {
+        trace.skews_us.insert(change.switch, change.time_us.unwrap() - *true_us as i64);
+    }
+    trace.sign_off_us = Some(1_000_000);
+    none_missed(&trace, Settings::new(1000, 50, 2));
+    println!("found without the deferral");
+    trace.short_handed_us = 0..8_000_000;
+    none_missed(&trace, Settings::new(1000, 50, 2));
+}
+
+/// `mid`'s change is placed while no rule is known to rewrite.
+#[test]
+fn a_late_rewrite_widens_the_changes_that_overtook_it() {
+    let nat = r#"{"set": {"dst": "10.9.0.1"}, "ports": ["mid"]}"#;
+    for x_reports_ms in [101, 900] {
+        let trace = trace(
+            &[
+                ("in", to("10.0.0.0/16", "x")),
+                ("x", route("default", "10.0.0.0/16", r#""deliver""#)),
+                ("mid", route("default", "10.9.0.0/16", r#""deliver""#)),
+            ],
+            &[
+                ("x", route("default", "10.0.0.0/16", nat), 100, x_reports_ms),
+                ("mid", route("default", "10.9.0.0/16", r#""discard""#), 300, 301),
+                ("mid", route("default", "10.9.0.0/16", r#""deliver""#), 500, 501),
+            ],
+        );
+        none_missed(&trace, Settings::default());
+        println!("found with a report at {x_reports_ms} ms");
+    }
+}
