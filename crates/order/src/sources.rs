@@ -66,6 +66,8 @@ pub(crate) struct Sources {
     swept_us: u64,
     /// Steps are stamped until this steady time.
     active_until_us: u64,
+    /// It stays active past that, for reviews that aren't over.
+    pub is_held: bool,
 }
 
 impl Sources {
@@ -85,6 +87,7 @@ impl Sources {
             grace_until_us: 0,
             swept_us: 0,
             active_until_us: 0,
+            is_held: false,
         }
     }
 
@@ -237,7 +240,7 @@ impl Sources {
 
     /// Whether a late report may yet have the present judged again.
     pub fn is_active(&self) -> bool {
-        self.count > 0 || self.clock.steady_us() < self.active_until_us
+        self.count > 0 || self.is_held || self.clock.steady_us() < self.active_until_us
     }
 
     /// The time up to which all of a source's changes have surely arrived.

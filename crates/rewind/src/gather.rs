@@ -58,7 +58,9 @@ pub(crate) fn gather<'a>(records: impl Iterator<Item = &'a Record>, scope: &Scop
     };
     let records: Vec<_> = records.map(|it| (it, it.ties, in_scope(it))).collect();
     if records.iter().any(|&(_, ties, _)| ties == Ties::Everything) {
-        return records.into_iter().map(|(record, ..)| record.unpack()).collect();
+        let has_rewrites = records.iter().any(|(record, ..)| record.has_rewrites);
+        let all = records.into_iter().map(|(record, ..)| record.unpack());
+        return all.map(|past| if has_rewrites { past.widened() } else { past }).collect();
     }
     let touches =
         |op: &Op| reach::of_op(op).is_some_and(|matching| reach::touches(&[matching], scope));

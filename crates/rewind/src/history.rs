@@ -6,7 +6,7 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use hopcheck_engine::{Engine, Spread};
-use hopcheck_model::{Judgement, KeyRange, Position, Step};
+use hopcheck_model::{Judgement, KeyRange, Match, Position, Step};
 use hopcheck_order::Stamp;
 use hopcheck_order::review::Review;
 
@@ -32,6 +32,8 @@ pub(crate) struct Record {
     /// On its own cut, every state kept its outcome.
     pub was_idle: bool,
     pub ties: Ties,
+    /// Some rule rewrote packets, before it or after.
+    pub has_rewrites: bool,
     packed: Box<[u8]>,
     /// `None` unless it is one of the [`RECENT_RECORDS`].
     unpacked: Option<OnceCell<Arc<Body>>>,
@@ -66,6 +68,18 @@ impl Deref for Past {
     }
 }
 
+impl Past {
+    /// For a step that was placed with no rewrite in sight, but may have been installed beside one.
+    pub fn widened(mut self) -> Self {
+        if self.is_local {
+            let body = Arc::make_mut(&mut self.body);
+            (body.reach, body.is_local) = (vec![Match::ANY], false);
+            (self.hull, self.was_idle) = (Some(KeyRange::ALL), false);
+        }
+        self
+    }
+}
+
 impl Record {
     pub fn unpack(&self) -> Past {
         let body = match &self.unpacked {
@@ -93,6 +107,8 @@ pub struct History {
     /// What earlier rewinds here have found. Without these two a later one only judges more.
     pub(crate) stirred: Stirred,
     pub(crate) leads: Leads,
+    /// The `frontier_us` of the last record that has rewrites.
+    rewrote_until_us: Option<u64>,
     scratch: Vec<u8>,
 }
 
@@ -165,6 +181,12 @@ impl History {
         self.records.range(self.records.partition_point(|record| record.frontier_us < time_us)..)
     }
 
+    /// Whether the steps that may bear on this one were recorded with any rewrite.
+    pub(crate) fn may_meet_rewrites(&self, own: &Record, review: &Review) -> bool {
+        let before_us = review.look_ahead_us() + review.near_us + review.blur_us;
+        self.rewrote_until_us.is_some_and(|until_us| until_us + before_us >= own.stamp.at_us)
+    }
+
     pub(crate) fn between(&self, positions: Range<Position>) -> impl Iterator<Item = &Record> {
         let index = |position| self.records.partition_point(|record| record.position < position);
         self.records.range(index(positions.start)..index(positions.end))
@@ -200,10 +222,14 @@ impl History {
             postcard::to_extend(&(spread, step, &undo), std::mem::take(&mut self.scratch))
                 .expect("steps always encode");
         let own_us = if stamp.is_late() { stamp.as_of_us() } else { stamp.at_us };
+        let frontier_us = self.records.back().map_or(0, |last| last.frontier_us).max(own_us);
+        let has_rewrites = engine.has_rewrites() || step.ops().any(|it| it.1.rewrite().is_some());
+        self.rewrote_until_us = has_rewrites.then_some(frontier_us).or(self.rewrote_until_us);
         self.records.push_back(Record {
             position,
             stamp,
-            frontier_us: self.records.back().map_or(0, |last| last.frontier_us).max(own_us),
+            frontier_us,
+            has_rewrites,
             hull: reach::hull(step, &undo, spread),
             was_safe: false,
             was_idle: false,

@@ -4,6 +4,7 @@
 //! shard back each time. But the step's findings are as they were, except where a step has since been
 //! placed near it or before it. So only those addresses are judged again, and the last look's witnesses.
 //! A witness stands for all of its topic, so if a topic is lost on the way, all is judged again.
+//! So it is when the leader asks for a search, since another witness may rest on other switches.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,6 +56,7 @@ impl Lead {
 impl History {
     /// The headers for which a suspected step is to be judged again, unless that is all of them.
     pub(crate) fn follow_lead(&self, own: &Record, review: &Review) -> Option<Reach> {
+        (!review.searches(own.position) && !self.may_meet_rewrites(own, review)).then_some(())?;
         let lead = self.leads.get(&own.position).filter(|it| it.through <= review.through)?;
         let until_us = own.stamp.at_us + review.look_ahead_us() + review.blur_us;
         let since = self.between(lead.through.next()..review.through.next());

@@ -66,13 +66,14 @@ struct Question {
 impl Rewind {
     /// `None` if the review is of another sort.
     pub fn new(history: &History, engine: &Engine, review: &Review) -> Option<Self> {
-        let Task::Rewind { late, again, fresh } = &review.task else { return None };
-        let late = late.iter().filter_map(|&it| history.named(engine, it, Ground::Late, None));
+        let Task::Rewind { late, again, fresh, .. } = &review.task else { return None };
+        let late =
+            late.iter().filter_map(|&it| history.named((engine, review), it, Ground::Late, None));
         let (mut reported, mut suspected): (Vec<_>, Vec<_>) = (late.collect(), Vec::new());
         for own in again.iter().filter_map(|&position| history.get(position)) {
             let only = history.follow_lead(own, review);
             suspected.push((own.position, only.is_some()));
-            reported.extend(history.named(engine, own.position, Ground::Suspected, only));
+            reported.extend(history.named((engine, review), own.position, Ground::Suspected, only));
         }
         // Close steps have a question of their own, since they may be wide but never go far back.
         let (close, shared) = history.close(engine, review, fresh);
@@ -122,7 +123,7 @@ impl Rewind {
                 }
                 _ if is_narrowed => {
                     self.suspected.push((position, false));
-                    lost.extend(history.named(engine, position, Ground::Suspected, None));
+                    lost.extend(history.named((engine, review), position, Ground::Suspected, None));
                 }
                 _ => {}
             }
@@ -137,13 +138,16 @@ impl History {
     /// With the addresses for which it is in question, if this shard has any.
     fn named(
         &self,
-        engine: &Engine,
+        (engine, review): (&Engine, &Review),
         position: Position,
         ground: Ground,
         only: Option<Reach>,
     ) -> Option<(Named, Scope)> {
         let record = self.get(position).filter(|it| it.hull.is_some())?;
-        let mut scope = reach::scope_of([record.unpack()], engine);
+        let mut scope = match self.may_meet_rewrites(record, review) {
+            true => engine.scope().clone(),
+            false => reach::scope_of([record.unpack()], engine),
+        };
         if let Some(only) = &only {
             scope = reach::within(only, &scope, engine.network());
         }

@@ -44,8 +44,7 @@ pub(crate) fn judge(
     }
     let time_us = if order == Order::Time { own.stamp.at_us } else { own.stamp.as_of_us() };
     let doubts = Doubts::new(steps, index + 1, Some(own), time_us, order, review);
-    // A rewind comes back to a suspicion until the stale switches have caught up, so it needn't look far.
-    let effort = if order == Order::Time { Effort::Least } else { Effort::Brief };
+    let effort = if review.searches(own.position) { Effort::Brief } else { Effort::Least };
     let mut weigh = |doubts: &[Doubt], open: &[Violation]| {
         if doubts.is_empty() || open.is_empty() {
             return open.to_vec();

@@ -64,7 +64,12 @@ impl Shard {
             near_us: 2000,
             blur_us: 50_000,
             told: is_told.then_some((SUSPECT, Kind::BlackHole, None)).into_iter().collect(),
-            task: Task::Rewind { late: vec![], again: vec![SUSPECT], fresh: SUSPECT..SUSPECT },
+            task: Task::Rewind {
+                late: vec![],
+                again: vec![SUSPECT],
+                searched: vec![],
+                fresh: SUSPECT..SUSPECT,
+            },
         };
         let found = Found::merge(self.history.review(&mut self.engine, &review));
         found.into_iter().next().map(|it| it.judgement).unwrap_or_default()

@@ -131,7 +131,8 @@ fn main() {
         for (_, id, found) in replies.extract_if(.., |it| it.0 <= now_us) {
             reviewer.handle_reply(id, found);
         }
-        while let Some(action) = reviewer.poll(&sequencer, &network, sequencer.position()) {
+        let judged = sequencer.position();
+        while let Some(action) = reviewer.poll(&mut sequencer, &network, judged) {
             let (id, review, footprint) = match action {
                 Action::Ask { id, review, footprint } => (id, review, footprint),
                 Action::Rule { position, judgement } => {

@@ -13,7 +13,7 @@ use crate::message::Status;
 const MEMORY_BLOB: &str = "time";
 const SIGN_OFFS_BLOB: &str = "sign-offs";
 /// A shard's only replica can go back over this many steps of the log without holding verdicts up.
-const SHALLOW_STEPS: u64 = 20_000;
+const SHALLOW_STEPS: usize = 20_000;
 
 /// What the last leader left. The default if no switch has ever been a source.
 pub(crate) fn memory_in(head: &Head) -> Memory {
@@ -72,7 +72,7 @@ impl Leader {
         self.reviewer.limit_depth(depth, &self.sequencer);
         // Notices wait for stored verdicts, so that none is about a verdict that could yet change.
         while let Some(action) =
-            self.reviewer.poll(&self.sequencer, &self.network, self.window.stored())
+            self.reviewer.poll(&mut self.sequencer, &self.network, self.window.stored())
         {
             match action {
                 Action::Ask { id, review, footprint } => {

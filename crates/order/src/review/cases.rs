@@ -7,6 +7,9 @@ use hopcheck_model::{Judgement, Kind, Name, Position, Reason, SwitchId, Violatio
 use super::Found;
 use crate::{Stamp, Timing};
 
+/// Most stale switches have caught up by then, and settled their suspicions with no search.
+const FIRST_SEARCH_US: u64 = 6_000_000;
+
 /// What a verdict needs one witness of.
 pub(super) type Topic = (Kind, Option<Name>);
 
@@ -23,6 +26,17 @@ pub(super) struct Suspicion {
     pub shown: BTreeSet<Topic>,
     /// A new leader that reviews from here on will come upon it again.
     pub origin: Position,
+    /// Whether the last look at it tried more witnesses than the first.
+    pub is_searched: bool,
+    /// When the next look is to do that, however far back it has to go.
+    pub next_search_us: u64,
+}
+
+impl Suspicion {
+    pub fn new(at_us: u64, origin: Position) -> Self {
+        let (awaited, shown, is_searched) = Default::default();
+        Self { at_us, awaited, shown, origin, is_searched, next_search_us: at_us + FIRST_SEARCH_US }
+    }
 }
 
 /// A notice that has yet to be spelled out.
@@ -84,8 +98,7 @@ impl Cases {
             // What rests on an unmodelled rule, or was too complex, can never be ruled out.
             let can_withdraw = matches!(judgement.doubt, Some(Reason::Stale | Reason::Clock));
             let shown = judgement.suspected.iter().filter(|_| can_withdraw).map(topic).collect();
-            let suspicion =
-                Suspicion { at_us: stamp.at_us, awaited: Vec::new(), shown, origin: position };
+            let suspicion = Suspicion { shown, ..Suspicion::new(stamp.at_us, position) };
             self.suspicions.insert(position, suspicion);
         }
     }

@@ -35,6 +35,14 @@ impl Review {
         settings::look_back_us(self.near_us)
     }
 
+    /// Whether other witnesses of the step are to be tried, if the first are doubtful.
+    pub fn searches(&self, step: Position) -> bool {
+        match &self.task {
+            Task::Rewind { searched, .. } => searched.binary_search(&step).is_ok(),
+            Task::Weigh(_) | Task::Audit { .. } => true,
+        }
+    }
+
     /// What has been reported of one step.
     pub fn told_of(&self, step: Position) -> impl Iterator<Item = (Kind, Option<&Name>)> {
         let rest = &self.told[self.told.partition_point(|it| it.0 < step)..];
@@ -55,7 +63,13 @@ pub enum Task {
     Weigh(Vec<(Position, Option<Judgement>)>),
     /// Judge in time order: the `late` steps, whatever overtook them on the same headers, and the
     /// steps in `again`. Judge those, and the `fresh` steps, in every order with close ones too.
-    Rewind { late: Vec<Position>, again: Vec<Position>, fresh: Range<Position> },
+    /// For those of `again` that are `searched`, try more witnesses than the first.
+    Rewind {
+        late: Vec<Position>,
+        again: Vec<Position>,
+        searched: Vec<Position>,
+        fresh: Range<Position>,
+    },
     /// List the faults that stand at `at`, which shows the time `as_of_us`, in what these steps touch.
     Audit { touched: Vec<Position>, at: Position, as_of_us: u64 },
 }

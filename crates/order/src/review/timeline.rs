@@ -79,6 +79,11 @@ impl Timeline {
         self.entries.get(first).map_or(Position(u64::MAX), |entry| entry.position)
     }
 
+    /// How many changes a rewind to this time goes back over.
+    pub fn steps_since(&self, time_us: u64) -> usize {
+        self.entries.len() - self.entries.partition_point(|entry| entry.frontier_us < time_us)
+    }
+
     pub fn frontier_us(&self) -> u64 {
         self.entries.back().map_or(0, |entry| entry.frontier_us)
     }

@@ -102,6 +102,11 @@ impl<T> Sequencer<T> {
         self.sources.is_active()
     }
 
+    /// While this is set, stamps don't stop. A step without one would make shards forget the past.
+    pub(crate) fn hold_stamps(&mut self, is_held: bool) {
+        self.sources.is_held = is_held && self.is_stamping();
+    }
+
     /// The time by the switches' clocks, as of the last call that was told the time.
     pub fn now_us(&self) -> u64 {
         self.sources.now_us()

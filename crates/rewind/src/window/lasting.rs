@@ -47,7 +47,7 @@ impl Window<'_> {
         let was_crowded = self.is_crowded;
         for among in [Among::ItsEntry, Among::ItsHeader, Among::AllHeaders] {
             if among == Among::AllHeaders {
-                if may_have_lasted {
+                if may_have_lasted && !self.review.searches(own.position) {
                     break;
                 }
                 movers = self.movers(cut, witness, among);

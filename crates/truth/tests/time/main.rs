@@ -3,7 +3,7 @@
 mod crowds;
 mod detour;
 mod edits;
-mod found;
+mod hidden;
 mod idle;
 mod random;
 mod scripts;

@@ -221,6 +221,14 @@ fn nor_when_suspicions_are_reviewed_before_the_late_reports() {
 }
 
 #[test]
+fn nor_when_a_second_look_only_follows_the_leads_of_the_first() {
+    let trace = |seed| Trace { is_busy: true, ..trace(seed, 3000 + seed % 3 * 15_000, 1000) };
+    let counts = run_traces(seeds(150), 1000, trace);
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+    assert!(counts.late > 0 && counts.withdrawn > 0);
+}
+
+#[test]
 fn nor_in_the_traces_that_once_had_a_miss() {
     let counts = run([177, 186, 204, 293, 385, 2724, 5681, 6164], 3000, 1000);
     assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));

@@ -42,6 +42,8 @@ pub struct Trace {
     pub piece_steps: Option<usize>,
     /// In this time, rewinds that go back over any step are put off, as for a lost replica.
     pub short_handed_us: Range<u64>,
+    /// No search is taken to be cheap, as in a wave.
+    pub is_busy: bool,
     /// At this time every switch signs off, and the trace goes on until its edits and outage are over.
     pub sign_off_us: Option<u64>,
     /// Steps with no changes, each with when it is placed, in that order. None may alter a finding.
@@ -121,6 +123,9 @@ impl<'a> Service<'a> {
         let last = log.steps.last().and_then(|it| it.stamp).filter(|_| log.memory.floor.is_some());
         sequencer.resume(&log.memory.sources, last, now_us);
         let mut reviewer = Reviewer::new(settings, seqs, log.memory.clone());
+        if trace.is_busy {
+            reviewer.cheap_steps = 0;
+        }
         let fed = log.memory.floor.map_or(0, |floor| floor.0 as usize - 1);
         if log.memory.floor.is_some() {
             let notices = log.notices.iter().map(|(notice, _)| notice.clone()).collect();
@@ -196,7 +201,7 @@ impl<'a> Service<'a> {
         self.reviewer.limit_depth(is_short_handed.then_some(0), &self.sequencer);
         (0..SLICES_PER_TICK).for_each(|_| self.go_on_rewinding());
         while let Some(action) =
-            self.reviewer.poll(&self.sequencer, &self.trace.network, Position(self.fed as u64))
+            self.reviewer.poll(&mut self.sequencer, &self.trace.network, Position(self.fed as u64))
         {
             match action {
                 Action::Ask { id, review, .. }

@@ -19,6 +19,7 @@ const REMEMBER_EVERY_US: u64 = 500_000;
 /// The past is kept this much longer than the rewind window, by when a silent switch is no source.
 const MARGIN_US: u64 = 1_000_000;
 const TICK_US: u64 = 1000;
+const CHEAP_STEPS: usize = 2000;
 
 /// What the leader is to do. It puts those that go in the log there in this order.
 #[derive(Debug)]
@@ -39,6 +40,9 @@ pub enum Action {
 #[derive(Debug)]
 pub struct Reviewer {
     settings: Settings,
+    /// A search for a firm witness takes back all that its step touches. Over fewer steps than this,
+    /// every look at a suspicion has one. Further back, it has one each time it is twice as old.
+    pub cheap_steps: usize,
     timeline: Timeline,
     /// False until the steps of earlier leaders are in `timeline` and `cases`.
     recalled: bool,
@@ -46,7 +50,7 @@ pub struct Reviewer {
     weighing: Weighing,
     pass: Option<Pass>,
     /// How many steps rewinds may go back, and since when, on the steady clock, that has been limited.
-    depth_limit: Option<(u64, u64)>,
+    depth_limit: Option<(usize, u64)>,
     /// The last step that the last rewind knew of, and the latest time that any was about.
     reviewed: (Position, u64),
     /// The cut for the next audit, and the steady time by which to ask even if it isn't settled.
@@ -72,6 +76,7 @@ impl Reviewer {
     pub fn new(settings: Settings, seqs: Vec<Seq>, memory: Memory) -> Self {
         Self {
             settings,
+            cheap_steps: CHEAP_STEPS,
             timeline: Timeline::new(seqs),
             recalled: memory.floor.is_none(),
             cases: Cases::default(),
@@ -143,7 +148,7 @@ impl Reviewer {
 
     /// Once late reports and close steps need a rewind over more than so many steps, they wait until
     /// the limit is lifted, or for a minute. Suspicions are reviewed all the same.
-    pub fn limit_depth<T>(&mut self, steps: Option<u64>, sequencer: &Sequencer<T>) {
+    pub fn limit_depth<T>(&mut self, steps: Option<usize>, sequencer: &Sequencer<T>) {
         let since_us = self.depth_limit.map_or(sequencer.steady_us(), |it| it.1);
         self.depth_limit = steps.map(|steps| (steps, since_us));
     }
@@ -152,10 +157,11 @@ impl Reviewer {
     /// final or has been given to [`Reviewer::handle_judgement`].
     pub fn poll<T>(
         &mut self,
-        sequencer: &Sequencer<T>,
+        sequencer: &mut Sequencer<T>,
         network: &Network,
         judged: Position,
     ) -> Option<Action> {
+        sequencer.hold_stamps(self.has_open_cases());
         if self.actions.is_empty() && !self.is_idle(sequencer) {
             self.ask_to_weigh(sequencer, network);
             if self.recalled {
@@ -189,8 +195,9 @@ impl Reviewer {
             }
             _ => 0,
         };
+        let put_off = self.depth_limit.map_or(0, |_| self.cases.fresh.len());
         (
-            self.cases.late.len() + self.cases.unchecked.len() + in_pass,
+            self.cases.late.len() + self.cases.unchecked.len() + in_pass + put_off,
             self.cases.suspicions.len() + self.drafts.len(),
         )
     }
@@ -198,6 +205,13 @@ impl Reviewer {
     /// How often, under this leader, a step had too many close ones to try it in every order.
     pub fn crowded(&self) -> u64 {
         self.crowded
+    }
+
+    fn has_open_cases(&self) -> bool {
+        !self.recalled
+            || self.pass.is_some()
+            || !self.cases.fresh.is_empty()
+            || self.backlog() != (0, 0)
     }
 
     fn is_idle<T>(&self, sequencer: &Sequencer<T>) -> bool {
@@ -253,7 +267,7 @@ impl Reviewer {
             self.timeline.first_position().unwrap_or(sequencer.position().next()).min(resume_from);
         self.cases.reported = self.cases.reported.split_off(&floor);
         let is_over =
-            !sequencer.is_stamping() && self.backlog() == (0, 0) && self.weighing.first().is_none();
+            !sequencer.is_stamping() && !self.has_open_cases() && self.weighing.first().is_none();
         let memory = Memory {
             sources: sequencer.sources(),
             floor: (!is_over).then_some(floor),

@@ -65,15 +65,26 @@ impl Reviewer {
             .iter()
             .map(|&(position, stamp)| (position, stamp.at_us, stamp.as_of_us()))
             .collect();
-        let mut again = Vec::new();
+        let (mut again, mut searched) = (Vec::new(), Vec::new());
         for (&position, suspicion) in &mut self.cases.suspicions {
             let at_us = suspicion.at_us;
             let is_known = |&switch: &SwitchId| {
                 sequencer.known_until_us(switch).is_none_or(|known| known >= at_us + 2 * near_us)
             };
             let has_news = suspicion.awaited.is_empty() || suspicion.awaited.iter().any(is_known);
-            if is_past(at_us) && (has_news || has_expired(&self.settings, at_us, sequencer)) {
+            let (has_expired, now_us) =
+                (has_expired(&self.settings, at_us, sequencer), sequencer.now_us());
+            let may_search = has_expired
+                || now_us >= suspicion.next_search_us
+                || self.timeline.steps_since(at_us) < self.cheap_steps;
+            if is_past(at_us) && (has_news || has_expired || may_search && !suspicion.is_searched) {
                 suspicion.awaited.clear();
+                suspicion.is_searched = may_search;
+                if may_search {
+                    let twice_as_old_us = now_us + now_us.saturating_sub(at_us);
+                    suspicion.next_search_us = suspicion.next_search_us.max(twice_as_old_us);
+                    searched.push(position);
+                }
                 again.push(position);
                 spans.push((suspicion.origin, at_us, at_us));
             }
@@ -91,17 +102,21 @@ impl Reviewer {
         self.reviewed =
             (sequencer.position(), self.reviewed.1.max(latest_us).min(sequencer.now_us()));
         let late = late.into_iter().map(|(position, _)| position).collect();
-        Some((Task::Rewind { late, again, fresh }, (first, earliest_us), latest_us + near_us))
+        Some((
+            Task::Rewind { late, again, searched, fresh },
+            (first, earliest_us),
+            latest_us + near_us,
+        ))
     }
 
     fn is_too_deep<T>(&self, sequencer: &Sequencer<T>) -> bool {
         let Some((most, since_us)) = self.depth_limit else { return false };
-        let depth = |stamp: &Stamp| {
-            sequencer.position().0.saturating_sub(self.timeline.first_at(stamp.at_us).0)
-        };
         let oldest_fresh = self.cases.fresh.front().map(|it| &it.1);
         sequencer.steady_us() < since_us + LONGEST_LIMIT_US
-            && oldest_fresh.into_iter().chain(self.cases.late.values()).any(|it| depth(it) > most)
+            && oldest_fresh
+                .into_iter()
+                .chain(self.cases.late.values())
+                .any(|it| self.timeline.steps_since(it.at_us) > most)
     }
 
     fn plan_audit<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
@@ -160,7 +175,7 @@ impl Reviewer {
                         let until_us = step.at_us + 2 * self.settings.near_us();
                         let awaited =
                             unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect();
-                        Suspicion { at_us: step.at_us, awaited, shown: BTreeSet::new(), origin }
+                        Suspicion { awaited, ..Suspicion::new(step.at_us, origin) }
                     });
                     self.drafts.extend(late.map(|content| Draft {
                         position: step.position,

@@ -77,6 +77,14 @@ fn nor_hold_its_late_finding_up() {
     assert!(log.notices[0].1 < 1_500_000, "{}", log.notices[0].1);
 }
 
+#[test]
+fn in_a_wave_the_other_witness_is_sought_after_six_seconds_or_as_the_window_ends() {
+    let trace = Trace { is_busy: true, ..two_stale(9000) };
+    let found_ms =
+        |rewind_s| none_missed(&trace, Settings::new(1000, 50, rewind_s)).notices[0].1 / 1000;
+    assert!(found_ms(60) < 6500 && found_ms(1) < 2500);
+}
+
 /// For 200 ms `mid` drops what `x` rewrites, and then the rewrite goes.
 fn rewritten(mid_reports_ms: u64) -> Trace {
     let nat = r#"{"set": {"dst": "10.9.0.1"}, "ports": ["mid"]}"#;
@@ -119,15 +127,13 @@ fn a_deferred_report_outlives_the_last_source() {
     );
     (trace.short_handed_us, trace.sign_off_us) = (0..8_000_000, Some(1_000_000));
     none_missed(&trace, Settings::new(1000, 50, 2));
-    println!("found without an untimed step");
     // Any untimed step will do.
     trace.edits = vec![(hopcheck_model::Step::default(), 6_000_000)];
     none_missed(&Trace { short_handed_us: 0..0, ..trace.clone() }, Settings::new(1000, 50, 2));
-    println!("found without the deferral");
     none_missed(&trace, Settings::new(1000, 50, 2));
 }
 
-/// Only a close step's other order is put off, so `backlog` is empty.
+/// Only a close step's other order is put off.
 #[test]
 fn so_does_a_deferred_close_step() {
     let does = |action| route("default", "10.0.0.0/8", action);
@@ -141,7 +147,6 @@ fn so_does_a_deferred_close_step() {
     }
     trace.sign_off_us = Some(1_000_000);
     none_missed(&trace, Settings::new(1000, 50, 2));
-    println!("found without the deferral");
     trace.short_handed_us = 0..8_000_000;
     none_missed(&trace, Settings::new(1000, 50, 2));
 }
@@ -164,6 +169,5 @@ fn a_late_rewrite_widens_the_changes_that_overtook_it() {
             ],
         );
         none_missed(&trace, Settings::default());
-        println!("found with a report at {x_reports_ms} ms");
     }
 }
