@@ -345,3 +345,29 @@ still fail `NoneMissed`. The eight later `full` runs on loopback are too few to 
 
 **Repeated on d6d6741**, which judges both orders across an edit, by a further checker. Every promise held in 72 loopback runs of 60 s on fresh seeds (60 `full`, 6 `plain`, 6 `gated`),
 with 3,352 faults and 3,643,948 positions. The script's three cases now give what they do without the edit. Power loss wasn't repeated on that commit.
+
+## After rewinds were narrowed and put off
+
+A checker who had written none of it read d6856bf to 9bc9338, and ran release builds of 9bc9338 on eight 8-core virtual machines for 16 core-hours.
+A larger cluster that failed to start was charged 33 more.
+
+| what | runs | result |
+|---|---|---|
+| Loopback, 50 s, `--haste` 1 to 4: 53 `full`, 20 `plain`, 10 `gated` | 83, with 2,705,961 positions and 40,517 timed violations | Every promise held |
+| Random timed traces, in four workloads, and in three new ones with edits or intents | 9,600 fresh seeds each | None failed |
+| Simulations of the cluster | 1,700 | None failed |
+| `bench larkspur --timed --scale 0.1 --seconds 20`: 12 with a verifier killed, and 6 each with one paused, the leader killed and a gateway killed | 30 | No phantom, miss or wrong answer. Reviews ended up to 26 s after the last answer |
+
+The wave overloads those machines, so most late findings were overdue. One took 45 s with no outage at all, and 60 s in a further run with a paused verifier,
+so these runs say nothing of what putting rewinds off costs. No shard split in that further run, and splits weren't looked for in the others.
+
+The new traces' edits alter no finding: a spare switch is added, linked and removed, or the same intents are declared again. All three workloads fail
+if a window ends at an edit. Edits that make or end a fault, and new VRFs, are still in no random trace.
+
+**Reading found three misses that no run did.** Each has scripts that fail on 9bc9338.
+
+| miss | cause | since |
+|---|---|---|
+| Reviews that were put off are lost if stamping ends first, as it does a rewind window after the last source has left | An unstamped step clears the history. And the backlog doesn't count close steps, so with only those left the reviewer goes idle | 9bc9338 |
+| A black hole of 200 ms for rewritten packets gets no alarm, if the last rewrite goes before a late report is placed, or the first is itself reported late. A real cluster showed the former too | A step's reach is fixed by the rewrites at its position, not by those at its time | The former is older than these commits. The latter wasn't tried there |
+| A fault that rests only on a switch that has caught up waits for another stale one, and is withdrawn as expired if that one keeps reporting. A real cluster gave the finding 4 s overdue | A rewind tries only a suspicion's first witness | Older than these commits |
