@@ -9,8 +9,9 @@
 //! | `plan`, `inert`, `leads` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out, a little at a time and within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
-//! | `verdict`, `doubts` | judge one step on the way, and tell firm witnesses from suspected ones |
+//! | `verdict`, `doubts`, `blockers` | judge one step on the way, and tell firm witnesses from suspected ones |
 
+mod blockers;
 mod budget;
 mod doubts;
 mod gather;

@@ -13,6 +13,7 @@ use hopcheck_model::{Key, KeyRange, Position, Scope};
 use hopcheck_order::Timing;
 use hopcheck_order::review::{Found, Review, Task};
 
+use crate::blockers;
 use crate::budget::Budget;
 use crate::gather::Ties;
 use crate::history::{History, Record};
@@ -108,7 +109,15 @@ impl Rewind {
             history.stirred.extend(std::mem::take(&mut self.stirred));
             self.note_leads(history, engine);
         }
-        Some(std::mem::take(&mut self.shared.found))
+        let Shared { review, found, .. } = &mut self.shared;
+        for Found { position, judgement, blockers, .. } in found.iter_mut() {
+            let Some(own) = history.get(*position) else { continue };
+            let until_us = own.stamp.at_us + 2 * review.near_us;
+            let each =
+                judgement.suspected.iter().map(|it| blockers::of(it, until_us, review, engine));
+            blockers.extend(each.flatten());
+        }
+        Some(std::mem::take(found))
     }
 
     /// Once the suspected steps have been judged. Those whose leads were lost are asked about again.

@@ -3,13 +3,13 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Port, Step, SwitchId};
+use hopcheck_model::{Action, Filter, Header, Key, Port, Step, SwitchId};
 
 use super::firm::all_switches;
 use crate::Engine;
 use crate::judge::{areas, changed_switches};
 use crate::sets::Set;
-use crate::store::{Door, FilterEdit, Plane, Side, Sided};
+use crate::store::{Dest, Door, FilterEdit, Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Ending, Vertex, Walker};
 
 impl Engine {
@@ -17,6 +17,13 @@ impl Engine {
     /// there are intents, which may turn on more than outcomes.
     pub fn stirs(&self) -> Option<u64> {
         self.plane.intents.is_empty().then_some(self.walker.sketcher.stirred)
+    }
+
+    /// The switches that have a rule which would deliver the header.
+    pub fn deliverers(&self, header: &Header) -> Vec<SwitchId> {
+        let class = Class::over(&self.plane, Dest::host(Key::of(header))).only(header);
+        let switches = self.network().switches().map(|(switch, _)| switch);
+        switches.filter(|&switch| may_deliver(&class, switch)).collect()
     }
 
     /// Applies a step that only changes tables, and says whether it is idle. It goes through every
@@ -75,7 +82,7 @@ fn is_idle(walker: &mut Walker, class: &Class) -> bool {
 
 fn may_deliver(class: &Class, switch: SwitchId) -> bool {
     let (plane, view) = (class.plane, class.plane.view(Side::After));
-    let filters = plane.tables(switch).filters.values();
+    let filters = plane.filters(switch).iter().take_while(|_| !view.config(switch).plain_doors);
     let filters = filters.filter(|it| class.restrict(&it.matching).is_some()).map(|it| &it.action);
     let route = class.action(Side::After, switch).map(|id| plane.actions.get(id));
     filters.chain(route).any(|action| {

@@ -20,8 +20,10 @@ pub(super) fn topic(witness: &Violation) -> Topic {
 #[derive(Clone, Debug)]
 pub(super) struct Suspicion {
     pub at_us: u64,
-    /// It is looked at again when one of these catches up, or at once if there are none.
+    /// The switches that were stale at the last look. With none, it is looked at again at once.
     pub awaited: Vec<SwitchId>,
+    /// Those of them that can make its first witnesses firm.
+    pub blockers: Vec<SwitchId>,
     /// What its verdict called suspected. Suspicions that arise in a rewind were never shown.
     pub shown: BTreeSet<Topic>,
     /// A new leader that reviews from here on will come upon it again.
@@ -34,8 +36,32 @@ pub(super) struct Suspicion {
 
 impl Suspicion {
     pub fn new(at_us: u64, origin: Position) -> Self {
-        let (awaited, shown, is_searched) = Default::default();
-        Self { at_us, awaited, shown, origin, is_searched, next_search_us: at_us + FIRST_SEARCH_US }
+        let (awaited, blockers, shown, is_searched) = Default::default();
+        Self {
+            at_us,
+            awaited,
+            blockers,
+            shown,
+            origin,
+            is_searched,
+            next_search_us: at_us + FIRST_SEARCH_US,
+        }
+    }
+
+    /// Whether another look may settle it.
+    pub fn has_news(&self, has_caught_up: impl Fn(SwitchId) -> bool, searches: bool) -> bool {
+        let telling = if searches { &self.awaited } else { &self.blockers };
+        telling.is_empty()
+            || searches && !self.is_searched
+            || telling.iter().any(|&switch| has_caught_up(switch))
+    }
+
+    pub fn begin_look(&mut self, searches: bool, now_us: u64) {
+        (self.awaited, self.blockers, self.is_searched) = (Vec::new(), Vec::new(), searches);
+        if searches {
+            let twice_as_old_us = now_us + now_us.saturating_sub(self.at_us);
+            self.next_search_us = self.next_search_us.max(twice_as_old_us);
+        }
     }
 }
 
@@ -123,8 +149,11 @@ impl Cases {
         let is_open = |witness| !self.is_reported(*position, &topic(witness));
         if judgement.doubt == Some(Reason::Stale) && judgement.suspected.iter().any(is_open) {
             let fresh = fresh();
-            let known = self.suspicions.entry(*position);
-            known.and_modify(|known| known.awaited.clone_from(&fresh.awaited)).or_insert(fresh);
+            let note = |known: &mut Suspicion| {
+                known.awaited.clone_from(&fresh.awaited);
+                known.blockers.extend(&fresh.blockers);
+            };
+            self.suspicions.entry(*position).and_modify(note).or_insert(fresh);
         }
         (!violations.is_empty()).then_some(Content::Late {
             violations,

@@ -90,6 +90,8 @@ pub struct Found {
     pub swap: Option<Swap>,
     /// It has so many close steps on its headers that some of their orders weren't tried.
     pub is_crowded: bool,
+    /// In a rewind, the stale switches of which one must catch up for a suspected witness to be firm.
+    pub blockers: Vec<SwitchId>,
 }
 
 /// The cut of the steps up to `last` in time order, less those `without` and their switches' later ones.
@@ -101,7 +103,7 @@ pub struct Swap {
 
 impl Found {
     pub fn new(position: Position, judgement: Judgement) -> Self {
-        Self { position, judgement, swap: None, is_crowded: false }
+        Self { position, judgement, swap: None, is_crowded: false, blockers: Vec::new() }
     }
 
     /// Joins the shards' replies into one entry for each position and cut.
@@ -111,6 +113,7 @@ impl Found {
         found.dedup_by(|later, kept| {
             let same = later.position == kept.position && later.swap == kept.swap;
             if same {
+                kept.blockers.append(&mut later.blockers);
                 kept.is_crowded |= later.is_crowded;
                 kept.judgement.merge(std::mem::take(&mut later.judgement));
             }

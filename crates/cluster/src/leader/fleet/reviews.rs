@@ -31,6 +31,7 @@ struct Open {
     /// The shards that have yet to answer, each with the replicas that have been asked. `None`
     /// until the shards are chosen.
     awaited: Option<BTreeMap<ShardId, Vec<(Name, LinkId)>>>,
+    answered: Vec<ShardId>,
     asked_us: u64,
     found: Vec<Found>,
 }
@@ -40,6 +41,7 @@ impl Reviews {
         if let Some(open) = self.0.get_mut(&(wire_id & !WIRE_BIT))
             && open.awaited.as_mut().is_some_and(|awaited| awaited.remove(&shard).is_some())
         {
+            open.answered.push(shard);
             open.found.append(&mut found);
         }
     }
@@ -60,6 +62,7 @@ impl Fleet {
                 review: review.into(),
                 footprint,
                 awaited: None,
+                answered: Vec::new(),
                 asked_us: 0,
                 found: Vec::new(),
             },
@@ -86,8 +89,11 @@ impl Fleet {
                 let touches = |range: KeyRange| open.footprint.touches(&Scope::from(range));
                 let shards =
                     self.shards.iter().filter(|it| it.duty == Duty::Serving && touches(it.range));
+                let left = shards.map(|shard| shard.id).filter(|id| !open.answered.contains(id));
+                let mut asked = open.awaited.take().unwrap_or_default();
                 open.asked_us = self.now_us;
-                open.awaited = Some(shards.map(|shard| (shard.id, Vec::new())).collect());
+                open.awaited =
+                    Some(left.map(|id| (id, asked.remove(&id).unwrap_or_default())).collect());
             }
             let (task, waited_us) = (&open.review.task, self.now_us.saturating_sub(open.asked_us));
             for (&shard, asked) in open.awaited.iter_mut().flatten() {

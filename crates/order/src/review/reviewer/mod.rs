@@ -49,6 +49,8 @@ pub struct Reviewer {
     cases: Cases,
     weighing: Weighing,
     pass: Option<Pass>,
+    /// The last rewind was for suspicions alone, to have them settled sooner.
+    owes_the_rest: bool,
     /// How many steps rewinds may go back, and since when, on the steady clock, that has been limited.
     depth_limit: Option<(usize, u64)>,
     /// The last step that the last rewind knew of, and the latest time that any was about.
@@ -82,6 +84,7 @@ impl Reviewer {
             cases: Cases::default(),
             weighing: Weighing::default(),
             pass: None,
+            owes_the_rest: false,
             depth_limit: None,
             reviewed: (Position(0), 0),
             audit_cut: None,

@@ -37,8 +37,8 @@ impl Reviewer {
             return;
         }
         let plan = self.plan_audit(sequencer).or_else(|| self.plan_rewind(sequencer));
-        self.next_rewind_us =
-            began_us + if plan.is_some() { REWIND_EVERY_US } else { REWIND_EVERY_US / 10 };
+        let is_whole = plan.is_some() && !self.owes_the_rest;
+        self.next_rewind_us = began_us + REWIND_EVERY_US / if is_whole { 1 } else { 10 };
         if let Some((task, needs, latest_us)) = plan {
             let mut review = self.review(sequencer, task, latest_us);
             let since_us = needs.1.saturating_sub(review.look_ahead_us());
@@ -58,37 +58,19 @@ impl Reviewer {
         let is_past =
             |time_us: u64| sequencer.is_settled(time_us + ahead_us) || time_us < overdue_us;
         self.cases.note_stragglers(self.reviewed.0, self.reviewed.1 + ahead_us);
-        let takes_all = !self.is_too_deep(sequencer);
+        let (again, searched) = self.take_suspicions(sequencer, is_past);
+        let suspected = again.iter().map(|position| &self.cases.suspicions[position]);
+        let mut spans: Vec<_> = suspected.map(|it| (it.origin, it.at_us, it.at_us)).collect();
+        // Nearly all late findings come of suspicions, which are quickly settled. So they go first.
+        let is_dear = |stamp: &Stamp| self.timeline.steps_since(stamp.at_us) >= self.cheap_steps;
+        self.owes_the_rest =
+            !self.owes_the_rest && !again.is_empty() && self.cases.late.values().any(is_dear);
+        let takes_all = !self.owes_the_rest && !self.is_too_deep(sequencer);
         let is_ripe = |_: &_, stamp: &mut Stamp| takes_all && is_past(stamp.as_of_us());
         let late: Vec<_> = self.cases.late.extract_if(.., is_ripe).collect();
-        let mut spans: Vec<_> = late
-            .iter()
-            .map(|&(position, stamp)| (position, stamp.at_us, stamp.as_of_us()))
-            .collect();
-        let (mut again, mut searched) = (Vec::new(), Vec::new());
-        for (&position, suspicion) in &mut self.cases.suspicions {
-            let at_us = suspicion.at_us;
-            let is_known = |&switch: &SwitchId| {
-                sequencer.known_until_us(switch).is_none_or(|known| known >= at_us + 2 * near_us)
-            };
-            let has_news = suspicion.awaited.is_empty() || suspicion.awaited.iter().any(is_known);
-            let (has_expired, now_us) =
-                (has_expired(&self.settings, at_us, sequencer), sequencer.now_us());
-            let may_search = has_expired
-                || now_us >= suspicion.next_search_us
-                || self.timeline.steps_since(at_us) < self.cheap_steps;
-            if is_past(at_us) && (has_news || has_expired || may_search && !suspicion.is_searched) {
-                suspicion.awaited.clear();
-                suspicion.is_searched = may_search;
-                if may_search {
-                    let twice_as_old_us = now_us + now_us.saturating_sub(at_us);
-                    suspicion.next_search_us = suspicion.next_search_us.max(twice_as_old_us);
-                    searched.push(position);
-                }
-                again.push(position);
-                spans.push((suspicion.origin, at_us, at_us));
-            }
-        }
+        spans.extend(
+            late.iter().map(|&(position, stamp)| (position, stamp.at_us, stamp.as_of_us())),
+        );
         let mut fresh = Position(0)..Position(0);
         // A time that the leader had wrong may never come.
         let far_us = sequencer.now_us() + self.settings.rewind_us;
@@ -107,6 +89,31 @@ impl Reviewer {
             (first, earliest_us),
             latest_us + near_us,
         ))
+    }
+
+    /// Those to look at again, and those of them to search.
+    fn take_suspicions<T>(
+        &mut self,
+        sequencer: &Sequencer<T>,
+        is_past: impl Fn(u64) -> bool,
+    ) -> (Vec<Position>, Vec<Position>) {
+        let (mut again, mut searched, now_us) = (Vec::new(), Vec::new(), sequencer.now_us());
+        for (&position, suspicion) in &mut self.cases.suspicions {
+            let at_us = suspicion.at_us;
+            let until_us = at_us + 2 * self.settings.near_us();
+            let is_known =
+                |switch| sequencer.known_until_us(switch).is_none_or(|it| it >= until_us);
+            let has_expired = has_expired(&self.settings, at_us, sequencer);
+            let may_search = has_expired
+                || now_us >= suspicion.next_search_us
+                || self.timeline.steps_since(at_us) < self.cheap_steps;
+            if is_past(at_us) && (has_expired || suspicion.has_news(is_known, may_search)) {
+                suspicion.begin_look(may_search, now_us);
+                again.push(position);
+                searched.extend(may_search.then_some(position));
+            }
+        }
+        (again, searched)
     }
 
     fn is_too_deep<T>(&self, sequencer: &Sequencer<T>) -> bool {
@@ -175,7 +182,8 @@ impl Reviewer {
                         let until_us = step.at_us + 2 * self.settings.near_us();
                         let awaited =
                             unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect();
-                        Suspicion { awaited, ..Suspicion::new(step.at_us, origin) }
+                        let blockers = found.blockers.clone();
+                        Suspicion { awaited, blockers, ..Suspicion::new(step.at_us, origin) }
                     });
                     self.drafts.extend(late.map(|content| Draft {
                         position: step.position,
