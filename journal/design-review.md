@@ -168,8 +168,8 @@ Most costly first.
 - **The gate's blind spots look only downstream**, as unmodelled rules did. A blind switch upstream could be all that sends packets to a change. That is
   [documented](../docs/gate.md#blind-spots), and counting it would close the gate whenever any switch is stale.
 - **The simulation has no restore or recovery**, so lineages are tested only by scripts.
-- **Waivers go by the destinations that a fault lists.** A list names no VRF, and one prefix for each class. So a waiver for a prefix in one VRF also
-  silences the same cause for that prefix in another, and likewise for other parts of a class that filters cut up.
+- **Waivers go by the destinations that a fault lists.** A list has one prefix for each class. So a waiver for that prefix also silences the same cause
+  for other parts of a class that filters cut up.
 - **`waive` without `--match` is for all headers**, as an `expect` is. Requiring it would be safer, but would break scripts that follow the help.
 - **Two approximations of one core.** `chart` and `sketch` each have their own form of a filter list (tolls, labels)
   and their own argument for a change of ports (both `absorb.rs`). They prove different things, so neither can go. But `Sketcher` has

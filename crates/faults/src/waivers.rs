@@ -36,8 +36,9 @@ impl Record {
     }
 }
 
+/// Not even a VRF, since a fault may have the same prefix in several, and its list doesn't say.
 fn names_only_destinations(matching: &Match) -> bool {
-    matching.dst.is_some() && Match { vrf: None, dst: None, ..*matching } == Match::ANY
+    matching.dst.is_some() && Match { dst: None, ..*matching } == Match::ANY
 }
 
 #[cfg(test)]
@@ -82,6 +83,7 @@ mod tests {
         assert!(is_waived(&both, None, &[first, to("10.2.0.0/16")]));
         assert!(!is_waived(&["10.1.0.0/16 less its longer routes"], None, &[to("10.1.0.0/24")]));
         assert!(!is_waived(&both[..1], None, &[Match { dport: Interval::new(0, 1023), ..first }]));
+        assert!(!is_waived(&both[..1], None, &[Match { vrf: Some(VrfId(0)), ..first }]));
     }
 
     #[test]
