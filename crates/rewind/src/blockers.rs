@@ -2,24 +2,46 @@
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{Kind, Row, SwitchId, Violation};
-use hopcheck_order::review::Review;
+use hopcheck_order::review::{Found, Review, Task};
 
-/// Those on the witness's paths, or those that alone make its header wanted. Otherwise it may be any.
-pub(crate) fn of(
+use crate::history::History;
+
+impl History {
+    pub(crate) fn name_blockers(&self, found: &mut [Found], review: &Review, engine: &Engine) {
+        for Found { position, judgement, blockers, .. } in found {
+            let Some(own) = self.get(*position).map(|it| it.unpack()) else { continue };
+            let until_us = own.stamp.at_us + 2 * review.near_us;
+            let stale = review.unsure.iter().filter(|it| it.1 < until_us);
+            let stale: Vec<SwitchId> = stale.map(|it| it.0).collect();
+            for witness in &judgement.suspected {
+                let named = surely_blocking(witness, &stale, engine);
+                blockers.extend(match review.task {
+                    Task::Rewind { .. } => named.unwrap_or_else(|| stale.clone()),
+                    // In time order it may be firm already, and then waits only for its own switch.
+                    _ => named.filter(|_| !own.stamp.is_late()).unwrap_or_else(|| {
+                        own.step.changes.iter().map(|change| change.switch).collect()
+                    }),
+                });
+            }
+        }
+    }
+}
+
+/// The stale switches on the witness's paths, or else those that alone make its header wanted.
+fn surely_blocking(
     witness: &Violation,
-    until_us: u64,
-    review: &Review,
+    stale: &[SwitchId],
     engine: &Engine,
-) -> Vec<SwitchId> {
-    let stale: Vec<_> = review.unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect();
+) -> Option<Vec<SwitchId>> {
     let network = engine.network();
     let hops = witness.hops().filter_map(|hop| network.switch_id(&hop.switch));
     let passed: Vec<SwitchId> = hops.filter(|it| stale.contains(it)).collect();
     if !passed.is_empty() {
-        return passed;
+        return Some(passed);
     }
     let needs_wanted = witness.kind == Kind::BlackHole && witness.finding != Some(Row::DeadEnd);
-    let header = witness.header.resolve(network).filter(|_| needs_wanted && !engine.has_rewrites());
-    let homes = header.map_or(Vec::new(), |header| engine.deliverers(&header));
-    if !homes.is_empty() && homes.iter().all(|it| stale.contains(it)) { homes } else { stale }
+    let header =
+        witness.header.resolve(network).filter(|_| needs_wanted && !engine.has_rewrites())?;
+    let homes = engine.deliverers(&header);
+    (!homes.is_empty() && homes.iter().all(|it| stale.contains(it))).then_some(homes)
 }

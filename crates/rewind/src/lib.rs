@@ -86,6 +86,11 @@ impl History {
                 None => replay.pass(),
             }
         }
+        drop(replay);
+        // The first witnesses are weighed in a hurry, and a search follows if any is doubtful.
+        if !review.task.is_brief() {
+            self.name_blockers(&mut found, review, engine);
+        }
         found
     }
 

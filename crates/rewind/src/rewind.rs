@@ -13,7 +13,6 @@ use hopcheck_model::{Key, KeyRange, Position, Scope};
 use hopcheck_order::Timing;
 use hopcheck_order::review::{Found, Review, Task};
 
-use crate::blockers;
 use crate::budget::Budget;
 use crate::gather::Ties;
 use crate::history::{History, Record};
@@ -110,13 +109,7 @@ impl Rewind {
             self.note_leads(history, engine);
         }
         let Shared { review, found, .. } = &mut self.shared;
-        for Found { position, judgement, blockers, .. } in found.iter_mut() {
-            let Some(own) = history.get(*position) else { continue };
-            let until_us = own.stamp.at_us + 2 * review.near_us;
-            let each =
-                judgement.suspected.iter().map(|it| blockers::of(it, until_us, review, engine));
-            blockers.extend(each.flatten());
-        }
+        history.name_blockers(found, review, engine);
         Some(std::mem::take(found))
     }
 

@@ -20,9 +20,9 @@ pub(super) fn topic(witness: &Violation) -> Topic {
 #[derive(Clone, Debug)]
 pub(super) struct Suspicion {
     pub at_us: u64,
-    /// The switches that were stale at the last look. With none, it is looked at again at once.
+    /// The switches that were stale at the last look. It stays open while there are any.
     pub awaited: Vec<SwitchId>,
-    /// Those of them that can make its first witnesses firm.
+    /// Its first witnesses can't be firm until one of these has caught up. With none, they may be now.
     pub blockers: Vec<SwitchId>,
     /// What its verdict called suspected. Suspicions that arise in a rewind were never shown.
     pub shown: BTreeSet<Topic>,
@@ -30,13 +30,14 @@ pub(super) struct Suspicion {
     pub origin: Position,
     /// Whether the last look at it tried more witnesses than the first.
     pub is_searched: bool,
+    pub is_under_review: bool,
     /// When the next look is to do that, however far back it has to go.
     pub next_search_us: u64,
 }
 
 impl Suspicion {
     pub fn new(at_us: u64, origin: Position) -> Self {
-        let (awaited, blockers, shown, is_searched) = Default::default();
+        let (awaited, blockers, shown, is_searched, is_under_review) = Default::default();
         Self {
             at_us,
             awaited,
@@ -44,6 +45,7 @@ impl Suspicion {
             shown,
             origin,
             is_searched,
+            is_under_review,
             next_search_us: at_us + FIRST_SEARCH_US,
         }
     }
@@ -58,6 +60,7 @@ impl Suspicion {
 
     pub fn begin_look(&mut self, searches: bool, now_us: u64) {
         (self.awaited, self.blockers, self.is_searched) = (Vec::new(), Vec::new(), searches);
+        self.is_under_review = true;
         if searches {
             let twice_as_old_us = now_us + now_us.saturating_sub(self.at_us);
             self.next_search_us = self.next_search_us.max(twice_as_old_us);
@@ -117,14 +120,20 @@ impl Cases {
     }
 
     /// Takes note of a final verdict.
-    pub fn handle_verdict(&mut self, position: Position, stamp: Stamp, judgement: &Judgement) {
+    pub fn handle_verdict(
+        &mut self,
+        position: Position,
+        stamp: Stamp,
+        judgement: &Judgement,
+        blockers: Vec<SwitchId>,
+    ) {
         self.report(position, &judgement.violations);
         // The past of an unchecked step is gone, and its audit takes the place of a review.
         if !judgement.suspected.is_empty() && !stamp.unchecked {
             // What rests on an unmodelled rule, or was too complex, can never be ruled out.
             let can_withdraw = matches!(judgement.doubt, Some(Reason::Stale | Reason::Clock));
             let shown = judgement.suspected.iter().filter(|_| can_withdraw).map(topic).collect();
-            let suspicion = Suspicion { shown, ..Suspicion::new(stamp.at_us, position) };
+            let suspicion = Suspicion { shown, blockers, ..Suspicion::new(stamp.at_us, position) };
             self.suspicions.insert(position, suspicion);
         }
     }

@@ -75,6 +75,17 @@ pub enum Task {
 }
 
 impl Task {
+    /// Whether a verdict or a late finding is known to wait for it.
+    pub fn is_pressing(&self) -> bool {
+        match self {
+            Self::Weigh(_) => true,
+            Self::Rewind { late, searched, fresh, .. } => {
+                late.is_empty() && searched.is_empty() && fresh.is_empty()
+            }
+            Self::Audit { .. } => false,
+        }
+    }
+
     /// Whether it only tries witnesses that are at hand, which takes about a millisecond.
     pub fn is_brief(&self) -> bool {
         matches!(self, Self::Weigh(steps) if steps.iter().all(|(_, known)| known.is_some()))
@@ -90,7 +101,7 @@ pub struct Found {
     pub swap: Option<Swap>,
     /// It has so many close steps on its headers that some of their orders weren't tried.
     pub is_crowded: bool,
-    /// In a rewind, the stale switches of which one must catch up for a suspected witness to be firm.
+    /// The switches of which one must catch up for a suspected witness to be firm.
     pub blockers: Vec<SwitchId>,
 }
 

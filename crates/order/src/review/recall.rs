@@ -78,7 +78,7 @@ impl Recall {
             self.reviewed = (position, self.reviewed.1.max(stamp.at_us));
         }
         if let Some(judgement) = judgement {
-            self.cases.handle_verdict(position, stamp, judgement);
+            self.cases.handle_verdict(position, stamp, judgement, Vec::new());
         }
         let notices = change.and_then(|change| self.notices.remove(&change)).unwrap_or_default();
         for notice in &notices {

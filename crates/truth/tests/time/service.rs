@@ -105,7 +105,8 @@ struct Service<'a> {
     shards: Vec<(Engine, History)>,
     /// How many steps the shards have seen.
     fed: usize,
-    rewinding: Option<Rewinding>,
+    /// The newest goes first, as when another replica takes it.
+    rewinding: Vec<Rewinding>,
 }
 
 struct Rewinding {
@@ -151,7 +152,7 @@ impl<'a> Service<'a> {
             log.steps[..fed].iter().for_each(|it| engine.apply(&it.step));
             (engine, History::default())
         });
-        Self { trace, sequencer, reviewer, shards: shards.collect(), fed, rewinding: None }
+        Self { trace, sequencer, reviewer, shards: shards.collect(), fed, rewinding: Vec::new() }
     }
 
     fn advance(&mut self, log: &mut Log, now_us: u64) {
@@ -173,7 +174,7 @@ impl<'a> Service<'a> {
         let start = Instant::now();
         for placed in &mut log.steps[self.fed..] {
             self.fed += 1;
-            log.amid_rewinds += usize::from(self.rewinding.is_some());
+            log.amid_rewinds += usize::from(!self.rewinding.is_empty());
             let (position, mut judgement) = (Position(self.fed as u64), Judgement::default());
             for (engine, history) in
                 self.shards.iter_mut().filter(|it| placed.step.footprint().touches(it.0.scope()))
@@ -210,8 +211,11 @@ impl<'a> Service<'a> {
                 {
                     let rewinds =
                         self.shards.iter().flat_map(|it| Rewind::new(&it.1, &it.0, &review));
-                    self.rewinding =
-                        Some(Rewinding { id, rewinds: rewinds.collect(), found: Vec::new() });
+                    self.rewinding.push(Rewinding {
+                        id,
+                        rewinds: rewinds.collect(),
+                        found: Vec::new(),
+                    });
                 }
                 Action::Ask { id, review, footprint } => {
                     let start = Instant::now();
@@ -241,7 +245,7 @@ impl<'a> Service<'a> {
     }
 
     fn go_on_rewinding(&mut self) {
-        let Some(Rewinding { rewinds, found, .. }) = &mut self.rewinding else { return };
+        let Some(Rewinding { rewinds, found, .. }) = self.rewinding.last_mut() else { return };
         let (last, steps) =
             (rewinds.len() - 1, self.trace.piece_steps.expect("only then it pauses"));
         let (engine, history) = &mut self.shards[last];
@@ -249,7 +253,7 @@ impl<'a> Service<'a> {
             found.extend(own);
             rewinds.pop();
         }
-        if let Some(done) = self.rewinding.take_if(|it| it.rewinds.is_empty()) {
+        if let Some(done) = self.rewinding.pop_if(|it| it.rewinds.is_empty()) {
             self.reviewer.handle_reply(done.id, done.found);
         }
     }
@@ -292,7 +296,7 @@ impl Trace {
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
         let mut service = Service::start(self, settings, &log, START_US - 2 * MARK_EVERY_US);
         for now_us in (START_US - 2 * MARK_EVERY_US..).step_by(TICK_US as usize) {
-            if service.rewinding.is_some() {
+            if !service.rewinding.is_empty() {
                 end_us = end_us.max(now_us + 1_200_000);
             } else if now_us >= end_us {
                 break;

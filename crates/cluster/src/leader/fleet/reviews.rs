@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{Footprint, KeyRange, Name, Scope};
-use hopcheck_order::review::{Found, Review, Task};
+use hopcheck_order::review::{Found, Review};
 
 use super::Fleet;
 use super::shard::Duty;
@@ -19,8 +19,8 @@ use crate::message::Question;
 /// Sets their ids on the wire apart from those of other questions.
 const WIRE_BIT: u64 = 1 << 63;
 const BRIEF_PATIENCE_US: u64 = 25_000;
-/// A search for a firm witness waits behind a rewind until that has been under way for this long.
-const SEARCH_PATIENCE_US: u64 = 300_000;
+/// A pressing review waits behind a rewind until that has been under way for this long.
+const SEARCH_PATIENCE_US: u64 = 200_000;
 
 #[derive(Default)]
 pub struct Reviews(BTreeMap<u64, Open>);
@@ -100,8 +100,8 @@ impl Fleet {
                 let is_urgent = match task {
                     _ if task.is_brief() => waited_us >= BRIEF_PATIENCE_US,
                     // A search that is slow by itself would be as slow for the others.
-                    Task::Weigh(_) => rewinding.contains(&shard),
-                    Task::Rewind { .. } | Task::Audit { .. } => {
+                    _ if task.is_pressing() => rewinding.contains(&shard),
+                    _ => {
                         rewinding.extend((waited_us >= SEARCH_PATIENCE_US).then_some(shard));
                         false
                     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use hopcheck_model::{Footprint, Judgement, Network, Notice, Outcome, Position, Seq, Step};
 
-use self::passes::Pass;
+use self::passes::{Lane, Pass};
 use super::cases::{Cases, Draft};
 use super::timeline::Timeline;
 use super::weighing::Weighing;
@@ -48,9 +48,7 @@ pub struct Reviewer {
     recalled: bool,
     cases: Cases,
     weighing: Weighing,
-    pass: Option<Pass>,
-    /// The last rewind was for suspicions alone, to have them settled sooner.
-    owes_the_rest: bool,
+    passes: Vec<Pass>,
     /// How many steps rewinds may go back, and since when, on the steady clock, that has been limited.
     depth_limit: Option<(usize, u64)>,
     /// The last step that the last rewind knew of, and the latest time that any was about.
@@ -62,7 +60,7 @@ pub struct Reviewer {
     questions: u64,
     crowded: u64,
     /// On the steady clock, when each may next be done.
-    next_rewind_us: u64,
+    next_pass_us: [u64; 2],
     next_audit_us: u64,
     next_notice_us: u64,
     next_memory_us: u64,
@@ -83,8 +81,7 @@ impl Reviewer {
             recalled: memory.floor.is_none(),
             cases: Cases::default(),
             weighing: Weighing::default(),
-            pass: None,
-            owes_the_rest: false,
+            passes: Vec::new(),
             depth_limit: None,
             reviewed: (Position(0), 0),
             audit_cut: None,
@@ -92,7 +89,7 @@ impl Reviewer {
             actions: VecDeque::new(),
             questions: 0,
             crowded: 0,
-            next_rewind_us: 0,
+            next_pass_us: [0; 2],
             next_audit_us: 0,
             next_notice_us: 0,
             next_memory_us: 0,
@@ -140,11 +137,11 @@ impl Reviewer {
     pub fn handle_reply(&mut self, id: u64, replies: impl IntoIterator<Item = Found>) {
         let mut found = Found::merge(replies);
         if let Some(rulings) = self.weighing.rule(id, &mut found) {
-            for (stamp, Found { position, judgement, .. }) in rulings {
-                self.cases.handle_verdict(position, stamp, &judgement);
+            for (stamp, Found { position, judgement, blockers, .. }) in rulings {
+                self.cases.handle_verdict(position, stamp, &judgement, blockers);
                 self.actions.push_back(Action::Rule { position, judgement });
             }
-        } else if let Some(pass) = self.pass.as_mut().filter(|pass| pass.id == id) {
+        } else if let Some(pass) = self.passes.iter_mut().find(|pass| pass.id == id) {
             pass.reply = Some(found);
         }
     }
@@ -172,7 +169,8 @@ impl Reviewer {
                 let unruled =
                     self.weighing.first().map_or(judged.next(), |first| first.min(judged.next()));
                 self.finish_pass(sequencer, unruled);
-                self.begin_pass(sequencer);
+                self.begin_pass(Lane::Quick, sequencer);
+                self.begin_pass(Lane::Main, sequencer);
                 self.publish(sequencer, network);
                 self.remember(sequencer, unruled);
             }
@@ -192,12 +190,11 @@ impl Reviewer {
 
     /// How many late reports, and how many suspected steps, have yet to be settled.
     pub fn backlog(&self) -> (usize, usize) {
-        let in_pass = match self.pass.as_ref().map(|pass| &pass.review.task) {
-            Some(Task::Rewind { late: steps, .. } | Task::Audit { touched: steps, .. }) => {
-                steps.len()
-            }
-            _ => 0,
-        };
+        let in_pass = self.passes.iter().map(|pass| match &pass.review.task {
+            Task::Rewind { late: steps, .. } | Task::Audit { touched: steps, .. } => steps.len(),
+            Task::Weigh(_) => 0,
+        });
+        let in_pass: usize = in_pass.sum();
         let put_off = self.depth_limit.map_or(0, |_| self.cases.fresh.len());
         (
             self.cases.late.len() + self.cases.unchecked.len() + in_pass + put_off,
@@ -212,7 +209,7 @@ impl Reviewer {
 
     fn has_open_cases(&self) -> bool {
         !self.recalled
-            || self.pass.is_some()
+            || !self.passes.is_empty()
             || !self.cases.fresh.is_empty()
             || self.backlog() != (0, 0)
     }
@@ -260,7 +257,7 @@ impl Reviewer {
         let drafts =
             self.drafts.iter().map(|draft| (draft.origin.min(draft.position), draft.cut.1.0));
         let needs =
-            self.cases.needs().chain(drafts).chain(self.pass.as_ref().map(|pass| pass.needs));
+            self.cases.needs().chain(drafts).chain(self.passes.iter().map(|pass| pass.needs));
         let (resume_from, earliest_us) =
             needs.fold((unruled, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
         let window_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + MARGIN_US);

@@ -1,4 +1,7 @@
-//! Starts rewinds and audits, one at a time, and drafts notices from what they find.
+//! Starts rewinds and audits, and drafts notices from what they find.
+//!
+//! Nearly all late findings come of suspicions, which are quickly settled once the switch that they
+//! wait for is back. So in a busy log those have a lane of their own, and wait for no other rewind.
 
 use std::collections::BTreeSet;
 
@@ -19,9 +22,18 @@ const AUDIT_SHARE: u64 = 20;
 /// A rewind names this many unchecked changes, and counts the rest, so that findings don't queue.
 const MOST_UNCHECKED: usize = 100;
 
-/// A rewind or an audit. There is one at a time.
+/// Each has one pass at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lane {
+    /// Suspicions that need no search.
+    Quick,
+    Main,
+}
+
+/// A rewind or an audit.
 #[derive(Debug)]
 pub(super) struct Pass {
+    lane: Lane,
     pub id: u64,
     pub review: Review,
     /// The first position and the earliest time that it is about.
@@ -31,25 +43,32 @@ pub(super) struct Pass {
 }
 
 impl Reviewer {
-    pub(super) fn begin_pass<T>(&mut self, sequencer: &Sequencer<T>) {
+    pub(super) fn begin_pass<T>(&mut self, lane: Lane, sequencer: &Sequencer<T>) {
         let began_us = sequencer.steady_us();
-        if self.pass.is_some() || began_us < self.next_rewind_us {
+        let is_taken = self.passes.iter().any(|pass| pass.lane == lane);
+        if is_taken || began_us < self.next_pass_us[lane as usize] {
             return;
         }
-        let plan = self.plan_audit(sequencer).or_else(|| self.plan_rewind(sequencer));
-        let is_whole = plan.is_some() && !self.owes_the_rest;
-        self.next_rewind_us = began_us + REWIND_EVERY_US / if is_whole { 1 } else { 10 };
+        let audit = (lane == Lane::Main).then(|| self.plan_audit(sequencer)).flatten();
+        let plan = audit.or_else(|| self.plan_rewind(lane, sequencer));
+        let is_dear = lane == Lane::Main && plan.is_some();
+        self.next_pass_us[lane as usize] =
+            began_us + REWIND_EVERY_US / if is_dear { 1 } else { 10 };
         if let Some((task, needs, latest_us)) = plan {
             let mut review = self.review(sequencer, task, latest_us);
             let since_us = needs.1.saturating_sub(review.look_ahead_us());
             review.told = self.cases.told_since(self.timeline.first_at(since_us));
             let id = self.ask(review.clone(), Footprint::Everything);
-            self.pass = Some(Pass { id, review, needs, began_us, reply: None });
+            self.passes.push(Pass { lane, id, review, needs, began_us, reply: None });
         }
     }
 
     /// The task, what it needs, and the latest time in question.
-    fn plan_rewind<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
+    fn plan_rewind<T>(
+        &mut self,
+        lane: Lane,
+        sequencer: &Sequencer<T>,
+    ) -> Option<(Task, (Position, u64), u64)> {
         let near_us = self.settings.near_us();
         let ahead_us = look_ahead_us(near_us);
         // Sources that have all gone quiet never settle a time. They are then stale for it.
@@ -58,14 +77,10 @@ impl Reviewer {
         let is_past =
             |time_us: u64| sequencer.is_settled(time_us + ahead_us) || time_us < overdue_us;
         self.cases.note_stragglers(self.reviewed.0, self.reviewed.1 + ahead_us);
-        let (again, searched) = self.take_suspicions(sequencer, is_past);
+        let (again, searched) = self.take_suspicions(lane, sequencer, is_past);
         let suspected = again.iter().map(|position| &self.cases.suspicions[position]);
         let mut spans: Vec<_> = suspected.map(|it| (it.origin, it.at_us, it.at_us)).collect();
-        // Nearly all late findings come of suspicions, which are quickly settled. So they go first.
-        let is_dear = |stamp: &Stamp| self.timeline.steps_since(stamp.at_us) >= self.cheap_steps;
-        self.owes_the_rest =
-            !self.owes_the_rest && !again.is_empty() && self.cases.late.values().any(is_dear);
-        let takes_all = !self.owes_the_rest && !self.is_too_deep(sequencer);
+        let takes_all = lane == Lane::Main && !self.is_too_deep(sequencer);
         let is_ripe = |_: &_, stamp: &mut Stamp| takes_all && is_past(stamp.as_of_us());
         let late: Vec<_> = self.cases.late.extract_if(.., is_ripe).collect();
         spans.extend(
@@ -94,6 +109,7 @@ impl Reviewer {
     /// Those to look at again, and those of them to search.
     fn take_suspicions<T>(
         &mut self,
+        lane: Lane,
         sequencer: &Sequencer<T>,
         is_past: impl Fn(u64) -> bool,
     ) -> (Vec<Position>, Vec<Position>) {
@@ -107,7 +123,11 @@ impl Reviewer {
             let may_search = has_expired
                 || now_us >= suspicion.next_search_us
                 || self.timeline.steps_since(at_us) < self.cheap_steps;
-            if is_past(at_us) && (has_expired || suspicion.has_news(is_known, may_search)) {
+            let is_free = !suspicion.is_under_review && may_search == (lane == Lane::Main);
+            if is_free
+                && is_past(at_us)
+                && (has_expired || suspicion.has_news(is_known, may_search))
+            {
                 suspicion.begin_look(may_search, now_us);
                 again.push(position);
                 searched.extend(may_search.then_some(position));
@@ -164,8 +184,9 @@ impl Reviewer {
     }
 
     pub(super) fn finish_pass<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
+        let is_done = |pass: &mut Pass| pass.reply.is_some() && pass.review.through < unruled;
         let Some(Pass { review, needs: (origin, _), began_us, reply: Some(found), .. }) =
-            self.pass.take_if(|pass| pass.reply.is_some() && pass.review.through < unruled)
+            self.passes.extract_if(.., is_done).next()
         else {
             return;
         };
@@ -195,7 +216,9 @@ impl Reviewer {
                 }
                 self.draft_unchecked(&found, through, origin);
                 for position in again {
-                    let suspicion = &self.cases.suspicions[&position];
+                    let suspicion = self.cases.suspicions.get_mut(&position);
+                    let suspicion = suspicion.expect("only its own pass closes it");
+                    suspicion.is_under_review = false;
                     let is_open = !suspicion.awaited.is_empty();
                     if !is_open || has_expired(&self.settings, suspicion.at_us, sequencer) {
                         let (cut, withdrawal) =
