@@ -6,10 +6,17 @@ use hopcheck_order::review::{Found, Review, Task};
 
 use crate::history::History;
 
+/// No longer prefix spans many shards.
+const WIDE_BITS: u8 = 8;
+
 impl History {
     pub(crate) fn name_blockers(&self, found: &mut [Found], review: &Review, engine: &Engine) {
-        for Found { position, judgement, blockers, .. } in found {
+        for Found { position, judgement, blockers, is_wide, .. } in found {
             let Some(own) = self.get(*position).map(|it| it.unpack()) else { continue };
+            *is_wide = own
+                .reach
+                .iter()
+                .any(|it| it.dst.is_none_or(|dst| dst.enclosing().length() <= WIDE_BITS));
             let until_us = own.stamp.at_us + 2 * review.near_us;
             let stale = review.unsure.iter().filter(|it| it.1 < until_us);
             let stale: Vec<SwitchId> = stale.map(|it| it.0).collect();

@@ -24,7 +24,13 @@ fn peak_bytes(timing: Timing) -> u64 {
         history.judge(&mut engine, Position(seq), &step, Some(stamp));
     }
     let (through, fresh) = (Position(STEPS), Position(1)..Position(STEPS + 1));
-    let task = Task::Rewind { late: Vec::new(), again: Vec::new(), searched: Vec::new(), fresh };
+    let task = Task::Rewind {
+        late: Vec::new(),
+        again: Vec::new(),
+        searched: Vec::new(),
+        is_quick: false,
+        fresh,
+    };
     let (unsure, told) = Default::default();
     let review = Review { through, unsure, near_us: 2000, blur_us: 50_000, told, task };
     allocation_counter::measure(|| assert_eq!(history.review(&mut engine, &review), [])).bytes_max

@@ -37,7 +37,13 @@ fn told(edit: Edit, action: &str, is_joined: bool) -> (bool, bool) {
         history.judge(&mut engine, Position(number), step, Some(stamp));
     }
     let fresh = Position(1)..Position(4);
-    let task = Task::Rewind { late: Vec::new(), again: vec![Position(1)], searched: vec![], fresh };
+    let task = Task::Rewind {
+        late: Vec::new(),
+        again: vec![Position(1)],
+        searched: vec![],
+        is_quick: false,
+        fresh,
+    };
     let (through, (unsure, told)) = (Position(3), Default::default());
     let review = Review { through, unsure, near_us: 2000, blur_us: 50_000, told, task };
     let found = history.review(&mut engine, &review);

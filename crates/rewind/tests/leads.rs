@@ -68,6 +68,7 @@ impl Shard {
                 late: vec![],
                 again: vec![SUSPECT],
                 searched: vec![],
+                is_quick: false,
                 fresh: SUSPECT..SUSPECT,
             },
         };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hopcheck_model::{Judgement, Kind, Name, Position, Reason, SwitchId, Violation};
+use hopcheck_model::{Kind, Name, Position, Reason, SwitchId, Violation};
 
 use super::Found;
 use crate::{Stamp, Timing};
@@ -31,21 +31,22 @@ pub(super) struct Suspicion {
     /// Whether the last look at it tried more witnesses than the first.
     pub is_searched: bool,
     pub is_under_review: bool,
+    pub is_wide: bool,
     /// When the next look is to do that, however far back it has to go.
     pub next_search_us: u64,
 }
 
 impl Suspicion {
-    pub fn new(at_us: u64, origin: Position) -> Self {
-        let (awaited, blockers, shown, is_searched, is_under_review) = Default::default();
+    pub fn new(at_us: u64, origin: Position, found: &Found) -> Self {
         Self {
             at_us,
-            awaited,
-            blockers,
-            shown,
+            awaited: Vec::new(),
+            blockers: found.blockers.clone(),
+            shown: BTreeSet::new(),
             origin,
-            is_searched,
-            is_under_review,
+            is_searched: false,
+            is_under_review: false,
+            is_wide: found.is_wide,
             next_search_us: at_us + FIRST_SEARCH_US,
         }
     }
@@ -120,20 +121,15 @@ impl Cases {
     }
 
     /// Takes note of a final verdict.
-    pub fn handle_verdict(
-        &mut self,
-        position: Position,
-        stamp: Stamp,
-        judgement: &Judgement,
-        blockers: Vec<SwitchId>,
-    ) {
+    pub fn handle_verdict(&mut self, stamp: Stamp, ruling: &Found) {
+        let Found { position, ref judgement, .. } = *ruling;
         self.report(position, &judgement.violations);
         // The past of an unchecked step is gone, and its audit takes the place of a review.
         if !judgement.suspected.is_empty() && !stamp.unchecked {
             // What rests on an unmodelled rule, or was too complex, can never be ruled out.
             let can_withdraw = matches!(judgement.doubt, Some(Reason::Stale | Reason::Clock));
             let shown = judgement.suspected.iter().filter(|_| can_withdraw).map(topic).collect();
-            let suspicion = Suspicion { shown, blockers, ..Suspicion::new(stamp.at_us, position) };
+            let suspicion = Suspicion { shown, ..Suspicion::new(stamp.at_us, position, ruling) };
             self.suspicions.insert(position, suspicion);
         }
     }
@@ -160,6 +156,7 @@ impl Cases {
             let fresh = fresh();
             let note = |known: &mut Suspicion| {
                 known.awaited.clone_from(&fresh.awaited);
+                known.is_wide |= fresh.is_wide;
                 known.blockers.extend(&fresh.blockers);
             };
             self.suspicions.entry(*position).and_modify(note).or_insert(fresh);

@@ -69,21 +69,16 @@ pub enum Task {
         again: Vec<Position>,
         searched: Vec<Position>,
         fresh: Range<Position>,
+        is_quick: bool,
     },
     /// List the faults that stand at `at`, which shows the time `as_of_us`, in what these steps touch.
     Audit { touched: Vec<Position>, at: Position, as_of_us: u64 },
 }
 
 impl Task {
-    /// Whether a verdict or a late finding is known to wait for it.
-    pub fn is_pressing(&self) -> bool {
-        match self {
-            Self::Weigh(_) => true,
-            Self::Rewind { late, searched, fresh, .. } => {
-                late.is_empty() && searched.is_empty() && fresh.is_empty()
-            }
-            Self::Audit { .. } => false,
-        }
+    /// Whether it is a rewind for a few narrow suspicions alone.
+    pub fn is_quick(&self) -> bool {
+        matches!(self, Self::Rewind { is_quick: true, .. })
     }
 
     /// Whether it only tries witnesses that are at hand, which takes about a millisecond.
@@ -103,6 +98,8 @@ pub struct Found {
     pub is_crowded: bool,
     /// The switches of which one must catch up for a suspected witness to be firm.
     pub blockers: Vec<SwitchId>,
+    /// It is suspected, and touches so many addresses that judging it again takes whole shards back.
+    pub is_wide: bool,
 }
 
 /// The cut of the steps up to `last` in time order, less those `without` and their switches' later ones.
@@ -114,7 +111,8 @@ pub struct Swap {
 
 impl Found {
     pub fn new(position: Position, judgement: Judgement) -> Self {
-        Self { position, judgement, swap: None, is_crowded: false, blockers: Vec::new() }
+        let (swap, is_crowded, blockers, is_wide) = Default::default();
+        Self { position, judgement, swap, is_crowded, blockers, is_wide }
     }
 
     /// Joins the shards' replies into one entry for each position and cut.
@@ -125,6 +123,7 @@ impl Found {
             let same = later.position == kept.position && later.swap == kept.swap;
             if same {
                 kept.blockers.append(&mut later.blockers);
+                kept.is_wide |= later.is_wide;
                 kept.is_crowded |= later.is_crowded;
                 kept.judgement.merge(std::mem::take(&mut later.judgement));
             }

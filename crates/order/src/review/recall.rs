@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Judgement, Network, Notice, Position, Seq, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
+use super::Found;
 use super::cases::Cases;
 use super::timeline::Timeline;
 use crate::Stamp;
@@ -78,7 +79,7 @@ impl Recall {
             self.reviewed = (position, self.reviewed.1.max(stamp.at_us));
         }
         if let Some(judgement) = judgement {
-            self.cases.handle_verdict(position, stamp, judgement, Vec::new());
+            self.cases.handle_verdict(stamp, &Found::new(position, judgement.clone()));
         }
         let notices = change.and_then(|change| self.notices.remove(&change)).unwrap_or_default();
         for notice in &notices {

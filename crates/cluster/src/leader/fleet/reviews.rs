@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{Footprint, KeyRange, Name, Scope};
-use hopcheck_order::review::{Found, Review};
+use hopcheck_order::review::{Found, Review, Task};
 
 use super::Fleet;
 use super::shard::Duty;
@@ -19,8 +19,10 @@ use crate::message::Question;
 /// Sets their ids on the wire apart from those of other questions.
 const WIRE_BIT: u64 = 1 << 63;
 const BRIEF_PATIENCE_US: u64 = 25_000;
-/// A pressing review waits behind a rewind until that has been under way for this long.
-const SEARCH_PATIENCE_US: u64 = 200_000;
+/// A quick rewind waits behind another until that has been under way for this long.
+const QUICK_PATIENCE_US: u64 = 200_000;
+/// A search for a firm witness waits longer, as it can't pause and may hold the other replica up.
+const SEARCH_PATIENCE_US: u64 = 1_000_000;
 
 #[derive(Default)]
 pub struct Reviews(BTreeMap<u64, Open>);
@@ -79,8 +81,8 @@ impl Fleet {
     /// Asks whoever has yet to be asked.
     pub fn send_reviews(&mut self, outbox: &mut Outbox) {
         let (mut reviews, committed) = (std::mem::take(&mut self.reviews), self.marks.committed);
-        // The shards that have long been at an earlier rewind or audit.
-        let mut rewinding = Vec::new();
+        // How long each shard has been at an earlier rewind or audit.
+        let mut rewinding_us = BTreeMap::new();
         for (&id, open) in reviews.0.iter_mut().filter(|(_, open)| open.review.through <= committed)
         {
             let is_there = |id: &ShardId| self.shards.iter().any(|shard| shard.id == *id);
@@ -97,12 +99,14 @@ impl Fleet {
             }
             let (task, waited_us) = (&open.review.task, self.now_us.saturating_sub(open.asked_us));
             for (&shard, asked) in open.awaited.iter_mut().flatten() {
+                let behind_us = rewinding_us.get(&shard).copied().unwrap_or(0);
                 let is_urgent = match task {
                     _ if task.is_brief() => waited_us >= BRIEF_PATIENCE_US,
-                    // A search that is slow by itself would be as slow for the others.
-                    _ if task.is_pressing() => rewinding.contains(&shard),
-                    _ => {
-                        rewinding.extend((waited_us >= SEARCH_PATIENCE_US).then_some(shard));
+                    // One that is slow by itself would be as slow for the others.
+                    _ if task.is_quick() => behind_us >= QUICK_PATIENCE_US,
+                    Task::Weigh(_) => behind_us >= SEARCH_PATIENCE_US,
+                    Task::Rewind { .. } | Task::Audit { .. } => {
+                        rewinding_us.insert(shard, waited_us);
                         false
                     }
                 };

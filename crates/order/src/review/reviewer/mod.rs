@@ -137,8 +137,9 @@ impl Reviewer {
     pub fn handle_reply(&mut self, id: u64, replies: impl IntoIterator<Item = Found>) {
         let mut found = Found::merge(replies);
         if let Some(rulings) = self.weighing.rule(id, &mut found) {
-            for (stamp, Found { position, judgement, blockers, .. }) in rulings {
-                self.cases.handle_verdict(position, stamp, &judgement, blockers);
+            for (stamp, ruling) in rulings {
+                self.cases.handle_verdict(stamp, &ruling);
+                let Found { position, judgement, .. } = ruling;
                 self.actions.push_back(Action::Rule { position, judgement });
             }
         } else if let Some(pass) = self.passes.iter_mut().find(|pass| pass.id == id) {

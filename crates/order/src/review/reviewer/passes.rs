@@ -25,7 +25,7 @@ const MOST_UNCHECKED: usize = 100;
 /// Each has one pass at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lane {
-    /// Suspicions that need no search.
+    /// Narrow suspicions that need no search.
     Quick,
     Main,
 }
@@ -100,7 +100,7 @@ impl Reviewer {
             (sequencer.position(), self.reviewed.1.max(latest_us).min(sequencer.now_us()));
         let late = late.into_iter().map(|(position, _)| position).collect();
         Some((
-            Task::Rewind { late, again, searched, fresh },
+            Task::Rewind { late, again, searched, fresh, is_quick: lane == Lane::Quick },
             (first, earliest_us),
             latest_us + near_us,
         ))
@@ -123,7 +123,8 @@ impl Reviewer {
             let may_search = has_expired
                 || now_us >= suspicion.next_search_us
                 || self.timeline.steps_since(at_us) < self.cheap_steps;
-            let is_free = !suspicion.is_under_review && may_search == (lane == Lane::Main);
+            let is_free = !suspicion.is_under_review
+                && (may_search || suspicion.is_wide) == (lane == Lane::Main);
             if is_free
                 && is_past(at_us)
                 && (has_expired || suspicion.has_news(is_known, may_search))
@@ -203,8 +204,7 @@ impl Reviewer {
                         let until_us = step.at_us + 2 * self.settings.near_us();
                         let awaited =
                             unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect();
-                        let blockers = found.blockers.clone();
-                        Suspicion { awaited, blockers, ..Suspicion::new(step.at_us, origin) }
+                        Suspicion { awaited, ..Suspicion::new(step.at_us, origin, found) }
                     });
                     self.drafts.extend(late.map(|content| Draft {
                         position: step.position,
