@@ -83,7 +83,7 @@ if its partner is 100 ms behind, or after 0.7 s. A search that waits behind a re
 | The same, pausing seldom | 63 ms | 1.4, 2.7 s | 7 of 12 |
 | `--seconds 30 --seed 12848 --kill verifier`, pausing often | 681 ms | 11, 12 s | an outage |
 
-The build without any pauses wasn't run on these seeds, so it isn't known how much of the 2.7 s is theirs.
+The build without any pauses wasn't run on these seeds, so it isn't known how much of the 2.7 s is theirs. [Late findings within their second](late-findings-on-time.md) goes on from here.
 
 ## An edit among close changes
 
