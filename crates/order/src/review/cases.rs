@@ -30,10 +30,12 @@ pub(super) struct Suspicion {
     pub origin: Position,
     /// Whether the last look at it tried more witnesses than the first.
     pub is_searched: bool,
-    pub is_under_review: bool,
-    pub is_wide: bool,
     /// When the next look is to do that, however far back it has to go.
     pub next_search_us: u64,
+    pub is_under_review: bool,
+    /// The look began after the rewind window, so no report that it lacks can still count.
+    pub is_last_look: bool,
+    pub is_wide: bool,
 }
 
 impl Suspicion {
@@ -46,6 +48,7 @@ impl Suspicion {
             origin,
             is_searched: false,
             is_under_review: false,
+            is_last_look: false,
             is_wide: found.is_wide,
             next_search_us: at_us + FIRST_SEARCH_US,
         }
@@ -156,6 +159,7 @@ impl Cases {
             let fresh = fresh();
             let note = |known: &mut Suspicion| {
                 known.awaited.clone_from(&fresh.awaited);
+                known.is_searched &= known.is_under_review;
                 known.is_wide |= fresh.is_wide;
                 known.blockers.extend(&fresh.blockers);
             };

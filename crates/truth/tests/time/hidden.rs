@@ -1,5 +1,6 @@
 //! Scripted traces in which a fault stands for long and all its reports come in time.
 
+use hopcheck_model::Step;
 use hopcheck_model::json::{parse_base_line, parse_change, parse_network};
 use hopcheck_order::Settings;
 
@@ -128,7 +129,7 @@ fn a_deferred_report_outlives_the_last_source() {
     (trace.short_handed_us, trace.sign_off_us) = (0..8_000_000, Some(1_000_000));
     none_missed(&trace, Settings::new(1000, 50, 2));
     // Any untimed step will do.
-    trace.edits = vec![(hopcheck_model::Step::default(), 6_000_000)];
+    trace.edits = vec![(Step::default(), 6_000_000)];
     none_missed(&Trace { short_handed_us: 0..0, ..trace.clone() }, Settings::new(1000, 50, 2));
     none_missed(&trace, Settings::new(1000, 50, 2));
 }
@@ -170,4 +171,52 @@ fn a_late_rewrite_widens_the_changes_that_overtook_it() {
         );
         none_missed(&trace, Settings::default());
     }
+}
+
+/// `mid` drops what comes by way of `x`.
+fn dropped(more: &[(&str, String, u64, u64)], at_ms: u64) -> Trace {
+    let does = |action| route("default", "10.0.0.0/8", action);
+    let base = [
+        ("in", to("10.0.0.0/8", "x")),
+        ("x", to("10.0.0.0/8", "mid")),
+        ("mid", to("10.0.0.0/8", "out")),
+        ("out", does(r#""deliver""#)),
+    ];
+    trace(&base, &[more, &[("mid", does(r#""discard""#), at_ms, at_ms + 1)]].concat())
+}
+
+/// `y` starts a look at 0.5 s, `x` catches up at 0.9 s, and the look ends after the window.
+#[test]
+fn a_look_that_began_in_time_does_not_let_a_suspicion_expire() {
+    let elsewhere = || route("default", "192.0.2.0/24", r#""deny""#);
+    let trace = dropped(&[("x", elsewhere(), 100, 900), ("y", elsewhere(), 110, 500)], 200);
+    for from_us in (480_000..880_000).step_by(20_000) {
+        let trace = Trace { away_us: from_us..4_000_000, ..trace.clone() };
+        none_missed(&trace, Settings::new(1000, 50, 1));
+    }
+}
+
+#[test]
+fn an_alarm_stays_one_if_stamps_end_before_it_is_judged() {
+    for is_timed in [false, true] {
+        let mut trace = dropped(&[], if is_timed { 50 } else { 1000 });
+        trace.changes[0].0.time_us.take_if(|_| !is_timed);
+        (trace.sign_off_us, trace.away_us) = (Some(100_000), 40_000..5_000_000);
+        let for_every_shard = Step { intents: Some([].into()), ..Step::default() };
+        trace.edits = vec![(for_every_shard, 4_000_000)];
+        let log = none_missed(&trace, Settings::new(1000, 50, 1));
+        assert_eq!(log.steps[0].judgement().violations.len(), 1);
+    }
+}
+
+#[test]
+fn nor_is_a_fault_missed_while_the_shards_are_away() {
+    let trace = |seed: u64| Trace {
+        away_us: seed % 5 * 60_000..300_000 + seed % 7 * 100_000,
+        is_busy: !seed.is_multiple_of(3),
+        ..crate::random::trace(seed, if seed % 4 < 2 { 3000 } else { 700 }, 1000)
+    };
+    let counts = crate::random::run_traces(crate::random::seeds(150), 1000, trace);
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+    assert!(counts.late > 0 && counts.withdrawn > 0);
 }

@@ -42,6 +42,8 @@ pub struct Trace {
     pub piece_steps: Option<usize>,
     /// In this time, rewinds that go back over any step are put off, as for a lost replica.
     pub short_handed_us: Range<u64>,
+    /// In this time the shards judge and answer nothing.
+    pub away_us: Range<u64>,
     /// No search is taken to be cheap, as in a wave.
     pub is_busy: bool,
     /// At this time every switch signs off, and the trace goes on until its edits and outage are over.
@@ -107,6 +109,7 @@ struct Service<'a> {
     fed: usize,
     /// The newest goes first, as when another replica takes it.
     rewinding: Vec<Rewinding>,
+    unanswered: VecDeque<Action>,
 }
 
 struct Rewinding {
@@ -152,7 +155,15 @@ impl<'a> Service<'a> {
             log.steps[..fed].iter().for_each(|it| engine.apply(&it.step));
             (engine, History::default())
         });
-        Self { trace, sequencer, reviewer, shards: shards.collect(), fed, rewinding: Vec::new() }
+        Self {
+            trace,
+            sequencer,
+            reviewer,
+            shards: shards.collect(),
+            fed,
+            unanswered: VecDeque::new(),
+            rewinding: Vec::new(),
+        }
     }
 
     fn advance(&mut self, log: &mut Log, now_us: u64) {
@@ -172,7 +183,8 @@ impl<'a> Service<'a> {
             log.edits += 1;
         }
         let start = Instant::now();
-        for placed in &mut log.steps[self.fed..] {
+        let is_away = self.trace.away_us.contains(&now_us.wrapping_sub(START_US));
+        for placed in log.steps[self.fed..].iter_mut().filter(|_| !is_away) {
             self.fed += 1;
             log.amid_rewinds += usize::from(!self.rewinding.is_empty());
             let (position, mut judgement) = (Position(self.fed as u64), Judgement::default());
@@ -201,10 +213,11 @@ impl<'a> Service<'a> {
         let is_short_handed = self.trace.short_handed_us.contains(&now_us.wrapping_sub(START_US));
         self.reviewer.limit_depth(is_short_handed.then_some(0), &self.sequencer);
         (0..SLICES_PER_TICK).for_each(|_| self.go_on_rewinding());
-        while let Some(action) =
+        while let Some(action) = self.unanswered.pop_front_if(|_| !is_away).or_else(|| {
             self.reviewer.poll(&mut self.sequencer, &self.trace.network, Position(self.fed as u64))
-        {
+        }) {
             match action {
+                Action::Ask { .. } if is_away => self.unanswered.push_back(action),
                 Action::Ask { id, review, .. }
                     if self.trace.piece_steps.is_some()
                         && matches!(review.task, Task::Rewind { .. }) =>
@@ -288,6 +301,7 @@ impl Trace {
         unsent.iter().for_each(|&change| lanes[change.switch.index()].push_back(change));
         let mut end_us =
             START_US + unsent.back().and_then(|change| change.at_us).unwrap_or(0) + 1_200_000;
+        end_us = end_us.max(START_US + self.away_us.end + 1_200_000);
         let sign_off_us = self.sign_off_us.map_or(u64::MAX - MARK_EVERY_US, |it| START_US + it);
         if self.sign_off_us.is_some() {
             end_us = end_us.max(START_US + self.short_handed_us.end + 1_200_000);

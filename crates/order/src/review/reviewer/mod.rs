@@ -13,7 +13,7 @@ use super::timeline::Timeline;
 use super::weighing::Weighing;
 use super::{Found, Memory, Recall, Review, Task};
 use crate::settings::look_back_us;
-use crate::{Sequencer, Settings, Stamp};
+use crate::{Sequencer, Settings, Stamp, Timing};
 
 const REMEMBER_EVERY_US: u64 = 500_000;
 /// The past is kept this much longer than the rewind window, by when a silent switch is no source.
@@ -48,6 +48,8 @@ pub struct Reviewer {
     recalled: bool,
     cases: Cases,
     weighing: Weighing,
+    /// No step from here on is timed.
+    untimed_from: Option<Position>,
     passes: Vec<Pass>,
     /// How many steps rewinds may go back, and since when, on the steady clock, that has been limited.
     depth_limit: Option<(usize, u64)>,
@@ -81,6 +83,7 @@ impl Reviewer {
             recalled: memory.floor.is_none(),
             cases: Cases::default(),
             weighing: Weighing::default(),
+            untimed_from: None,
             passes: Vec::new(),
             depth_limit: None,
             reviewed: (Position(0), 0),
@@ -108,6 +111,8 @@ impl Reviewer {
 
     pub fn handle_step(&mut self, position: Position, step: &Step, stamp: Option<Stamp>) {
         self.timeline.push(position, step, stamp);
+        let is_untimed = stamp.is_none_or(|it| it.timing == Timing::Untimed);
+        self.untimed_from = is_untimed.then(|| self.untimed_from.unwrap_or(position));
         if let Some(stamp) = stamp {
             self.cases.handle_step(
                 position,
@@ -131,17 +136,18 @@ impl Reviewer {
         judgement: Judgement,
         sequencer: &Sequencer<T>,
     ) {
+        // With no source left nothing can bear on it, and stamps may end before a shard could look.
+        let is_last = self.untimed_from.is_some_and(|first| first <= position);
+        if is_last && sequencer.unsure(u64::MAX).next().is_none() {
+            return self.rule(stamp, Found::new(position, judgement));
+        }
         self.weighing.insert(position, step, stamp, judgement, self.deadline_us(sequencer));
     }
 
     pub fn handle_reply(&mut self, id: u64, replies: impl IntoIterator<Item = Found>) {
         let mut found = Found::merge(replies);
         if let Some(rulings) = self.weighing.rule(id, &mut found) {
-            for (stamp, ruling) in rulings {
-                self.cases.handle_verdict(stamp, &ruling);
-                let Found { position, judgement, .. } = ruling;
-                self.actions.push_back(Action::Rule { position, judgement });
-            }
+            rulings.into_iter().for_each(|(stamp, ruling)| self.rule(stamp, ruling));
         } else if let Some(pass) = self.passes.iter_mut().find(|pass| pass.id == id) {
             pass.reply = Some(found);
         }
@@ -162,7 +168,9 @@ impl Reviewer {
         network: &Network,
         judged: Position,
     ) -> Option<Action> {
-        sequencer.hold_stamps(self.has_open_cases());
+        let may_yet_weigh =
+            judged.next() < self.untimed_from.unwrap_or(sequencer.position().next());
+        sequencer.hold_stamps(may_yet_weigh || self.has_open_cases());
         if self.actions.is_empty() && !self.is_idle(sequencer) {
             self.ask_to_weigh(sequencer, network);
             if self.recalled {
@@ -208,8 +216,15 @@ impl Reviewer {
         self.crowded
     }
 
+    fn rule(&mut self, stamp: Stamp, ruling: Found) {
+        self.cases.handle_verdict(stamp, &ruling);
+        let Found { position, judgement, .. } = ruling;
+        self.actions.push_back(Action::Rule { position, judgement });
+    }
+
     fn has_open_cases(&self) -> bool {
         !self.recalled
+            || self.weighing.first().is_some()
             || !self.passes.is_empty()
             || !self.cases.fresh.is_empty()
             || self.backlog() != (0, 0)
@@ -267,8 +282,7 @@ impl Reviewer {
         let floor =
             self.timeline.first_position().unwrap_or(sequencer.position().next()).min(resume_from);
         self.cases.reported = self.cases.reported.split_off(&floor);
-        let is_over =
-            !sequencer.is_stamping() && !self.has_open_cases() && self.weighing.first().is_none();
+        let is_over = !sequencer.is_stamping() && !self.has_open_cases();
         let memory = Memory {
             sources: sequencer.sources(),
             floor: (!is_over).then_some(floor),

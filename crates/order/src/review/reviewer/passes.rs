@@ -11,7 +11,7 @@ use super::{MARGIN_US, Reviewer};
 use crate::review::cases::{Content, Draft, Suspicion};
 use crate::review::{Found, Review, Task};
 use crate::settings::look_ahead_us;
-use crate::{Sequencer, Settings, Stamp};
+use crate::{Sequencer, Stamp};
 
 /// Rewinds start no more often than this, so that each serves many late reports.
 const REWIND_EVERY_US: u64 = 200_000;
@@ -119,7 +119,7 @@ impl Reviewer {
             let until_us = at_us + 2 * self.settings.near_us();
             let is_known =
                 |switch| sequencer.known_until_us(switch).is_none_or(|it| it >= until_us);
-            let has_expired = has_expired(&self.settings, at_us, sequencer);
+            let has_expired = at_us + self.settings.rewind_us + MARGIN_US < now_us;
             let may_search = has_expired
                 || now_us >= suspicion.next_search_us
                 || self.timeline.steps_since(at_us) < self.cheap_steps;
@@ -130,6 +130,7 @@ impl Reviewer {
                 && (has_expired || suspicion.has_news(is_known, may_search))
             {
                 suspicion.begin_look(may_search, now_us);
+                suspicion.is_last_look = has_expired;
                 again.push(position);
                 searched.extend(may_search.then_some(position));
             }
@@ -220,7 +221,7 @@ impl Reviewer {
                     let suspicion = suspicion.expect("only its own pass closes it");
                     suspicion.is_under_review = false;
                     let is_open = !suspicion.awaited.is_empty();
-                    if !is_open || has_expired(&self.settings, suspicion.at_us, sequencer) {
+                    if !is_open || suspicion.is_last_look {
                         let (cut, withdrawal) =
                             ((through, (u64::MAX, position)), self.cases.close(position, is_open));
                         self.drafts.extend(withdrawal.map(|content| Draft {
@@ -262,9 +263,4 @@ impl Reviewer {
             self.drafts.push_back(Draft { position, cut, without: Vec::new(), origin, content });
         }
     }
-}
-
-/// Whether the reports that could still change what happened at this time would come too late.
-fn has_expired<T>(settings: &Settings, at_us: u64, sequencer: &Sequencer<T>) -> bool {
-    at_us + settings.rewind_us + MARGIN_US < sequencer.now_us()
 }
