@@ -371,3 +371,28 @@ if a window ends at an edit. Edits that make or end a fault, and new VRFs, are s
 | Reviews that were put off are lost if stamping ends first, as it does a rewind window after the last source has left | An unstamped step clears the history. And the backlog doesn't count close steps, so with only those left the reviewer goes idle | 9bc9338 |
 | A black hole of 200 ms for rewritten packets gets no alarm, if the last rewrite goes before a late report is placed, or the first is itself reported late. A real cluster showed the former too | A step's reach is fixed by the rewrites at its position, not by those at its time | The former is older than these commits. The latter wasn't tried there |
 | A fault that rests only on a switch that has caught up waits for another stale one, and is withdrawn as expired if that one keeps reporting. A real cluster gave the finding 4 s overdue | A rewind tries only a suspicion's first witness | Older than these commits |
+
+## After suspicions got a lane of their own
+
+The three misses above were fixed in aa98a3e. A further checker, who had written none of the product, read 9bc9338 to d20e28a.
+
+**The promise check was not repeated on these commits.** Two clusters of virtual machines failed to start, for 67 core-hours, and the local machine was in use for timing.
+So this pass has no promise runs, power losses, tampering, fresh random traces, simulations or benchmarks. The last promise runs are those on 9bc9338, and the last
+power losses those on 3851c9e. All that ran was 12 plays of four scripts on a loopback cluster with five switches and `--rewind-s 4`, most with every verifier paused.
+
+Reading found three misses. In each, a standing black hole's verdict was `unknown` and its suspicion was withdrawn, which the scripts showed.
+
+| miss | cause | on d20e28a |
+|---|---|---|
+| A stale switch catches up in time, but during a look that ends after the rewind window | Expiry was decided when the look ended, not when it began | Fixed |
+| An unsafe untimed change is placed just before stamps end, and an unstamped one follows before it is weighed | Only open cases held stamps, and the unstamped step cleared the shard's history | Fixed |
+| The same, and before it is judged the leader is killed or a timed change comes | The fix spares such a step its weighing only if this leader placed it and nothing timed has followed | **Still missed** |
+
+The random traces couldn't find the first two, since their shards always answered at once. Since d20e28a they can be away.
+
+| read | judged |
+|---|---|
+| Two lanes, blockers, leads, and kinds that have been told | No phantom, panic or endless review found. A suspicion is in one pass at a time, and always gets a last look |
+| Reviews across a split | Sound. Shards' ids are never used again, so a range that has no answer is always asked |
+| In a busy log, other witnesses are first sought after 6 s | Later than the contract's second. The docs state it as a limit |
+| Tests from b915a56 to d20e28a | None is looser. The timed service has to keep several rewinds, or it would drop one lane's. No random trace has the quick lane together with edits or a missing replica |
