@@ -386,7 +386,7 @@ Reading found three misses. In each, a standing black hole's verdict was `unknow
 |---|---|---|
 | A stale switch catches up in time, but during a look that ends after the rewind window | Expiry was decided when the look ended, not when it began | Fixed |
 | An unsafe untimed change is placed just before stamps end, and an unstamped one follows before it is weighed | Only open cases held stamps, and the unstamped step cleared the shard's history | Fixed |
-| The same, and before it is judged the leader is killed or a timed change comes | The fix spares such a step its weighing only if this leader placed it and nothing timed has followed | **Still missed** |
+| The same, and before it is judged the leader is killed or a timed change comes | The fix spares such a step its weighing only if this leader placed it and nothing timed has followed | Missed. The next commit rules at once on any step that an unstamped one follows |
 
 The random traces couldn't find the first two, since their shards always answered at once. Since d20e28a they can be away.
 

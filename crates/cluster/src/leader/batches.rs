@@ -121,6 +121,7 @@ impl Leader {
             return;
         }
         for (index, placed) in std::mem::take(&mut self.batches.inherited).into_iter().enumerate() {
+            self.reviewer.note_timing(placed.position, placed.stamp);
             self.route(&placed, Waiters::new(), false);
             if (index + 1) % FULL_STEPS == 0 {
                 self.fleet.seal();

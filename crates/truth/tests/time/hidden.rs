@@ -204,8 +204,14 @@ fn an_alarm_stays_one_if_stamps_end_before_it_is_judged() {
         (trace.sign_off_us, trace.away_us) = (Some(100_000), 40_000..5_000_000);
         let for_every_shard = Step { intents: Some([].into()), ..Step::default() };
         trace.edits = vec![(for_every_shard, 4_000_000)];
-        let log = none_missed(&trace, Settings::new(1000, 50, 1));
-        assert_eq!(log.steps[0].judgement().violations.len(), 1);
+        let mut with_a_new_source = trace.clone();
+        let deny = route("default", "192.0.2.0/24", r#""deny""#);
+        with_a_new_source.changes.push(dropped(&[("y", deny, 4500, 4501)], 0).changes.remove(0));
+        let with_a_new_leader = Trace { failovers_us: vec![4_500_000], ..trace.clone() };
+        for trace in [trace, with_a_new_source, with_a_new_leader] {
+            let log = none_missed(&trace, Settings::new(1000, 50, 1));
+            assert_eq!(log.steps[0].judgement().violations.len(), 1);
+        }
     }
 }
 

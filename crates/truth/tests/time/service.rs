@@ -131,6 +131,8 @@ impl<'a> Service<'a> {
             reviewer.cheap_steps = 0;
         }
         let fed = log.memory.floor.map_or(0, |floor| floor.0 as usize - 1);
+        let inherited = (1..).map(Position).zip(&log.steps).skip(fed);
+        inherited.for_each(|(position, it)| reviewer.note_timing(position, it.stamp));
         if log.memory.floor.is_some() {
             let notices = log.notices.iter().map(|(notice, _)| notice.clone()).collect();
             let mut recall = Recall::new(

@@ -50,6 +50,8 @@ pub struct Reviewer {
     weighing: Weighing,
     /// No step from here on is timed.
     untimed_from: Option<Position>,
+    /// The last step with no stamp. Shards forget all before it.
+    last_unstamped: Position,
     passes: Vec<Pass>,
     /// How many steps rewinds may go back, and since when, on the steady clock, that has been limited.
     depth_limit: Option<(usize, u64)>,
@@ -84,6 +86,7 @@ impl Reviewer {
             cases: Cases::default(),
             weighing: Weighing::default(),
             untimed_from: None,
+            last_unstamped: Position(0),
             passes: Vec::new(),
             depth_limit: None,
             reviewed: (Position(0), 0),
@@ -111,8 +114,7 @@ impl Reviewer {
 
     pub fn handle_step(&mut self, position: Position, step: &Step, stamp: Option<Stamp>) {
         self.timeline.push(position, step, stamp);
-        let is_untimed = stamp.is_none_or(|it| it.timing == Timing::Untimed);
-        self.untimed_from = is_untimed.then(|| self.untimed_from.unwrap_or(position));
+        self.note_timing(position, stamp);
         if let Some(stamp) = stamp {
             self.cases.handle_step(
                 position,
@@ -120,6 +122,13 @@ impl Reviewer {
                 stamp,
             );
         }
+    }
+
+    /// For the steps that an earlier leader placed and that have no final verdict, before any new one.
+    pub fn note_timing(&mut self, position: Position, stamp: Option<Stamp>) {
+        let is_untimed = stamp.is_none_or(|it| it.timing == Timing::Untimed);
+        self.untimed_from = is_untimed.then(|| self.untimed_from.unwrap_or(position));
+        self.last_unstamped = stamp.map_or(position, |_| self.last_unstamped);
     }
 
     /// Whether a stamped step's judgement has to be weighed before it is final.
@@ -138,7 +147,8 @@ impl Reviewer {
     ) {
         // With no source left nothing can bear on it, and stamps may end before a shard could look.
         let is_last = self.untimed_from.is_some_and(|first| first <= position);
-        if is_last && sequencer.unsure(u64::MAX).next().is_none() {
+        if position < self.last_unstamped || is_last && sequencer.unsure(u64::MAX).next().is_none()
+        {
             return self.rule(stamp, Found::new(position, judgement));
         }
         self.weighing.insert(position, step, stamp, judgement, self.deadline_us(sequencer));
