@@ -79,3 +79,5 @@ The price is in the fifth row: during an outage, a fault that no verdict suspect
 - **A step's reach was fixed by the rewrites at its position.** If any step of a rewind was recorded beside a rewrite, all now count for every address.
 - **Only a suspicion's first witness was tried.** Searching at every look would bring back the whole-shard rewinds above, at 200 ms more each. So it is done at every look only
   while the way back is under 2,000 steps. In a wave it is done after 6 s, at each doubling of that, and as the window ends. Such a finding is then late, but not lost.
+
+[A second reader found three more](promise-check.md), each of which needs shards that answer late. The simulated service's shards had always answered at once, and can now be away.
