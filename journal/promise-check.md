@@ -396,3 +396,23 @@ The random traces couldn't find the first two, since their shards always answere
 | Reviews across a split | Sound. Shards' ids are never used again, so a range that has no answer is always asked |
 | In a busy log, other witnesses are first sought after 6 s | Later than the contract's second. The docs state it as a limit |
 | Tests from b915a56 to d20e28a | None is looser. The timed service has to keep several rewinds, or it would drop one lane's. No random trace has the quick lane together with edits or a missing replica |
+
+## After a forgotten step kept its alarm
+
+A checker who had written none of the product read d597e84, and ran its release builds on loopback, sharing 20 cores.
+**Power loss wasn't repeated** outside the simulation, since no virtual machines would start. The last real power losses are still those on 3851c9e.
+
+| what | runs | result |
+|---|---|---|
+| 50 s, five at a time, `--haste` 1 to 4: 36 `full`, 7 `plain`, 7 `gated`. Seeds 88150000 to 88150409, the first ten of each hundred | 50, with 1,825 faults, 308 moves of shards, 1,894,960 positions and 23,551 timed violations | Every promise held |
+| `tamper`, on the record of seed 88150000 | 34 lies | Each was caught |
+| The 48 tests of time, the random ones with `HOPCHECK_SEEDS=88160000..88160500` | 500 seeds each | None failed |
+| `hopcheck-sim cluster --seed 88170000`, and the seeds after it | 100 | None failed |
+| The four scripts of the last section, with every verifier paused | 1 each | No miss. The two that failed on d20e28a now give `unsafe` |
+
+| read | judged |
+|---|---|
+| A step that an unstamped one follows is ruled at once | Sound. The shards have forgotten it, so weighing could only withdraw it. An unweighed timed step holds stamps, and a new leader notes its inherited steps before it places any |
+| The change to the tests | Stricter. The old trace and its assertion stay, and a new source and a new leader are added |
+
+The timed service of the tests calls `note_timing` itself. So the real leader's call, in `route_inherited`, has no test aimed at it, and only the script that kills the leader showed it to work.
