@@ -3,7 +3,7 @@
 use hopcheck_api::{
     ChangesRequest, ChangesResponse, EditRequest, InverseRequest, InverseResponse, JsonLines,
 };
-use hopcheck_cluster::message::{EditFile, GateMode, Reply, Request};
+use hopcheck_messages::{EditFile, GateMode, Reply, Request};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Seq, Verdict};
 use tonic::Status;

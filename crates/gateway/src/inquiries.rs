@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use hopcheck_api::{self as api, BATCH_BYTES, TablesResponse};
-use hopcheck_cluster::message::{AlertSettings, Destination, Inquiry, Reply, Request, WaiverOrder};
+use hopcheck_messages::{AlertSettings, Destination, Inquiry, Reply, Request, WaiverOrder};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Name, Network, Op, Position, Seq, SwitchId};
 use tonic::Status;

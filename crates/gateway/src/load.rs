@@ -6,10 +6,10 @@ use std::collections::VecDeque;
 
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 use hopcheck_api::{BadLine, LoadRequest, LoadResponse};
-use hopcheck_cluster::message::{Load, Reply, Request};
-use hopcheck_ledger::{Entry, Rules};
+use hopcheck_messages::{Load, Reply, Request};
 use hopcheck_model::Network;
 use hopcheck_model::json::parse_base_line;
+use hopcheck_model::rules::Rules;
 use tokio::sync::mpsc::Sender;
 use tonic::Status;
 
@@ -109,5 +109,6 @@ fn parse(request: LoadRequest, network: &Network) -> (Load, LoadResponse) {
             }
         }
     }
-    (Load::Chunk { index, rules: Entry::BaseRules(rules).encode() }, response)
+    let rules = postcard::to_stdvec(&rules).expect("rules are plain data").into();
+    (Load::Chunk { index, rules }, response)
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hopcheck_cluster::message::Status;
+use hopcheck_messages::Status;
 use hopcheck_monitor::{Monitored, Readings};
 
 use crate::Gateway;

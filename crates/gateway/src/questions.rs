@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::{BoxStream, StreamExt};
-use hopcheck_cluster::message::{self, REQUEST_SERVICE, Reply, Request};
+use hopcheck_messages::{self as message, REQUEST_SERVICE, Reply, Request};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
 use hopcheck_net::LinkError;

@@ -2,7 +2,7 @@
 
 use futures::stream::BoxStream;
 use hopcheck_api::{self as api, WatchRequest, WatchResponse};
-use hopcheck_cluster::message::{Reply, Request, Watched};
+use hopcheck_messages::{Reply, Request, Watched};
 use hopcheck_model::{Network, Position, Verdict};
 use hopcheck_uplink::BEAT;
 use tokio::sync::mpsc::Sender;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::select;
-use hopcheck_cluster::message::{GATEWAY_SERVICE, ToGateway, ToLeader};
+use hopcheck_messages::{GATEWAY_SERVICE, ToGateway, ToLeader};
 use hopcheck_net::{Config, Transport};
 use hopcheck_uplink::{BEAT, Directory, Event, Uplink};
 use parking_lot::Mutex;

@@ -107,6 +107,11 @@ impl<'a> EncodedSteps<'a> {
 }
 
 impl Entry {
+    /// The encoded [`Entry::BaseRules`] of rules that are already encoded.
+    pub fn of_encoded_rules(rules: &[u8]) -> Bytes {
+        [&[FORMAT_VERSION, 2], rules].concat().into()
+    }
+
     pub fn encode(&self) -> Bytes {
         file::encode(&(FORMAT_VERSION, self)).into()
     }

@@ -21,6 +21,7 @@ mod ports;
 mod report;
 mod rewrite;
 mod rule;
+pub mod rules;
 mod scope;
 mod step;
 mod tables;

@@ -7,8 +7,6 @@ use bytes::Bytes;
 use hopcheck_model::{Footprint, Judgement, KeyRange, Kind, Scope, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
-use super::GateMode;
-
 /// A trial spells out the whole state that it is judged on, so a replica needs no earlier one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trial {
@@ -130,18 +128,4 @@ pub struct Tried {
     /// The hurried steps that bear on many classes, and those of them that weren't judged.
     pub wide: Vec<usize>,
     pub left: Vec<usize>,
-}
-
-/// A file of topology edits, perhaps with changes among them, which is one step.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EditFile {
-    /// `None` records it whatever its verdict.
-    pub mode: Option<GateMode>,
-    /// As in a [`Gate`](super::Gate).
-    pub attempt: u64,
-    /// Each with its line number. The leader parses them, since only its network is sure to be the
-    /// latest.
-    pub lines: Vec<(u64, Bytes)>,
-    /// Replaces the set of intents.
-    pub intents: Option<Arc<[hopcheck_model::Intent]>>,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hopcheck_api::{self as api, Heading, Hold};
-use hopcheck_cluster::message::{Answer, Ticket, ToGateway, ToLeader};
+use hopcheck_messages::{Answer, Ticket, ToGateway, ToLeader};
 use hopcheck_model::{Judgement, Network, Position, Reason, Verdict};
 
 use super::call::Ask;

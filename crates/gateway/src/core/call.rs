@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hopcheck_api::{Ack, BATCH_BYTES, Hold, Progress, SubmitResponse, Verdict};
-use hopcheck_cluster::message::Ticket;
+use hopcheck_messages::Ticket;
 use hopcheck_model::json::Refusal;
 use hopcheck_model::{Change, Meta, Position, Seq, SwitchId};
 use hopcheck_net::Access;

@@ -1,7 +1,7 @@
 //! The way to the leader: parsing, credentials, and taking turns.
 
 use hopcheck_api::Numbered;
-use hopcheck_cluster::message::{Gate, GateMode, Ticket, ToLeader};
+use hopcheck_messages::{Gate, GateMode, Ticket, ToLeader};
 use hopcheck_model::json::parse_change;
 use hopcheck_model::{Change, Network, Seq, SwitchId, Verdict, limits};
 use hopcheck_order::Progress;

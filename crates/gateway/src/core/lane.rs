@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use hopcheck_api::{Outcome, Verdict};
-use hopcheck_cluster::message::Ticket;
+use hopcheck_messages::Ticket;
 use hopcheck_model::Seq;
 
 enum Slot {

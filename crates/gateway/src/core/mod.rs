@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_api::{Numbered, Progress, SubmitResponse};
-use hopcheck_cluster::message::{Ticket, ToLeader};
+use hopcheck_messages::{Ticket, ToLeader};
 use hopcheck_model::Network;
 use hopcheck_order::Marks;
 

@@ -1,7 +1,7 @@
 //! Races between a gateway's clients and its leaders, as scripts.
 
 use hopcheck_api::Verdict;
-use hopcheck_cluster::message::{Answer, ToGateway};
+use hopcheck_messages::{Answer, ToGateway};
 use hopcheck_model::json::parse_network;
 use hopcheck_model::{Position, Seq};
 use hopcheck_net::Access;

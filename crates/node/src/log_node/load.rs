@@ -30,6 +30,7 @@ pub async fn serve(
         };
         match message {
             Load::Chunk { index, rules } => {
+                let rules = Entry::of_encoded_rules(&rules);
                 // An entry that can't be applied would stop every log node, again and again.
                 let entry = rules.clone();
                 if !matches!(

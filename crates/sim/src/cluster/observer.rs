@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use hopcheck_cluster::message::{
     GATEWAY_SERVICE, Load, REQUEST_SERVICE, Reply, Request, ToGateway, ToLeader,
 };
-use hopcheck_ledger::{Entry, Rules};
+use hopcheck_ledger::Rules;
 use hopcheck_model::Position;
 use hopcheck_model::json::parse_base_line;
 use hopcheck_net::Transport;
@@ -51,7 +51,7 @@ async fn load(run: &Run, directory: &Directory) -> Result<bool> {
         let mut rules = Rules::default();
         let lost = usize::from(index == 0 && run.bug == Some(Bug::RuleLostInLoad));
         change.ops.iter().skip(lost).for_each(|op| rules.push(change.switch, op));
-        _ = exchange.send(&Load::Chunk { index, rules: Entry::BaseRules(rules).encode() }).await;
+        _ = exchange.send(&Load::Chunk { index, rules: postcard::to_stdvec(&rules)?.into() }).await;
     }
     _ = exchange.send(&Load::Finish { chunks: lines.len() as u64 }).await;
     while let Ok(reply) = exchange.recv().await {

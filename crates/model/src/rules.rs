@@ -1,11 +1,12 @@
 //! A compact list of operations, for a base's chunks, for streams of tables, and for files.
 
 use foldhash::HashMap;
-use hopcheck_model::{Action, Op, Prefix, SwitchId, Targets, VrfId};
 use serde::{Deserialize, Serialize};
 
+use crate::{Action, Op, Prefix, SwitchId, Targets, VrfId};
+
 /// The key of a route.
-pub(crate) type Dst = (VrfId, Prefix);
+pub type Dst = (VrfId, Prefix);
 
 /// Operations on any switches, in order.
 ///
@@ -14,12 +15,12 @@ pub(crate) type Dst = (VrfId, Prefix);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked")]
 pub struct Rules {
-    pub(crate) actions: Vec<Action>,
+    pub actions: Vec<Action>,
     /// Each key, with how many of the cells are its own.
-    pub(crate) rows: Vec<(Dst, u32)>,
-    pub(crate) cells: Vec<Cell>,
+    pub rows: Vec<(Dst, u32)>,
+    pub cells: Vec<Cell>,
     /// The operations other than routes, each with how many cells come before it.
-    pub(crate) others: Vec<(u32, SwitchId, Op)>,
+    pub others: Vec<(u32, SwitchId, Op)>,
     #[serde(skip)]
     numbers: HashMap<Action, u32>,
     #[serde(skip)]
@@ -28,7 +29,7 @@ pub struct Rules {
 
 /// One switch's route in a row.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Cell {
+pub struct Cell {
     pub switch: SwitchId,
     /// Actions count from 1, and 0 deletes the route.
     action: u32,
@@ -92,7 +93,7 @@ impl Rules {
         })
     }
 
-    pub(crate) fn routes(&self) -> impl Iterator<Item = (Dst, Cell)> {
+    pub fn routes(&self) -> impl Iterator<Item = (Dst, Cell)> {
         let dsts = self.rows.iter().flat_map(|&(dst, len)| std::iter::repeat_n(dst, len as usize));
         dsts.zip(self.cells.iter().copied())
     }
@@ -101,7 +102,7 @@ impl Rules {
         self.iter().for_each(|(switch, op)| visit(switch, &op));
     }
 
-    pub(crate) fn note_targets(&self, targets: &mut Targets) {
+    pub fn note_targets(&self, targets: &mut Targets) {
         if self.actions.iter().any(|action| action.rewrite().is_some()) {
             self.for_each(|_, op| _ = targets.note([op]));
         } else {
@@ -109,7 +110,7 @@ impl Rules {
         }
     }
 
-    pub(crate) fn number(&mut self, action: &Action) -> u32 {
+    pub fn number(&mut self, action: &Action) -> u32 {
         if let Some(&number) = self.numbers.get(action) {
             return number;
         }
@@ -126,7 +127,7 @@ impl Rules {
     }
 
     /// Adds a row, whose cells may number new actions as they are made.
-    pub(crate) fn push_row<T>(
+    pub fn push_row<T>(
         &mut self,
         dst: Dst,
         row: impl IntoIterator<Item = T>,
@@ -152,7 +153,7 @@ impl Rules {
     }
 
     /// The first and last key of routes that were pushed in key order.
-    pub(crate) fn dst_range(&self) -> Option<(Dst, Dst)> {
+    pub fn dst_range(&self) -> Option<(Dst, Dst)> {
         Some((self.rows.first()?.0, self.rows.last()?.0))
     }
 }
@@ -208,7 +209,7 @@ impl TryFrom<Unchecked> for Rules {
 
 /// Remembers the numbers that one list's actions have in another, to hash each only once.
 #[derive(Default)]
-pub(crate) struct Renumbering {
+pub struct Renumbering {
     /// By old number: the era in which it was last looked up, and the new number then.
     known: Vec<(u64, u32)>,
     era: u64,

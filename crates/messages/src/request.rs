@@ -12,7 +12,7 @@ use hopcheck_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Status;
+use super::{GateMode, Status};
 
 pub const REQUEST_SERVICE: &str = "request";
 
@@ -49,7 +49,7 @@ pub enum Request {
         verifier: String,
     },
     /// Gets [`Reply::Verdicts`] if the step is recorded, and otherwise [`Reply::NotRecorded`].
-    Edit(super::EditFile),
+    Edit(EditFile),
     /// Gets [`Reply::Inverse`].
     Inverse {
         switch: hopcheck_model::Name,
@@ -66,7 +66,7 @@ pub enum Request {
 /// What follows [`Request::Load`]. Chunks may be sent without waiting for replies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Load {
-    /// An encoded `Entry::BaseRules`. Chunks count from 0, and one sent again is passed over.
+    /// [`Rules`](hopcheck_model::rules::Rules) in postcard. Chunks count from 0, and one sent again is passed over.
     Chunk {
         index: u64,
         rules: Bytes,
@@ -140,4 +140,18 @@ pub struct Watched {
     pub judgement: Option<Box<Judgement>>,
     pub unchecked: bool,
     pub sets_intents: bool,
+}
+
+/// A file of topology edits, perhaps with changes among them, which is one step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EditFile {
+    /// `None` records it whatever its verdict.
+    pub mode: Option<GateMode>,
+    /// As in a [`Gate`](super::Gate).
+    pub attempt: u64,
+    /// Each with its line number. The leader parses them, since only its network is sure to be the
+    /// latest.
+    pub lines: Vec<(u64, Bytes)>,
+    /// Replaces the set of intents.
+    pub intents: Option<Arc<[hopcheck_model::Intent]>>,
 }

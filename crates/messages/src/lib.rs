@@ -1,0 +1,15 @@
+//! What a gateway and the log's leader say to each other. It knows neither the engine nor Raft.
+//!
+//! Nodes of two releases run side by side during an upgrade, and postcard has no field names, so
+//! new variants go last and fields keep their order.
+
+mod gateway;
+mod inquiry;
+mod packed;
+mod request;
+mod status;
+
+pub use gateway::*;
+pub use inquiry::*;
+pub use request::*;
+pub use status::*;
