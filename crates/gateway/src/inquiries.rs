@@ -23,9 +23,11 @@ impl Questions {
 
     pub async fn intents(&self, request: api::IntentsRequest) -> Lines {
         let attempt = or_random(request.attempt);
-        self.inquire(
-            request.file.map_or(Inquiry::Intents, |file| Inquiry::Declare { attempt, file }),
-        )
+        self.inquire(request.file.map_or(Inquiry::Intents, |file| Inquiry::Declare {
+            attempt,
+            file,
+            sender: None,
+        }))
         .await
     }
 

@@ -7,7 +7,7 @@ use hopcheck_model::{Judgement, Name, Network, Notice, Position, Step};
 use hopcheck_order::Stamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Rules, file};
+use crate::{Error, Rules, Senders, file};
 
 const FORMAT_VERSION: u8 = 1;
 const LEFT_OVER: &str = "it has bytes left over";
@@ -22,7 +22,7 @@ pub enum Entry {
     BaseRules(Rules),
     /// Ends the load.
     BaseDone,
-    /// Gives steps their positions. It also ends a load that is under way.
+    /// A [`Self::SentBatch`] with no senders.
     Batch(Batch),
     /// Stores verdicts: every step up to `through` is safe unless it has an exception.
     ///
@@ -35,12 +35,14 @@ pub enum Entry {
     Blob { name: Name, value: Option<Bytes> },
     /// Sets the intents at position 0, ahead of a base. Ignored once there are steps.
     BaseIntents(Arc<[hopcheck_model::Intent]>),
+    /// Gives steps their positions. It also ends a load that is under way.
+    SentBatch(Senders, Batch),
 }
 
 /// Steps in rising positions, in which each switch's `seq` rises too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    /// The leader's wall clock. Only retention uses it.
+    /// The leader's wall clock, which is the time of each of the steps.
     pub unix_us: u64,
     pub steps: Vec<Placed>,
 }
@@ -54,20 +56,29 @@ pub struct Placed {
 }
 
 impl Batch {
-    /// How [`Entry::Batch`] begins: the format, and the variant's index.
+    /// How [`Entry::Batch`] and [`Entry::SentBatch`] begin: the format, and the variant's index.
     const START: [u8; 2] = [FORMAT_VERSION, 4];
+    const SENT_START: [u8; 2] = [FORMAT_VERSION, 9];
 
-    /// The encoded [`Entry::Batch`] of `count` steps that are already encoded, back to back.
-    pub fn entry_of_encoded(unix_us: u64, count: usize, pieces: &[&[u8]]) -> Bytes {
-        let start = file::encode(&(Self::START, unix_us, count));
+    /// The encoded [`Entry::SentBatch`] of `count` steps that are already encoded, back to back.
+    pub fn entry_of_encoded(
+        unix_us: u64,
+        senders: &Senders,
+        count: usize,
+        pieces: &[&[u8]],
+    ) -> Bytes {
+        let start = file::encode(&(Self::SENT_START, senders, unix_us, count));
         [&[&start[..]], pieces].concat().concat().into()
     }
 
-    /// If the entry is a batch, its time and its steps, which are decoded one at a time.
-    pub(crate) fn open_entry(entry: &[u8]) -> Option<(u64, EncodedSteps<'_>)> {
-        let ((unix_us, left), rest) =
-            postcard::take_from_bytes(entry.strip_prefix(&Self::START)?).ok()?;
-        Some((unix_us, EncodedSteps { left, rest }))
+    /// If the entry is a batch, its time, its senders and its steps, which are decoded one at a time.
+    pub(crate) fn open_entry(entry: &[u8]) -> Option<(u64, Senders, EncodedSteps<'_>)> {
+        let (senders, batch) = match entry.strip_prefix(&Self::SENT_START) {
+            Some(rest) => postcard::take_from_bytes(rest).ok()?,
+            None => (Senders::default(), entry.strip_prefix(&Self::START)?),
+        };
+        let ((unix_us, left), rest) = postcard::take_from_bytes(batch).ok()?;
+        Some((unix_us, senders, EncodedSteps { left, rest }))
     }
 }
 
@@ -136,7 +147,9 @@ mod tests {
         let placed = |at| Placed { position: Position(at), step: Arc::default(), stamp: None };
         let batch = Batch { unix_us: 1 << 50, steps: vec![placed(7), placed(300)] };
         let pieces: Vec<_> = batch.steps.iter().map(file::encode).collect();
-        let entry = Batch::entry_of_encoded(batch.unix_us, 2, &[&pieces[0], &pieces[1]]);
-        assert_eq!(entry, Entry::Batch(batch).encode());
+        let mut senders = Senders::default();
+        senders.push(Some(&"ann".into()));
+        let entry = Batch::entry_of_encoded(batch.unix_us, &senders, 2, &[&pieces[0], &pieces[1]]);
+        assert_eq!(entry, Entry::SentBatch(senders, batch).encode());
     }
 }

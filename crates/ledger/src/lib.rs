@@ -31,6 +31,7 @@ pub use entry::{Batch, Entry, Placed};
 pub use error::Error;
 pub use head::{Base, Head, Progress, Setup};
 pub use history::{Noted, Steps, Verdicts};
+pub use hopcheck_model::Senders;
 use hopcheck_model::rules;
 pub use ledger::{Ledger, Usage};
 pub use machine::LedgerMachine;

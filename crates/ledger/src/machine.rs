@@ -22,7 +22,7 @@ use crate::placings::Placing;
 use crate::run::Writes;
 use crate::state::{Awaited, Sealed, State};
 use crate::store::Store;
-use crate::{Base, Batch, Entry, Error, Ledger, Progress, Settings, Setup, manifest};
+use crate::{Base, Batch, Entry, Error, Ledger, Progress, Senders, Settings, Setup, manifest};
 
 /// The memory that an operation takes on its way to a file, beyond its bytes in the entry.
 const OP_BYTES: usize = 40;
@@ -100,7 +100,9 @@ impl Machine for LedgerMachine {
 
     fn apply(&mut self, _: Index, entry: Bytes) -> io::Result<()> {
         match Batch::open_entry(&entry) {
-            Some((unix_us, steps)) => self.session()?.apply_batch(unix_us, steps, entry.len())?,
+            Some((unix_us, senders, steps)) => {
+                self.session()?.apply_batch(unix_us, &senders, steps, entry.len())?
+            }
             None => self.session()?.apply(Entry::decode(&entry)?, entry.len())?,
         }
         self.announce(false);
@@ -165,7 +167,9 @@ impl Session {
                 head.base = Base::Done { load };
                 (open.has_base, seal) = (true, true);
             }
-            (Entry::Batch(_), _) => return Err(Error::bad_entry("its kind is spelled oddly")),
+            (Entry::Batch(_) | Entry::SentBatch(..), _) => {
+                return Err(Error::bad_entry("its kind is spelled oddly"));
+            }
             (Entry::Verdicts { through, exceptions }, _) => {
                 store_verdicts(state, through, &exceptions, page_bytes)?;
             }
@@ -197,6 +201,7 @@ impl Session {
     fn apply_batch(
         &mut self,
         unix_us: u64,
+        _senders: &Senders,
         mut steps: EncodedSteps,
         bytes: usize,
     ) -> Result<(), Error> {

@@ -17,7 +17,7 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToLeader {
     /// Records these changes. A repeat gets the answer of the original.
-    Submit(Vec<(Ticket, Change)>),
+    Submit(#[serde(with = "super::sent")] Vec<(Ticket, Change)>),
     /// Asks for [`ToGateway::Barrier`] once everything sent before has been dealt with.
     Barrier(Ticket),
     Gate(Gate),
@@ -28,7 +28,7 @@ pub enum ToLeader {
     /// back as its answer, once that is logged.
     Malformed(Ticket, hopcheck_model::SwitchId, Box<Verdict>),
     /// Gated changes that are each a step of their own, with an attempt as in a [`Gate`].
-    IfSafe(Vec<(Ticket, u64, Change)>),
+    IfSafe(#[serde(with = "super::sent")] Vec<(Ticket, u64, Change)>),
 }
 
 /// Changes to be judged before they are recorded, if at all.
@@ -39,6 +39,7 @@ pub struct Gate {
     pub atomic: bool,
     /// Chosen at random by the client, and the same each time that it sends this attempt again.
     pub attempt: u64,
+    #[serde(with = "super::sent")]
     pub changes: Vec<(Ticket, Change)>,
 }
 

@@ -15,6 +15,7 @@ pub enum Inquiry {
     Declare {
         attempt: u64,
         file: Bytes,
+        sender: Option<Name>,
     },
     Trace {
         at: Option<Position>,

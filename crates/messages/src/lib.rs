@@ -7,6 +7,7 @@ mod gateway;
 mod inquiry;
 mod packed;
 mod request;
+mod sent;
 mod status;
 
 pub use gateway::*;

@@ -152,6 +152,7 @@ pub struct EditFile {
     /// Each with its line number. The leader parses them, since only its network is sure to be the
     /// latest.
     pub lines: Vec<(u64, Bytes)>,
+    pub sender: Option<hopcheck_model::Name>,
     /// Replaces the set of intents.
     pub intents: Option<Arc<[hopcheck_model::Intent]>>,
 }

@@ -20,6 +20,9 @@ pub struct Change {
     pub meta: Option<Meta>,
     /// In a trace, when to send it.
     pub at_us: Option<u64>,
+    /// The name in the credential that sent it. Messages and the log carry it beside the change.
+    #[serde(skip)]
+    pub sender: Option<Name>,
 }
 
 impl Change {

@@ -1,6 +1,6 @@
 //! A step: what takes one position, and is judged as one.
 
-use crate::{Change, Edit, Expect, Intent, Op, Prefix, Scope, SwitchId, VrfId};
+use crate::{Change, Edit, Expect, Intent, Name, Op, Prefix, Scope, SwitchId, VrfId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -18,9 +18,16 @@ pub struct Step {
     /// Its routes may act on packets that start outside their prefixes, by way of a rewrite.
     /// [`Targets::note_step`](crate::Targets::note_step) decides that.
     pub entangled: bool,
+    /// Who sent an edit or a set of intents. It is carried like a change's.
+    #[serde(skip)]
+    pub sender: Option<Name>,
 }
 
 impl Step {
+    pub fn sender(&self) -> Option<&Name> {
+        self.sender.as_ref().or_else(|| self.changes.first()?.sender.as_ref())
+    }
+
     pub fn ops(&self) -> impl Iterator<Item = (SwitchId, &Op)> {
         self.changes.iter().flat_map(|change| change.ops.iter().map(|op| (change.switch, op)))
     }

@@ -3,7 +3,7 @@
 //! A batch is whatever was placed while the log was busy with earlier ones.
 
 use bytes::Bytes;
-use hopcheck_ledger::{Base, Batch, Entry, Placed};
+use hopcheck_ledger::{Base, Batch, Entry, Placed, Senders};
 use hopcheck_model::{Judgement, Position};
 
 use super::window::Waiters;
@@ -44,6 +44,7 @@ pub struct Batches {
     /// The batch being gathered: the last steps in the window.
     open_steps: usize,
     open_bytes: usize,
+    open_senders: Senders,
     /// The step that was routed last.
     encoded: Vec<u8>,
     under_way: usize,
@@ -57,6 +58,7 @@ impl Batches {
             inherited,
             open_steps: 0,
             open_bytes: 0,
+            open_senders: Senders::default(),
             encoded: Vec::new(),
             under_way: 0,
             proposed_us: 0,
@@ -108,6 +110,7 @@ impl Leader {
             self.window.slot_mut(placed.position).judgement = Some(found.into());
         }
         self.batches.open_steps += 1;
+        self.batches.open_senders.push(placed.step.sender());
         self.batches.open_bytes += self.batches.encoded.len();
         let full_steps = FULL_STEPS * self.fleet.pace.size();
         if self.batches.open_steps >= full_steps || self.batches.open_bytes >= FULL_BYTES {
@@ -147,7 +150,8 @@ impl Leader {
             return;
         }
         let encoded = self.window.encoded(Position(through.0 - steps as u64), through);
-        let entry = Batch::entry_of_encoded(self.now_us, steps, &encoded);
+        let senders = std::mem::take(&mut self.batches.open_senders);
+        let entry = Batch::entry_of_encoded(self.now_us, &senders, steps, &encoded);
         self.batches.open_bytes = 0;
         self.batches.under_way += 1;
         self.batches.proposed_us = self.now_us;

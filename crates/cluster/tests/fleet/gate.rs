@@ -216,7 +216,7 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
         let edit = is_edit.then(|| {
             let line = r#"{"switch": "s1", "seq": 1, "ops": [{"op": "set_route", "dst": "10.0.2.0/24", "action": {"ports": ["left"]}}]}"#;
             let (mode, lines) = (Some(GateMode::IfSafe), vec![(1, line.into())]);
-            world.leader.edit(EditFile { mode, attempt: 1, lines, intents: None })
+            world.leader.edit(EditFile { mode, attempt: 1, lines, sender: None, intents: None })
         });
         (!is_edit).then(|| world.submit_if_safe(change));
         (0..3).for_each(|_| world.tick());

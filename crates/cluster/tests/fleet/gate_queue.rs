@@ -34,7 +34,8 @@ fn thousands_of_attempts_for_one_seq_hold_up_neither_others_nor_the_last_of_them
     world.tick();
     let lines = vec![(1, r#"{"edits": [{"op": "add_vrf", "vrf": "blue"}]}"#.into())];
     let mode = Some(GateMode::IfSafe);
-    let edit = world.leader.edit(EditFile { mode, attempt: u64::MAX, lines, intents: None });
+    let edit =
+        world.leader.edit(EditFile { mode, attempt: u64::MAX, lines, sender: None, intents: None });
     for _ in 0..200 {
         world.submit_if_safe(looping.clone());
         world.tick();

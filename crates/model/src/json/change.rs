@@ -110,6 +110,7 @@ fn unnumbered(network: &impl Names, line: &[u8]) -> Result<Change, Malformed> {
         expect: each("expect", raw.expect, |expect| expect.0.resolve(network))?,
         meta: raw.meta.0.map(meta).transpose()?,
         at_us: raw.at_us.0.map(|at_us| counter("at_us", at_us)).transpose()?,
+        sender: None,
     })
 }
 

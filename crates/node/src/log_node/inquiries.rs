@@ -8,7 +8,7 @@ use hopcheck_cluster::message::{EditFile, Inquiry, Question, Reply};
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::input::Input;
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Intent, Position, Scope};
+use hopcheck_model::{Intent, Name, Position, Scope};
 use serde::Serialize;
 
 use super::past;
@@ -38,7 +38,9 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Intents => {
             setup.intents.iter().map(|it| line(&Json(&setup.network, it))).collect()
         }
-        Inquiry::Declare { attempt, file } => declare(serving, attempt, file).await?,
+        Inquiry::Declare { attempt, file, sender } => {
+            declare(serving, attempt, file, sender).await?
+        }
         Inquiry::Trace { at, switch, port, header, most_paths } => {
             let at = at.unwrap_or(latest);
             vec![
@@ -71,7 +73,12 @@ async fn work<T: Send + 'static>(
     serving.read(move |ledger| Ok((work(ledger), drop(turn)).0)).await?
 }
 
-async fn declare(serving: &Serving<'_>, attempt: u64, file: Bytes) -> Result<Vec<String>, Stop> {
+async fn declare(
+    serving: &Serving<'_>,
+    attempt: u64,
+    file: Bytes,
+    sender: Option<Name>,
+) -> Result<Vec<String>, Stop> {
     let network = serving.network()?;
     let (intents, empty_base) = work(serving, move |ledger| {
         let input =
@@ -93,7 +100,8 @@ async fn declare(serving: &Serving<'_>, attempt: u64, file: Bytes) -> Result<Vec
         };
         serving.office.until(is_over).await?;
     } else {
-        let file = EditFile { mode: None, attempt, lines: Vec::new(), intents: Some(intents) };
+        let file =
+            EditFile { mode: None, attempt, lines: Vec::new(), sender, intents: Some(intents) };
         let id = serving.office.call(move |leader| leader.edit(file)).await?;
         match serving.office.until(move |leader| leader.take_edit_outcome(id)).await? {
             EditOutcome::Placed(at) => {

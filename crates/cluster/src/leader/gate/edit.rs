@@ -122,5 +122,5 @@ fn read(network: &Network, file: &EditFile) -> Result<(Step, Network), String> {
     let parse_change =
         |network: &_, line: &_| json::parse_change(network, line).map_err(|it| it.error);
     let (step, network) = json::parse_step(network, &file.lines, parse_change)?;
-    Ok((Step { intents: file.intents.clone(), ..step }, network))
+    Ok((Step { intents: file.intents.clone(), sender: file.sender.clone(), ..step }, network))
 }
