@@ -37,13 +37,9 @@ pub enum Way {
     Audit,
 }
 
-/// A folder of the samples that lie beside the checkout. Says that the test is skipped without it.
-pub fn shared_folder(name: &str) -> Option<PathBuf> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared").join(name);
-    if !folder.is_dir() {
-        eprintln!("skipped: there is no ../shared/{name}");
-    }
-    folder.is_dir().then_some(folder)
+/// A folder of the samples that lie beside the checkout.
+pub fn shared_folder(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared").join(name)
 }
 
 impl Case {

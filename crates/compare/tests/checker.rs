@@ -3,15 +3,17 @@
 use hopcheck_compare::{Case, Features, Way, random_case, shared_folder};
 use hopcheck_model::{Action, Position, Rewrite, Verdict, VrfId};
 use hopcheck_model::{End, Family, Header, KeyRange, Kind, Match, Op, Outcome, Prefix, Scope};
+use hopcheck_needs::needs;
 use rand::prelude::*;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+#[needs("../shared/cases")]
 #[test]
 fn the_operators_cases_get_their_expected_verdicts() {
-    let Some(cases) = shared_folder("cases") else { return };
+    let cases = shared_folder("cases");
     let folders = cases.read_dir().unwrap().map(|entry| entry.unwrap().path());
     for folder in folders.filter(|path| path.is_dir()) {
         let case = Case::read(&folder, "").unwrap();
@@ -34,9 +36,10 @@ fn the_operators_cases_get_their_expected_verdicts() {
     }
 }
 
+#[needs("../shared/real/stanford")]
 #[test]
 fn stanford_has_the_published_loops() {
-    let Some(folder) = shared_folder("real/stanford") else { return };
+    let folder = shared_folder("real/stanford");
     let case = Case::read(&folder, "loops.").unwrap();
     let mut oracle = case.oracle();
     let inserts = (1..).zip(&case.turns[..3840]);

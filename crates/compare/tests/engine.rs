@@ -3,6 +3,7 @@
 use hopcheck_compare::{Case, Features, compare_seeds, shared_folder};
 use hopcheck_engine::Engine;
 use hopcheck_model::Scope;
+use hopcheck_needs::needs;
 use rayon::prelude::*;
 
 #[test]
@@ -105,9 +106,10 @@ fn marked_packets_without_an_unmarked_twin_get_the_same_answers() {
     }
 }
 
+#[needs("../shared/real/stanford")]
 #[test]
 fn stanfords_acl_trace_gets_the_same_answers() {
-    let Some(folder) = shared_folder("real/stanford") else { return };
+    let folder = shared_folder("real/stanford");
     let case = Case::read(&folder, "acl.").unwrap();
     let mut engine = Engine::new(case.network.clone(), Scope::everything());
     engine.finish_load();

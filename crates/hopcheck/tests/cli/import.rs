@@ -1,6 +1,7 @@
 //! Captures of real networks, imported and held against the packets that really crossed them.
 
 use crate::harness::{Run, shared};
+use hopcheck_needs::needs;
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -86,30 +87,34 @@ fn agrees_with_packets(
     probes
 }
 
+#[needs("../shared/real/frr-lab")]
 #[test]
 fn every_snapshot_of_the_frr_lab_agrees_with_its_packets() {
-    let Some(lab) = shared("real/frr-lab") else { return };
+    let lab = shared("real/frr-lab");
     assert_eq!(agrees_with_packets("linux", &lab, |_| true), 350);
 }
 
+#[needs("../shared/real/ovs-lab")]
 #[test]
 fn every_snapshot_of_the_open_vswitch_lab_agrees_with_its_packets() {
-    let Some(lab) = shared("real/ovs-lab") else { return };
+    let lab = shared("real/ovs-lab");
     // Its select group leaves UDP ports out of the hash.
     assert_eq!(agrees_with_packets("ovs", &lab, |probe| probe["proto"] == 6), 160);
 }
 
+#[needs("../shared/real/frr-lab")]
 #[test]
 fn two_dumps_give_the_changes_between_them() {
-    let Some(lab) = shared("real/frr-lab") else { return };
+    let lab = shared("real/frr-lab");
     let (out, _) = import("linux", &[&lab.join("healthy"), &lab.join("static-loop")]);
     let run = Run::new(out.path(), &[&["check"], &FILES[..], &["changes.jsonl"]].concat(), "");
     assert_eq!(run.exits(1).verdicts(), ["leaf1 1 safe", "spine1 1 unsafe loop"]);
 }
 
+#[needs("../shared/real")]
 #[test]
 fn the_other_captures_import_and_evpn_traffic_crosses_the_fabric() {
-    let Some(real) = shared("real") else { return };
+    let real = shared("real");
     for (format, name, switches, links) in [
         ("eos", "eos-clos", 8, 14),
         ("eos", "eos-containerlab", 3, 2),

@@ -1,6 +1,7 @@
 //! Intents and waivers, through `check` and through a cluster.
 
 use crate::harness::{Cluster, Run, change, eventually, fabric, route, shared};
+use hopcheck_needs::needs;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::fs;
@@ -31,9 +32,10 @@ fn outlines(run: &Run) -> Vec<String> {
     outlines
 }
 
+#[needs("../shared/cases")]
 #[test]
 fn every_operators_case_gets_its_answers_in_one_process_and_on_a_cluster() {
-    let Some(cases) = shared("cases") else { return };
+    let cases = shared("cases");
     let cases: Vec<_> = fs::read_dir(cases)
         .unwrap()
         .map(|it| it.unwrap().path())

@@ -8,7 +8,6 @@ use nix::sched::{CloneFlags, setns};
 use serde_json::json;
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::Write;
 use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
@@ -27,18 +26,8 @@ pub struct Lab {
 }
 
 impl Lab {
-    /// `None`, with a note, where FRR or namespaces can't be had.
-    pub fn start() -> Option<Lab> {
+    pub fn start() -> Lab {
         let prefix = format!("hopcheck-{:08x}-", rand::random::<u32>());
-        let probe = format!(
-            "test -x /usr/lib/frr/zebra && nft -v && ip netns add {prefix} && ip netns del {prefix}"
-        );
-        if !Command::new("sh").args(["-c", &probe]).output().is_ok_and(|it| it.status.success()) {
-            std::io::stderr()
-                .write_all(b"skipped: this test needs root, FRR and nftables\n")
-                .unwrap();
-            return None;
-        }
         let dir = tempfile::tempdir().unwrap();
         fs::set_permissions(&dir, fs::Permissions::from_mode(0o777)).unwrap();
         let link = |(l, s)| {
@@ -57,7 +46,7 @@ impl Lab {
             lab.relay(router);
             lab.start_agent(router);
         }
-        Some(lab)
+        lab
     }
 
     /// Runs a shell command in a node, and returns what it prints.

@@ -3,6 +3,7 @@
 mod lab;
 
 use crate::harness::{change, eventually, route};
+use hopcheck_needs::needs;
 use lab::{FPM_ROUTER, Lab, ROUTERS};
 use serde_json::{Value, json};
 use std::net::UdpSocket;
@@ -59,8 +60,8 @@ fn expired(lab: &Lab, router: &str) -> u64 {
     lab.sh(router, "awk '/^Ip: [0-9]/ { print $5 }' /proc/net/snmp").trim().parse().unwrap()
 }
 
-fn converged() -> Option<Lab> {
-    let lab = Lab::start()?;
+fn converged() -> Lab {
+    let lab = Lab::start();
     for (router, wanted) in ROUTERS.into_iter().zip([
         r#"["up1","up2"]"#,
         r#"["up1","up2"]"#,
@@ -69,12 +70,13 @@ fn converged() -> Option<Lab> {
     ]) {
         until_shown(&lab, router, wanted, true);
     }
-    Some(lab)
+    lab
 }
 
+#[needs("root", "/usr/lib/frr/zebra", "nft")]
 #[test]
 fn a_loop_a_black_hole_and_a_one_sided_acl_raise_alarms_that_packets_confirm() {
-    let Some(lab) = converged() else { return };
+    let lab = converged();
     for dst in ["10.1.2.65", "10.1.2.66", "10.1.2.67"] {
         eventually("all flows arrive", || {
             (arrivals(&lab, &json!({ "dst": dst })) == FLOWS).then_some(())
@@ -107,9 +109,10 @@ fn a_loop_a_black_hole_and_a_one_sided_acl_raise_alarms_that_packets_confirm() {
     some_are_lost(&witness);
 }
 
+#[needs("root", "/usr/lib/frr/zebra", "nft")]
 #[test]
 fn agents_catch_up_with_silent_changes_restarts_and_controllers() {
-    let Some(mut lab) = converged() else { return };
+    let mut lab = converged();
     // Shutting a link removes its IPv4 routes with no message.
     lab.sh("leaf2", "ip link add spare type veth peer name spare2; ip link set spare up; ip route add 10.7.0.0/16 dev spare");
     until_shown(&lab, "leaf2", "10.7.0.0/16", true);
@@ -150,7 +153,7 @@ fn agents_catch_up_with_silent_changes_restarts_and_controllers() {
 #[test]
 #[ignore = "a measurement: the time from a route's installation to its verdict"]
 fn time_to_verdict() {
-    let lab = converged().unwrap();
+    let lab = converged();
     let lines =
         || std::fs::read_to_string(lab.path("spine1", "agent.out")).unwrap().lines().count();
     let mut waits: Vec<Duration> = (0..200)

@@ -55,15 +55,9 @@ pub fn fabric() -> tempfile::TempDir {
     dir
 }
 
-/// A path in the `shared` folder beside the checkout. Without it, says that the test is skipped.
-pub fn shared(path: &str) -> Option<PathBuf> {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared").join(path);
-    if !path.exists() {
-        // Written directly, since the test runner hides what a passing test prints.
-        let note = format!("skipped: this test needs {}\n", path.display());
-        std::io::stderr().write_all(note.as_bytes()).unwrap();
-    }
-    path.exists().then_some(path)
+/// A path in the `shared` folder beside the checkout. Mark the test with `#[needs]`.
+pub fn shared(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared").join(path)
 }
 
 pub fn hopcheck() -> Command {
