@@ -303,6 +303,7 @@ impl Observer {
                 vec![Op::SetUnmodelled(Arc::new(Unmodelled {
                     id: "zebra".into(),
                     matching: Match::ANY,
+                    hook: None,
                     why,
                 }))]
             }

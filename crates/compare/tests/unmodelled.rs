@@ -5,10 +5,11 @@
 use hopcheck_compare::{Case, Features, Shards, Turn, Way, random_case};
 use hopcheck_engine::{Engine, Settings};
 use hopcheck_model::{Action, Change, Filter, Judgement, Kind, Match, Name, Op, Outcome, Scope};
-use hopcheck_model::{Seq, Stage, SwitchId, Unmodelled};
+use hopcheck_model::{Hook, PortSet, Prefix, Seq, Stage, Step, SwitchId, Unmodelled};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 
 const SEEDS: u64 = 1500;
 const REAL_RULES: usize = 3;
@@ -44,28 +45,72 @@ fn by_engine(case: &Case) -> Vec<Judgement> {
     case.turns.iter().map(|turn| engine.judge(&turn.step)).collect()
 }
 
-/// How many steps passed, and how many were unknown. The rule is really a filter of this stage.
-fn try_seed(seed: u64, features: Features, stage: Stage) -> (usize, usize) {
+/// What the rule really is.
+#[derive(Clone, Copy, PartialEq)]
+enum Really {
+    /// The first filter of this stage, which is declared with no hook.
+    First(Stage),
+    /// Any filter or route, which is declared with its place.
+    Hooked,
+}
+
+fn random_hook(case: &Case, switch: SwitchId, matching: &Match, rng: &mut impl Rng) -> Hook {
+    let ports = case.network.switch(switch).ports.keys().choose_multiple(rng, 2);
+    let ports = rng.random_bool(0.6).then(|| PortSet::from_iter(ports));
+    let priority = *[-2, -1, 5, 7, 10, 11].choose(rng).unwrap();
+    match (rng.random_range(0..3), matching.vrf.and(matching.dst)) {
+        (0, Some(dst)) => Hook::Route { length: dst.enclosing().length() },
+        (1, _) => Hook::Filter { stage: Stage::Out, priority, ports },
+        _ => Hook::Filter { stage: Stage::In, priority, ports },
+    }
+}
+
+/// How many steps passed, and how many were unknown.
+fn try_seed(seed: u64, features: Features, really: Really) -> (usize, usize) {
     let mut case = random_case(seed, features);
     case.turns.retain(|turn| turn.way != Way::DryRun);
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let routes = case.base.iter().flat_map(|line| &line.ops).filter_map(Op::route);
-    let matching = routes.choose(rng).map_or(Match::ANY, |(vrf, dst)| Match::route(vrf, dst));
-    let (switch, own) = case.network.switches().choose(rng).unwrap();
-    let rule = Unmodelled { id: "".into(), matching, why: String::new() };
+    let mut route = routes.choose(rng);
+    if really == Really::Hooked && rng.random_bool(0.5) {
+        let around = |dst: Prefix| Prefix::new(dst.family(), dst.bits(), dst.length() / 3);
+        route = route.map(|(vrf, dst)| (vrf, around(dst)));
+    }
+    let matching = route.map_or(Match::ANY, |(vrf, dst)| Match::route(vrf, dst));
+    let network = case.network.clone();
+    let (switch, own) = network.switches().choose(rng).unwrap();
+    let hook = match really {
+        Really::First(stage) => Hook::Filter { stage, priority: i64::MAX, ports: None },
+        Really::Hooked => random_hook(&case, switch, &matching, rng),
+    };
+    // A step that wrote the real route would change the unmodelled rule without saying so.
+    let changes = case.turns.iter_mut().flat_map(|turn| &mut turn.step.changes);
+    for change in changes.filter(|it| it.switch == switch && matches!(hook, Hook::Route { .. })) {
+        change.ops.retain(|op| op.route() != route);
+    }
+    let declared = (really == Really::Hooked).then(|| hook.clone());
+    let rule = Unmodelled { id: "".into(), matching, hook: declared, why: String::new() };
     let answers = by_engine(&with_rule(&case, switch, Op::SetUnmodelled(rule.into())));
     for _ in 0..REAL_RULES {
         let ports = Action::Ports(own.ports.keys().choose_multiple(rng, 2).into_iter().collect());
         let actions = [ports.clone(), ports, Action::Deliver, Action::Deny, Action::Discard];
         let action = actions.choose(rng).unwrap().clone();
-        let action = match action {
-            _ if stage == Stage::In => action,
-            Action::Deliver => Action::Permit,
-            _ => Action::Deny,
+        let real = match hook.clone() {
+            Hook::Filter { stage, priority, ports } => {
+                let action = match action {
+                    _ if stage == Stage::In => action,
+                    Action::Deliver => Action::Permit,
+                    _ => Action::Deny,
+                };
+                Op::SetFilter(
+                    Filter { id: "".into(), stage, priority, ports, matching, action }.into(),
+                )
+            }
+            Hook::Route { .. } => {
+                route.map(|(vrf, dst)| Op::SetRoute { vrf, dst, action }).unwrap()
+            }
         };
-        let (id, priority) = ("".into(), i64::MAX);
-        let real = Filter { id, stage, priority, ports: None, matching, action };
-        let real = with_rule(&case, switch, Op::SetFilter(real.into()));
+        let real = with_rule(&case, switch, real);
         let mut oracle = real.oracle();
         for (number, (turn, answer)) in real.turns.iter().zip(&answers).enumerate() {
             if passes(answer) {
@@ -85,21 +130,104 @@ fn try_seed(seed: u64, features: Features, stage: Stage) -> (usize, usize) {
 
 #[test]
 fn a_known_result_holds_whatever_the_rule_is() {
-    let counts = seeds(SEEDS).map(|seed| try_seed(seed, Features::default(), Stage::In));
+    let counts =
+        seeds(SEEDS).map(|seed| try_seed(seed, Features::default(), Really::First(Stage::In)));
     let (passed, unknown) = counts.reduce(|| (0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
     assert!(passed > unknown && unknown > 1000, "{passed} passed, {unknown} unknown");
 }
 
 #[test]
 fn even_if_only_packets_that_leave_a_tunnel_come_to_it() {
-    try_seed(14277, Features { only_rewrites: true, ..Features::default() }, Stage::In);
+    try_seed(
+        14277,
+        Features { only_rewrites: true, ..Features::default() },
+        Really::First(Stage::In),
+    );
 }
 
 #[test]
 fn and_if_it_acts_on_packets_as_a_rewrite_sends_them_out() {
     let features = Features { only_rewrites: true, ..Features::default() };
-    let passed = seeds(SEEDS / 10).map(|seed| try_seed(seed, features, Stage::Out).0);
+    let passed =
+        seeds(SEEDS / 10).map(|seed| try_seed(seed, features, Really::First(Stage::Out)).0);
     assert!(passed.sum::<usize>() > 1000);
+}
+
+#[test]
+fn and_wherever_it_stands_among_the_filters_and_routes() {
+    let all = Features::default();
+    let (rewrites, few_u_turns) =
+        (Features { only_rewrites: true, ..all }, Features { few_u_turns: true, ..all });
+    for (count, features) in [(SEEDS, all), (SEEDS / 5, rewrites), (SEEDS / 5, few_u_turns)] {
+        let counts = seeds(count).map(|seed| try_seed(seed, features, Really::Hooked));
+        let (passed, unknown) = counts.reduce(|| (0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
+        assert!(passed > unknown && unknown > 100, "{passed} passed, {unknown} unknown");
+    }
+}
+
+#[test]
+fn a_rule_that_no_packet_comes_to_changes_no_verdict() {
+    seeds(SEEDS / 3).for_each(|seed| {
+        let mut case = random_case(seed, Features { no_intents: true, ..Features::default() });
+        case.turns.retain(|turn| turn.way != Way::DryRun);
+        let changes = case.turns.iter_mut().flat_map(|turn| &mut turn.step.changes);
+        changes.for_each(|change| change.ops.retain(|op| *op != Op::Clear));
+        let switch =
+            case.network.switches().choose(&mut ChaCha8Rng::seed_from_u64(seed)).unwrap().0;
+        let (stage, matching) = ([Stage::In, Stage::Out][seed as usize % 2], Match::ANY);
+        let (priority, ports) = match seed % 3 {
+            0 => (i64::MAX, Some(PortSet::from_iter(["absent"]))),
+            _ => (-100, None),
+        };
+        let above = Filter {
+            id: "".into(),
+            stage,
+            priority: -99,
+            ports: None,
+            matching,
+            action: Action::Permit,
+        };
+        let case = with_rule(&case, switch, Op::SetFilter(above.into()));
+        let hook = Some(Hook::Filter { stage, priority, ports });
+        let rule = Unmodelled { id: "".into(), matching, hook, why: String::new() };
+        let ruled = by_engine(&with_rule(&case, switch, Op::SetUnmodelled(rule.into())));
+        for (number, both) in ruled.iter().zip(&by_engine(&case)).enumerate() {
+            let [with, without] = [both.0, both.1].map(|it| (it.outcome(), topics(it)));
+            assert_eq!(with, without, "seed {seed}, turn {number}");
+        }
+    });
+}
+
+#[test]
+fn rules_that_come_and_go_change_no_path() {
+    seeds(SEEDS / 3).for_each(|seed| {
+        let case = random_case(
+            seed,
+            Features { no_edits: true, tiers: seed % 8 == 0, ..Features::default() },
+        );
+        let (mut with, mut without) = (case.clone(), by_engine(&case).into_iter());
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        with.turns.clear();
+        for turn in &case.turns {
+            let switch = case.network.switches().choose(rng).unwrap().0;
+            let (id, matching) = (Name::default(), Match::ANY);
+            let hook = Some(random_hook(&case, switch, &matching, rng));
+            let op = match rng.random_bool(0.5) {
+                true => {
+                    Op::SetUnmodelled(Unmodelled { id, matching, hook, why: String::new() }.into())
+                }
+                false => Op::DeleteUnmodelled { id },
+            };
+            let step = Step::from(Change::new(switch, Seq(0), vec![op]));
+            with.turns.extend([Turn { way: Way::Judge, step }, turn.clone()]);
+        }
+        for (number, mut answer) in by_engine(&with).into_iter().skip(1).step_by(2).enumerate() {
+            answer.violations.append(&mut answer.suspected);
+            let [with, without] =
+                [answer, without.next().unwrap()].map(|it| BTreeSet::from_iter(topics(&it)));
+            assert_eq!(with, without, "seed {seed}, turn {number}");
+        }
+    });
 }
 
 /// What one shard says of each turn and what several do, with two unmodelled rules.
@@ -113,7 +241,8 @@ fn whole_and_cut_up(seed: u64, features: Features) -> Vec<[Judgement; 2]> {
     });
     for (number, matching) in matches.choose_multiple(rng, 2).into_iter().enumerate() {
         let switch = case.network.switches().choose(rng).unwrap().0;
-        let rule = Unmodelled { id: number.to_string().into(), matching, why: String::new() };
+        let hook = (seed % 2 == 1).then(|| random_hook(&case, switch, &matching, rng));
+        let rule = Unmodelled { id: number.to_string().into(), matching, hook, why: String::new() };
         case = with_rule(&case, switch, Op::SetUnmodelled(rule.into()));
     }
     let mut set_ups =

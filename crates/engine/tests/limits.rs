@@ -233,7 +233,7 @@ fn the_search_for_a_finding_that_is_surely_new_has_a_limit() {
         let mut engine = diamond_with(Scope::everything(), settings);
         // The first 4,096 hosts have a rule on their way, which may have denied some of their paths.
         let matching = Match::route(VRF, Prefix::new(Family::V4, host(0).bits(), 20));
-        let rule = Unmodelled { id: "".into(), matching, why: String::new() };
+        let rule = Unmodelled { id: "".into(), matching, hook: None, why: String::new() };
         engine.apply(&step(LEFT, vec![Op::SetUnmodelled(rule.into())]));
         engine.apply(&step(SOURCE, vec![default_route(ports(&["left", "right", "out"]))]));
         engine.apply(&Step {

@@ -192,7 +192,7 @@ fn vrf_of(around: &Surroundings, name: &str) -> Result<VrfId, String> {
 }
 
 fn add_gap(tables: &mut Tables, id: Name, matching: Match, why: String) {
-    tables.apply(&Op::SetUnmodelled(Arc::new(Unmodelled { id, matching, why })));
+    tables.apply(&Op::SetUnmodelled(Arc::new(Unmodelled { id, matching, hook: None, why })));
 }
 
 /// Routers don't forward loopback and link-local destinations, and multicast has tables of its own.

@@ -1,6 +1,6 @@
 //! What a switch's tables hold, and the operations that change them.
 
-use crate::{Match, Name, PortSet, Prefix, Rewrite, VrfId};
+use crate::{Match, Name, PortSet, Prefix, Rewrite, Unmodelled, VrfId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
@@ -56,16 +56,6 @@ pub struct Filter {
     pub matching: Match,
     /// `Permit` or `Deny` if the stage is `out`.
     pub action: Action,
-}
-
-/// Declares that a switch does something to these headers that the model can't express. It changes
-/// no path, but a verdict that depends on these headers is `unknown`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Unmodelled {
-    pub id: Name,
-    pub matching: Match,
-    /// What the real rule is, for people.
-    pub why: String,
 }
 
 /// Setting a key replaces it, and deleting an absent key does nothing.

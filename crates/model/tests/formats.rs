@@ -20,6 +20,8 @@ const CHANGE: &str = r#"{"switch": "tor1", "seq": 7, "after": {"agg1": 12}, "tim
    "match": {"src": "10.0.0.1/255.0.0.255", "proto": 6, "dport": [22, 23], "sport": [9, 1], "dscp": 63}},
   {"op": "delete_filter", "id": "old"},
   {"op": "set_unmodelled", "id": "nat", "why": "rewrites ports"},
+  {"op": "set_unmodelled", "id": "miss", "stage": "out", "priority": -4, "ports": ["h1"], "why": ""},
+  {"op": "set_unmodelled", "id": "mpls", "stage": "route", "priority": 8, "match": {"vrf": "blue"}, "why": ""},
   {"op": "delete_unmodelled", "id": "nat"},
   {"op": "set_port", "port": "up2", "up": false}]}"#;
 
@@ -38,7 +40,7 @@ fn with_op(op: &str) -> String {
 #[test]
 fn a_change_survives_json_and_binary() {
     let change = parse(CHANGE);
-    assert_eq!(change.ops.len(), 11);
+    assert_eq!(change.ops.len(), 13);
     assert_eq!(parse(&Json(&network(), &change).to_string()), change);
     let step = Step::from(change);
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&step).unwrap()), Ok(step));
@@ -177,6 +179,19 @@ fn a_stored_verdict_beside_an_unmodelled_rule_keeps_its_result() {
     assert_eq!(read(r#"{"doubt": "unmodelled"}"#).outcome(), Outcome::Unknown);
     let new = Judgement { doubt: Some(Reason::Unmodelled), ..old };
     assert_eq!(read(&serde_json::to_string(&new).unwrap()).outcome(), Outcome::Unknown);
+}
+
+#[test]
+fn an_unmodelled_rule_stored_without_a_hook_is_read_as_it_was() {
+    use hopcheck_model::{Interval, Match, Unmodelled, VrfId};
+    for vrf in [None, Some(VrfId(300))] {
+        let (dst, dport) = ("10.0.0.0/8".parse().ok(), Interval::new(22, 4000));
+        let matching = Match { vrf, dst, dport, ..Match::ANY };
+        let old = postcard::to_stdvec(&("nat", matching, "why")).unwrap();
+        let rule = Unmodelled { id: "nat".into(), matching, hook: None, why: "why".into() };
+        assert_eq!(postcard::from_bytes::<Unmodelled>(&old).unwrap(), rule);
+        assert_eq!(postcard::to_stdvec(&rule).unwrap(), old);
+    }
 }
 
 fn damage(mut bytes: Vec<u8>, edits: &[(prop::sample::Index, u8)]) -> Vec<u8> {

@@ -101,12 +101,14 @@ impl<'a> Graph<'a> {
         hops.only = headers;
         let mut nodes = Vec::new();
         while let Some(state) = numbering.states.get(nodes.len()).cloned() {
-            let moves = hops.moves(&state).into_iter().map(|Move { when, action, out, to }| Move {
-                when,
-                action,
-                out,
-                to: to.map(|next| numbering.id(cut, next)),
-            });
+            let moves =
+                hops.moves(&state).into_iter().map(|Move { when, action, out, to, .. }| Move {
+                    leaving: None,
+                    when,
+                    action,
+                    out,
+                    to: to.map(|next| numbering.id(cut, next)),
+                });
             nodes.push(Node { moves: moves.collect(), state, sources: Vec::new() });
         }
         (Graph::of_nodes(cut, nodes), firsts)

@@ -73,7 +73,7 @@ impl Layer {
 /// The outermost header is last.
 pub(crate) type Stack = Rc<[Layer]>;
 
-fn outermost(stack: &[Layer]) -> &Layer {
+pub(crate) fn outermost(stack: &[Layer]) -> &Layer {
     stack.last().expect("a packet has a header")
 }
 
@@ -109,6 +109,8 @@ pub(crate) struct Move<'a, To> {
     pub when: Bdd,
     pub action: Option<&'a Action>,
     pub out: Option<&'a str>,
+    /// The packet's headers as it goes out of that port.
+    pub leaving: Option<Stack>,
     /// `Err(End::Loop)` is encapsulation without end.
     pub to: Result<To, End>,
 }
@@ -250,7 +252,7 @@ impl<'a, 's> Hops<'a, 's> {
                         (Ok(next), Some(then)) => self.forward(&next, when, then, moves),
                         (next, _) => {
                             let to = next.map(|next| State { arrival: Arrival::Inside, ..next });
-                            moves.push(Move { when, action, out: None, to });
+                            moves.push(Move { when, action, out: None, leaving: None, to });
                         }
                     }
                 }
@@ -258,7 +260,7 @@ impl<'a, 's> Hops<'a, 's> {
             }
             Some(forward) => return self.forward(state, when, forward, moves),
         };
-        moves.push(Move { when, action, out: None, to: Err(end) });
+        moves.push(Move { when, action, out: None, leaving: None, to: Err(end) });
     }
 
     fn forward(
@@ -294,11 +296,17 @@ impl<'a, 's> Hops<'a, 's> {
             for &(filtered, deny) in self.filter(state.switch, Stage::Out, out, &state.stack).iter()
             {
                 let to = if deny.is_some() { Err(End::Denied) } else { to.clone() };
-                moves.push(Move { when: self.sets.and(when, filtered), action, out, to });
+                moves.push(Move {
+                    when: self.sets.and(when, filtered),
+                    action,
+                    out,
+                    leaving: Some(state.stack.clone()),
+                    to,
+                });
             }
         }
         if !any_live {
-            moves.push(Move { when, action, out: None, to: Err(End::NoLivePort) });
+            moves.push(Move { when, action, out: None, leaving: None, to: Err(End::NoLivePort) });
         }
     }
 }

@@ -2,12 +2,14 @@
 
 use crate::Oracle;
 use crate::cut::Cut;
-use crate::hop::{Arrival, Hops, Layer, State};
+use crate::hop::{Arrival, Hops, Layer, Move, State, outermost};
 use crate::sets::Sets;
+use crate::table::Table;
 use crate::witness::headers;
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::{
-    Action, End, Header, Hop, Key, KeyRange, Name, Path, Prefix, Scope, Stage, SwitchId, Trace,
+    Action, End, Filter, Header, Hook, Hop, Key, KeyRange, Name, Path, PortSet, Prefix, Scope,
+    Stage, SwitchId, Trace, Unmodelled,
 };
 use std::collections::BTreeSet;
 
@@ -81,13 +83,14 @@ impl States {
                 headers: headers(&cut.network, &state, header),
                 ..Hop::default()
             };
+            let moves = hops.moves(&state);
             let rules = cut.table(state.switch).unmodelled.values();
-            let met = rules.filter(|rule| rule.matching.holds(&outer));
+            let met = rules.filter(|rule| comes_to(rule, cut, &state, &moves));
             states
                 .unmodelled
                 .extend(met.map(|it| format!("{}: {} ({})", hop.switch, it.id, it.why)));
             let mut steps = Vec::new();
-            for way in hops.moves(&state) {
+            for way in moves {
                 let denying = way.out.filter(|_| way.to == Err(End::Denied));
                 let rule = rule(cut, &state, &outer, denying);
                 let to = way.to.map(|next| {
@@ -173,15 +176,56 @@ impl States {
     }
 }
 
+fn is_among(port: Option<&str>, ports: &Option<PortSet>) -> bool {
+    ports.as_ref().is_none_or(|all| port.is_some_and(|it| all.contains(it)))
+}
+
+fn first_filter<'a>(
+    table: &'a Table,
+    stage: Stage,
+    port: Option<&str>,
+    header: &Header,
+) -> Option<&'a Filter> {
+    table
+        .filters()
+        .find(|it| it.stage == stage && it.matching.holds(header) && is_among(port, &it.ports))
+}
+
+/// Whether the packet in this state, which has these moves, comes to an unmodelled rule.
+fn comes_to(rule: &Unmodelled, cut: &Cut, state: &State, moves: &[Move<State>]) -> bool {
+    let (table, header) = (cut.table(state.switch), outermost(&state.stack).header());
+    let (arrival, is_inside) =
+        (state.arrival.port().map(Name::as_str), state.arrival == Arrival::Inside);
+    let mut leaving =
+        moves.iter().filter_map(|it| Some((it.out?, outermost(it.leaving.as_ref()?).header())));
+    match &rule.hook {
+        None => rule.matching.holds(&header) || leaving.any(|it| rule.matching.holds(&it.1)),
+        Some(Hook::Filter { stage, priority, ports }) => {
+            let meets = |port, header: &Header| {
+                rule.matching.holds(header)
+                    && is_among(port, ports)
+                    && first_filter(table, *stage, port, header)
+                        .is_none_or(|it| it.priority <= *priority)
+            };
+            match stage {
+                Stage::In => !is_inside && meets(arrival, &header),
+                Stage::Out => leaving.any(|(port, header)| meets(Some(port), &header)),
+            }
+        }
+        Some(Hook::Route { length }) => {
+            let filter = first_filter(table, Stage::In, arrival, &header).filter(|_| !is_inside);
+            let route = table.routes.longest(header.vrf, Prefix::host(header.family, header.dst));
+            rule.matching.holds(&header)
+                && filter.is_none_or(|it| it.action == Action::Permit)
+                && route.is_none_or(|(dst, _)| dst.length() <= *length)
+        }
+    }
+}
+
 /// The rule that acts in a state, or the one that denies the header on its way out of a port.
 fn rule(cut: &Cut, state: &State, header: &Header, denying: Option<&str>) -> Option<String> {
     let table = cut.table(state.switch);
-    let filter = |stage, port: Option<&str>| {
-        let mut filters =
-            table.filters().filter(|it| it.stage == stage && it.matching.holds(header));
-        filters
-            .find(|it| it.ports.as_ref().is_none_or(|all| port.is_some_and(|it| all.contains(it))))
-    };
+    let filter = |stage, port| first_filter(table, stage, port, header);
     if denying.is_some() {
         let named = filter(Stage::Out, denying).filter(|it| it.action == Action::Deny);
         return Some(

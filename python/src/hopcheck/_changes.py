@@ -67,6 +67,9 @@ class SetFilter(TypedDict):
 class SetUnmodelled(TypedDict):
     op: Literal["set_unmodelled"]
     id: str
+    stage: NotRequired[Literal["in", "route", "out"]]
+    priority: NotRequired[int]
+    ports: NotRequired[list[str]]
     match: NotRequired[Match]
     why: str
 

@@ -1,7 +1,7 @@
 //! The packets that a switch may handle otherwise than it did, going by the rules that match them.
 
 use foldhash::HashMap;
-use hopcheck_model::{Stage, SwitchId};
+use hopcheck_model::{Hook, Stage, SwitchId};
 
 use super::roam::{Roaming, states};
 use crate::judge::own_changed_switches;
@@ -24,7 +24,11 @@ impl Altered {
     pub fn as_they_start(walker: &mut Walker, class: &Class, among: Set) -> Vec<Self> {
         let delta = &class.plane.delta;
         let regrouped = delta.regrouped_in_vain.iter().copied().filter(|_| delta.edited);
-        let changed = own_changed_switches(class).into_iter().chain(regrouped);
+        // A route that does the same as a shorter one can still take packets from an unmodelled rule.
+        let rerouted = class.levels.iter().flat_map(|level| level.edits).map(|edit| edit.switch);
+        let (plane, network) = (class.plane, class.plane.network());
+        let ruled = rerouted.filter(|&it| plane.unmodelled.contains(&it) && network.has_switch(it));
+        let changed = own_changed_switches(class).into_iter().chain(regrouped).chain(ruled);
         changed.filter_map(|it| Self::at(walker, class, it, StackId::PLAIN, among)).collect()
     }
 
@@ -120,5 +124,15 @@ fn rerouted(walker: &mut Walker, class: &Class, switch: SwitchId, stack: StackId
         let same = after.0.iter().filter(|it| it.0 == *action);
         alike.extend(same.map(|&(_, has)| walker.bdd.and(*had, has)));
     }
-    !walker.bdd.union(&alike)
+    let mut differing = !walker.bdd.union(&alike);
+    for rule in class.plane.tables(switch).unmodelled.values() {
+        let Some(Hook::Route { length }) = rule.hook else { continue };
+        let Sided { before, after } = Sided::from_fn(|side| {
+            walker.unrouted((class.plane.view(side), class), switch, stack, &rule.matching, length)
+        });
+        for moved in [walker.bdd.minus(before, after), walker.bdd.minus(after, before)] {
+            walker.bdd.grow_by(&mut differing, moved);
+        }
+    }
+    differing
 }

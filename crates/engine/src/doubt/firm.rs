@@ -12,7 +12,7 @@ use crate::walk::{Analysis, Class, Finding, Mask, Masked, State, Tracer, Vertex,
 pub(super) fn mask(doubts: &[Doubt]) -> Mask {
     let mut mask = Mask::default();
     for doubt in doubts {
-        mask.rules.entry(doubt.switch).or_default().push(doubt.headers);
+        mask.rules.entry(doubt.switch).or_default().push((doubt.headers, None));
         mask.ports.extend(doubt.ports.then_some(doubt.switch));
     }
     mask.ports.sort_unstable();
@@ -50,8 +50,8 @@ pub(super) struct Firm<'a> {
 }
 
 impl<'a> Firm<'a> {
-    pub fn new(walker: &mut Walker, comparison: &'a Comparison<'a>, doubts: &[Doubt]) -> Self {
-        let mask = mask(doubts);
+    pub fn new(walker: &mut Walker, comparison: &'a Comparison<'a>, mask: &Mask) -> Self {
+        let mask = mask.clone();
         let after = comparison.sides.after.masked(walker, &mask);
         Self { comparison, mask, after, before: None, causes: BTreeMap::new() }
     }

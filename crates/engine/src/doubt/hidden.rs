@@ -13,7 +13,7 @@ use hopcheck_model::{Intent, Must, SwitchId};
 
 use super::altered::Altered;
 use super::firm::all_switches;
-use super::roam::{Roaming, states};
+use super::roam::{Roaming, meeting, states};
 use crate::judge::{Area, HALVING_FACTOR, areas, gaining};
 use crate::overlay;
 use crate::sets::Set;
@@ -21,8 +21,8 @@ use crate::store::{Dest, Door, Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Mask, Spot, Vertex, Walker};
 
 pub(super) fn may_hide_a_finding(plane: &Plane, walker: &mut Walker, rules: &Mask) -> bool {
-    let matches = rules.rules.values().flatten();
-    let ruled = matches.flat_map(|it| Area::of(plane, it).chain(overlay::riding_on(plane, it)));
+    let ruled =
+        rules.matches().flat_map(|it| Area::of(plane, it).chain(overlay::riding_on(plane, it)));
     let doubted = outermost(ruled.map(|area| area.dest));
     let is_altered = |end| {
         walker.tidy(&plane.settings);
@@ -64,7 +64,8 @@ fn outermost(dests: impl Iterator<Item = Dest>) -> Vec<Dest> {
 /// `rides` is false if the step alters none of the class's packets after a rewrite.
 fn may_hide_in(walker: &mut Walker, class: &Class, rules: &Mask, rides: bool) -> bool {
     let (plane, is_rewritten) = (class.plane, class.plane.rewrites.meets(class.dest));
-    let matched = class.set_of(&mut walker.bdd, rules.rules.values().flatten());
+    let matched = Sided::from_fn(|side| meeting(walker, (plane.view(side), class), rules));
+    let matched = walker.bdd.or(matched.before, matched.after);
     let among = if is_rewritten { Set::ALL } else { matched };
     let mut altered = Altered::as_they_start(walker, class, among);
     let Some(mut exposed) = exposure(walker, class, rules, &altered) else { return true };

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use foldhash::HashMap;
 use hopcheck_model::{Key, Kind, Match, Name, Op, Scope, Step, SwitchId, Violation};
 
-use super::firm::{all_switches, entry_finding, mask};
+use super::firm::{all_switches, entry_finding};
 use super::prior::Prior;
 use super::weigh::{BRIEF_CLASSES, BRIEF_COMPARED, Effort, MOST_FILTERS_FOR_SETS, weigh};
 use super::{Doubt, unmodelled, with_unmodelled};
@@ -68,7 +68,7 @@ impl Standing {
 struct Query {
     kind: Kind,
     intent: Option<Name>,
-    doubts: Vec<Doubt>,
+    doubts: Mask,
     /// The unmodelled rules among them.
     rules: Mask,
     /// The switches whose filters may change, so that none of their entries stands for another.
@@ -196,8 +196,8 @@ impl Query {
     fn new_in(&self, walker: &mut Walker, class: &Class) -> BTreeMap<Fact, Set> {
         prepare(class.plane, walker);
         let (mut found, wanted_after) = self.list(walker, class, Side::After, &self.doubts);
-        let (before, mut wanted) = self.list(walker, class, Side::Before, &[]);
-        if !self.doubts.is_empty() && self.kind == Kind::BlackHole {
+        let (before, mut wanted) = self.list(walker, class, Side::Before, &Mask::default());
+        if !self.doubts.rules.is_empty() && self.kind == Kind::BlackHole {
             wanted = self.list(walker, class, Side::Before, &self.doubts).1;
         }
         let prior = (self.intent.is_none() && !self.rules.rules.is_empty()).then(|| {
@@ -227,7 +227,7 @@ impl Query {
         walker: &mut Walker,
         class: &Class,
         side: Side,
-        doubts: &[Doubt],
+        doubts: &Mask,
     ) -> (BTreeMap<Fact, Set>, Set) {
         if let Some(id) = &self.intent {
             let found = Breaches::of(class, id, &self.detailed).map(|it| it.on(walker, side));
@@ -260,7 +260,7 @@ impl Query {
         walker: &mut Walker,
         class: &'a Class<'a>,
         side: Side,
-        doubts: &[Doubt],
+        doubts: &Mask,
     ) -> Walk<'a> {
         let (view, mut starts) = (class.plane.view(side), Vec::new());
         let all = self.only.map_or(0..view.network.switch_slots() as u32, |it| it.0..it.0 + 1);
@@ -277,7 +277,7 @@ impl Query {
         }
         let entries = starts.len();
         starts.extend(switches.map(|switch| State { switch, arrival: None }));
-        let mask = mask(doubts);
+        let mask = doubts.clone();
         let roots = starts.iter().map(|start| start.vertex(view));
         let masked = Analysis::new(walker, view, class, roots).masked(walker, &mask);
         Walk { starts, entries, masked, mask }

@@ -36,6 +36,7 @@ pub(crate) use idle::note_filters;
 pub use lasting::{Among, NewFindings, Standing};
 pub use spread::Spread;
 pub(crate) use unmodelled::qualify;
+use unmodelled::with_unmodelled;
 pub use weigh::Effort;
 
 /// A switch may handle these headers otherwise than its tables say.
@@ -119,8 +120,4 @@ fn class_of<'a>(plane: &'a Plane, walker: &mut Walker, header: &Header) -> Class
     walker.tidy(&plane.settings);
     walker.bdd.allow(plane.settings.work_limit);
     Class::over(plane, Dest::host(Key::of(header))).only(header)
-}
-
-fn with_unmodelled(plane: &Plane, doubts: &[Doubt]) -> Vec<Doubt> {
-    doubts.iter().copied().chain(unmodelled::doubts(plane)).collect()
 }

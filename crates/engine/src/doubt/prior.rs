@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_model::{Row, SwitchId};
 
-use super::roam::Roaming;
+use super::roam::{Roaming, meeting, meeting_at};
 use crate::sets::{Bdd, Set};
 use crate::store::Side;
 use crate::walk::{Analysis, Class, Finding, Mask, Masked, Walker};
@@ -29,11 +29,11 @@ impl<'a> Prior<'a> {
     ) -> Option<Self> {
         let view = class.plane.view(Side::Before);
         let may_meet = class.plane.rewrites.meets(class.dest)
-            || rules.rules.values().flatten().any(|it| class.restrict(it).is_some());
+            || rules.matches().any(|it| class.restrict(it).is_some());
         (!rules.rules.is_empty() && may_meet && view.network.has_vrf(class.dest.vrf))
             .then_some(())?;
         let roaming = Roaming::new(walker, (view, class), rules, switches, switches);
-        let matched = class.set_of(&mut walker.bdd, rules.rules.values().flatten());
+        let matched = meeting(walker, (view, class), rules);
         let doubted = roaming.doubted(&mut walker.bdd, matched);
         let Roaming { graph, arriving, met } = roaming;
         let analysis = Analysis::of(walker, view, class, graph);
@@ -58,8 +58,8 @@ impl<'a> Prior<'a> {
                 add(&mut walker.bdd, finding, id, set);
             }
         }
-        let ruled = rules.rules.iter().map(|(&switch, matches)| {
-            let plain = class.set_of(&mut walker.bdd, matches);
+        let ruled = rules.rules.keys().map(|&switch| {
+            let plain = meeting_at(walker, (view, class), rules, switch);
             (switch, walker.bdd.or(plain, met.get(&switch).copied().unwrap_or_default()))
         });
         Some(Self { ruled: ruled.collect(), masked, causes })

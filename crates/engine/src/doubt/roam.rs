@@ -69,6 +69,32 @@ impl Roaming {
     }
 }
 
+/// The headers that come to one of a switch's rules, from some state of it, as they start.
+pub(super) fn meeting_at(
+    walker: &mut Walker,
+    (view, class): (View, &Class),
+    rules: &Mask,
+    switch: SwitchId,
+) -> Set {
+    let own = rules.rules[&switch].iter().filter(|it| class.restrict(&it.0).is_some());
+    let mut all =
+        class.set_of(&mut walker.bdd, own.clone().filter(|it| it.1.is_none()).map(|it| &it.0));
+    if own.clone().any(|it| it.1.is_some()) && view.network.has_switch(switch) {
+        for state in states(view, switch, StackId::PLAIN) {
+            let met = rules.meetings(walker, view, class, state).into_iter();
+            met.filter(|it| it.0 == StackId::PLAIN)
+                .for_each(|it| _ = walker.bdd.grow_by(&mut all, it.1));
+        }
+    }
+    all
+}
+
+/// Likewise, at any switch.
+pub(super) fn meeting(walker: &mut Walker, on: (View, &Class), rules: &Mask) -> Set {
+    let sets = Vec::from_iter(rules.rules.keys().map(|&it| meeting_at(walker, on, rules, it)));
+    walker.bdd.union(&sets)
+}
+
 /// Every state of a switch, for the packets with one stack.
 pub(super) fn states(view: View, switch: SwitchId, stack: StackId) -> impl Iterator<Item = Vertex> {
     let doors = 0..view.config(switch).arrivals.ways.len() as u32;

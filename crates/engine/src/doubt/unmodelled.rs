@@ -14,17 +14,21 @@ use crate::intents;
 use crate::store::Plane;
 use crate::walk::{Mask, Walker};
 
-/// One for each unmodelled rule, on either side of the open step.
-pub(super) fn doubts(plane: &Plane) -> impl Iterator<Item = Doubt> {
+/// The doubts, with each unmodelled rule on either side of the open step.
+pub(super) fn with_unmodelled(plane: &Plane, doubts: &[Doubt]) -> Mask {
     let standing = plane.unmodelled.iter().flat_map(|&switch| {
-        plane.tables(switch).unmodelled.values().map(move |rule| (switch, rule.matching))
+        plane.tables(switch).unmodelled.values().map(move |rule| (switch, rule))
     });
-    let all = standing.chain(plane.delta.unmodelled_gone.iter().copied());
-    all.map(|(switch, headers)| Doubt { switch, headers, ports: false })
+    let gone = plane.delta.unmodelled_gone.iter().map(|(switch, rule)| (*switch, rule));
+    let mut mask = mask(doubts);
+    for (switch, rule) in standing.chain(gone) {
+        mask.rules.entry(switch).or_default().push((rule.matching, rule.hook.clone()));
+    }
+    mask
 }
 
 pub(super) fn rules(plane: &Plane) -> Mask {
-    mask(&Vec::from_iter(doubts(plane)))
+    with_unmodelled(plane, &[])
 }
 
 /// The open step's judgement, less what can't be known.
@@ -37,10 +41,9 @@ pub(crate) fn qualify(
     if (plane.unmodelled.is_empty() && !plane.delta.remodelled) || judgement.doubt.is_some() {
         return judgement;
     }
-    let doubts: Vec<Doubt> = doubts(plane).collect();
-    let (rules, found) = (mask(&doubts), std::mem::take(&mut judgement.violations));
+    let (rules, found) = (rules(plane), std::mem::take(&mut judgement.violations));
     let (core, broken) = found.split_at(found.partition_point(|it| it.kind != Kind::Intent));
-    let mut violations = weigh(plane, walker, step, &doubts, core, Effort::Full);
+    let mut violations = weigh(plane, walker, step, &rules, core, Effort::Full);
     violations.extend(intents::surely_broken(plane, walker, step, &rules, broken));
     judgement.merge(Judgement { violations, suspected: found, ..Judgement::default() });
     if !judgement.suspected.is_empty()

@@ -5,9 +5,9 @@ use std::cmp::Reverse;
 use foldhash::HashSet;
 use hopcheck_model::{End, Header, Key, Kind, Must, Path, Port, Row, Step, SwitchId, Violation};
 
-use super::firm::{Firm, all_switches, mask};
+use super::firm::{Firm, all_switches};
 use super::prior::Prior;
-use super::{Doubt, unmodelled};
+use super::unmodelled;
 use crate::chart::Suspect;
 use crate::judge::{Area, Comparison, areas, blame, changed_switches, may_gain};
 use crate::overlay::pieces;
@@ -37,7 +37,7 @@ pub(super) fn weigh(
     plane: &Plane,
     walker: &mut Walker,
     step: &Step,
-    doubts: &[Doubt],
+    doubts: &Mask,
     open: &[Violation],
     effort: Effort,
 ) -> Vec<Violation> {
@@ -75,7 +75,7 @@ struct Scales<'a> {
     plane: &'a Plane,
     walker: &'a mut Walker,
     step: &'a Step,
-    doubts: &'a [Doubt],
+    doubts: &'a Mask,
     /// The unmodelled rules among them.
     rules: Mask,
     /// Those that have no firm witness yet.
@@ -147,12 +147,11 @@ impl<'a> Scales<'a> {
     /// For an intent, only the witness at hand is tried.
     fn take_as_it_is(&mut self, witness: &Violation, header: Header) {
         let rewritten = witness.hops().any(|hop| !hop.headers.is_empty());
-        let bears = |doubt: &Doubt| {
-            let name = self.plane.network().switch_name(doubt.switch);
-            (rewritten || doubt.headers.holds(&header))
-                && witness.hops().any(|hop| hop.switch == *name)
-        };
-        if !self.doubts.iter().any(bears) && !self.may_go_otherwise(witness, &header) {
+        let switches = witness.hops().filter_map(|hop| self.plane.network().switch_id(&hop.switch));
+        let mut rules = switches.filter_map(|switch| self.doubts.rules.get(&switch)).flatten();
+        if !rules.any(|it| rewritten || it.0.holds(&header))
+            && !self.may_go_otherwise(witness, &header)
+        {
             self.firm.push(witness.clone());
         }
     }
@@ -179,7 +178,7 @@ impl<'a> Scales<'a> {
                 view.door(view.network.switch_id(&hop.switch)?, hop.arrival.as_ref()),
             ))
         });
-        let mask = mask(self.doubts);
+        let mask = self.doubts;
         let analysis = Analysis::new(walker, view, &class, roots);
         let denials_in_doubt =
             witness.paths.iter().filter_map(|path| path.hops.last()).any(|hop| {
@@ -188,7 +187,7 @@ impl<'a> Scales<'a> {
                 let faced = ports.zip(hop.out.as_ref()).and_then(|(ports, out)| ports.get(out));
                 matches!(faced, Some(Port::Link { peer, .. }) if mask.has_ports_of(*peer))
             });
-        denials_in_doubt || analysis.unsure(walker, &mask).iter().any(|set| !set.is_empty())
+        denials_in_doubt || analysis.unsure(walker, mask).iter().any(|set| !set.is_empty())
     }
 
     /// With `only`, it looks at the findings of that switch's entries alone.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Name, Stage, Switch, SwitchId};
+use hopcheck_model::{Action, Filter, Hook, Name, Stage, Switch, SwitchId, Tables};
 
 use super::doors::{Doors, Doorway};
 use super::{Acl, Dest, FilterEdit, Filters};
@@ -55,12 +55,22 @@ impl Default for Config {
 
 impl Config {
     /// Takes up the switch's filters and ports afresh.
-    pub fn build_doors(&mut self, switch: &Switch, filters: &Filters, serials: &mut u64) {
+    pub fn build_doors(
+        &mut self,
+        switch: &Switch,
+        filters: &Filters,
+        tables: &Tables,
+        serials: &mut u64,
+    ) {
         let mut filters: Vec<&Arc<Filter>> = filters.iter().collect();
         filters.sort_unstable_by_key(|filter| (Reverse(filter.priority), &filter.id));
         let (arriving, leaving): (Vec<_>, Vec<_>) =
             filters.into_iter().partition(|filter| filter.stage == Stage::In);
-        let mut arrivals = Doors::new(&arriving, &self.arrivals, serials);
+        let unmodelled = tables.unmodelled.values().filter_map(|rule| match &rule.hook {
+            Some(Hook::Filter { stage: Stage::In, ports, .. }) => Some(ports.as_ref()),
+            _ => None,
+        });
+        let mut arrivals = Doors::new(&arriving, unmodelled, &self.arrivals, serials);
         if !switch.u_turns {
             arrivals.bar_u_turns(switch);
         }
@@ -71,7 +81,7 @@ impl Config {
         self.entries = entries.into();
         self.u_turns = switch.u_turns;
         self.arrivals = Arc::new(arrivals);
-        self.departures = Arc::new(Doors::new(&leaving, &self.departures, serials));
+        self.departures = Arc::new(Doors::new(&leaving, [], &self.departures, serials));
         self.sum_up_doors();
     }
 

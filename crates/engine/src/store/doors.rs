@@ -44,6 +44,8 @@ pub(crate) struct Doors {
     pub(super) forwarding: i32,
     /// How many do more than permit and deny, at some ports only.
     pub(super) steering_by_port: i32,
+    /// Whether an unmodelled rule stands among the filters.
+    pub has_unmodelled: bool,
 }
 
 impl Default for Doors {
@@ -54,14 +56,25 @@ impl Default for Doors {
             limits: BTreeMap::new(),
             forwarding: 0,
             steering_by_port: 0,
+            has_unmodelled: false,
         }
     }
 }
 
 impl Doors {
     /// `filters` are in the order in which they win. A list that `old` has too is kept, with its serial.
-    pub(super) fn new(filters: &[&Arc<Filter>], old: &Doors, serials: &mut u64) -> Self {
+    /// `unmodelled` has the ports of each such rule, which tell doors apart as a filter's do.
+    pub(super) fn new<'a>(
+        filters: &[&Arc<Filter>],
+        unmodelled: impl IntoIterator<Item = Option<&'a PortSet>>,
+        old: &Doors,
+        serials: &mut u64,
+    ) -> Self {
         let mut doors = Self::default();
+        for ports in unmodelled {
+            doors.has_unmodelled = true;
+            doors.limits.extend(ports.map(|it| (it.clone(), 1)));
+        }
         filters.iter().for_each(|filter| _ = doors.count(filter, 1));
         let mut limits_by_port: BTreeMap<&str, Vec<&PortSet>> = BTreeMap::new();
         for limit in doors.limits.keys() {

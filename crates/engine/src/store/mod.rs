@@ -29,7 +29,7 @@ pub(crate) use acl::{Acl, steers};
 pub(crate) use actions::{ActionId, Actions};
 pub(crate) use config::Config;
 pub(crate) use dest::Dest;
-pub(crate) use doors::{Door, Doors};
+pub(crate) use doors::{Door, Doors, Doorway};
 pub(crate) use filters::Filters;
 pub(crate) use index::Index;
 pub(crate) use leaves::{Cell, LeafId};

@@ -105,8 +105,8 @@ pub(crate) struct Delta {
     pub edited: bool,
     /// Whether an unmodelled rule came, went or changed.
     pub remodelled: bool,
-    /// What the unmodelled rules that went or changed matched.
-    pub unmodelled_gone: Vec<(SwitchId, Match)>,
+    /// The unmodelled rules that went or changed, as they were.
+    pub unmodelled_gone: Vec<(SwitchId, Arc<hopcheck_model::Unmodelled>)>,
     /// Whether it may alter what happens to a packet after a rewrite.
     pub entangled: bool,
 }

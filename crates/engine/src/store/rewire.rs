@@ -68,10 +68,13 @@ impl Plane {
             let (old, config) =
                 (&self.configs.before[switch.index()], &mut self.configs.after[switch.index()]);
             let edits = self.delta.filters_of(switch);
-            if self.delta.edited || config.edit_doors(edits, &mut self.serials).is_none() {
+            if self.delta.edited
+                || self.delta.remodelled
+                || config.edit_doors(edits, &mut self.serials).is_none()
+            {
                 let (ports, filters) =
                     (self.networks.after.switch(switch), &self.filters[switch.index()]);
-                config.build_doors(ports, filters, &mut self.serials);
+                config.build_doors(ports, filters, &self.tables[switch.index()], &mut self.serials);
             }
             if !config.departures.same_ports(&old.departures)
                 || !config.departures.same_guarded(&old.departures)

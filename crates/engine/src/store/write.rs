@@ -186,7 +186,9 @@ impl Plane {
         tables.apply(op);
         if old.as_ref() != tables.unmodelled.get(id) {
             self.delta.remodelled = true;
-            self.delta.unmodelled_gone.extend(old.map(|rule| (switch, rule.matching)));
+            self.delta.refiltered.push(switch);
+            self.delta.does_more_than_deny = true;
+            self.delta.unmodelled_gone.extend(old.map(|rule| (switch, rule)));
         }
         match tables.unmodelled.is_empty() {
             true => self.unmodelled.remove(&switch),
@@ -276,10 +278,13 @@ impl Plane {
         let groups = std::mem::take(&mut tables.groups).into_iter();
         let edits = groups.map(|(id, ports)| GroupEdit { switch, id, before: Some(ports) });
         self.delta.regrouped.extend(edits);
-        let gone = tables.unmodelled.values().map(|rule| (switch, rule.matching));
+        let gone = tables.unmodelled.values().map(|rule| (switch, rule.clone()));
         self.delta.unmodelled_gone.extend(gone);
         tables.apply(&Op::Clear);
-        self.delta.remodelled |= self.unmodelled.remove(&switch);
+        if self.unmodelled.remove(&switch) {
+            (self.delta.remodelled, self.delta.does_more_than_deny) = (true, true);
+            self.delta.refiltered.push(switch);
+        }
     }
 }
 

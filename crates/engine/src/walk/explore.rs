@@ -94,6 +94,7 @@ impl<'p> Builder<'_, 'p> {
     fn just_permits(&mut self, stack: StackId, door: Door) -> bool {
         let (view, class, doorway) = (self.view, self.class, self.view.doorway(door));
         doorway.barred.is_none()
+            && !view.config(door.switch).arrivals.has_unmodelled
             && (doorway.acl.is_none() || {
                 let packet = self.packet(stack);
                 self.walker.guard_for(view, class, packet.as_deref(), Stage::In, door)

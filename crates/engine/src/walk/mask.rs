@@ -1,7 +1,7 @@
 //! A graph without the steps and endings that rest on switches whose tables are in doubt.
 
 use foldhash::HashMap;
-use hopcheck_model::{End, Match, Name, Port, SwitchId};
+use hopcheck_model::{End, Hook, Match, Name, Port, SwitchId};
 
 use super::cycles::Components;
 use super::graph::Arrow;
@@ -11,15 +11,21 @@ use crate::sets::Set;
 use crate::store::{StackId, View};
 
 /// What is in doubt.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Mask {
-    /// The outermost headers that each switch may handle otherwise than its tables say.
-    pub rules: HashMap<SwitchId, Vec<Match>>,
+    /// The outermost headers that each switch may handle otherwise than its tables say, if they come
+    /// to the hook.
+    pub rules: HashMap<SwitchId, Vec<(Match, Option<Hook>)>>,
     /// The switches whose ports may be up or down, sorted.
     pub ports: Vec<SwitchId>,
 }
 
 impl Mask {
+    /// What the rules match, wherever they stand.
+    pub fn matches(&self) -> impl Iterator<Item = &Match> {
+        self.rules.values().flatten().map(|it| &it.0)
+    }
+
     /// Whether a link to this switch may not be as it seems.
     pub fn has_ports_of(&self, switch: SwitchId) -> bool {
         self.ports.binary_search(&switch).is_ok()
@@ -35,18 +41,25 @@ impl Mask {
         vertex: Vertex,
     ) -> Vec<(StackId, Set)> {
         let stack = vertex.parts().0;
-        let matches = vertex.switch().and_then(|switch| self.rules.get(&switch));
-        let Some(matches) = matches.filter(|_| stack != StackId::TOO_DEEP) else {
+        let rules = vertex.switch().and_then(|switch| self.rules.get(&switch));
+        let Some(rules) = rules.filter(|_| stack != StackId::TOO_DEEP) else {
             return Vec::new();
         };
-        let mut met = vec![(stack, class.outermost_in(&mut walker.bdd, stack, matches))];
-        if stack == StackId::PLAIN && !class.plane.rewrites.meets(class.dest) {
+        let stays_plain = stack == StackId::PLAIN && !class.plane.rewrites.meets(class.dest);
+        let matches = rules.iter().filter(|it| it.1.is_none()).map(|it| &it.0);
+        let mut met = vec![(stack, class.outermost_in(&mut walker.bdd, stack, matches.clone()))];
+        for (matching, hook) in rules.iter().filter_map(|it| Some((&it.0, it.1.as_ref()?))) {
+            if !stays_plain || class.restrict(matching).is_some() {
+                met.extend(walker.coming_to((view, class), vertex, (matching, hook)));
+            }
+        }
+        if stays_plain {
             return met;
         }
         for (action, set) in walker.actions_at(view, class, vertex).0 {
             for (effect, set) in walker.effects(class, stack, &action, set) {
                 if let Effect::Act(leaving, _) = effect {
-                    let matched = class.outermost_in(&mut walker.bdd, leaving, matches);
+                    let matched = class.outermost_in(&mut walker.bdd, leaving, matches.clone());
                     met.push((leaving, walker.bdd.and(matched, set)));
                 }
             }

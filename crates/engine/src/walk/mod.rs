@@ -23,6 +23,7 @@ mod fan;
 mod graph;
 mod guard;
 mod halves;
+mod hooks;
 mod mask;
 mod onward;
 mod ports;

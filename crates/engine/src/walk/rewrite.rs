@@ -12,7 +12,7 @@ use hopcheck_model::{
 };
 use smallvec::{SmallVec, smallvec};
 
-use super::{Class, GuardId, Walker};
+use super::{Class, GuardId, Level, Walker};
 use crate::judge::Area;
 use crate::sets::{Bdd, Set};
 use crate::store::{ActionId, Dest, Door, Plane, Side, Stack, StackId, View};
@@ -83,6 +83,11 @@ impl<'p> Packet<'p> {
     /// In a tunnel, the class of all outer headers to its end.
     pub(super) fn underlay(&self) -> Option<&Class<'p>> {
         self.is_as_put_on.then_some(&self.seen)
+    }
+
+    /// The prefixes that hold some of the packets.
+    pub(super) fn levels(&self) -> impl Iterator<Item = &Level<'p>> {
+        self.seen.levels.iter().chain(self.inside.iter().map(|it| &it.0.levels[0]))
     }
 
     /// The routes that may act at a switch, whatever their headers. One may come twice.

@@ -107,3 +107,33 @@ fn a_cluster_says_so_too_and_a_trace_names_the_ones_that_it_meets() {
     eventually("it is counted", || (cluster.status()["unmodelled_switches"] == 1).then_some(()));
     cluster.run("faults", &["--quick"], "").exits(3);
 }
+
+#[test]
+fn a_trace_names_a_rule_only_if_the_packet_comes_to_it() {
+    let dir = fabric();
+    let rule = |id: &str, mut rule: Value| {
+        (rule["op"], rule["id"], rule["why"]) = ("set_unmodelled".into(), id.into(), "".into());
+        rule
+    };
+    let ops = [
+        json!({"op": "set_filter", "id": "dns", "priority": 5, "match": {"proto": 17}, "action": "permit"}),
+        json!({"op": "set_filter", "id": "gre", "priority": 5, "match": {"proto": 47}, "action": "deny"}),
+        rule("miss", json!({"priority": 0})),
+        rule("arrival", json!({"ports": ["t1"]})),
+        rule("nat", json!({"stage": "out", "ports": ["t1"]})),
+        rule("mpls", json!({"stage": "route", "priority": 16})),
+    ];
+    std::fs::write(dir.path().join("base.jsonl"), base() + &change("spine1", 0, &ops)).unwrap();
+    for (packet, met) in [
+        ("--port=t2 --dst=10.1.1.1 --proto=6", &["miss", "nat"][..]),
+        ("--port=t1 --dst=10.1.2.1 --proto=17", &["arrival"]),
+        ("--port=t2 --dst=10.9.0.1 --proto=17", &["mpls"]),
+        ("--port=t2 --dst=10.9.0.1 --proto=47", &[]),
+    ] {
+        let words =
+            format!("trace --json --network network.json --base base.jsonl --from=spine1 {packet}");
+        let trace = Run::new(dir.path(), &Vec::from_iter(words.split(' ')), "").json().remove(0);
+        let wanted = Vec::from_iter(met.iter().map(|id| format!("spine1: {id} ()")));
+        assert_eq!(trace.get("unmodelled").unwrap_or(&json!([])), &json!(wanted), "{packet}");
+    }
+}

@@ -140,7 +140,7 @@ impl Generator {
             89..95 => Op::SetPort { port: id, up: self.rng.random() },
             95..97 => {
                 let why = self.name().into();
-                Op::SetUnmodelled(Unmodelled { id, matching: Match::ANY, why }.into())
+                Op::SetUnmodelled(Unmodelled { id, matching: Match::ANY, hook: None, why }.into())
             }
             97..99 => Op::DeleteUnmodelled { id },
             _ => Op::Clear,

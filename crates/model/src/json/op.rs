@@ -4,7 +4,7 @@ use super::Malformed;
 use super::action::RawAction;
 use super::field::{Field, Names, Object, Text, forbid, port_set};
 use super::matching::{RawMatch, match_field};
-use crate::{Action, Filter, Name, Op, Prefix, Stage, Unmodelled, VrfId};
+use crate::{Action, Filter, Hook, Name, Op, Prefix, Stage, Unmodelled, VrfId};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -21,6 +21,14 @@ enum OpName {
     Clear,
     SetUnmodelled,
     DeleteUnmodelled,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum HookName {
+    In,
+    Route,
+    Out,
 }
 
 /// The fields of all operations. A tagged enum would buffer each object, which is much slower.
@@ -74,6 +82,7 @@ impl RawOp<'_> {
             OpName::SetUnmodelled => Op::SetUnmodelled(Arc::new(Unmodelled {
                 id: self.id()?,
                 matching: match_field(self.matching.0.take().map(|raw| *raw), network)?,
+                hook: self.hook()?,
                 why: self.why.require("why", "\"what the rule does\"")?.0.into_owned(),
             })),
             OpName::DeleteUnmodelled => Op::DeleteUnmodelled { id: self.id()? },
@@ -107,6 +116,23 @@ impl RawOp<'_> {
     fn action(&mut self, network: &impl Names) -> Result<Action, Malformed> {
         let action = self.action.require("action", "{\"ports\": [\"up1\"]}")?;
         action.resolve(network).map_err(|error| error.inside("action"))
+    }
+
+    fn hook(&mut self) -> Result<Option<Hook>, Malformed> {
+        let (stage, priority) = (self.stage.0.take(), self.priority.0.take());
+        let stage = match stage.map(|stage| stage.word("stage")).transpose()? {
+            None if priority.is_none() && self.ports.0.is_none() => return Ok(None),
+            None | Some(HookName::In) => Stage::In,
+            Some(HookName::Out) => Stage::Out,
+            Some(HookName::Route) => {
+                let length = u8::try_from(priority.unwrap_or(128)).ok().filter(|&it| it <= 128);
+                let problem = "among routes it is a prefix length; use 0 to 128";
+                let length = length.ok_or_else(|| Malformed::new("priority", problem))?;
+                return Ok(Some(Hook::Route { length }));
+            }
+        };
+        let ports = self.ports.0.take().map(|ports| port_set(&ports)).transpose()?;
+        Ok(Some(Hook::Filter { stage, priority: priority.unwrap_or(i64::MAX), ports }))
     }
 
     fn filter(&mut self, network: &impl Names) -> Result<Filter, Malformed> {

@@ -1,7 +1,7 @@
 //! Writes the model in the formats that the parsers read.
 
 use crate::{Action, Change, Expect, Intent, Interval, Match, Must, Network, Op, Place};
-use crate::{Fields, Prefix, Rewrite, Seq, Stage, Switch, VrfId};
+use crate::{Fields, Hook, Prefix, Rewrite, Seq, Stage, Switch, VrfId};
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use std::fmt;
 
@@ -129,6 +129,18 @@ object!(Op, |network, op, map| {
             map.serialize_entry("up", up)?;
         }
         Op::SetUnmodelled(rule) => {
+            match &rule.hook {
+                Some(Hook::Filter { stage, priority, ports }) => {
+                    map.serialize_entry("stage", stage)?;
+                    optional(&mut map, "priority", Some(priority).filter(|&&it| it < i64::MAX))?;
+                    optional(&mut map, "ports", ports.as_ref())?;
+                }
+                Some(Hook::Route { length }) => {
+                    map.serialize_entry("stage", "route")?;
+                    map.serialize_entry("priority", length)?;
+                }
+                None => {}
+            }
             matching(&mut map, network, &rule.matching)?;
             map.serialize_entry("why", &rule.why)?;
         }

@@ -1,0 +1,112 @@
+//! The packets that come to an unmodelled rule which has a place among its switch's rules.
+
+use hopcheck_model::{Hook, Match, PortSet, Stage, SwitchId};
+
+use super::rewrite::{Effect, Packet};
+use super::{Class, Spot, Vertex, Walker};
+use crate::sets::Set;
+use crate::store::{Doorway, StackId, View};
+
+impl Walker {
+    /// The headers that come to the rule at one of its switch's vertices, with the stack that they have there.
+    pub(super) fn coming_to(
+        &mut self,
+        (view, class): (View, &Class),
+        vertex: Vertex,
+        (matching, hook): (&Match, &Hook),
+    ) -> Vec<(StackId, Set)> {
+        let (stack, spot) = vertex.parts();
+        let switch = vertex.switch().expect("only a switch has rules");
+        let barred =
+            if let Spot::Door(door) = spot { view.doorway(door).barred.as_ref() } else { None };
+        match (hook, spot) {
+            (Hook::Filter { stage: Stage::In, priority, ports }, Spot::Door(door)) => {
+                let arrivals = &view.config(switch).arrivals;
+                let own = &view.network.switch(switch).ports;
+                let is_behind = |it: &PortSet| {
+                    it.iter().any(|port| {
+                        arrivals.index_of(Some(port)) == door.index && own.contains_key(port)
+                    })
+                };
+                let met = ports.as_ref().is_none_or(is_behind).then(|| {
+                    self.unfiltered(class, stack, view.doorway(door), matching, *priority)
+                });
+                Vec::from_iter(met.map(|set| (stack, set)))
+            }
+            (Hook::Filter { stage: Stage::Out, priority, ports }, _) => {
+                let (departures, mut met) = (&view.config(switch).departures, Vec::new());
+                for (action, set) in self.actions_at(view, class, vertex).0 {
+                    for (effect, set) in self.effects(class, stack, &action, set) {
+                        let Effect::Act(leaving, action) = effect else { continue };
+                        let live = view.live_ports(switch, action, barred).map(|it| it.0);
+                        let named = live.filter(|it| ports.as_ref().is_none_or(|p| p.contains(it)));
+                        let mut doors =
+                            Vec::from_iter(named.map(|it| departures.index_of(Some(it))));
+                        doors.dedup();
+                        for doorway in doors.into_iter().map(|it| &departures.ways[it as usize]) {
+                            let own = self.unfiltered(class, leaving, doorway, matching, *priority);
+                            met.push((leaving, self.bdd.and(own, set)));
+                        }
+                    }
+                }
+                met
+            }
+            (&Hook::Route { length }, Spot::Routes(_)) => {
+                vec![(stack, self.unrouted((view, class), switch, stack, matching, length))]
+            }
+            // A door that bars a port looks the route up itself.
+            (&Hook::Route { length }, Spot::Door(door)) if barred.is_some() => {
+                let packet = Packet::of(class, stack);
+                let guard = self.guard_for(view, class, packet.as_ref(), Stage::In, door);
+                let limit = view.plane.settings.work_limit;
+                let filtered = self.guards.split(&mut self.bdd, guard, limit).acted_on;
+                let own = self.unrouted((view, class), switch, stack, matching, length);
+                vec![(stack, self.bdd.minus(own, filtered))]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The headers that meet the match, and no filter of the doorway above this priority.
+    fn unfiltered(
+        &mut self,
+        class: &Class,
+        stack: StackId,
+        doorway: &Doorway,
+        matching: &Match,
+        priority: i64,
+    ) -> Set {
+        let matched = class.outermost_in(&mut self.bdd, stack, [matching]);
+        let Some(acl) = doorway.acl.as_ref().filter(|_| !matched.is_empty()) else {
+            return matched;
+        };
+        let above = acl.filters.iter().take_while(|it| it.priority > priority);
+        let taken = class.outermost_in(&mut self.bdd, stack, above.map(|it| &it.matching));
+        self.bdd.minus(matched, taken)
+    }
+
+    /// The headers that meet the match, and have no route at the switch that is longer than `length`.
+    pub fn unrouted(
+        &mut self,
+        (view, class): (View, &Class),
+        switch: SwitchId,
+        stack: StackId,
+        matching: &Match,
+        length: u8,
+    ) -> Set {
+        let matched = class.outermost_in(&mut self.bdd, stack, [matching]);
+        let packet = Packet::of(class, stack);
+        let levels: Vec<_> = match &packet {
+            Some(packet) => packet.levels().collect(),
+            None => class.levels.iter().collect(),
+        };
+        let longer = levels.into_iter().filter(|it| {
+            it.dest.prefix.length() > length
+                && view.network.has_vrf(it.dest.vrf)
+                && it.get(view.side, switch).is_some()
+        });
+        let longer = Vec::from_iter(longer.map(|it| Match::route(it.dest.vrf, it.dest.prefix)));
+        let taken = class.outermost_in(&mut self.bdd, stack, &longer);
+        self.bdd.minus(matched, taken)
+    }
+}
