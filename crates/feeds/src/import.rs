@@ -50,20 +50,28 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         &mut notes,
     );
     let mut states = dumps.iter().map(|devices| lower(devices, &links, &network, &mut notes));
-    let base = states.next().context("no folder was given")?;
+    let mut base = states.next().context("no folder was given")?;
+    let unannounced = crate::local::declare(&dumps[0], &network, &mut base);
     let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
-    for state in states {
+    for mut state in states {
         ensure!(state.keys().eq(last.keys()), "the folders must have dumps of the same switches");
-        for (switch, tables) in &state {
+        for (switch, tables) in &mut state {
+            tables.local = last[switch].local.clone();
             let ops = last[switch].ops_to_reach(tables);
             if !ops.is_empty() {
                 let seq: &mut Seq = seqs.entry(*switch).or_default();
                 *seq = seq.next();
-                changes.push(Change::new(*switch, *seq, ops));
+                let expect = tables.link_expectations(&ops);
+                changes.push(Change { expect, ..Change::new(*switch, *seq, ops) });
             }
         }
         last = state;
     }
+    note_some(
+        "prefixes are announced to no other switch, so audits ask for no route to them",
+        unannounced,
+        &mut notes,
+    );
     Ok(Import { network, base, changes, notes })
 }
 
@@ -173,13 +181,14 @@ fn build_network(dumps: &[Devices], links: &BTreeSet<[End; 2]>) -> anyhow::Resul
     for vrf in [DEFAULT_VRF].iter().chain(&other_vrfs) {
         network.add_vrf(vrf)?;
     }
+    let cores = crate::local::cores(devices(), links);
     for Device { name, is_openflow, .. } in devices() {
         let id = network.id_for_switch(name);
         if !network.has_switch(id) {
             network.apply(&Edit::AddSwitch {
                 id,
                 name: name.clone(),
-                transit: *is_openflow,
+                transit: *is_openflow || cores.contains(name),
                 u_turns: !is_openflow,
             })?;
         }

@@ -11,6 +11,7 @@ mod files;
 mod frr;
 mod import;
 pub mod linux;
+mod local;
 mod lower;
 mod ovs;
 mod policy;

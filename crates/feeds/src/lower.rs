@@ -196,7 +196,7 @@ fn add_gap(tables: &mut Tables, id: Name, matching: Match, why: String) {
 }
 
 /// Routers don't forward loopback and link-local destinations, and multicast has tables of its own.
-fn is_forwarded(dst: Prefix) -> bool {
+pub(crate) fn is_forwarded(dst: Prefix) -> bool {
     let never = [
         (Family::V4, 127 << 120, 8),
         (Family::V4, 224 << 120, 4),

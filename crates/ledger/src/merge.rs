@@ -201,7 +201,7 @@ impl NamedMerge {
             if let Some(op) = &self.cursors[age].current
                 && Named::of(op).is_some_and(|key| !key.removes)
                 && self.survival.wants(switch)
-                && (table == Table::Ports || self.survival.spares(switch, age))
+                && (table.outlasts_a_clear() || self.survival.spares(switch, age))
             {
                 block.push(switch, op);
             }

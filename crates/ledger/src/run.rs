@@ -15,7 +15,7 @@ use crate::{Rules, Settings};
 pub(crate) struct Erasure {
     /// A load began.
     pub everything: bool,
-    /// The switches that had a `clear`, which spares the state of ports.
+    /// The switches that had a `clear`, which spares the state of ports and local prefixes.
     pub cleared: Vec<SwitchId>,
 }
 
@@ -26,6 +26,13 @@ pub(crate) enum Table {
     Filters,
     Ports,
     Unmodelled,
+    Local,
+}
+
+impl Table {
+    pub fn outlasts_a_clear(self) -> bool {
+        matches!(self, Table::Ports | Table::Local)
+    }
 }
 
 /// The key that an operation other than a route or `clear` writes.
@@ -46,6 +53,8 @@ impl<'a> Named<'a> {
             Op::SetPort { port, up } => (Table::Ports, port, *up),
             Op::SetUnmodelled(rule) => (Table::Unmodelled, &rule.id, false),
             Op::DeleteUnmodelled { id } => (Table::Unmodelled, id, true),
+            Op::SetLocal(local) => (Table::Local, &local.id, false),
+            Op::DeleteLocal { id } => (Table::Local, id, true),
             Op::SetRoute { .. } | Op::DeleteRoute { .. } | Op::Clear => return None,
         };
         Some(Self { table, name, removes })
@@ -91,7 +100,7 @@ impl Writes {
             for &(cells, switch, ref op) in piece.others.iter().rev() {
                 let void = cleared.contains(&switch) || void_cells.contains_key(&switch);
                 match Named::of(op) {
-                    Some(key) if void && key.table != Table::Ports => {}
+                    Some(key) if void && !key.table.outlasts_a_clear() => {}
                     Some(key) => _ = named.entry((switch, key.table, key.name)).or_insert(op),
                     None => _ = void_cells.entry(switch).or_insert(cells),
                 }

@@ -86,10 +86,15 @@ pub enum Op {
         port: Name,
         up: bool,
     },
-    /// Removes the switch's routes, filters, groups and unmodelled rules. Port states stay.
+    /// Removes the switch's routes, filters, groups and unmodelled rules. Port states and local
+    /// prefixes stay.
     Clear,
     SetUnmodelled(Arc<Unmodelled>),
     DeleteUnmodelled {
+        id: Name,
+    },
+    SetLocal(Arc<crate::Local>),
+    DeleteLocal {
         id: Name,
     },
 }
@@ -102,10 +107,11 @@ pub enum Written<'a> {
     Filter(&'a Name),
     Unmodelled(&'a Name),
     Port(&'a Name),
+    Local(&'a Name),
 }
 
 impl Op {
-    /// `None` for `clear`, which writes every key but the ports.
+    /// `None` for `clear`, which writes every key but the ports and local prefixes.
     pub fn written(&self) -> Option<Written<'_>> {
         Some(match self {
             Op::SetRoute { vrf, dst, .. } | Op::DeleteRoute { vrf, dst } => {
@@ -117,6 +123,8 @@ impl Op {
             Op::SetUnmodelled(rule) => Written::Unmodelled(&rule.id),
             Op::DeleteUnmodelled { id } => Written::Unmodelled(id),
             Op::SetPort { port, .. } => Written::Port(port),
+            Op::SetLocal(local) => Written::Local(&local.id),
+            Op::DeleteLocal { id } => Written::Local(id),
             Op::Clear => return None,
         })
     }

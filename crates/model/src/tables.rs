@@ -1,6 +1,6 @@
 //! One switch's tables, stored plainly. The engine has its own compact form.
 
-use crate::{Action, Filter, Name, Op, PortSet, Prefix, Unmodelled, VrfId};
+use crate::{Action, Filter, Local, Name, Op, PortSet, Prefix, Unmodelled, VrfId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ pub struct Tables {
     pub filters: BTreeMap<Name, Arc<Filter>>,
     pub unmodelled: BTreeMap<Name, Arc<Unmodelled>>,
     pub down: BTreeSet<Name>,
+    pub local: BTreeMap<Name, Arc<Local>>,
 }
 
 impl Tables {
@@ -26,8 +27,11 @@ impl Tables {
             Op::DeleteUnmodelled { id } => drop(self.unmodelled.remove(&id)),
             Op::SetPort { port, up: true } => _ = self.down.remove(&port),
             Op::SetPort { port, up: false } => _ = self.down.insert(port),
+            Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local)),
+            Op::DeleteLocal { id } => drop(self.local.remove(&id)),
             Op::Clear => {
-                *self = Tables { down: std::mem::take(&mut self.down), ..Tables::default() }
+                let Tables { down, local, .. } = std::mem::take(self);
+                *self = Tables { down, local, ..Tables::default() }
             }
         }
     }
@@ -62,6 +66,10 @@ impl Tables {
             self.down
                 .symmetric_difference(&target.down)
                 .map(|port| Op::SetPort { port: port.clone(), up: self.down.contains(port) }),
+        );
+        ops.extend(
+            differences(&self.local, &target.local)
+                .map(|(id, local)| local.map_or(Op::DeleteLocal { id }, Op::SetLocal)),
         );
         ops
     }

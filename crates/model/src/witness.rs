@@ -83,6 +83,29 @@ pub struct Path {
     pub hops: Vec<Hop>,
 }
 
+impl Path {
+    /// The hops that a loop goes round. If its stack overflows instead, that is all of them.
+    pub fn cycle(&self) -> &[Hop] {
+        let Some((last, rest)) = self.hops.split_last() else { return &[] };
+        let is_again = |hop: &Hop| {
+            (&hop.switch, &hop.arrival, &hop.headers)
+                == (&last.switch, &last.arrival, &last.headers)
+        };
+        rest.iter().rposition(is_again).map_or(&self.hops, |first| &rest[first..])
+    }
+
+    /// Where to look first if no change is known to blame. A loop is mostly made by a filter or a
+    /// longer route that turns packets back against shorter ones.
+    pub fn most_specific_hop_of_its_cycle(&self) -> Option<&Hop> {
+        let length = |rule: &str| {
+            let dst = rule.strip_prefix("route ")?.split(' ').next()?.trim_end_matches(':');
+            dst.parse().ok().map(crate::Prefix::length)
+        };
+        let acting = self.cycle().iter().filter_map(|hop| Some((hop, hop.rule.as_deref()?)));
+        acting.max_by_key(|(_, rule)| length(rule).unwrap_or(u8::MAX)).map(|(hop, _)| hop)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Violation {

@@ -23,6 +23,8 @@ const CHANGE: &str = r#"{"switch": "tor1", "seq": 7, "after": {"agg1": 12}, "tim
   {"op": "set_unmodelled", "id": "miss", "stage": "out", "priority": -4, "ports": ["h1"], "why": ""},
   {"op": "set_unmodelled", "id": "mpls", "stage": "route", "priority": 8, "match": {"vrf": "blue"}, "why": ""},
   {"op": "delete_unmodelled", "id": "nat"},
+  {"op": "set_local", "id": "up1", "dst": "10.2.0.0/31", "link": true},
+  {"op": "delete_local", "id": "lo"},
   {"op": "set_port", "port": "up2", "up": false}]}"#;
 
 fn network() -> Network {

@@ -5,7 +5,7 @@ use crate::graph::{Graph, PerNode, Start};
 use crate::hop::Arrival;
 use crate::intents;
 use crate::sets::Sets;
-use hopcheck_model::{End, Intent, Kind, Name, Row, SwitchId};
+use hopcheck_model::{End, Intent, Kind, Local, Name, Row, SwitchId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A finding, less its header.
@@ -49,7 +49,13 @@ pub(crate) struct Findings {
     pub wanted: Bdd,
 }
 
-pub(crate) fn findings(graph: &Graph, sets: &mut Sets, intents: &[Intent]) -> Findings {
+/// An audit doesn't count a loss that one of the `local` prefixes excuses, except as a dead end.
+pub(crate) fn findings(
+    graph: &Graph,
+    sets: &mut Sets,
+    intents: &[Intent],
+    local: &[&Local],
+) -> Findings {
     let mut all = Vec::new();
     let mut add = |kind, row, site, headers: Bdd| {
         if !headers.is_empty() {
@@ -64,10 +70,12 @@ pub(crate) fn findings(graph: &Graph, sets: &mut Sets, intents: &[Intent]) -> Fi
     let denied = some_path(|end| end == End::Denied);
     let lost = some_path(End::is_lost);
     let looping = graph.looping(sets);
+    let lost_here = counted_losses(graph, sets, local);
+    let counted = if local.is_empty() { lost.clone() } else { graph.leading_to(sets, &lost_here) };
 
     for entry in graph.entries() {
         let (node, site) = (entry.node, || Site::of(entry));
-        for (kind, fails) in [(Kind::Loop, looping[node]), (Kind::BlackHole, lost[node])] {
+        for (kind, fails) in [(Kind::Loop, looping[node]), (Kind::BlackHole, counted[node])] {
             add(kind, Row::From, site(), fails);
             add(kind, Row::CutsOff, site(), sets.minus(fails, delivered[node]));
         }
@@ -79,7 +87,7 @@ pub(crate) fn findings(graph: &Graph, sets: &mut Sets, intents: &[Intent]) -> Fi
         }
     }
     let reached = reached_by(graph, sets, graph.entries(), &lost);
-    for (switch, headers) in losses(graph, sets, &reached) {
+    for (switch, headers) in losses(graph, sets, &reached, &lost_here) {
         add(Kind::BlackHole, Row::At, Site::Switch(switch), headers);
     }
     add(Kind::BlackHole, Row::DeadEnd, Site::Anywhere, dead_ends(graph, sets, &reached));
@@ -122,10 +130,31 @@ fn steps_of_loops(graph: &Graph, sets: &mut Sets, looping: &[Bdd]) -> BTreeMap<S
     sites
 }
 
-fn losses(graph: &Graph, sets: &mut Sets, reached: &[Bdd]) -> BTreeMap<SwitchId, Bdd> {
-    let lost_here = graph.ending(sets, |_, end, _| end.is_lost());
+/// The headers that are lost right at each node, and that no local prefix excuses.
+fn counted_losses(graph: &Graph, sets: &mut Sets, local: &[&Local]) -> PerNode {
+    if local.is_empty() {
+        return graph.ending(sets, |_, end, _| end.is_lost());
+    }
+    let mut counted = graph.nothing();
+    for way in [End::NoRoute, End::Discard, End::NoLivePort, End::UnlinkedPort] {
+        let excusing = local.iter().filter(|it| it.excuses(way));
+        let excused = sets.first_match(excusing.map(|it| (it.matching(), true)));
+        for (all, lost) in counted.iter_mut().zip(graph.ending(sets, |_, end, _| end == way)) {
+            let lost = sets.minus(lost, excused);
+            *all = sets.or(*all, lost);
+        }
+    }
+    counted
+}
+
+fn losses(
+    graph: &Graph,
+    sets: &mut Sets,
+    reached: &[Bdd],
+    lost_here: &[Bdd],
+) -> BTreeMap<SwitchId, Bdd> {
     let mut switches = BTreeMap::new();
-    for (node, headers) in graph.nodes.iter().zip(both(sets, reached, &lost_here)) {
+    for (node, headers) in graph.nodes.iter().zip(both(sets, reached, lost_here)) {
         let known = switches.entry(node.state.switch).or_insert(Bdd::FALSE);
         *known = sets.or(*known, headers);
     }

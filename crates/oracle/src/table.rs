@@ -16,6 +16,7 @@ pub(crate) struct Table {
     filters: [Arc<Filters>; 2],
     pub groups: Arc<BTreeMap<Name, PortSet>>,
     pub down: BTreeSet<Name>,
+    pub local: BTreeMap<Name, Arc<hopcheck_model::Local>>,
     /// They alter no path, and are kept only to be named.
     pub unmodelled: BTreeMap<Name, Arc<Unmodelled>>,
 }
@@ -54,8 +55,11 @@ impl Table {
                 Op::SetPort { port, up: true } => _ = self.down.remove(port),
                 Op::SetPort { port, up: false } => _ = self.down.insert(port.clone()),
                 Op::Clear => {
-                    *self = Table { down: std::mem::take(&mut self.down), ..Table::default() };
+                    let Table { down, local, .. } = std::mem::take(self);
+                    *self = Table { down, local, ..Table::default() };
                 }
+                Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local.clone())),
+                Op::DeleteLocal { id } => drop(self.local.remove(id)),
                 Op::SetUnmodelled(rule) => {
                     drop(self.unmodelled.insert(rule.id.clone(), rule.clone()))
                 }

@@ -113,7 +113,9 @@ pub(crate) fn id_of(op: &Op) -> Option<&Name> {
     match op {
         Op::SetFilter(filter) => Some(&filter.id),
         Op::SetUnmodelled(rule) => Some(&rule.id),
+        Op::SetLocal(local) => Some(&local.id),
         Op::SetGroup { id, .. }
+        | Op::DeleteLocal { id }
         | Op::DeleteGroup { id }
         | Op::DeleteFilter { id }
         | Op::DeleteUnmodelled { id } => Some(id),

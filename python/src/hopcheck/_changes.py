@@ -74,8 +74,16 @@ class SetUnmodelled(TypedDict):
     why: str
 
 
+class SetLocal(TypedDict):
+    op: Literal["set_local"]
+    id: str
+    vrf: NotRequired[str]
+    dst: str
+    link: NotRequired[bool]
+
+
 class Delete(TypedDict):
-    op: Literal["delete_group", "delete_filter", "delete_unmodelled"]
+    op: Literal["delete_group", "delete_filter", "delete_unmodelled", "delete_local"]
     id: str
 
 
@@ -89,7 +97,17 @@ class Clear(TypedDict):
     op: Literal["clear"]
 
 
-Op = SetRoute | DeleteRoute | SetGroup | SetFilter | SetUnmodelled | Delete | SetPort | Clear
+Op = (
+    SetRoute
+    | DeleteRoute
+    | SetGroup
+    | SetFilter
+    | SetUnmodelled
+    | SetLocal
+    | Delete
+    | SetPort
+    | Clear
+)
 
 
 class Expect(TypedDict):

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Header, Kind, Network, Path, Port, Row, Stage, SwitchId, Violation};
+use hopcheck_model::{
+    End, Header, Kind, Local, Network, Path, Port, Row, Stage, SwitchId, Violation,
+};
 
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Side};
@@ -154,7 +156,10 @@ impl<'a> Standing<'a> {
         if entries.iter().any(|&entry| !analysis.fate(entry).lost.is_empty()) {
             let reach = analysis.reach(bdd, entries);
             let wanted = !analysis.undelivered(bdd, &self.start_vertices, Set::ALL);
+            let [local, links] = [End::NoRoute, End::Discard].map(|end| self.excused(bdd, end));
             for ending in endings().filter(|ending| ending.end.is_lost()) {
+                let excused = if ending.end == End::NoRoute { local } else { links };
+                let wanted = bdd.minus(wanted, excused);
                 let mut counted = bdd.and(reach.any[ending.vertex], wanted);
                 bdd.grow_by(
                     &mut counted,
@@ -175,6 +180,14 @@ impl<'a> Standing<'a> {
             add(bdd, self.cause_of(ending), set);
         }
         causes
+    }
+
+    /// The headers whose loss in this way counts only at a dead end, since their prefix is local.
+    fn excused(&self, bdd: &mut Bdd, end: End) -> Set {
+        let class = self.analysis.class;
+        let local = class.plane.local.overlapping(class.dest.vrf, class.dest.prefix);
+        let matches: Vec<_> = local.filter(|it| it.excuses(end)).map(Local::matching).collect();
+        class.set_of(bdd, &matches)
     }
 
     /// Just the causes that are cycles.
@@ -264,7 +277,10 @@ impl<'a> Standing<'a> {
                 steps.into_iter().find_map(|step| tracer.witness(&step, entries, &self.starts))
             }
             Cause::Loss(..) | Cause::LeakedLoss(_) => {
-                let wanted = self.start_vertices.iter().any(delivered);
+                let end = if let Cause::Loss(_, end, _) = cause { *end } else { End::Discard };
+                let mut local = self.analysis.class.plane.local.holding(&header);
+                let wanted =
+                    self.start_vertices.iter().any(delivered) && !local.any(|it| it.excuses(end));
                 let path = tracer
                     .path_to(entries, |ending, crossed| is_cause(ending) && (wanted || crossed));
                 let row = if wanted { Row::At } else { Row::DeadEnd };
@@ -292,8 +308,9 @@ impl<'a> Standing<'a> {
             }
         };
         let mut witness = witness.expect("a cause has a path that shows it");
-        let last_acting = witness.paths.last().and_then(|path| {
-            path.hops.iter().rfind(|hop| hop.rule.is_some() || path.end != End::Loop)
+        let last_acting = witness.paths.last().and_then(|path| match path.end {
+            End::Loop => path.most_specific_hop_of_its_cycle(),
+            _ => path.hops.last(),
         });
         witness.blame = last_acting
             .map(|hop| format!("{} {}", hop.switch, hop.rule.as_deref().unwrap_or("has no route")));

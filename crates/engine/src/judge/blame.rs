@@ -31,6 +31,7 @@ pub(super) fn blame_along(
         Op::SetFilter(filter) => filter.matching.holds(header) || had_filter(switch, &filter.id),
         Op::DeleteFilter { id } => had_filter(switch, id),
         Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => false,
+        Op::SetLocal(_) | Op::DeleteLocal { .. } => false,
         Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::SetPort { .. } | Op::Clear => true,
     };
     let vagueness = |&(switch, op): &(SwitchId, &Op)| {
@@ -50,7 +51,13 @@ pub(super) fn blame_along(
 }
 
 fn changes_paths(op: &Op) -> bool {
-    !matches!(op, Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. })
+    !matches!(
+        op,
+        Op::SetUnmodelled(_)
+            | Op::DeleteUnmodelled { .. }
+            | Op::SetLocal(_)
+            | Op::DeleteLocal { .. }
+    )
 }
 
 fn describe(op: &Op) -> String {
@@ -72,7 +79,10 @@ fn describe(op: &Op) -> String {
         Op::DeleteGroup { id } => format!("deleted group {id}"),
         Op::SetPort { port, up } => format!("set port {port} {}", if *up { "up" } else { "down" }),
         Op::Clear => "cleared its tables".to_owned(),
-        Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => unreachable!("these change no path"),
+        Op::SetUnmodelled(_)
+        | Op::DeleteUnmodelled { .. }
+        | Op::SetLocal(_)
+        | Op::DeleteLocal { .. } => unreachable!("these change no path"),
     }
 }
 

@@ -57,6 +57,8 @@ impl Plane {
             Op::DeleteFilter { id } => filter(id),
             Op::SetUnmodelled(new) => unmodelled(&new.id),
             Op::DeleteUnmodelled { id } => unmodelled(id),
+            Op::SetLocal(new) => self.local.restoring(switch, &new.id),
+            Op::DeleteLocal { id } => self.local.restoring(switch, id),
             Op::SetPort { port, .. } => {
                 Op::SetPort { port: port.clone(), up: !tables.down.contains(port) }
             }

@@ -142,6 +142,8 @@ pub(crate) struct Plane {
     /// The switches that have unmodelled rules.
     pub unmodelled: BTreeSet<SwitchId>,
     pub intents: crate::intents::Intents,
+    /// Only audits read them.
+    pub local: hopcheck_model::LocalPrefixes,
     pub settings: Settings,
     pub routes: Routes,
     pub actions: Actions,
@@ -172,6 +174,7 @@ impl Plane {
             detour: None,
             unmodelled: BTreeSet::new(),
             intents: Default::default(),
+            local: Default::default(),
             settings,
             routes: Routes::new(&network, Vec::new(), &settings),
             actions: Actions::default(),

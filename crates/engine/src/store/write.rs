@@ -162,6 +162,7 @@ impl Plane {
                 }
                 self.delta.replugged.extend(peer.into_iter().chain([switch]));
             }
+            Op::SetLocal(_) | Op::DeleteLocal { .. } => self.local.apply(switch, op),
             Op::Clear => self.clear(switch),
             Op::SetPort { .. } => {}
             Op::SetUnmodelled(rule) => self.write_unmodelled(switch, &rule.id, op),

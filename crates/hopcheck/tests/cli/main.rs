@@ -15,6 +15,7 @@ mod overload;
 mod plan;
 mod promises;
 mod questions;
+mod quiet;
 mod remote;
 mod replay;
 mod storage;

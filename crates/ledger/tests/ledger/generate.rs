@@ -129,7 +129,9 @@ impl Generator {
         let (id, (vrf, dst), action) = (self.name(), self.dst(), self.action());
         match self.rng.random_range(0..100) {
             0..50 => Op::SetRoute { vrf, dst, action },
-            50..75 => Op::DeleteRoute { vrf, dst },
+            50..72 => Op::DeleteRoute { vrf, dst },
+            72..74 => Op::SetLocal(hopcheck_model::Local { id, vrf, dst, is_link: true }.into()),
+            74 => Op::DeleteLocal { id },
             75..79 => Op::SetGroup { id, ports: [self.name()].into_iter().collect() },
             79..82 => Op::DeleteGroup { id },
             82..86 => {

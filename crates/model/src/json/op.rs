@@ -19,6 +19,8 @@ enum OpName {
     DeleteFilter,
     SetPort,
     Clear,
+    SetLocal,
+    DeleteLocal,
     SetUnmodelled,
     DeleteUnmodelled,
 }
@@ -47,6 +49,7 @@ pub struct RawOp<'a> {
     matching: Field<Box<Object<RawMatch<'a>>>>,
     port: Field<Text<'a>>,
     up: Field<bool>,
+    link: Field<bool>,
     why: Field<Text<'a>>,
 }
 
@@ -78,6 +81,12 @@ impl RawOp<'_> {
                 port: self.port.require("port", "\"up1\"")?.name("port")?,
                 up: self.up.require("up", "false")?,
             },
+            OpName::SetLocal => {
+                let (id, (vrf, dst)) = (self.id()?, self.route_key(network)?);
+                let is_link = self.link.0.take().unwrap_or_default();
+                Op::SetLocal(Arc::new(crate::Local { id, vrf, dst, is_link }))
+            }
+            OpName::DeleteLocal => Op::DeleteLocal { id: self.id()? },
             OpName::Clear => Op::Clear,
             OpName::SetUnmodelled => Op::SetUnmodelled(Arc::new(Unmodelled {
                 id: self.id()?,
@@ -97,6 +106,7 @@ impl RawOp<'_> {
             ("priority", self.priority.0.is_some()),
             ("match", self.matching.0.is_some()),
             ("port", self.port.0.is_some()),
+            ("link", self.link.0.is_some()),
             ("up", self.up.0.is_some()),
             ("why", self.why.0.is_some()),
         ];

@@ -107,6 +107,8 @@ object!(Op, |network, op, map| {
         Op::SetFilter(filter) => ("set_filter", Some(&filter.id)),
         Op::DeleteFilter { id } => ("delete_filter", Some(id)),
         Op::SetPort { .. } => ("set_port", None),
+        Op::SetLocal(local) => ("set_local", Some(&local.id)),
+        Op::DeleteLocal { id } => ("delete_local", Some(id)),
         Op::Clear => ("clear", None),
         Op::SetUnmodelled(rule) => ("set_unmodelled", Some(&rule.id)),
         Op::DeleteUnmodelled { id } => ("delete_unmodelled", Some(id)),
@@ -116,6 +118,10 @@ object!(Op, |network, op, map| {
     op.route().map_or(Ok(()), |key| route_key(&mut map, network, key))?;
     match op {
         Op::SetRoute { action, .. } => map.serialize_entry("action", &Json(network, action))?,
+        Op::SetLocal(local) => {
+            route_key(&mut map, network, (local.vrf, local.dst))?;
+            optional(&mut map, "link", local.is_link.then_some(true))?;
+        }
         Op::SetGroup { ports, .. } => map.serialize_entry("ports", ports)?,
         Op::SetFilter(filter) => {
             optional(&mut map, "stage", Some(filter.stage).filter(|&it| it != Stage::In))?;

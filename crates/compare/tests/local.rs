@@ -1,0 +1,22 @@
+//! The engine against the checker, where some routed prefixes are declared local.
+
+use hopcheck_compare::{Features, compare, random_case};
+use hopcheck_model::{Local, Op};
+use rayon::prelude::*;
+
+#[test]
+fn local_prefixes_excuse_the_same_losses_in_both_audits() {
+    (0..150).into_par_iter().for_each(|seed| {
+        let mut case = random_case(seed, Features { tiers: seed % 2 == 0, ..Features::default() });
+        let steps = case.turns.iter_mut().flat_map(|turn| &mut turn.step.changes);
+        for (number, change) in case.base.iter_mut().chain(steps).enumerate() {
+            let Some((vrf, dst)) = change.ops.iter().find_map(Op::route) else { continue };
+            let (id, is_link) = (format!("{}", number % 3).into(), number % 2 == 0);
+            change.ops.push(match number % 5 {
+                0 => Op::DeleteLocal { id },
+                _ => Op::SetLocal(Local { id, vrf, dst, is_link }.into()),
+            });
+        }
+        compare(&case).unwrap_or_else(|mismatch| panic!("seed {seed}: {mismatch}"));
+    });
+}

@@ -1,0 +1,125 @@
+//! What a healthy network needn't carry: routes to local prefixes, and traffic from its spines.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hopcheck_model::{Action, Local, Name, Network, Op, Port, Prefix, SwitchId, Tables, VrfId};
+
+use crate::cabling::End;
+use crate::device::{Device, InterfaceKind, host};
+
+impl Device {
+    /// What a switch can tell by itself: its links' subnets, and its loopback and management addresses.
+    pub fn local_prefixes(&self, network: &Network, switch: SwitchId) -> Vec<Op> {
+        let mut ops = Vec::new();
+        for (name, interface) in &self.interfaces {
+            let Some(vrf) = network.vrf_id(&interface.vrf()) else { continue };
+            let is_link = matches!(network.switch(switch).ports.get(name), Some(Port::Link { .. }));
+            let dsts = interface.addresses.iter().filter_map(|address| match interface.kind {
+                _ if is_link => Some(address.subnet),
+                InterfaceKind::Loopback | InterfaceKind::Vrf => Some(host(address.ip)),
+                InterfaceKind::Management => Some(address.subnet),
+                _ => None,
+            });
+            let dsts = dsts.filter(|&dst| crate::lower::is_forwarded(dst));
+            // A /32 on a link is a loopback's address, lent to an unnumbered port.
+            let is_subnet = |dst: Prefix| dst.length() < dst.family().width();
+            ops.extend(dsts.map(|dst| declared(network, vrf, dst, is_link && is_subnet(dst))));
+        }
+        ops
+    }
+}
+
+/// Declares the local prefixes of a whole network, as it is in its first dumps. A prefix is local
+/// if it numbers a link, if it is a loopback that some switch has no route to, or if only the
+/// switches that it is attached to have one. Returns those of the last sort.
+pub(crate) fn declare(
+    devices: &BTreeMap<Name, Device>,
+    network: &Network,
+    all: &mut BTreeMap<SwitchId, Tables>,
+) -> Vec<Prefix> {
+    let mut holders = BTreeMap::<(VrfId, Prefix), Holders>::new();
+    for (&switch, tables) in all.iter() {
+        for (key, action) in &tables.routes {
+            let holders = holders.entry(*key).or_default();
+            holders.switches.push(switch);
+            holders.is_announced |= !ends_here(action, network, switch);
+        }
+    }
+    let covering = |vrf: VrfId, dst: Prefix, shortest: u8| {
+        let lengths = shortest..=dst.length();
+        let prefixes = lengths.map(move |it| Prefix::new(dst.family(), dst.bits(), it));
+        let holders = &holders;
+        prefixes.filter_map(move |prefix| holders.get(&(vrf, prefix)))
+    };
+    let switch_count = all.len();
+    let is_routed_by_all = |vrf, dst| {
+        covering(vrf, dst, 0).any(|it| it.switches.len() == switch_count)
+            || BTreeSet::from_iter(covering(vrf, dst, 0).flat_map(|it| &it.switches)).len()
+                == switch_count
+    };
+    let mut named = Vec::new();
+    for (&switch, tables) in all.iter_mut() {
+        let own = devices[network.switch_name(switch)].local_prefixes(network, switch);
+        let needed = own.into_iter().filter(
+            |op| matches!(op, Op::SetLocal(it) if it.is_link || !is_routed_by_all(it.vrf, it.dst)),
+        );
+        needed.for_each(|op| tables.apply(&op));
+        // A default route announces nothing, though it may lead some switches here.
+        let is_announced = |vrf, dst| covering(vrf, dst, 1).any(|it| it.is_announced);
+        let unannounced = tables.routes.iter().filter(|&(&(vrf, dst), action)| {
+            dst.length() > 0
+                && ends_here(action, network, switch)
+                && !is_announced(vrf, dst)
+                && !is_routed_by_all(vrf, dst)
+        });
+        for (vrf, dst) in unannounced.map(|(&key, _)| key).collect::<Vec<_>>() {
+            if !tables.local.values().any(|it| it.vrf == vrf && it.dst.covers(dst)) {
+                tables.apply(&declared(network, vrf, dst, false));
+                named.push(dst);
+            }
+        }
+    }
+    named
+}
+
+/// The switches that only join others, in a network where at least two face hosts. Under BGP a
+/// spine has no route to a leaf once their link is shut, and that loses no host's packet.
+pub(crate) fn cores<'a>(
+    devices: impl Iterator<Item = &'a Device>,
+    links: &BTreeSet<[End; 2]>,
+) -> BTreeSet<Name> {
+    let linked: BTreeSet<(&Name, &Name)> = links.iter().flatten().map(|(a, b)| (a, b)).collect();
+    let faces_hosts = |device: &&Device| {
+        let mut ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port);
+        ports.any(|(port, _)| !linked.contains(&(&device.name, port)))
+    };
+    let outer: BTreeSet<&Name> = devices.filter(faces_hosts).map(|it| &it.name).collect();
+    let mut neighbours = BTreeMap::<&Name, BTreeSet<&Name>>::new();
+    for (own, other) in links.iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
+        neighbours.entry(&own.0).or_default().insert(&other.0);
+    }
+    neighbours.retain(|name, others| outer.len() > 1 && others.len() > 1 && !outer.contains(name));
+    neighbours.into_keys().cloned().collect()
+}
+
+/// The switches that have a route for one prefix.
+#[derive(Default)]
+struct Holders {
+    switches: Vec<SwitchId>,
+    /// Some of them aren't where it ends.
+    is_announced: bool,
+}
+
+fn ends_here(action: &Action, network: &Network, switch: SwitchId) -> bool {
+    let is_edge = |port| network.switch(switch).ports.get(port) == Some(&Port::Edge);
+    match action {
+        Action::Ports(ports) => !ports.is_empty() && ports.iter().all(is_edge),
+        _ => *action == Action::Deliver,
+    }
+}
+
+fn declared(network: &Network, vrf: VrfId, dst: Prefix, is_link: bool) -> Op {
+    let id = format!("{} {dst}", network.vrf_name(vrf)).into();
+    Op::SetLocal(Arc::new(Local { id, vrf, dst, is_link }))
+}

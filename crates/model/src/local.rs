@@ -1,0 +1,104 @@
+//! Prefixes that a healthy network needn't carry everywhere.
+//!
+//! They alter no path and no verdict. Audits and alerts take notice of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{End, Expect, Header, Kind, Match, Name, Op, Prefix, SwitchId, Tables, VrfId};
+
+/// A switch's own prefix, to which other switches need no route: a loopback, or a subnet that
+/// isn't announced. It outlasts a `clear`, as a port's state does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Local {
+    pub id: Name,
+    pub vrf: VrfId,
+    pub dst: Prefix,
+    /// It numbers a link between switches, so it comes and goes with that link.
+    pub is_link: bool,
+}
+
+impl Local {
+    pub fn matching(&self) -> Match {
+        Match::route(self.vrf, self.dst)
+    }
+
+    /// Whether it is no fault that its packets are lost in this way, short of a dead end.
+    pub fn excuses(&self, end: End) -> bool {
+        self.is_link || end == End::NoRoute
+    }
+
+    /// The black holes that a link's going leaves for its own addresses.
+    pub fn expectation(&self) -> Option<Expect> {
+        let matching = self.matching();
+        self.is_link.then_some(Expect { kind: Kind::BlackHole, matching, intent: None })
+    }
+}
+
+impl Tables {
+    /// What a change of this switch may do to its own links' addresses without alarm.
+    pub fn link_expectations(&self, ops: &[Op]) -> Vec<Expect> {
+        let may_lose = |local: &&Arc<Local>| {
+            ops.iter().any(|op| match *op {
+                Op::SetPort { up, .. } => !up,
+                Op::DeleteRoute { vrf, dst } => vrf == local.vrf && local.dst.covers(dst),
+                _ => false,
+            })
+        };
+        self.local.values().filter(may_lose).filter_map(|local| local.expectation()).collect()
+    }
+}
+
+/// The local prefixes of all switches.
+#[derive(Clone, Debug, Default)]
+pub struct LocalPrefixes {
+    by_id: BTreeMap<(SwitchId, Name), Arc<Local>>,
+    by_prefix: BTreeMap<(VrfId, Prefix), Vec<Arc<Local>>>,
+}
+
+impl LocalPrefixes {
+    /// Passes over operations on anything else.
+    pub fn apply(&mut self, switch: SwitchId, op: &Op) {
+        let old = match op {
+            Op::SetLocal(new) => {
+                self.by_prefix.entry((new.vrf, new.dst)).or_default().push(new.clone());
+                self.by_id.insert((switch, new.id.clone()), new.clone())
+            }
+            Op::DeleteLocal { id } => self.by_id.remove(&(switch, id.clone())),
+            _ => None,
+        };
+        let Some(old) = old else { return };
+        let alike = self.by_prefix.entry((old.vrf, old.dst)).or_default();
+        alike.swap_remove(alike.iter().position(|it| *it == old).expect("both maps have it"));
+        if alike.is_empty() {
+            self.by_prefix.remove(&(old.vrf, old.dst));
+        }
+    }
+
+    /// The operation that leaves an id as it is now.
+    pub fn restoring(&self, switch: SwitchId, id: &Name) -> Op {
+        let local = self.by_id.get(&(switch, id.clone())).cloned();
+        local.map_or(Op::DeleteLocal { id: id.clone() }, Op::SetLocal)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (SwitchId, &Local)> {
+        self.by_id.iter().map(|((switch, _), local)| (*switch, &**local))
+    }
+
+    /// Those that share an address with a prefix.
+    pub fn overlapping(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = &Local> {
+        let shorter = 0..if self.by_prefix.is_empty() { 0 } else { dst.length() };
+        let around = shorter.filter_map(move |length| {
+            self.by_prefix.get(&(vrf, Prefix::new(dst.family(), dst.bits(), length)))
+        });
+        let last = Prefix::host(dst.family(), dst.last());
+        let inside = self.by_prefix.range((vrf, dst)..=(vrf, last)).map(|(_, alike)| alike);
+        around.chain(inside).flatten().map(|local| &**local)
+    }
+
+    pub fn holding(&self, header: &Header) -> impl Iterator<Item = &Local> {
+        self.overlapping(header.vrf, Prefix::host(header.family, header.dst))
+    }
+}
