@@ -3,6 +3,7 @@
 //! A write that fails, as on a full disk, is tried again until it works. Meanwhile the sealed
 //! segments stay readable in memory, and once too many are waiting the machine waits too.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -13,11 +14,13 @@ use itertools::Itertools;
 
 use crate::archive::{Archive, Present};
 use crate::merge::merge;
+use crate::pages::{Pages, encoded_records};
 use crate::part::{Kind, Needs, Part, PartWriter, Summary, latest_setup};
 use crate::run::{Run, Writes};
 use crate::state::{Sealed, State};
 use crate::store::Store;
-use crate::{Error, Ledger};
+use crate::terms::Indexer;
+use crate::{Error, Ledger, Record};
 
 /// The sealed segments that may wait, beside the one being written.
 const BACKLOG: usize = 4;
@@ -26,6 +29,7 @@ const SEGMENT_RETRY: Duration = Duration::from_millis(500);
 const CHECKPOINT_RETRY: Duration = Duration::from_secs(10);
 /// A repeat reads one block of these, so they are small.
 const PLACINGS_PER_BLOCK: usize = 256;
+const ALL: RangeInclusive<Position> = Position(0)..=Position(u64::MAX);
 
 pub(crate) struct Background {
     segments: Sender<(Arc<Sealed>, Writes)>,
@@ -147,12 +151,22 @@ impl Worker {
         }
 
         for (stream, pages) in sealed.recent.pages.iter().enumerate() {
-            for (span, page) in pages.meeting(&(Position(0)..=Position(u64::MAX))) {
+            for (span, page) in pages.meeting(&ALL) {
                 part.index.pages[stream].push((span, part.file.write_bytes(&page)?));
                 let whole = &mut part.summary.spans[stream];
                 *whole = Some(whole.map_or(span, |whole| whole.join(span)));
             }
         }
+        for (span, page) in sealed.recent.turned_down.meeting(&ALL) {
+            part.index.turned_down.push((span, part.file.write_bytes(&page)?));
+        }
+
+        let runs_per_block = self.ledger.settings().runs_per_block();
+        let mut terms = index(sealed.recent.records(false))?;
+        sealed.recent.results.iter().for_each(|&(at, outcome)| terms.add_result(at, outcome));
+        part.index.terms = terms.write(&mut part.file, runs_per_block)?;
+        part.index.turned_down_terms =
+            index(sealed.recent.records(true))?.write(&mut part.file, runs_per_block)?;
         part.finish()
     }
 
@@ -214,4 +228,16 @@ impl Worker {
         drop(state);
         drop(untrimmed);
     }
+}
+
+/// The steps are decoded again here, so that applying them costs no more for being searchable.
+fn index(pages: &Pages) -> Result<Indexer, Error> {
+    let mut indexer = Indexer::default();
+    for (_, page) in pages.meeting(&ALL) {
+        for record in encoded_records(&page) {
+            let (position, bytes) = record?;
+            indexer.add(position, Record::decode(bytes)?);
+        }
+    }
+    Ok(indexer)
 }

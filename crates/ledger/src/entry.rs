@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Judgement, Name, Network, Notice, Position, Step};
+use hopcheck_model::{Judgement, Name, Network, Notice, Position, Step, Verdict};
 use hopcheck_order::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,16 @@ pub enum Entry {
     BaseIntents(Arc<[hopcheck_model::Intent]>),
     /// Gives steps their positions. It also ends a load that is under way.
     SentBatch(Senders, Batch),
+    /// Gated steps that weren't recorded. They are kept only to be searched.
+    TurnedDown(Vec<TurnedDown>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TurnedDown {
+    pub unix_us: u64,
+    pub sender: Option<Name>,
+    pub step: Arc<Step>,
+    pub verdict: Verdict,
 }
 
 /// Steps in rising positions, in which each switch's `seq` rises too.

@@ -9,6 +9,10 @@ use hopcheck_model::Position;
 pub enum Error {
     #[error("position {position} is no longer retained; ask for {oldest} or later")]
     NotRetained { position: Position, oldest: Position },
+    #[error(
+        "no retained step is known to be that old; ask for a later time, or for a position from {oldest}"
+    )]
+    TimeNotRetained { oldest: Position },
     #[error("position {position} has not been reached; the latest is {latest}")]
     NotReached { position: Position, latest: Position },
     #[error("the cluster is still starting; try again")]

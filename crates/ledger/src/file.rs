@@ -15,7 +15,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Error;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"hcledger");
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
+/// Format 2 added fields at the end of each kind of root. This is how they are spelled when empty.
+const ADDED_SINCE_FORMAT_1: [u8; 3] = [0; 3];
 
 /// The root's four numbers, the version, the magic, and a checksum of those six.
 const TRAILER_BYTES: usize = 7 * 8;
@@ -126,8 +128,21 @@ impl FileReader {
         }
     }
 
-    /// Reads the trailer.
     pub fn root(&self) -> Result<Block, Error> {
+        Ok(self.trailer()?.0)
+    }
+
+    pub fn read_root<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        let (root, version) = self.trailer()?;
+        let mut bytes = self.read_bytes(root)?;
+        if version == 1 {
+            bytes.extend(ADDED_SINCE_FORMAT_1);
+        }
+        postcard::from_bytes(&bytes).map_err(|error| Error::damaged(&self.path, error))
+    }
+
+    /// The root, and the format.
+    fn trailer(&self) -> Result<(Block, u64), Error> {
         let mut trailer = [0; TRAILER_BYTES];
         let size = self.file.metadata()?.len();
         self.read_at(&mut trailer, size.saturating_sub(TRAILER_BYTES as u64))?;
@@ -137,10 +152,10 @@ impl FileReader {
         if magic != MAGIC || seal != xxh3_64(&trailer[..TRAILER_BYTES - 8]) {
             return Err(Error::damaged(&self.path, "its trailer fails its checksum"));
         }
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(Error::NewerFormat { path: self.path.clone(), version });
         }
-        Ok(Block { offset, stored_bytes, plain_bytes, checksum })
+        Ok((Block { offset, stored_bytes, plain_bytes, checksum }, version))
     }
 
     /// Returns a block as it is stored, having checked it.

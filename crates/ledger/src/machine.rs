@@ -22,7 +22,9 @@ use crate::placings::Placing;
 use crate::run::Writes;
 use crate::state::{Awaited, Sealed, State};
 use crate::store::Store;
-use crate::{Base, Batch, Entry, Error, Ledger, Progress, Senders, Settings, Setup, manifest};
+use crate::{
+    Base, Batch, Entry, Error, Ledger, Progress, Record, Senders, Settings, Setup, manifest,
+};
 
 /// The memory that an operation takes on its way to a file, beyond its bytes in the entry.
 const OP_BYTES: usize = 40;
@@ -180,6 +182,13 @@ impl Session {
                     state.open.pages[Stream::Notices as usize].push(position, &record, page_bytes);
                 }
             }
+            (Entry::TurnedDown(steps), _) => {
+                for record in steps.iter().map(Record::encode_turned_down) {
+                    state.turned_down += 1;
+                    let number = Position(state.turned_down);
+                    state.open.turned_down.push_encoded(number, [&record, &[]], page_bytes);
+                }
+            }
             (Entry::Blob { name, value }, _) => {
                 match value {
                     Some(value) => head.blobs.insert(name, value),
@@ -201,7 +210,7 @@ impl Session {
     fn apply_batch(
         &mut self,
         unix_us: u64,
-        _senders: &Senders,
+        senders: &Senders,
         mut steps: EncodedSteps,
         bytes: usize,
     ) -> Result<(), Error> {
@@ -212,8 +221,14 @@ impl Session {
         }
         let state = &mut ledger.state();
         state.clock.observe(unix_us);
+        let (mut senders, mut origin, mut encoded_for) = (senders.iter(), Vec::new(), None);
         while let Some(step) = steps.next()? {
-            self.open.place(state, &step, ledger.settings().block_bytes)?;
+            let sender = senders.next().flatten();
+            if encoded_for.replace(sender) != Some(sender) {
+                origin.clear();
+                Record::encode_origin(&mut origin, unix_us, sender);
+            }
+            self.open.place(state, &step, &origin, ledger.settings().block_bytes)?;
         }
         self.grow(state, bytes, false)
     }
@@ -248,6 +263,7 @@ impl Unsealed {
         &mut self,
         state: &mut State,
         decoded: &DecodedStep,
+        origin: &[u8],
         page_bytes: usize,
     ) -> Result<(), Error> {
         let DecodedStep { position, ref step, stamp, record } = *decoded;
@@ -275,7 +291,12 @@ impl Unsealed {
             change.ops.iter().for_each(|op| self.writes.push(switch, op));
             self.bytes += change.ops.len() * OP_BYTES + size_of::<Placing>();
         }
-        state.open.pages[Stream::Steps as usize].push_encoded(position, record, page_bytes);
+        state.open.pages[Stream::Steps as usize].push_encoded(
+            position,
+            [record, origin],
+            page_bytes,
+        );
+        self.bytes += origin.len();
         (state.head.position, state.head.last_stamp) = (position, stamp);
         Ok(())
     }
@@ -309,6 +330,7 @@ fn store_verdicts(
     }
     for (position, judgement) in exceptions.iter().filter(|(it, _)| *it > state.head.stored) {
         state.open.pages[Stream::Exceptions as usize].push(*position, judgement, page_bytes);
+        state.open.results.push((*position, judgement.outcome()));
     }
     state.head.stored = state.head.stored.max(through);
     Ok(())

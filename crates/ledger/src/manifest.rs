@@ -24,6 +24,7 @@ struct Manifest {
     oldest: Position,
     last_segment: u64,
     parts: Vec<Summary>,
+    turned_down: u64,
 }
 
 /// Captures a state whose open segment is empty, and returns what writes it into a folder.
@@ -35,6 +36,7 @@ pub(crate) fn capture(state: &State) -> impl FnOnce(&Path) -> Result<(), Error> 
         oldest: state.archive.oldest,
         last_segment: state.last_segment,
         parts: Vec::new(),
+        turned_down: state.turned_down,
     };
     let archive = state.archive.clone();
     let unwritten: Vec<_> = state.sealed.iter().map(|sealed| sealed.file.clone()).collect();
@@ -54,7 +56,8 @@ pub(crate) fn capture(state: &State) -> impl FnOnce(&Path) -> Result<(), Error> 
 /// Reads a snapshot, and links its files into the store. No history is replayed.
 pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<State, Error> {
     let file = FileReader::open(&snapshot.join(FILE_NAME))?;
-    let Manifest { mut head, cut, clock, oldest, last_segment, parts } = file.read(file.root()?)?;
+    let Manifest { mut head, cut, clock, oldest, last_segment, parts, turned_down } =
+        file.read_root()?;
     let mut archive = Archive { oldest, ..Archive::default() };
     for summary in parts {
         let parts = match summary.kind {
@@ -65,7 +68,8 @@ pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<State, Erro
     }
     head.setup = latest_setup(&archive.latest_runs())?;
     let archive = Arc::new(archive);
-    let mut state = State { head, cut, clock, archive, last_segment, ..State::default() };
+    let mut state =
+        State { head, cut, clock, archive, last_segment, turned_down, ..State::default() };
     state.reopen();
     Ok(state)
 }

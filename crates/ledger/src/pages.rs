@@ -48,12 +48,13 @@ pub(crate) struct Pages {
 
 impl Pages {
     pub fn push(&mut self, position: Position, record: &impl Serialize, page_bytes: usize) {
-        self.push_encoded(position, &file::encode(record), page_bytes);
+        self.push_encoded(position, [&file::encode(record), &[]], page_bytes);
     }
 
-    pub fn push_encoded(&mut self, position: Position, record: &[u8], page_bytes: usize) {
-        file::encode_into(&mut self.open, &(position, record.len()));
-        self.open.extend_from_slice(record);
+    /// Takes one record in two pieces.
+    pub fn push_encoded(&mut self, position: Position, record: [&[u8]; 2], page_bytes: usize) {
+        file::encode_into(&mut self.open, &(position, record[0].len() + record[1].len()));
+        record.iter().for_each(|piece| self.open.extend_from_slice(piece));
         let span = Span { first: position, last: position };
         self.open_span = Some(self.open_span.map_or(span, |open| open.join(span)));
         if self.open.len() >= page_bytes {
@@ -74,15 +75,24 @@ impl Pages {
     }
 }
 
+pub(crate) fn encoded_records(
+    mut page: &[u8],
+) -> impl Iterator<Item = Result<(Position, &[u8]), Error>> {
+    std::iter::from_fn(move || {
+        let taken = (!page.is_empty()).then(|| postcard::take_from_bytes(page))?;
+        page = taken.as_ref().map_or(&[], |(_, rest)| rest);
+        Some(taken.map(|(record, _)| record).map_err(Error::bad_entry))
+    })
+}
+
 /// Decodes the records of a page that lie in `range`.
 pub(crate) fn records<T: DeserializeOwned>(
-    mut page: &[u8],
+    page: &[u8],
     range: &RangeInclusive<Position>,
 ) -> Result<Vec<(Position, T)>, Error> {
     let mut records = Vec::new();
-    while !page.is_empty() {
-        let (position, record): (Position, &[u8]);
-        ((position, record), page) = postcard::take_from_bytes(page).map_err(Error::bad_entry)?;
+    for record in encoded_records(page) {
+        let (position, record) = record?;
         if range.contains(&position) {
             records.push((position, postcard::from_bytes(record).map_err(Error::bad_entry)?));
         }

@@ -17,6 +17,7 @@ use crate::pages::{Span, Stream, Streams};
 use crate::rules::Dst;
 use crate::run::Erasure;
 use crate::store::{self, Store};
+use crate::terms::Directory;
 use crate::{Error, Rules, Setup};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +73,10 @@ pub(crate) struct Index {
     /// With each block's first change.
     pub placings: Vec<((SwitchId, Seq), Block)>,
     pub pages: Streams<Vec<(Span, Block)>>,
+    /// Indexes the steps, and the results of the exceptions.
+    pub terms: Directory,
+    pub turned_down: Vec<(Span, Block)>,
+    pub turned_down_terms: Directory,
 }
 
 pub(crate) struct PartWriter {
@@ -146,13 +151,16 @@ impl Part {
     pub fn share(&self, snapshot: &Path) -> Result<(), Error> {
         if !self.checked.load(Ordering::Relaxed) {
             self.with_file(|file| {
-                file.root()?;
-                let index: Index = file.read(self.root)?;
+                file.check(self.root)?;
+                let index: Index = file.read_root()?;
                 let routes = index.routes.iter().map(|(_, block)| block);
                 let placings = index.placings.iter().map(|(_, block)| block);
-                let pages = index.pages.iter().flatten().map(|(_, block)| block);
+                let pages =
+                    index.pages.iter().flatten().chain(&index.turned_down).map(|(_, block)| block);
+                let terms =
+                    index.terms.iter().chain(&index.turned_down_terms).map(|(_, block)| block);
                 let blocks = index.setup.iter().chain(&index.named).chain(routes).chain(placings);
-                blocks.chain(pages).try_for_each(|block| file.check(*block).map(drop))
+                blocks.chain(pages).chain(terms).try_for_each(|block| file.check(*block).map(drop))
             })?;
             self.checked.store(true, Ordering::Relaxed);
         }
@@ -160,12 +168,16 @@ impl Part {
         link.map_err(|error| self.store.note(error))
     }
 
-    fn with_file<T>(&self, read: impl FnOnce(FileReader) -> Result<T, Error>) -> Result<T, Error> {
+    pub fn with_file<T>(
+        &self,
+        read: impl FnOnce(FileReader) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         FileReader::open(&self.path).and_then(read).map_err(|error| self.store.note(error))
     }
 
     pub fn index(&self) -> Result<Arc<Index>, Error> {
-        self.cached(self.root)
+        let read = |file: FileReader| file.check(self.root).and_then(|_| file.read_root());
+        self.store.cached(self.root, || self.with_file(read))
     }
 
     pub fn cached<T: DeserializeOwned + Send + Sync + 'static>(

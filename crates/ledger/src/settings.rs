@@ -40,6 +40,11 @@ impl Settings {
         }
     }
 
+    /// A search reads a block of the index for each term, in each segment, so they are small.
+    pub(crate) fn runs_per_block(&self) -> usize {
+        self.block_bytes.div_ceil(32)
+    }
+
     pub(crate) fn routes_block_bytes(&self) -> usize {
         4 * self.block_bytes
     }

@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use hopcheck_model::{Position, Seq};
+use hopcheck_model::{Outcome, Position, Seq};
 
 use crate::archive::Archive;
 use crate::head::Clock;
-use crate::pages::{Pages, Streams};
+use crate::pages::{Pages, Stream, Streams};
 use crate::part::{Part, Summary};
 use crate::placings::Placing;
 use crate::{Error, Head, Settings, Setup};
@@ -24,6 +24,16 @@ pub(crate) struct Recent {
     /// By switch.
     pub placings: Vec<Vec<Placing>>,
     pub pages: Streams<Pages>,
+    /// The outcome of each exception.
+    pub results: Vec<(Position, Outcome)>,
+    /// By their numbers.
+    pub turned_down: Pages,
+}
+
+impl Recent {
+    pub fn records(&self, turned_down: bool) -> &Pages {
+        if turned_down { &self.turned_down } else { &self.pages[Stream::Steps as usize] }
+    }
 }
 
 /// A segment that takes no more entries, and is waiting for its file.
@@ -62,6 +72,8 @@ pub(crate) struct State {
     pub open: Recent,
     /// The number of the last segment sealed.
     pub last_segment: u64,
+    /// How many steps the gate has ever turned down.
+    pub turned_down: u64,
 }
 
 impl State {

@@ -174,7 +174,7 @@ impl Generator {
         format!("n{}", self.rng.random_range(0..4)).into()
     }
 
-    fn dst(&mut self) -> (VrfId, Prefix) {
+    pub fn dst(&mut self) -> (VrfId, Prefix) {
         let family = *Family::ALL.choose(&mut self.rng).unwrap();
         let length = *[0, 1, 2, 3, 4, 4, family.width()].choose(&mut self.rng).unwrap();
         let prefix = Prefix::new(family, self.rng.random_range(0..16u128) << 124, length);

@@ -8,3 +8,4 @@ mod histories;
 mod node;
 mod plain;
 mod retention;
+mod searches;

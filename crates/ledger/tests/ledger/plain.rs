@@ -32,7 +32,7 @@ impl Plain {
                 self.base.extend(rules.iter());
             }
             (Entry::BaseDone, Base::Loading { load, .. }) => self.head.base = Base::Done { load },
-            (Entry::Batch(batch), _) => {
+            (Entry::Batch(batch) | Entry::SentBatch(_, batch), _) => {
                 let Some(last) = batch.steps.last() else { return };
                 self.apply(&Entry::BaseDone);
                 (self.head.position, self.head.last_stamp) = (last.position, last.stamp);
