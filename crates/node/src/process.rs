@@ -5,7 +5,6 @@ use std::time::{Duration, SystemTime};
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
 use hopcheck_net::simulation;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
@@ -119,14 +118,6 @@ pub fn machine_memory_bytes() -> Option<u64> {
 /// doesn't tell.
 pub fn machine_ticks() -> [u64; 2] {
     if simulation::is_active() { [0; 2] } else { hopcheck_monitor::machine_ticks() }
-}
-
-/// The processor time that the calling thread has used.
-pub fn thread_time() -> Duration {
-    if simulation::is_active() {
-        return Duration::ZERO;
-    }
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Unix time that is read once and then only counted on, so that it never steps.

@@ -119,10 +119,12 @@ pub struct Usage {
     pub rules: u64,
     pub classes: u64,
     pub unmodelled_switches: u64,
-    /// The cut that halves the rules and classes.
-    pub middle: Option<Key>,
-    /// The share of one core.
+    /// Keys in order that cut the rules and classes into equal stretches.
+    pub cuts: Vec<Key>,
+    /// The share of the time for which it had something to do.
     pub load: f32,
+    /// How many steps a second it applied. Those that it judged count twice.
+    pub effort: f32,
     /// Prefixes in key order that each stand for an equal share of the recent narrow steps. Empty
     /// until there have been enough.
     pub spread: Vec<KeyRange>,

@@ -2,10 +2,10 @@
 
 use hopcheck_model::{Footprint, KeyRange};
 
-const SAMPLES: usize = 512;
+const SAMPLES: usize = 2048;
 /// With fewer samples than this, the last spread stands. A replica that is very busy takes few steps.
 const ENOUGH: usize = 128;
-const SHARES: usize = 24;
+const SHARES: usize = 48;
 
 /// An even sample of the prefixes changed lately.
 #[derive(Default)]

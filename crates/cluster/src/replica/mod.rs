@@ -28,6 +28,8 @@ use crate::message::{Feed, FromReplica, Judged, Question, Response, Share, Usage
 /// A step with a prefix this short, or with more operations than this, may be slow to judge.
 const WIDE_BITS: u8 = 8;
 const MANY_OPS: usize = 64;
+/// Into how many stretches of equal weight the leader is told to cut the shard.
+const STRETCHES: usize = 16;
 
 pub struct Replica {
     engine: Engine,
@@ -48,8 +50,10 @@ pub struct Replica {
     /// While it mirrors more for a trial, what it mirrored before.
     lasting_mirrors: Option<Targets>,
     heat: Heat,
-    /// The cut that halves the shard, and the weight at which it was worked out.
-    middle: (Option<Key>, u64),
+    /// Since the last [`Usage`].
+    effort: u64,
+    /// The cuts for that, and the weight at which they were worked out.
+    cuts: (Vec<Key>, u64),
 }
 
 impl Replica {
@@ -68,7 +72,8 @@ impl Replica {
             lack: None,
             lasting_mirrors: None,
             heat: Heat::default(),
-            middle: (None, 0),
+            effort: 0,
+            cuts: (Vec::new(), 0),
         }
     }
 
@@ -121,6 +126,7 @@ impl Replica {
                 share => share,
             };
             self.heat.note(&footprint);
+            self.effort += 1 + u64::from(share == Share::All);
             if is_final {
                 self.judge_backlog(|_| true, &mut send);
             }
@@ -153,15 +159,15 @@ impl Replica {
         FromReplica::Respond { id, response }
     }
 
-    /// `load` is the share of a core that the replica has used since the last call.
-    pub fn usage(&mut self, load: f32) -> FromReplica {
+    /// `load` is the share of the `seconds` since the last call for which the replica was busy.
+    pub fn usage(&mut self, load: f32, seconds: f32) -> FromReplica {
         self.ahead.take_back(&mut self.engine);
         let stats = self.engine.stats();
         let (rules, classes) = (stats.routes + stats.filters, stats.classes);
         let size = weight(rules, classes);
-        // Finding the middle reads every class, so it is done only as the shard grows or shrinks.
-        if size.abs_diff(self.middle.1) > self.middle.1 / 4 {
-            self.middle = (self.engine.split_keys(2).first().copied(), size);
+        // Finding the cuts reads every class, so it is done only as the shard grows or shrinks.
+        if size.abs_diff(self.cuts.1) > self.cuts.1 / 4 {
+            self.cuts = (self.engine.split_keys(STRETCHES), size);
         }
         let spread = self.heat.spread();
         let unmodelled_switches = self.engine.unmodelled_switches() as u64;
@@ -169,7 +175,8 @@ impl Replica {
             rules,
             classes,
             unmodelled_switches,
-            middle: self.middle.0,
+            cuts: self.cuts.0.clone(),
+            effort: std::mem::take(&mut self.effort) as f32 / seconds,
             load,
             spread,
         })

@@ -1,5 +1,9 @@
 //! What is done to relieve a busy cluster must not add to its work for good.
 
+use std::ops::Range;
+
+use crate::ring::Ring;
+use crate::world::{TICK_US, World};
 use crate::{THREE, start};
 
 #[test]
@@ -32,20 +36,42 @@ fn a_hot_shard_is_cut_only_once_cores_are_free() {
     }
 }
 
+/// Streams changes of these prefixes for 15 s, and returns each shard's loads.
+fn loads_after(world: &mut World, ring: &mut Ring, prefixes: Range<usize>) -> Vec<Vec<f32>> {
+    let mut prefixes = prefixes.cycle();
+    for _ in 0..15_000_000 / TICK_US {
+        prefixes.by_ref().take(6).for_each(|it| world.submit(ring.change_of(it as _)));
+        world.tick();
+    }
+    let shards = world.leader.status().shards;
+    shards.iter().map(|it| it.replicas.iter().map(|replica| replica.load).collect()).collect()
+}
+
 #[test]
-fn cold_shards_are_merged_to_pay_for_the_parts_of_a_hot_one() {
+fn shards_follow_a_load_that_shifts_and_keep_their_number() {
     let (mut world, mut ring) = start(22, &THREE, Some(4));
     world.verifiers.values_mut().for_each(|verifier| verifier.load_per_step = 0.005);
-    let mut counts = vec![4];
-    for tick in 0..9000 {
-        (0..4).for_each(|each| world.submit(ring.change_of((4 * tick + each) % 14 + 1)));
-        world.tick();
-        counts.push(world.leader.status().shards.iter().filter(|it| it.state == "serving").count());
-        counts.dedup();
+    for prefixes in [1..15, 45..59] {
+        let loads = loads_after(&mut world, &mut ring, prefixes);
+        // One shard had all of 1.5 cores.
+        let totals: Vec<f32> = loads.iter().map(|it| it.iter().sum()).collect();
+        assert!(totals.len() == 4 && totals.iter().all(|&it| it < 0.6), "{loads:?}");
     }
     ring.check(&mut world);
-    assert!(counts.len() > 2 && counts[1] > 4 && counts.last() < Some(&counts[1]), "{counts:?}");
-    let shards = world.leader.status().shards;
-    let busy = shards.iter().filter(|it| it.replicas.iter().any(|replica| replica.load > 0.05));
-    assert!(busy.count() > 1, "{shards:#?}");
+}
+
+#[test]
+fn slower_verifiers_get_fewer_of_the_steps() {
+    let four = ["a", "b", "c", "d"].map(|name| (name, name));
+    let (mut world, mut ring) = start(23, &four, Some(2));
+    let slow: Vec<_> = world.leader.status().shards[0].replicas.clone();
+    for (name, verifier) in &mut world.verifiers {
+        let is_slow = slow.iter().any(|replica| replica.verifier == *name);
+        verifier.load_per_step = if is_slow { 0.009 } else { 0.003 };
+    }
+    loads_after(&mut world, &mut ring, 1..60);
+    let loads = loads_after(&mut world, &mut ring, 1..60);
+    let [slow, quick] = [0, 1].map(|index| loads[index].iter().sum::<f32>());
+    assert!(slow < 1.6 * quick && quick < 1.6 * slow, "three times as much at first: {loads:?}");
+    ring.check(&mut world);
 }

@@ -319,7 +319,7 @@ impl Verifier {
             match replica {
                 Some(replica) if now_us.is_multiple_of(500_000) => {
                     let judged = self.judged_lately.remove(&shard).unwrap_or(0);
-                    send(replica.usage(self.load + self.load_per_step * judged as f32));
+                    send(replica.usage(self.load + self.load_per_step * judged as f32, 0.5));
                 }
                 None if rng.random_bool(0.05) => {
                     *replica = build(ledger, *assignment, self.settings);

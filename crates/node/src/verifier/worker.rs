@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::fetch::{CaughtUp, Fetcher};
 use super::rewinding::Pacer;
 use super::upstream::Upstream;
-use crate::process::{in_background, spawn_thread, thread_time};
+use crate::process::{in_background, spawn_thread};
 
 const USAGE: Duration = Duration::from_millis(500);
 
@@ -84,6 +84,7 @@ async fn run(
     loop {
         let order = match ahead.pop_front() {
             None if replica.is_rewinding() => {
+                meter.begin();
                 let response = pacer.rewind(&mut replica, &mut orders, &mut ahead);
                 response.into_iter().for_each(|response| upstream.send(response));
                 None
@@ -96,6 +97,7 @@ async fn run(
             },
             order => order,
         };
+        meter.begin();
         // Whether the leader has to be told where the replica stands.
         let mut must_follow = false;
         match order {
@@ -116,15 +118,11 @@ async fn run(
                 while fetcher.mirror(assignment, &mut replica).await? {
                     replica.prepare_for(at, &question);
                 }
-                let before = thread_time();
                 if !replica.begin_rewind(id, at, &question) {
                     upstream.send(replica.handle_question(id, at, &question));
                 }
-                // One audit or long dry run is no reason to split a shard.
-                let used = thread_time() - before;
-                if question.trial().is_none() || used > USAGE / 4 {
-                    meter.used += used;
-                }
+                // One audit or long dry run is no reason to cut the shards anew.
+                meter.begun.take_if(|at| question.trial().is_none() || at.elapsed() > USAGE / 4);
             }
             Some(Order::Message(ToReplica::GoBack(mut positions))) => {
                 // Going back costs the same for any number of steps, so once does for all that wait.
@@ -136,9 +134,8 @@ async fn run(
                 }
                 positions.sort_unstable();
                 // More shards would be no help with this.
-                let before = thread_time();
                 replica.go_back(&positions, |answer| upstream.send(answer));
-                meter.used += thread_time() - before;
+                meter.begun = None;
             }
             Some(Order::Message(ToReplica::Behind)) => {
                 if fetcher.catch_up(assignment, &mut replica).await? == CaughtUp::TooFarBehind {
@@ -151,30 +148,43 @@ async fn run(
             }
             None => usage_due.as_mut().reset(Instant::now() + USAGE),
         }
+        meter.end();
         if must_follow {
-            upstream.send(replica.usage(0.0));
+            upstream.send(replica.usage(0.0, f32::INFINITY));
             upstream.send(replica.follow());
         }
         if meter.since.elapsed() >= USAGE && upstream.is_clear() {
-            upstream.send(replica.usage(meter.restart()));
+            let (load, seconds) = meter.restart();
+            upstream.send(replica.usage(load, seconds));
         }
     }
 }
 
-/// Measures the thread's share of a core. Waiting for a busy machine doesn't count, since more
-/// shards wouldn't help with that.
+/// Measures for how much of the time the replica is at work. Waiting for a core counts, since a
+/// verifier that is short of them should be given less.
 struct Meter {
     since: Instant,
-    used: Duration,
+    busy: Duration,
+    begun: Option<Instant>,
 }
 
 impl Meter {
     fn start() -> Self {
-        Self { since: Instant::now(), used: thread_time() }
+        Self { since: Instant::now(), busy: Duration::ZERO, begun: None }
     }
 
-    fn restart(&mut self) -> f32 {
+    fn begin(&mut self) {
+        self.begun.get_or_insert_with(Instant::now);
+    }
+
+    fn end(&mut self) {
+        self.busy += self.begun.take().map_or(Duration::ZERO, |at| at.elapsed());
+    }
+
+    /// Returns the share, and of how many seconds.
+    fn restart(&mut self) -> (f32, f32) {
         let old = std::mem::replace(self, Self::start());
-        (self.used - old.used).div_duration_f32(self.since - old.since)
+        let passed = self.since - old.since;
+        (old.busy.div_duration_f32(passed), passed.as_secs_f32())
     }
 }

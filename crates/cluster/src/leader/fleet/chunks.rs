@@ -38,9 +38,6 @@ pub struct Chunks {
     kept_after: Position,
     open: Vec<u8>,
     open_count: usize,
-    /// Steps a second, smoothed over a few seconds, and how many have come since that was worked out.
-    rate: f32,
-    unrated: usize,
 }
 
 impl Chunks {
@@ -52,20 +49,9 @@ impl Chunks {
         self.kept_after
     }
 
-    pub fn rate(&self) -> f32 {
-        self.rate
-    }
-
-    /// Call this every `period_us`.
-    pub fn update_rate(&mut self, period_us: u64) {
-        let rate = std::mem::take(&mut self.unrated) as f32 * 1e6 / period_us as f32;
-        self.rate += (rate - self.rate) / 8.0;
-    }
-
     pub fn add(&mut self, position: Position, encoded: &[u8]) {
         self.open.extend_from_slice(encoded);
         self.open_count += 1;
-        self.unrated += 1;
         if self.open_count >= MOST_STEPS * self.size {
             self.seal(position);
         }

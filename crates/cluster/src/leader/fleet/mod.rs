@@ -10,13 +10,15 @@
 //! | `chunks`, `cursor`, `deal`, `allowance` | a shard's feed, how far each replica has got, and who judges what |
 //! | `pace` | how large batches and chunks are |
 //! | `questions`, `reviews` | what is asked of the shards besides verdicts |
-//! | `reshape`, `cool`, `place` | where the keys are cut, and which verifiers run the replicas |
+//! | `loads`, `level`, `reshape` | where the work lies, where the keys should be cut, and when |
+//! | `place` | which verifiers run the replicas |
 
 mod allowance;
 mod chunks;
-mod cool;
 mod cursor;
 mod deal;
+mod level;
+mod loads;
 mod pace;
 mod place;
 mod questions;
@@ -34,6 +36,7 @@ use hopcheck_model::{Footprint, Judgement, Name, Position};
 use self::pace::Pace;
 use self::questions::Questions;
 pub use self::questions::{QuestionId, Responses};
+use self::reshape::Unrest;
 pub use self::reshape::{Bucket, weight};
 use self::reviews::Reviews;
 use self::routes::Routes;
@@ -55,6 +58,8 @@ struct Verifier {
     link: Option<LinkId>,
     report: Report,
     heard_us: u64,
+    /// Against that of the average verifier.
+    speed: f32,
     /// What it was last told to run.
     assigned: Option<Vec<Assignment>>,
 }
@@ -91,8 +96,7 @@ pub struct Fleet {
     upkeep_us: u64,
     /// When a replica was last added or dropped, or a range cut.
     moved_us: u64,
-    /// Since when this leader has known the shards' loads.
-    since_us: u64,
+    unrest: Unrest,
 }
 
 impl Fleet {
@@ -129,10 +133,10 @@ impl Fleet {
             idle_feed_us: now_us,
             upkeep_us: now_us,
             moved_us: now_us,
-            since_us: now_us,
+            unrest: Unrest::default(),
         };
         for mapped in fleet.logged.iter().flat_map(|map| &map.shards) {
-            let mut shard = Shard::new(mapped.id, mapped.range, Duty::Serving, stored, now_us);
+            let mut shard = Shard::new(mapped.id, mapped.range, Duty::Serving, stored);
             shard.replicas = mapped.verifiers.iter().cloned().map(Replica::on).collect();
             fleet.shards.push(shard);
         }
@@ -142,6 +146,7 @@ impl Fleet {
                 link: None,
                 report: Report::default(),
                 heard_us: now_us,
+                speed: 1.0,
                 assigned: None,
             };
             fleet.verifiers.insert(name.clone(), awaited);
@@ -199,7 +204,6 @@ impl Fleet {
             FromVerifier::Report(report) => return verifier.report = report,
             FromVerifier::Replica(id, message) => (id, message),
         };
-        let has_free_cores = matches!(message, FromReplica::Usage(_)) && self.has_free_cores();
         let Some(shard) = self.shards.iter_mut().find(|shard| shard.id == id) else { return };
         let Some(place) = shard.replicas.iter().position(|it| it.verifier == *name) else { return };
         let replica = &mut shard.replicas[place];
@@ -221,9 +225,8 @@ impl Fleet {
                 shard.take_answers(judged, answer);
             }
             FromReplica::Usage(usage) => {
-                replica.note_load(usage.load, has_free_cores, self.now_us);
                 let size = weight(usage.rules, usage.classes);
-                replica.usage = Some(usage);
+                replica.note_usage(usage);
                 shard.weight = size;
             }
             FromReplica::Respond { id: question, response: Some(Response::Review(found)) } => {
@@ -242,7 +245,13 @@ impl Fleet {
             out.push(Output::Close(old));
         }
         self.links.insert(link, name.clone());
-        let verifier = Verifier { link: Some(link), report, heard_us: self.now_us, assigned: None };
+        let verifier = Verifier {
+            link: Some(link),
+            report,
+            heard_us: self.now_us,
+            speed: 1.0,
+            assigned: None,
+        };
         self.verifiers.insert(name, verifier);
         self.assign(out);
         self.upkeep_us = 0;
@@ -272,11 +281,10 @@ impl Fleet {
             self.answered = [self.answered[1], answered];
             self.pace.update(self.routed, UPKEEP_US, self.has_free_cores());
             for shard in &mut self.shards {
-                shard.note_peak(UPKEEP_US);
                 shard.chunks.size = self.pace.size();
                 shard.chunks.trim(self.marks.stored);
-                shard.chunks.update_rate(UPKEEP_US);
             }
+            self.note_loads(UPKEEP_US);
             self.reshape();
             self.place();
             self.is_short_handed = self.lacks_a_partner();

@@ -1,4 +1,5 @@
-//! Decides which verifiers run each shard.
+//! Decides which verifiers run each shard: as many replicas for each thread, on different machines.
+//! Their loads are evened out by where the keys are cut.
 //!
 //! Every move is "add a replica, wait until it has caught up, drop another", so a shard never has
 //! fewer working replicas because of one, and a death halfway through is just one more repair.
@@ -14,16 +15,10 @@ use super::shard::{Duty, Replica, Shard};
 const SETTLE_US: u64 = 2_000_000;
 /// How long a replica that has been built is given to catch up, before things go on without that.
 const TRIAL_US: u64 = 3_000_000;
-/// A move must narrow the gap between two verifiers by this share of what it moves, so that noise
-/// in the loads can't send a replica back and forth.
+/// A move must narrow the gap between two verifiers by this share of a replica.
 const WORTHWHILE: f32 = 0.25;
-
-/// A busy core costs as much as the memory of this many average shards.
-const LOAD_COST: f32 = 6.0;
-/// A verifier whose threads are less busy than this gains nothing by shedding load.
-const BUSY_LOAD: f32 = 0.5;
 /// Replicas pass work to their partners, so the more verifiers one is paired with, the further a
-/// burst spreads. A second pairing with the same one costs this share of an average shard.
+/// burst spreads. A second pairing with the same one costs this share of a replica.
 const PAIRING_COST: f32 = 0.5;
 
 impl Fleet {
@@ -159,7 +154,7 @@ impl Fleet {
     fn replenish(&mut self, index: usize) {
         let copies = self.copies(&self.shards[index]);
         while self.shards[index].replicas.iter().filter(|it| self.stays(it)).count() < copies {
-            let burdens = self.burdens(&self.costs(LOAD_COST));
+            let burdens = self.burdens();
             let shard = &self.shards[index];
             let taken = self.machines(shard, None);
             let rank = |name: &&Name| {
@@ -198,14 +193,7 @@ impl Fleet {
     }
 
     fn best_move(&self, free: &BTreeSet<Name>) -> Option<(usize, Name, Name)> {
-        let (costs, sizes) = (self.costs(LOAD_COST), self.costs(0.0));
-        let (burdens, fullness) = (self.burdens(&costs), self.burdens(&sizes));
-        // Load follows the replicas that are free, and threads follow a machine's free cores.
-        let is_busy = |name: &Name| {
-            let own =
-                self.shards.iter().flat_map(|it| &it.replicas).filter(|it| it.verifier == *name);
-            own.map(|replica| replica.load).sum::<f32>() > BUSY_LOAD * self.threads(name) as f32
-        };
+        let burdens = self.burdens();
         let mut best = (0.0, None);
         for (index, shard) in self.shards.iter().enumerate() {
             if !shard.replicas.iter().all(|replica| self.stays(replica)) {
@@ -214,19 +202,12 @@ impl Fleet {
             for from in shard.replicas.iter().map(|replica| &replica.verifier) {
                 let taken = self.machines(shard, Some(from));
                 let shares = |name| taken.contains(self.machine(name));
-                let is_busy = is_busy(from);
                 for to in free.iter().filter(|name| !runs(shard, name)) {
-                    let gain = |burdens: &BTreeMap<Name, f32>, cost: f32| {
-                        let added = cost / self.threads(to) as f32;
-                        burdens[from] - burdens[to] - added * (1.0 + WORTHWHILE)
-                    };
-                    let is_needed = is_busy && self.machine(from) != self.machine(to)
-                        || gain(&fullness, sizes[index]) > 0.0;
+                    let added = (1.0 + WORTHWHILE) / self.threads(to) as f32;
                     let gain = match (shares(from), shares(to)) {
                         (true, false) => 1000.0 - burdens[to],
                         (false, true) => continue,
-                        _ if is_needed => gain(&burdens, costs[index]),
-                        _ => continue,
+                        _ => burdens[from] - burdens[to] - added,
                     };
                     if gain > best.0 {
                         best = (gain, Some((index, from.clone(), to.clone())));
@@ -237,29 +218,20 @@ impl Fleet {
         best.1
     }
 
-    /// What a replica of each shard asks of a verifier: its share of the memory, counted so that
-    /// an average shard has 1, and the cores that it keeps busy.
-    fn costs(&self, load_cost: f32) -> Vec<f32> {
-        let total: u64 = self.shards.iter().map(|shard| shard.weight + 1).sum();
-        let share = |shard: &Shard| (shard.weight + 1) as f32 / total as f32;
-        self.shards
-            .iter()
-            .map(|it| share(it) * self.shards.len() as f32 + load_cost * it.load())
-            .collect()
-    }
-
-    /// The cost of each verifier's replicas, for each of its threads. A shard that is being
-    /// replaced counts, since its verifiers are the last that can spare time to build others.
-    fn burdens(&self, costs: &[f32]) -> BTreeMap<Name, f32> {
+    /// How many replicas each verifier is to keep, for each of its threads.
+    fn burdens(&self) -> BTreeMap<Name, f32> {
         let mut burdens: BTreeMap<_, _> =
             self.verifiers.keys().map(|it| (it.clone(), 0.0)).collect();
-        for (shard, cost) in
-            self.shards.iter().zip(costs).filter(|(it, _)| it.duty != Duty::Retiring)
-        {
-            for replica in shard.replicas.iter().filter(|replica| !replica.leaving) {
-                let name = &replica.verifier;
-                *burdens.entry(name.clone()).or_default() += cost / self.threads(name) as f32;
+        let building: Vec<_> = self.shards.iter().filter(|it| it.duty == Duty::Building).collect();
+        let stays = |shard: &&Shard| match shard.duty {
+            Duty::Serving => {
+                building.iter().all(|it| it.range.intersection(&shard.range).is_none())
             }
+            duty => duty == Duty::Building,
+        };
+        let replicas = self.shards.iter().filter(stays).flat_map(|shard| &shard.replicas);
+        for name in replicas.filter(|replica| !replica.leaving).map(|replica| &replica.verifier) {
+            *burdens.entry(name.clone()).or_default() += 1.0 / self.threads(name) as f32;
         }
         burdens
     }
@@ -273,6 +245,10 @@ impl Fleet {
 
     fn machine(&self, verifier: &str) -> &Name {
         &self.verifiers[verifier].report.machine
+    }
+
+    pub(super) fn usable_threads(&self) -> usize {
+        self.usable().map(|name| self.threads(name)).sum()
     }
 
     pub(super) fn threads(&self, verifier: &str) -> usize {

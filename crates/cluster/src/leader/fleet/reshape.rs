@@ -1,22 +1,28 @@
-//! Decides where the keys are cut into shards: once for a new base, then by size and by load.
+//! Decides when the keys are cut anew, and has the new shards take over.
 //!
 //! A range is never changed in place. New shards are built beside the old ones, from the ledger
 //! like any replica, and take over between two steps once all their replicas have caught up. Until
 //! then the map in the log doesn't name them, so a new leader simply starts again.
 
-use hopcheck_model::{Key, KeyRange};
+use hopcheck_model::{Key, KeyRange, Name};
 
 use super::Fleet;
-use super::shard::{Duty, Shard};
+use super::level::{Leveller, Part, Piece, Present};
+use super::shard::{Duty, Replica, Shard};
 
-/// A shard lighter than this isn't worth the copy of the network and filters that each one keeps.
+/// A shard lighter than this isn't worth the copy of the network and filters that each one keeps,
+/// unless it has this much work for each replica.
 const LEAST_WEIGHT: u64 = 100_000;
-/// In fair shares of the weight: past which a shard is halved, and up to which two are merged. Two
-/// idle shards of the usual size can be, to pay for the parts of a busy one.
-const HEAVY_SHARES: f64 = 3.0;
-const MERGED_SHARES: f64 = 2.4;
-/// A new leader merges nothing for this long, since to it every shard looks cold.
-const LEARN_US: u64 = 15_000_000;
+const EASY_LOAD: f32 = 0.22;
+/// Shards are cut anew if one costs this many times what it need.
+const UNEVEN: f32 = 1.2;
+/// That is left alone while its replicas are less busy than this, and it isn't heavy.
+const BUSY_LOAD: f32 = 0.3;
+/// And it must have lasted this long. A burst is over before new shards could help.
+const LASTING_US: u64 = 3_000_000;
+/// Too many shards cost only memory, and the load or the verifier that they were for may return.
+const SURPLUS_US: u64 = 60_000_000;
+const LOOK_US: u64 = 500_000;
 
 /// The keys from `first` up to the next bucket's, and their [`weight`].
 #[derive(Clone, Copy, Debug)]
@@ -30,8 +36,12 @@ pub fn weight(rules: u64, classes: u64) -> u64 {
     rules + 16 * classes
 }
 
-fn shares(count: f64, fair: u64) -> u64 {
-    (count * fair.max(LEAST_WEIGHT) as f64) as u64
+/// For how long the shards have been in need of a new cut.
+#[derive(Default)]
+pub struct Unrest {
+    looked_us: u64,
+    uneven_us: u64,
+    surplus_us: u64,
 }
 
 impl Fleet {
@@ -56,147 +66,121 @@ impl Fleet {
         }
         self.drop_retired();
         self.take_over();
-        if self.is_calm() {
-            self.set_extra_replicas();
-            let mut ranges = self.splits();
-            if ranges.is_empty() {
-                ranges = self.merges();
-            }
-            self.add_shards(ranges, Duty::Building);
+        if self.has_shards() && self.is_calm() && self.now_us >= self.unrest.looked_us + LOOK_US {
+            self.unrest.looked_us = self.now_us;
+            self.level();
         }
     }
 
     /// As many as can be busy at once, if there is enough to share out, and at least enough for
     /// each verifier to have one.
-    fn wanted_shards(&self, total_weight: u64) -> usize {
-        let by_size = usize::try_from(total_weight / LEAST_WEIGHT).unwrap_or(usize::MAX);
+    fn wanted_shards(&self, weight: u64, work: f32) -> usize {
+        let by_size = usize::try_from(weight / LEAST_WEIGHT).unwrap_or(usize::MAX);
+        let by_work = (work / self.usual_copies() as f32 / EASY_LOAD).ceil() as usize;
+        let most = self.usable_threads() / self.usual_copies();
         let one_each = self.usable().count().div_ceil(self.replicas);
-        self.fixed_shards.unwrap_or(by_size.min(self.busy_shards()).max(one_each)).max(1)
+        self.fixed_shards.unwrap_or(by_size.max(by_work).min(most).max(one_each)).max(1)
     }
 
-    /// How many shards the verifiers have threads for.
-    fn busy_shards(&self) -> usize {
-        let threads: usize = self.usable().map(|name| self.threads(name)).sum();
-        threads / self.replicas.min(self.usable().count()).max(1)
+    fn usual_copies(&self) -> usize {
+        self.replicas.min(self.usable().count()).max(1)
     }
 
     fn cut_base(&mut self, buckets: &[Bucket]) {
-        let total: u64 = buckets.iter().map(|bucket| bucket.weight).sum();
-        let wanted = self.wanted_shards(total) as u64;
-        let (mut cuts, mut before) = (Vec::new(), 0);
-        for bucket in buckets {
-            let due = total * (cuts.len() as u64 + 1) / wanted;
-            if before > 0 && before + bucket.weight / 2 >= due && cuts.len() as u64 + 1 < wanted {
-                cuts.push(bucket.first);
-            }
-            before += bucket.weight;
-        }
-        let weigh = |range: KeyRange| {
+        let piece = |first, weight| Piece { first, work: 0.0, weight: weight as f32 };
+        let mut pieces: Vec<_> = buckets.iter().map(|it| piece(it.first, it.weight)).collect();
+        pieces.resize(pieces.len().max(1), piece(Key::MIN, 0));
+        pieces[0].first = Key::MIN;
+        let count = self.wanted_shards(buckets.iter().map(|bucket| bucket.weight).sum(), 0.0);
+        let whole = [Present { pieces, speed: 1.0 }];
+        let parts = Leveller::new(&whole, count, 1.0).plan();
+        for range in KeyRange::cut_at(parts.iter().map(|part| part.first)) {
             let within = buckets.iter().filter(|bucket| range.holds(bucket.first));
-            (range, within.map(|bucket| bucket.weight).sum())
-        };
-        self.add_shards(KeyRange::cut_at(cuts).into_iter().map(weigh).collect(), Duty::Serving);
-    }
-
-    fn add_shards(&mut self, ranges: Vec<(KeyRange, u64)>, duty: Duty) {
-        if ranges.is_empty() {
-            return;
+            let weight = within.map(|bucket| bucket.weight).sum();
+            self.add_shard(range, Duty::Serving).weight = weight;
         }
-        for &(range, weight) in &ranges {
-            let mut shard = Shard::new(self.next_id(), range, duty, self.routed, self.now_us);
-            shard.weight = weight;
-            let overlaps = |a: &KeyRange, b: &KeyRange| a.intersection(b).is_some();
-            let old = self.shards.iter().filter(|it| it.duty == Duty::Serving);
-            let share = |old: &Shard| {
-                let parts = ranges.iter().filter(|(part, _)| overlaps(&old.range, part)).count();
-                old.total_load() / (parts * self.replicas) as f32
-            };
-            let old = old.filter(|old| overlaps(&old.range, &range));
-            shard.expected_load = old.map(share).sum();
-            self.shards.push(shard);
-        }
-        self.moved_us = self.now_us;
         self.reindex();
     }
 
-    fn splits(&self) -> Vec<(KeyRange, u64)> {
-        let total: u64 = self.shards.iter().map(|shard| shard.weight).sum();
-        let wanted = self.wanted_shards(total);
-        let fair = total / wanted as u64;
-        let most = wanted.max(self.fixed_shards.unwrap_or(self.busy_shards())) * 3 / 2 + 2;
-        let mean = self.mean_load();
-        let cutting_load = self.cutting_load(mean).unwrap_or(f32::INFINITY);
-        let (mut count, mut ranges) = (self.shards.len(), Vec::new());
-        let mut neediest_first: Vec<&Shard> = self.shards.iter().collect();
-        let need = |it: &Shard| {
-            (if it.load() > cutting_load { it.load().to_bits() } else { 0 }, it.weight)
-        };
-        neediest_first.sort_by_key(|it| std::cmp::Reverse(need(it)));
-        for shard in neediest_first {
-            let Some(usage) = shard.usage() else { continue };
-            let is_heavy = shard.weight > shares(HEAVY_SHARES, fair);
-            let parts = match shard.load() > cutting_load {
-                true => self.cool_parts(shard, mean),
-                _ if is_heavy || (count < wanted && shard.weight >= fair) => {
-                    shard.parts(usage.middle)
-                }
-                _ => continue,
-            };
-            if parts.len() > 1 && count + parts.len() - 1 <= most {
-                count += parts.len() - 1;
-                ranges.extend(parts.iter().map(|&part| (part, shard.weight / parts.len() as u64)));
+    fn level(&mut self) {
+        let present: Vec<Present> = self.shards.iter().map(|it| self.present(it)).collect();
+        let copies = self.usual_copies() as f32;
+        let peak_work: f32 = self.shards.iter().map(|shard| shard.peak_work).sum();
+        let weight = self.shards.iter().map(|shard| shard.weight).sum();
+        let mut count = self.wanted_shards(weight, peak_work);
+        // No cut can share one prefix out. It gets a shard between two others, and more replicas.
+        let fair_work = (peak_work / count.max(3) as f32).max(BUSY_LOAD * copies);
+        for (shard, Present { pieces, .. }) in self.shards.iter_mut().zip(&present) {
+            let needed = (shard.peak_work / fair_work * copies).round() as usize;
+            shard.extra = if pieces.len() == 1 { needed.saturating_sub(self.replicas) } else { 0 };
+            if shard.extra > 0 || pieces.iter().any(|piece| piece.work > fair_work) {
+                count = count.max(3);
             }
         }
-        ranges
-    }
 
-    /// Joins the lightest cold neighbours, until there are as many shards as wanted. Each shard has
-    /// a copy of what all must have, so this keeps the memory from growing with the load.
-    fn merges(&self) -> Vec<(KeyRange, u64)> {
-        let total: u64 = self.shards.iter().map(|shard| shard.weight).sum();
-        let wanted = self.wanted_shards(total);
-        let knows_loads = self.now_us >= self.since_us + LEARN_US;
-        if self.shards.len() <= wanted || !knows_loads || !self.has_free_cores() {
-            return Vec::new();
-        }
-        let (cold, heaviest) = (self.cold_load(), shares(MERGED_SHARES, total / wanted as u64));
-        let joined = |pair: &[Shard]| {
-            let range = KeyRange { first: pair[0].range.first, last: pair[1].range.last };
-            (range, pair[0].weight + pair[1].weight)
+        let leveller = Leveller::new(&present, count, copies);
+        let lacks_shards = self.shards.len() < self.wanted_shards(weight, 0.0);
+        let is_uneven = |(index, shard): (usize, &Shard)| {
+            let is_busy = shard.built().flat_map(|it| &it.usage).any(|it| it.load > BUSY_LOAD);
+            leveller.excess(index) > UNEVEN && (is_busy || lacks_shards || leveller.is_heavy(index))
         };
-        let is_cold = |pair: &&[Shard]| pair[0].peak_load + pair[1].peak_load < cold;
-        let pairs = self.shards.windows(2).filter(is_cold).map(joined);
-        let mut pairs: Vec<_> = pairs.filter(|&(_, weight)| weight <= heaviest).collect();
-        pairs.sort_by_key(|&(_, weight)| weight);
-        // With no hurry they go one at a time, which is felt less and needs less memory.
-        pairs.truncate(if self.is_crowded() { usize::MAX } else { 1 });
-        let mut chosen: Vec<(KeyRange, u64)> = Vec::new();
-        for pair in pairs {
-            if self.shards.len() - chosen.len() > wanted
-                && chosen.iter().all(|other| other.0.intersection(&pair.0).is_none())
-            {
-                chosen.push(pair);
-            }
+        let has_free_cores = self.has_free_cores();
+        let is_uneven = has_free_cores && self.shards.iter().enumerate().any(is_uneven);
+        let Unrest { uneven_us, surplus_us, .. } = &mut self.unrest;
+        // Lulls count for half, so that a load which comes in waves is met too.
+        *uneven_us =
+            if is_uneven { *uneven_us + LOOK_US } else { uneven_us.saturating_sub(LOOK_US / 2) };
+        *surplus_us = if self.shards.len() > count { *surplus_us + LOOK_US } else { 0 };
+        if *uneven_us >= LASTING_US || *surplus_us >= SURPLUS_US && has_free_cores {
+            (*uneven_us, *surplus_us) = (0, 0);
+            self.build(leveller.plan());
         }
-        chosen
     }
 
+    fn build(&mut self, parts: Vec<Part>) {
+        for Part { first, end: (index, next), heir_of, work, weight } in parts {
+            let last = next.and_then(Key::previous).unwrap_or(self.shards[index].range.last);
+            let range = KeyRange { first, last };
+            if range == self.shards[index].range {
+                continue;
+            }
+            let hosts = heir_of.iter().flat_map(|&index| self.shards[index].built());
+            let hosts: Vec<Name> =
+                hosts.take(self.replicas).map(|it| it.verifier.clone()).collect();
+            let shard = self.add_shard(range, Duty::Building);
+            (shard.weight, shard.peak_work) = (weight as u64, work);
+            shard.replicas = hosts.into_iter().map(Replica::on).collect();
+        }
+        self.reindex();
+    }
+
+    fn add_shard(&mut self, range: KeyRange, duty: Duty) -> &mut Shard {
+        let shard = Shard::new(self.next_id(), range, duty, self.routed);
+        self.moved_us = self.now_us;
+        self.shards.push_mut(shard)
+    }
+
+    /// New shards that begin and end where old ones do take over together, whatever the others do.
     fn take_over(&mut self) {
-        let building = || self.shards.iter().filter(|shard| shard.duty == Duty::Building);
-        let ranges: Vec<KeyRange> = building().map(|shard| shard.range).collect();
-        if ranges.is_empty() || !building().all(|shard| self.is_settled(shard)) {
+        let with = |duty| self.shards.iter().filter(move |shard: &&Shard| shard.duty == duty);
+        let (mut ready, mut group) = (Vec::new(), None);
+        for shard in with(Duty::Building) {
+            let (first, is_settled) = group.take().unwrap_or((shard.range.first, true));
+            let is_settled = is_settled && self.is_settled(shard);
+            if !with(Duty::Serving).any(|old| old.range.last == shard.range.last) {
+                group = Some((first, is_settled));
+            } else if is_settled {
+                ready.push(KeyRange { first, last: shard.range.last });
+            }
+        }
+        if ready.is_empty() {
             return;
         }
-        for shard in &mut self.shards {
-            let is_replaced = ranges.iter().any(|range| range.intersection(&shard.range).is_some());
-            // Its replicas have judged nothing yet, and it would seem cold.
-            if shard.duty == Duty::Building {
-                shard.replicas.iter_mut().for_each(|replica| replica.load = shard.expected_load);
-            }
+        for shard in self.shards.iter_mut().filter(|it| ready.iter().any(|by| by.covers(&it.range)))
+        {
             shard.duty = match shard.duty {
                 Duty::Building => Duty::Serving,
-                Duty::Serving if is_replaced => Duty::Retiring,
-                duty => duty,
+                _ => Duty::Retiring,
             };
         }
         let serving = || self.shards.iter().filter(|shard| shard.duty == Duty::Serving);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Judgement, Key, KeyRange, Name, Position};
+use hopcheck_model::{Judgement, KeyRange, Name, Position};
 
 use super::allowance::Allowance;
 use super::chunks::Chunks;
@@ -30,13 +30,10 @@ pub struct Shard {
     pub replicas: Vec<Replica>,
     /// Its share of the rules and classes: an estimate, until a replica reports.
     pub weight: u64,
-    /// Its share of the load of the shards that it was made from. It counts while it is being built.
-    pub expected_load: f32,
-    /// The highest load that it has had of late.
-    pub peak_load: f32,
-    /// How many replicas it is to have for its load, beyond the usual, and when it last needed all.
+    /// The most work that it has had of late.
+    pub peak_work: f32,
+    /// How many replicas it is to have for one prefix's work, beyond the usual.
     pub extra: usize,
-    pub extra_needed_us: u64,
     pub chunks: Chunks,
     /// How many chunks have been dealt.
     pub deals: u64,
@@ -58,11 +55,9 @@ pub struct Replica {
     /// When it was first heard to be built, on its verifier's present link.
     pub built_us: Option<u64>,
     pub usage: Option<Usage>,
-    /// Its share of a core, smoothed over a few seconds.
+    /// As in its [`Usage`], smoothed over a second or two.
     pub load: f32,
-    /// For how long it has been busy of late while cores were free, and when it last told its load.
-    pub busy_us: u64,
-    pub noted_us: u64,
+    pub effort: f32,
 }
 
 impl Replica {
@@ -74,8 +69,7 @@ impl Replica {
             built_us: None,
             usage: None,
             load: 0.0,
-            busy_us: 0,
-            noted_us: 0,
+            effort: 0.0,
         }
     }
 }
@@ -91,17 +85,15 @@ pub struct Marks {
 
 impl Shard {
     /// A shard that is given the steps after `routed`.
-    pub fn new(id: ShardId, range: KeyRange, duty: Duty, routed: Position, now_us: u64) -> Self {
+    pub fn new(id: ShardId, range: KeyRange, duty: Duty, routed: Position) -> Self {
         Self {
             id,
             range,
             duty,
             replicas: Vec::new(),
             weight: 0,
-            expected_load: 0.0,
-            peak_load: 0.0,
+            peak_work: 0.0,
             extra: 0,
-            extra_needed_us: now_us,
             chunks: Chunks::after(routed),
             deals: 0,
             allowance: Allowance::default(),
@@ -137,25 +129,8 @@ impl Shard {
         usages().find(|usage| !usage.spread.is_empty()).or_else(|| usages().next())
     }
 
-    /// The mean load of its replicas.
-    pub fn load(&self) -> f32 {
-        if self.duty == Duty::Building {
-            return self.expected_load;
-        }
-        self.total_load() / self.built().count().max(1) as f32
-    }
-
-    pub fn total_load(&self) -> f32 {
-        self.built().map(|replica| replica.load).sum()
-    }
-
-    fn built(&self) -> impl Iterator<Item = &Replica> {
+    pub fn built(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.iter().filter(|replica| replica.built_us.is_some())
-    }
-
-    /// Its range, cut at those of the keys that lie within it.
-    pub fn parts(&self, cuts: impl IntoIterator<Item = Key>) -> Vec<KeyRange> {
-        KeyRange::cut_at(cuts).iter().filter_map(|it| it.intersection(&self.range)).collect()
     }
 
     pub fn owes_answers(&self) -> bool {
