@@ -98,6 +98,7 @@ async fn report(
     loop {
         tokio::select! {
             () = &mut stop => break,
+            error = client.rejected() => return Err(error.into()),
             ended = &mut driver => return Ok(ended?.map(|()| Ended::Stopped)?),
             observation = observations.recv() => {
                 let Observation { time_us, ops } = observation.context("the observer has stopped")??;
@@ -163,7 +164,7 @@ fn same_surroundings(a: &Network, b: &Network, switch: &str) -> bool {
 
 /// The network, the switch's last `seq`, and how far the cluster's clock is ahead.
 async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Seq, i64)> {
-    client.working().await;
+    client.working().await?;
     let last_seq = client.changes(switch, None).await?.0;
     let network = json::parse_network(client.network().await?.as_bytes())?;
     Ok((Arc::new(network), last_seq, client.clock_offset_us().await?.0))

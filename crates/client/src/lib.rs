@@ -46,7 +46,15 @@ impl Client {
     }
 
     /// Waits until some gateway is in touch with a leader.
-    pub async fn working(&self) {
-        self.gateways.working().await;
+    pub async fn working(&self) -> Result<(), Error> {
+        tokio::select! {
+            () = self.gateways.working() => Ok(()),
+            error = self.rejected() => Err(error),
+        }
+    }
+
+    /// Returns once the gateways turn the credential down, even if nothing is being sent.
+    pub async fn rejected(&self) -> Error {
+        self.gateways.rejected().await
     }
 }

@@ -63,6 +63,8 @@ mod tests {
             after: Position(0),
             granted_us: 0,
             expires_us: 1,
+            granted_by: None,
+            withdrawn_by: None,
         };
         let waivers: Vec<Waiver> = matches.iter().map(waiver).collect();
         let stored = Register::decode(&register.encode()).unwrap();

@@ -34,7 +34,8 @@ impl Questions {
             }),
             _ => None,
         };
-        let request = Request::Edit(EditFile { mode, attempt, lines, sender: None, intents: None });
+        let request =
+            Request::Edit(EditFile { mode, attempt, lines, sender: self.sender(), intents: None });
         self.ask(request, move |_, all| {
             all.into_iter().filter_map(verdict).map(|it| json(&it)).collect()
         })

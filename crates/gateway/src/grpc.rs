@@ -62,12 +62,16 @@ impl Peer {
         let deadline_us = deadline_ms.map(|ms| ms.saturating_mul(1000));
         // Two clients that give no number are not making the same attempt.
         let attempt = if attempt == 0 { rand::random() } else { attempt };
-        Settings { mode, access: self.access.clone(), attempt, deadline_us, acks: false }
+        Settings { mode, caller: self.caller.clone(), attempt, deadline_us, acks: false }
     }
 
     pub fn must_be_admin(&self, deed: &str) -> Result<(), Status> {
         let problem = || format!("only an administrator's credential may {deed}");
-        self.access.is_admin().then_some(()).ok_or_else(|| Status::permission_denied(problem()))
+        self.caller
+            .access
+            .is_admin()
+            .then_some(())
+            .ok_or_else(|| Status::permission_denied(problem()))
     }
 }
 
@@ -139,7 +143,7 @@ impl Hopcheck for Service {
         if !request.get_ref().dry_run {
             peer(&request).must_be_admin("edit the network")?;
         }
-        lines(self.0.questions.edit(request.into_inner()).await)
+        lines(self.0.questions.of(&peer(&request)).edit(request.into_inner()).await)
     }
 
     async fn inverse(
@@ -159,7 +163,9 @@ impl Hopcheck for Service {
     async fn load(&self, request: Request<Streaming<LoadRequest>>) -> Answer<LoadResponse> {
         let peer = peer(&request);
         peer.must_be_admin("load the base")?;
-        Ok(Response::new(self.0.questions.load(peer.upload.by_message(request.into_inner()))))
+        Ok(Response::new(
+            self.0.questions.of(&peer).load(peer.upload.by_message(request.into_inner())),
+        ))
     }
 
     async fn watch(&self, request: Request<WatchRequest>) -> Answer<WatchResponse> {
@@ -186,7 +192,7 @@ impl Hopcheck for Service {
         if request.get_ref().file.is_some() {
             peer(&request).must_be_admin("replace the intents")?;
         }
-        lines(self.0.questions.intents(request.into_inner()).await)
+        lines(self.0.questions.of(&peer(&request)).intents(request.into_inner()).await)
     }
 
     async fn trace(&self, request: Request<TraceRequest>) -> Answer<JsonLines> {
@@ -205,12 +211,12 @@ impl Hopcheck for Service {
         if *request.get_ref() != WaiversRequest::default() {
             peer(&request).must_be_admin("grant or withdraw a waiver")?;
         }
-        lines(self.0.questions.waivers(request.into_inner()).await)
+        lines(self.0.questions.of(&peer(&request)).waivers(request.into_inner()).await)
     }
 
     async fn alerts(&self, request: Request<AlertsRequest>) -> Answer<JsonLines> {
         peer(&request).must_be_admin("see or set where alerts go")?;
-        lines(self.0.questions.alerts(request.into_inner()).await)
+        lines(self.0.questions.of(&peer(&request)).alerts(request.into_inner()).await)
     }
 
     async fn tables(&self, request: Request<TablesRequest>) -> Answer<TablesResponse> {

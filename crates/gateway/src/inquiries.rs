@@ -26,7 +26,7 @@ impl Questions {
         self.inquire(request.file.map_or(Inquiry::Intents, |file| Inquiry::Declare {
             attempt,
             file,
-            sender: None,
+            sender: self.sender(),
         }))
         .await
     }
@@ -58,10 +58,11 @@ impl Questions {
 
     pub async fn waivers(&self, request: api::WaiversRequest) -> Lines {
         let grant = request.grant.map(|api::Grant { expect, reason, seconds, attempt }| {
-            WaiverOrder::Grant { attempt: or_random(attempt), expect, reason, seconds }
+            let (attempt, sender) = (or_random(attempt), self.sender());
+            WaiverOrder::Grant { attempt, expect, reason, seconds, sender }
         });
-        self.inquire(Inquiry::Waivers(grant.or(name(request.withdraw).map(WaiverOrder::Withdraw))))
-            .await
+        let withdrawal = name(request.withdraw).map(|id| WaiverOrder::Withdraw(id, self.sender()));
+        self.inquire(Inquiry::Waivers(grant.or(withdrawal))).await
     }
 
     pub async fn alerts(&self, request: api::AlertsRequest) -> Lines {

@@ -63,5 +63,5 @@ pub async fn run(config: Config, name: &str) -> anyhow::Result<()> {
     let questions = Questions::new(workers[0].directory.clone());
     let gateway = Gateway { workers, questions, connections: Connections::new() };
     tracing::info!(address = node.address, threads = count, "gateway listening");
-    server::accept(listener, node, transport.credential(), Arc::new(gateway)).await
+    server::accept(listener, node, &transport, Arc::new(gateway)).await
 }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::{OptionFuture, pending};
 use futures::stream::{BoxStream, StreamExt};
 use hopcheck_messages::{self as message, REQUEST_SERVICE, Reply, Request};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
-use hopcheck_net::LinkError;
+use hopcheck_net::{Caller, LinkError};
 use hopcheck_uplink::{BEAT, Directory, Exchange};
 use serde::Serialize;
 use tokio::runtime::Handle;
@@ -15,6 +16,8 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
+
+use crate::server::Peer;
 
 /// Lines of JSON, or why there are none.
 pub(crate) type Lines = Result<Vec<String>, Status>;
@@ -58,6 +61,7 @@ pub(crate) struct Questions {
     directory: Directory,
     /// Has threads to spare, so that a long reply delays no worker.
     runtime: Handle,
+    caller: Option<Arc<Caller>>,
 }
 
 pub(crate) fn json(value: &impl Serialize) -> String {
@@ -66,12 +70,26 @@ pub(crate) fn json(value: &impl Serialize) -> String {
 
 impl Questions {
     pub fn new(directory: Directory) -> Self {
-        Self { directory, runtime: Handle::current() }
+        Self { directory, runtime: Handle::current(), caller: None }
+    }
+
+    /// For requests that alter something, which are logged with their sender.
+    pub fn of(&self, peer: &Peer) -> Self {
+        Self { caller: Some(peer.caller.clone()), ..self.clone() }
+    }
+
+    pub fn sender(&self) -> Option<hopcheck_model::Name> {
+        self.caller.as_ref()?.name()
     }
 
     /// Sends a request to the leader. Waits through any outage.
     pub async fn open(&self, request: &Request) -> Replies {
-        let exchange = self.directory.ask(REQUEST_SERVICE, request).await;
+        // A revocation comes before its leader is followed. The caller's connection then closes.
+        let exchange = tokio::select! {
+            biased;
+            Some(_) = OptionFuture::from(self.caller.as_ref().map(|it| it.lapsed())) => pending().await,
+            exchange = self.directory.ask(REQUEST_SERVICE, request) => exchange,
+        };
         Replies { exchange, network: Arc::default() }
     }
 

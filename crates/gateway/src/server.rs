@@ -10,8 +10,8 @@ use axum::response::Response;
 use hopcheck_api::bare::PREFACE;
 use hopcheck_api::hopcheck_server::HopcheckServer;
 use hopcheck_api::{CONNECTION_WINDOW_BYTES, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES};
-use hopcheck_monitor::{Door, HostNames, NEEDS_CREDENTIAL};
-use hopcheck_net::{Access, Credential, Node};
+use hopcheck_monitor::{Door, HostNames, authenticate};
+use hopcheck_net::{Caller, Node, Transport};
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Version};
@@ -22,6 +22,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tower::{BoxError, ServiceExt};
 
@@ -40,7 +41,7 @@ const UPLOAD_BYTES: usize = 2 * grpc::FILE_BYTES;
 /// Who made a request.
 #[derive(Clone)]
 pub(crate) struct Peer {
-    pub access: Arc<Access>,
+    pub caller: Arc<Caller>,
     /// The worker whose thread serves the connection.
     pub worker: Arc<Worker>,
     /// To be kept for as long as the request's body is, in any form.
@@ -81,10 +82,10 @@ struct Server {
 pub(crate) async fn accept(
     listener: TcpListener,
     node: &Node,
-    credential: Option<&Credential>,
+    transport: &Transport,
     gateway: Arc<Gateway>,
 ) -> anyhow::Result<()> {
-    let server = Arc::new(Server::new(node, credential, &gateway));
+    let server = Arc::new(Server::new(node, transport, &gateway));
     loop {
         let room = gateway.connections.room.clone().acquire_owned().await?;
         let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
@@ -109,7 +110,7 @@ pub(crate) async fn accept(
 }
 
 impl Server {
-    fn new(node: &Node, credential: Option<&Credential>, gateway: &Arc<Gateway>) -> Self {
+    fn new(node: &Node, transport: &Transport, gateway: &Arc<Gateway>) -> Self {
         let mut protocols = Builder::new(TokioExecutor::new());
         protocols.http1().timer(TokioTimer::new());
         protocols
@@ -123,8 +124,8 @@ impl Server {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let grpc = HopcheckServer::new(grpc::Service(gateway.clone()))
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let http = http::routes(gateway, HostNames::new(&node.address, credential));
-        Self { gateway: gateway.clone(), door: Door::new(credential), grpc, http, protocols }
+        let http = http::routes(gateway, HostNames::new(&node.address, transport.credential()));
+        Self { gateway: gateway.clone(), door: Door::new(transport), grpc, http, protocols }
     }
 
     async fn serve(
@@ -133,27 +134,45 @@ impl Server {
         worker: &Arc<Worker>,
     ) -> Result<(), BoxError> {
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        let (stream, access) = self.door.admit(TcpStream::from_std(socket)?).await?;
+        let (stream, caller) = self.door.admit(TcpStream::from_std(socket)?).await?;
+        // One that has lapsed already stays connected, to be told so at each request.
+        let valid = caller.clone().filter(|it| it.check().is_ok());
+        // A task of its own, so that watching the credential costs nothing for each message.
+        let talk = tokio::spawn(self.clone().talk(stream, caller, worker.clone()));
+        let talk = AbortOnDropHandle::new(talk);
+        let Some(valid) = valid else { return talk.await? };
+        tokio::select! {
+            ended = talk => ended?,
+            lapse = valid.lapsed() => Err(lapse.into()),
+        }
+    }
+
+    async fn talk(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        caller: Option<Arc<Caller>>,
+        worker: Arc<Worker>,
+    ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(1, stream);
         if stream.fill_buf().await? != &PREFACE[..1] {
-            return Box::pin(self.serve_http(stream, access, worker)).await;
+            return Box::pin(self.serve_http(stream, caller, &worker)).await;
         }
-        let (access, upload) =
-            (access.ok_or(NEEDS_CREDENTIAL)?, self.gateway.connections.pools.upload());
-        bare::serve(stream, Peer { access, worker: worker.clone(), upload }).await
+        let caller = authenticate(caller.as_ref())?.clone();
+        let upload = self.gateway.connections.pools.upload();
+        bare::serve(stream, Peer { caller, worker, upload }).await
     }
 
     async fn serve_http(
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        access: Option<Arc<Access>>,
+        caller: Option<Arc<Caller>>,
         worker: &Arc<Worker>,
     ) -> Result<(), BoxError> {
         let (stream, inflow) = self.gateway.connections.pools.meter(stream);
         let route = |request: Request<Incoming>| {
             let (parts, body) = request.into_parts();
             let (body, upload) = inflow.meter(body);
-            let peer = access.clone().map(|access| Peer { access, worker: worker.clone(), upload });
+            let peer = caller.clone().map(|caller| Peer { caller, worker: worker.clone(), upload });
             self.clone().route(Request::from_parts(parts, body), peer)
         };
         self.protocols
@@ -170,13 +189,12 @@ impl Server {
         // Browsers speak no HTTP/2 without TLS, so no web page can get past `http`'s guard this way.
         let is_grpc = request.version() == Version::HTTP_2
             && kind.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"));
-        match peer {
-            Some(peer) => {
-                request.extensions_mut().insert(peer.access.clone());
-                request.extensions_mut().insert(peer);
-            }
-            None if is_grpc => return Ok(Status::unauthenticated(NEEDS_CREDENTIAL).into_http()),
-            None => {}
+        if is_grpc && let Err(why) = authenticate(peer.as_ref().map(|it| &it.caller)) {
+            return Ok(Status::unauthenticated(why).into_http());
+        }
+        if let Some(peer) = peer {
+            request.extensions_mut().insert(peer.caller.clone());
+            request.extensions_mut().insert(peer);
         }
         if is_grpc {
             Ok(self.grpc.clone().oneshot(request).await?.map(Body::new))

@@ -128,6 +128,11 @@ impl<'a> EncodedSteps<'a> {
 }
 
 impl Entry {
+    /// Sets a small named value, behind the version of its format. [`crate::Head::value`] reads it.
+    pub fn value(name: &str, version: u8, value: &impl Serialize) -> Self {
+        Entry::Blob { name: name.into(), value: Some(file::encode(&(version, value)).into()) }
+    }
+
     /// The encoded [`Entry::BaseRules`] of rules that are already encoded.
     pub fn of_encoded_rules(rules: &[u8]) -> Bytes {
         [&[FORMAT_VERSION, 2], rules].concat().into()

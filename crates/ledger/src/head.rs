@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hopcheck_model::{Intent, Name, Network, Position, Step, Targets};
 use hopcheck_order::Stamp;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -31,6 +32,22 @@ pub struct Head {
 }
 
 impl Head {
+    /// The format of a value that [`Entry::value`](crate::Entry::value) has set.
+    pub fn version_of(&self, name: &str) -> Option<u8> {
+        self.blobs.get(name)?.first().copied()
+    }
+
+    /// Reads such a value. One of another format stops the node, since to go on without it, or with
+    /// a misreading, could give wrong answers.
+    pub fn value<T: DeserializeOwned>(&self, name: &str, version: u8) -> Option<T> {
+        let (&found, bytes) = self.blobs.get(name)?.split_first()?;
+        assert!(
+            found == version,
+            "the log's `{name}` has format {found}, which this release can't read; run a newer one"
+        );
+        Some(postcard::from_bytes(bytes).expect("the log's entries are checksummed"))
+    }
+
     pub fn is_loading(&self) -> bool {
         matches!(self.base, Base::Loading { .. })
     }

@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -43,6 +43,8 @@ impl LedgerMachine {
     /// they are on one file system.
     pub fn open(dir: &Path, settings: Settings) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        // An earlier release, or a copy, may have left it readable by all.
+        fs::set_permissions(dir, fs::Permissions::from_mode(0o700))?;
         Ok(Self { ledger: Ledger::new(settings), dir: dir.to_owned(), restores: 0, session: None })
     }
 

@@ -84,8 +84,11 @@ async fn fail_over(config: &Config, slots: &[Slot], hands_over: bool) -> Duratio
     let gap = start.elapsed();
     stopping.await.unwrap();
     sleep(Duration::from_secs(2)).await;
-    slots[number]
-        .send_replace(Some(Log::open(config, &config.nodes[number].name, Discard).await.unwrap()));
+    slots[number].send_replace(Some(
+        Log::open(config, Transport::new(config, &config.nodes[number].name).unwrap(), Discard)
+            .await
+            .unwrap(),
+    ));
     gap
 }
 
@@ -108,7 +111,11 @@ async fn main() {
         });
     }
     for (node, slot) in config.nodes.iter().zip(&slots) {
-        slot.send_replace(Some(Log::open(&config, &node.name, Discard).await.unwrap()));
+        slot.send_replace(Some(
+            Log::open(&config, Transport::new(&config, &node.name).unwrap(), Discard)
+                .await
+                .unwrap(),
+        ));
     }
     for (entry_bytes, window) in [(500, 1), (500, 4), (100, 1000), (64 << 10, 8), (1 << 20, 16)] {
         load(&slots, entry_bytes, window).await;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -48,7 +48,9 @@ pub(crate) struct Opened {
 
 /// The log has every switch's rules and the alerts' webhook, which other users may not read.
 pub(crate) fn create_private(folder: &Path) -> io::Result<()> {
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    // An earlier release, or a copy, may have left it readable by all.
+    fs::set_permissions(folder, fs::Permissions::from_mode(0o700))
 }
 
 impl Folder {

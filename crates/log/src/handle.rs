@@ -89,15 +89,15 @@ impl Unstarted {
 }
 
 impl Log {
-    /// Starts the log node `name` on threads of its own, and returns once the machine has been
+    /// Starts the log node that `transport` is for on threads of its own, and returns once the machine has been
     /// restored. The log keeps its files in `DATA_DIR/log`; the machine may use any other folder.
     pub async fn open(
         config: &Config,
-        name: &str,
+        transport: Transport,
         machine: impl Machine,
     ) -> Result<Self, LogError> {
-        let transport = Transport::new(config, name)?;
-        Self::start(config, name, machine, |node| {
+        let name = transport.name().to_owned();
+        Self::start(config, &name, machine, |node| {
             let shared = node.shared.clone();
             let run = move || {
                 let runtime = tokio::runtime::Builder::new_current_thread()

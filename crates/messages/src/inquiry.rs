@@ -50,13 +50,9 @@ pub struct Destination {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WaiverOrder {
     /// `expect` is one entry of a change's `expect`.
-    Grant {
-        attempt: u64,
-        expect: String,
-        reason: String,
-        seconds: u64,
-    },
-    Withdraw(Name),
+    Grant { attempt: u64, expect: String, reason: String, seconds: u64, sender: Option<Name> },
+    /// The waiver's id, and the sender.
+    Withdraw(Name, Option<Name>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! A change: operations on one switch, and what orders and explains them.
 
-use crate::{Kind, Match, Name, Op, Seq, SwitchId};
+use crate::{Family, Interval, Kind, Match, Name, Op, Seq, SwitchId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::value::RawValue;
 use std::sync::Arc;
@@ -51,6 +51,34 @@ pub struct Expect {
     pub matching: Match,
     /// With the kind `intent`, limits it to this one.
     pub intent: Option<Name>,
+}
+
+impl Expect {
+    /// Whether the entries of some kind add up to as many headers as an IPv4 /8 or an IPv6 /32 has,
+    /// and so may cover all that an operator routes. A VRF doesn't narrow them, as it may be the
+    /// only one.
+    pub fn is_blanket(entries: &[Expect]) -> bool {
+        let mut shares = std::collections::BTreeMap::<Kind, f64>::new();
+        entries.iter().any(|entry| {
+            let share = shares.entry(entry.kind).or_default();
+            *share += entry.share();
+            *share >= 1.0 / 256.0
+        })
+    }
+
+    /// The part of all headers that it matches, with an IPv6 /24 standing for all of IPv4.
+    fn share(&self) -> f64 {
+        let Match { vrf: _, dst, src, proto, sport, dport, dscp } = self.matching;
+        let addresses = [dst, src].into_iter().flatten().map(|it| {
+            let unused_bits = if it.family == Family::V6 { 24 } else { 0 };
+            0.5f64.powi(it.mask.count_ones().saturating_sub(unused_bits) as i32)
+        });
+        let any = Match::ANY;
+        let numbers =
+            [(proto, any.proto), (sport, any.sport), (dport, any.dport), (dscp, any.dscp)];
+        let count = |it: Interval| (f64::from(it.last) - f64::from(it.first) + 1.0).max(0.0);
+        addresses.chain(numbers.map(|(some, all)| count(some) / count(all))).product()
+    }
 }
 
 /// Any JSON value on one line, kept as it was written.

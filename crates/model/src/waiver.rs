@@ -14,6 +14,9 @@ pub struct Waiver {
     /// Both in Unix time.
     pub granted_us: u64,
     pub expires_us: u64,
+    /// The names in the senders' credentials, where they had any.
+    pub granted_by: Option<Name>,
+    pub withdrawn_by: Option<Name>,
 }
 
 impl Waiver {

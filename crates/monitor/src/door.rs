@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopcheck_net::{Access, Credential, Identity};
+use hopcheck_net::{Access, Caller, Identity, Revocations, Transport};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -14,29 +14,40 @@ use tokio_util::either::Either;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_BYTE_OF_TLS: u8 = 0x16;
 
-pub const NEEDS_CREDENTIAL: &str =
+const NEEDS_CREDENTIAL: &str =
     "this cluster needs TLS and a credential; pass --credential FILE, made by `hopcheck certs`";
+
+/// The caller, if it has a credential that still holds, or else what to tell it.
+pub fn authenticate(caller: Option<&Arc<Caller>>) -> Result<&Arc<Caller>, String> {
+    let caller = caller.ok_or(NEEDS_CREDENTIAL)?;
+    caller.check().map(|()| caller).map_err(|lapse| lapse.to_string())
+}
 
 type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 #[derive(Clone)]
-pub struct Door(Option<TlsAcceptor>);
+pub struct Door {
+    tls: Option<TlsAcceptor>,
+    revocations: Revocations,
+}
 
 impl Door {
-    pub fn new(credential: Option<&Credential>) -> Self {
-        Self(credential.map(|credential| {
+    pub fn new(transport: &Transport) -> Self {
+        let tls = transport.credential().map(|credential| {
             let mut config = Arc::unwrap_or_clone(credential.server_config_open());
             config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
             TlsAcceptor::from(Arc::new(config))
-        }))
+        });
+        Self { tls, revocations: transport.revocations().clone() }
     }
 
     /// Without TLS the port is on loopback, and whoever reaches it is an administrator. With TLS,
     /// a caller without a certificate has no access, but can be told so, and can check our health.
-    pub async fn admit(&self, socket: TcpStream) -> io::Result<(Stream, Option<Arc<Access>>)> {
+    /// A caller may have lapsed, now or later, so check it at each request.
+    pub async fn admit(&self, socket: TcpStream) -> io::Result<(Stream, Option<Arc<Caller>>)> {
         socket.set_nodelay(true)?;
-        let Some(tls) = &self.0 else {
-            return Ok((Either::Left(socket), Some(Access::Admin.into())));
+        let Some(tls) = &self.tls else {
+            return Ok((Either::Left(socket), Some(Arc::new(Access::Admin.into()))));
         };
         let handshake = async {
             let mut first = [0];
@@ -47,7 +58,7 @@ impl Door {
             let stream = Box::new(tls.accept(socket).await?);
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
             let identity = certificate.and_then(|it| Identity::from_certificate(it).ok());
-            Ok((Either::Right(stream), identity.map(|it| it.access.into())))
+            Ok((Either::Right(stream), identity.map(|it| self.revocations.caller(it).into())))
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
     }

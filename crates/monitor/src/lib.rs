@@ -15,13 +15,13 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
-use hopcheck_net::{Access, LinkError, Node, Transport, simulation};
+use hopcheck_net::{Caller, LinkError, Node, Transport, simulation};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use tokio::task::JoinSet;
 
-pub use door::{Door, NEEDS_CREDENTIAL};
+pub use door::{Door, authenticate};
 pub use host::{HostNames, NEEDS_LOCAL_NAME};
 pub use process::{cpu_seconds, machine_memory_bytes, machine_ticks, memory_bytes};
 pub use readings::Readings;
@@ -38,7 +38,7 @@ pub trait Monitored: Send + Sync + 'static {
     fn measure(&self, readings: &mut Readings) -> impl Future<Output = ()> + Send;
 }
 
-/// The three routes. `/metrics` wants the caller's `Arc<Access>` as an extension of the request.
+/// The three routes. `/metrics` wants the caller's `Arc<Caller>` as an extension of the request.
 pub fn routes<M: Monitored>(node: Arc<M>, names: HostNames) -> Router {
     Router::new()
         .route("/healthz", get(async || "ok\n"))
@@ -59,8 +59,8 @@ async fn metrics<M: Monitored>(
     Extension(names): Extension<HostNames>,
     request: Request,
 ) -> Response {
-    if request.extensions().get::<Arc<Access>>().is_none() {
-        return (StatusCode::UNAUTHORIZED, NEEDS_CREDENTIAL).into_response();
+    if let Err(why) = authenticate(request.extensions().get::<Arc<Caller>>()) {
+        return (StatusCode::UNAUTHORIZED, why).into_response();
     }
     if names.named_by(&request).is_none() {
         return (StatusCode::FORBIDDEN, NEEDS_LOCAL_NAME).into_response();
@@ -83,7 +83,7 @@ pub async fn serve(
     let Some(address) = address else { return std::future::pending().await };
     let listener = transport.bind(&Node::new(&own.name, own.role, address)).await?;
     let credential = transport.credential();
-    let (door, routes) = (Door::new(credential), routes(node, HostNames::new(address, credential)));
+    let (door, routes) = (Door::new(transport), routes(node, HostNames::new(address, credential)));
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
@@ -96,9 +96,9 @@ pub async fn serve(
         };
         let (door, mut routes) = (door.clone(), routes.clone());
         connections.spawn(async move {
-            let Ok((stream, access)) = door.admit(socket).await else { return };
-            if let Some(access) = access {
-                routes = routes.layer(Extension(access));
+            let Ok((stream, caller)) = door.admit(socket).await else { return };
+            if let Some(caller) = caller {
+                routes = routes.layer(Extension(caller));
             }
             let mut protocols = Builder::new(TokioExecutor::new());
             protocols.http1().timer(TokioTimer::new());

@@ -16,8 +16,10 @@ use crate::config::check_name;
 use crate::{Access, Node, SERVER_NAME, TlsError};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
-const AUTHORITY_DAYS: u32 = 20 * 365;
-const NODE_DAYS: u32 = 10 * 365;
+/// A certificate is valid from this long before it was issued, for a machine whose clock is behind.
+pub(crate) const BACKDATING: Duration = DAY;
+const AUTHORITY_LIFE: Duration = DAY.saturating_mul(20 * 365);
+const NODE_LIFE: Duration = DAY.saturating_mul(10 * 365);
 /// A TLS handshake has room for about four times this.
 const MOST_ACCESS_BYTES: usize = 16 << 10;
 
@@ -45,7 +47,7 @@ impl Authority {
                 return Err(TlsError::file(&key_path, problem));
             }
             let key = KeyPair::generate()?;
-            let mut params = params(cluster, "hopcheck authority", Vec::new(), AUTHORITY_DAYS)?;
+            let mut params = params(cluster, "hopcheck authority", Vec::new(), AUTHORITY_LIFE)?;
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
             write_new(&key_path, &key.serialize_pem(), 0o600)?;
@@ -72,7 +74,7 @@ impl Authority {
     pub fn issue_to_node(&self, node: &Node) -> Result<PathBuf, TlsError> {
         let host = node.address.rsplit_once(':').map_or("", |(host, _)| host);
         let hosts = vec![SERVER_NAME.into(), host.trim_matches(['[', ']']).into()];
-        let mut params = params(&self.cluster, &node.name, hosts, NODE_DAYS)?;
+        let mut params = params(&self.cluster, &node.name, hosts, NODE_LIFE)?;
         params.extended_key_usages.push(ServerAuth);
         self.issue(params, &node.name, &Access::Node(node.role))
     }
@@ -82,9 +84,9 @@ impl Authority {
         &self,
         name: &str,
         access: &Access,
-        days: u32,
+        life: Duration,
     ) -> Result<PathBuf, TlsError> {
-        self.issue(params(&self.cluster, name, Vec::new(), days.min(AUTHORITY_DAYS))?, name, access)
+        self.issue(params(&self.cluster, name, Vec::new(), life.min(AUTHORITY_LIFE))?, name, access)
     }
 
     fn issue(
@@ -114,19 +116,18 @@ impl Authority {
     }
 }
 
-/// Valid from yesterday, for a machine whose clock is behind.
 fn params(
     cluster: &str,
     name: &str,
     hosts: Vec<String>,
-    days: u32,
+    life: Duration,
 ) -> Result<CertificateParams, TlsError> {
     let mut params = CertificateParams::new(hosts)?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::OrganizationName, cluster);
     params.distinguished_name.push(DnType::CommonName, name);
-    params.not_before = (SystemTime::now() - DAY).into();
-    params.not_after = (SystemTime::now() + DAY * days).into();
+    params.not_before = (SystemTime::now() - BACKDATING).into();
+    params.not_after = (SystemTime::now() + life).into();
     Ok(params)
 }
 

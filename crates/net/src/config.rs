@@ -255,7 +255,7 @@ fn is_host_and_port(text: &str) -> bool {
 }
 
 /// Names end up in file names and certificates, so they keep to characters that are safe in both.
-pub(crate) fn check_name(what: &str, name: &str) -> Result<(), String> {
+pub fn check_name(what: &str, name: &str) -> Result<(), String> {
     let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
     if (1..=64).contains(&name.len()) && name.chars().all(allowed) && !name.starts_with('.') {
         return Ok(());

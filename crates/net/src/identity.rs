@@ -1,8 +1,9 @@
 //! Who is at the other end of a connection, and what they may do.
 
 use serde::{Deserialize, Serialize};
-use x509_parser::prelude::{FromDer, X509Certificate};
+use x509_parser::prelude::{ASN1Time, FromDer, X509Certificate};
 
+use crate::authority::BACKDATING;
 use crate::{Role, TlsError};
 
 /// What a certificate says of its holder.
@@ -11,6 +12,10 @@ pub struct Identity {
     pub cluster: String,
     pub name: String,
     pub access: Access,
+    /// In Unix time.
+    pub issued_s: u64,
+    /// The last second in which it works.
+    pub expires_s: u64,
 }
 
 /// What the holder of a credential may do. Every level may read.
@@ -25,6 +30,8 @@ pub enum Access {
     Admin,
     /// A node of the cluster.
     Node(Role),
+    /// Like `Switches`, and their changes may have an `expect` of any breadth.
+    ExpectAnything(Vec<String>),
 }
 
 impl Access {
@@ -32,11 +39,17 @@ impl Access {
     pub fn may_change(&self, switch: &str) -> bool {
         match self {
             Access::ReadOnly => false,
-            Access::Switches(names) => {
+            Access::Switches(names) | Access::ExpectAnything(names) => {
                 names.iter().any(|name| hopcheck_model::fits_pattern(name, switch))
             }
             Access::Admin | Access::Node(_) => true,
         }
+    }
+
+    /// Whether the holder's changes may have a [blanket](hopcheck_model::Expect::is_blanket)
+    /// `expect`, which passes the gate and silences the page whatever the change does.
+    pub fn may_expect_anything(&self) -> bool {
+        self.is_admin() || matches!(self, Access::ExpectAnything(_))
     }
 
     /// Whether the holder may load the base, edit the network, set intents and the like.
@@ -46,7 +59,7 @@ impl Access {
 }
 
 impl Identity {
-    /// Reads the identity from a DER certificate that TLS has already verified.
+    /// Reads the identity from a DER certificate. It proves nothing until TLS has verified that.
     ///
     /// The subject holds it: the cluster as O, the name as CN and the access, in JSON, as OU.
     pub fn from_certificate(der: &[u8]) -> Result<Self, TlsError> {
@@ -54,10 +67,14 @@ impl Identity {
             let (_, certificate) = X509Certificate::from_der(der).ok()?;
             let subject = certificate.subject();
             let access = subject.iter_organizational_unit().next()?.as_str().ok()?;
+            let validity = certificate.validity();
+            let unix_s = |time: ASN1Time| u64::try_from(time.timestamp()).ok();
             Some(Self {
                 cluster: subject.iter_organization().next()?.as_str().ok()?.into(),
                 name: subject.iter_common_name().next()?.as_str().ok()?.into(),
                 access: serde_json::from_str(access).ok()?,
+                issued_s: unix_s(validity.not_before)? + BACKDATING.as_secs(),
+                expires_s: unix_s(validity.not_after)?,
             })
         };
         read().ok_or(TlsError::NoIdentity)

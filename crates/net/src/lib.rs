@@ -5,6 +5,7 @@
 //! length-framed postcard messages. This crate knows nothing of what the messages mean.
 
 mod authority;
+mod caller;
 mod config;
 mod identity;
 mod link;
@@ -14,7 +15,10 @@ mod tls;
 mod transport;
 
 pub use authority::Authority;
-pub use config::{Config, ConfigError, LogSettings, Node, Retention, Role, TimeSettings};
+pub use caller::{Caller, Lapse, REVOKE_SERVICE, Revocations, Revoked, unix_s};
+pub use config::{
+    Config, ConfigError, LogSettings, Node, Retention, Role, TimeSettings, check_name,
+};
 pub use identity::{Access, Identity};
 pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES};
 pub use tls::{Credential, SERVER_NAME, TlsError};

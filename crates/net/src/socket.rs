@@ -6,29 +6,46 @@
 use std::io;
 use std::net::Shutdown;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Caller;
 
 /// One of several handles on a stream.
 pub(crate) struct Socket {
     stream: Arc<Mutex<TcpStream>>,
     /// Dropping this one ends the stream towards the peer.
     is_writer: bool,
+    guard: Arc<OnceLock<AbortOnDropHandle<()>>>,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Arc::new(Mutex::new(stream)), is_writer: true }
+        Self { stream: Arc::new(Mutex::new(stream)), is_writer: true, guard: Arc::default() }
     }
 
     /// Another handle, which isn't for writing.
     pub fn share(&self) -> Self {
-        Self { stream: self.stream.clone(), is_writer: false }
+        Self { stream: self.stream.clone(), is_writer: false, guard: self.guard.clone() }
+    }
+
+    /// Ends the stream, both ways, when the peer's credential lapses.
+    pub fn end_with(&self, peer: Caller) {
+        let stream = Arc::downgrade(&self.stream);
+        let guard = async move {
+            let lapse = peer.lapsed().await;
+            if let Some(stream) = stream.upgrade() {
+                tracing::warn!(%lapse, "closing a link");
+                _ = SockRef::from(&*stream.lock()).shutdown(Shutdown::Both);
+            }
+        };
+        self.guard.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(guard)));
     }
 
     /// No task may be waiting on any handle, since it would never be woken.

@@ -2,11 +2,17 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use rustls::client::danger::HandshakeSignatureValid;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientCertVerifierBuilder, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{
+    ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore, ServerConfig,
+    SignatureScheme,
+};
 
 use crate::Identity;
 
@@ -75,9 +81,10 @@ impl Credential {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![own.clone()], key.clone_key())?;
         let server = |clients: ClientCertVerifierBuilder| -> Result<_, TlsError> {
+            let clients = clients.build().map_err(|e| TlsError::file(path, e))?;
             let config = ServerConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
-                .with_client_cert_verifier(clients.build().map_err(|e| TlsError::file(path, e))?)
+                .with_client_cert_verifier(Arc::new(EvenIfExpired(clients)))
                 .with_single_cert(vec![own.clone()], key.clone_key())?;
             Ok(Arc::new(config))
         };
@@ -99,6 +106,7 @@ impl Credential {
     }
 
     /// For accepting connections. It demands a certificate of the same cluster from each.
+    /// That may have expired: check its [`Caller`](crate::Caller).
     pub fn server_config(&self) -> Arc<ServerConfig> {
         self.server.clone()
     }
@@ -107,5 +115,53 @@ impl Credential {
     /// The caller must give such a peer no access.
     pub fn server_config_open(&self) -> Arc<ServerConfig> {
         self.open_server.clone()
+    }
+}
+
+/// Leaves expiry to [`Caller`](crate::Caller), which has to check it anyway. The client can then be
+/// told why it is refused, where a failed handshake would look like an outage.
+#[derive(Debug)]
+struct EvenIfExpired(Arc<dyn ClientCertVerifier>);
+
+impl ClientCertVerifier for EvenIfExpired {
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer,
+        intermediates: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        let last = |it: Identity| UnixTime::since_unix_epoch(Duration::from_secs(it.expires_s));
+        let at = Identity::from_certificate(own).map_or(now, |it| now.min(last(it)));
+        self.0.verify_client_cert(own, intermediates, at)
+    }
+
+    fn client_auth_mandatory(&self) -> bool {
+        self.0.client_auth_mandatory()
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.0.root_hint_subjects()
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, own, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        own: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, own, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
     }
 }

@@ -18,8 +18,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::socket::Socket;
 use crate::{
-    Access, Config, Credential, Identity, Link, LinkError, MAX_FRAME_BYTES, Node, Role,
-    SERVER_NAME, TlsError, simulation,
+    Access, Config, Credential, Identity, Link, LinkError, MAX_FRAME_BYTES, Node, Revocations,
+    Role, SERVER_NAME, TlsError, simulation,
 };
 
 /// The service by which the log replicates. With TLS, it takes log nodes and administrators only.
@@ -45,6 +45,7 @@ pub struct Transport {
     cluster: Arc<str>,
     name: Arc<str>,
     credential: Option<Credential>,
+    revocations: Revocations,
 }
 
 impl Transport {
@@ -63,7 +64,8 @@ impl Transport {
             Ok(credential)
         };
         let credential = config.tls.as_ref().map(load).transpose()?;
-        Ok(Self { cluster: config.cluster.as_str().into(), name: name.into(), credential })
+        let cluster = config.cluster.as_str().into();
+        Ok(Self { cluster, name: name.into(), credential, revocations: Revocations::default() })
     }
 
     pub fn name(&self) -> &str {
@@ -73,6 +75,11 @@ impl Transport {
     /// This node's credential, if the cluster has TLS.
     pub fn credential(&self) -> Option<&Credential> {
         self.credential.as_ref()
+    }
+
+    /// Whose links, and clients, this node turns away. Clones of the transport share them.
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
     }
 
     /// Opens a link to `service` on `node`. Tries once, for at most five seconds.
@@ -87,18 +94,19 @@ impl Transport {
     async fn greet(&self, node: &Node, service: &str) -> Result<Link, LinkError> {
         let stream = TcpStream::connect(&self.resolve(&node.address).await?[..]).await?;
         let stream = tune(stream)?;
-        let socket = Some(stream.share());
+        let socket = stream.share();
         let mut link = match &self.credential {
             None => plain_link(stream),
             Some(credential) => {
                 let server = SERVER_NAME.try_into().expect("a valid DNS name");
                 let connector = TlsConnector::from(credential.client_config());
                 let stream = connector.connect(server, stream).await?;
-                let holder = peer_identity(stream.get_ref().1)?.name;
-                if holder != node.name {
-                    let wanted = &node.name;
+                let holder = peer_identity(stream.get_ref().1)?;
+                if holder.name != node.name {
+                    let (holder, wanted) = (holder.name, &node.name);
                     return Err(LinkError::Refused(format!("`{holder}` answered for `{wanted}`")));
                 }
+                self.trust(holder, &socket).map_err(LinkError::Refused)?;
                 let (reader, writer) = tokio::io::split(stream);
                 Link::over(reader, writer, "", "")
             }
@@ -114,7 +122,7 @@ impl Transport {
         link.receiver.limit = GREETING_BYTES;
         link.receiver.recv::<Result<(), String>>().await?.map_err(LinkError::Refused)?;
         link.receiver.limit = MAX_FRAME_BYTES;
-        Ok(Link { peer: greeting.to, service: greeting.service, socket, ..link })
+        Ok(Link { peer: greeting.to, service: greeting.service, socket: Some(socket), ..link })
     }
 
     /// Binds the node's port, for a server with a protocol of its own, such as a gateway.
@@ -169,7 +177,7 @@ impl Transport {
 
     async fn admit(&self, stream: TcpStream) -> Result<Link, LinkError> {
         let stream = tune(stream)?;
-        let socket = Some(stream.share());
+        let socket = stream.share();
         let (mut link, holder) = match &self.credential {
             None => (plain_link(stream), None),
             Some(credential) => {
@@ -182,10 +190,19 @@ impl Transport {
         link.receiver.limit = GREETING_BYTES;
         let greeting: Greeting = link.receiver.recv().await?;
         let answer = self.vet(&greeting, holder.as_ref());
+        let answer = answer.and_then(|()| holder.map_or(Ok(()), |it| self.trust(it, &socket)));
         link.sender.send(&answer).await?;
         answer.map_err(LinkError::Refused)?;
         link.receiver.limit = MAX_FRAME_BYTES;
-        Ok(Link { peer: greeting.from, service: greeting.service, socket, ..link })
+        Ok(Link { peer: greeting.from, service: greeting.service, socket: Some(socket), ..link })
+    }
+
+    /// Lets the peer use the socket for as long as its credential holds.
+    fn trust(&self, holder: Identity, socket: &Socket) -> Result<(), String> {
+        let peer = self.revocations.caller(holder);
+        peer.check().map_err(|lapse| lapse.to_string())?;
+        socket.end_with(peer);
+        Ok(())
     }
 
     fn vet(&self, greeting: &Greeting, holder: Option<&Identity>) -> Result<(), String> {
@@ -204,7 +221,7 @@ impl Transport {
             Some(holder) if holder.name != *from || holder.cluster != *cluster => {
                 Err(format!("`{from}` showed the certificate of `{}`", holder.name))
             }
-            Some(Identity { access: Access::ReadOnly | Access::Switches(_), .. }) => {
+            Some(holder) if !holder.access.is_admin() => {
                 Err(format!("`{from}` has a client's credential, which works at gateways only"))
             }
             Some(Identity { access: Access::Node(role), .. })

@@ -1,13 +1,16 @@
 //! Who gets a link and who doesn't, and what a link carries.
 
 use std::fs;
+use std::time::Duration;
 
 use hopcheck_net::{
     Access, Authority, Config, Credential, LOG_SERVICE, Link, LinkError, Listener, Node, Role,
-    Transport,
+    Transport, unix_s,
 };
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
+
+const DAY: Duration = Duration::from_secs(86_400);
 
 fn config(cluster: &str) -> Config {
     let node = |name, role| Node::new(name, role, "127.0.0.1:0");
@@ -22,7 +25,7 @@ fn with_tls(cluster: &str) -> (Config, TempDir) {
     let racks = Access::Switches(vec!["tor*".into(), "b?".into()]);
     for (name, access) in [("admin", Access::Admin), ("viewer", Access::ReadOnly), ("racks", racks)]
     {
-        authority.issue_to_client(name, &access, 1).unwrap();
+        authority.issue_to_client(name, &access, DAY).unwrap();
     }
     (config, folder)
 }
@@ -144,8 +147,8 @@ fn an_authority_is_never_replaced_by_accident() {
     let (_, folder) = with_tls("one");
     assert!(Authority::open(folder.path(), "two").is_err());
     let authority = Authority::open(folder.path(), "one").unwrap();
-    assert!(authority.issue_to_client("admin", &Access::Admin, 1).is_err());
-    assert!(authority.issue_to_client("../up", &Access::Admin, 1).is_err());
+    assert!(authority.issue_to_client("admin", &Access::Admin, DAY).is_err());
+    assert!(authority.issue_to_client("../up", &Access::Admin, DAY).is_err());
     fs::remove_file(folder.path().join("authority.key")).unwrap();
     assert!(Authority::open(folder.path(), "one").is_err());
 }
@@ -157,4 +160,26 @@ async fn an_absurd_length_ends_the_link() {
     far.write_all(&[0xff; 8]).await.unwrap();
     let received = Link::over(reader, writer, "", "").receiver.recv_frame().await;
     assert!(matches!(received, Err(LinkError::TooLarge(_))));
+}
+
+#[tokio::test]
+async fn a_revoked_node_loses_its_links_and_gets_no_more() {
+    let (config, _folder) = with_tls("one");
+    let [log, verifier] = ["log1", "v1"].map(|name| Transport::new(&config, name).unwrap());
+    let mut listener = log.listen(&config.nodes[0]).await.unwrap();
+    let node = Node::new("log1", Role::Log, listener.local_address().to_string());
+    let _open = verifier.connect(&node, "feed").await.unwrap();
+    let mut accepted = listener.accept().await;
+
+    log.revocations().extend([("v1".into(), unix_s())].into());
+    assert!(accepted.receiver.recv_frame().await.is_err());
+    // This resumes the TLS session.
+    let again = verifier.connect(&node, "feed").await.err().unwrap().to_string();
+    assert!(again.contains("`v1` has been revoked"), "{again}");
+
+    let admin = Transport::new(&config, "admin").unwrap();
+    admin.connect(&node, "feed").await.unwrap();
+    admin.revocations().extend([("log1".into(), unix_s())].into());
+    let again = admin.connect(&node, "feed").await.err().unwrap().to_string();
+    assert!(again.contains("`log1` has been revoked"), "{again}");
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hopcheck_net::{Config, Link, LinkError, Node, Role, Transport};
+use hopcheck_net::{Config, Link, LinkError, Node, Revoked, Role, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -49,6 +49,8 @@ pub enum Downward<T> {
     Message(T),
     /// The node doesn't lead, and these are the log's nodes. The leader may be a new one of them.
     Members(Vec<Node>),
+    /// Comes before `Lead`, and whenever there are more.
+    Revoked(Revoked),
 }
 
 /// What an [`Uplink`] reports.
@@ -231,6 +233,7 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
             match next().await? {
                 Downward::Lead { term, lineage, members } => break (term, lineage, members),
                 Downward::Members(members) => self.pass(Heard::Members(members)).await,
+                Downward::Revoked(more) => self.transport.revocations().extend(more),
                 Downward::Beat | Downward::Message(_) => {}
             }
         };
@@ -245,6 +248,7 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                 () = &mut writing => {}
                 heard = next() => match heard? {
                     Downward::Message(message) => self.pass(Heard::Message(message)).await,
+                    Downward::Revoked(more) => self.transport.revocations().extend(more),
                     Downward::Beat | Downward::Lead { .. } | Downward::Members(_) => self.pass(Heard::Beat).await,
                 },
             }

@@ -112,10 +112,21 @@ impl Gateways {
                 let stub = shared.clone().expect("a gateway that answers has been dialled");
                 return Some(Ok(Route { stub, index, epoch: *epoch, gateway: gateway.clone() }));
             }
-            let rejects = |it: &Health| matches!(it.standing, Standing::Rejects(_));
-            health.iter().all(rejects).then(|| Err(Error::Rejected(self.describe(health))))
+            self.rejection(health).map(Err)
         })
         .await
+    }
+
+    /// A gateway that turns the credential down speaks for those that are down.
+    fn rejection(&self, health: &[Health]) -> Option<Error> {
+        let rejects = health.iter().any(|it| matches!(it.standing, Standing::Rejects(_)));
+        let is_known = health.iter().all(|it| it.standing < Standing::Silent);
+        (rejects && is_known).then(|| Error::Rejected(self.describe(health)))
+    }
+
+    /// Returns once no gateway will take the credential, even if nothing is being sent.
+    pub async fn rejected(&self) -> Error {
+        self.wait_for(|health| self.rejection(health)).await
     }
 
     /// Returns when calls on `route` should move.

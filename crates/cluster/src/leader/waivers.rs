@@ -7,16 +7,26 @@ use hopcheck_model::{Expect, Footprint, Name, Step, Waiver};
 use super::Leader;
 
 const BLOB: &str = "waivers";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const MOST_ACTIVE: usize = 256;
 /// Past this many, the oldest that have expired are forgotten.
 const MOST_KEPT: usize = 1024;
 
 pub fn waivers_in(head: &Head) -> Vec<Waiver> {
-    let Some(bytes) = head.blobs.get(BLOB) else { return Vec::new() };
-    let (_, waivers): (u8, _) =
-        postcard::from_bytes(bytes).expect("the log's entries are checksummed");
-    waivers
+    if head.version_of(BLOB) != Some(1) {
+        return head.value(BLOB, FORMAT_VERSION).unwrap_or_default();
+    }
+    let upgrade = |(id, expect, reason, after, granted_us, expires_us)| Waiver {
+        id,
+        expect,
+        reason,
+        after,
+        granted_us,
+        expires_us,
+        granted_by: None,
+        withdrawn_by: None,
+    };
+    head.value::<Vec<_>>(BLOB, 1).into_iter().flatten().map(upgrade).collect()
 }
 
 impl Leader {
@@ -32,6 +42,7 @@ impl Leader {
         expect: Expect,
         reason: String,
         length_us: u64,
+        sender: Option<Name>,
     ) -> Result<(), String> {
         let now_us = self.now_us;
         if self.waivers.iter().any(|waiver| waiver.id == id) {
@@ -52,16 +63,20 @@ impl Leader {
             after,
             granted_us: now_us,
             expires_us: now_us + length_us,
+            granted_by: sender,
+            withdrawn_by: None,
         });
         self.log_waivers();
         Ok(())
     }
 
     /// Has it expire now.
-    pub fn withdraw_waiver(&mut self, id: &str) -> Result<(), String> {
+    pub fn withdraw_waiver(&mut self, id: &str, sender: Option<Name>) -> Result<(), String> {
         let waiver = self.waivers.iter_mut().find(|waiver| waiver.id == id);
         let waiver = waiver.ok_or_else(|| format!("there is no waiver {id:?}"))?;
-        waiver.expires_us = waiver.expires_us.min(self.now_us);
+        if self.now_us < waiver.expires_us {
+            (waiver.expires_us, waiver.withdrawn_by) = (self.now_us, sender);
+        }
         self.log_waivers();
         Ok(())
     }
@@ -85,8 +100,7 @@ impl Leader {
 
     fn log_waivers(&mut self) {
         self.waived_until_us = last_expiry_us(&self.waivers);
-        let value = postcard::to_stdvec(&(FORMAT_VERSION, &self.waivers)).expect("plain data");
-        self.log(&Entry::Blob { name: BLOB.into(), value: Some(value.into()) });
+        self.log(&Entry::value(BLOB, FORMAT_VERSION, &self.waivers));
     }
 }
 

@@ -205,7 +205,7 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
             for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
                 world
                     .leader
-                    .grant_waiver(id.into(), expect, "a test".into(), u64::MAX / 2)
+                    .grant_waiver(id.into(), expect, "a test".into(), u64::MAX / 2, None)
                     .unwrap();
             }
         };
@@ -221,7 +221,9 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
         (!is_edit).then(|| world.submit_if_safe(change));
         (0..3).for_each(|_| world.tick());
         match is_withdrawn {
-            true => ["a", "b", "c"].iter().for_each(|id| world.leader.withdraw_waiver(id).unwrap()),
+            true => ["a", "b", "c"]
+                .iter()
+                .for_each(|id| world.leader.withdraw_waiver(id, None).unwrap()),
             false => grant(&mut world),
         }
         world.verifiers.values_mut().for_each(|it| it.paused = false);
@@ -247,7 +249,7 @@ fn a_dry_run_counts_a_waiver_only_on_a_cut_that_has_it() {
     world.submit(change(0, Vec::new()));
     world.tick();
     for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
-        world.leader.grant_waiver(id.into(), expect, "a test".into(), u64::MAX / 2).unwrap();
+        world.leader.grant_waiver(id.into(), expect, "a test".into(), u64::MAX / 2, None).unwrap();
     }
     let back = crate::ring::set_route("10.0.2.0/24", "left");
     world.submit_step(GateMode::DryRun, vec![change(1, vec![back])]);

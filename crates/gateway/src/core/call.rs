@@ -10,7 +10,7 @@ use hopcheck_api::{Ack, BATCH_BYTES, Hold, Progress, SubmitResponse, Verdict};
 use hopcheck_messages::Ticket;
 use hopcheck_model::json::Refusal;
 use hopcheck_model::{Change, Meta, Position, Seq, SwitchId};
-use hopcheck_net::Access;
+use hopcheck_net::Caller;
 
 use super::lane::Lane;
 
@@ -39,7 +39,7 @@ impl Mode {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub mode: Mode,
-    pub access: Arc<Access>,
+    pub caller: Arc<Caller>,
     /// Tells the gate a copy of an attempt from a new attempt.
     pub attempt: u64,
     pub deadline_us: Option<u64>,

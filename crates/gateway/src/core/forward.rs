@@ -195,7 +195,8 @@ impl Core {
 
     /// The switch that a refused line is a report of, if its sender may speak for one.
     fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<SwitchId> {
-        let access = &self.calls[&id].settings.access;
+        let caller = &self.calls[&id].settings.caller;
+        let access = caller.check_revocation().is_ok().then_some(&caller.access)?;
         self.network
             .as_ref()?
             .switch_id(refusal.switch.as_ref().filter(|it| access.may_change(it))?)
@@ -224,8 +225,7 @@ impl Core {
         let mut change = parsed.map_err(|bad| Verdict::refused(bad.switch, bad.seq, bad.error))?;
         let name = network.switch_name(change.switch);
         let is_dry = matches!(call.settings.mode, Mode::DryRun { .. });
-        if !is_dry && !call.settings.access.may_change(name) {
-            let reason = format!("this credential may not change `{name}`");
+        if !is_dry && let Err(reason) = call.settings.caller.may_record(name, &change) {
             return Err(Verdict::refused(Some(name.clone()), Some(change.seq), reason).into());
         }
         if change.time_us.is_some() && call.settings.mode == Mode::Record {
@@ -236,6 +236,7 @@ impl Core {
         let shift =
             |time_us: i64| time_us.saturating_add(entry.time_offset_us).clamp(-limit, limit);
         (change.time_us, change.at_us) = (change.time_us.map(shift), None);
+        change.sender = call.settings.caller.name();
         entry.meta.clone_from(&change.meta);
         Ok(change)
     }

@@ -117,7 +117,7 @@ impl Core {
     pub fn handle_progress(&mut self, id: CallId, reports: Vec<Progress>) -> Result<(), Forbidden> {
         let call = self.calls.get_mut(&id).expect("the call is open");
         for report in reports {
-            if !call.settings.access.may_change(&report.switch) {
+            if !call.settings.caller.access.may_change(&report.switch) {
                 return Err(Forbidden(report.switch));
             }
             let Some(network) = &self.network else {

@@ -28,9 +28,9 @@ impl Script {
     }
 
     fn open(&mut self, adjust: impl FnOnce(&mut Settings)) -> CallId {
-        let access = Arc::new(Access::Admin);
+        let caller = Arc::new(Access::Admin.into());
         let mut settings =
-            Settings { mode: Mode::Record, access, attempt: 1, deadline_us: None, acks: false };
+            Settings { mode: Mode::Record, caller, attempt: 1, deadline_us: None, acks: false };
         adjust(&mut settings);
         self.core.open(settings)
     }
@@ -204,7 +204,7 @@ fn a_flood_is_pushed_back_and_another_call_goes_out_in_the_first_message() {
 #[test]
 fn a_credential_covers_only_its_switches() {
     let mut script = Script::new();
-    let call = script.open(|it| it.access = Access::Switches(vec!["a*".into()]).into());
+    let call = script.open(|it| it.caller = Arc::new(Access::Switches(vec!["a*".into()]).into()));
     script.send(call, "a1 b1");
     assert_eq!((script.forwarded().len(), script.read(call).as_str()), (1, "b1 refused"));
     let report = Progress { switch: "b".into(), ..Progress::default() };

@@ -1,4 +1,4 @@
-//! Keeps out callers without a credential, and web pages of other sites.
+//! Keeps out callers without a valid credential, and web pages of other sites.
 //!
 //! A browser will send any page's request to loopback, and with its user's certificate. So a request
 //! that names an origin must name ours. The host must be one of our [`HostNames`] too.
@@ -6,17 +6,14 @@
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
-use hopcheck_monitor::{HostNames, NEEDS_CREDENTIAL, NEEDS_LOCAL_NAME};
+use hopcheck_monitor::{HostNames, NEEDS_LOCAL_NAME, authenticate};
 
 use super::{Answer, Problem};
-use crate::server::Peer;
 
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
 fn vet(names: &HostNames, request: &Request) -> Result<(), Problem> {
-    if request.extensions().get::<Peer>().is_none() {
-        return Err(Problem(StatusCode::UNAUTHORIZED, NEEDS_CREDENTIAL.into()));
-    }
+    authenticate(request.extensions().get()).map_err(|it| Problem(StatusCode::UNAUTHORIZED, it))?;
     let Some(authority) = names.named_by(request) else {
         return Err(Problem(StatusCode::FORBIDDEN, NEEDS_LOCAL_NAME.into()));
     };

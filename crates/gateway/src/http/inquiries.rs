@@ -104,7 +104,7 @@ pub(super) async fn set_intents(
 ) -> Answer {
     peer.must_be_admin("replace the intents")?;
     let request = IntentsRequest { file: Some(body?), attempt };
-    Ok(lines(gateway.questions.intents(request).await?))
+    Ok(lines(gateway.questions.of(&peer).intents(request).await?))
 }
 
 pub(super) async fn waivers(State(gateway): Shared) -> Answer {
@@ -130,7 +130,7 @@ pub(super) async fn grant(
         .map_err(|error| Status::invalid_argument(error.to_string()))?;
     let grant = Some(Grant { expect: expect.get().into(), reason, seconds, attempt });
     let request = WaiversRequest { grant, ..WaiversRequest::default() };
-    Ok(object(gateway.questions.waivers(request).await?.concat()))
+    Ok(object(gateway.questions.of(&peer).waivers(request).await?.concat()))
 }
 
 #[derive(Deserialize)]
@@ -149,5 +149,5 @@ pub(super) async fn withdraw(
         return Err(Status::invalid_argument("`id` is empty").into());
     }
     let request = WaiversRequest { withdraw: id, ..WaiversRequest::default() };
-    Ok(object(gateway.questions.waivers(request).await?.concat()))
+    Ok(object(gateway.questions.of(&peer).waivers(request).await?.concat()))
 }

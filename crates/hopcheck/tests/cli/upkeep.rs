@@ -1,5 +1,7 @@
 //! Looking after a cluster: old and lost disks, backups, replacing a log node, and certificates.
 
+mod access;
+
 use crate::harness::{
     Background, Cluster, Run, change, eventually, fabric, free_ports, hopcheck, route,
 };
@@ -225,9 +227,22 @@ fn up_replaces_neither_a_deployments_cluster_file_nor_another_network() {
 
 #[test]
 fn other_users_can_read_neither_a_nodes_data_nor_a_backup() {
-    let cluster = Cluster::fabric(&[]);
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.stop();
+    for folder in ["log2/log", "log2/ledger"] {
+        // As earlier releases left them.
+        let open = fs::Permissions::from_mode(0o755);
+        fs::set_permissions(cluster.folder().join(folder), open).unwrap();
+    }
+    cluster.resume();
     upkeep(&cluster, "log backup saved").exits(0);
-    for folder in ["cluster/log1/log", "cluster/log1/ledger", "saved/files"] {
+    for folder in [
+        "cluster/log2/log",
+        "cluster/log2/ledger",
+        "cluster/log1/log",
+        "cluster/log1/ledger",
+        "saved/files",
+    ] {
         let mode = fs::metadata(cluster.dir.path().join(folder)).unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{folder}");
     }

@@ -82,7 +82,8 @@ impl Cluster {
 
     pub async fn try_up(&self, name: &str) -> Result<(), LogError> {
         let entries = Entries::default();
-        let log = Log::open(&self.config, name, entries.clone()).await?;
+        let transport = Transport::new(&self.config, name)?;
+        let log = Log::open(&self.config, transport, entries.clone()).await?;
         self.running.lock().insert(name.into(), (log, entries));
         Ok(())
     }

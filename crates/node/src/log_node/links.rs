@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use hopcheck_cluster::LinkId;
 use hopcheck_cluster::message::FromVerifier;
-use hopcheck_net::{Link, LinkError, LinkSender, Node, Role};
+use hopcheck_net::{Link, LinkError, LinkSender, Node, Revoked, Role};
 use hopcheck_uplink::{BEAT, Downward};
 use serde::Serialize;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::LogNode;
@@ -30,7 +30,7 @@ pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result
             && office.changes.send((id, frame)).await.is_ok()
         {}
     };
-    relay(&office, id, read, write(link.sender, queued)).await
+    relay(&office, id, read, write(&node, link.sender, queued)).await
 }
 
 pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
@@ -46,7 +46,7 @@ pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Resul
             event = Event::Heard(id, message);
         }
     };
-    relay(&office, id, read, write(link.sender, queued)).await
+    relay(&office, id, read, write(&node, link.sender, queued)).await
 }
 
 async fn await_office(node: &LogNode, sender: &mut LinkSender) -> anyhow::Result<(Office, LinkId)> {
@@ -56,7 +56,9 @@ async fn await_office(node: &LogNode, sender: &mut LinkSender) -> anyhow::Result
         members.map(|member| Node::new(member.name, Role::Log, member.address)).collect()
     };
     let mut offices = node.office.subscribe();
+    let mut revoked = follow_revocations(node);
     let office = loop {
+        pass_on(&mut revoked, sender);
         if let Some(office) = offices.borrow_and_update().clone() {
             break office;
         }
@@ -64,9 +66,25 @@ async fn await_office(node: &LogNode, sender: &mut LinkSender) -> anyhow::Result
             sender.send(&Downward::<()>::Members(members())).await?;
         }
     };
+    super::revocations::refresh(node);
+    pass_on(&mut revoked, sender);
     let lineage = super::lineage::of(node);
     sender.send(&Downward::<()>::Lead { term: office.term.0, lineage, members: members() }).await?;
     Ok((office, LinkId(LINKS.fetch_add(1, Ordering::Relaxed))))
+}
+
+fn follow_revocations(node: &LogNode) -> watch::Receiver<Revoked> {
+    let mut revoked = node.revocations.subscribe();
+    if !revoked.borrow().is_empty() {
+        revoked.mark_changed();
+    }
+    revoked
+}
+
+fn pass_on(revoked: &mut watch::Receiver<Revoked>, sender: &mut LinkSender) {
+    if revoked.has_changed().unwrap_or(false) {
+        sender.feed(&Downward::<()>::Revoked(revoked.borrow_and_update().clone()));
+    }
 }
 
 async fn relay(
@@ -86,9 +104,11 @@ async fn relay(
 
 /// Writes whatever is queued, in as few writes as it can, and the beats.
 async fn write<T: Serialize>(
+    node: &LogNode,
     mut sender: LinkSender,
     mut queued: mpsc::Receiver<T>,
 ) -> Result<(), LinkError> {
+    let mut revoked = follow_revocations(node);
     let mut beat = interval(BEAT);
     beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -97,6 +117,7 @@ async fn write<T: Serialize>(
             _ = beat.tick() => sender.feed(&Downward::<()>::Beat),
             first = queued.recv() => sender.feed(&Downward::Message(first.ok_or(LinkError::Closed)?)),
         }
+        pass_on(&mut revoked, &mut sender);
         while sender.unflushed_bytes() < GATHER_BYTES
             && let Ok(next) = queued.try_recv()
         {

@@ -11,6 +11,7 @@ mod metrics;
 mod office;
 mod past;
 mod requests;
+mod revocations;
 mod status;
 mod supply;
 mod term;
@@ -26,7 +27,7 @@ use hopcheck_cluster::message::{
 use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
-use hopcheck_net::{Config, Link, Transport};
+use hopcheck_net::{Config, Link, REVOKE_SERVICE, Revocations, Transport};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 
@@ -39,6 +40,7 @@ struct LogNode {
     name: String,
     log: Log,
     ledger: Ledger,
+    revocations: Revocations,
     /// Set while this node leads.
     office: Sender<Option<Office>>,
     /// Runs the leader and its standing links, and nothing that takes long.
@@ -47,18 +49,20 @@ struct LogNode {
 
 /// Runs the log node `name` until SIGTERM or SIGINT.
 pub async fn run_log(config: Config, name: &str) -> anyhow::Result<()> {
-    run_log_with(config.clone(), name, |machine| Log::open(&config, name, machine)).await
+    let transport = Transport::new(&config, name)?;
+    let open = |machine| Log::open(&config, transport.clone(), machine);
+    run_log_with(config.clone(), transport.clone(), open).await
 }
 
 /// Like [`run_log`], with a log that the caller opens, as on a simulated disk.
 pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     config: Config,
-    name: &str,
+    transport: Transport,
     open: impl FnOnce(LedgerMachine) -> F,
 ) -> anyhow::Result<()> {
     let stop = stop_signal()?;
+    let name = transport.name();
     let own = &config.node(name)?.clone();
-    let transport = Transport::new(&config, name)?;
     let mut listener = transport.listen(own).await?;
     // The file matters only until the log has the network, so a node that has run may lack it.
     let network = json::read_network(&config.network).map(Arc::new).map_err(anyhow::Error::from);
@@ -69,7 +73,9 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     let log = open(machine).await?;
     let (hub, _running) = start_runtime("leader")?;
     let office = Sender::default();
-    let node = Arc::new(LogNode { config, name: name.into(), log, ledger, office, hub });
+    let revocations = transport.revocations().clone();
+    let node =
+        Arc::new(LogNode { revocations, config, name: name.into(), log, ledger, office, hub });
 
     let accept = async {
         loop {
@@ -80,6 +86,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     let ended = tokio::select! {
         () = stop => Ok(()),
         () = accept => Ok(()),
+        never = revocations::follow(&node) => match never {},
         Err(error) = hopcheck_monitor::serve(&transport, own, node.clone()) => Err(error.into()),
         ended = node.hub.spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,
         error = node.log.failed() => return Err(error.into()),
@@ -103,6 +110,7 @@ impl LogNode {
             hopcheck_log::SERVICE => self.log.serve(link),
             GATEWAY_SERVICE => drop(self.hub.spawn(links::serve_gateway(self.clone(), link))),
             VERIFIER_SERVICE => drop(self.hub.spawn(links::serve_verifier(self.clone(), link))),
+            REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
             // Until it has heard its peers, its ledger may be about to be set aside.
             SUPPLY_SERVICE if !self.log.status().caught_up => {}

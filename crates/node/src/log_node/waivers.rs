@@ -18,7 +18,7 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
     let (network, office) = (serving.network()?, serving.office);
     let concerned = match order {
         None => None,
-        Some(WaiverOrder::Grant { attempt, expect, reason, seconds }) => {
+        Some(WaiverOrder::Grant { attempt, expect, reason, seconds, sender }) => {
             let expect =
                 json::parse_expect(&network, expect.as_bytes()).map_err(|it| it.to_string())?;
             if reason.trim().is_empty() || reason.len() > MOST_REASON_BYTES {
@@ -32,13 +32,13 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
             let id = Name::from(format!("{:012x}", attempt & 0xffff_ffff_ffff));
             let own = id.clone();
             office
-                .call(move |it| it.grant_waiver(own, expect, reason, seconds * 1_000_000))
+                .call(move |it| it.grant_waiver(own, expect, reason, seconds * 1_000_000, sender))
                 .await??;
             Some(id)
         }
-        Some(WaiverOrder::Withdraw(id)) => {
+        Some(WaiverOrder::Withdraw(id, sender)) => {
             let own = id.clone();
-            office.call(move |leader| leader.withdraw_waiver(&own)).await??;
+            office.call(move |leader| leader.withdraw_waiver(&own, sender)).await??;
             Some(id)
         }
     };
@@ -68,5 +68,7 @@ fn describe(waiver: &Waiver, network: &Network, now_us: u64) -> String {
         "after_position": waiver.after,
         "granted": time(waiver.granted_us),
         "expires": time(waiver.expires_us),
+        "granted_by": waiver.granted_by,
+        "withdrawn_by": waiver.withdrawn_by,
     }))
 }

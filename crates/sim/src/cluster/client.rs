@@ -39,8 +39,8 @@ pub async fn gateway(config: Config, environment: Environment) -> Result<()> {
                 |frame: Frame| SubmitRequest::decode(frame.bytes().clone()).expect("a request");
             Some((frame.map(decode), receiver))
         });
-        let access = Arc::new(Access::Admin);
-        let settings = Settings { mode, access, attempt: 1, deadline_us: None, acks: true };
+        let caller = Arc::new(Access::Admin.into());
+        let settings = Settings { mode, caller, attempt: 1, deadline_us: None, acks: true };
         let mut responses = gateway.submit(settings, requests.boxed()).boxed();
         tokio::spawn(async move {
             while let Some(Ok(response)) = responses.next().await {

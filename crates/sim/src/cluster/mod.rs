@@ -15,7 +15,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use hopcheck_model::Network;
 use hopcheck_model::json::read_network;
-use hopcheck_net::{Node, Role};
+use hopcheck_net::{Node, Role, Transport};
 use parking_lot::Mutex;
 
 use crate::faults::Faults;
@@ -134,7 +134,8 @@ impl Run {
             run.logs
                 .keep_running(&environment, |opener| {
                     let (config, name) = (opener.config.clone(), &opener.environment.name);
-                    hopcheck_node::run_log_with(config, name, |machine| opener.open(machine))
+                    let transport = Transport::new(&config, name).expect("there is no TLS");
+                    hopcheck_node::run_log_with(config, transport, |machine| opener.open(machine))
                         .boxed()
                 })
                 .await;

@@ -68,8 +68,11 @@ async fn call(
         let waiver: Value = line.parse()?;
         let text = |field| Escaped(waiver[field].as_str().unwrap_or_default());
         let state = if waiver["active"] == true { "until" } else { "ended" };
+        let by = [("granted_by", "granted"), ("withdrawn_by", "withdrawn")].into_iter();
+        let by = by.filter(|(field, _)| waiver[field].is_string());
+        let by: String = by.map(|(field, deed)| format!("  ({deed} by {})", text(field))).collect();
         let plain = format!(
-            "{}  {state} {}  {}  {}",
+            "{}  {state} {}  {}  {}{by}",
             text("id"),
             text("expires"),
             waiver["expect"],

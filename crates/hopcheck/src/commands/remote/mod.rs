@@ -77,7 +77,9 @@ impl Server {
             loop {
                 let why = watched.outage_lasting(QUIET_OUTAGE).await;
                 eprintln!("waiting for the cluster ({why})");
-                watched.working().await;
+                if watched.working().await.is_err() {
+                    return;
+                }
             }
         });
         Ok(client)

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use hopcheck_net::{Access, Authority, Config};
 use serde_json::json;
 
+use crate::commands::block_on;
 use crate::output::Printer;
 
 /// The credential that `hopcheck log` uses unless told otherwise.
@@ -37,17 +39,31 @@ pub struct Args {
         requires = "client"
     )]
     switches: Option<Vec<String>>,
+    /// With --switches, its changes may have an `expect` with no `match`, or a very broad one
+    #[arg(long, requires = "switches")]
+    expect_anything: bool,
     /// The client may do everything
     #[arg(long, group = "access", requires = "client")]
     admin: bool,
     /// How many days a client's credential works for
     #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=3650))]
     days: u32,
+    /// Have the running cluster refuse every credential made so far for this client or node
+    #[arg(long, value_name = "NAME", conflicts_with = "client")]
+    revoke: Option<String>,
+    /// With --revoke, the administrator's credential to use from the `tls` folder
+    #[arg(long = "as", value_name = "NAME", default_value = ADMIN, requires = "revoke")]
+    holder: String,
 }
 
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let config = Config::load(&self.config)?;
+        if let Some(name) = &self.revoke {
+            block_on(super::revoke::revoke(&config, &self.holder, name))?;
+            return Ok(printer.either(&json!({"revoked": name}), format!("revoked {name}"))?);
+        }
+        let life = Duration::from_secs(u64::from(self.days) * 86_400);
         let folder = config.tls.clone().unwrap_or_else(|| self.config.with_file_name("tls"));
         let authority = Authority::open(&folder, &config.cluster)?;
         let mut made = |name: &str, path: PathBuf| {
@@ -57,18 +73,19 @@ impl Args {
         if let Some(name) = &self.client {
             ensure!(config.node(name).is_err(), "`{name}` is the name of a node; choose another");
             let access = match self.switches {
+                Some(switches) if self.expect_anything => Access::ExpectAnything(switches),
                 Some(switches) => Access::Switches(switches),
                 None if self.admin => Access::Admin,
                 None => Access::ReadOnly,
             };
-            made(name, authority.issue_to_client(name, &access, self.days)?)?;
+            made(name, authority.issue_to_client(name, &access, life)?)?;
             return Ok(());
         }
         for node in config.nodes.iter().filter(|node| !authority.path_of(&node.name).exists()) {
             made(&node.name, authority.issue_to_node(node)?)?;
         }
         if !authority.path_of(ADMIN).exists() {
-            made(ADMIN, authority.issue_to_client(ADMIN, &Access::Admin, self.days)?)?;
+            made(ADMIN, authority.issue_to_client(ADMIN, &Access::Admin, life)?)?;
         }
         if config.tls.is_none() {
             turn_on_tls(&self.config).with_context(|| self.config.display().to_string())?;

@@ -2,4 +2,5 @@
 
 pub mod certs;
 pub mod log;
+mod revoke;
 pub mod verifier;
