@@ -7,7 +7,8 @@ use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
 use crate::leader::{
-    Bucket, FilterTable, Inheritance, Tag, Weights, answer_of, load_of, memory_in, weight,
+    Bucket, FilterTable, Inheritance, Tag, Weights, answer_of, check_time_state, load_of,
+    memory_in, weight,
 };
 use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
 pub use crate::parts::{STACK_BYTES, side_by_side};
@@ -20,6 +21,7 @@ const FEED_STEPS: usize = 4096;
 /// For [`Leader::new`](crate::Leader::new). Nothing may be proposed in the term before this.
 pub fn inheritance(ledger: &Ledger) -> Result<Inheritance, Error> {
     let (head, seqs) = ledger.head_and_cut();
+    check_time_state(&head)?;
     Ok(Inheritance {
         network: head.setup.clone().ok_or(Error::NoNetwork)?.network,
         stored_seqs: ledger.cut(head.stored)?,

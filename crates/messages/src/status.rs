@@ -1,7 +1,7 @@
 //! The state of a cluster as its leader sees it. As JSON, this is what `hopcheck status` prints.
 
 use hopcheck_model::{Name, Position, Seq};
-use hopcheck_order::{StaleSwitch, WrongClock};
+use hopcheck_order::{StaleSwitch, TrustedSwitch, WrongClock};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Status {
     pub sources: u64,
     /// The sources that are too far behind to be waited for, furthest first.
     pub stale: Vec<StaleSwitch>,
+    /// The switches that an administrator has retired, or vouches for.
+    pub trusted: Vec<TrustedSwitch>,
     pub wrong_clocks: Vec<WrongClock>,
     /// Late reports for which the past has yet to be judged again.
     pub late_reports: u64,

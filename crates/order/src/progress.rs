@@ -1,7 +1,5 @@
 //! Progress reports, and how a gateway gathers them for the leader.
 
-use std::collections::BTreeMap;
-
 use hopcheck_model::{Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
@@ -19,26 +17,15 @@ pub struct Progress {
     pub sign_off: bool,
 }
 
-/// Each switch's last sign-off. A gateway that was paused delivers earlier reports after it, and they
-/// would make the switch a source again, silent and so stale for a whole rewind window.
-/// This is a stored format.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct SignOffs {
-    last: BTreeMap<SwitchId, (u64, Seq)>,
-    #[serde(skip)]
-    pub(crate) has_news: bool,
-}
+impl Progress {
+    /// The sign-off that stands for the end of a stream of timed changes with no progress reports.
+    /// It has no time, and doesn't end a source that reports its progress by another way.
+    pub fn end_of_input(switch: SwitchId, last_seq: Seq) -> Self {
+        Self { switch, time_us: 0, last_seq, sign_off: true }
+    }
 
-impl SignOffs {
-    /// Whether the report is to be taken. A sign-off's time counts up to `horizon_us` at most.
-    pub(crate) fn admit(&mut self, progress: Progress, horizon_us: u64) -> bool {
-        let Progress { switch, time_us, last_seq, sign_off } = progress;
-        if sign_off {
-            let last = self.last.entry(switch).or_default();
-            self.has_news = true;
-            *last = (time_us.min(horizon_us), last_seq).max(*last);
-        }
-        sign_off || self.last.get(&switch).is_none_or(|last| time_us > last.0 || last_seq > last.1)
+    pub(crate) fn is_end_of_input(&self) -> bool {
+        self.sign_off && self.time_us == 0
     }
 }
 
@@ -58,10 +45,17 @@ struct Mark {
 
 impl Marks {
     /// Notes a report, in place of the switch's last.
-    pub fn insert(&mut self, progress: Progress) {
+    pub fn insert(&mut self, mut progress: Progress) {
         let index = progress.switch.index();
         if self.latest.len() <= index {
             self.latest.resize(index + 1, None);
+        }
+        match self.latest[index].filter(|_| progress.is_end_of_input()) {
+            Some(Mark { progress: old, .. }) if old.sign_off => {
+                progress = Progress { last_seq: old.last_seq.max(progress.last_seq), ..old }
+            }
+            Some(Mark { sent: false, .. }) => return,
+            _ => {}
         }
         if self.latest[index]
             .replace(Mark { progress, sent: false, connected: true })
@@ -71,10 +65,11 @@ impl Marks {
         }
     }
 
-    /// The switch's connection has ended, so later leaders won't be told of it: by then it may be
-    /// reporting elsewhere, and an old sign-off would have its tables trusted.
+    /// The switch's connection has ended. Later leaders are told only of a sign-off: if the leader
+    /// died with it, the switch would be stale for good.
     pub fn forget(&mut self, switch: SwitchId) {
-        if let Some(slot) = self.latest.get_mut(switch.index()) {
+        let slot = self.latest.get_mut(switch.index());
+        if let Some(slot) = slot.filter(|it| it.is_some_and(|mark| !mark.progress.sign_off)) {
             *slot = slot.filter(|mark| !mark.sent).map(|mark| Mark { connected: false, ..mark });
         }
     }

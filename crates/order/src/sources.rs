@@ -13,12 +13,14 @@ use hopcheck_model::{Seq, SwitchId};
 
 use crate::clock::{Clock, difference};
 use crate::status::ClockFault;
-use crate::{Progress, Settings, Timing};
+use crate::{Progress, Roster, Settings, Timing, Trust};
 
 const NOT_A_SOURCE: u64 = u64::MAX;
 /// A new leader gives the gateways this long to find it, unless nine sources in ten have reported.
 const TAKEOVER_GRACE_US: u64 = 250_000;
 const SWEEP_EVERY_US: u64 = 100_000;
+/// The next leader is told since when a source has been stale, once it has been for this long.
+const LONG_STALE_US: u64 = 10_000_000;
 
 /// When a change is taken to have been installed.
 #[derive(Clone, Copy, Debug)]
@@ -29,8 +31,8 @@ pub(crate) struct Moment {
 
 #[derive(Clone, Debug, Default)]
 struct Source {
-    /// On the steady clock.
-    heard_at_us: u64,
+    /// Until this time, by the switches' clocks, its tables were taken to be as reported.
+    trusted_until_us: u64,
     /// The time in its last progress report, as it gave it.
     claimed_us: u64,
     /// That time was replaced by the report's arrival, which hides how long it was on its way.
@@ -53,8 +55,7 @@ pub(crate) struct Sources {
     reported_us: Vec<u64>,
     sources: Vec<Source>,
     count: usize,
-    /// Counts the changes to the set of sources.
-    generation: u64,
+    pub roster: Roster,
     watermark_us: u64,
     /// Whether any source is at or past the watermark.
     awaited: bool,
@@ -78,7 +79,7 @@ impl Sources {
             reported_us: Vec::new(),
             sources: Vec::new(),
             count: 0,
-            generation: 0,
+            roster: Roster::default(),
             watermark_us: 0,
             awaited: false,
             moved: false,
@@ -92,11 +93,10 @@ impl Sources {
     }
 
     /// Takes over the sources of an earlier leader, knowing nothing of their progress.
-    pub fn resume(&mut self, switches: &[SwitchId], now_us: u64) {
+    pub fn resume(&mut self, roster: Roster, now_us: u64) {
         self.clock.handle_wall_time(now_us);
-        for &switch in switches {
-            self.hear_from(switch);
-        }
+        roster.sources().for_each(|switch| self.add(switch));
+        self.roster = roster;
         self.grace_until_us = self.clock.steady_us() + TAKEOVER_GRACE_US;
     }
 
@@ -113,19 +113,21 @@ impl Sources {
     pub fn handle_progress(&mut self, mut progress: Progress, received: Seq) {
         let index = progress.switch.index();
         if progress.sign_off {
-            self.make_room(index);
-        } else {
-            self.hear_from(progress.switch);
-            let before_us =
-                std::mem::replace(&mut self.sources[index].claimed_us, progress.time_us);
-            // A report that repeats itself is held back behind a change, and says nothing of the clock.
-            if before_us != 0 && progress.time_us > before_us {
-                self.clock.handle_report(index, progress.time_us);
-            }
-            let moment = self.read_clock(index, progress.time_us);
-            self.sources[index].guessed = moment.timing == Timing::Guessed;
-            progress.time_us = moment.time_us;
+            self.roster.handle_sign_off(progress, self.horizon_us());
+            return self.handle_received(progress.switch, received);
         }
+        if !self.roster.handle_progress(progress) {
+            return;
+        }
+        self.add(progress.switch);
+        let before_us = std::mem::replace(&mut self.sources[index].claimed_us, progress.time_us);
+        // A report that repeats itself is held back behind a change, and says nothing of the clock.
+        if before_us != 0 && progress.time_us > before_us {
+            self.clock.handle_report(index, progress.time_us);
+        }
+        let moment = self.read_clock(index, progress.time_us);
+        self.sources[index].guessed = moment.timing == Timing::Guessed;
+        progress.time_us = moment.time_us;
         self.take_or_keep(progress, received);
     }
 
@@ -138,7 +140,8 @@ impl Sources {
         received: Seq,
     ) -> Moment {
         let index = switch.index();
-        self.hear_from(switch);
+        self.roster.handle_timed_change(switch, seq);
+        self.add(switch);
         let promised_us = self.reported_us[index].max(self.sources[index].stepped_back_us);
         let mut moment = self.read_clock(index, time_us);
         if moment.time_us + self.settings.near_us() < promised_us {
@@ -167,6 +170,35 @@ impl Sources {
                 self.take_or_keep(progress, received);
             }
         }
+        if self.roster.may_leave(switch, received) {
+            self.remove(switch);
+        }
+    }
+
+    /// Signs a switch off as of now, whatever changes it has told of and never sent.
+    pub fn dismiss(&mut self, switch: SwitchId, received: Seq) {
+        let early = self.sources.get(switch.index()).into_iter().flat_map(|it| it.early).flatten();
+        let last_seq = early.map(|it| it.last_seq).fold(received, Seq::max);
+        let sign_off = Progress { switch, time_us: self.now_us(), last_seq, sign_off: true };
+        self.roster.handle_sign_off(sign_off, u64::MAX);
+        self.remove(switch);
+    }
+
+    pub fn set_trust(&mut self, switch: SwitchId, trust: Option<Trust>) {
+        self.roster.set_trust(switch, trust);
+        if let Some(source) = self.sources.get_mut(switch.index()) {
+            source.trusted_until_us = self.clock.now_us();
+        }
+    }
+
+    pub fn is_vouched_for(&self, switch: SwitchId) -> bool {
+        self.roster.trust(switch).and_then(|it| it.until_us) > Some(self.clock.wall_us())
+    }
+
+    /// Whether the switch's tables have been taken to be as reported at any moment since this time.
+    pub fn was_trusted_since(&self, switch: SwitchId, time_us: u64) -> bool {
+        let is_later = |it: &Source| it.trusted_until_us + self.settings.near_us() >= time_us;
+        self.is_vouched_for(switch) || self.sources.get(switch.index()).is_none_or(is_later)
     }
 
     /// Moves the watermark as far as it may go.
@@ -234,10 +266,6 @@ impl Sources {
         self.count
     }
 
-    pub fn generation(&self) -> u64 {
-        self.generation
-    }
-
     /// Whether a late report may yet have the present judged again.
     pub fn is_active(&self) -> bool {
         self.count > 0 || self.is_held || self.clock.steady_us() < self.active_until_us
@@ -247,6 +275,7 @@ impl Sources {
     pub fn sure_until_us(&self, switch: SwitchId) -> Option<u64> {
         let reported_us =
             *self.reported_us.get(switch.index()).filter(|&&it| it != NOT_A_SOURCE)?;
+        (!self.is_vouched_for(switch)).then_some(())?;
         let Source { guessed, stepped_back_us, .. } = self.sources[switch.index()];
         let blur_us = if guessed { self.settings.max_wait_us } else { 0 };
         Some(reported_us.max(stepped_back_us).saturating_sub(blur_us))
@@ -265,30 +294,27 @@ impl Sources {
         all.filter_map(|(index, source)| Some((SwitchId(index as u32), source.fault?.0)))
     }
 
-    fn make_room(&mut self, index: usize) {
+    fn add(&mut self, switch: SwitchId) {
+        let index = switch.index();
         if self.sources.len() <= index {
             self.sources.resize(index + 1, Source::default());
             self.reported_us.resize(index + 1, NOT_A_SOURCE);
         }
-    }
-
-    fn hear_from(&mut self, switch: SwitchId) {
-        let index = switch.index();
-        self.make_room(index);
-        self.sources[index].heard_at_us = self.clock.steady_us();
         if self.reported_us[index] == NOT_A_SOURCE {
-            self.reported_us[index] = 0;
+            (self.reported_us[index], self.sources[index].trusted_until_us) = (0, self.now_us());
             self.count += 1;
-            self.generation += 1;
             self.moved = true;
         }
     }
 
-    fn remove(&mut self, index: usize) {
-        if std::mem::replace(&mut self.reported_us[index], NOT_A_SOURCE) != NOT_A_SOURCE {
-            (self.sources[index].claimed_us, self.sources[index].stepped_back_us) = (0, 0);
+    fn remove(&mut self, switch: SwitchId) {
+        let index = switch.index();
+        if self.reported_us.get(index).is_some_and(|&it| it != NOT_A_SOURCE) {
+            let Source { trusted_until_us, fault, .. } = self.sources[index];
+            self.sources[index] = Source { trusted_until_us, fault, ..Source::default() };
+            self.reported_us[index] = NOT_A_SOURCE;
+            self.roster.remove(switch);
             self.count -= 1;
-            self.generation += 1;
             self.moved = true;
             self.stay_active();
         }
@@ -318,8 +344,6 @@ impl Sources {
         if progress.last_seq > received {
             let early = &mut self.sources[index].early;
             early[usize::from(early[0].is_some())] = Some(progress);
-        } else if progress.sign_off {
-            self.remove(index);
         } else if progress.time_us > self.reported_us[index] {
             self.reported_us[index] = progress.time_us;
             self.moved = true;
@@ -338,7 +362,7 @@ impl Sources {
             && self.reported_us.iter().filter(|&&reported| reported == 0).count() * 10 > self.count
     }
 
-    /// Drops silent sources and old faults, and takes back what a wrong idea of the time let through.
+    /// Drops what has expired, and takes back what a wrong idea of the time let through.
     fn sweep(&mut self) {
         let expired_us = self.clock.steady_us().saturating_sub(self.settings.rewind_us);
         let (now_us, horizon_us) = (self.clock.now_us(), self.horizon_us());
@@ -349,11 +373,24 @@ impl Sources {
         };
         for index in 0..self.sources.len() {
             self.sources[index].fault.take_if(|(_, seen_us)| *seen_us < expired_us);
-            if self.sources[index].heard_at_us < expired_us {
-                self.remove(index);
-            }
+            let (switch, reported_us) = (SwitchId(index as u32), self.reported_us[index]);
+            let since_us = match reported_us {
+                0 => self
+                    .roster
+                    .stale_since_us(switch)
+                    .unwrap_or(self.sources[index].trusted_until_us),
+                _ => reported_us,
+            };
+            let is_long = since_us < now_us.saturating_sub(LONG_STALE_US);
+            self.roster.set_stale_since_us(switch, is_long.then_some(since_us));
             take_back(&mut self.reported_us[index]);
             take_back(&mut self.sources[index].stepped_back_us);
+        }
+        let wall_us = self.clock.wall_us();
+        let ended =
+            self.roster.trusted().filter(|it| it.1.until_us.is_some_and(|it| it <= wall_us));
+        for switch in Vec::from_iter(ended.map(|it| it.0)) {
+            self.set_trust(switch, None);
         }
         take_back(&mut self.watermark_us);
         take_back(&mut self.latest_heard_us);

@@ -5,6 +5,8 @@ use std::fmt;
 use hopcheck_model::{Name, Network, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
+use crate::Trust;
+
 /// The change that a held change waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wait {
@@ -26,6 +28,7 @@ pub struct Status {
     pub sources: usize,
     /// Furthest behind first.
     pub stale: Vec<StaleSwitch>,
+    pub trusted: Vec<TrustedSwitch>,
     pub wrong_clocks: Vec<WrongClock>,
     pub held_count: usize,
     /// The first few held changes of each switch.
@@ -35,8 +38,15 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StaleSwitch {
     pub switch: Name,
-    /// How long ago its tables were last known. `None` if it hasn't reported to this leader.
+    /// How long ago its tables were last known. `None` if it hasn't reported to a new leader.
     pub behind_us: Option<u64>,
+}
+
+/// A switch that an administrator has retired, or vouches for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrustedSwitch {
+    pub switch: Name,
+    pub trust: Trust,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

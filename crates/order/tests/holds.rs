@@ -65,7 +65,49 @@ fn a_resync_refuses_what_it_skips_and_meets_their_afters() {
     assert_eq!(run("a3 b1>a2 a5! a4 a6"), "a5 a3:Skipped b1 a4:Repeat a6");
     assert_eq!(run("a1>c1 a2!"), "a2 a1:Skipped");
     assert_eq!(run("a5!>b1 a1 a3 b1"), "a1 b1 a5 a3:Skipped");
-    assert_eq!(run("a5!>a3"), "a5");
+}
+
+#[test]
+fn a_resync_waits_for_an_earlier_change_of_its_own_that_it_names() {
+    assert_eq!(run("a5!>a3"), "a5?a3");
+    assert_eq!(run("a2 a4 a5!>a2 a1"), "a1 a2 a5 a4:Skipped");
+    assert_eq!(run("a1>b1 a2!>a1 b1>a2 b1"), "b1:Cycle b1 a1 a2");
+    let mut sequencer = Sequencer::without_clock([], Position(0));
+    let mut received = |text| {
+        sequencer.handle_change(change(text), (), 0);
+        sequencer.received_seq(SwitchId(0)).0
+    };
+    assert_eq!(["a5!>a2", "a1>b1", "a2"].map(&mut received), [0, 1, 5]);
+}
+
+/// After an outage, each gateway's backlog comes whole, in order or not. With a search through all
+/// that is held for each change, this would take hours.
+#[test]
+fn a_web_of_afters_is_held_in_any_order_of_arrival() {
+    let (mut rng, mut seqs) = (ChaCha8Rng::seed_from_u64(1), [0; 600]);
+    let mut changes: Vec<Change> = Vec::new();
+    for _ in 0..60_000 {
+        let switch = rng.random_range(0..seqs.len());
+        seqs[switch] += 1;
+        let named = changes.iter().rev().nth(rng.random_range(0..20)).or(changes.first());
+        let after = named.map(|it| (it.switch, it.seq)).into_iter().collect();
+        let change = Change::new(SwitchId(switch as u32), Seq(seqs[switch]), Vec::new());
+        changes.push(Change { after, ..change });
+    }
+    let (first, last) = (changes.remove(0), changes.last().unwrap().clone());
+    for streams in [1, 2, 4, 600, 0] {
+        changes.sort_by_cached_key(|it| {
+            it.switch.0.checked_rem(streams).unwrap_or_else(|| rng.random())
+        });
+        let mut sequencer = Sequencer::without_clock([], Position(0));
+        let closing =
+            Change { after: [(last.switch, last.seq)].into_iter().collect(), ..first.clone() };
+        for change in changes.iter().chain([&closing, &first]) {
+            sequencer.handle_change(change.clone(), (), 0);
+        }
+        assert!(matches!(sequencer.poll(0), Some(Event::Refused { refusal: Refusal::Cycle, .. })));
+        assert_eq!(std::iter::from_fn(|| sequencer.poll(0)).count(), changes.len() + 1);
+    }
 }
 
 #[test]
@@ -154,7 +196,7 @@ impl Plain {
         let in_lane = |it: &&Change| it.switch == waiter.switch && it.seq < waiter.seq;
         let previous = self.held.iter().filter(in_lane).map(|it| it.seq).max();
         (!waiter.resync && other.switch == waiter.switch && previous == Some(other.seq))
-            || (other.switch != waiter.switch && waiter.after.contains(&id))
+            || ((other.switch != waiter.switch || waiter.resync) && waiter.after.contains(&id))
     }
 
     fn last_is_on_a_cycle(&self) -> bool {
@@ -173,10 +215,7 @@ impl Plain {
 
     fn can_go(&self, it: &Change) -> bool {
         (it.resync || it.seq.0 == self.placed[it.switch.index()] + 1)
-            && it
-                .after
-                .iter()
-                .all(|&(switch, seq)| switch == it.switch || seq.0 <= self.placed[switch.index()])
+            && it.after.iter().all(|&(switch, seq)| seq.0 <= self.placed[switch.index()])
     }
 
     fn handle(&mut self, new: Change) -> Vec<String> {

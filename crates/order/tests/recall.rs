@@ -26,7 +26,7 @@ fn a_late_report_waits_for_the_stamp_of_what_it_follows_and_others_dont() {
     let at_us = NOW_US - 10_000;
     let last = Stamp { at_us, behind_us: 0, timing: Timing::Reported, unchecked: false };
     let mut sequencer = Sequencer::new(Settings::default(), [Seq(1), Seq(0), Seq(0)], Position(1));
-    sequencer.resume(&[], Some(last), NOW_US);
+    sequencer.resume(Default::default(), Some(last), NOW_US);
     let late = Change { after: vec![(SwitchId(0), Seq(1))], ..timed(1, 1, at_us - 700) };
     sequencer.handle_change(late, (), NOW_US);
     sequencer.handle_change(timed(2, 1, at_us + 5), (), NOW_US);

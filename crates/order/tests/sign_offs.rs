@@ -1,7 +1,7 @@
-//! Reports that a sign-off has overtaken, on another way or in the wait for their time.
+//! What ends a source and what doesn't: sign-offs in any order, silence, and administrators.
 
 use hopcheck_model::{Change, Position, Seq, SwitchId};
-use hopcheck_order::{Progress, Sequencer, Settings};
+use hopcheck_order::{Marks, Progress, Roster, Sequencer, Settings, Trust};
 
 const NOW_US: u64 = 1_800_000_000_000_000;
 const SWITCH: SwitchId = SwitchId(0);
@@ -48,7 +48,7 @@ fn a_sign_off_dated_far_ahead_does_not_silence_the_switch_until_then() {
 #[test]
 fn a_switch_that_has_signed_off_is_unsure_until_its_changes_are_placed() {
     let (mut sequencer, silent) = (sequencer(), SwitchId(1));
-    sequencer.resume(&[SWITCH, silent], None, NOW_US);
+    sequencer.resume(Roster::new([SWITCH, silent], []), None, NOW_US);
     let time_us = Some(NOW_US as i64 - 900_000);
     sequencer.handle_change(
         Change { time_us, ..Change::new(SWITCH, Seq(4), Vec::new()) },
@@ -61,4 +61,92 @@ fn a_switch_that_has_signed_off_is_unsure_until_its_changes_are_placed() {
     assert_eq!(Vec::from_iter(sequencer.unsure(NOW_US)), [(SWITCH, NOW_US - 900_001), (silent, 0)]);
     assert!(sequencer.poll(NOW_US + 1_000_000).is_some());
     assert_eq!(Vec::from_iter(sequencer.unsure(NOW_US)), [(silent, 0)]);
+}
+
+const HOUR_US: u64 = 3_600_000_000;
+
+fn is_stale_at(sequencer: &mut Sequencer<()>, now_us: u64) -> bool {
+    while sequencer.poll(now_us).is_some() {}
+    sequencer.stale().any(|(switch, _)| switch == SWITCH)
+}
+
+/// The next leader, from what this one and those before it have stored.
+fn successor(old: &mut Sequencer<()>, stored: &mut Roster, now_us: u64) -> Sequencer<()> {
+    while let Some((page, switches)) = old.poll_roster() {
+        stored.insert_page(page, switches);
+    }
+    let mut new = sequencer();
+    new.resume(stored.clone(), None, now_us);
+    new
+}
+
+fn trust(until_us: Option<u64>) -> Option<Trust> {
+    Some(Trust { reason: "a test".into(), by: None, since_us: NOW_US, until_us })
+}
+
+#[test]
+fn a_silent_source_stays_stale_under_every_leader_and_keeps_its_age() {
+    let (mut sequencer, mut stored) = (sequencer(), Roster::default());
+    report(&mut sequencer, NOW_US, 3, false);
+    for hours in 1..4 {
+        assert!(is_stale_at(&mut sequencer, NOW_US + hours * HOUR_US));
+        assert_eq!(sequencer.stale_since_us(SWITCH), Some(NOW_US));
+        sequencer = successor(&mut sequencer, &mut stored, NOW_US + hours * HOUR_US);
+    }
+}
+
+#[test]
+fn a_switch_is_vouched_for_until_the_stated_time() {
+    let mut sequencer = sequencer();
+    report(&mut sequencer, NOW_US, 3, false);
+    sequencer.set_trust(SWITCH, trust(Some(NOW_US + HOUR_US)), NOW_US);
+    let mut sequencer = successor(&mut sequencer, &mut Roster::default(), NOW_US);
+    assert!(!is_stale_at(&mut sequencer, NOW_US + HOUR_US - 1));
+    assert_eq!(sequencer.unsure(u64::MAX).count(), 0);
+    assert!(is_stale_at(&mut sequencer, NOW_US + HOUR_US));
+}
+
+#[test]
+fn a_retired_switch_is_no_source_until_it_reports_something_new() {
+    let mut sequencer = sequencer();
+    report(&mut sequencer, NOW_US - 900, 5, false);
+    sequencer.set_trust(SWITCH, trust(None), NOW_US);
+    let mut sequencer = successor(&mut sequencer, &mut Roster::default(), NOW_US);
+    assert!(!report(&mut sequencer, NOW_US - 900, 5, false));
+    assert!(report(&mut sequencer, NOW_US + 1, 5, false));
+}
+
+#[test]
+fn the_end_of_a_file_signs_off_only_a_switch_that_reports_no_progress() {
+    for has_agent in [false, true] {
+        let mut sequencer = sequencer();
+        if has_agent {
+            report(&mut sequencer, NOW_US - 900, 3, false);
+        }
+        let change = Change::new(SWITCH, Seq(4), Vec::new());
+        sequencer.handle_change(Change { time_us: Some(NOW_US as i64), ..change }, (), NOW_US);
+        sequencer.handle_progress(&[Progress::end_of_input(SWITCH, Seq(4))], NOW_US);
+        assert_eq!(is_stale_at(&mut sequencer, NOW_US + HOUR_US), has_agent);
+    }
+}
+
+#[test]
+fn a_sign_off_that_a_leader_died_with_reaches_the_next_but_never_ends_a_later_session() {
+    let (mut sequencer, mut stored, mut marks) = (sequencer(), Roster::default(), Marks::default());
+    report(&mut sequencer, NOW_US - 900, 3, false);
+    marks.insert(Progress {
+        switch: SWITCH,
+        time_us: NOW_US - 500,
+        last_seq: Seq(3),
+        sign_off: true,
+    });
+    marks.take();
+    marks.forget(SWITCH);
+    for sources in [vec![], vec![SWITCH]] {
+        sequencer = successor(&mut sequencer, &mut stored, NOW_US);
+        marks.resend_all();
+        sequencer.handle_progress(&marks.take(), NOW_US);
+        assert_eq!(sequencer.sources(), sources);
+        assert!(report(&mut sequencer, NOW_US, 3, false));
+    }
 }

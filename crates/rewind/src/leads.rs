@@ -1,6 +1,6 @@
 //! Narrows the second and later looks at a suspected step.
 //!
-//! A suspicion comes back whenever some stale switch catches up, and a broad step would take its whole
+//! A suspicion comes back whenever a switch that it waits for catches up, and a broad step would take its whole
 //! shard back each time. But the step's findings are as they were, except where a step has since been
 //! placed near it or before it. So only those addresses are judged again, and the last look's witnesses.
 //! A witness stands for all of its topic, so if a topic is lost on the way, all is judged again.
@@ -8,8 +8,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Kind, Match, Name, Network, Position, Prefix, Reason, Violation};
-use hopcheck_order::review::{Found, Review};
+use hopcheck_model::{Match, Network, Position, Prefix, Reason, Violation};
+use hopcheck_order::review::{Found, Review, Topic};
 
 use crate::history::{History, Record};
 use crate::reach::Reach;
@@ -21,7 +21,7 @@ pub(crate) type Leads = BTreeMap<Position, Lead>;
 pub(crate) struct Lead {
     through: Position,
     /// Those that had been reported count too, as a new leader may not know of that.
-    topics: BTreeSet<(Kind, Option<Name>)>,
+    topics: BTreeSet<Topic>,
     addresses: Reach,
 }
 

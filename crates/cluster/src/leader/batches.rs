@@ -103,7 +103,7 @@ impl Leader {
         judged: Option<Judgement>,
     ) {
         self.entangle(&mut placed.step);
-        self.reviewer.handle_step(placed.position, &placed.step, placed.stamp);
+        self.reviewer.handle_step(placed.position, &placed.step, placed.stamp, &self.sequencer);
         self.note_revealed(&placed.step);
         self.route(&placed, waiters, judged.is_some());
         if let Some(found) = judged.filter(|it| *it != Judgement::default()) {

@@ -40,7 +40,7 @@ use self::gate::Gate;
 pub use self::gate::{EditId, EditOutcome};
 use self::outbox::Outbox;
 pub use self::outbox::{LinkId, Output, Tag};
-pub(crate) use self::time::memory_in;
+pub(crate) use self::time::{check_time_state, memory_in};
 use self::verdicts::Storing;
 pub(crate) use self::verdicts::answer_of;
 use self::window::Window;

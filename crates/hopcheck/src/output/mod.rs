@@ -31,6 +31,7 @@ impl Exit {
             Outcome::Refused => Exit::Failure,
             Outcome::Unsafe if !verdict.expected => Exit::Unsafe,
             Outcome::Unknown => Exit::Unknown,
+            _ if verdict.unchecked => Exit::Unknown,
             Outcome::Safe | Outcome::Unsafe => Exit::Safe,
         }
     }
@@ -132,6 +133,7 @@ impl Printer {
     pub fn verdict(&mut self, verdict: &Verdict) -> io::Result<()> {
         self.raise(Exit::of(verdict));
         *match verdict.result {
+            _ if Exit::of(verdict) == Exit::Unknown => &mut self.tally.unknown,
             Outcome::Safe => &mut self.tally.safe,
             Outcome::Unsafe if verdict.expected => &mut self.tally.expected,
             Outcome::Unsafe => &mut self.tally.unexpected,
@@ -150,7 +152,7 @@ impl Printer {
     pub fn late_finding(&mut self, finding: &Notice) -> io::Result<()> {
         if finding.late && !finding.expected {
             self.raise(Exit::Unsafe);
-        } else if finding.unchecked {
+        } else if finding.unchecked || finding.expired {
             self.raise(Exit::Unknown);
         }
         self.either(finding, Plain(finding))

@@ -2,7 +2,9 @@
 
 use hopcheck_model::{End, Fault, Hop, Kind, NamedHeader, Notice, Outcome, Path};
 use hopcheck_model::{Row, Verdict, Violation};
+use hopcheck_order::{Trust, TrustedSwitch};
 use std::fmt::{self, Display, Formatter, Write};
+use std::time::{Duration, UNIX_EPOCH};
 
 const ADDRESSES_SHOWN: usize = 8;
 
@@ -80,6 +82,19 @@ impl Display for Plain<'_, Notice> {
             _ => write!(f, "LATE    {change} was unsafe, found at position {position}"),
         }?;
         violations.iter().try_for_each(|witness| write!(f, "\n  {}", Plain(witness)))
+    }
+}
+
+impl Display for Plain<'_, TrustedSwitch> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let TrustedSwitch { switch, trust: Trust { reason, by, since_us, until_us } } = self.0;
+        let time = |us| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(us));
+        match *until_us {
+            Some(us) => write!(f, "{} is vouched for until {}", Escaped(switch), time(us)),
+            None => write!(f, "{} was retired at {}", Escaped(switch), time(*since_us)),
+        }?;
+        by.iter().try_for_each(|by| write!(f, " by {}", Escaped(by)))?;
+        write!(f, ": {}", Escaped(reason))
     }
 }
 

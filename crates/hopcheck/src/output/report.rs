@@ -46,7 +46,7 @@ impl Report {
             cases.push(test_case(verdict));
         }
         if let Some((_, shown)) = &mut self.markdown
-            && verdict.result != hopcheck_model::Outcome::Safe
+            && (verdict.result != hopcheck_model::Outcome::Safe || verdict.unchecked)
         {
             shown.push((Exit::of(verdict), Plain(verdict).to_string()));
         }
@@ -83,9 +83,10 @@ fn test_case(verdict: &Verdict) -> TestCase {
         Exit::Unsafe => TestCaseStatus::non_success(NonSuccessKind::Failure),
         Exit::Unknown | Exit::Failure => TestCaseStatus::non_success(NonSuccessKind::Error),
     };
+    let is_unchecked = verdict.unchecked && Exit::of(verdict) == Exit::Unknown;
     let kinds: Vec<String> = verdict.kinds().iter().map(ToString::to_string).collect();
     status
-        .set_type(verdict.result.to_string())
+        .set_type(if is_unchecked { "unchecked".into() } else { verdict.result.to_string() })
         .set_message(verdict.reason.clone().unwrap_or(kinds.join(", ")))
         .set_description(Plain(verdict).to_string());
     let switch = Escaped(verdict.switch.as_deref().unwrap_or("network")).to_string();

@@ -1,7 +1,7 @@
 //! Timed changes on real processes. On a busy machine any switch may be found stale, so these tests
 //! hold to what is promised whatever the delays.
 
-use crate::harness::{Cluster, Run, brief, eventually, route};
+use crate::harness::{Cluster, Run, brief, change, eventually, route};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -132,11 +132,14 @@ fn submitted_changes_take_positions_in_time_order() {
 fn a_report_from_before_the_window_is_unchecked_and_audited() {
     let cluster = Cluster::fabric(&[]);
     let discard = json!({"op": "set_route", "dst": "10.1.1.0/24", "action": "discard"});
-    cluster.submit(&crate::harness::change("spine1", 1, &[discard])).exits(1);
+    cluster.submit(&change("spine1", 1, &[discard])).exits(1);
     let old = timed("spine2", 1, now_us() - 86_400_000_000, 0, route("10.1.1.0/24", &["t1"]));
     for _ in 0..2 {
-        assert_eq!(cluster.submit(&old).exits(0).json()[0]["unchecked"], true);
+        assert_eq!(cluster.submit(&old).exits(3).json()[0]["unchecked"], true);
     }
+    cluster.run("submit", &["--junit", "junit.xml", "-"], &old).exits(3);
+    let junit = std::fs::read_to_string(cluster.dir.path().join("junit.xml")).unwrap();
+    assert!(junit.contains(r#"errors="1""#) && junit.contains(r#"type="unchecked""#), "{junit}");
     let lines = settled(&cluster, |lines| lines.iter().any(|line| line["audit"] == true));
     assert_eq!(lines[2]["violations"][0]["kind"], "black_hole");
 }
@@ -170,4 +173,13 @@ fn progress_reports_go_by_datagram() {
         line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()
     };
     assert!(cluster.server.split(',').map(datagrams).sum::<f64>() > 0.0);
+}
+
+#[test]
+fn a_migration_sent_in_reverse_with_no_progress_has_its_alarm_withdrawn() {
+    let (cluster, time_us) = (Cluster::fabric(&[]), now_us());
+    cluster.submit(&timed("spine2", 1, time_us, 0, route("10.1.2.0/24", &["t1"]))).exits(1);
+    cluster.submit(&timed("tor1", 1, time_us - 10_000, 0, route("10.1.2.0/24", &["up1"])));
+    let is_withdrawn = |it: &Value| it["switch"] == "spine2" && it["withdrawn"] == json!(["loop"]);
+    settled(&cluster, |lines| lines.iter().any(is_withdrawn));
 }

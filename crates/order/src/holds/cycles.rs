@@ -1,132 +1,123 @@
 //! Whether holding a change would make held changes wait for each other.
 //!
-//! Behind a gap, an exact search would read every held change for each that arrives. So two rough
-//! ones go first, which take no notice of gaps or resyncs, and so can only rule a cycle out.
+//! The held changes are ranked so that each comes after all that it waits for. A new one that fits
+//! that order closes no cycle. Otherwise only the changes that are ranked in between are searched,
+//! from both ends in turn, and those that were read are moved out of each other's way. No two
+//! waits are read together twice. This is the two-way search of Haeupler, Kavitha, Mathew, Sen and
+//! Tarjan.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use hopcheck_model::{Change, Seq, SwitchId};
 
-use super::{Holds, afters};
+use super::ranks::{Rank, Ranks};
+use super::{Holds, LAST_SWITCH, Waiting, afters};
 
-/// For each other switch, the held changes of one switch that wait for more of it than any before
-/// them, with the `seq` that they wait for. Some may since have gone.
-#[derive(Debug, Default)]
-pub(super) struct Awaited(BTreeMap<SwitchId, BTreeMap<Seq, Seq>>);
+type Neighbours<'a, T> = Box<dyn Iterator<Item = &'a Waiting<T>> + 'a>;
 
-impl Awaited {
-    pub fn add(&mut self, seq: Seq, other: SwitchId, awaited: Seq) {
-        let rises = self.0.entry(other).or_default();
-        if rises.range(..=seq).next_back().is_none_or(|(_, &most)| most < awaited) {
-            while let Some((&later, _)) = rises.range(seq..).next().filter(|it| *it.1 <= awaited) {
-                rises.remove(&later);
-            }
-            rises.insert(seq, awaited);
-        }
-    }
+/// How to fit a new change in: `earlier`, then it, then `later` all go just before `next`.
+struct Reordering {
+    earlier: Vec<Rank>,
+    later: Vec<Rank>,
+    next: Rank,
+}
 
-    pub fn forget_met(&mut self, other: SwitchId, placed: Seq) {
-        let Some(rises) = self.0.get_mut(&other) else { return };
-        while let Some(first) = rises.first_entry().filter(|first| *first.get() <= placed) {
-            first.remove();
-        }
-    }
-
-    /// The most that the changes up to `seq` wait for, of each switch.
-    fn up_to(&self, seq: Seq) -> impl Iterator<Item = (SwitchId, Seq)> {
-        let most = move |rises: &BTreeMap<Seq, Seq>| Some(*rises.range(..=seq).next_back()?.1);
-        self.0.iter().filter_map(move |(&other, rises)| Some((other, most(rises)?)))
-    }
+/// One direction of the search.
+struct Side<'a, T> {
+    is_forward: bool,
+    /// The changes that have been reached, by label.
+    reached: BTreeMap<u64, Rank>,
+    /// Those that may have more neighbours, the one furthest from the other side first.
+    open: BinaryHeap<(u64, usize)>,
+    unread: Vec<Neighbours<'a, T>>,
 }
 
 impl<T> Holds<T> {
-    pub(super) fn closes_cycle(&self, change: &Change) -> bool {
-        self.may_close_cycle(change) && self.leads_back(change)
+    /// A rank for a change that is about to be held, unless it would close a cycle.
+    pub(super) fn rank(&mut self, change: &Change) -> Option<Rank> {
+        let Reordering { earlier, later, next } = self.reordering(change)?;
+        earlier.into_iter().for_each(|it| self.ranks.move_before(it, next));
+        let rank = self.ranks.insert_before(next);
+        later.into_iter().for_each(|it| self.ranks.move_before(it, next));
+        Some(rank)
     }
 
-    /// A cycle shows in both directions, so the search that ends first decides.
-    fn may_close_cycle(&self, change: &Change) -> bool {
-        let Some(own) = self.lanes.get(change.switch.index()) else { return false };
-        // A cycle comes back to this switch through some `after`.
-        if own.waiters.range((change.seq, SwitchId(0), Seq(0))..).next().is_none() {
-            return false;
+    fn reordering(&self, change: &Change) -> Option<Reordering> {
+        let [mut forward, mut backward] = [true, false].map(Side::new);
+        self.waiting_for(change).try_for_each(|it| forward.reach(it, &backward, self))?;
+        if !forward.reached.is_empty() {
+            self.awaited_by(change).try_for_each(|it| backward.reach(it, &forward, self))?;
         }
-        let next: BTreeSet<_> = afters(change).chain([(change.switch, change.seq)]).collect();
-        let is_next = |it: (SwitchId, Seq)| next.range(it..).next().is_some_and(|at| at.0 == it.0);
-        let is_back = |(switch, seq)| switch == change.switch && seq >= change.seq;
-        let mut both = self.ahead(change).zip(self.behind(change));
-        both.any(|(ahead, behind)| is_back(ahead) || is_next(behind))
-    }
-
-    /// What this change may wait for. It goes a switch at a time, however many changes each holds.
-    fn ahead(&self, change: &Change) -> impl Iterator<Item = (SwitchId, Seq)> {
-        let up_to = |switch: SwitchId, seq| {
-            self.lanes.get(switch.index()).into_iter().flat_map(move |it| it.awaited.up_to(seq))
-        };
-        let mut highest = BTreeMap::new();
-        let mut unread: VecDeque<_> =
-            afters(change).chain(up_to(change.switch, change.seq)).collect();
-        std::iter::from_fn(move || {
-            let (switch, seq) = unread.pop_front()?;
-            if highest.get(&switch) < Some(&seq) {
-                highest.insert(switch, seq);
-                unread.extend(up_to(switch, seq));
-            }
-            Some((switch, seq))
+        while forward.first().zip(backward.first()).is_some_and(|(low, high)| low < high) {
+            forward.read_one(&backward, self)?;
+            backward.read_one(&forward, self)?;
+        }
+        let split = forward.first().unwrap_or(u64::MAX);
+        Some(Reordering {
+            earlier: backward.reached.range(split..).map(|it| *it.1).collect(),
+            later: forward.reached.range(..split).map(|it| *it.1).collect(),
+            next: forward.reached.get(&split).copied().unwrap_or(Ranks::ENDS),
         })
     }
 
-    /// The held changes whose `after` may lead back to this one.
-    fn behind(&self, change: &Change) -> impl Iterator<Item = (SwitchId, Seq)> {
-        let (mut lowest, mut unread) = (BTreeMap::new(), Vec::new());
-        let mut last = (change.switch, change.seq);
-        std::iter::from_fn(move || {
-            let (switch, seq) = last;
-            let read_from = lowest.entry(switch).or_insert(Seq(u64::MAX));
-            if seq < *read_from {
-                let first_at = |seq| (seq, SwitchId(0), Seq(0));
-                let range = first_at(seq)..first_at(std::mem::replace(read_from, seq));
-                unread.push(self.lanes[switch.index()].waiters.range(range));
-            }
-            loop {
-                if let Some(&(_, switch, seq)) = unread.last_mut()?.next() {
-                    last = (switch, seq);
-                    return Some(last);
-                }
-                unread.pop();
-            }
-        })
+    /// The held changes that wait for this one directly.
+    fn waiting_for<'a>(
+        &'a self,
+        change: &Change,
+    ) -> impl Iterator<Item = &'a Waiting<T>> + use<'a, T> {
+        let (seq, lane) = (change.seq, self.lanes.get(change.switch.index()));
+        let next = lane.and_then(|it| it.queue.range((Excluded(seq), Unbounded)).next());
+        let next = next.map(|it| &**it.1).filter(|it| !it.change.may_skip());
+        let naming_it = (seq, SwitchId(0), Seq(0))..=(seq, LAST_SWITCH, Seq(u64::MAX));
+        let waiters = lane.map(|it| it.waiters.range(naming_it)).into_iter().flatten();
+        next.into_iter().chain(waiters.filter_map(|&(_, switch, seq)| self.get(switch, seq)))
     }
 
-    /// Searches from what `change` waits for, for a held change that waits for it.
-    fn leads_back(&self, change: &Change) -> bool {
-        let mut awaited: Vec<_> = afters(change).collect();
-        if !change.may_skip() {
-            let previous = self.lanes[change.switch.index()].queue.range(..change.seq).next_back();
-            awaited.extend(previous.map(|(&seq, _)| (change.switch, seq)));
+    /// The held changes that this one waits for directly.
+    fn awaited_by<'a>(&'a self, change: &'a Change) -> impl Iterator<Item = &'a Waiting<T>> {
+        let lane = self.lanes.get(change.switch.index()).filter(|_| !change.may_skip());
+        let previous = lane.and_then(|it| it.queue.range(..change.seq).next_back());
+        let named = afters(change).filter_map(|(switch, seq)| self.get(switch, seq));
+        previous.map(|it| &**it.1).into_iter().chain(named)
+    }
+}
+
+impl<'a, T> Side<'a, T> {
+    fn new(is_forward: bool) -> Self {
+        let (reached, open, unread) = Default::default();
+        Self { is_forward, reached, open, unread }
+    }
+
+    /// The label of the change that is read next.
+    fn first(&self) -> Option<u64> {
+        self.open.peek().map(|&(key, _)| self.key(key))
+    }
+
+    /// Turns a label into a key of `open`, and back.
+    fn key(&self, label: u64) -> u64 {
+        if self.is_forward { !label } else { label }
+    }
+
+    /// `None` if the sides meet.
+    fn reach(&mut self, waiting: &'a Waiting<T>, other: &Self, holds: &'a Holds<T>) -> Option<()> {
+        let label = holds.ranks.label(waiting.rank);
+        if self.reached.insert(label, waiting.rank).is_none() {
+            self.open.push((self.key(label), self.unread.len()));
+            self.unread.push(match self.is_forward {
+                true => Box::new(holds.waiting_for(&waiting.change)),
+                false => Box::new(holds.awaited_by(&waiting.change)),
+            });
         }
-        let mut followed = BTreeSet::new();
-        while let Some((switch, seq)) = awaited.pop() {
-            if (switch, seq) == (change.switch, change.seq) {
-                return true;
-            }
-            let Some(lane) =
-                self.lanes.get(switch.index()).filter(|lane| lane.queue.contains_key(&seq))
-            else {
-                continue;
-            };
-            let lowest = lane.waits_down_to(seq);
-            if switch == change.switch && (lowest..seq).contains(&change.seq) {
-                return true;
-            }
-            // Those below one that has been followed were followed with it.
-            for &dependent in lane.dependent.range(lowest..=seq).rev() {
-                if !followed.insert((switch, dependent)) {
-                    break;
-                }
-                awaited.extend(afters(&lane.queue[&dependent].change));
-            }
+        (!other.reached.contains_key(&label)).then_some(())
+    }
+
+    /// One wait at a time, so that a change with many can't make one side outrun the other.
+    fn read_one(&mut self, other: &Self, holds: &'a Holds<T>) -> Option<()> {
+        let &(_, index) = self.open.peek().expect("the search goes on only while both are open");
+        match self.unread[index].next() {
+            Some(waiting) => self.reach(waiting, other, holds),
+            None => self.open.pop().map(drop),
         }
-        false
     }
 }

@@ -4,12 +4,13 @@
 //! a timed change is when its time has come. The changes held never wait for each other in a cycle.
 
 mod cycles;
+mod ranks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Change, Op, Seq, SwitchId};
 
-use self::cycles::Awaited;
+use self::ranks::{Rank, Ranks};
 use crate::sources::Moment;
 use crate::{MAX_HELD, MAX_HELD_OPS, MAX_HELD_PER_SWITCH, Obstacle, Refusal, Wait};
 
@@ -25,15 +26,17 @@ pub(crate) struct Waiting<T> {
     pub arrival: u64,
     pub moment: Option<Moment>,
     pub released: bool,
+    /// From [`Holds::admit`].
+    pub rank: Rank,
 }
 
 impl Waiting<()> {
     /// Only what decides who waits for whom.
-    fn outline(change: &Change) -> Self {
+    fn outline(change: &Change, rank: Rank) -> Self {
         let (after, resync) = (change.after.clone(), change.may_skip());
         let ops = Vec::from_iter(resync.then_some(Op::Clear));
         let change = Change { after, resync, ..Change::new(change.switch, change.seq, ops) };
-        Self { change, tag: (), twins: Vec::new(), arrival: 0, moment: None, released: false }
+        Self { change, tag: (), twins: Vec::new(), arrival: 0, moment: None, released: false, rank }
     }
 }
 
@@ -45,12 +48,10 @@ struct Lane<T> {
     received: Seq,
     /// Boxed, or a node would span dozens of cache lines.
     queue: BTreeMap<Seq, Box<Waiting<T>>>,
-    /// Those in `queue` that may skip numbers.
-    resyncs: BTreeSet<Seq>,
-    /// Those in `queue` that came with an unmet `after`.
-    dependent: BTreeSet<Seq>,
-    /// What those wait for.
-    awaited: Awaited,
+    /// Resyncs in `queue` that are `after` an earlier change which has yet to come: its `seq`, and theirs.
+    bound_resyncs: BTreeSet<(Seq, Seq)>,
+    /// Those in `queue` that would be released, if the first didn't wait for its time.
+    put_off: Vec<Seq>,
     /// (a `seq` of this switch, a change that has it in its `after`).
     waiters: BTreeSet<(Seq, SwitchId, Seq)>,
 }
@@ -61,25 +62,25 @@ impl<T> Lane<T> {
             placed,
             received: placed,
             queue: BTreeMap::new(),
-            resyncs: BTreeSet::new(),
-            dependent: BTreeSet::new(),
-            awaited: Awaited::default(),
+            bound_resyncs: BTreeSet::new(),
+            put_off: Vec::new(),
             waiters: BTreeSet::new(),
         }
     }
 
     fn extend_received(&mut self, at_least: Seq) {
         self.received = self.received.max(at_least);
-        while let Some(next) = self.received.0.checked_add(1)
-            && self.queue.contains_key(&Seq(next))
-        {
-            self.received = Seq(next);
+        loop {
+            let next = self.received.0.checked_add(1).map(Seq);
+            if let Some(next) = next.filter(|it| self.queue.contains_key(it)) {
+                self.received = next;
+            } else if self.bound_resyncs.first().is_some_and(|it| it.0 <= self.received) {
+                let (_, resync) = self.bound_resyncs.pop_first().expect("it has a first");
+                self.received = self.received.max(resync);
+            } else {
+                return;
+            }
         }
-    }
-
-    /// The lowest `seq` that a change at `seq` has to wait for.
-    fn waits_down_to(&self, seq: Seq) -> Seq {
-        self.resyncs.range(..=seq).next_back().copied().unwrap_or(Seq(0))
     }
 }
 
@@ -90,6 +91,7 @@ pub(crate) struct Holds<T> {
     count: usize,
     ops: usize,
     newly_released: Vec<(SwitchId, Seq)>,
+    ranks: Ranks,
 }
 
 impl<T> Holds<T> {
@@ -99,6 +101,7 @@ impl<T> Holds<T> {
             count: 0,
             ops: 0,
             newly_released: Vec::new(),
+            ranks: Ranks::new(),
         }
     }
 
@@ -159,19 +162,16 @@ impl<T> Holds<T> {
         wait_of(change, |switch| self.placed(switch))
     }
 
-    /// Whether a change that has to wait may be held.
-    pub fn admit(&self, change: &Change) -> Result<(), Refusal> {
+    /// Makes a place for a change, if it may be held. One that `must_wait` counts toward the limits.
+    pub fn admit(&mut self, change: &Change, must_wait: bool) -> Result<Rank, Refusal> {
         let of_switch = self.lanes.get(change.switch.index()).map_or(0, |lane| lane.queue.len());
-        if self.count >= MAX_HELD
+        let is_full = self.count >= MAX_HELD
             || of_switch >= MAX_HELD_PER_SWITCH
-            || self.ops + change.ops.len() > MAX_HELD_OPS
-        {
-            Err(Refusal::TooManyHeld)
-        } else if self.closes_cycle(change) {
-            Err(Refusal::Cycle)
-        } else {
-            Ok(())
+            || self.ops + change.ops.len() > MAX_HELD_OPS;
+        if must_wait && is_full {
+            return Err(Refusal::TooManyHeld);
         }
+        self.rank(change).ok_or(Refusal::Cycle)
     }
 
     /// Which of these would close a cycle, if they were held here one after another.
@@ -181,16 +181,15 @@ impl<T> Holds<T> {
             return Vec::new();
         }
         let mut copy = Holds::new(self.lanes.iter().map(|lane| lane.placed));
-        held().for_each(|change| copy.insert(Waiting::outline(change)));
-        let mut closing = Vec::new();
-        for (index, change) in changes.iter().enumerate() {
-            match copy.obstacle(change, |switch| copy.placed(switch)) {
-                Some(Obstacle::Waits(_)) if copy.closes_cycle(change) => closing.push(index),
-                Some(Obstacle::Waits(_)) => copy.insert(Waiting::outline(change)),
-                _ => {}
-            }
-        }
-        closing
+        let hold = |copy: &mut Holds<()>, change| {
+            copy.rank(change).map(|rank| copy.insert(Waiting::outline(change, rank))).is_some()
+        };
+        held().for_each(|change| _ = hold(&mut copy, change));
+        let mut closes = |change| {
+            let obstacle = copy.obstacle(change, |switch| copy.placed(switch));
+            matches!(obstacle, Some(Obstacle::Waits(_))) && !hold(&mut copy, change)
+        };
+        (0..changes.len()).filter(|&index| closes(changes[index])).collect()
     }
 
     pub fn insert(&mut self, waiting: Waiting<T>) {
@@ -198,19 +197,17 @@ impl<T> Holds<T> {
         for (other, awaited) in afters(&waiting.change) {
             if awaited > self.placed(other) {
                 self.lane(other).waiters.insert((awaited, switch, seq));
-                self.lane(switch).dependent.insert(seq);
-                self.lane(switch).awaited.add(seq, other, awaited);
             }
         }
         self.count += 1;
         self.ops += waiting.change.ops.len();
         let lane = self.lane(switch);
-        let may_skip = waiting.change.may_skip();
-        if may_skip {
-            lane.resyncs.insert(seq);
+        if waiting.change.may_skip() {
+            let own = afters(&waiting.change).filter(|it| it.0 == switch).map(|it| it.1).max();
+            lane.bound_resyncs.insert((own.unwrap_or_default(), seq));
         }
         lane.queue.insert(seq, Box::new(waiting));
-        lane.extend_received(if may_skip { seq } else { Seq(0) });
+        lane.extend_received(Seq(0));
         self.consider(switch, seq);
     }
 
@@ -234,17 +231,10 @@ impl<T> Holds<T> {
     pub fn remove(&mut self, switch: SwitchId, seq: Seq) -> Option<Waiting<T>> {
         let lane = self.lanes.get_mut(switch.index())?;
         let waiting = lane.queue.remove(&seq)?;
-        lane.resyncs.remove(&seq);
-        if lane.dependent.remove(&seq) {
-            for (other, awaited) in afters(&waiting.change) {
-                self.lane(other).waiters.remove(&(awaited, switch, seq));
-                let placed = self.placed(other);
-                self.lane(switch).awaited.forget_met(other, placed);
-            }
-            if self.lane(switch).dependent.is_empty() {
-                self.lane(switch).awaited = Awaited::default();
-            }
+        for (other, awaited) in afters(&waiting.change) {
+            self.lane(other).waiters.remove(&(awaited, switch, seq));
         }
+        self.ranks.remove(waiting.rank);
         self.count -= 1 + waiting.twins.len();
         self.ops -= waiting.change.ops.len();
         Some(*waiting)
@@ -274,7 +264,7 @@ impl<T> Holds<T> {
         if let Some((&first, _)) = self.lane(switch).queue.first_key_value() {
             self.consider(switch, first);
             if !self.next_awaits_its_time(switch) {
-                for resync in self.lane(switch).resyncs.clone() {
+                for resync in std::mem::take(&mut self.lane(switch).put_off) {
                     self.consider(switch, resync);
                 }
             }
@@ -297,12 +287,12 @@ impl<T> Holds<T> {
 
     fn consider(&mut self, switch: SwitchId, seq: Seq) {
         let Some(waiting) = self.get(switch, seq) else { return };
-        // A resync skips what is missing or held, but not what only waits for its time.
-        if waiting.released
-            || wait_of(&waiting.change, |switch| self.placed(switch)).is_some()
-            || self.next_awaits_its_time(switch)
-        {
+        if waiting.released || wait_of(&waiting.change, |switch| self.placed(switch)).is_some() {
             return;
+        }
+        // A resync skips what is missing or held, but not what only waits for its time.
+        if self.next_awaits_its_time(switch) {
+            return self.lane(switch).put_off.push(seq);
         }
         self.lane(switch).queue.entry(seq).and_modify(|waiting| waiting.released = true);
         self.newly_released.push((switch, seq));
@@ -322,7 +312,7 @@ fn wait_of(change: &Change, placed: impl Fn(SwitchId) -> Seq) -> Option<Wait> {
     unmet.map(|(switch, seq)| Wait { switch, seq })
 }
 
-/// Leaves out those on the change's own switch, which are met by `seq` order or by skipping.
+/// Leaves out those on the change's own switch, if `seq` order meets them.
 fn afters(change: &Change) -> impl Iterator<Item = (SwitchId, Seq)> {
-    change.after.iter().copied().filter(|&(switch, _)| switch != change.switch)
+    change.after.iter().copied().filter(|&(switch, _)| switch != change.switch || change.may_skip())
 }

@@ -2,20 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hopcheck_model::{Kind, Name, Position, Reason, SwitchId, Violation};
+use hopcheck_model::{Footprint, Kind, Position, Reason, Step, SwitchId, Violation};
 
 use super::Found;
+use super::alarms::{Alarms, Topic, topic};
 use crate::{Stamp, Timing};
 
 /// Most stale switches have caught up by then, and settled their suspicions with no search.
 const FIRST_SEARCH_US: u64 = 6_000_000;
-
-/// What a verdict needs one witness of.
-pub(super) type Topic = (Kind, Option<Name>);
-
-pub(super) fn topic(witness: &Violation) -> Topic {
-    (witness.kind, witness.intent.clone())
-}
 
 #[derive(Clone, Debug)]
 pub(super) struct Suspicion {
@@ -24,7 +18,8 @@ pub(super) struct Suspicion {
     pub awaited: Vec<SwitchId>,
     /// Its first witnesses can't be firm until one of these has caught up. With none, they may be now.
     pub blockers: Vec<SwitchId>,
-    /// What its verdict called suspected. Suspicions that arise in a rewind were never shown.
+    /// What its verdict called suspected, and its alarms that are in question.
+    /// Suspicions that arise in a rewind were never shown.
     pub shown: BTreeSet<Topic>,
     /// A new leader that reviews from here on will come upon it again.
     pub origin: Position,
@@ -36,6 +31,8 @@ pub(super) struct Suspicion {
     /// The look began after the rewind window, so no report that it lacks can still count.
     pub is_last_look: bool,
     pub is_wide: bool,
+    /// An alarm was put in question after the look under way began, so that look settles nothing.
+    pub has_new_question: bool,
 }
 
 impl Suspicion {
@@ -49,6 +46,7 @@ impl Suspicion {
             is_searched: false,
             is_under_review: false,
             is_last_look: false,
+            has_new_question: false,
             is_wide: found.is_wide,
             next_search_us: at_us + FIRST_SEARCH_US,
         }
@@ -100,19 +98,41 @@ pub(super) struct Cases {
     /// Steps too old for a rewind, which await their audit.
     pub unchecked: BTreeMap<Position, (SwitchId, Stamp)>,
     pub suspicions: BTreeMap<Position, Suspicion>,
-    /// What has been reported of each recent step, so that it isn't reported again.
-    pub reported: BTreeMap<Position, BTreeSet<Topic>>,
+    /// Reports that earlier alarms took no account of, since their switches weren't doubted.
+    pub unforeseen: VecDeque<(Position, u64, Footprint)>,
+    pub alarms: Alarms,
 }
 
 impl Cases {
-    pub fn handle_step(&mut self, position: Position, switch: Option<SwitchId>, stamp: Stamp) {
-        if let Some(switch) = switch.filter(|_| stamp.unchecked) {
-            self.unchecked.insert(position, (switch, stamp));
+    pub fn handle_step(
+        &mut self,
+        position: Position,
+        step: &Step,
+        stamp: Stamp,
+        is_foreseen: bool,
+    ) {
+        if let Some(change) = step.changes.first().filter(|_| stamp.unchecked) {
+            self.unchecked.insert(position, (change.switch, stamp));
+            return;
+        } else if stamp.timing == Timing::Untimed {
+            return;
         } else if stamp.is_late() {
             self.late.insert(position, stamp);
-        } else if stamp.timing != Timing::Untimed {
+        } else {
             self.fresh.push_back((position, stamp));
         }
+        if !is_foreseen {
+            self.unforeseen.push_back((position, stamp.at_us, step.footprint()));
+        }
+    }
+
+    /// Has a step judged again, and these alarms of it withdrawn unless they are found again.
+    pub fn question(&mut self, position: Position, at_us: u64, topics: Vec<Topic>, by: Position) {
+        let found = Found { is_wide: true, ..Found::new(position, Default::default()) };
+        let own = self.suspicions.entry(position).or_insert(Suspicion::new(at_us, by, &found));
+        (own.blockers, own.is_searched, own.origin) = (Vec::new(), false, own.origin.min(by));
+        own.shown.extend(topics);
+        own.has_new_question = own.is_under_review;
     }
 
     /// A review that knew the steps up to `through` took them for all there are up to `until_us`.
@@ -126,7 +146,7 @@ impl Cases {
     /// Takes note of a final verdict.
     pub fn handle_verdict(&mut self, stamp: Stamp, ruling: &Found) {
         let Found { position, ref judgement, .. } = *ruling;
-        self.report(position, &judgement.violations);
+        self.alarms.raise(position, &judgement.violations, !stamp.unchecked);
         // The past of an unchecked step is gone, and its audit takes the place of a review.
         if !judgement.suspected.is_empty() && !stamp.unchecked {
             // What rests on an unmodelled rule, or was too complex, can never be ruled out.
@@ -137,14 +157,6 @@ impl Cases {
         }
     }
 
-    /// Keeps the witnesses that are news, and notes that they have been reported.
-    pub fn report(&mut self, position: Position, witnesses: &[Violation]) -> Vec<Violation> {
-        let is_news = |witness: &&Violation| {
-            self.reported.entry(position).or_default().insert(topic(witness))
-        };
-        witnesses.iter().filter(is_news).cloned().collect()
-    }
-
     /// Takes what a rewind found for one step, and returns the late finding in it, if any. `fresh`
     /// is the suspicion to open if a stale switch bears on something that it found.
     pub fn handle_found(
@@ -153,8 +165,11 @@ impl Cases {
         fresh: impl FnOnce() -> Suspicion,
     ) -> Option<Content> {
         let Found { position, judgement, .. } = found;
-        let violations = self.report(*position, &judgement.violations);
-        let is_open = |witness| !self.is_reported(*position, &topic(witness));
+        let violations = self.alarms.raise(*position, &judgement.violations, true);
+        if found.is_crowded {
+            self.alarms.uphold(*position);
+        }
+        let is_open = |witness| !self.alarms.stands(*position, &topic(witness));
         if judgement.doubt == Some(Reason::Stale) && judgement.suspected.iter().any(is_open) {
             let fresh = fresh();
             let note = |known: &mut Suspicion| {
@@ -175,7 +190,11 @@ impl Cases {
     /// Ends a suspicion, and returns the withdrawal of whatever was shown and never confirmed.
     pub fn close(&mut self, position: Position, expired: bool) -> Option<Content> {
         let shown = self.suspicions.remove(&position)?.shown;
-        let unproven = shown.into_iter().filter(|topic| !self.is_reported(position, topic));
+        if expired {
+            self.alarms.uphold(position);
+        }
+        self.alarms.drop_questioned(position);
+        let unproven = shown.into_iter().filter(|topic| !self.alarms.stands(position, topic));
         let mut kinds: Vec<Kind> = unproven.map(|(kind, _)| kind).collect();
         kinds.dedup();
         (!kinds.is_empty()).then_some(Content::Withdrawn { kinds, expired })
@@ -188,7 +207,9 @@ impl Cases {
         self.fresh = earlier.fresh;
         self.unchecked.append(&mut earlier.unchecked);
         self.suspicions.append(&mut earlier.suspicions);
-        self.reported.append(&mut earlier.reported);
+        earlier.unforeseen.append(&mut self.unforeseen);
+        self.unforeseen = earlier.unforeseen;
+        self.alarms.absorb(earlier.alarms);
     }
 
     /// For each open case, where a new leader must start, and the time that it must rewind to.
@@ -196,17 +217,8 @@ impl Cases {
         let late = self.late.iter().map(|(&position, stamp)| (position, stamp.at_us));
         let unchecked = self.unchecked.keys().map(|&position| (position, u64::MAX));
         late.chain(unchecked)
+            .chain(self.unforeseen.iter().map(|it| (it.0, it.1)))
             .chain(self.fresh.front().map(|&(position, stamp)| (position, stamp.at_us)))
             .chain(self.suspicions.values().map(|it| (it.origin, it.at_us)))
-    }
-
-    /// What has been reported of the steps from here on.
-    pub fn told_since(&self, first: Position) -> Vec<(Position, Kind, Option<Name>)> {
-        let reported = self.reported.range(first..);
-        reported.flat_map(|(&at, all)| all.iter().map(move |it| (at, it.0, it.1.clone()))).collect()
-    }
-
-    fn is_reported(&self, position: Position, topic: &Topic) -> bool {
-        self.reported.get(&position).is_some_and(|topics| topics.contains(topic))
     }
 }

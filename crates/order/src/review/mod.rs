@@ -8,6 +8,7 @@
 //! What weighing gives depends on when it is done, so a ruling must be durable before anyone is
 //! told of it. Nothing else here has to be repeatable: notices may repeat.
 
+mod alarms;
 mod cases;
 mod question;
 mod recall;
@@ -15,6 +16,7 @@ mod reviewer;
 mod timeline;
 mod weighing;
 
+pub use alarms::Topic;
 pub use question::{Found, Review, Swap, Task};
 pub use recall::{Memory, Recall};
 pub use reviewer::{Action, Reviewer};

@@ -11,11 +11,9 @@ use super::timeline::Timeline;
 use crate::Stamp;
 use crate::stamper::Recent;
 
-/// An older one is as good as a newer one, apart from `sources`: it only costs repeated work.
-/// This is a stored format.
+/// An older one is as good as a newer one: it only costs repeated work. This is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memory {
-    pub sources: Vec<SwitchId>,
     /// The first step that a rewind may reach. `None` if steps aren't stamped.
     pub floor: Option<Position>,
     /// Nothing remains to be done for the steps before this.
@@ -74,7 +72,8 @@ impl Recall {
         }
         let change = step.changes.last().map(|change| (change.switch, change.seq));
         if position >= self.resume_from {
-            self.cases.handle_step(position, change.map(|(switch, _)| switch), stamp);
+            // Which switches were doubted then isn't stored.
+            self.cases.handle_step(position, step, stamp, !stamp.is_late());
         } else {
             self.reviewed = (position, self.reviewed.1.max(stamp.at_us));
         }
@@ -83,7 +82,7 @@ impl Recall {
         }
         let notices = change.and_then(|change| self.notices.remove(&change)).unwrap_or_default();
         for notice in &notices {
-            self.cases.report(position, &notice.violations);
+            self.cases.alarms.raise(position, &notice.violations, !notice.audit);
         }
         if position < self.resume_from || notices.iter().any(|it| !it.withdrawn.is_empty()) {
             self.cases.suspicions.remove(&position);

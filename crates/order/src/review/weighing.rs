@@ -1,8 +1,11 @@
 //! Unsafe steps that wait to be weighed.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Footprint, Judgement, Network, Position, Prefix, Reason, Step, SwitchId};
+use hopcheck_model::{
+    Footprint, Judgement, Kind, Network, Position, Prefix, Reason, Row, Step, SwitchId, Violation,
+};
 
 use super::Found;
 use crate::{Sequencer, Settings, Stamp, Timing};
@@ -76,10 +79,20 @@ impl Weighing {
             let firsts = self.asked.values().filter_map(|steps| steps.values().next());
             firsts.filter(|it| it.needs_search == needs_search).count() < MOST_IN_FLIGHT
         };
+        // A switch that reports no progress may have an earlier change on its way.
+        let all_report =
+            LazyCell::new(|| network.switches().all(|it| sequencer.reports_progress(it.0)));
+        let rests_on_reports = |witness: &Violation| {
+            if witness.kind != Kind::Loop || witness.finding == Some(Row::CutsOff) {
+                return *all_report;
+            }
+            let mut switches = witness.hops().filter_map(|hop| network.switch_id(&hop.switch));
+            switches.all(|switch| sequencer.reports_progress(switch))
+        };
         let is_ready = |accused: &Accused| {
             let as_of_us = accused.stamp.as_of_us();
-            let near_us =
-                if accused.stamp.timing == Timing::Untimed { 0 } else { settings.near_us() };
+            let is_timed = accused.stamp.timing != Timing::Untimed;
+            let near_us = if is_timed { settings.near_us() } else { 0 };
             // The switch that sent a late report is likely to be catching up right now.
             let own_us = accused
                 .switch
@@ -87,7 +100,8 @@ impl Weighing {
                 .and_then(|it| sequencer.known_until_us(it));
             accused.deadline_us <= sequencer.steady_us()
                 || (sequencer.is_settled(as_of_us + near_us)
-                    && own_us.is_none_or(|own_us| own_us >= as_of_us))
+                    && own_us.is_none_or(|own_us| own_us >= as_of_us)
+                    && (!is_timed || accused.judgement.violations.iter().all(rests_on_reports)))
         };
         // A search may be long, so the others don't go with it.
         let needs_search = self

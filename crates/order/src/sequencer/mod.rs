@@ -10,14 +10,13 @@ mod standing;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use hopcheck_model::{Change, Position, Seq, SwitchId};
+use hopcheck_model::{Change, Network, Position, Seq, SwitchId};
 
 use crate::holds::{Holds, Waiting};
-use crate::progress::SignOffs;
 use crate::review::Recall;
 use crate::sources::{Moment, Sources};
 use crate::stamper::Stamper;
-use crate::{Obstacle, Progress, Refusal, Settings, Stamp, Wait};
+use crate::{Enrolment, Obstacle, Progress, Refusal, Roster, Settings, Stamp, Trust, Wait};
 
 const TICK_US: u64 = 1000;
 const IDLE_TICK_US: u64 = 20_000;
@@ -63,7 +62,6 @@ pub struct Sequencer<T> {
     settings: Option<Settings>,
     holds: Holds<T>,
     sources: Sources,
-    sign_offs: SignOffs,
     stamper: Stamper,
     untimed: BinaryHeap<Reverse<Turn>>,
     timed: BinaryHeap<Reverse<Turn>>,
@@ -85,7 +83,6 @@ impl<T> Sequencer<T> {
             settings: Some(settings),
             holds: Holds::new(seqs),
             sources: Sources::new(settings),
-            sign_offs: SignOffs::default(),
             stamper: Stamper::new(settings),
             untimed: BinaryHeap::new(),
             timed: BinaryHeap::new(),
@@ -102,8 +99,11 @@ impl<T> Sequencer<T> {
     }
 
     /// Takes over from an earlier leader: its sources, and the stamp of the last step in the log.
-    pub fn resume(&mut self, sources: &[SwitchId], last: Option<Stamp>, now_us: u64) {
-        self.sources.resume(sources, now_us);
+    pub fn resume(&mut self, roster: Roster, last: Option<Stamp>, now_us: u64) {
+        self.sources.resume(roster, now_us);
+        for switch in self.sources() {
+            self.sources.handle_received(switch, self.holds.received(switch));
+        }
         if let Some(last) = last {
             self.stamper.resume(last);
             self.sources.stay_active();
@@ -117,14 +117,25 @@ impl<T> Sequencer<T> {
         self.timed.extend(self.parked.drain(..));
     }
 
-    /// Takes over what an earlier leader stored of [`Self::poll_sign_offs`].
-    pub fn resume_sign_offs(&mut self, sign_offs: SignOffs) {
-        self.sign_offs = sign_offs;
+    /// A page of the roster that has changed, to be stored for the next leader.
+    pub fn poll_roster(&mut self) -> Option<(usize, &[Enrolment])> {
+        self.sources.roster.poll_page()
     }
 
-    /// All the sign-offs, if one has come since the last call.
-    pub fn poll_sign_offs(&mut self) -> Option<&SignOffs> {
-        std::mem::take(&mut self.sign_offs.has_news).then_some(&self.sign_offs)
+    /// Gives or withdraws an administrator's word on a switch. One with no end retires it.
+    pub fn set_trust(&mut self, switch: SwitchId, trust: Option<Trust>, now_us: u64) {
+        self.sources.handle_wall_time(now_us);
+        if trust.as_ref().is_some_and(|it| it.until_us.is_none()) {
+            self.sources.dismiss(switch, self.holds.received(switch));
+        }
+        self.sources.set_trust(switch, trust);
+    }
+
+    /// Forgets the sources that the network no longer has.
+    pub(crate) fn forget_removed(&mut self, network: &Network) {
+        for switch in self.sources().into_iter().filter(|&it| !network.has_switch(it)) {
+            self.sources.dismiss(switch, self.holds.received(switch));
+        }
     }
 
     /// Takes a change. If `seq` or `after` holds it back, returns what it waits for.
@@ -139,8 +150,8 @@ impl<T> Sequencer<T> {
                 self.place_change(change, None, tag, Vec::new());
                 return None;
             }
-            None => Ok(()),
-            Some(Obstacle::Waits(_)) => self.holds.admit(&change),
+            None => self.holds.admit(&change, false),
+            Some(Obstacle::Waits(_)) => self.holds.admit(&change, true),
             Some(Obstacle::Refused(refusal)) => Err(refusal),
             Some(Obstacle::Repeat) => {
                 self.events.push_back(Event::Repeat { change, tag });
@@ -154,10 +165,13 @@ impl<T> Sequencer<T> {
                 return None;
             }
         };
-        if let Err(refusal) = admitted {
-            self.events.push_back(Event::Refused { change, refusal, tag });
-            return None;
-        }
+        let rank = match admitted {
+            Ok(rank) => rank,
+            Err(refusal) => {
+                self.events.push_back(Event::Refused { change, refusal, tag });
+                return None;
+            }
+        };
         let (switch, seq) = (change.switch, change.seq);
         let moment = time_us.map(|time_us| {
             self.sources.handle_timed_change(
@@ -175,6 +189,7 @@ impl<T> Sequencer<T> {
             arrival: self.arrivals,
             moment,
             released: false,
+            rank,
         });
         self.note_released(switch);
         self.waits_for(switch, seq)
@@ -182,8 +197,7 @@ impl<T> Sequencer<T> {
 
     pub fn handle_progress(&mut self, reports: &[Progress], now_us: u64) {
         self.sources.handle_wall_time(now_us);
-        let horizon_us = self.sources.horizon_us();
-        for &progress in reports.iter().filter(|&&it| self.sign_offs.admit(it, horizon_us)) {
+        for &progress in reports {
             self.sources.handle_progress(progress, self.holds.received(progress.switch));
         }
     }

@@ -3,7 +3,7 @@
 use hopcheck_model::{Change, Network, Seq, SwitchId};
 
 use super::Sequencer;
-use crate::{HeldChange, StaleSwitch, Status, Wait, WrongClock};
+use crate::{HeldChange, StaleSwitch, Status, TrustedSwitch, Wait, WrongClock};
 
 /// How many of one switch's held changes `status` lists, and how many in all.
 const LISTED_PER_SWITCH: usize = 100;
@@ -43,14 +43,29 @@ impl<T> Sequencer<T> {
         self.holds.closing_cycles(changes)
     }
 
-    /// The switches that report their progress, for the next leader's [`Sequencer::resume`].
     pub fn sources(&self) -> Vec<SwitchId> {
         self.sources.iter().map(|(switch, _)| switch).collect()
     }
 
-    /// Rises whenever [`Sequencer::sources`] changes.
-    pub fn sources_generation(&self) -> u64 {
-        self.sources.generation()
+    /// Whether an administrator says that its tables are as reported, whatever else is known of it.
+    pub fn is_vouched_for(&self, switch: SwitchId) -> bool {
+        self.sources.is_vouched_for(switch)
+    }
+
+    /// Whether the service would know if this switch had changes on their way.
+    pub(crate) fn reports_progress(&self, switch: SwitchId) -> bool {
+        self.sources.roster.reports_progress(switch) && !self.is_vouched_for(switch)
+    }
+
+    /// Whether an alarm about this time may have taken the switch's tables to be as reported.
+    pub(crate) fn was_trusted_since(&self, switch: SwitchId, time_us: u64) -> bool {
+        self.sources.was_trusted_since(switch, time_us)
+    }
+
+    /// For a stale switch, when its tables were last known, to this leader or an earlier one.
+    pub fn stale_since_us(&self, switch: SwitchId) -> Option<u64> {
+        let known_us = self.known_until_us(switch).filter(|&it| it > 0);
+        known_us.or(self.sources.roster.stale_since_us(switch))
     }
 
     /// The time up to which all of a source's changes have positions. `None` for other switches,
@@ -73,7 +88,8 @@ impl<T> Sequencer<T> {
     pub fn stale(&self) -> impl Iterator<Item = (SwitchId, u64)> {
         let due_us =
             self.sources.now_us().saturating_sub(self.settings.unwrap_or_default().patience_us());
-        self.sources.iter().filter_map(move |(switch, reported_us)| {
+        let doubted = self.sources.iter().filter(|it| !self.is_vouched_for(it.0));
+        doubted.filter_map(move |(switch, reported_us)| {
             let known_us = if self.holds.next_awaits_its_time(switch) {
                 reported_us
             } else {
@@ -120,14 +136,15 @@ impl<T> Sequencer<T> {
     pub fn status(&self, network: &Network) -> Status {
         let name = |switch| network.switch_name(switch).clone();
         let now_us = self.sources.now_us();
-        let mut stale: Vec<_> = self.stale().collect();
-        stale.sort_by_key(|&(switch, known_us)| (known_us, switch));
+        let mut stale = Vec::from_iter(self.stale().map(|it| (self.stale_since_us(it.0), it.0)));
+        stale.sort_unstable();
         let mut status = Status { sources: self.sources.count(), ..Status::default() };
-        for (switch, known_us) in stale {
-            status.stale.push(StaleSwitch {
-                switch: name(switch),
-                behind_us: (known_us > 0).then(|| now_us - known_us),
-            });
+        for (since_us, switch) in stale {
+            let behind_us = since_us.map(|it| now_us.saturating_sub(it));
+            status.stale.push(StaleSwitch { switch: name(switch), behind_us });
+        }
+        for (switch, trust) in self.sources.roster.trusted().filter(|it| network.has_switch(it.0)) {
+            status.trusted.push(TrustedSwitch { switch: name(switch), trust: trust.clone() });
         }
         for (switch, fault) in self.sources.wrong_clocks() {
             status.wrong_clocks.push(WrongClock { switch: name(switch), fault });

@@ -92,6 +92,31 @@ fn a_safe_migration_that_is_reported_in_reverse_raises_no_alarm() {
 }
 
 #[test]
+fn with_no_progress_reports_an_alarm_waits_and_a_phantom_is_withdrawn() {
+    let told = |changes: &[_], failovers_us| {
+        let trace = Trace { has_no_progress: true, failovers_us, ..trace(&[], changes) };
+        told(&trace, &trace.run(Settings::default()))
+    };
+    let migration =
+        |first_goes_to, at_ms| [("a", first_goes_to, 100.0, at_ms), ("b", "a", 110.0, 111.0)];
+    assert_eq!(told(&migration("out", 150.0), vec![]), "safe stale withdrawn:b1");
+    assert_eq!(told(&migration("out", 400.0), vec![]), "safe unsafe withdrawn:b1");
+    // Here the loop is real, and is neither withdrawn nor told twice.
+    assert_eq!(told(&migration("b", 400.0), vec![]), "safe unsafe");
+    for at_ms in (200..700).step_by(7) {
+        let after_failover = told(&migration("out", 400.0), vec![at_ms * 1000]);
+        assert!(
+            after_failover.starts_with("safe unsafe withdrawn:b1"),
+            "{at_ms}: {after_failover}"
+        );
+        assert_eq!(told(&migration("b", 400.0), vec![at_ms * 1000]), "safe unsafe");
+    }
+    // The first report shows it to be a phantom, although it isn't late by the clocks.
+    let close = [("a", "out", 110.5, 400.0), ("b", "a", 110.0, 111.0)];
+    assert_eq!(told(&close, vec![]), "safe unsafe withdrawn:b1");
+}
+
+#[test]
 fn a_loop_of_20_ms_is_found_although_its_reports_hide_it() {
     let quick = trace(&[], &[("b", "a", 100.0, 130.0), ("a", "out", 120.0, 121.0)]);
     assert_eq!((run(&quick), naive(&quick)), ("unsafe safe".into(), (0, 1)));

@@ -12,7 +12,7 @@ use hopcheck_model::{
 };
 use hopcheck_oracle::Oracle;
 use hopcheck_order::review::{Action, Found, Memory, Recall, Reviewer, Task};
-use hopcheck_order::{Event, Progress, Sequencer, Settings, Stamp, Status};
+use hopcheck_order::{Event, Progress, Roster, Sequencer, Settings, Stamp, Status};
 use hopcheck_rewind::{History, Rewind};
 use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};
 
@@ -44,6 +44,8 @@ pub struct Trace {
     pub short_handed_us: Range<u64>,
     /// In this time the shards judge and answer nothing.
     pub away_us: Range<u64>,
+    /// Each change is a request of its own, and no switch reports its progress.
+    pub has_no_progress: bool,
     /// No search is taken to be cheap, as in a wave.
     pub is_busy: bool,
     /// At this time every switch signs off, and the trace goes on until its edits and outage are over.
@@ -67,6 +69,7 @@ pub struct Log {
     /// Each with its time.
     pub notices: Vec<(Notice, u64)>,
     memory: Memory,
+    roster: Roster,
     edits: usize,
     /// Taken every 100 ms.
     pub statuses: Vec<Status>,
@@ -125,7 +128,7 @@ impl<'a> Service<'a> {
             (log.cut(&trace.network, log.steps.len()), Position(log.steps.len() as u64));
         let mut sequencer = Sequencer::new(settings, seqs.clone(), position);
         let last = log.steps.last().and_then(|it| it.stamp).filter(|_| log.memory.floor.is_some());
-        sequencer.resume(&log.memory.sources, last, now_us);
+        sequencer.resume(log.roster.clone(), last, now_us);
         let mut reviewer = Reviewer::new(settings, seqs, log.memory.clone());
         if trace.is_busy {
             reviewer.cheap_steps = 0;
@@ -172,7 +175,7 @@ impl<'a> Service<'a> {
         while let Some(event) = self.sequencer.poll(now_us) {
             if let Event::Placed { position, change, stamp, .. } = event {
                 let step = Step::from(change);
-                self.reviewer.handle_step(position, &step, stamp);
+                self.reviewer.handle_step(position, &step, stamp, &self.sequencer);
                 log.steps.push(Placed { step, stamp, answer: None });
             }
         }
@@ -180,7 +183,7 @@ impl<'a> Service<'a> {
             && START_US + at_us <= now_us
         {
             let (position, stamp) = self.sequencer.place(&[], now_us).expect("it has no changes");
-            self.reviewer.handle_step(position, step, stamp);
+            self.reviewer.handle_step(position, step, stamp, &self.sequencer);
             log.steps.push(Placed { step: step.clone(), stamp, answer: None });
             log.edits += 1;
         }
@@ -253,6 +256,9 @@ impl<'a> Service<'a> {
                 Action::Publish(notice) => log.notices.push((notice, now_us - START_US)),
                 Action::Remember(memory) => log.memory = memory,
             }
+        }
+        while let Some((page, switches)) = self.sequencer.poll_roster() {
+            log.roster.insert_page(page, switches);
         }
         log.crowded = log.crowded.max(self.reviewer.crowded());
         let floor = self.reviewer.history_floor().unwrap_or_default();
@@ -335,7 +341,11 @@ impl Trace {
             sent[first_unheard..]
                 .iter()
                 .for_each(|change| _ = service.sequencer.handle_change(change.clone(), (), now_us));
-            let due = (0..lanes.len()).filter(|&index| {
+            for change in sent[first_unheard..].iter().filter(|_| self.has_no_progress) {
+                let end = Progress::end_of_input(change.switch, change.seq);
+                service.sequencer.handle_progress(&[end], now_us);
+            }
+            let due = (0..lanes.len()).filter(|_| !self.has_no_progress).filter(|&index| {
                 (now_us / TICK_US + index as u64).is_multiple_of(MARK_EVERY_US / TICK_US)
                     && now_us < sign_off_us + MARK_EVERY_US
             });

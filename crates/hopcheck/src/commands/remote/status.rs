@@ -1,7 +1,7 @@
 //! `hopcheck status`.
 
 use super::Server;
-use crate::output::{Escaped, Printer};
+use crate::output::{Escaped, Plain, Printer};
 use comfy_table::{Table, presets};
 use hopcheck_cluster::message::{BaseStatus, NodeStatus, ReplicaStatus, Status};
 use hopcheck_model::Position;
@@ -78,6 +78,12 @@ impl Overview<'_> {
                 Some(us) => write!(f, "is {:.3} s behind", us as f64 / 1e6)?,
                 None => f.write_str("hasn't reported to this leader")?,
             }
+        }
+        if !self.0.trusted.is_empty() {
+            write!(f, "\nTrusted on an administrator's word: {}.", self.0.trusted.len())?;
+        }
+        for it in self.0.trusted.iter().take(LISTED) {
+            write!(f, "\n  {}", Plain(it))?;
         }
         if !self.0.blind_spots.is_empty() {
             write!(f, "\nBlind spots, which close the gate: {}.", self.0.blind_spots.len())?;

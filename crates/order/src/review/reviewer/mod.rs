@@ -5,7 +5,7 @@ mod passes;
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Footprint, Judgement, Network, Notice, Outcome, Position, Seq, Step};
+use hopcheck_model::{Change, Footprint, Judgement, Network, Notice, Outcome, Position, Seq, Step};
 
 use self::passes::{Lane, Pass};
 use super::cases::{Cases, Draft};
@@ -16,7 +16,7 @@ use crate::settings::look_back_us;
 use crate::{Sequencer, Settings, Stamp, Timing};
 
 const REMEMBER_EVERY_US: u64 = 500_000;
-/// The past is kept this much longer than the rewind window, by when a silent switch is no source.
+/// The past is kept this much longer than the rewind window, for the last reports that count.
 const MARGIN_US: u64 = 1_000_000;
 const TICK_US: u64 = 1000;
 const CHEAP_STEPS: usize = 2000;
@@ -69,7 +69,6 @@ pub struct Reviewer {
     next_notice_us: u64,
     next_memory_us: u64,
     memory: Memory,
-    sources_generation: u64,
     /// The floor in the memory before this one, which is surely in the log.
     history_floor: Option<Position>,
 }
@@ -101,7 +100,6 @@ impl Reviewer {
             next_memory_us: 0,
             history_floor: memory.floor,
             memory,
-            sources_generation: 0,
         }
     }
 
@@ -112,19 +110,22 @@ impl Reviewer {
         self.recalled = true;
     }
 
-    pub fn handle_step(&mut self, position: Position, step: &Step, stamp: Option<Stamp>) {
+    pub fn handle_step<T>(
+        &mut self,
+        position: Position,
+        step: &Step,
+        stamp: Option<Stamp>,
+        sequencer: &Sequencer<T>,
+    ) {
         self.timeline.push(position, step, stamp);
         self.note_timing(position, stamp);
         if let Some(stamp) = stamp {
-            self.cases.handle_step(
-                position,
-                step.changes.first().map(|change| change.switch),
-                stamp,
-            );
+            let is_trusted = |it: &Change| sequencer.was_trusted_since(it.switch, stamp.at_us);
+            self.cases.handle_step(position, step, stamp, !step.changes.iter().any(is_trusted));
         }
     }
 
-    /// For the steps that an earlier leader placed and that have no final verdict, before any new one.
+    /// Steps that an earlier leader placed and that have no final verdict are only noted so, before any new one.
     pub fn note_timing(&mut self, position: Position, stamp: Option<Stamp>) {
         let is_untimed = stamp.is_none_or(|it| it.timing == Timing::Untimed);
         self.untimed_from = is_untimed.then(|| self.untimed_from.unwrap_or(position));
@@ -188,10 +189,11 @@ impl Reviewer {
                 let unruled =
                     self.weighing.first().map_or(judged.next(), |first| first.min(judged.next()));
                 self.finish_pass(sequencer, unruled);
+                self.question_alarms(network, unruled);
                 self.begin_pass(Lane::Quick, sequencer);
                 self.begin_pass(Lane::Main, sequencer);
                 self.publish(sequencer, network);
-                self.remember(sequencer, unruled);
+                self.remember(sequencer, network, unruled);
             }
         }
         self.actions.pop_front()
@@ -217,7 +219,7 @@ impl Reviewer {
         let put_off = self.depth_limit.map_or(0, |_| self.cases.fresh.len());
         (
             self.cases.late.len() + self.cases.unchecked.len() + in_pass + put_off,
-            self.cases.suspicions.len() + self.drafts.len(),
+            self.cases.suspicions.len() + self.cases.unforeseen.len() + self.drafts.len(),
         )
     }
 
@@ -272,13 +274,11 @@ impl Reviewer {
         }
     }
 
-    fn remember<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
-        let has_news = self.sources_generation != sequencer.sources_generation()
-            || self.memory.floor.is_none();
-        if !has_news && sequencer.steady_us() < self.next_memory_us {
+    fn remember<T>(&mut self, sequencer: &mut Sequencer<T>, network: &Network, unruled: Position) {
+        if self.memory.floor.is_some() && sequencer.steady_us() < self.next_memory_us {
             return;
         }
-        self.sources_generation = sequencer.sources_generation();
+        sequencer.forget_removed(network);
         self.next_memory_us = sequencer.steady_us() + REMEMBER_EVERY_US;
         let drafts =
             self.drafts.iter().map(|draft| (draft.origin.min(draft.position), draft.cut.1.0));
@@ -291,13 +291,9 @@ impl Reviewer {
         self.timeline.trim(earliest_us.min(window_us).saturating_sub(before_us), resume_from);
         let floor =
             self.timeline.first_position().unwrap_or(sequencer.position().next()).min(resume_from);
-        self.cases.reported = self.cases.reported.split_off(&floor);
+        self.cases.alarms.trim(floor);
         let is_over = !sequencer.is_stamping() && !self.has_open_cases();
-        let memory = Memory {
-            sources: sequencer.sources(),
-            floor: (!is_over).then_some(floor),
-            resume_from,
-        };
+        let memory = Memory { floor: (!is_over).then_some(floor), resume_from };
         self.history_floor = self.memory.floor.or(memory.floor).filter(|_| !is_over);
         if memory != self.memory {
             self.memory = memory.clone();

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Footprint, Position, SwitchId};
+use hopcheck_model::{Footprint, Network, Position, SwitchId};
 
 use super::{MARGIN_US, Reviewer};
 use crate::review::cases::{Content, Draft, Suspicion};
@@ -57,9 +57,26 @@ impl Reviewer {
         if let Some((task, needs, latest_us)) = plan {
             let mut review = self.review(sequencer, task, latest_us);
             let since_us = needs.1.saturating_sub(review.look_ahead_us());
-            review.told = self.cases.told_since(self.timeline.first_at(since_us));
+            review.told = self.cases.alarms.since(self.timeline.first_at(since_us));
             let id = self.ask(review.clone(), Footprint::Everything);
             self.passes.push(Pass { lane, id, review, needs, began_us, reply: None });
+        }
+    }
+
+    /// Puts in question the alarms that an unforeseen report may show to be phantoms, once no more
+    /// can be raised in ignorance of it.
+    pub(super) fn question_alarms(&mut self, network: &Network, unruled: Position) {
+        let unaware = self.passes.iter().map(|pass| pass.review.through.next());
+        let end = unaware.fold(unruled, Position::min);
+        while let Some((by, at_us, footprint)) = self.cases.unforeseen.pop_front_if(|it| it.0 < end)
+        {
+            let first = self.timeline.first_at(at_us.saturating_sub(self.settings.near_us()));
+            for (position, topics) in
+                self.cases.alarms.question(first.min(by)..by, &footprint, network)
+            {
+                let at_us = self.timeline.get(position).expect("it is past the first").at_us;
+                self.cases.question(position, at_us, topics, by);
+            }
         }
     }
 
@@ -220,6 +237,10 @@ impl Reviewer {
                     let suspicion = self.cases.suspicions.get_mut(&position);
                     let suspicion = suspicion.expect("only its own pass closes it");
                     suspicion.is_under_review = false;
+                    if std::mem::take(&mut suspicion.has_new_question) {
+                        (suspicion.blockers, suspicion.is_searched) = (Vec::new(), false);
+                        continue;
+                    }
                     let is_open = !suspicion.awaited.is_empty();
                     if !is_open || suspicion.is_last_look {
                         let (cut, withdrawal) =
@@ -237,7 +258,8 @@ impl Reviewer {
             Task::Audit { at, .. } => {
                 self.next_audit_us = began_us + (sequencer.steady_us() - began_us) * AUDIT_SHARE;
                 for Found { position, judgement, .. } in found {
-                    let violations = self.cases.report(position, &judgement.violations);
+                    let violations =
+                        self.cases.alarms.raise(position, &judgement.violations, false);
                     if !violations.is_empty() {
                         let content = Content::Late { violations, expected: false, audit: true };
                         self.drafts.push_back(Draft {

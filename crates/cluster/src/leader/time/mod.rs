@@ -1,34 +1,27 @@
 //! Carries out what the [`Reviewer`] decides about stamped steps: weighing alarms before they are
 //! given out, and judging the past again for late reports.
 
-use bytes::Bytes;
-use hopcheck_ledger::{Entry, Head};
-use hopcheck_order::review::{Action, Memory, Recall};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+mod stored;
 
+use hopcheck_ledger::{Entry, Error, Head};
+use hopcheck_order::review::{Action, Memory, Recall};
+
+use super::batches::Proposed;
 use super::{Leader, Output, verdicts};
 use crate::message::Status;
 
-const MEMORY_BLOB: &str = "time";
-const SIGN_OFFS_BLOB: &str = "sign-offs";
 /// A shard's only replica can go back over this many steps of the log without holding verdicts up.
 const SHALLOW_STEPS: usize = 20_000;
+const CHECKED: &str = "a leader starts only from a time state that it can read";
+
+/// Fails if the time state is of a format that this release doesn't know.
+pub(crate) fn check_time_state(head: &Head) -> Result<(), Error> {
+    stored::read(head).map(drop)
+}
 
 /// What the last leader left. The default if no switch has ever been a source.
 pub(crate) fn memory_in(head: &Head) -> Memory {
-    stored(head, MEMORY_BLOB)
-}
-
-fn stored<T: DeserializeOwned + Default>(head: &Head, name: &str) -> T {
-    let decode =
-        |bytes: &Bytes| postcard::from_bytes(bytes).expect("the ledger checks what it stores");
-    head.blobs.get(name).map(decode).unwrap_or_default()
-}
-
-fn blob(name: &str, value: &impl Serialize) -> Entry {
-    let value = postcard::to_stdvec(value).expect("it is plain data");
-    Entry::Blob { name: name.into(), value: Some(value.into()) }
+    stored::read(head).expect(CHECKED).0
 }
 
 impl Leader {
@@ -40,8 +33,9 @@ impl Leader {
 
     pub(super) fn resume_time(&mut self, head: &Head, memory: Memory) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
-        self.sequencer.resume(&memory.sources, last, self.now_us);
-        self.sequencer.resume_sign_offs(stored(head, SIGN_OFFS_BLOB));
+        self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
+        self.log_roster();
+        stored::migration(head, &memory).iter().for_each(|entry| self.log(entry));
         if memory.floor.is_some() {
             self.outbox.push(Output::Recall(memory, head.position));
         }
@@ -49,6 +43,7 @@ impl Leader {
 
     /// Call this once the sequencer has nothing more to give.
     pub(super) fn review(&mut self) {
+        self.log_roster();
         if !self.can_place() {
             return;
         }
@@ -88,23 +83,26 @@ impl Leader {
                     );
                 }
                 Action::Publish(notice) => self.log(&Entry::Notices(vec![notice])),
-                Action::Remember(memory) => {
-                    // First, so that no leader finds a source gone without its sign-off.
-                    let sign_offs = self.sequencer.poll_sign_offs();
-                    if let Some(entry) = sign_offs.map(|it| blob(SIGN_OFFS_BLOB, it)) {
-                        self.log(&entry);
-                    }
-                    self.log(&blob(MEMORY_BLOB, &memory));
-                }
+                Action::Remember(memory) => self.log(&stored::memory_entry(&memory)),
             }
         }
         self.fleet.marks.floor = self.reviewer.history_floor().unwrap_or_default();
         self.fleet.send_reviews(&mut self.outbox);
     }
 
+    /// Ahead of the steps that wait for their batch, so that a switch is a source before its change is
+    /// acknowledged.
+    fn log_roster(&mut self) {
+        while let Some((page, switches)) = self.sequencer.poll_roster() {
+            let entry = stored::roster_entry(page, switches);
+            self.propose(entry.encode(), Proposed::Other);
+        }
+    }
+
     pub(super) fn fill_time_status(&self, order: &mut hopcheck_order::Status, status: &mut Status) {
         status.sources = order.sources as u64;
         status.stale = std::mem::take(&mut order.stale);
+        status.trusted = std::mem::take(&mut order.trusted);
         status.wrong_clocks = std::mem::take(&mut order.wrong_clocks);
         status.crowded_changes = self.reviewer.crowded();
         let (late_reports, suspicions) = self.reviewer.backlog();
