@@ -11,10 +11,11 @@ pub mod reads;
 mod replica;
 mod touched;
 
+pub use hopcheck_gate::{EditId, Moment, Spots};
 pub use hopcheck_rewind::Slice;
 pub use leader::{
-    Bucket, EditId, EditOutcome, FilterTable, Inheritance, Leader, LinkId, Output, QuestionId,
-    Responses, Settings, Tag, Weights,
+    Bucket, EditOutcome, FilterTable, Inheritance, Leader, LinkId, Output, QuestionId, Responses,
+    Settings, Tag, Weights,
 };
 pub use map::ShardId;
 pub use replica::{Lack, Replica};

@@ -71,4 +71,6 @@ pub enum Answer {
     /// Any other verdict. The gateway adds `meta`.
     Judged(Box<Verdict>),
     Refused(String),
+    /// Not final. The gate has given the change this `seq`, which holds if it is then recorded.
+    Numbered(hopcheck_model::Seq),
 }

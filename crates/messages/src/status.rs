@@ -110,4 +110,21 @@ pub struct BlindSpot {
     pub switch: Name,
     /// For people.
     pub why: String,
+    pub cause: BlindCause,
+    /// In Unix time.
+    pub since_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BlindCause {
+    /// A report was refused, and has left a gap.
+    #[default]
+    Refused,
+    /// A report was refused because another change has its `seq`.
+    Clash,
+    /// It hasn't resynced since the log was restored or recovered.
+    Restored,
+    Held,
+    Stale,
 }

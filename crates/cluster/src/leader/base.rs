@@ -114,7 +114,8 @@ impl Leader {
     }
 
     fn restart_load(&mut self, load: u64) {
-        self.forget_judgements();
+        self.gating.gate.handle_new_base();
+        self.gating.blind.handle_new_base();
         self.fleet.clear(Some(load));
         self.propose_base(Entry::BaseBegin { load }.encode(), Base::Loading { load, chunks: 0 });
     }

@@ -102,9 +102,10 @@ impl Leader {
         waiters: Waiters,
         judged: Option<Judgement>,
     ) {
+        self.gating.gate.handle_placed(placed.position, &placed.step, &self.targets);
         self.entangle(&mut placed.step);
         self.reviewer.handle_step(placed.position, &placed.step, placed.stamp, &self.sequencer);
-        self.note_revealed(&placed.step);
+        self.gating.blind.handle_placed(&placed.step);
         self.route(&placed, waiters, judged.is_some());
         if let Some(found) = judged.filter(|it| *it != Judgement::default()) {
             self.window.slot_mut(placed.position).judgement = Some(found.into());

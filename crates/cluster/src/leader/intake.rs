@@ -2,12 +2,13 @@
 
 use hopcheck_ledger::{Base, Placed};
 use hopcheck_model::{Change, Network, Op, Verdict};
-use hopcheck_order::{Event, Refusal};
+use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
 
+use super::gating::Reply;
 use super::window::Whereabouts;
 use super::{Leader, LinkId, Output, Tag, verdicts};
-use crate::message::{Answer, HeldStatus, Status, ToGateway, ToLeader};
+use crate::message::{Answer, Gate, GateMode, HeldStatus, Status, ToGateway, ToLeader};
 
 /// Past these, gateways are no longer read. Between them they bound the leader's memory.
 const UNSTORED_STEPS: usize = 200_000;
@@ -26,26 +27,11 @@ impl Leader {
             && self.window.bytes() < UNSTORED_BYTES
             && uncommitted < UNCOMMITTED_STEPS
             && self.looking_up < LOOK_UPS;
-        has_room && self.gate.can_defer() && (self.can_place() || self.is_loading())
+        has_room && !self.sequencer.is_backed_up() && (self.can_place() || self.is_loading())
     }
 
     /// Call this only while [`Self::wants_changes`].
     pub fn handle_gateway(&mut self, link: LinkId, message: ToLeader) {
-        if let Some(message) = self.gate.defer(link, message) {
-            self.take_message(link, message);
-        }
-    }
-
-    /// Takes in what came while the gate's cordon was up, if it is down.
-    pub(super) fn take_deferred(&mut self) {
-        while (self.can_place() || self.is_loading())
-            && let Some((link, message)) = self.gate.next_deferred()
-        {
-            self.take_message(link, message);
-        }
-    }
-
-    fn take_message(&mut self, link: LinkId, message: ToLeader) {
         match message {
             ToLeader::Submit(changes) => {
                 for (ticket, change) in changes {
@@ -53,14 +39,7 @@ impl Leader {
                 }
                 self.take_sequenced();
             }
-            ToLeader::Barrier(ticket) => {
-                self.take_sequenced();
-                if self.sequencer.held().any(|(_, tag, _)| tag.link == link) {
-                    self.answer_barrier_once_logged(Tag { link, ticket });
-                } else {
-                    self.answer_barrier(Tag { link, ticket });
-                }
-            }
+            ToLeader::Barrier(ticket) => self.take_barrier(Tag { link, ticket }),
             ToLeader::Progress(reports) => {
                 let known = |it: &hopcheck_order::Progress| self.network.has_switch(it.switch);
                 let reports: Vec<_> = reports.into_iter().filter(known).collect();
@@ -73,16 +52,29 @@ impl Leader {
             }
             ToLeader::IfSafe(changes) => {
                 for (ticket, attempt, change) in changes {
-                    self.handle_if_safe(Tag { link, ticket }, attempt, change);
+                    let (mode, changes) = (GateMode::IfSafe, vec![(ticket, change)]);
+                    self.handle_gate(link, Gate { mode, atomic: true, attempt, changes });
                 }
             }
         }
     }
 
+    /// A sender may give up on a held report, so its blind spot is committed first.
+    pub(super) fn take_barrier(&mut self, tag: Tag) {
+        self.take_sequenced();
+        if self.sequencer.is_reserving() {
+            self.gating.barriers.push(tag);
+        } else if self.sequencer.held().any(|(_, held, _)| held.link == tag.link) {
+            self.gating.untold.push(Reply::Barrier(tag));
+        } else {
+            self.answer_barrier(tag);
+        }
+    }
+
     pub(super) fn answer_barrier(&mut self, Tag { link, ticket }: Tag) {
-        let own = self.sequencer.held().map(|(_, tag, _)| tag).filter(|it| it.link == link);
-        let mut held: Vec<_> = own.map(|tag| tag.ticket).collect();
-        held.extend(self.held_at_gate(link));
+        let reports = self.sequencer.held().map(|(_, tag, _)| tag);
+        let all = reports.chain(self.gating.gate.held(&self.sequencer));
+        let held = all.filter(|tag| tag.link == link).map(|tag| tag.ticket).collect();
         self.outbox.tell_gateway(link, ToGateway::Barrier { ticket, held });
     }
 
@@ -96,7 +88,7 @@ impl Leader {
         matches!(self.base, Base::Loading { .. })
     }
 
-    pub(super) fn refusal_while_loading(&self) -> Option<&'static str> {
+    pub(super) fn refusal_without_base(&self) -> Option<&'static str> {
         self.is_loading().then_some(LOADING)
     }
 
@@ -106,27 +98,35 @@ impl Leader {
     }
 
     fn submit(&mut self, tag: Tag, change: Change) {
-        let problem = self.refusal_while_loading().or_else(|| stray(&change, &self.network));
+        let problem = self.refusal_without_base().or_else(|| stray(&change, &self.network));
         let (switch, seq) = (change.switch, change.seq);
         if let Some(problem) = problem {
             self.refuse_report(tag, switch, Verdict::refused(None, Some(seq), problem));
         } else if let Some(wait) = self.sequencer.handle_change(change, tag, self.now_us) {
-            self.note_held_report(switch, seq);
+            self.gating.blind.handle_held(switch, seq, self.now_us);
             self.outbox.answer(tag, Answer::Held(wait.describe(&self.network)));
         }
     }
 
     /// Acts on everything that the sequencer has decided.
     pub(super) fn take_sequenced(&mut self) {
+        self.take_events(Sequencer::poll);
+    }
+
+    /// The same, but no further change is given a position.
+    pub(super) fn take_decided(&mut self) {
+        self.take_events(|sequencer, _| sequencer.poll_decided());
+    }
+
+    fn take_events(&mut self, poll: impl Fn(&mut Sequencer<Tag>, u64) -> Option<Event<Tag>>) {
         let mut look_ups = Vec::new();
         while self.can_place()
-            && let Some(event) = self.next_sequenced()
+            && let Some(event) = poll(&mut self.sequencer, self.now_us)
         {
             match event {
                 Event::Placed { position, change, stamp, tag } => {
                     let mut step = hopcheck_model::Step::from(change);
                     step.expect = self.waived_for(&step);
-                    self.note_ungated(&step);
                     let step = step.into();
                     self.place(Placed { position, step, stamp }, smallvec![(tag, 0)], None);
                 }
@@ -139,15 +139,6 @@ impl Leader {
         if !look_ups.is_empty() {
             self.looking_up += look_ups.len();
             self.outbox.push(Output::LookUp(look_ups));
-        }
-    }
-
-    /// Behind the gate's cordon, no further change is given a position.
-    fn next_sequenced(&mut self) -> Option<Event<Tag>> {
-        if self.gate.is_cordoned() {
-            self.sequencer.poll_decided()
-        } else {
-            self.sequencer.poll(self.now_us)
         }
     }
 

@@ -13,9 +13,10 @@ mod batches;
 mod entangle;
 mod filters;
 mod fleet;
-mod gate;
+mod gating;
 mod intake;
 mod outbox;
+mod refusals;
 mod time;
 mod verdicts;
 mod waivers;
@@ -24,6 +25,7 @@ mod window;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use hopcheck_gate::BlindSpots;
 use hopcheck_ledger::{Base, Head, Placed};
 use hopcheck_model::{Name, Network, Position, Seq, Targets};
 use hopcheck_order::Sequencer;
@@ -36,8 +38,8 @@ pub use self::filters::FilterTable;
 use self::filters::Filters;
 use self::fleet::Fleet;
 pub use self::fleet::{Bucket, QuestionId, Responses, weight};
-use self::gate::Gate;
-pub use self::gate::{EditId, EditOutcome};
+pub use self::gating::EditOutcome;
+use self::gating::Gating;
 use self::outbox::Outbox;
 pub use self::outbox::{LinkId, Output, Tag};
 pub(crate) use self::time::{check_time_state, memory_in};
@@ -53,6 +55,8 @@ const TICK_US: u64 = 20_000;
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub term: u64,
+    /// Rises with each restore or recovery of the log.
+    pub generation: u64,
     pub replicas: usize,
     /// How many shards to have, if the leader isn't to choose.
     pub shards: Option<usize>,
@@ -102,7 +106,7 @@ pub struct Leader {
     window: Window,
     acks: Acks,
     fleet: Fleet,
-    gate: Gate,
+    gating: Gating,
     storing: Storing,
     gateways: BTreeMap<LinkId, Name>,
     /// Repeats that the shell is looking up.
@@ -120,17 +124,19 @@ impl Leader {
         let load = base::load_of(head.base);
         let memory = memory_in(&head);
         let waivers = waivers::waivers_in(&head);
+        let sequencer = Sequencer::new(settings.time, seqs.clone(), head.position);
+        let blind = BlindSpots::new(&head.blobs, settings.generation, &sequencer, &network, now_us);
         let mut leader = Self {
             term: settings.term,
             now_us,
             announced: network.clone(),
             unannounced: VecDeque::new(),
             network,
-            gate: Gate::new(&head),
+            gating: Gating::new(&head, blind),
             base: head.base,
             committed_base: head.base,
-            reviewer: Reviewer::new(settings.time, seqs.clone(), memory.clone()),
-            sequencer: Sequencer::new(settings.time, seqs, head.position),
+            reviewer: Reviewer::new(settings.time, seqs, memory.clone()),
+            sequencer,
             targets: head.targets.clone(),
             filters: Filters::Unread(0),
             batches: Batches::new(unstored),
@@ -149,7 +155,7 @@ impl Leader {
             leader.outbox.push(Output::Weigh(load));
         }
         leader.resume_time(&head, memory);
-        leader.correct_gate_memory();
+        leader.advance_gate();
         leader.route_inherited();
         leader
     }
@@ -171,7 +177,6 @@ impl Leader {
 
     pub fn handle_closed(&mut self, link: LinkId) {
         self.gateways.remove(&link);
-        self.gate.forget_link(link);
         self.withdraw(link, None);
         self.fleet.handle_closed(link);
     }
@@ -291,7 +296,6 @@ impl Leader {
         self.fleet.fill_status(&mut status, &self.network);
         self.fill_order_status(&mut status);
         self.fill_gate_status(&mut status);
-        status.blind_spots = self.blind_spots();
         let mut gateways: Vec<&Name> = self.gateways.values().collect();
         gateways.sort();
         gateways.dedup();

@@ -2,7 +2,7 @@
 //! follows from the log alone, whoever judges it and whenever.
 
 use hopcheck_ledger::{Entry, Head};
-use hopcheck_model::{Expect, Footprint, Name, Step, Waiver};
+use hopcheck_model::{Expect, Footprint, Name, Step, Targets, Waiver};
 
 use super::Leader;
 
@@ -83,25 +83,32 @@ impl Leader {
 
     /// What the waivers in force add to the step's `expect`.
     pub(super) fn waived_for(&self, step: &Step) -> Vec<Expect> {
-        self.waivers_of(step).into_iter().map(|waiver| waiver.expect.clone()).collect()
-    }
-
-    /// The waivers in force that may concern the step.
-    pub(super) fn waivers_of(&self, step: &Step) -> Vec<&Waiver> {
         if self.now_us >= self.waived_until_us {
             return Vec::new();
         }
-        let is_entangled = self.targets.is_written_by(step) || self.targets.lacks_one_of(step);
-        let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
-        let applies =
-            |waiver: &&Waiver| self.now_us < waiver.expires_us && waiver.concerns(&footprint);
-        self.waivers.iter().filter(applies).collect()
+        let waivers = concerning(&self.waivers, step, &self.targets, self.now_us);
+        waivers.into_iter().map(|waiver| waiver.expect.clone()).collect()
     }
 
     fn log_waivers(&mut self) {
         self.waived_until_us = last_expiry_us(&self.waivers);
         self.log(&Entry::value(BLOB, FORMAT_VERSION, &self.waivers));
     }
+}
+
+/// Those of the waivers that are in force and may concern the step.
+pub fn concerning<'a>(
+    all: &'a [Waiver],
+    step: &Step,
+    targets: &Targets,
+    now_us: u64,
+) -> Vec<&'a Waiver> {
+    if all.is_empty() {
+        return Vec::new();
+    }
+    let is_entangled = targets.is_written_by(step) || targets.lacks_one_of(step);
+    let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
+    all.iter().filter(|it| now_us < it.expires_us && it.concerns(&footprint)).collect()
 }
 
 pub fn last_expiry_us(waivers: &[Waiver]) -> u64 {

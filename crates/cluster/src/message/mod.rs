@@ -4,12 +4,11 @@
 //! new variants go last and fields keep their order.
 
 mod supply;
-mod trial;
 mod verifier;
 
+pub use hopcheck_gate::{Packed, Role, Trial, Tried};
 pub use hopcheck_messages::*;
 pub use supply::{Need, SUPPLY_SERVICE, Supply};
-pub use trial::{Packed, Role, Trial, Tried};
 pub use verifier::{
     Assignment, Feed, FromReplica, FromVerifier, Judged, Question, Report, Response, Share,
     ToReplica, ToVerifier, Usage, VERIFIER_SERVICE,

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hopcheck_engine::{Depth, Engine};
-use hopcheck_model::{Footprint, Judgement, Network, Step, SwitchId};
+use hopcheck_model::{Footprint, Judgement, Network, Step};
 
 use crate::message::{Packed, Response, Role, Trial, Tried};
 
@@ -87,10 +87,7 @@ impl Ahead {
                 tried.left.extend(judgement.is_none().then_some(id));
                 judgement.unwrap_or_default()
             } else {
-                let known = trial.reveals.get(&id).map_or(&[][..], Vec::as_slice);
-                let is_blind = |switch: &SwitchId| known.binary_search(switch).is_err();
-                let blind: Vec<_> = trial.blind.iter().copied().filter(is_blind).collect();
-                let (judgement, met) = engine.judge_and_meet(step, depth, &blind);
+                let (judgement, met) = engine.judge_and_meet(step, depth, &trial.blind_to(id));
                 tried.blinded.extend(met.map(|switch| (id, switch)));
                 judgement
             };

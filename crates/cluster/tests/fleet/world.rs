@@ -79,6 +79,7 @@ impl World {
         let ledger = machine.ledger();
         let settings = Settings {
             term: 1,
+            generation: 0,
             replicas: 2,
             shards,
             verifiers: Vec::new(),
@@ -255,7 +256,7 @@ impl World {
                 for (ticket, answer) in answers {
                     match answer {
                         Answer::Held(waits_for) => _ = self.holds.insert(ticket, waits_for),
-                        Answer::Acked(_) => {}
+                        Answer::Acked(_) | Answer::Numbered(_) => {}
                         _ => self.sent[ticket as usize].1.push(answer),
                     }
                 }

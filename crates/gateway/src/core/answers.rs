@@ -38,6 +38,7 @@ impl Core {
                         Answer::Judged(verdict) => {
                             self.settle(ticket, Final::Other(verdict), now_us)
                         }
+                        Answer::Numbered(_) => {}
                         Answer::Refused(reason) => self.refuse(ticket, &reason, now_us),
                     }
                 }

@@ -270,6 +270,7 @@ fn settings(node: &LogNode, term: Term) -> Settings {
     let (config, time) = (&node.config, node.config.time);
     Settings {
         term: term.0,
+        generation: node.log.status().generation(),
         replicas: config.replicas,
         shards: config.shards,
         verifiers: config.nodes_with(Role::Verifier).map(|it| it.name.as_str().into()).collect(),

@@ -5,6 +5,7 @@
 //! changes that can go, the one that came first goes first. Timed ones go in time order, once no
 //! source is left to wait for.
 
+mod reserved;
 mod standing;
 
 use std::cmp::Reverse;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use hopcheck_model::{Change, Network, Position, Seq, SwitchId};
 
+use self::reserved::Reserved;
 use crate::holds::{Holds, Waiting};
 use crate::review::Recall;
 use crate::sources::{Moment, Sources};
@@ -67,6 +69,7 @@ pub struct Sequencer<T> {
     timed: BinaryHeap<Reverse<Turn>>,
     /// Late reports that wait for [`Self::handle_recall`].
     parked: Vec<Reverse<Turn>>,
+    reserved: Reserved,
     events: VecDeque<Event<T>>,
     position: Position,
     arrivals: u64,
@@ -87,6 +90,7 @@ impl<T> Sequencer<T> {
             untimed: BinaryHeap::new(),
             timed: BinaryHeap::new(),
             parked: Vec::new(),
+            reserved: Reserved::default(),
             events: VecDeque::new(),
             position,
             arrivals: 0,
@@ -114,6 +118,7 @@ impl<T> Sequencer<T> {
     /// isn't placed, since it may have to follow one.
     pub fn handle_recall(&mut self, recall: &mut Recall) {
         self.stamper.recall(std::mem::take(&mut recall.recent));
+        self.reserved.has_timed |= self.is_reserving() && !self.parked.is_empty();
         self.timed.extend(self.parked.drain(..));
     }
 
@@ -145,6 +150,7 @@ impl<T> Sequencer<T> {
         let admitted = match self.holds.obstacle(&change, |switch| self.holds.placed(switch)) {
             None if time_us.is_none()
                 && self.untimed.is_empty()
+                && !self.reserved.keeps_off(&change)
                 && !self.holds.next_awaits_its_time(change.switch) =>
             {
                 self.place_change(change, None, tag, Vec::new());
@@ -206,8 +212,10 @@ impl<T> Sequencer<T> {
     pub fn poll(&mut self, now_us: u64) -> Option<Event<T>> {
         while self.events.is_empty() {
             let Reverse(turn) = self.untimed.pop().or_else(|| self.pop_due(now_us))?;
+            if self.is_kept_off(&turn) {
+                self.reserved.untimed.push(Reverse(turn));
             // It is gone if a resync skipped it.
-            if let Some(waiting) = self.holds.remove(turn.switch, turn.seq) {
+            } else if let Some(waiting) = self.holds.remove(turn.switch, turn.seq) {
                 self.place_change(waiting.change, waiting.moment, waiting.tag, waiting.twins);
             }
         }
@@ -298,6 +306,9 @@ impl<T> Sequencer<T> {
     fn pop_due(&mut self, now_us: u64) -> Option<Reverse<Turn>> {
         self.settings?;
         self.sources.handle_wall_time(now_us);
+        if self.reserved.has_timed {
+            return None;
+        }
         self.sources.advance();
         while self.stamper.awaits_recall(self.timed.peek()?.0.at_us) {
             self.parked.extend(self.timed.pop());
@@ -343,6 +354,7 @@ impl<T> Sequencer<T> {
             };
             if let Some(moment) = *moment {
                 (turn.at_us, turn.time_us) = (self.stamper.at_us(change, moment), change.time_us);
+                self.reserved.has_timed |= self.reserved.keeps_off(change);
                 self.timed.push(Reverse(turn));
             } else {
                 self.untimed.push(Reverse(turn));

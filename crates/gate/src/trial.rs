@@ -1,11 +1,13 @@
 //! Steps that shards judge before they have a position, for the gate and for dry runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Footprint, Judgement, KeyRange, Kind, Scope, Step, SwitchId};
+use hopcheck_model::{Footprint, Judgement, KeyRange, Kind, Position, Scope, Step, SwitchId};
 use serde::{Deserialize, Serialize};
+
+use crate::Answered;
 
 /// A trial spells out the whole state that it is judged on, so a replica needs no earlier one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,10 +16,12 @@ pub struct Trial {
     pub steps: Vec<(Packed, Role)>,
     /// What other steps may have altered since the [`Role::Rescreened`] ones were last judged.
     pub intruded: Scope,
-    /// The switches whose tables aren't known, in id order.
-    pub blind: Arc<[SwitchId]>,
-    /// Those of them that a step makes known, in id order.
-    pub reveals: BTreeMap<usize, Vec<SwitchId>>,
+    /// The blind switches in id order, each with the time up to which its tables are known.
+    pub blind: Arc<[(SwitchId, u64)]>,
+    /// When the steps from each of these on were asked about.
+    pub asked_us: BTreeMap<usize, u64>,
+    /// For each blind switch that steps make known, the first and the last that it is known to.
+    pub reveals: Vec<(SwitchId, usize, usize)>,
     pub wants_reaches: bool,
     /// The steps, in order, that may be left if they are wide and slow.
     pub hurried: Vec<usize>,
@@ -99,12 +103,23 @@ impl Trial {
             steps: own().take(count).cloned().collect(),
             intruded,
             blind: self.blind.clone(),
+            asked_us: self.asked_us.clone(),
             reveals: self.reveals.clone(),
             wants_reaches: self.wants_reaches,
             hurried: self.hurried.clone(),
             overtaken: self.overtaken.within(range).collect(),
             witnessed: self.witnessed.clone(),
         })
+    }
+
+    /// The switches, in id order, whose tables weren't known when a step was asked about.
+    pub fn blind_to(&self, id: usize) -> Vec<SwitchId> {
+        let asked_us = self.asked_us.range(..=id).next_back().map_or(u64::MAX, |(_, &it)| it);
+        let revealed =
+            self.reveals.iter().filter(|(_, first, last)| (*first..=*last).contains(&id));
+        let revealed: BTreeSet<_> = revealed.map(|&(switch, ..)| switch).collect();
+        let blind = self.blind.iter().filter(|(_, known_us)| *known_us < asked_us);
+        blind.map(|&(switch, _)| switch).filter(|it| !revealed.contains(it)).collect()
     }
 
     /// How many steps are to be judged for all their headers.
@@ -128,4 +143,42 @@ pub struct Tried {
     /// The hurried steps that bear on many classes, and those of them that weren't judged.
     pub wide: Vec<usize>,
     pub left: Vec<usize>,
+}
+
+/// What all the shards made of a trial.
+#[derive(Default)]
+pub(crate) struct Outcomes {
+    pub judgements: BTreeMap<usize, Judgement>,
+    pub blinded: BTreeMap<usize, SwitchId>,
+    pub reaches: BTreeMap<usize, Vec<KeyRange>>,
+    pub wide: BTreeSet<usize>,
+    pub left: BTreeSet<usize>,
+}
+
+impl Outcomes {
+    pub fn join(parts: Vec<Tried>) -> Self {
+        let mut outcomes = Self::default();
+        for tried in parts {
+            for (index, judgement) in tried.exceptions {
+                outcomes.judgements.entry(index).or_default().merge(judgement);
+            }
+            outcomes.blinded.extend(tried.blinded);
+            for (index, range) in tried.reaches {
+                outcomes.reaches.entry(index).or_default().push(range);
+            }
+            outcomes.wide.extend(tried.wide);
+            outcomes.left.extend(tried.left);
+        }
+        outcomes
+    }
+
+    /// `None` unless it was put on top of `committed`. After a failure it is put again on a later
+    /// cut, which may have some of the steps that it was given.
+    pub fn on(committed: Position, answered: Answered) -> Option<Self> {
+        answered.parts.ok().filter(|_| answered.position == committed).map(Self::join)
+    }
+}
+
+pub(crate) fn passes(judgement: &Judgement) -> bool {
+    judgement.is_safe() || judgement.is_expected()
 }

@@ -10,9 +10,9 @@
 
 use hopcheck_model::{Judgement, Key, KeyRange, Kind, Network, Scope, Violation};
 
-use super::Candidate;
-use super::line::LineEntry;
-use crate::leader::Leader;
+use crate::candidate::Candidate;
+use crate::line::LineEntry;
+use crate::{Gate, View};
 
 /// One slow step is out at a time. With more waiting than this, the line gets through them sooner.
 const MOST_YIELDING: usize = 32;
@@ -22,9 +22,16 @@ const VAST_LENGTH: u32 = 8;
 
 /// Whether a wide entry waits while a slow step is out. A busy prefix can have classes enough to be
 /// wide, but holding its changes would soon hold every busy switch.
-pub fn must_yield(entry: &LineEntry) -> bool {
+pub fn must_yield<T>(entry: &LineEntry<T>) -> bool {
     let is_vast = |it: KeyRange| (it.first.dst ^ it.last.dst).leading_zeros() <= VAST_LENGTH;
     entry.is_wide && (entry.is_suspect || entry.ranges().any(is_vast))
+}
+
+/// What happens while a slow step is out.
+pub struct Overtaking<T> {
+    pub overtaken: Overtaken,
+    /// The wide candidates that wait for it.
+    pub yielding: Vec<Candidate<T>>,
 }
 
 /// What the steps that have overtaken a slow one may bear on.
@@ -79,45 +86,45 @@ impl Proof {
     }
 }
 
-impl Leader {
+impl<T: Clone> Gate<T> {
     /// Whether shards may leave slow steps. A rewrite ties destinations together, and a report that
     /// gets in the way has no known reach.
-    pub(super) fn may_hurry(&self) -> bool {
-        self.targets.is_empty()
-            && !self.gate.cordon.is_wanted(self.now_us)
-            && self.gate.yielding.len() < MOST_YIELDING
+    pub(crate) fn may_hurry(&self, view: &View<T>) -> bool {
+        view.targets.is_empty()
+            && !self.reservation.is_wanted(view.now_us)
+            && self.overtaking.as_ref().is_none_or(|it| it.yielding.len() < MOST_YIELDING)
     }
 
     /// The slow step has its judgement, so those that yielded to it are next.
-    pub(super) fn end_overtaking(&mut self) -> Overtaken {
-        let mut yielding = std::mem::take(&mut self.gate.yielding);
+    pub(crate) fn end_overtaking(&mut self) -> Overtaken {
+        let Overtaking { overtaken, mut yielding } =
+            self.overtaking.take().expect("a slow step was out");
         if yielding.len() >= MOST_YIELDING {
             yielding.iter_mut().for_each(|it| it.may_be_left = false);
         }
-        self.gate.queue.put_back(yielding);
-        self.gate.overtaken.take().expect("a slow step was out")
+        self.queue.put_back(yielding);
+        overtaken
     }
 
     /// For a slow step that has passed, or whose judgement a failure has lost.
-    pub(super) fn bring_back(
+    pub(crate) fn bring_back(
         &mut self,
-        candidate: Candidate,
+        candidate: Candidate<T>,
         judgement: Option<Judgement>,
         overtaken: Overtaken,
+        view: &View<T>,
     ) {
-        let candidate = Candidate { is_thorough: true, may_be_left: false, ..candidate };
-        let is_current = self.targets.is_empty()
-            && !self.gate.line.is_closed
+        let candidate = candidate.made_thorough();
+        let is_current = view.targets.is_empty()
+            && !self.line.is_closed
             && !overtaken.0.contains(&KeyRange::ALL)
-            && self.has_current_waivers(&candidate);
+            && candidate.has_current_waivers(view);
         match judgement.filter(|it| is_current && it.doubt.is_none() && it.suspected.is_empty()) {
             Some(judgement) => {
-                self.gate.queue.put_back(self.gate.line.dissolve());
-                self.gate
-                    .line
-                    .begin_with(candidate, Proof::new(judgement, overtaken, &self.network));
+                self.queue.put_back(self.line.dissolve());
+                self.line.begin_with(candidate, Proof::new(judgement, overtaken, view.network));
             }
-            None => self.gate.queue.put_back(vec![candidate]),
+            None => self.queue.put_back(vec![candidate]),
         }
     }
 }
@@ -126,21 +133,22 @@ impl Leader {
 mod tests {
     use hopcheck_model::{Change, Op, Position, Seq, Step, SwitchId};
 
-    use super::super::Asker;
-    use super::super::decide::Outcomes;
-    use super::super::line::Line;
     use super::*;
-    use crate::message::{Role, Trial};
+    use crate::Asker;
+    use crate::line::Line;
+    use crate::trial::{Outcomes, Role, Trial};
 
-    fn candidate(switch: u32) -> Candidate {
+    fn candidate(switch: u32) -> Candidate<()> {
         let ops = vec![Op::DeleteFilter { id: "f".into() }];
         Candidate {
             step: Step::from(Change::new(SwitchId(switch), Seq(1), ops)).into(),
-            asker: Asker::Gateway(Default::default()),
+            asker: Asker::Changes(Default::default()),
             attempt: switch.into(),
             arrival: switch.into(),
             came_at: Position(0),
-            patient_until_us: None,
+            asked: Default::default(),
+            edit: None,
+            turn: None,
             is_thorough: false,
             may_be_left: false,
         }
@@ -149,7 +157,7 @@ mod tests {
     /// A shard in which nothing overtook the step only applies it, and says nothing of its reach.
     #[test]
     fn those_behind_a_step_that_came_back_are_judged_again_if_it_drops_out() {
-        let (mut line, mut trial) = (Line::default(), Trial::default());
+        let (mut line, mut trial) = (Line::new(), Trial::default());
         let proof = Proof { witnesses: Vec::new(), overtaken: Overtaken::default() };
         line.begin_with(candidate(0), proof);
         line.push(candidate(1));
@@ -160,8 +168,8 @@ mod tests {
         };
         let reaches = [(behind, vec![KeyRange::ALL])].into();
         line.handle_round(1, Some(Outcomes { reaches, ..Outcomes::default() }));
-        let slow = line.pop_judged().unwrap();
-        line.note_dropped(&slow);
-        assert!(line.pop_judged().is_none() && line.needs_round());
+        assert!(line.first_judged().is_some());
+        line.pop(false);
+        assert!(line.first_judged().is_none() && line.needs_round());
     }
 }

@@ -7,19 +7,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hopcheck_model::{Footprint, Judgement, KeyRange, Seq, SwitchId};
+use hopcheck_model::{Footprint, Judgement, KeyRange, Scope, Seq, SwitchId};
+use hopcheck_order::Sequencer;
 use smallvec::SmallVec;
 
-use super::Candidate;
-use super::decide::{Outcomes, passes};
-use super::footprints::{Footprints, ranges};
-use super::slow::Proof;
-use crate::message::{Packed, Role, Trial};
+use crate::candidate::Candidate;
+use crate::footprints::{Footprints, ranges};
+use crate::slow::Proof;
+use crate::trial::{Outcomes, Packed, Role, Trial, passes};
 
-pub struct LineEntry {
+pub struct LineEntry<T> {
     /// Rises along the line.
     pub id: usize,
-    pub candidate: Candidate,
+    pub candidate: Candidate<T>,
     pub packed: Packed,
     pub footprint: Footprint,
     /// Once nothing is awaited, and until it is doubted, these two say whether it passes.
@@ -41,21 +41,20 @@ pub struct LineEntry {
     proof: Option<Proof>,
 }
 
-#[derive(Default)]
-pub struct Line {
-    pub entries: VecDeque<LineEntry>,
+pub struct Line<T> {
+    pub entries: VecDeque<LineEntry<T>>,
     /// Steps that the entries were judged on top of, and that won't be placed, each with its id.
     dropped: Vec<(usize, Packed)>,
     /// What those may have altered.
     doubted: Footprints,
     /// What the steps that got in may have.
-    pub intruded: Footprints,
+    intruded: Footprints,
     /// It has a step that no other may be judged on top of, and takes no more.
     pub is_closed: bool,
     ids: usize,
 }
 
-impl LineEntry {
+impl<T> LineEntry<T> {
     /// The destinations that it may bear on.
     pub fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let footprint = self.reach.is_none().then(|| ranges(&self.footprint));
@@ -93,8 +92,17 @@ impl LineEntry {
     }
 }
 
-impl Line {
-    pub fn push(&mut self, candidate: Candidate) {
+impl<T> Line<T> {
+    pub fn new() -> Self {
+        let (entries, dropped, doubted, intruded) = Default::default();
+        Self { entries, dropped, doubted, intruded, is_closed: false, ids: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn push(&mut self, candidate: Candidate<T>) {
         self.ids += 1;
         self.entries.push_back(LineEntry {
             id: self.ids,
@@ -115,43 +123,78 @@ impl Line {
     }
 
     /// Starts an empty line with one that was found to pass on an earlier cut.
-    pub fn begin_with(&mut self, candidate: Candidate, proof: Proof) {
+    pub fn begin_with(&mut self, candidate: Candidate<T>, proof: Proof) {
         assert!(self.entries.is_empty(), "a proof holds only for what has been placed");
         self.push(candidate);
         self.entries[0].proof = Some(proof);
     }
 
     /// Whether a step ahead of the entry has dropped out or got in, and may bear on it.
-    fn is_doubted(&self, entry: &LineEntry) -> bool {
+    fn is_doubted(&self, entry: &LineEntry<T>) -> bool {
         self.intruded.meets(ranges(&entry.footprint))
             || self.doubted.meets(entry.ranges())
                 && self.dropped.iter().any(|(id, _)| *id < entry.id)
     }
 
-    pub fn counted_on(&self) -> impl Iterator<Item = &LineEntry> {
+    pub fn counted_on(&self) -> impl Iterator<Item = &LineEntry<T>> {
         self.entries.iter().filter(|entry| !entry.is_suspect)
     }
 
     /// Each switch's last `seq` in the line.
     pub fn seqs(&self) -> BTreeMap<SwitchId, Seq> {
-        let changes = self.counted_on().flat_map(|entry| &entry.candidate.step.changes);
-        changes.map(|change| (change.switch, change.seq)).collect()
+        self.counted_on().flat_map(|entry| entry.candidate.seqs()).collect()
     }
 
     /// The first entry, if it is a suspect, or its judgement is that of the next position.
-    pub fn pop_judged(&mut self) -> Option<LineEntry> {
-        let first = self.entries.front()?;
-        let is_judged = !first.is_unjudged && first.awaited.is_empty() && !self.is_doubted(first);
-        let is_ready = first.is_suspect || is_judged;
-        self.entries.pop_front_if(|_| is_ready)
+    pub fn first_judged(&self) -> Option<&LineEntry<T>> {
+        let is_judged =
+            |it: &LineEntry<T>| !it.is_unjudged && it.awaited.is_empty() && !self.is_doubted(it);
+        self.entries.front().filter(|first| first.is_suspect || is_judged(first))
     }
 
-    /// Call this for each entry that is taken out and not placed.
-    pub fn note_dropped(&mut self, entry: &LineEntry) {
+    pub fn pop(&mut self, is_placed: bool) -> LineEntry<T> {
+        let first = self.entries.pop_front().expect("the line has a first entry");
+        if !is_placed {
+            self.note_dropped(&first);
+        }
+        first
+    }
+
+    /// Takes out those whose `seq` or `after` counted on one that has dropped out. `assumed` has the
+    /// `seq`s of those that are about to be placed.
+    pub fn drop_followers(
+        &mut self,
+        mut assumed: BTreeMap<SwitchId, Seq>,
+        sequencer: &Sequencer<T>,
+    ) -> Vec<Candidate<T>> {
+        let mut followers = Vec::new();
+        for entry in std::mem::take(&mut self.entries) {
+            if sequencer.can_place_after(&assumed, entry.candidate.changes()).is_ok() {
+                assumed.extend(entry.candidate.seqs().filter(|_| !entry.is_suspect));
+                self.entries.push_back(entry);
+            } else {
+                self.note_dropped(&entry);
+                followers.push(entry.candidate);
+            }
+        }
+        followers
+    }
+
+    fn note_dropped(&mut self, entry: &LineEntry<T>) {
         if !entry.is_suspect {
             self.doubted.add(entry.ranges());
             self.dropped.push((entry.id, entry.packed.clone()));
         }
+    }
+
+    /// Whether a report has got in the way of an entry.
+    pub fn has_conflict(&self) -> bool {
+        self.counted_on().any(|entry| self.intruded.meets(ranges(&entry.footprint)))
+    }
+
+    /// The destinations on which a report would.
+    pub fn scope(&self) -> Scope {
+        self.counted_on().flat_map(|entry| ranges(&entry.footprint)).collect()
     }
 
     pub fn has_dropped(&self) -> bool {
@@ -241,7 +284,7 @@ impl Line {
     }
 
     /// Empties the line.
-    pub fn dissolve(&mut self) -> Vec<Candidate> {
+    pub fn dissolve(&mut self) -> Vec<Candidate<T>> {
         self.forget_doubts();
         self.entries.drain(..).map(|entry| entry.candidate).collect()
     }

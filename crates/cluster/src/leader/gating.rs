@@ -1,0 +1,303 @@
+//! Shows the [`Gate`] the leader's state, and carries out what it decides.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hopcheck_gate::{
+    Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, Moment, Pace, Repeat, Spots, TrialId,
+    View,
+};
+use hopcheck_ledger::{Entry, Head, Placed};
+use hopcheck_model::{Change, Judgement, Position, Seq, Step, SwitchId, Verdict};
+
+use super::batches::Proposed;
+use super::intake::stray;
+use super::{Leader, LinkId, Output, QuestionId, Responses, Tag};
+use crate::message::{
+    self, Answer, EditFile, GateMode, Question, Response, Status, Ticket, ToGateway,
+};
+
+/// Outcomes of edits that nobody has come for are dropped past this many.
+const KEPT_EDITS: usize = 1024;
+const MOST_LISTED: usize = 1000;
+/// A dry run with no more changes than this is shared between the replicas, like a recorded change.
+const FEW_CHANGES: usize = 16;
+
+#[derive(Debug)]
+pub enum EditOutcome {
+    /// Its verdict is the one that gets stored for this position in this term.
+    Placed(Position),
+    NotRecorded(Box<Verdict>),
+}
+
+/// An answer that waits for the log.
+pub enum Reply {
+    Verdicts(Asker<Tag>, Vec<Verdict>),
+    Barrier(Tag),
+}
+
+pub struct Gating {
+    pub gate: Gate<Tag>,
+    pub blind: BlindSpots,
+    trials: BTreeMap<TrialId, Asked>,
+    /// The replies that wait for the next entry, and a list for each entry that is proposed.
+    pub untold: Vec<Reply>,
+    unlogged: VecDeque<Vec<Reply>>,
+    /// Barriers that wait for a reservation to end, since it makes reports seem held.
+    pub barriers: Vec<Tag>,
+    /// Reports with used `seq`s that the ledger is being asked about.
+    pub repeats: BTreeMap<(LinkId, Ticket), Repeat>,
+    edits: BTreeMap<EditId, EditOutcome>,
+    last_edit: u64,
+}
+
+struct Asked {
+    question: QuestionId,
+    wants_cut: bool,
+    /// The one that it is judged on, which a long run outlasts the window's memory of.
+    cut: Option<(Position, Vec<Seq>)>,
+}
+
+impl Gating {
+    pub fn new(head: &Head, blind: BlindSpots) -> Self {
+        let (trials, untold, unlogged, barriers, repeats, edits) = Default::default();
+        let gate = Gate::new(&head.blobs, head.position);
+        Self { gate, blind, trials, untold, unlogged, barriers, repeats, edits, last_edit: 0 }
+    }
+}
+
+impl Leader {
+    pub fn edit(&mut self, file: EditFile) -> EditId {
+        self.gating.last_edit += 1;
+        let id = EditId(self.gating.last_edit);
+        match self.refusal_without_base() {
+            Some(problem) => self.refuse(Asker::Edit(id), problem),
+            None => self.with_gate(|gate, view| gate.handle_edit(id, file, view)),
+        }
+        id
+    }
+
+    pub fn take_edit_outcome(&mut self, id: EditId) -> Option<EditOutcome> {
+        self.gating.edits.remove(&id)
+    }
+
+    /// For a question that is asked now.
+    pub fn moment(&self) -> Moment {
+        Moment::new(&self.sequencer, self.now_us)
+    }
+
+    /// The switches whose tables aren't known.
+    pub fn blind_spots(&self) -> Spots {
+        self.gating.blind.spots(&self.sequencer, &self.network)
+    }
+
+    pub(super) fn handle_gate(&mut self, link: LinkId, gate: message::Gate) {
+        let message::Gate { mode, atomic, attempt, changes } = gate;
+        let changes = changes.into_iter().map(|(ticket, change)| (Tag { link, ticket }, change));
+        let changes: Vec<_> = changes.collect();
+        let strays = || changes.iter().find_map(|(_, change)| stray(change, &self.network));
+        match self.refusal_without_base().or_else(strays) {
+            Some(why) => self.refuse(Asker::Changes(changes.iter().map(|it| it.0).collect()), why),
+            None => self.with_gate(|gate, view| match mode {
+                GateMode::DryRun => gate.handle_dry_run(changes, atomic, view),
+                GateMode::IfSafe => gate.handle_step(changes, attempt, view),
+            }),
+        }
+    }
+
+    /// Drops the link's candidates that wait for another change: all, or those with these tickets.
+    pub(super) fn withdraw(&mut self, link: LinkId, tickets: Option<Vec<Ticket>>) {
+        let tickets: Option<foldhash::HashSet<Ticket>> = tickets.map(FromIterator::from_iter);
+        self.gating.gate.handle_withdrawn(|tag| {
+            tag.link == link && tickets.as_ref().is_none_or(|all| all.contains(&tag.ticket))
+        });
+    }
+
+    /// Comes before the fleet's turn, so that a new round's questions go out at once.
+    pub(super) fn advance_gate(&mut self) {
+        self.hand_in_trials();
+        loop {
+            self.take_sequenced();
+            if !self.sequencer.is_reserving() {
+                std::mem::take(&mut self.gating.barriers)
+                    .into_iter()
+                    .for_each(|it| self.take_barrier(it));
+            }
+            let actions = self.with_gate(Gate::advance);
+            if actions.is_empty() {
+                break;
+            }
+            actions.into_iter().for_each(|action| self.obey(action));
+        }
+        let untold = std::mem::take(&mut self.gating.untold);
+        let blob = self.gating.blind.poll_blob(!untold.is_empty(), self.now_us);
+        if blob.is_some() || !untold.is_empty() {
+            self.propose_batch();
+            let entry = entry_of(blob.unwrap_or(("gate".into(), None)));
+            self.propose(entry.encode(), Proposed::Gate);
+            self.gating.unlogged.push_back(untold);
+        }
+    }
+
+    /// Comes right after the fleet's turn, in which questions get their positions.
+    pub(super) fn note_dry_run_cuts(&mut self) {
+        for asked in self.gating.trials.values_mut().filter(|it| it.wants_cut) {
+            if let Some(position) = self.fleet.position_of(asked.question)
+                && asked.cut.as_ref().is_none_or(|(known, _)| *known != position)
+            {
+                let switches = (0..self.network.switch_slots() as u32).map(SwitchId);
+                let seqs = switches.map(|it| self.window.seq_at(it, position));
+                asked.cut = Some((position, seqs.collect()));
+            }
+        }
+    }
+
+    /// An entry that replies waited for is committed.
+    pub(super) fn note_gate_logged(&mut self) {
+        for reply in self.gating.unlogged.pop_front().expect("the gate proposed it") {
+            match reply {
+                Reply::Verdicts(asker, verdicts) => self.tell(asker, verdicts),
+                Reply::Barrier(tag) => self.answer_barrier(tag),
+            }
+        }
+    }
+
+    /// Gateways hear of a network only once it is committed: a lost edit's ids may be used again.
+    pub(super) fn announce_edits(&mut self) {
+        let committed = self.committed();
+        while let Some((_, network)) = self.unannounced.pop_front_if(|(at, _)| *at <= committed) {
+            for &link in self.gateways.keys() {
+                self.outbox.tell_gateway(link, ToGateway::Network(network.clone()));
+            }
+            self.announced = network;
+        }
+    }
+
+    /// Adds the gated changes that wait for another to the held reports.
+    pub(super) fn fill_gate_status(&self, status: &mut Status) {
+        let (count, held) = self.gating.gate.held_status(&self.network);
+        status.held.extend(held.take(MOST_LISTED));
+        status.held_count += count as u64;
+        status.blind_spots = self.blind_spots().statuses(&self.network);
+    }
+
+    fn with_gate<R>(&mut self, call: impl FnOnce(&mut Gate<Tag>, &View<Tag>) -> R) -> R {
+        let (now_us, can_place, committed) = (self.now_us, self.can_place(), self.committed());
+        let Gating { gate, blind, trials, .. } = &mut self.gating;
+        let (sequencer, network, targets) = (&self.sequencer, &self.network, &self.targets);
+        let in_force = if now_us < self.waived_until_us { &self.waivers[..] } else { &[] };
+        let view = View {
+            now_us,
+            can_place,
+            committed,
+            sequencer,
+            network,
+            targets,
+            blind,
+            waivers_of: &|step| super::waivers::concerning(in_force, step, targets, now_us),
+            step_at: &|position| self.window.placed(position).step,
+            is_held_up: &|id| trials.get(&id).is_some_and(|it| self.fleet.is_held_up(it.question)),
+        };
+        call(gate, &view)
+    }
+
+    fn hand_in_trials(&mut self) {
+        self.gating.trials.retain(|&id, asked| {
+            let Some(Responses { position, parts }) = self.fleet.take_responses(asked.question)
+            else {
+                return true;
+            };
+            let parts = parts.into_iter().map(|part| match part {
+                Response::Tried(tried) => Ok(tried),
+                Response::Failed(reason) => Err(reason),
+                _ => unreachable!("a trial is answered as one"),
+            });
+            let seqs = asked.cut.take().map(|(_, seqs)| seqs).unwrap_or_default();
+            self.gating
+                .gate
+                .handle_answered(id, Answered { position, seqs, parts: parts.collect() });
+            false
+        });
+    }
+
+    fn obey(&mut self, action: Action<Tag>) {
+        match action {
+            Action::Place { step, asker, judgement, network } => {
+                self.take_decided();
+                let placed = self.sequencer.place(&step.changes, self.now_us);
+                let (position, stamp) = placed.expect("the gate has seen that it can be placed");
+                if let (Asker::Edit(id), Some(network)) = (&asker, network) {
+                    self.network = network;
+                    self.unannounced.push_back((position, self.network.clone()));
+                    self.end_edit(*id, EditOutcome::Placed(position));
+                }
+                // Weighing a timed alarm needs what the shards keep of judging it.
+                let judged = judgement.filter(|it| stamp.is_none() || *it == Judgement::default());
+                let waiters = asker.tags().iter().copied().zip(0..).collect();
+                self.place(Placed { position, step, stamp }, waiters, judged);
+            }
+            Action::Reserve(scope) => self.sequencer.reserve(scope),
+            Action::Try(id, trial, pace) => {
+                let question = match pace {
+                    Pace::Quick | Pace::DryRun { changes: ..=FEW_CHANGES } => {
+                        self.fleet.ask_urgently(Question::Try(trial))
+                    }
+                    Pace::Slow | Pace::DryRun { .. } => self.fleet.ask(Question::Try(trial)),
+                };
+                let wants_cut = matches!(pace, Pace::DryRun { .. });
+                self.gating.trials.insert(id, Asked { question, wants_cut, cut: None });
+            }
+            Action::Forget(id) => {
+                let asked = self.gating.trials.remove(&id);
+                asked.into_iter().for_each(|it| self.fleet.forget_question(it.question));
+            }
+            Action::Log(blobs) => blobs.into_iter().for_each(|blob| self.log(&entry_of(blob))),
+            Action::AnswerOnceLogged(answers) => {
+                let replies = answers.into_iter().map(|(asker, all)| Reply::Verdicts(asker, all));
+                self.gating.untold.extend(replies);
+            }
+            Action::Answer(asker, verdict) => self.tell(asker, vec![verdict]),
+            Action::Tell(tag, answer) => self.outbox.answer(tag, answer),
+            Action::Repeat(tags, step) => self.repeat_gated(&tags, &step),
+            Action::EditRepeats(id, position) => self.end_edit(id, EditOutcome::Placed(position)),
+        }
+    }
+
+    fn repeat_gated(&mut self, tags: &[Tag], step: &Step) {
+        let changes = tags.iter().zip(&step.changes);
+        let repeats = changes.filter_map(|(&tag, it)| self.repeat(tag, it.clone(), false));
+        let look_ups: Vec<(Tag, Change)> = repeats.collect();
+        if !look_ups.is_empty() {
+            self.looking_up += look_ups.len();
+            self.outbox.push(Output::LookUp(look_ups));
+        }
+    }
+
+    /// `verdicts` has one for each change, or one for all.
+    fn tell(&mut self, asker: Asker<Tag>, mut verdicts: Vec<Verdict>) {
+        match asker {
+            Asker::Changes(tags) => {
+                for (tag, verdict) in tags.into_iter().zip(verdicts.into_iter().cycle()) {
+                    self.outbox.answer(tag, Answer::Judged(Box::new(verdict)));
+                }
+            }
+            Asker::Edit(id) => {
+                self.end_edit(id, EditOutcome::NotRecorded(verdicts.swap_remove(0).into()));
+            }
+        }
+    }
+
+    fn refuse(&mut self, asker: Asker<Tag>, reason: &str) {
+        self.tell(asker, vec![Verdict::refused(None, None, reason)]);
+    }
+
+    fn end_edit(&mut self, id: EditId, outcome: EditOutcome) {
+        self.gating.edits.insert(id, outcome);
+        if self.gating.edits.len() > KEPT_EDITS {
+            self.gating.edits.pop_first();
+        }
+    }
+}
+
+fn entry_of((name, value): Blob) -> Entry {
+    Entry::Blob { name, value }
+}

@@ -1,0 +1,66 @@
+//! Reports that get no position. Each may leave its switch blind, so it is answered only once that
+//! is committed.
+
+use hopcheck_gate::{Asker, Repeat};
+use hopcheck_model::{Change, SwitchId, Verdict};
+use hopcheck_order::Refusal;
+use smallvec::smallvec;
+
+use super::gating::Reply;
+use super::{Leader, Tag};
+use crate::message::Answer;
+
+impl Leader {
+    /// Refuses a report that leaves a gap.
+    pub(super) fn refuse_report(&mut self, tag: Tag, switch: SwitchId, why: Verdict) {
+        if self.network.has_switch(switch) {
+            let (seq, received) =
+                (why.seq.unwrap_or_default(), self.sequencer.received_seq(switch));
+            self.gating.blind.handle_refused(switch, seq, received, self.now_us);
+        }
+        self.answer_once_logged(tag, why);
+    }
+
+    /// Refuses a report that the order has no place for.
+    pub(super) fn refuse_unordered(&mut self, tag: Tag, change: &Change, why: Refusal) {
+        let refusal = Verdict::refused(None, Some(change.seq), why);
+        match why {
+            // The resync that skipped it has all that the switch has.
+            Refusal::Skipped => self.refuse_once_logged(tag, why),
+            Refusal::OtherOps => {
+                self.refuse_clash(tag, Repeat::of(change, &self.sequencer), refusal)
+            }
+            _ => self.refuse_report(tag, change.switch, refusal),
+        }
+    }
+
+    /// For a refusal that rests on a step which a failover could still lose.
+    pub(super) fn refuse_once_logged(&mut self, tag: Tag, why: Refusal) {
+        self.answer_once_logged(tag, Verdict::refused(None, None, why));
+    }
+
+    /// The ledger will be asked whether the report repeats what was recorded.
+    pub(super) fn note_looking_up(&mut self, tag: Tag, change: &Change) {
+        self.gating.repeats.insert((tag.link, tag.ticket), Repeat::of(change, &self.sequencer));
+    }
+
+    /// Passes on the ledger's answer. A report that is too old to compare may have had other
+    /// operations too.
+    pub(super) fn answer_looked_up(&mut self, tag: Tag, answer: Answer) {
+        match (self.gating.repeats.remove(&(tag.link, tag.ticket)), answer) {
+            (Some(repeat), Answer::Refused(why)) if why != Refusal::Skipped.to_string() => {
+                self.refuse_clash(tag, repeat, Verdict::refused(None, None, why));
+            }
+            (_, answer) => self.outbox.answer(tag, answer),
+        }
+    }
+
+    fn refuse_clash(&mut self, tag: Tag, repeat: Repeat, why: Verdict) {
+        self.gating.blind.handle_clash(repeat, self.now_us);
+        self.answer_once_logged(tag, why);
+    }
+
+    fn answer_once_logged(&mut self, tag: Tag, verdict: Verdict) {
+        self.gating.untold.push(Reply::Verdicts(Asker::Changes(smallvec![tag]), vec![verdict]));
+    }
+}

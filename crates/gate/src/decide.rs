@@ -1,0 +1,181 @@
+//! The head of the line: each candidate is placed, turned down or tried again.
+
+use std::collections::BTreeMap;
+
+use hopcheck_messages::Answer;
+use hopcheck_model::{Judgement, Position, Seq, SwitchId, Verdict};
+
+use crate::candidate::Candidate;
+use crate::line::LineEntry;
+use crate::numbering::seqs_before;
+use crate::slow::must_yield;
+use crate::trial::passes;
+use crate::{Action, Gate, View};
+
+enum Fate {
+    Placed,
+    /// What it counted on, a `seq` or a waiver, is no longer so.
+    Again,
+    Yields,
+    KeptBack,
+}
+
+impl<T: Clone> Gate<T> {
+    /// Decides the judged candidates at the head of the line, up to the end of the first run that
+    /// passes. Says whether it has placed any, or ended the line.
+    pub(crate) fn decide(&mut self, view: &View<T>) -> bool {
+        if self.line.is_empty() {
+            return false;
+        }
+        let (mut passed, mut assumed, mut again) = (Vec::new(), BTreeMap::new(), Vec::new());
+        while let Some(first) = self.line.first_judged() {
+            let fate = self.fate_of(first, &assumed, view);
+            if !matches!(fate, Fate::Placed) && !passed.is_empty() {
+                break;
+            }
+            let entry = self.line.pop(matches!(fate, Fate::Placed));
+            match (fate, &mut self.overtaking) {
+                (Fate::Placed, overtaking) => {
+                    overtaking.iter_mut().for_each(|it| it.overtaken.add(entry.ranges()));
+                    assumed.extend(entry.candidate.seqs());
+                    passed.push((entry.candidate, Some(entry.judgement)));
+                }
+                (Fate::Yields, Some(overtaking)) => overtaking.yielding.push(entry.candidate),
+                (Fate::KeptBack, _) => self.keep_back(entry, view),
+                _ => again.push(entry.candidate),
+            }
+        }
+        if self.line.has_dropped() || !again.is_empty() {
+            again.extend(self.line.drop_followers(assumed, view.sequencer));
+        }
+        self.queue.put_back(again);
+        let has_placed = !passed.is_empty();
+        if has_placed {
+            self.own_through = Position(view.last().0 + passed.len() as u64);
+            self.place(passed, view);
+        }
+        if self.line.is_empty() {
+            self.reservation.note_decided();
+        }
+        has_placed || self.line.is_empty()
+    }
+
+    /// `assumed` has the `seq`s of those that are about to be placed ahead of it.
+    fn fate_of(
+        &self,
+        entry: &LineEntry<T>,
+        assumed: &BTreeMap<SwitchId, Seq>,
+        view: &View<T>,
+    ) -> Fate {
+        let LineEntry { candidate, judgement, .. } = entry;
+        // A copy may pass only if the original isn't turned down.
+        let has_original =
+            self.explanations.iter().any(|it| it.candidate.attempt == candidate.attempt);
+        if view.sequencer.can_place_after(assumed, candidate.changes()).is_err()
+            || !candidate.has_current_waivers(view)
+            || has_original
+        {
+            Fate::Again
+        } else if !passes(judgement) {
+            Fate::KeptBack
+        } else if self.overtaking.is_some() && must_yield(entry) {
+            Fate::Yields
+        } else if entry.is_suspect
+            || entry.blind.is_some()
+            || self.memory.was_turned_down(candidate.attempt)
+        {
+            Fate::KeptBack
+        } else {
+            Fate::Placed
+        }
+    }
+
+    fn keep_back(&mut self, entry: LineEntry<T>, view: &View<T>) {
+        if entry.is_suspect {
+            return self.explain(entry, view);
+        }
+        let cut = (view.last(), |switch| view.placed_seq(switch));
+        self.conclude(entry.candidate, entry.judgement, entry.blind, cut, view);
+    }
+
+    /// Turns down a candidate that would have followed `cut`, unless it can wait for a blind switch.
+    /// `met` is one that its altered paths meet.
+    pub(crate) fn conclude(
+        &mut self,
+        candidate: Candidate<T>,
+        mut judgement: Judgement,
+        met: Option<SwitchId>,
+        (position, seq_of): (Position, impl Fn(SwitchId) -> Seq),
+        view: &View<T>,
+    ) {
+        let (spots, asked, mut detail) = (view.spots(), candidate.asked, None);
+        let is_copy = self.memory.was_turned_down(candidate.attempt);
+        let revealed = candidate.revealed(view);
+        let under_alarm =
+            || spots.under_alarm(&judgement, asked, |it| revealed.contains(&it), view.network);
+        match met.or_else(under_alarm) {
+            Some(switch) if !is_copy && spots.is_awaited(switch, asked, view.now_us) => {
+                return self.queue.wait_for_blind(candidate, switch);
+            }
+            Some(switch) if !is_copy && !spots.is_blind(switch, asked) => {
+                return self.queue.put_back(vec![candidate]);
+            }
+            Some(switch) => {
+                let (doubted, why) = spots.doubt(judgement, switch, view.network);
+                (judgement, detail) = (doubted, Some(why));
+            }
+            None if passes(&judgement) => {
+                let refusal = Verdict::refused(None, None, Verdict::SPENT_ATTEMPT);
+                return self.turn_down(
+                    candidate,
+                    Verdict { recorded: Some(false), ..refusal },
+                    view,
+                );
+            }
+            None => {}
+        }
+        judgement.fill_seqs(|name| {
+            let Some(switch) = view.network.past_switch_id(name) else { return Seq(0) };
+            let own = candidate.changes().iter().rfind(|change| change.switch == switch);
+            own.map_or_else(|| seq_of(switch), |change| change.seq)
+        });
+        let verdict = Verdict::of_step(position, judgement);
+        self.turn_down(candidate, Verdict { recorded: Some(false), detail, ..verdict }, view);
+    }
+
+    /// Answers the candidate, and the rivals that its verdict is as true of.
+    pub(crate) fn turn_down(&mut self, candidate: Candidate<T>, verdict: Verdict, view: &View<T>) {
+        // If the `seq` has been taken meanwhile, a rival may be a copy of what took it.
+        let is_free = view.sequencer.can_place(candidate.changes()).is_ok();
+        let alike =
+            verdict.position.filter(|_| is_free).map(|at| self.queue.take_alike(&candidate, at));
+        for Candidate { asker, attempt, .. } in
+            [candidate].into_iter().chain(alike.into_iter().flatten())
+        {
+            self.out.answers.push((asker, vec![self.memory.turn_down(attempt, verdict.clone())]));
+        }
+    }
+
+    /// Has these take the next positions.
+    pub(crate) fn place(&mut self, all: Vec<(Candidate<T>, Option<Judgement>)>, view: &View<T>) {
+        for ((candidate, _), position) in all.iter().zip((view.last().0 + 1..).map(Position)) {
+            if candidate.turn.is_some() {
+                self.memory.record(candidate.attempt, (position, seqs_before(&candidate.step)));
+                self.tell_seqs(candidate);
+            } else if candidate.edit.is_some() {
+                self.memory.record(candidate.attempt, (position, BTreeMap::new()));
+            }
+        }
+        self.log_memory();
+        for (Candidate { step, asker, edit, .. }, judgement) in all {
+            let network = edit.map(|edit| edit.network);
+            self.out.actions.push(Action::Place { step, asker, judgement, network });
+        }
+    }
+
+    pub(crate) fn tell_seqs(&mut self, candidate: &Candidate<T>) {
+        let seqs = candidate.asker.tags().iter().zip(candidate.seqs());
+        let tell = |(tag, (_, seq)): (&T, _)| Action::Tell(tag.clone(), Answer::Numbered(seq));
+        self.out.actions.extend(seqs.map(tell));
+    }
+}

@@ -1,0 +1,167 @@
+//! Dry runs: steps that are judged on the latest cut, in the order given, and never recorded.
+//!
+//! Their `seq`s order nothing, and may be left out: under a running wave, an engineer can't know a
+//! switch's next one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_model::{Change, Position, Seq, Step, SwitchId, Verdict};
+
+use crate::gate::Outgoing;
+use crate::trial::{Outcomes, Packed, Role, Trial};
+use crate::{Answered, Asker, Moment, Pace, TrialId, View};
+
+/// How often those that wait for a blind switch are looked at.
+const BLIND_CHECK_US: u64 = 10_000;
+
+pub struct DryRuns<T> {
+    judged: BTreeMap<TrialId, DryRun<T>>,
+    /// Each with the blind switches that it waits for.
+    blinded: Vec<(DryRun<T>, Vec<SwitchId>)>,
+    next_blind_check_us: u64,
+}
+
+struct DryRun<T> {
+    asker: Asker<T>,
+    asked: Moment,
+    steps: Vec<Arc<Step>>,
+    /// How many of each step's `expect` are its own. The rest are waivers'.
+    own_expects: usize,
+    /// The blind switches that it makes known, each with the first step that does.
+    reveals: BTreeMap<SwitchId, usize>,
+}
+
+impl<T> DryRuns<T> {
+    pub fn new() -> Self {
+        Self { judged: BTreeMap::new(), blinded: Vec::new(), next_blind_check_us: 0 }
+    }
+
+    pub fn start(
+        &mut self,
+        asker: Asker<T>,
+        step: Step,
+        atomic: bool,
+        asked: Moment,
+        view: &View<T>,
+        out: &mut Outgoing<T>,
+    ) {
+        let own_expects = if atomic { step.expect.len() } else { 0 };
+        let steps = match atomic {
+            true => vec![Arc::new(step)],
+            false => step.changes.into_iter().map(|it| Arc::new(it.into())).collect(),
+        };
+        self.ask(DryRun { asker, asked, steps, own_expects, reveals: BTreeMap::new() }, view, out);
+    }
+
+    pub fn advance(&mut self, view: &View<T>, out: &mut Outgoing<T>) {
+        let is_answered = |id: &TrialId, _: &mut _| out.answered.contains_key(id);
+        for (id, run) in Vec::from_iter(self.judged.extract_if(.., is_answered)) {
+            let answered = out.answered.remove(&id).expect("it is answered");
+            match run.has_waivers_of(answered.position, view) {
+                true => self.conclude(run, answered, view, out),
+                false => self.ask(run, view, out),
+            }
+        }
+        if !self.blinded.is_empty() && view.now_us >= self.next_blind_check_us {
+            self.next_blind_check_us = view.now_us + BLIND_CHECK_US;
+            let spots = view.spots();
+            let is_over = |(run, switches): &mut (DryRun<T>, Vec<_>)| {
+                !switches.iter().any(|&it| spots.is_awaited(it, run.asked, view.now_us))
+            };
+            for (run, _) in Vec::from_iter(self.blinded.extract_if(.., is_over)) {
+                self.ask(run, view, out);
+            }
+        }
+    }
+
+    fn ask(&mut self, mut run: DryRun<T>, view: &View<T>, out: &mut Outgoing<T>) {
+        // This comes first, since it widens the footprints that waivers go by.
+        view.entangle(&mut run.steps);
+        for step in run.steps.iter_mut().map(Arc::make_mut) {
+            step.expect.truncate(run.own_expects);
+            step.expect.extend(view.waived_for(step));
+        }
+        let blind = view.spots().known_us();
+        run.reveals = if blind.is_empty() { BTreeMap::new() } else { run.find_reveals(view) };
+        let steps = run.steps.iter().zip(0..).map(|(it, id)| (Packed::new(it), Role::Judged(id)));
+        let trial = Trial {
+            steps: steps.collect(),
+            blind,
+            asked_us: [(0, run.asked.time_us)].into(),
+            reveals: run.reveals.iter().map(|(&it, &first)| (it, first, usize::MAX)).collect(),
+            ..Trial::default()
+        };
+        let changes = run.steps.iter().map(|step| step.changes.len()).sum();
+        self.judged.insert(out.ask(trial, Pace::DryRun { changes }), run);
+    }
+
+    fn conclude(
+        &mut self,
+        run: DryRun<T>,
+        answered: Answered,
+        view: &View<T>,
+        out: &mut Outgoing<T>,
+    ) {
+        let Answered { position, mut seqs, parts } = answered;
+        let Outcomes { mut judgements, mut blinded, .. } = match parts {
+            Ok(parts) => Outcomes::join(parts),
+            Err(why) => {
+                return out.answers.push((run.asker, vec![Verdict::refused(None, None, why)]));
+            }
+        };
+        let spots = view.spots();
+        for (index, judgement) in &judgements {
+            let revealed = |switch| run.reveals.get(&switch).is_some_and(|first| first <= index);
+            let under_alarm = spots.under_alarm(judgement, run.asked, revealed, view.network);
+            blinded.extend(under_alarm.map(|switch| (*index, switch)));
+        }
+        let mut awaited: Vec<_> = blinded.values().copied().collect();
+        awaited.sort_unstable();
+        awaited.dedup();
+        awaited.retain(|&it| {
+            spots.is_awaited(it, run.asked, view.now_us) || !spots.is_blind(it, run.asked)
+        });
+        if !awaited.is_empty() {
+            return self.blinded.push((run, awaited));
+        }
+        let verdicts = run.steps.iter().enumerate().map(|(index, step)| {
+            for change in &step.changes {
+                let Some(seq) = seqs.get_mut(change.switch.index()) else { continue };
+                *seq = if change.seq == Seq(0) { seq.next() } else { change.seq };
+            }
+            let (mut judgement, mut detail) = (judgements.remove(&index).unwrap_or_default(), None);
+            if let Some(&switch) = blinded.get(&index) {
+                let (doubted, why) = spots.doubt(judgement, switch, view.network);
+                (judgement, detail) = (doubted, Some(why));
+            }
+            let seq_of = |switch: SwitchId| seqs.get(switch.index()).copied();
+            judgement.fill_seqs(|it| {
+                view.network.past_switch_id(it).and_then(seq_of).unwrap_or_default()
+            });
+            Verdict { recorded: Some(false), detail, ..Verdict::of_step(position, judgement) }
+        });
+        out.answers.push((run.asker, verdicts.collect()));
+    }
+}
+
+impl<T> DryRun<T> {
+    /// False if one has come or gone meanwhile, or was granted on a later cut than this.
+    fn has_waivers_of(&self, position: Position, view: &View<T>) -> bool {
+        self.steps.iter().all(|step| {
+            let waivers = (view.waivers_of)(step);
+            waivers.iter().all(|it| it.after <= position)
+                && waivers.iter().map(|it| &it.expect).eq(&step.expect[self.own_expects..])
+        })
+    }
+
+    /// Only a resync counts, or a change with the very `seq` that the switch is to have next.
+    fn find_reveals(&self, view: &View<T>) -> BTreeMap<SwitchId, usize> {
+        let counts = |it: &&Change| it.may_skip() || it.seq == view.placed_seq(it.switch).next();
+        let reveals = self.steps.iter().enumerate().rev().flat_map(|(index, step)| {
+            let revealed = view.blind.revealed_by(step.changes.iter().filter(counts));
+            revealed.into_iter().map(move |switch| (switch, index))
+        });
+        reveals.collect()
+    }
+}

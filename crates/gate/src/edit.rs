@@ -1,0 +1,60 @@
+//! Edits of the topology, and new sets of intents. Each is read only when its turn has come, against
+//! the network as it is then.
+
+use std::sync::Arc;
+
+use hopcheck_messages::{EditFile, GateMode};
+use hopcheck_model::{Expect, Network, Step, json};
+
+use crate::candidate::Candidate;
+use crate::{Action, Asker, Gate, View};
+
+pub struct Edit {
+    pub file: EditFile,
+    /// The network after its step.
+    pub network: Arc<Network>,
+    /// What waivers have added to its step's `expect`.
+    pub waived: Vec<Expect>,
+}
+
+impl<T: Clone> Gate<T> {
+    /// Gives the candidate its step, and gives it back unless it is dealt with.
+    pub(crate) fn read_edit(
+        &mut self,
+        mut candidate: Candidate<T>,
+        view: &View<T>,
+    ) -> Option<Candidate<T>> {
+        let (Some(edit), &Asker::Edit(id)) = (&mut candidate.edit, &candidate.asker) else {
+            return Some(candidate);
+        };
+        if let Some(&(position, _)) = self.memory.recorded(candidate.attempt) {
+            self.out.actions.push(Action::EditRepeats(id, position));
+            return None;
+        }
+        let (mut step, network) = match read(view.network, &edit.file) {
+            Ok(read) => read,
+            Err(problem) => {
+                self.out.refuse(candidate.asker, problem);
+                return None;
+            }
+        };
+        if edit.file.mode == Some(GateMode::DryRun) {
+            self.dry_runs.start(candidate.asker, step, true, candidate.asked, view, &mut self.out);
+            return None;
+        }
+        (edit.network, edit.waived) = (network.into(), view.waived_for(&step));
+        step.expect.extend_from_slice(&edit.waived);
+        candidate.step = Arc::new(step);
+        Some(candidate)
+    }
+}
+
+/// The file's step, and the network after it.
+fn read(network: &Network, file: &EditFile) -> Result<(Step, Network), String> {
+    let parse_change = |network: &_, line: &_| match file.mode {
+        Some(GateMode::DryRun) => json::parse_proposal(network, line),
+        _ => json::parse_change(network, line).map_err(|it| it.error),
+    };
+    let (step, network) = json::parse_step(network, &file.lines, parse_change)?;
+    Ok((Step { intents: file.intents.clone(), sender: file.sender.clone(), ..step }, network))
+}

@@ -1,0 +1,80 @@
+//! Works out the verdict of a suspect, while the line moves on.
+//!
+//! One unexpected finding makes a suspect. The verdict needs every kind too, and proving that a kind
+//! is absent can take a hundred times as long.
+
+use hopcheck_model::{Position, Seq, SwitchId};
+
+use crate::candidate::Candidate;
+use crate::line::LineEntry;
+use crate::slow::{Overtaken, Overtaking};
+use crate::trial::{Outcomes, Role, Trial, passes};
+use crate::{Gate, Pace, TrialId, View};
+
+pub struct Explanation<T> {
+    pub trial: TrialId,
+    pub candidate: Candidate<T>,
+    /// Nothing has been found, but a shard has left it.
+    is_slow: bool,
+    committed: Position,
+    /// The cut that it would have followed.
+    position: Position,
+    seqs: Vec<Seq>,
+}
+
+impl<T: Clone> Gate<T> {
+    /// For one that would have come next.
+    pub(crate) fn explain(&mut self, entry: LineEntry<T>, view: &View<T>) {
+        let is_slow = passes(&entry.judgement);
+        if is_slow {
+            self.overtaking =
+                Some(Overtaking { overtaken: Overtaken::default(), yielding: Vec::new() });
+        }
+        let mut steps = self.rounds.uncommitted(view);
+        steps.push((entry.packed, Role::Judged(0)));
+        let pace = if is_slow || entry.is_wide { Pace::Slow } else { Pace::Quick };
+        let switches = (0..view.network.switch_slots() as u32).map(SwitchId);
+        self.explanations.push(Explanation {
+            trial: self.out.ask(Trial { steps, ..Trial::default() }, pace),
+            candidate: entry.candidate,
+            is_slow,
+            committed: view.committed,
+            position: view.last(),
+            seqs: switches.map(|switch| view.placed_seq(switch)).collect(),
+        });
+    }
+
+    pub(crate) fn finish_explanations(&mut self, view: &View<T>) {
+        let mut again = Vec::new();
+        for explanation in std::mem::take(&mut self.explanations) {
+            let Explanation { trial, is_slow, committed, .. } = explanation;
+            let Some(answered) = self.out.answered.remove(&trial) else {
+                // One that is thorough has been tried again already, or can wait.
+                if !is_slow && !explanation.candidate.is_thorough && (view.is_held_up)(trial) {
+                    self.out.forget(trial);
+                    again.push(Candidate { is_thorough: true, ..explanation.candidate });
+                } else {
+                    self.explanations.push(explanation);
+                }
+                continue;
+            };
+            let Explanation { candidate, position, seqs, .. } = explanation;
+            let judgement = Outcomes::on(committed, answered)
+                .map(|mut it| it.judgements.remove(&0).unwrap_or_default());
+            let overtaken = is_slow.then(|| self.end_overtaking());
+            match (judgement, overtaken) {
+                (Some(found), _) if !passes(&found) && candidate.has_current_waivers(view) => {
+                    let seq_of = |it: SwitchId| seqs.get(it.index()).copied().unwrap_or_default();
+                    self.conclude(candidate, found, None, (position, seq_of), view);
+                }
+                (judgement, Some(overtaken)) => {
+                    self.bring_back(candidate, judgement.filter(passes), overtaken, view);
+                }
+                // It was screened on top of something that has dropped out since, a failure has made
+                // the shards pass this cut, or a waiver has come.
+                _ => again.push(candidate.made_thorough()),
+            }
+        }
+        self.queue.put_back(again);
+    }
+}

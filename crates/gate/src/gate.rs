@@ -1,0 +1,241 @@
+//! The gate's state, and the events that it takes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_messages::{EditFile, HeldStatus};
+use hopcheck_model::{Change, Footprint, Network, Position, Seq, Step, Targets, Verdict};
+use hopcheck_order::Sequencer;
+use smallvec::SmallVec;
+
+use crate::candidate::Candidate;
+use crate::dry_run::DryRuns;
+use crate::edit::Edit;
+use crate::explain::Explanation;
+use crate::footprints::ranges;
+use crate::line::Line;
+use crate::memory::Memory;
+use crate::queue::Queue;
+use crate::reservation::Reservation;
+use crate::round::Rounds;
+use crate::slow::Overtaking;
+use crate::{Action, Answered, Asker, Blobs, EditId, Moment, Pace, Trial, TrialId, View, cycles};
+
+pub struct Gate<T> {
+    pub(crate) queue: Queue<T>,
+    pub(crate) line: Line<T>,
+    pub(crate) rounds: Rounds,
+    pub(crate) explanations: Vec<Explanation<T>>,
+    /// Set while a slow candidate is judged beside the line.
+    pub(crate) overtaking: Option<Overtaking<T>>,
+    pub(crate) reservation: Reservation,
+    pub(crate) dry_runs: DryRuns<T>,
+    pub(crate) memory: Memory,
+    /// Steps through here that have yet to be placed are the line's own.
+    pub(crate) own_through: Position,
+    pub(crate) out: Outgoing<T>,
+}
+
+/// What the gate has to say, and the trials that it has had answered.
+pub struct Outgoing<T> {
+    pub actions: Vec<Action<T>>,
+    /// These wait for the log.
+    pub answers: Vec<(Asker<T>, Vec<Verdict>)>,
+    pub answered: BTreeMap<TrialId, Answered>,
+    trials: u64,
+}
+
+impl<T> Outgoing<T> {
+    pub fn ask(&mut self, trial: Trial, pace: Pace) -> TrialId {
+        self.trials += 1;
+        self.actions.push(Action::Try(TrialId(self.trials), trial, pace));
+        TrialId(self.trials)
+    }
+
+    pub fn forget(&mut self, id: TrialId) {
+        self.answered.remove(&id);
+        self.actions.push(Action::Forget(id));
+    }
+
+    pub fn refuse(&mut self, asker: Asker<T>, reason: impl ToString) {
+        self.actions.push(Action::Answer(asker, Verdict::refused(None, None, reason)));
+    }
+}
+
+impl<T: Clone> Gate<T> {
+    /// For a log that ends at `position`. Advance it once before any step is placed.
+    pub fn new(blobs: &Blobs, position: Position) -> Self {
+        let (actions, answers, answered) = Default::default();
+        Self {
+            queue: Queue::new(),
+            line: Line::new(),
+            rounds: Rounds::default(),
+            explanations: Vec::new(),
+            overtaking: None,
+            reservation: Reservation::default(),
+            dry_runs: DryRuns::new(),
+            memory: Memory::new(blobs, position),
+            own_through: position,
+            out: Outgoing { actions, answers, answered, trials: 0 },
+        }
+    }
+
+    /// Takes changes that are to be recorded as one step, if it passes. With a `seq` of 0 in all of
+    /// them, they get their switches' next.
+    pub fn handle_step(&mut self, mut changes: Vec<(T, Change)>, attempt: u64, view: &View<T>) {
+        sort_by_seq(&mut changes);
+        let (asker, step) = unzip(changes);
+        let numbered = step.changes.iter().filter(|change| change.seq != Seq(0)).count();
+        if numbered != 0 && numbered != step.changes.len() {
+            self.out.refuse(asker, "give every line of an atomic step a seq, or none");
+        } else if let Some((switch, seq)) = cycles::inner_gap(&step.changes) {
+            let name = view.network.switch_name(switch);
+            let problem = format!(
+                "this step has {name}'s changes before and after seq {seq}, but not that one"
+            );
+            self.out.refuse(asker, problem);
+        } else {
+            self.enqueue(step, asker, attempt, None, view);
+        }
+    }
+
+    pub fn handle_dry_run(&mut self, mut changes: Vec<(T, Change)>, atomic: bool, view: &View<T>) {
+        if atomic {
+            sort_by_seq(&mut changes);
+        }
+        let (asker, step) = unzip(changes);
+        self.dry_runs.start(asker, step, atomic, Moment::of(view), view, &mut self.out);
+    }
+
+    /// Edits all come here, gated or not, so that the network never changes under a round.
+    pub fn handle_edit(&mut self, id: EditId, file: EditFile, view: &View<T>) {
+        let attempt = file.attempt;
+        let edit = Edit { file, network: view.network.clone(), waived: Vec::new() };
+        self.enqueue(Step::default(), Asker::Edit(id), attempt, Some(edit.into()), view);
+    }
+
+    /// Drops those of the askers' candidates that wait for another change.
+    pub fn handle_withdrawn(&mut self, is_withdrawn: impl Fn(&T) -> bool) {
+        self.queue.take_parked(|it| it.asker.tags().iter().any(&is_withdrawn));
+    }
+
+    pub fn handle_answered(&mut self, id: TrialId, answered: Answered) {
+        self.out.answered.insert(id, answered);
+    }
+
+    /// Call this for every step that gets a position, with the targets from before it.
+    pub fn handle_placed(&mut self, position: Position, step: &Step, targets: &Targets) {
+        let has_new_target = self.rounds.note_placed(position, step, targets);
+        if position <= self.own_through || self.is_idle() {
+            return;
+        }
+        let is_entangled = has_new_target || targets.is_written_by(step);
+        let footprint = if is_entangled { Footprint::Everything } else { step.footprint() };
+        self.line.note_intruder(&footprint);
+        self.overtaking.iter_mut().for_each(|it| it.overtaken.add(ranges(&footprint)));
+    }
+
+    /// The base is being replaced, so every undecided candidate is judged afresh.
+    pub fn handle_new_base(&mut self) {
+        let mut again = Vec::new();
+        for explanation in self.explanations.drain(..) {
+            self.out.forget(explanation.trial);
+            again.push(explanation.candidate);
+        }
+        again.extend(self.overtaking.take().into_iter().flat_map(|it| it.yielding));
+        again.extend(self.line.dissolve());
+        self.queue.put_back(again);
+        self.reservation.release();
+    }
+
+    /// Carry out the actions, place the reports that can then be placed, and call this again, until
+    /// it returns none.
+    pub fn advance(&mut self, view: &View<T>) -> Vec<Action<T>> {
+        self.finish_rounds(view);
+        // After a step is placed the view is out of date, and after a line has ended reports go first.
+        if !self.decide(view) {
+            self.finish_explanations(view);
+            self.refuse_cycles(view);
+            self.dry_runs.advance(view, &mut self.out);
+            self.start_rounds(view);
+        }
+        self.log_memory();
+        let Outgoing { actions, answers, .. } = &mut self.out;
+        actions
+            .extend((!answers.is_empty()).then(|| Action::AnswerOnceLogged(answers.split_off(0))));
+        actions.extend(self.reservation.poll_scope(view.now_us).map(Action::Reserve));
+        std::mem::take(actions)
+    }
+
+    /// Whether nothing is being judged that a report could get in the way of.
+    pub fn is_idle(&self) -> bool {
+        self.line.is_empty() && self.overtaking.is_none()
+    }
+
+    /// Who waits for a `seq` or an `after`.
+    pub fn held(&mut self, sequencer: &Sequencer<T>) -> impl Iterator<Item = &T> {
+        self.queue.unpark(sequencer);
+        self.queue.parked().flat_map(|(_, _, it)| it.asker.tags())
+    }
+
+    /// How many steps are held, and what each waits for.
+    pub fn held_status(&self, network: &Network) -> (usize, impl Iterator<Item = HeldStatus>) {
+        let name = |switch| network.switch_name(switch).clone();
+        let held = self.queue.parked().filter_map(move |(switch, seq, candidate)| {
+            let own = candidate.changes().first()?;
+            // One whose `seq` a held report has waits for whatever that report does.
+            ((own.switch, own.seq) != (switch, seq)).then(|| HeldStatus {
+                switch: name(own.switch),
+                seq: own.seq,
+                waits_for: vec![(name(switch), seq)],
+            })
+        });
+        (self.queue.parked_count(), held)
+    }
+
+    pub(crate) fn log_memory(&mut self) {
+        let blobs = self.memory.take_blobs();
+        self.out.actions.extend((!blobs.is_empty()).then_some(Action::Log(blobs)));
+    }
+
+    fn enqueue(
+        &mut self,
+        step: Step,
+        asker: Asker<T>,
+        attempt: u64,
+        edit: Option<Box<Edit>>,
+        view: &View<T>,
+    ) {
+        if let Some(first) = self.memory.verdict_of(attempt) {
+            return self.out.answers.push((asker, vec![first]));
+        }
+        let candidate = Candidate {
+            step: Arc::new(step),
+            asker,
+            attempt,
+            arrival: self.queue.count_arrival(),
+            came_at: view.last(),
+            asked: Moment::of(view),
+            edit,
+            turn: None,
+            is_thorough: false,
+            may_be_left: true,
+        };
+        self.queue.push(candidate);
+    }
+}
+
+/// A line would otherwise wait for ever for one that comes later in its own step.
+fn sort_by_seq<T>(changes: &mut [(T, Change)]) {
+    let mut last = foldhash::HashMap::default();
+    let mut is_next =
+        |it: &Change| last.insert(it.switch, it.seq).is_none_or(|last| last <= it.seq);
+    if changes.len() > 1 && !changes.iter().all(|(_, change)| is_next(change)) {
+        changes.sort_by_key(|(_, change)| (change.switch, change.seq));
+    }
+}
+
+fn unzip<T>(changes: Vec<(T, Change)>) -> (Asker<T>, Step) {
+    let (tags, changes): (SmallVec<_>, SmallVec<_>) = changes.into_iter().unzip();
+    (Asker::Changes(tags), Step { changes, ..Step::default() })
+}

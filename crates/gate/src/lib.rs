@@ -1,0 +1,43 @@
+//! The gate: changes that are recorded only if they are safe at their own position.
+//!
+//! A [`Gate`] takes events through `handle_*`. [`Gate::advance`] is shown a [`View`] of the log's
+//! order and the time, and hands back [`Action`]s. [`BlindSpots`] is a second, smaller machine, which
+//! knows whose tables the log lacks. Neither knows how steps are logged, or how shards are reached.
+//!
+//! Candidates wait in the `queue` until `admit` takes them into a `line`, which the shards judge in each `round`, ahead of the
+//! log, and whose head the gate then has to `decide`. Once reports have got in the way, the line is
+//! judged under a `reservation` of its destinations. Its first candidate is then always decided, so
+//! nothing starves.
+//!
+//! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. So
+//! does a `slow` one, which comes back if it passes. A `dry_run` is judged like a line, but never
+//! placed. A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
+
+mod admit;
+mod blind;
+mod blobs;
+mod candidate;
+mod cycles;
+mod decide;
+mod dry_run;
+mod edit;
+mod explain;
+mod footprints;
+mod gate;
+mod interface;
+mod line;
+mod memory;
+mod numbering;
+mod queue;
+mod reservation;
+mod round;
+mod slow;
+mod spots;
+mod trial;
+
+pub use blind::{BlindSpots, Repeat};
+pub use blobs::{Blob, Blobs};
+pub use gate::Gate;
+pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};
+pub use spots::{Moment, Spots};
+pub use trial::{Packed, Role, Trial, Tried};

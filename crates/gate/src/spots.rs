@@ -1,0 +1,135 @@
+//! The switches that are blind at one moment, and what that means for a question.
+//!
+//! A question is about the network at the moment that it was asked. So a stale switch stands in its
+//! way only until it has reported past that moment, however far behind the present it still is.
+
+use std::collections::BTreeMap;
+
+use hopcheck_messages::{BlindCause, BlindSpot};
+use hopcheck_model::{Judgement, Network, Reason, SwitchId, Violation};
+use hopcheck_order::Sequencer;
+
+use crate::View;
+
+/// How long a question waits for a held report, or for a switch that isn't known to be just stalling.
+const BRIEF_US: u64 = 1_000_000;
+/// A switch that is further behind than this is taken to be down, and not stalling.
+const STALL_US: u64 = 15_000_000;
+
+/// When a question was asked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Moment {
+    /// By the switches' clocks.
+    pub(crate) time_us: u64,
+    /// By the leader's.
+    wall_us: u64,
+}
+
+impl Moment {
+    pub fn new<T>(sequencer: &Sequencer<T>, now_us: u64) -> Self {
+        Self { time_us: sequencer.now_us().max(1), wall_us: now_us }
+    }
+
+    pub(crate) fn of<T>(view: &View<T>) -> Self {
+        Self::new(view.sequencer, view.now_us)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Spot {
+    pub(crate) cause: BlindCause,
+    /// The `seq` that the cause is about, if there is one.
+    pub(crate) seq: Option<hopcheck_model::Seq>,
+    /// In Unix time.
+    pub(crate) since_us: u64,
+    /// Its tables are known up to this time by the switches' clocks. 0 unless it is only stale.
+    pub(crate) known_us: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Spots(pub(crate) BTreeMap<SwitchId, Spot>);
+
+impl Spot {
+    fn why(&self) -> String {
+        match (self.cause, self.seq) {
+            (BlindCause::Refused, Some(seq)) => {
+                format!("a report was refused; it needs seq {seq} or a resync")
+            }
+            (BlindCause::Held, Some(seq)) => format!("its report with seq {seq} is held"),
+            (BlindCause::Clash, Some(seq)) => format!(
+                "a second report with seq {seq} was refused; it needs those ops under a new seq, \
+                 or a resync"
+            ),
+            (BlindCause::Restored, _) => "the log was restored; it needs a resync".into(),
+            (BlindCause::Stale, _) => "it is stale".into(),
+            (_, None) => "many reports with used seqs were refused; it needs a resync".into(),
+        }
+    }
+}
+
+impl Spots {
+    /// Those that stand in the way of a question, in id order.
+    pub fn at(&self, asked: Moment) -> impl Iterator<Item = SwitchId> {
+        self.0.keys().copied().filter(move |&switch| self.is_blind(switch, asked))
+    }
+
+    /// Whether the switch stands in the way of a question, and may soon cease to. A refused report,
+    /// or a restore, takes somebody to mend it.
+    pub fn is_awaited(&self, switch: SwitchId, asked: Moment, now_us: u64) -> bool {
+        let Some(spot) = self.0.get(&switch).filter(|_| self.is_blind(switch, asked)) else {
+            return false;
+        };
+        let patience_us = (spot.known_us + STALL_US).saturating_sub(asked.time_us).max(BRIEF_US);
+        matches!(spot.cause, BlindCause::Held | BlindCause::Stale)
+            && now_us < asked.wall_us + patience_us
+    }
+
+    pub fn status(&self, switch: SwitchId, network: &Network) -> Option<BlindSpot> {
+        let (spot, switch) = (self.0.get(&switch)?, network.switch_name(switch).clone());
+        Some(BlindSpot { switch, why: spot.why(), cause: spot.cause, since_us: spot.since_us })
+    }
+
+    pub fn statuses(&self, network: &Network) -> Vec<BlindSpot> {
+        self.0.keys().filter_map(|&switch| self.status(switch, network)).collect()
+    }
+
+    /// Each switch with its `known_us`, for a trial.
+    pub(crate) fn known_us(&self) -> std::sync::Arc<[(SwitchId, u64)]> {
+        self.0.iter().map(|(&switch, spot)| (switch, spot.known_us)).collect()
+    }
+
+    /// A blind switch that an alarm rests on: each of its witnesses goes through one.
+    pub(crate) fn under_alarm(
+        &self,
+        judgement: &Judgement,
+        asked: Moment,
+        is_revealed: impl Fn(SwitchId) -> bool,
+        network: &Network,
+    ) -> Option<SwitchId> {
+        let is_blind = |it: &SwitchId| self.is_blind(*it, asked) && !is_revealed(*it);
+        let on = |witness: &Violation| {
+            let hops = witness.paths.iter().flat_map(|path| &path.hops);
+            hops.filter_map(|hop| network.switch_id(&hop.switch)).find(is_blind)
+        };
+        let all: Option<Vec<_>> = judgement.violations.iter().map(on).collect();
+        all?.first().copied().filter(|_| judgement.doubt != Some(Reason::TooComplex))
+    }
+
+    /// What is left of a judgement that rests on the switch, and the verdict's `detail`.
+    pub(crate) fn doubt(
+        &self,
+        judgement: Judgement,
+        switch: SwitchId,
+        network: &Network,
+    ) -> (Judgement, String) {
+        let why = self.0.get(&switch).map_or("it was blind when this was judged".into(), Spot::why);
+        let detail =
+            format!("the tables of {} aren't known, since {why}", network.switch_name(switch));
+        let suspected = [judgement.violations, judgement.suspected].concat();
+        (Judgement { suspected, doubt: Some(Reason::BlindSpot), ..Judgement::default() }, detail)
+    }
+
+    pub(crate) fn is_blind(&self, switch: SwitchId, asked: Moment) -> bool {
+        self.0.get(&switch).is_some_and(|it| it.known_us < asked.time_us)
+    }
+}
