@@ -27,14 +27,8 @@ pub fn part(fabric: &Fabric, preset: &Preset, index: usize) -> Vec<Change> {
     {
         return overlay.part(fabric, index);
     }
-    let line = |switch, ops| Change::new(id(switch), Seq(0), ops);
     let Some(batch) = index.checked_sub(fabric.nodes.len()) else {
-        let mut ops = switch_ops(fabric, index).into_iter().chain(preset.ops(index)).peekable();
-        let mut lines = Vec::new();
-        while ops.peek().is_some() {
-            lines.push(line(index, ops.by_ref().take(OPS_PER_LINE).collect()));
-        }
-        return lines;
+        return lines(index, switch_ops(fabric, index).into_iter().chain(preset.ops(index)));
     };
     let mut ops = BTreeMap::<usize, Vec<Op>>::new();
     let first = batch * BLOCKS_PER_PART;
@@ -51,7 +45,15 @@ pub fn part(fabric: &Fabric, preset: &Preset, index: usize) -> Vec<Change> {
             ops.entry(switch).or_default().extend(planted.iter().cloned());
         }
     }
-    ops.into_iter().map(|(switch, ops)| line(switch, ops)).collect()
+    ops.into_iter().map(|(switch, ops)| Change::new(id(switch), Seq(0), ops)).collect()
+}
+
+pub fn lines(switch: usize, ops: impl IntoIterator<Item = Op>) -> Vec<Change> {
+    let (mut ops, mut lines) = (ops.into_iter().peekable(), Vec::new());
+    while ops.peek().is_some() {
+        lines.push(Change::new(id(switch), Seq(0), ops.by_ref().take(OPS_PER_LINE).collect()));
+    }
+    lines
 }
 
 fn switch_ops(fabric: &Fabric, switch: usize) -> Vec<Op> {

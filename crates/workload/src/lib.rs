@@ -16,21 +16,25 @@
 mod acl;
 mod base;
 mod fabric;
+mod family;
 mod intents;
+mod label;
 mod overlay;
 mod rule;
 mod shapes;
 mod wave;
 
+pub use label::{Kinds, Label, Upset, labels};
 pub use shapes::Shape;
-pub use wave::{Event, Kinds, Scenario, Storm, Timing, Wave};
+pub use wave::{Event, Scenario, Storm, Timing, Wave};
 
-use fabric::Fabric;
+use fabric::{Fabric, rng_for};
+use family::{Draw, Drawn};
 use hopcheck_model::{Change, Intent, Network, Prefix, VrfId};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use wave::Preset;
+use wave::{Preset, Source};
 
 /// The scales at which the address plans have room.
 pub const SCALES: RangeInclusive<f64> = 0.0..=2.0;
@@ -43,32 +47,83 @@ pub struct Spec {
     pub seed: u64,
 }
 
+impl Spec {
+    /// The share of changes that plant a narrow fault, unless another is asked for.
+    pub fn usual_faults(&self) -> f64 {
+        match self.shape {
+            Shape::Family => Draw::new(self.seed).changes.faults,
+            _ => Scenario::wave(1.0).faults,
+        }
+    }
+}
+
+#[derive(Clone)]
+enum Tables {
+    Fixed(Arc<Fabric>, Arc<Preset>),
+    Drawn(Arc<Drawn>),
+}
+
 #[derive(Clone)]
 pub struct Workload {
-    fabric: Arc<Fabric>,
-    preset: Arc<Preset>,
+    tables: Tables,
     wave: Arc<Wave>,
 }
 
 impl Workload {
     pub fn new(spec: Spec) -> Workload {
-        assert!(SCALES.contains(&spec.scale), "no workload has the scale {}", spec.scale);
-        let fabric = Arc::new(shapes::build(spec.shape, spec.scale, spec.seed));
-        let (wave, preset) = Wave::start(fabric.clone(), spec.scale);
-        Workload { fabric, preset: Arc::new(preset), wave: Arc::new(wave) }
+        Workload::spelled(spec, false)
+    }
+
+    /// A draw of the family whose access lists are split, merged, reordered and shadowed, otherwise
+    /// on each switch. It forwards every packet as [`Workload::new`]'s does, and has the same wave.
+    pub fn respelled(spec: Spec) -> Workload {
+        assert_eq!(spec.shape, Shape::Family, "only a draw can be respelled");
+        Workload::spelled(spec, true)
+    }
+
+    fn spelled(Spec { shape, scale, seed }: Spec, respelled: bool) -> Workload {
+        assert!(SCALES.contains(&scale), "no workload has the scale {scale}");
+        let mut rng = rng_for(&[seed, u64::MAX]);
+        let (tables, source) = match shapes::build(shape, scale, seed).map(Arc::new) {
+            Some(fabric) => {
+                let (mix, preset) = wave::Mix::start(fabric.clone(), scale, &mut rng);
+                (Tables::Fixed(fabric, Arc::new(preset)), Source::Fixed(Box::new(mix)))
+            }
+            None => {
+                let drawn = Drawn::new(seed, scale, respelled);
+                let (drawn, mix) = family::Mix::start(drawn, scale, &mut rng);
+                (Tables::Drawn(drawn), Source::Drawn(Box::new(mix)))
+            }
+        };
+        let wave = Arc::new(Wave::new(source, tables.network().switch_slots(), rng));
+        Workload { tables, wave }
     }
 
     pub fn network(&self) -> &Network {
-        &self.fabric.network
+        self.tables.network()
+    }
+
+    /// What the seed drew, in one line. Only the family has that.
+    pub fn describe(&self) -> Option<String> {
+        match &self.tables {
+            Tables::Fixed(..) => None,
+            Tables::Drawn(drawn) => Some(drawn.describe()),
+        }
     }
 
     pub fn base_parts(&self) -> usize {
-        base::parts(&self.fabric)
+        match &self.tables {
+            Tables::Fixed(fabric, _) => base::parts(fabric),
+            Tables::Drawn(drawn) => drawn.parts(),
+        }
     }
 
     /// Some lines of the base, to be applied in order. No other part has the same keys.
     pub fn base_part(&self, index: usize) -> Vec<Change> {
-        base::part(&self.fabric, &self.preset, index)
+        match &self.tables {
+            Tables::Fixed(fabric, preset) => base::part(fabric, preset, index),
+            Tables::Drawn(drawn) => drawn.part(index),
+        }
     }
 
     /// The whole base, made a few parts at a time on all cores.
@@ -93,8 +148,11 @@ impl Workload {
         &self,
         work: impl Fn(Vec<Change>) -> T + Sync,
     ) -> impl Iterator<Item = Vec<T>> {
-        let widest = self.fabric.blocks.len() > 100_000;
-        let batch = if widest { 8 } else { 128 };
+        let batch = match &self.tables {
+            Tables::Fixed(fabric, _) if fabric.blocks.len() > 100_000 => 8,
+            Tables::Fixed(..) => 128,
+            Tables::Drawn(_) => 32,
+        };
         (0..self.base_parts()).step_by(batch).map(move |first| {
             let parts = (first..self.base_parts().min(first + batch)).into_par_iter();
             parts.with_max_len(1).map(|index| work(self.base_part(index))).collect()
@@ -106,13 +164,29 @@ impl Workload {
         Wave::clone(&self.wave)
     }
 
-    /// Intents that leave the wave's labels as they are.
+    /// Intents that leave the wave's labels as they are. The family has none.
     pub fn intents(&self, count: usize) -> Vec<Intent> {
-        intents::intents(&self.fabric, count)
+        match &self.tables {
+            Tables::Fixed(fabric, _) => intents::intents(fabric, count),
+            Tables::Drawn(_) => Vec::new(),
+        }
     }
 
     /// The prefixes that the addresses are laid out in.
     pub fn blocks(&self) -> impl Iterator<Item = (VrfId, Prefix)> {
-        self.fabric.blocks.iter().map(|block| (block.space.vrf, block.prefix))
+        let blocks: Vec<_> = match &self.tables {
+            Tables::Fixed(it, _) => it.blocks.iter().map(|it| (it.space.vrf, it.prefix)).collect(),
+            Tables::Drawn(drawn) => drawn.blocks().collect(),
+        };
+        blocks.into_iter()
+    }
+}
+
+impl Tables {
+    fn network(&self) -> &Network {
+        match self {
+            Tables::Fixed(fabric, _) => &fabric.network,
+            Tables::Drawn(drawn) => drawn.network(),
+        }
     }
 }

@@ -31,16 +31,20 @@ pub enum Shape {
     FiveRegions,
     /// Larkspur with a million tenant routes over VXLAN
     Overlay,
+    /// A network and wave whose topology, routes, filters, state and changes the seed draws
+    Family,
 }
 
-pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Fabric {
+/// `None` for the family, which has no fixed shape.
+pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Option<Fabric> {
     let size = Size(scale);
     let larkspur =
         clos::Plan { regions: 1, aggregates: true, mix: Mix::DualStack, tenant_hosts: 0 };
     let plan = match shape {
-        Shape::Mesh => return mesh::mesh(size, seed),
-        Shape::Wan => return mesh::wan(size, seed),
-        Shape::Peer => return peer::build(size, seed),
+        Shape::Mesh => return Some(mesh::mesh(size, seed)),
+        Shape::Wan => return Some(mesh::wan(size, seed)),
+        Shape::Peer => return Some(peer::build(size, seed)),
+        Shape::Family => return None,
         Shape::Larkspur => larkspur,
         Shape::Overlay => clos::Plan { tenant_hosts: size.count(100_000, 200), ..larkspur },
         Shape::NoAggregates => clos::Plan { aggregates: false, ..larkspur },
@@ -48,7 +52,7 @@ pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Fabric {
         Shape::ManyVrfs => clos::Plan { mix: Mix::Vrfs(size.side(1000, 5)), ..larkspur },
         Shape::FiveRegions => clos::Plan { regions: 5, ..larkspur },
     };
-    clos::build(plan, size, seed)
+    Some(clos::build(plan, size, seed))
 }
 
 /// The share of the full number of rules. Most rules are a rack's prefix on a switch, so the number

@@ -33,9 +33,13 @@ impl Popular {
     /// A plain fabric has no favourites, so that its changes don't stay in a cache.
     pub fn new(fabric: &Fabric, rng: &mut Rng) -> Popular {
         let exponent = if fabric.plain { 0.0 } else { 1.0 };
+        Popular::among(&fabric.busy_nodes, &fabric.busy_blocks, exponent, rng)
+    }
+
+    pub fn among(switches: &[usize], blocks: &[usize], exponent: f64, rng: &mut Rng) -> Popular {
         Popular {
-            switches: Ranking::new(&fabric.busy_nodes, exponent, rng),
-            blocks: Ranking::new(&fabric.busy_blocks, exponent, rng),
+            switches: Ranking::new(switches, exponent, rng),
+            blocks: Ranking::new(blocks, exponent, rng),
         }
     }
 

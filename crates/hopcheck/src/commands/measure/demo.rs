@@ -85,7 +85,9 @@ impl Demo {
         let pairs = || events.iter().zip(&answers);
         let waits: Waits = pairs().map(|(event, answer)| Wait::of(event, answer)).collect();
         let planted = events.iter().filter(|event| !event.kinds.is_empty()).count();
-        let wrong = pairs().filter(|(event, answer)| !answer.agrees_with(event)).count();
+        let labelled = pairs().zip(drive::labels(&events, &answers));
+        let wrong =
+            labelled.filter(|((event, answer), it)| !answer.agrees_with(event, *it)).count();
         anyhow::ensure!(wrong == 0, "{wrong} changes didn't get the answer that they should have");
         let json = serde_json::json!({"changes": events.len(), "unsafe": planted, "waits": waits});
         let plain = format_args!(

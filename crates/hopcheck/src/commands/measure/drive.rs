@@ -9,7 +9,7 @@ use hopcheck_client::{Client, Target};
 use hopcheck_model::input::Input;
 use hopcheck_model::json::Json;
 use hopcheck_model::{Kind, Network, Outcome, Position, Verdict};
-use hopcheck_workload::{Event, Workload};
+use hopcheck_workload::{Event, Label, Workload};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use std::io::Write;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -59,14 +59,28 @@ impl Answer {
         self.verdict.as_deref().map(Verdict::kinds).unwrap_or_default()
     }
 
-    /// Whether it has the result and kinds of the event's label.
-    pub fn agrees_with(&self, event: &Event) -> bool {
-        let result = if event.kinds.is_empty() { Outcome::Safe } else { Outcome::Unsafe };
-        let slipped_through = |it: &Verdict| it.recorded == Some(true) && !it.expected;
+    /// Whether it has a result and kinds that the event's label allows.
+    pub fn agrees_with(&self, event: &Event, label: Label) -> bool {
+        let kinds = self.kinds();
+        let result = if kinds.is_empty() { Outcome::Safe } else { Outcome::Unsafe };
+        let is_meant = label.is_settled() && !event.change.expect.is_empty();
+        let must_be_expected =
+            |it: &Verdict| (is_meant || it.recorded == Some(true)) && !it.expected;
         self.result == result
-            && self.kinds() == event.kinds
-            && !self.verdict.as_deref().is_some_and(slipped_through)
+            && label.allows(&kinds)
+            && !self.verdict.as_deref().is_some_and(must_be_expected)
     }
+
+    /// Whether it is all that can be said. Where a rule can't be modelled, `unknown` is.
+    pub fn is_decided(&self) -> bool {
+        let reason = self.verdict.as_ref().and_then(|verdict| verdict.reason.as_deref());
+        matches!(self.result, Outcome::Safe | Outcome::Unsafe) || reason == Some("unmodelled")
+    }
+}
+
+/// The events' labels, in the order in which they were judged.
+pub fn labels(events: &[Event], answers: &[Answer]) -> Vec<Label> {
+    hopcheck_workload::labels(events, |index| answers[index].position.map(|it| it.0))
 }
 
 impl From<Verdict> for Answer {

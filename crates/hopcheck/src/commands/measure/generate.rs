@@ -6,11 +6,13 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Outcome};
-use hopcheck_workload::{Event, Workload};
+use hopcheck_workload::{Event, Label, labels};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::io::Write;
 use std::path::PathBuf;
+
+type Labelled<'a> = (&'a Event, Label);
 
 const LINES_PER_PIECE: usize = 10_000;
 const FILES: [&str; 8] = [
@@ -45,9 +47,9 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let scenario = self.wave.scenario(120.0)?;
+        let scenario = self.wave.scenario(self.workload.spec(), 120.0)?;
+        let workload = self.workload.make()?;
         let mut out = Folder::claim(&self.out, &FILES)?;
-        let workload = Workload::new(self.workload.spec());
         let network = workload.network();
         out.write("network.json", [json_lines([Json(network, network)])])?;
         if self.workload.intents > 0 {
@@ -66,10 +68,11 @@ impl Args {
 
         let _spinner = progress::spinner("writing the wave");
         let events = workload.wave().run(&scenario);
-        let pieces = |text: &(dyn Fn(&[Event]) -> Vec<u8> + Sync)| -> Vec<_> {
-            events.par_chunks(LINES_PER_PIECE).map(|piece| self.pack(text(piece))).collect()
+        let labelled: Vec<_> = events.iter().zip(labels(&events, |it| Some(it as u64))).collect();
+        let pieces = |text: &(dyn Fn(&[Labelled]) -> Vec<u8> + Sync)| -> Vec<_> {
+            labelled.par_chunks(LINES_PER_PIECE).map(|piece| self.pack(text(piece))).collect()
         };
-        let wave = pieces(&|piece| json_lines(piece.iter().map(|it| Json(network, &it.change))));
+        let wave = pieces(&|piece| json_lines(piece.iter().map(|it| Json(network, &it.0.change))));
         out.write(&self.large("wave"), wave)?;
         let labels = pieces(&|piece| json_lines(piece.iter().map(|it| label(network, it))));
         out.write(&self.large("labels"), labels)?;
@@ -79,9 +82,11 @@ impl Args {
         let faults = events.iter().filter(|it| !it.kinds.is_empty()).count();
         let json = serde_json::json!({
             "switches": switches, "rules": rules, "changes": changes, "broad": broad, "unsafe": faults,
+            "draw": workload.describe(),
         });
+        let draw = workload.describe().map(|it| format!("Drew {it}.\n")).unwrap_or_default();
         let plain = format_args!(
-            "Wrote {switches} switches, {rules} rules and {changes} changes ({broad} broad, \
+            "{draw}Wrote {switches} switches, {rules} rules and {changes} changes ({broad} broad, \
              {faults} unsafe) to {}.",
             self.out.display()
         );
@@ -111,12 +116,20 @@ pub fn json_lines(values: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
     text
 }
 
-fn label(network: &Network, event: &Event) -> impl Serialize {
-    serde_json::json!({
+fn label(network: &Network, (event, label): &Labelled) -> impl Serialize {
+    let result = match label.kinds {
+        [] => label.is_settled().then_some(Outcome::Safe),
+        _ => Some(Outcome::Unsafe),
+    };
+    let mut json = serde_json::json!({
         "switch": network.switch_name(event.change.switch),
         "seq": event.change.seq,
-        "result": if event.kinds.is_empty() { Outcome::Safe } else { Outcome::Unsafe },
-        "kinds": event.kinds,
+        "result": result,
+        "kinds": label.kinds,
         "broad": event.broad,
-    })
+    });
+    if !label.is_settled() {
+        json["open"] = serde_json::json!(label.open);
+    }
+    json
 }

@@ -1,6 +1,6 @@
 //! The options that choose a workload and its wave.
 
-use hopcheck_workload::{SCALES, Scenario, Shape, Spec, Storm, Timing};
+use hopcheck_workload::{SCALES, Scenario, Shape, Spec, Storm, Timing, Workload};
 
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Workload")]
@@ -17,11 +17,24 @@ pub struct WorkloadOptions {
     /// Also declare this many intents
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     pub intents: usize,
+    /// With the family, split, merge, reorder and shadow the ACLs' entries. Forwarding stays the same
+    #[arg(long)]
+    pub respell: bool,
 }
 
 impl WorkloadOptions {
     pub fn spec(&self) -> Spec {
         Spec { shape: self.shape, scale: self.scale, seed: self.seed }
+    }
+
+    pub fn make(&self) -> anyhow::Result<Workload> {
+        let is_draw = self.shape == Shape::Family;
+        anyhow::ensure!(is_draw || !self.respell, "--respell needs the shape `family`");
+        anyhow::ensure!(
+            !is_draw || self.intents == 0,
+            "the family has no intents; leave out --intents"
+        );
+        Ok(if self.respell { Workload::respelled(self.spec()) } else { Workload::new(self.spec()) })
     }
 }
 
@@ -37,9 +50,10 @@ pub struct WaveOptions {
     /// The share of changes that are broad [default: 0.001]
     #[arg(long, value_parser = share, value_name = "SHARE")]
     pub broad: Option<f64>,
-    /// The share of changes that plant a narrow fault. With 0, nothing is unsafe
-    #[arg(long, default_value_t = 0.0012, value_parser = share, value_name = "SHARE")]
-    pub faults: f64,
+    /// The share of changes that plant a narrow fault. With 0, none is planted [default: 0.0012, or what
+    /// the family's seed draws]
+    #[arg(long, value_parser = share, value_name = "SHARE")]
+    pub faults: Option<f64>,
     /// Add a storm, one second in. Several follow each other
     #[arg(long, value_enum)]
     pub storm: Vec<Storm>,
@@ -55,7 +69,11 @@ pub struct WaveOptions {
 const MOST_CHANGES: f64 = 100e6;
 
 impl WaveOptions {
-    pub fn scenario(&self, default_seconds: f64) -> anyhow::Result<Scenario> {
+    pub fn scenario(&self, spec: Spec, default_seconds: f64) -> anyhow::Result<Scenario> {
+        anyhow::ensure!(
+            spec.shape != Shape::Family || self.storm.is_empty(),
+            "the family has no storms; leave out --storm"
+        );
         let wave = Scenario::wave(self.seconds.unwrap_or(default_seconds));
         let rate = self.rate.unwrap_or(wave.rate);
         anyhow::ensure!(
@@ -69,7 +87,7 @@ impl WaveOptions {
         Ok(Scenario {
             rate,
             broad: self.broad.unwrap_or(wave.broad),
-            faults: self.faults,
+            faults: self.faults.unwrap_or_else(|| spec.usual_faults()),
             storms: starts.collect(),
             timing: self.timed.then_some(timing),
             ..wave

@@ -1,7 +1,7 @@
-//! Percentiles of waits, in which `unknown`, a refusal or no answer counts as endless.
+//! Percentiles of waits, in which `unknown`, a refusal or no answer counts as endless. Only
+//! `unmodelled` doesn't, since no verifier could say more.
 
 use super::drive::Answer;
-use hopcheck_model::Outcome;
 use hopcheck_workload::Event;
 use rayon::slice::ParallelSliceMut;
 use serde::{Serialize, Serializer};
@@ -22,15 +22,14 @@ impl Wait {
 
     /// From when the change was due or, if it is timed, installed.
     pub fn of(event: &Event, answer: &Answer) -> Wait {
-        let decided = matches!(answer.result, Outcome::Safe | Outcome::Unsafe);
-        Wait::since(event, answer.answered_us.filter(|_| decided))
+        Wait::since(event, answer.answered_us.filter(|_| answer.is_decided()))
     }
 
     pub fn since(event: &Event, until_us: Option<u64>) -> Wait {
         until_us.map_or(Wait::ENDLESS, |us| Wait::from_us(us.saturating_sub(event.installed_us)))
     }
 
-    fn ms(self) -> Option<f64> {
+    pub fn ms(self) -> Option<f64> {
         (self != Wait::ENDLESS).then(|| self.ns as f64 / 1e6)
     }
 }

@@ -1,7 +1,7 @@
 //! Checks every answer of a wave against what the generator knows.
 
 use super::timed::Timed;
-use crate::commands::measure::drive::Answer;
+use crate::commands::measure::drive::{Answer, labels};
 use crate::commands::measure::waits::{Wait, Waits};
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::json::Json;
@@ -21,6 +21,8 @@ pub struct Checked {
     /// By reason.
     pub unknown: BTreeMap<String, usize>,
     pub unanswered: usize,
+    /// Those whose label leaves some kind open.
+    pub open: usize,
     #[serde(flatten)]
     pub wrong: Wrong,
     pub timed: Option<Timed>,
@@ -93,14 +95,10 @@ impl Checked {
     }
 
     pub fn add_labels(&mut self, network: &Network, events: &[Event], answers: &[Answer]) {
-        for (event, answer) in events.iter().zip(answers) {
-            if answer.result != Outcome::Unknown && !answer.agrees_with(event) {
-                self.wrong.add(
-                    network,
-                    event,
-                    answer,
-                    format_args!("the new kinds are {:?}", event.kinds),
-                );
+        for ((event, answer), label) in events.iter().zip(answers).zip(labels(events, answers)) {
+            self.open += usize::from(!label.is_settled());
+            if answer.result != Outcome::Unknown && !answer.agrees_with(event, label) {
+                self.wrong.add(network, event, answer, format_args!("its label is {label:?}"));
             }
         }
     }
@@ -125,6 +123,9 @@ impl Display for Checked {
         }
         if self.unanswered > 0 {
             write!(f, ", {} missing", self.unanswered)?;
+        }
+        if self.open > 0 {
+            write!(f, "; {} have a label that leaves kinds open", self.open)?;
         }
         write!(f, "; {}", self.wrong)?;
         self.timed.iter().try_for_each(|timed| write!(f, "\n  {timed}"))

@@ -8,7 +8,7 @@ use crate::commands::measure::drive::Answer;
 use crate::commands::measure::waits::{Wait, Waits};
 use crate::output::{Printer, progress};
 use hopcheck_engine::Engine;
-use hopcheck_model::{Action, Op, Position, Scope, Seq, Step, Verdict};
+use hopcheck_model::{Action, Op, Outcome, Position, Scope, Seq, Step, Verdict};
 use hopcheck_workload::{Event, Scenario, Workload};
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
@@ -17,14 +17,26 @@ use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+const BULK_OPS: usize = 100;
+
 #[derive(Serialize)]
-struct Report {
+struct Loaded {
+    switches: usize,
     rules: u64,
     classes: u64,
     load_s: f64,
     /// How much the process grew by.
     memory_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    loaded: Loaded,
     narrow_per_s: f64,
+    all: Waits,
+    /// How many cores the wave would keep busy.
+    cores: f64,
     /// By what the change does.
     sorts: BTreeMap<String, Sort>,
 }
@@ -37,26 +49,38 @@ struct Sort {
 }
 
 pub fn run(args: &Args, workload: &Workload, printer: &mut Printer) -> anyhow::Result<()> {
-    let scenario = Scenario { timing: None, ..args.wave.scenario(30.0)? };
+    let scenario = Scenario { timing: None, ..args.scenario(30.0)? };
     let events = workload.wave().run(&scenario);
     let before_bytes = resident_bytes();
     let (mut engine, load_time) = load(workload, args.workload.intents);
     let (stats, memory_bytes) = (engine.stats(), resident_bytes().saturating_sub(before_bytes));
-
     let network = workload.network();
+    let (rules, classes, load_s) =
+        (stats.routes + stats.filters, stats.classes, load_time.as_secs_f64());
+    let loaded = Loaded { switches: network.switch_slots(), rules, classes, load_s, memory_bytes };
+    publish(printer, "load", &loaded)?;
+
+    let (began, limit_s) = (Instant::now(), args.judge_s.unwrap_or(f64::INFINITY));
     let (mut answers, mut times) = (Vec::new(), BTreeMap::<_, Vec<Duration>>::new());
     let mut cut = vec![Seq(0); network.switch_slots()];
     let bar = progress::bar("judging", events.len() as u64);
     for (position, event) in bar.wrap_iter((1..).zip(&events)) {
+        if began.elapsed().as_secs_f64() > limit_s {
+            break;
+        }
         let step = Step::from(event.change.clone());
         let start = Instant::now();
         let mut judgement = engine.judge(&step);
-        times.entry(sort_of(event)).or_default().push(start.elapsed());
+        let time = start.elapsed();
+        times.entry(sort_of(event, judgement.outcome())).or_default().push(time);
         cut[event.change.switch.index()] = event.change.seq;
         judgement.fill_seqs(|name| network.switch_id(name).map_or(Seq(0), |id| cut[id.index()]));
         answers.push(Answer::from(Verdict::of_step(Position(position), judgement)));
     }
     drop((engine, bar));
+    let judged_s = scenario.seconds * answers.len() as f64 / events.len().max(1) as f64;
+    let unanswered = |at| Answer { position: Some(Position(at as u64)), ..Answer::default() };
+    answers.extend((answers.len() + 1..=events.len()).map(unanswered));
 
     let narrow = || times.iter().filter(|(sort, _)| sort.0 == "narrow").flat_map(|sort| sort.1);
     let narrow_per_s = narrow().count() as f64 / narrow().sum::<Duration>().as_secs_f64();
@@ -65,10 +89,9 @@ pub fn run(args: &Args, workload: &Workload, printer: &mut Printer) -> anyhow::R
         let times = times.iter().copied().map(Wait::from).collect();
         (format!("{width} {what}, {result}"), Sort { times, total_s })
     });
-    let (rules, classes, load_s) =
-        (stats.routes + stats.filters, stats.classes, load_time.as_secs_f64());
-    let report =
-        Report { rules, classes, load_s, memory_bytes, narrow_per_s, sorts: sorts.collect() };
+    let all = times.values().flatten().copied().map(Wait::from).collect();
+    let cores = times.values().flatten().sum::<Duration>().as_secs_f64() / judged_s;
+    let report = Report { loaded, narrow_per_s, all, cores, sorts: sorts.collect() };
     publish(printer, "engine", &report)?;
 
     let mut checked = Checked::default();
@@ -103,7 +126,7 @@ fn load(workload: &Workload, intents: usize) -> (Engine, Duration) {
     (engine, spent)
 }
 
-fn sort_of(event: &Event) -> (&'static str, &'static str, &'static str) {
+fn sort_of(event: &Event, result: Outcome) -> (&'static str, &'static str, String) {
     let what = match event.change.ops.first() {
         Some(Op::SetFilter(filter)) if event.broad && matches!(filter.action, Action::Ports(_)) => {
             "override"
@@ -113,18 +136,26 @@ fn sort_of(event: &Event) -> (&'static str, &'static str, &'static str) {
         Some(Op::SetPort { .. }) => "port",
         _ => "route",
     };
-    let width = if event.broad { "broad" } else { "narrow" };
-    (width, what, if event.kinds.is_empty() { "safe" } else { "unsafe" })
+    let narrow = if event.change.ops.len() < BULK_OPS { "narrow" } else { "bulk" };
+    (if event.broad { "broad" } else { narrow }, what, result.to_string())
+}
+
+impl Display for Loaded {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let [switches, rules, classes] =
+            [self.switches as u64, self.rules, self.classes].map(HumanCount);
+        let (load_s, memory) = (self.load_s, HumanBytes(self.memory_bytes));
+        write!(f, "{switches} switches, {rules} rules and {classes} classes, ")?;
+        write!(f, "loaded in {load_s:.1} s into {memory}")
+    }
 }
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let [rules, classes, rate] =
-            [self.rules, self.classes, self.narrow_per_s as u64].map(HumanCount);
-        let (load_s, memory) = (self.load_s, HumanBytes(self.memory_bytes));
-        writeln!(f, "{rules} rules and {classes} classes, loaded in {load_s:.1} s into {memory}")?;
-        writeln!(f, "{rate} narrow changes a second")?;
-        write!(f, "  {:<24}{}     total", "time to judge", Waits::HEADING)?;
+        let (rate, cores) = (HumanCount(self.narrow_per_s as u64), self.cores);
+        writeln!(f, "{rate} narrow changes a second; the wave would keep {cores:.2} cores busy")?;
+        writeln!(f, "  {:<24}{}     total", "time to judge", Waits::HEADING)?;
+        write!(f, "  {:<24}{}", "all", self.all)?;
         for (name, Sort { times, total_s }) in &self.sorts {
             write!(f, "\n  {name:<24}{times} {total_s:>7.2} s")?;
         }

@@ -16,7 +16,7 @@ use super::local::LocalOptions;
 use super::options::{WaveOptions, WorkloadOptions};
 use crate::output::{Exit, Printer};
 use background::{Harm, Victim};
-use hopcheck_workload::Workload;
+use hopcheck_workload::Scenario;
 use rig::Rig;
 
 /// Measure a cluster on a generated workload, and check every answer
@@ -64,6 +64,9 @@ pub struct Args {
     /// How long to wait for answers after the last change
     #[arg(long, default_value_t = 60, value_name = "S")]
     patience_s: u32,
+    /// With --job engine, judge for no longer than this. The rest of the wave counts as missing
+    #[arg(long, value_name = "S", value_parser = super::options::positive)]
+    judge_s: Option<f64>,
     /// Use a running cluster that has no changes yet. It must have the network that `hopcheck gen`
     /// writes for the same shape, scale and seed
     #[arg(long, value_name = "ADDRESSES")]
@@ -98,6 +101,10 @@ enum Job {
 }
 
 impl Args {
+    fn scenario(&self, default_seconds: f64) -> anyhow::Result<Scenario> {
+        self.wave.scenario(self.workload.spec(), default_seconds)
+    }
+
     fn outage(&self) -> Option<(Victim, Harm)> {
         let all =
             [(self.kill, Harm::Killed), (self.pause, Harm::Paused), (self.cut_off, Harm::CutOff)];
@@ -110,7 +117,7 @@ impl Args {
             "--job restart needs a cluster of its own; leave out --server"
         );
         // Options that can't be met are refused before the long load.
-        self.wave.scenario(1.0)?;
+        self.scenario(1.0)?;
         if self.cut_off.is_some() {
             firewall::isolate()?;
         }
@@ -118,7 +125,10 @@ impl Args {
         if self.job != Job::Engine {
             crate::allocator::keep_freed_memory();
         }
-        let workload = Workload::new(self.workload.spec());
+        let workload = self.workload.make()?;
+        if let Some(draw) = workload.describe() {
+            publish(printer, "draw", &draw)?;
+        }
         let job = match self.job {
             Job::Engine => return engine::run(&self, &workload, printer),
             Job::Wave => jobs::wave,

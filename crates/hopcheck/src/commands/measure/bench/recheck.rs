@@ -5,12 +5,12 @@
 
 use super::Args;
 use super::check::Wrong;
-use crate::commands::measure::drive::Answer;
+use crate::commands::measure::drive::{Answer, labels};
 use crate::output::progress;
 use foldhash::HashSet;
 use hopcheck_model::{Kind, Outcome, Seq, Step, Violation};
 use hopcheck_oracle::Oracle;
-use hopcheck_workload::{Event, Workload};
+use hopcheck_workload::{Event, Label, Workload};
 use rand::seq::{IteratorRandom, SliceRandom};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -22,9 +22,14 @@ use std::time::{Duration, Instant};
 /// routes that change after it, so cases that lay far apart would each hold a great many.
 const STRETCH: usize = 15_000;
 const CASES_PER_STRETCH: usize = 125;
-/// The most of each sort, in percent of the count: safe broad, unsafe broad and unsafe narrow.
-const SHARES: [(bool, Outcome, usize); 3] =
-    [(true, Outcome::Safe, 6), (true, Outcome::Unsafe, 3), (false, Outcome::Unsafe, 10)];
+/// The most of each sort, in percent of the count. Narrow safe ones with a label make up the rest.
+const SHARES: [(Sort, usize); 5] = [
+    (Sort::SafeBroad, 6),
+    (Sort::UnsafeBroad, 3),
+    (Sort::Open, 50),
+    (Sort::Unsafe, 10),
+    (Sort::Safe, 110),
+];
 /// Limits the blocks of addresses in which one verdict has the whole network worked out, times the
 /// number of switches.
 const MOST_SWITCH_BLOCKS: usize = 48_000;
@@ -37,6 +42,8 @@ pub struct Rechecked {
     pub not_safe: usize,
     pub safe_broad: usize,
     pub unsafe_broad: usize,
+    /// Narrow ones whose label leaves kinds open.
+    pub open: usize,
     pub given_up_narrow: usize,
     pub given_up_broad: usize,
     pub seconds: f64,
@@ -44,11 +51,26 @@ pub struct Rechecked {
     pub wrong: Wrong,
 }
 
+/// Of the narrow sorts, the later are decided first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sort {
+    Safe,
+    /// Narrow, with a label that leaves kinds open.
+    Open,
+    Unsafe,
+    SafeBroad,
+    UnsafeBroad,
+}
+
+/// A change and its answer. One that is `unknown` has no sort.
+type Judged<'a> = (&'a Event, &'a Answer, Option<Sort>);
+
 /// A verdict to decide again, with the tables just before its change.
 struct Case<'a> {
     before: Oracle,
     event: &'a Event,
     answer: &'a Answer,
+    sort: Option<Sort>,
 }
 
 enum Decision {
@@ -91,9 +113,26 @@ impl<'a> Rechecker<'a> {
     }
 
     /// Goes through the changes in the service's order, as far as that order is known.
-    pub fn run(&mut self, events: &[Event], answers: &[Answer], count: usize) -> Rechecked {
+    pub fn run<'w>(
+        &mut self,
+        events: &'w [Event],
+        answers: &'w [Answer],
+        count: usize,
+    ) -> Rechecked {
         let (start, network) = (Instant::now(), self.workload.network());
-        let mut order: Vec<_> = events.iter().zip(answers).collect();
+        let sorted = |((event, answer), label): ((&'w Event, &'w Answer), Label)| {
+            let sort = match (event.broad, answer.result) {
+                (_, Outcome::Unknown | Outcome::Refused) => None,
+                (true, Outcome::Safe) => Some(Sort::SafeBroad),
+                (true, Outcome::Unsafe) => Some(Sort::UnsafeBroad),
+                _ if !label.is_settled() => Some(Sort::Open),
+                (_, Outcome::Safe) => Some(Sort::Safe),
+                (_, Outcome::Unsafe) => Some(Sort::Unsafe),
+            };
+            (event, answer, sort)
+        };
+        let labelled = events.iter().zip(answers).zip(labels(events, answers));
+        let mut order: Vec<_> = labelled.map(sorted).collect();
         order.retain(|it| it.1.position.is_some());
         order.par_sort_unstable_by_key(|it| it.1.position);
         if order.len() < events.len() {
@@ -102,7 +141,7 @@ impl<'a> Rechecker<'a> {
             order.truncate(gap.unwrap_or(order.len()));
         }
         let mut tally = Rechecked::default();
-        for &(event, answer) in &order {
+        for &(event, answer, _) in &order {
             self.cut[event.change.switch.index()] = event.change.seq;
             if !self.has_seqs_of_cut(answer) {
                 tally.wrong.add(network, event, answer, "a hop's seq is not the cut's");
@@ -138,7 +177,7 @@ impl<'a> Rechecker<'a> {
             }
         }
         narrow.shuffle(&mut rand::rng());
-        narrow.sort_by_key(|case| case.answer.result == Outcome::Unsafe);
+        narrow.sort_by_key(|case| case.sort);
         while tally.count < count && !narrow.is_empty() {
             let cases = narrow.split_off(narrow.len().saturating_sub(count - tally.count));
             decide(&cases, &mut tally);
@@ -153,7 +192,7 @@ impl<'a> Rechecker<'a> {
     }
 
     /// Applies the whole wave, and keeps the tables before each change that is drawn.
-    fn cases<'w>(&mut self, order: &[(&'w Event, &'w Answer)], count: usize) -> Vec<Case<'w>> {
+    fn cases<'w>(&mut self, order: &[Judged<'w>], count: usize) -> Vec<Case<'w>> {
         let (stretches, drawn) = draw(order, count);
         let (oracle, mut cases) = (self.before_wave(), Vec::new());
         for (number, stretch) in order.chunks(STRETCH).enumerate() {
@@ -161,8 +200,8 @@ impl<'a> Rechecker<'a> {
                 oracle.load_all(stretch.par_iter().map(|it| it.0.change.clone()).collect());
                 continue;
             }
-            for (place, &(event, answer)) in (number * STRETCH..).zip(stretch) {
-                let case = || Case { before: oracle.clone(), event, answer };
+            for (place, &(event, answer, sort)) in (number * STRETCH..).zip(stretch) {
+                let case = || Case { before: oracle.clone(), event, answer, sort };
                 cases.extend(drawn.contains(&place).then(case));
                 oracle.load(event.change.switch, &event.change.ops);
             }
@@ -173,15 +212,14 @@ impl<'a> Rechecker<'a> {
 
 /// Some stretches, and places in them. The draw is fresh each time, has far more unsafe and broad
 /// changes than their share, and has narrow safe ones to spare.
-fn draw(order: &[(&Event, &Answer)], count: usize) -> (Vec<usize>, HashSet<usize>) {
+fn draw(order: &[Judged], count: usize) -> (Vec<usize>, HashSet<usize>) {
     let rng = &mut rand::rng();
     let all = 0..order.len().div_ceil(STRETCH);
     let stretches = all.choose_multiple(rng, count.div_ceil(CASES_PER_STRETCH));
     let mut drawn = HashSet::default();
-    for (broad, result, percent) in SHARES.into_iter().chain([(false, Outcome::Safe, 110)]) {
+    for (sort, percent) in SHARES {
         let places = stretches.iter().flat_map(|n| n * STRETCH..order.len().min((n + 1) * STRETCH));
-        let of_sort =
-            places.filter(|&at| order[at].0.broad == broad && order[at].1.result == result);
+        let of_sort = places.filter(|&at| order[at].2 == Some(sort));
         drawn.extend(of_sort.choose_multiple(rng, (count * percent).div_ceil(100)));
     }
     (stretches, drawn)
@@ -221,6 +259,7 @@ impl Rechecked {
             return;
         }
         self.count += 1;
+        self.open += usize::from(case.sort == Some(Sort::Open));
         self.not_safe += usize::from(!safe);
         self.safe_broad += usize::from(broad && safe);
         self.unsafe_broad += usize::from(broad && !safe);
@@ -235,6 +274,9 @@ impl Display for Rechecked {
             "decided again from scratch over all headers, in {seconds:.0} s: {count}, of which \
              {not_safe} unsafe, {safe_broad} safe and broad, {unsafe_broad} unsafe and broad"
         )?;
+        if self.open > 0 {
+            write!(f, ", {} narrow with an open label", self.open)?;
+        }
         let (narrow, broad) = (self.given_up_narrow, self.given_up_broad);
         if narrow + broad > 0 {
             write!(f, "; {broad} more broad ones and {narrow} narrow were given up as too slow")?;

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use hopcheck_model::{Change, Notice, Outcome};
 use hopcheck_oracle::Oracle;
 use hopcheck_truth::{Alarm, Installed};
-use hopcheck_workload::Event;
+use hopcheck_workload::{Event, labels};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
@@ -58,12 +58,15 @@ impl Checked {
         let late: Vec<_> =
             notices.iter().filter(|it| it.late).filter_map(|it| Some((blamed(it)?, it))).collect();
 
+        let labels = labels(events, |index| Some(events[index].installed_us));
+        self.open = labels.iter().filter(|label| !label.is_settled()).count();
+
         let mut timed = Timed { late_findings: late.len(), ..Timed::default() };
         timed.reviewed_after_ms = reviewed_after.as_millis() as u64;
         timed.withdrawals = notices.iter().filter(|it| !it.withdrawn.is_empty()).count();
         timed.unchecked = notices.iter().map(|it| usize::from(it.unchecked) + it.others).sum();
-        for (event, answer) in events.iter().zip(answers) {
-            let counts = !event.kinds.is_empty() && !event.stalled;
+        for ((event, answer), label) in events.iter().zip(answers).zip(&labels) {
+            let counts = !label.kinds.is_empty() && !event.stalled;
             timed.faults_outside_stalls += usize::from(counts);
             timed.answered_unsafe += usize::from(counts && answer.result == Outcome::Unsafe);
             if answer.result == Outcome::Refused {
@@ -119,8 +122,8 @@ impl Checked {
         let mut order: Vec<usize> = (0..events.len()).collect();
         order.sort_by_key(|&index| events[index].installed_us);
         let installed = order.iter().map(|&index| {
-            let Event { change, installed_us, kinds, .. } = &events[index];
-            Installed { change, true_us: *installed_us, kinds: Some(kinds) }
+            let Event { change, installed_us, .. } = &events[index];
+            Installed { change, true_us: *installed_us, kinds: Some(labels[index].kinds) }
         });
         let tally = hopcheck_truth::check(
             oracle,

@@ -1,8 +1,10 @@
 //! The generator's labels against the from-scratch checker, in orders far from the planned one.
 
+mod family;
+
 use hopcheck_model::{Kind, Seq, Step, json::Json};
 use hopcheck_oracle::Oracle;
-use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Timing, Workload};
+use hopcheck_workload::{Event, Scenario, Shape, Spec, Storm, Timing, Workload, labels};
 use rand::{Rng, SeedableRng};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -40,23 +42,27 @@ fn shuffled(events: Vec<Event>, switches: usize, seed: u64) -> Vec<Event> {
     order
 }
 
-fn assert_labels(workload: &Workload, intents: usize, events: &[Event], spec: Spec) {
+fn loaded(workload: &Workload) -> Oracle {
     let mut oracle = Oracle::new(Arc::new(workload.network().clone()));
     // Parts may come in any order.
     for line in (0..workload.base_parts()).rev().flat_map(|part| workload.base_part(part)) {
         oracle.load(line.switch, &line.ops);
     }
+    oracle
+}
+
+/// Returns how many labels left nothing open.
+fn assert_labels(workload: &Workload, intents: usize, events: &[Event], spec: Spec) -> usize {
+    let (mut oracle, labels) = (loaded(workload), labels(events, |index| Some(index as u64)));
     oracle.apply(&Step { intents: Some(workload.intents(intents).into()), ..Step::default() });
-    for event in events {
+    for (event, label) in events.iter().zip(&labels) {
         let judgement = oracle.judge(&event.change.clone().into());
         let change = Json(workload.network(), &event.change);
-        assert_eq!(
-            judgement.kinds(),
-            event.kinds,
-            "{spec:?}: {change}\n{:?}",
-            judgement.violations
-        );
+        let (kinds, found) = (judgement.kinds(), &judgement.violations);
+        assert!(label.allows(&kinds), "{spec:?}: {change}\n{label:?}, but {found:?}");
+        assert!(event.change.expect.is_empty() || !label.is_settled() || judgement.is_expected());
     }
+    labels.iter().filter(|label| label.is_settled()).count()
 }
 
 fn check(shape: Shape, intents: usize, scenario: &Scenario) -> BTreeSet<Kind> {
@@ -70,7 +76,7 @@ fn check(shape: Shape, intents: usize, scenario: &Scenario) -> BTreeSet<Kind> {
         } else {
             events = shuffled(events, workload.network().switch_slots(), seed);
         }
-        assert_labels(&workload, intents, &events, spec);
+        assert_eq!(assert_labels(&workload, intents, &events, spec), events.len());
         kinds.extend(events.iter().flat_map(|event| event.kinds));
     }
     kinds

@@ -1,0 +1,78 @@
+//! Writes an access list otherwise, so that it does the same to every packet.
+
+use crate::fabric::Rng;
+use hopcheck_model::{Interval, Masked, Match, Prefix};
+use rand::Rng as _;
+
+/// The first entry that matches acts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Entry {
+    pub matching: Match,
+    pub permits: bool,
+}
+
+/// Merges, splits, shadows and reorders some of the entries.
+pub fn respell(list: &[Entry], rng: &mut Rng) -> Vec<Entry> {
+    let mut merged: Vec<Entry> = Vec::with_capacity(list.len());
+    for entry in list {
+        match merged.last_mut().and_then(|last| Some((merge(last, entry)?, last))) {
+            Some((both, last)) if rng.random() => *last = both,
+            _ => merged.push(*entry),
+        }
+    }
+    let mut written = Vec::with_capacity(list.len() * 5 / 4);
+    for (place, entry) in merged.iter().enumerate() {
+        match split(entry, rng).filter(|_| rng.random_bool(0.15)) {
+            Some(halves) => written.extend(halves),
+            None => written.push(*entry),
+        }
+        // A part of an earlier entry, which no packet gets as far as.
+        if rng.random_bool(0.07)
+            && let Some([part, _]) = split(&merged[rng.random_range(0..=place)], rng)
+        {
+            written.push(Entry { permits: rng.random(), ..part });
+        }
+    }
+    for _ in 0..written.len() / 2 {
+        let mut at = rng.random_range(1..written.len());
+        for _ in 0..rng.random_range(1..=8) {
+            if at == 0 || !commute(&written[at - 1], &written[at]) {
+                break;
+            }
+            written.swap(at - 1, at);
+            at -= 1;
+        }
+    }
+    written
+}
+
+fn commute(a: &Entry, b: &Entry) -> bool {
+    a.permits == b.permits || !a.matching.overlaps(&b.matching)
+}
+
+fn merge(first: &Entry, second: &Entry) -> Option<Entry> {
+    let (low, high) = (first.matching.dport, second.matching.dport);
+    let with = |dport| Entry { matching: Match { dport, ..first.matching }, ..*first };
+    (with(high) == *second && low.last.checked_add(1) == Some(high.first))
+        .then(|| with(Interval::new(low.first, high.last)))
+}
+
+/// Cuts a range of ports at a random point, or else a prefix in half.
+pub fn split(entry: &Entry, rng: &mut Rng) -> Option<[Entry; 2]> {
+    let whole = entry.matching;
+    let Interval { first, last } = whole.dport;
+    let by_port = (first < last && whole.dport != Interval::ANY_PORT).then(|| {
+        let cut = rng.random_range(first..last);
+        [Interval::new(first, cut), Interval::new(cut + 1, last)]
+            .map(|dport| Match { dport, ..whole })
+    });
+    let by_dst = || Some(halves(whole.dst?)?.map(|dst| Match { dst: Some(dst), ..whole }));
+    let by_src = || Some(halves(whole.src?)?.map(|src| Match { src: Some(src), ..whole }));
+    Some(by_port.or_else(by_dst).or_else(by_src)?.map(|matching| Entry { matching, ..*entry }))
+}
+
+fn halves(masked: Masked) -> Option<[Masked; 2]> {
+    let whole = masked.as_prefix().filter(|it| it.length() < it.family().width())?;
+    let half = |bits| Prefix::new(whole.family(), bits, whole.length() + 1).into();
+    Some([half(whole.bits()), half(whole.last())])
+}

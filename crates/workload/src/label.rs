@@ -1,0 +1,61 @@
+//! What is known of each change's verdict, once the order of the changes is.
+
+use crate::Event;
+use foldhash::HashMap;
+use hopcheck_model::Kind;
+
+/// Sorted, and empty for a safe change.
+pub type Kinds = &'static [Kind];
+
+pub(crate) const LOOP: Kinds = &[Kind::Loop];
+pub(crate) const BLACK_HOLE: Kinds = &[Kind::BlackHole];
+pub(crate) const INCONSISTENT: Kinds = &[Kind::Inconsistent];
+pub(crate) const EVERY_KIND: Kinds = &[Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
+
+/// Names changes that break the network widely and mend it again. From the first of them to the
+/// last, construction says nothing of any other change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Upset(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    /// The kinds of which the change surely has a new finding.
+    pub kinds: Kinds,
+    /// Those of which it may have one.
+    pub open: Kinds,
+}
+
+impl Label {
+    pub fn allows(&self, kinds: &[Kind]) -> bool {
+        self.kinds.iter().all(|kind| kinds.contains(kind))
+            && kinds.iter().all(|kind| self.kinds.contains(kind) || self.open.contains(kind))
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.open.is_empty()
+    }
+}
+
+/// The events' labels, given each one's place in the order in which they were judged, if it is known.
+pub fn labels(events: &[Event], place: impl Fn(usize) -> Option<u64>) -> Vec<Label> {
+    let mut spans = HashMap::<Upset, (u64, u64)>::default();
+    let mut latest = HashMap::default();
+    for (index, event) in events.iter().enumerate() {
+        let earliest = latest.entry(event.change.switch).or_insert(0);
+        *earliest = place(index).unwrap_or(*earliest);
+        if let Some(upset) = event.upset {
+            let span = spans.entry(upset).or_insert((u64::MAX, 0));
+            *span = (span.0.min(*earliest), span.1.max(place(index).unwrap_or(u64::MAX)));
+        }
+    }
+    let (mut firsts, mut lasts): (Vec<_>, Vec<_>) = spans.into_values().unzip();
+    firsts.sort_unstable();
+    lasts.sort_unstable();
+    let is_upset =
+        |at| firsts.partition_point(|&it| it < at) > lasts.partition_point(|&it| it < at);
+    let label = |(index, event): (usize, &Event)| match place(index) {
+        Some(at) if is_upset(at) => Label { kinds: &[], open: EVERY_KIND },
+        _ => Label { kinds: event.kinds, open: event.open },
+    };
+    events.iter().enumerate().map(label).collect()
+}
