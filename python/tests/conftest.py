@@ -106,8 +106,12 @@ class Cluster:
             finally:
                 up.terminate()
 
-    def run(self, *args: str, stdin: str = "") -> None:
-        subprocess.run([HOPCHECK, *args], cwd=self.folder, input=stdin, text=True, check=True)
+    def run(self, *args: str, stdin: str = "") -> str:
+        return subprocess.check_output([HOPCHECK, *args], cwd=self.folder, input=stdin, text=True)
+
+    def load(self) -> None:
+        base = "".join(json.dumps(line) + "\n" for line in healthy_base())
+        self.run("load", "--server", self.server, "-", stdin=base)
 
     def nodes(self) -> list[dict[str, Any]]:
         nodes: list[dict[str, Any]] = json.loads((self.folder / "cluster/nodes.json").read_text())
@@ -121,8 +125,7 @@ class Cluster:
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     cluster = Cluster(tmp_path)
     with cluster.running():
-        base = "".join(json.dumps(line) + "\n" for line in healthy_base())
-        cluster.run("load", "--server", cluster.server, "-", stdin=base)
+        cluster.load()
         yield cluster
 
 

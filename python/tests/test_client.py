@@ -2,10 +2,12 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import pytest
-from conftest import PATIENCE_S, ROOT, Cluster, free_ports, route
+from conftest import PATIENCE_S, ROOT, Cluster, eventually, free_ports, route
 
 from hopcheck import Client, Incomplete, Rejected, Unreachable, Verdict
 
@@ -121,3 +123,35 @@ def test_an_audit_that_gave_up_on_some_destinations_raises(monkeypatch: pytest.M
     monkeypatch.setattr(Client, "_get", lambda *_: [gap])
     with pytest.raises(Incomplete, match="too complex to audit: ::/0 in default"):
         Client("127.0.0.1:1").audit(allow_unmodelled=True)
+
+
+def test_a_waiver_lets_its_findings_pass_until_it_is_withdrawn(client: Client) -> None:
+    waiver = client.waive({"kind": "loop"}, reason="a drill", duration=timedelta(hours=1))
+    assert [it["id"] for it in client.waivers()] == [waiver["id"]]
+    assert client.submit([LOOP], dry_run=True)[0].expected
+    client.withdraw_waiver(waiver["id"])
+    assert not client.submit([LOOP], dry_run=True)[0].passed
+
+
+def test_an_unchecked_verdict_is_unknown(client: Client) -> None:
+    now_us = time.time_ns() // 1000
+    client.submit([{**route("tor2", 1, 1, "up1"), "time_us": now_us}])
+    [late] = client.submit([{**route("tor1", 1, 2, "up1"), "time_us": now_us - 3600 * 10**6}])
+    assert (late.raw["result"], late.raw["unchecked"]) == ("safe", True)
+    assert (late.result, late.reason, bool(late), late.final) == (
+        "unknown",
+        "unchecked",
+        False,
+        True,
+    )
+
+
+def test_a_source_is_waited_for_from_its_first_report_until_it_signs_off(client: Client) -> None:
+    client.progress({"tor1": 0, "spine1": 0}, time.time_ns() // 1000)
+    assert client.status()["sources"] == 2
+    client.submit([{**route("tor1", 1, 2, "up1"), "time_us": time.time_ns() // 1000}])
+    assert client.status()["sources"] == 2
+    eventually(lambda: "spine1" in [it["switch"] for it in client.status()["stale"]])
+    client.sign_off({"tor1": 1, "spine1": 0})
+    status = client.status()
+    assert (status["sources"], status["stale"], status["blind_spots"]) == (0, [], [])

@@ -1,16 +1,21 @@
 """The web console, in headless Chromium."""
 
+import json
 import os
 import shutil
 import signal
 from collections.abc import Iterator
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import ODD_SPINE, Cluster, eventually, route
 from selenium.webdriver import Chrome, ChromeOptions, ChromeService
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
-from hopcheck import Client
+from hopcheck import Change, Client, Op
 
 QUIET = ["gpu", "quic", "background-networking", "component-update", "sync", "dev-shm-usage"]
 
@@ -31,15 +36,31 @@ class Page:
     def click(self, selector: str) -> None:
         self.browser.execute_script("document.querySelector(arguments[0]).click()", selector)
 
-    def type(self, **fields: str) -> None:
+    def type(self, form: str = "trace", **fields: str) -> None:
         for name, text in fields.items():
-            field = self.browser.find_element(By.NAME, name)
+            field = self.browser.find_element(By.CSS_SELECTOR, f"#{form} [name={name}]")
             field.clear()
             field.send_keys(text)
 
+    def choose(self, selector: str, index: int) -> None:
+        Select(self.browser.find_element(By.CSS_SELECTOR, selector)).select_by_index(index)
+
+    def run(self, script: str) -> Any:
+        return self.browser.execute_script(script)
+
+    def facts(self) -> dict[str, str]:
+        texts = self.texts(".facts > *")
+        return dict(zip(texts[::2], texts[1::2], strict=True))
+
+    def count(self, selector: str, text: str) -> int:
+        return sum(text in it for it in self.texts(selector))
+
+    def open(self, cluster: Cluster) -> None:
+        self.browser.get(f"http://{cluster.gateways[0]}/")
+
 
 @pytest.fixture
-def page(cluster: Cluster) -> Iterator[Page]:
+def blank_page(tmp_path: Path) -> Iterator[Page]:
     chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
     if not chromium or not driver:
         pytest.skip("this test needs chromium and chromedriver on the PATH")
@@ -50,10 +71,27 @@ def page(cluster: Cluster) -> Iterator[Page]:
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
     with Chrome(options, ChromeService(driver)) as browser:
-        browser.get(f"http://{cluster.gateways[0]}/")
+        browser.set_window_size(1400, 1200)
         yield Page(browser)
+        browser.save_screenshot(tmp_path / "last.png")
         problems = browser.execute("getLog", {"type": "browser"})["value"]
         assert [it for it in problems if it["source"] != "network"] == []
+
+
+@pytest.fixture
+def page(cluster: Cluster, blank_page: Page) -> Page:
+    blank_page.open(cluster)
+    return blank_page
+
+
+def flapping(first_seq: int, count: int) -> list[Change]:
+    """spine1 breaks rack 2's route at each odd `seq`, and mends it at each even one."""
+    seqs = range(first_seq, first_seq + count)
+    return [route("spine1", seq, 2, "nowhere" if seq % 2 else "t2") for seq in seqs]
+
+
+def idle(switch: str, first_seq: int, count: int) -> list[Change]:
+    return [{"switch": switch, "seq": first_seq + n, "ops": []} for n in range(count)]
 
 
 def test_a_verdict_appears_and_its_witness_is_drawn(page: Page, client: Client) -> None:
@@ -86,6 +124,8 @@ def test_a_fault_opens_and_clears(page: Page, client: Client) -> None:
     page.shows("#witness-title", "since spine1 seq 1")
     client.submit([route("spine1", 2, 2, "t2")])
     eventually(lambda: page.texts("#faults li") == [])
+    page.shows("#witness-title .badge", "cleared")
+    eventually(lambda: "by spine1 seq 2 at position 2" in page.facts().get("Cleared", ""))
 
 
 def test_the_form_traces_a_packet_or_says_what_is_wrong(page: Page) -> None:
@@ -96,3 +136,174 @@ def test_the_form_traces_a_packet_or_says_what_is_wrong(page: Page) -> None:
     page.shows("#drawing .end", "delivered")
     assert {"tor1", "spine1", ODD_SPINE, "tor2"} <= set(page.texts("#drawing .switch text"))
     assert page.texts("#trace-problem") == [""]
+
+
+def test_a_trace_through_an_unmodelled_rule_is_unknown(page: Page, client: Client) -> None:
+    nat: Op = {"op": "set_unmodelled", "id": "nat", "why": "NAT"}
+    client.submit([{"switch": "spine1", "seq": 1, "ops": [nat]}])
+    page.type(switch="tor1", dst="10.1.2.9\n")
+    page.shows("#witness-title .badge", "unknown")
+    assert "delivered" not in page.texts("#witness-title")[0]
+    assert "spine1" in page.facts()["Unmodelled rules"]
+
+
+def test_an_address_names_the_verdict_fault_or_trace(page: Page, client: Client) -> None:
+    def survives_a_reload(badge: str) -> None:
+        page.shows("#witness-title .badge", badge)
+        before = page.texts("#witness-title, #hops td")
+        client.submit([{"switch": "tor2", "seq": client.next_seq("tor2"), "ops": []}])
+        page.browser.refresh()
+        eventually(lambda: page.texts("#witness-title, #hops td") == before)
+
+    client.submit([route(ODD_SPINE, 1, 2, "t1")])
+    page.shows("#feed li", "loop")
+    page.click("#feed button")
+    survives_a_reload("unsafe")
+    page.shows("#faults li", "loop")
+    page.click("#faults button")
+    survives_a_reload("open")
+    page.type(switch="tor1", dst="10.1.2.9\n")
+    survives_a_reload("trace")
+    page.browser.back()
+    page.shows("#witness-title .badge", "open")
+    page.run("location.hash = 'show=verdict&position=99'")
+    page.shows("#witness-title", "doesn't have this")
+
+
+def test_every_unsafe_verdict_of_a_past_wave_is_listed_and_found(
+    blank_page: Page, cluster: Cluster, client: Client
+) -> None:
+    client.submit(flapping(1, 1206))
+    client.submit(idle("tor1", 1, 3000))
+    page = blank_page
+    page.open(cluster)
+    eventually(lambda: page.count("#feed .badge", "unsafe") == 603)
+    page.choose("#history [name=result]", 2)
+    page.type("history", switch="spine1", prefix="10.1.2.9", **{"from": "1h ago\n"})
+    for listed in [200, 400, 600]:
+        page.shows("#found-note", f"{listed} found so far.")
+        page.click("#found .more button")
+    page.shows("#found-note", "603 found.")
+    page.click("#found li:last-child button")
+    page.shows("#witness-title", "spine1 seq 1 at position 1")
+    assert "nowhere" in page.facts()["Operations"]
+
+
+def test_unsafe_rows_outlast_safe_ones_and_a_hidden_tab(page: Page, client: Client) -> None:
+    page.click("#hide-safe")
+    client.submit(flapping(1, 2))
+    page.shows("#feed li", "spine1 seq 1: black hole")
+    # So few at a time that none is left out, until the safe rows are past their limit.
+    for first in range(1, 141, 20):
+        client.submit(idle("tor1", first, 20))
+        page.shows("#feed li", f"tor1 seq {first + 19}")
+    assert len(page.texts("#feed .safe")) == 100
+
+    hide = "Object.defineProperty(document, 'hidden', {value: %s, configurable: true})"
+    page.run(hide % "true")
+    client.submit(flapping(3, 2))
+    client.submit(idle("tor2", 1, 21_000))
+    page.run(hide % "false")
+    page.shows("#feed li", "spine1 seq 3: black hole")
+    page.shows("#feed li", "late findings aren't listed")
+    assert page.count("#feed .badge", "unsafe") == 2
+
+
+def test_every_fault_and_every_path_can_be_reached(page: Page, client: Client) -> None:
+    racks = range(3, 604)
+    ports = [f"p{n}" for n in range(281)]
+    edits = [{"op": "add_link", "link": ["tor1", it, "tor2", it]} for it in ports]
+    client.edit([*edits, *({"op": "add_switch", "switch": f"tor{n}"} for n in racks)])
+    client.submit([route("tor1", 1, 2, *ports)])
+    client.submit([route(f"tor{n}", 1, 2, "nowhere") for n in racks])
+    page.shows("#faults li", "List narrower ones")
+    page.click("#faults li:last-child button")
+    eventually(lambda: page.count("#faults li", "nowhere") == len(racks))
+
+    page.type(switch="tor1", dst="10.1.2.9\n")
+    page.shows("#witness-title", "281 of 281 paths delivered")
+    seen = set(page.texts("#hops td"))
+    assert len(page.texts("#witness-choices option")) == 281
+    page.choose("#witness-choices select", 280)
+    assert set(page.texts("#hops td")) - seen <= set(ports)
+    assert set(page.texts("#hops td")) != seen
+
+
+@pytest.mark.parametrize("lost", [["log1", "log2"], ["gateway1"]])
+def test_tables_with_no_answer_are_marked(page: Page, cluster: Cluster, lost: list[str]) -> None:
+    page.shows("#nodes .badge", "caught up")
+    for name in lost:
+        cluster.signal(name, signal.SIGKILL)
+    page.shows(".age", "Out of date")
+    assert set(page.texts("#nodes .badge")) == {"unknown"}
+
+
+def test_a_fault_shows_all_that_the_command_does_and_is_traced_again(
+    page: Page, client: Client
+) -> None:
+    mark: Op = {
+        "op": "set_filter",
+        "id": "mark",
+        "priority": 1,
+        "match": {"dst": "10.1.2.0/24", "proto": 6, "sport": 179, "dscp": 46},
+        "action": {"set": {"dscp": 8}, "ports": ["up1"]},
+    }
+    drop: Op = {**mark, "match": {"dscp": 8, "sport": 179}, "action": {"ports": ["nowhere"]}}  # type: ignore[assignment]
+    client.submit([{"switch": "spine1", "seq": 1, "ops": [drop], "meta": {"ticket": "NET-7"}}])
+    client.submit([{"switch": "tor1", "seq": 1, "ops": [mark]}])
+    waiver = client.waive({"kind": "black_hole"}, reason="a drill", duration=timedelta(hours=1))
+    [fault] = client.faults()
+    page.shows("#faults li", "black hole")
+    page.click("#faults button")
+    eventually(
+        lambda: page.facts().get("Waiver") == waiver["id"] and "Blast radius" in page.facts()
+    )
+    assert page.facts()["Id"] == fault["id"]
+    assert 'by spine1 seq 1 at position 1 {"ticket": "NET-7"}' in page.facts()["Opened"]
+
+    page.click("#feed button")
+    page.shows("#witness-title", "tor1 seq 1 at position 2")
+    page.shows("#hops td", "dscp 8")
+    page.click("#retrace")
+    page.shows("#witness-title", "at position 2: 0 of 1 paths delivered")
+    form = page.run("return Object.fromEntries(new FormData(document.forms.trace))")
+    assert (form["switch"], form["sport"], form["dscp"]) == ("tor1", "179", "46")
+    page.click("#feed li:last-child button")
+    eventually(lambda: json.loads(page.facts().get("Meta", "0")) == {"ticket": "NET-7"})
+
+
+def test_seven_tabs_all_go_on(page: Page, cluster: Cluster, client: Client) -> None:
+    for _ in range(6):
+        page.shows("#health", "Healthy")
+        page.browser.switch_to.new_window("window")
+        page.open(cluster)
+    client.submit(flapping(1, 1))
+    for window in page.browser.window_handles:
+        page.browser.switch_to.window(window)
+        page.shows("#feed li", "spine1 seq 1: black hole")
+
+
+def test_a_new_cluster_on_the_same_port_replaces_the_old_rows(
+    blank_page: Page, tmp_path: Path
+) -> None:
+    cluster = Cluster(tmp_path)
+    for switch, changes in [("tor1", 1), ("tor2", 3)]:
+        with cluster.running(), Client(cluster.server) as client:
+            cluster.load()
+            client.submit(idle(switch, 1, changes))
+            if switch == "tor1":
+                blank_page.open(cluster)
+            blank_page.shows("#feed li", f"{switch} seq 1")
+            assert blank_page.count("#feed li", "tor") == blank_page.count("#feed li", switch)
+        shutil.rmtree(tmp_path / "cluster")
+
+
+def test_a_narrow_window_scrolls_to_the_witness(page: Page, client: Client) -> None:
+    page.browser.set_window_size(700, 800)
+    client.submit([route("spine1", 1, 2, "t1")])
+    page.shows("#feed li", "loop")
+    page.click("#feed button")
+    page.shows("#drawing .end", "loop")
+    for shown in ["witness-title", "drawing"]:
+        top = page.run(f"return document.getElementById('{shown}').getBoundingClientRect().top")
+        assert 0 <= top < page.run("return innerHeight")

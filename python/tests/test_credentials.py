@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from conftest import HOPCHECK, Cluster, call, eventually, route
 
-from hopcheck import Client, Rejected
+from hopcheck import Change, Client, Rejected
 
 CONFIG = ["--config", "cluster/cluster.toml"]
 
@@ -84,3 +84,31 @@ def test_a_switchs_credential_covers_only_its_switches(secured: Cluster) -> None
     assert replay("tor2")[0] == 0
     code, text = replay("spine1")
     assert (code, "may not report for `spine1`" in text) == (2, True)
+
+
+def test_the_history_names_who_sent_each_change_and_edit(secured: Cluster) -> None:
+    secured.run("certs", *CONFIG, "--client", "deployer", "--switches", "tor1")
+    with Client(secured.server, credential=credential(secured, "deployer")) as deployer:
+        for flags in [(False, False), (True, False), (True, True)]:
+            change = route("tor1", deployer.next_seq("tor1"), 2, "up1")
+            assert deployer.submit([change], if_safe=flags[0], atomic=flags[1])[0].passed
+        with pytest.raises(Rejected, match="may not report for `spine1`"):
+            deployer.progress({"spine1": 0}, 0)
+    with Client(secured.server, credential=credential(secured, "admin")) as admin:
+        admin.edit([{"op": "add_vrf", "vrf": "red"}])
+        admin.set_intents([])
+        assert [it.sender for it in admin.history()][:5] == ["admin"] * 2 + ["deployer"] * 3
+        assert [it.verdict.switch for it in admin.history(sender="deployer")] == ["tor1"] * 3
+
+
+def test_a_revoked_credential_stops_a_call_that_would_wait_for_ever(secured: Cluster) -> None:
+    secured.run("certs", *CONFIG, "--client", "leaver", "--switches", "tor1")
+    with Client(secured.server, credential=credential(secured, "leaver")) as leaver:
+        leaver.status()
+        secured.run("certs", *CONFIG, "--revoke", "leaver")
+        long: Change = {**route("tor1", 99, 2, "up1"), "meta": "x" * 500_000}
+        for changes in [[long], [long] * 40]:
+            with pytest.raises(Rejected, match="revoked"):
+                leaver.submit(changes)
+        with pytest.raises(Rejected, match="revoked"):
+            next(leaver.watch(0))

@@ -22,6 +22,8 @@ mod generated {
 
 /// The `detail` of the entry of a watch at whose position the intents were replaced.
 pub const NEW_INTENTS: &str = "new intents";
+/// The most lines that a page of `History` can be asked to have.
+pub const HISTORY_LINES: u32 = 10_000;
 /// The largest message that either end accepts. It has room for the longest legal line.
 pub const MAX_MESSAGE_BYTES: usize = 80 << 20;
 /// A sender starts a new message once it has gathered this much.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopcheck_api::{AuditRequest, ClockRequest, CutRequest, JsonLines, NetworkRequest, Outcome};
 use hopcheck_api::{StatusRequest, WatchRequest, unix_us};
-use hopcheck_model::{Fault, Notice, Position, Verdict};
+use hopcheck_model::{At, Fault, Notice, Position, Verdict};
 use tonic::{Response, Status, Streaming};
 
 use crate::error::Failure;
@@ -36,6 +36,20 @@ impl Client {
                 lines.extend(response.lines);
             }
             Ok(lines)
+        };
+        self.gateways.persist(Some(PATIENCE), attempt).await
+    }
+
+    /// A time names the latest position that had been logged by then.
+    pub async fn locate(&self, at: Option<At>) -> Result<Option<u64>, Error> {
+        let time = match at {
+            None => return Ok(None),
+            Some(At::Position(position)) => return Ok(Some(position.0)),
+            Some(time) => time.to_string(),
+        };
+        let attempt = async |mut route: Route| {
+            let request = hopcheck_api::LocateRequest { time: time.clone() };
+            Ok(Some(route.stub.locate(request).await?.into_inner().position))
         };
         self.gateways.persist(Some(PATIENCE), attempt).await
     }

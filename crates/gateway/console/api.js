@@ -1,17 +1,21 @@
-// Calls the gateway that served the page.
+// Calls the gateway that served the page. No call stays open: a browser has only six connections
+// to a host, for all its tabs.
 
-const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-
-async function open(path, query = {}, signal = undefined) {
-  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { signal });
-  if (!response.ok) throw new Error((await response.json()).error);
-  return response;
-}
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** The lines of an answer. */
-export async function get(path, query, patienceMs = 60_000) {
-  const text = await (await open(path, query, AbortSignal.timeout(patienceMs))).text();
-  return text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+export async function get(path, query = {}, patienceMs = 60_000) {
+  const given = Object.entries(query).filter(([, value]) => (value ?? "") !== "");
+  const signal = AbortSignal.timeout(patienceMs);
+  const response = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { signal });
+  if (!response.ok) throw new Error((await response.json()).error);
+  return (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
+}
+
+/** One page of a search of the history. */
+export async function search(query) {
+  const lines = await get("history", query);
+  return { found: lines.filter((it) => it.result), ...lines.find((it) => !it.result) };
 }
 
 /** Runs `work` for ever, with a pause between runs, but not while the page is hidden. */
@@ -20,18 +24,4 @@ export async function keep(pauseMs, work, onError = () => {}) {
     if (!document.hidden) await work().catch(onError);
     await sleep(pauseMs);
   }
-}
-
-/** Passes on the entries of a watch until it breaks, or the page is hidden. */
-export async function follow(query, onEntries) {
-  const reader = (await open("watch", query)).body.pipeThrough(new TextDecoderStream()).getReader();
-  let rest = "";
-  while (!document.hidden) {
-    const { value, done } = await reader.read();
-    if (done) return;
-    const lines = (rest + value).split("\n");
-    rest = lines.pop();
-    onEntries(lines.map((line) => JSON.parse(line)));
-  }
-  await reader.cancel();
 }

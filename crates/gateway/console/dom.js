@@ -43,3 +43,13 @@ export function showFigure(name, value) {
   const figure = known ?? figures.appendChild(html("div", {}, html("dt", {}, name), html("dd")));
   figure.lastChild.textContent = value;
 }
+
+export const fieldsOf = (form) =>
+  Object.fromEntries([...new FormData(form)].map(([name, text]) => [name, text.trim()]));
+
+/** The page shows local times, so it takes a time that has no zone as local too. */
+export function withZone(text) {
+  const [, day, time = "00:00"] = text.match(/^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:[\d:.]+))?$/) ?? [];
+  const local = new Date(`${day}T${time}`);
+  return day && !isNaN(local) ? local.toISOString() : text;
+}

@@ -1,50 +1,78 @@
-// The latest verdicts and late findings.
+// The latest verdicts and late findings. Wherever the list skips positions, a row says so, and
+// fetches the verdicts there that aren't safe.
 
-import { follow, get, keep } from "./api.js";
-import { badge, byId, count, listRow, words } from "./dom.js";
-import { showWitnesses } from "./witness.js";
+import { get, keep, search } from "./api.js";
+import { badge, byId, count, listRow } from "./dom.js";
+import { verdictRow } from "./verdicts.js";
 
-const KEPT = 200;
-/** How far back the list starts. */
-const RECENT_POSITIONS = 1000;
-const SAFE_PER_SECOND = 5;
+const [SAFE_KEPT, OTHERS_KEPT, PAGE] = [100, 3000, 1000];
+/** How far back the list starts, and how far behind it may fall without skipping. */
+const [RECENT_POSITIONS, MOST_BEHIND] = [1000, 20_000];
+/** Of more new verdicts than this, the safe ones are sampled. */
+const ALL_SHOWN = 20;
 
-function label(entry) {
-  if (entry.late) return ["late finding", "bad"];
-  if (entry.withdrawn) return ["withdrawn", "good"];
-  if (entry.unchecked && !entry.result) return ["unchecked", "doubt"];
-  if (entry.expected) return ["expected", "doubt"];
-  return [entry.result, { safe: "good", unsafe: "bad" }[entry.result] ?? "doubt"];
-}
+let othersKept = OTHERS_KEPT;
 
 function row(entry) {
-  const witnesses = [...(entry.violations ?? []), ...(entry.suspected ?? [])];
-  const change = entry.switch ? `${entry.switch} seq ${entry.seq}` : "An edit";
-  const kinds = [...new Set(witnesses.map((it) => words(it.kind)))].join(", ");
-  const what = [change, entry.reason && words(entry.reason), kinds].filter(Boolean).join(": ");
-  const [word, tone] = label(entry);
-  const title = `${change} (${word} at position ${count(entry.position)})`;
-  const choose = witnesses.length ? () => showWitnesses(title, witnesses) : null;
-  const item = listRow(badge(word, tone), what, count(entry.position), choose);
-  item.classList.toggle("safe", entry.result === "safe");
+  const item = verdictRow(entry);
+  item.dataset.position = entry.position;
   return item;
 }
 
-export function startFeed() {
+function gapRow(from, until, cursor) {
+  const span = `${count(from)} to ${count(until)}`;
+  const fill = async () => {
+    button.disabled = true;
+    try {
+      const { found, next } = await search({ from, until, cursor, result: "unsafe,unknown", limit: PAGE });
+      const note = `From ${span}, safe verdicts and late findings aren't listed`;
+      const last = next ? gapRow(from, until, next) : listRow(badge("gap", "doubt"), note, "");
+      item.replaceWith(...found.map(row), last);
+    } finally {
+      button.disabled = false;
+    }
+  };
+  const more = () => {
+    othersKept += PAGE;
+    fill().catch(() => {});
+  };
+  const item = listRow(badge("gap", "doubt"), `List more of the unsafe and unknown from ${span}`, "", more);
+  const button = item.firstChild;
+  return Object.assign(item, { fill });
+}
+
+function trim(list) {
+  [...list.querySelectorAll(".safe")].slice(SAFE_KEPT).forEach((it) => it.remove());
+  const first = list.querySelectorAll("[data-position]:not(.safe)")[othersKept];
+  if (!first) return;
+  while (first.nextSibling) first.nextSibling.remove();
+  first.replaceWith(gapRow(1, Number(first.dataset.position)));
+}
+
+/** `latestStatus` returns the same object until there is a newer one. */
+export function startFeed(latestStatus) {
   const list = byId("feed");
   byId("hide-safe").onchange = (event) => list.classList.toggle("hide-safe", event.target.checked);
-  let [waiting, shownThrough] = [[], -1];
-  keep(200, async () => {
-    if (list.matches(":hover, :has(:focus-visible)")) return;
-    list.prepend(...waiting.splice(0).reverse().map(row));
-    while (list.children.length > KEPT) list.lastChild.remove();
-  });
-  keep(1000, async () => {
-    const [{ stored, retained_from }] = await get("status");
-    const from = Math.max(shownThrough + 1, stored - RECENT_POSITIONS, retained_from);
-    await follow({ from, safe_per_second: SAFE_PER_SECOND }, (entries) => {
-      waiting = [...waiting, ...entries].slice(-KEPT);
-      shownThrough = entries.at(-1)?.position ?? shownThrough;
-    });
+  let [through, noticesSeen, used] = [null, 0, null];
+  keep(100, async () => {
+    const status = latestStatus();
+    if (status === used || list.matches(":hover, :has(:focus-visible)")) return;
+    used = status;
+    const { stored, retained_from } = status;
+    const shown = through ?? retained_from;
+    const behind = through === null ? RECENT_POSITIONS : MOST_BEHIND;
+    // A notice may yet come at the last position shown, so that is asked for again.
+    const from = Math.max(shown, stored - behind, retained_from + 1);
+    if (from > stored) return;
+    const safe_per_second = stored === shown ? 0 : stored - shown > ALL_SHOWN ? 5 : null;
+    const entries = await get("watch", { from, until: stored, safe_per_second }, 10_000);
+    const noticesAt = (position) => entries.filter((it) => !it.result && it.position === position);
+    const fresh = [...noticesAt(shown).slice(noticesSeen), ...entries.filter((it) => it.position > shown)];
+    [through, noticesSeen] = [stored, noticesAt(stored).length];
+    const gap = from > shown + 1 && gapRow(shown + 1, from - 1);
+    if (gap) list.prepend(gap);
+    for (const entry of fresh) list.prepend(row(entry));
+    trim(list);
+    if (gap) await gap.fill();
   });
 }

@@ -4,6 +4,8 @@ import { get, keep } from "./api.js";
 import { badge, byId, count, fillTable, html, showFigure } from "./dom.js";
 
 const LISTED = 8;
+/** With no answer for this long, what the page shows is marked as out of date. */
+const FRESH_MS = 3000;
 
 function showHealth(text, tone) {
   byId("health").textContent = text;
@@ -41,16 +43,39 @@ function doubts(status) {
     status.held.map((it) => `${it.switch} seq ${it.seq} waits for ${waits(it)}`),
     status.blind_spots.map((it) => `${it.switch}: ${it.why}`),
     status.wrong_clocks.map((it) => `${it.switch} has a wrong clock`),
-  ].flatMap((lines) => lines.slice(0, LISTED));
+  ].flatMap((lines) => {
+    const more = lines.length - LISTED;
+    return more > 0 ? [...lines.slice(0, LISTED), `and ${count(more)} more like those`] : lines;
+  });
 }
 
+function markOutOfDate(since, why) {
+  document.body.classList.add("out-of-date");
+  showHealth(`No answer${why ? `: ${why}` : ""}`, "bad");
+  for (const note of document.querySelectorAll(".age")) {
+    note.textContent = `Out of date: the last answer came at ${since.toLocaleTimeString()}.`;
+  }
+  for (const it of byId("nodes").querySelectorAll(".badge")) it.replaceWith(badge("unknown", "doubt"));
+}
+
+/** Nothing that the page has shown holds for another log, or for one that was restored. */
+function startAgain() {
+  history.replaceState(null, "", location.pathname);
+  location.reload();
+}
+
+/** Returns a function that gives the latest status, or null before the first. */
 export function startHealth() {
-  let last = null;
+  let [last, problem] = [null, ""];
   const refresh = async () => {
     const [status] = await get("status", {}, 8000);
-    const now = { position: status.position, ms: performance.now() };
-    const rate = last ? (1000 * (now.position - last.position)) / (now.ms - last.ms) : 0;
-    last = now;
+    const before = last?.status ?? status;
+    if (status.founded_us !== before.founded_us || status.stored < before.stored) return startAgain();
+    const now = { status, ms: performance.now(), time: new Date() };
+    const rate = last ? (1000 * (status.position - before.position)) / (now.ms - last.ms) : 0;
+    [last, problem] = [now, ""];
+    document.body.classList.remove("out-of-date");
+    for (const note of document.querySelectorAll(".age")) note.textContent = "";
     showHealth(...summarise(status));
     showFigure("Changes a second", count(Math.round(rate)));
     showFigure("Position", count(status.position));
@@ -64,5 +89,9 @@ export function startHealth() {
     fillTable(byId("shards"), columns, status.shards.map(shardRow));
     byId("doubts").replaceChildren(...doubts(status).map((line) => html("li", {}, line)));
   };
-  keep(1000, refresh, (error) => showHealth(`No answer: ${error.message}`, "bad"));
+  keep(1000, refresh, (error) => showHealth(`No answer: ${(problem = error.message)}`, "bad"));
+  keep(250, async () => {
+    if (last && (problem || performance.now() - last.ms > FRESH_MS)) markOutOfDate(last.time, problem);
+  });
+  return () => last?.status ?? null;
 }

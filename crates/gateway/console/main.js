@@ -1,11 +1,14 @@
+import { showAddressed } from "./address.js";
 import { startFaults } from "./faults.js";
 import { startFeed } from "./feed.js";
 import { startHealth } from "./health.js";
+import { startHistory } from "./history.js";
 import { startTrace } from "./trace.js";
 import { startWaits } from "./waits.js";
 
 startWaits();
-startHealth();
-startFeed();
+startFeed(startHealth());
 startFaults();
+startHistory();
 startTrace();
+showAddressed();

@@ -1,28 +1,34 @@
 // The form that traces one packet.
 
+import { onShow, pin, show } from "./address.js";
 import { get } from "./api.js";
-import { byId, count, html, words } from "./dom.js";
+import { byId, count, fieldsOf, html, withZone, words } from "./dom.js";
+import { onRetrace, showHeading, showWitnesses } from "./panel.js";
 import { topology } from "./topology.js";
-import { showWitnesses } from "./witness.js";
 
-const SHOWN = 12;
 /** Up to this many paths can be told apart in one drawing. */
 const DRAWN_TOGETHER = 4;
 
-function show({ position, header, complete, paths }, from) {
+function showTrace({ position, header, complete, paths, unmodelled = [], blind_spots: blind = [] }, from) {
   const delivered = paths.filter((path) => path.end === "delivered");
   const failed = paths.filter((path) => path.end !== "delivered");
-  const nameOf = (path, index) => `${index + 1}: ${words(path.end)}`;
-  const choices = [...failed, ...delivered]
-    .slice(0, SHOWN)
-    .map((path, index) => ({ header, paths: [path], name: nameOf(path, index) }));
+  const choices = [...failed, ...delivered].map((path, index) => {
+    const via = paths.length > DRAWN_TOGETHER ? `, ${path.hops.map((it) => it.switch).join(" > ")}` : "";
+    return { header, paths: [path], name: `${index + 1}: ${words(path.end)}${via}` };
+  });
   if (paths.length > 1 && paths.length <= DRAWN_TOGETHER) {
     choices.unshift({ header, paths, name: "all" });
   }
   const found = `${complete ? "" : "the first "}${count(paths.length)}`;
-  const title = `${from} to ${header.dst} at position ${count(position)}`;
-  const summary = `${count(delivered.length)} of ${found} paths delivered`;
-  showWitnesses(`${title}: ${summary}`, choices, (choice) => choice.name);
+  const [summary, state] = unmodelled.length || blind.length
+    ? ["the real paths may differ from these", ["unknown", "doubt"]]
+    : [`${count(delivered.length)} of ${found} paths delivered`, ["trace", failed.length ? "bad" : "good"]];
+  showHeading(`${from} to ${header.dst} at position ${count(position)}: ${summary}`, state, [
+    ["Unmodelled rules", unmodelled.join("; ")],
+    ["Blind switches", blind.join("; ")],
+    ["Paths", !complete && "There are more, which end like these. Raise Most paths to list them."],
+  ]);
+  showWitnesses(choices);
 }
 
 export function startTrace() {
@@ -31,18 +37,24 @@ export function startTrace() {
     const names = [...(await topology()).switches.keys()];
     byId("switches").replaceChildren(...names.map((value) => html("option", { value })));
   };
-  form.addEventListener("focusin", offerSwitches, { once: true });
-  form.onsubmit = async (event) => {
+  byId("trace").addEventListener("focusin", offerSwitches, { once: true });
+  byId("history").addEventListener("focusin", offerSwitches, { once: true });
+  form.onsubmit = (event) => {
     event.preventDefault();
-    const fields = [...new FormData(form)].map(([name, text]) => [name, text.trim()]);
-    const query = Object.fromEntries(fields.filter(([, text]) => text));
-    problem.textContent = "";
-    form.querySelector("button").disabled = true;
-    try {
-      show((await get("trace", query))[0], query.switch);
-    } catch (error) {
-      problem.textContent = error.message;
-    }
-    form.querySelector("button").disabled = false;
+    const fields = fieldsOf(form);
+    show("trace", { ...fields, position: withZone(fields.position) });
   };
+  onRetrace((fields) => show("trace", fields));
+  onShow("trace", async ({ pinned, ...query }, isWanted) => {
+    for (const input of form.querySelectorAll("input")) input.value = query[input.name] ?? "";
+    problem.textContent = "";
+    const [trace] = await get("trace", { position: pinned, ...query }).catch((error) => {
+      if (isWanted()) problem.textContent = error.message;
+      throw error;
+    });
+    if (!isWanted()) return;
+    // The address names this very cut, while the form goes on asking for the latest.
+    pin("trace", { ...query, pinned: trace.position });
+    showTrace(trace, query.switch);
+  });
 }

@@ -97,6 +97,7 @@ impl Hopcheck for Service {
     type NetworkStream = Replies<JsonLines>;
     type EditStream = Replies<JsonLines>;
     type IntentsStream = Replies<JsonLines>;
+    type HistoryStream = Replies<JsonLines>;
     type TraceStream = Replies<JsonLines>;
     type DiffStream = Replies<JsonLines>;
     type FaultsStream = Replies<JsonLines>;
@@ -193,6 +194,22 @@ impl Hopcheck for Service {
             peer(&request).must_be_admin("replace the intents")?;
         }
         lines(self.0.questions.of(&peer(&request)).intents(request.into_inner()).await)
+    }
+
+    async fn history(&self, request: Request<HistoryRequest>) -> Answer<JsonLines> {
+        lines(self.0.questions.history(request.into_inner()).await)
+    }
+
+    async fn locate(
+        &self,
+        request: Request<LocateRequest>,
+    ) -> Result<Response<LocateResponse>, Status> {
+        let at = request
+            .get_ref()
+            .time
+            .parse()
+            .map_err(|it| Status::invalid_argument(format!("{it}")))?;
+        Ok(Response::new(LocateResponse { position: self.0.questions.locate(at).await? }))
     }
 
     async fn trace(&self, request: Request<TraceRequest>) -> Answer<JsonLines> {

@@ -15,7 +15,7 @@ const DEFAULT_PATHS: u32 = 1000;
 const OPS_PER_LINE: usize = 1000;
 
 impl Questions {
-    async fn inquire(&self, inquiry: Inquiry) -> Lines {
+    pub async fn inquire(&self, inquiry: Inquiry) -> Lines {
         let lines = |reply| if let Reply::Lines(lines) = reply { lines } else { Vec::new() };
         self.ask(Request::Inquire(inquiry), move |_, all| all.into_iter().flat_map(lines).collect())
             .await
@@ -147,7 +147,7 @@ fn destinations(within: Vec<api::Destination>) -> Vec<Destination> {
     within.into_iter().map(|it| Destination { vrf: it.vrf.into(), prefix: it.prefix }).collect()
 }
 
-fn name(text: String) -> Option<Name> {
+pub(crate) fn name(text: String) -> Option<Name> {
     (!text.is_empty()).then(|| text.into())
 }
 

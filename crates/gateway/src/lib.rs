@@ -10,6 +10,7 @@ mod call;
 pub mod core;
 mod datagrams;
 mod grpc;
+mod history;
 mod http;
 mod in_process;
 mod inflow;

@@ -2,7 +2,7 @@
 //! can tell what the names meant at a position.
 
 use bytes::Bytes;
-use hopcheck_model::{Name, Position};
+use hopcheck_model::{At, Name, Outcome, Position, Prefix};
 use serde::{Deserialize, Serialize};
 
 /// Each is answered with [`Reply::Lines`](super::Reply::Lines). Where a position is left out, it is
@@ -38,6 +38,26 @@ pub enum Inquiry {
     Waivers(Option<WaiverOrder>),
     /// Sets where alerts go, or with `None`, only tells.
     Alerts(Option<AlertSettings>),
+    History(Search),
+    /// Gets one line: the latest position that had been logged by then.
+    Locate {
+        unix_us: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Search {
+    pub switch: Option<Name>,
+    pub prefix: Option<Prefix>,
+    pub exact: bool,
+    pub results: Vec<Outcome>,
+    pub sender: Option<Name>,
+    pub from: Option<At>,
+    pub until: Option<At>,
+    pub turned_down: bool,
+    pub limit: u32,
+    /// The step to go on from, and how many of its lines earlier pages had.
+    pub cursor: Option<(Position, u32)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

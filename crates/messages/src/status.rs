@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 pub struct Status {
     pub leader: String,
     pub term: u64,
+    /// When the log was founded, which tells a cluster from an earlier one at the same address.
+    #[serde(default)]
+    pub founded_us: u64,
     /// The last position that is acknowledged.
     pub position: Position,
     /// Every verdict through this position is on disk.

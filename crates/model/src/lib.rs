@@ -7,6 +7,7 @@
 //! postcard, is what nodes send and store, so new enum variants go last and fields keep their order.
 
 mod address;
+mod at;
 mod change;
 mod header;
 mod ids;
@@ -36,6 +37,7 @@ mod waiver;
 mod witness;
 
 pub use address::{AddressError, Family, Masked, Prefix};
+pub use at::{At, AtError};
 pub use change::{Change, Expect, Meta};
 pub use header::{Header, Interval, Match, NamedHeader};
 pub use ids::{Name, Position, Seq, SwitchId, VrfId};

@@ -3,7 +3,7 @@
 from hopcheck._changes import Action, Change, Expect, Match, Op
 from hopcheck._client import Client
 from hopcheck._errors import Error, Incomplete, Rejected, Unreachable
-from hopcheck._verdicts import Cut, Hop, Notice, Path, Trace, Verdict, Violation
+from hopcheck._verdicts import Cut, Found, Hop, Notice, Path, Trace, Verdict, Violation
 
 __all__ = [
     "Action",
@@ -12,6 +12,7 @@ __all__ = [
     "Cut",
     "Error",
     "Expect",
+    "Found",
     "Hop",
     "Incomplete",
     "Match",

@@ -3,27 +3,42 @@ import math
 import os
 import secrets
 import time
+import warnings
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any, Self
+from datetime import UTC, datetime, timedelta
+from typing import Any, Literal, Self
 from urllib.parse import urlencode
 
-from hopcheck._changes import Change
+from hopcheck._changes import Change, Expect, Op
 from hopcheck._errors import Incomplete, Unreachable
 from hopcheck._gateways import Gateways, Interrupted
-from hopcheck._verdicts import Cut, Json, Notice, Trace, Verdict, Violation
+from hopcheck._verdicts import Cut, Found, Json, Notice, Trace, Verdict, Violation
 
 # The gateway's own answer to a deadline says more than ours, so it is given time to come.
 _DEADLINE_GRACE_S = 0.25
+_PAGE = 500
+
+At = int | datetime | str
+"""A position or a time. A naive `datetime` is local time, and text is as the command takes it."""
+
+
+def _spell(value: object) -> object:
+    if isinstance(value, datetime):
+        return value.astimezone(UTC).isoformat()
+    return json.dumps(value) if isinstance(value, bool) else value
 
 
 def _path(name: str, **query: object) -> str:
-    given = {key: value for key, value in query.items() if value is not None}
-    spelled = {key: json.dumps(it) if isinstance(it, bool) else it for key, it in given.items()}
+    spelled = {key: _spell(value) for key, value in query.items() if value is not None}
     return f"/v1/{name}?{urlencode(spelled)}"
 
 
 def _body(lines: Iterable[Mapping[str, Any]]) -> bytes:
     return "".join(json.dumps(line) + "\n" for line in lines).encode()
+
+
+def _seconds(duration: timedelta) -> int:
+    return math.ceil(duration.total_seconds())
 
 
 def _attempt() -> int:
@@ -94,12 +109,83 @@ class Client:
             self._lines("POST", path, _body([{"edits": list(edits)}]), math.inf)[0]
         )
 
+    def progress(self, seqs: Mapping[str, int], time_us: int) -> None:
+        """Says that each of these switches had installed nothing past its `seq` by `time_us`.
+
+        That makes them sources: timed changes wait for their next reports, so send one every 10 to
+        20 ms until `sign_off`. A source that falls silent is stale, and a blind spot.
+        """
+        self._report(seqs, time_us=time_us)
+
+    def sign_off(self, seqs: Mapping[str, int]) -> None:
+        """Ends these sources, each after its last `seq`."""
+        self._report(seqs, time_us=0, sign_off=True)
+
+    def _report(self, seqs: Mapping[str, int], **fields: int) -> None:
+        reports = ({"switch": switch, "seq": seq, **fields} for switch, seq in seqs.items())
+        self._lines("POST", _path("progress"), _body(reports), self._timeout_s)
+
+    def history(
+        self,
+        *,
+        switch: str | None = None,
+        prefix: str | None = None,
+        exact: bool = False,
+        results: Iterable[Literal["safe", "unsafe", "unknown"]] = (),
+        sender: str | None = None,
+        start: At | None = None,
+        until: At | None = None,
+        turned_down: bool = False,
+    ) -> Iterator[Found]:
+        """The changes that meet every condition, the latest first, fetched as they are needed.
+
+        `prefix` picks those with an operation whose prefix overlaps it, or with `exact`, is it.
+        It warns if `start` is older than the retained history.
+        """
+        query = {"switch": switch, "prefix": prefix, "exact": exact, "result": ",".join(results)}
+        query |= {"sender": sender, "turned_down": turned_down}
+        bounds = {"from": start, "until": until}
+        cursor: str | None = ""
+        while cursor is not None:
+            lines = self._get("history", **query, **bounds, limit=_PAGE, cursor=cursor)
+            yield from (Found.from_json(line) for line in lines if "result" in line)
+            last = lines[-1] if lines else {}
+            if start and "retained_from" in last:
+                oldest = last["retained_from"]
+                warnings.warn(f"the history starts at position {oldest}", stacklevel=2)
+            cursor = last.get("next")
+
+    def show(
+        self,
+        switch: str,
+        *,
+        position: At | None = None,
+        dst: str | None = None,
+        vrf: str | None = None,
+    ) -> list[Op]:
+        """The operations that make a switch's tables. `dst` leaves out routes that miss it."""
+        lines = self._get("tables", switch=switch, position=position, dst=dst, vrf=vrf)
+        return [op for line in lines for op in line["ops"]]
+
+    def waive(self, expect: Expect, *, reason: str, duration: timedelta) -> Json:
+        """Expects these findings of every change for a while, and returns the waiver."""
+        grant = {"expect": expect, "reason": reason, "seconds": _seconds(duration)}
+        return self._lines("POST", _path("waivers", attempt=_attempt()), _body([grant]), math.inf)[
+            0
+        ]
+
+    def waivers(self) -> list[Json]:
+        return self._get("waivers")
+
+    def withdraw_waiver(self, waiver_id: str) -> Json:
+        return self._lines("DELETE", _path("waivers", id=waiver_id), None, math.inf)[0]
+
     def inverse(self, switch: str, seq: int) -> Change:
         """The change that takes a recorded one back, as after a failed install. Submit it."""
         change: Change = self._get("inverse", switch=switch, seq=seq)[0]["change"]
         return change
 
-    def cut(self, position: int | None = None) -> Cut:
+    def cut(self, position: At | None = None) -> Cut:
         """Each switch's highest `seq` at a position, or at the latest."""
         raw = self._get("cut", position=position)[0]
         return Cut(raw["position"], raw["seqs"])
@@ -136,7 +222,7 @@ class Client:
         dst: str,
         *,
         port: str | None = None,
-        position: int | None = None,
+        position: At | None = None,
         **header: str | int,
     ) -> Trace:
         """The paths of one packet. `header` takes src, vrf, proto, sport, dport and dscp."""
@@ -156,9 +242,7 @@ class Client:
     def network(self) -> Json:
         return self._get("network")[0]
 
-    def watch(
-        self, start: int | None = None, until: int | None = None
-    ) -> Iterator[Verdict | Notice]:
+    def watch(self, start: At | None = None, until: At | None = None) -> Iterator[Verdict | Notice]:
         """Final verdicts and notices in position order, each once, through any outage.
 
         Both bounds are inclusive. `start=0` is all that is retained, and the default is whatever

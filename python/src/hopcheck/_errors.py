@@ -6,7 +6,7 @@ class Error(Exception):
 
 
 class Rejected(Error):
-    """The cluster said no to the whole call. A refused change is a verdict, not this."""
+    """The cluster said no to the call or to its credential. A refused change is a verdict."""
 
 
 class Unreachable(Error):

@@ -90,7 +90,10 @@ class Gateways:
                 connection.connect()
             watch = (address, connection.sock, until, done)
             threading.Thread(target=self._watch_over, args=watch, daemon=True).start()
-            connection.request(method, path, body)
+            # A gateway that turns a credential down may close before a long body is sent. Its
+            # reason can still be read, and must be, or the call would be sent again without end.
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                connection.request(method, path, body)
             response = connection.getresponse()
             if response.status != 200:
                 raise _failure(response)

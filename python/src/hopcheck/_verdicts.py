@@ -1,9 +1,10 @@
 """What the cluster answers. Each `raw` is the JSON object, which has any field not named here."""
 
 from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any, Literal, Self
 
-from hopcheck._changes import Kind
+from hopcheck._changes import Kind, Op
 
 Json = dict[str, Any]
 
@@ -72,15 +73,18 @@ class Verdict:
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
+        result, expected = raw["result"], raw.get("expected", False)
+        # The report came too late for the past to be judged again, so a pass proves too little.
+        in_doubt = raw.get("unchecked", False) and (result == "safe" or expected)
         return cls(
             switch=raw.get("switch"),
             seq=raw.get("seq"),
             position=raw.get("position"),
-            result=raw["result"],
-            reason=raw.get("reason"),
+            result="unknown" if in_doubt else result,
+            reason="unchecked" if in_doubt else raw.get("reason"),
             violations=_witnesses(raw, "violations"),
             suspected=_witnesses(raw, "suspected"),
-            expected=raw.get("expected", False),
+            expected=expected and not in_doubt,
             recorded=raw.get("recorded"),
             meta=raw.get("meta"),
             raw=raw,
@@ -104,6 +108,24 @@ class Verdict:
         reason = f" ({self.reason})" if self.reason else ""
         heading = f"{self.switch} seq {self.seq}: {self.result}{reason}"
         return "\n  ".join([heading, *map(str, self.violations)])
+
+
+@dataclass(frozen=True, slots=True)
+class Found:
+    """A change in the history. Those stored by 0.4.0 or before have no time and no sender."""
+
+    time: datetime | None
+    sender: str | None
+    verdict: Verdict
+    ops: tuple[Op, ...]
+    left_out: int
+    """How many operations, edits and witnesses there was no room for."""
+
+    @classmethod
+    def from_json(cls, raw: Json) -> Self:
+        time = datetime.fromisoformat(raw["time"]) if raw["time"] else None
+        verdict = Verdict.from_json(raw)
+        return cls(time, raw["sender"], verdict, tuple(raw["ops"]), raw.get("left_out", 0))
 
 
 @dataclass(frozen=True, slots=True)

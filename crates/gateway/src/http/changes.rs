@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use futures::{TryStreamExt, stream};
-use hopcheck_api::{Change, EditRequest, Outcome, SubmitRequest, Verdict};
+use hopcheck_api::{Change, EditRequest, Outcome, Progress, SubmitRequest, Verdict};
 use hopcheck_model::input::Input;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -60,6 +60,41 @@ pub(super) async fn submit(
         lines(verdicts.into_iter().map(line_of))
     };
     Ok(aside_if(is_long, write).await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Report {
+    switch: String,
+    time_us: i64,
+    seq: u64,
+    #[serde(default)]
+    sign_off: bool,
+}
+
+/// Answers once the leader has the reports, so that changes sent after that come after them.
+pub(super) async fn progress(
+    State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
+    body: Result<Bytes, BytesRejection>,
+) -> Answer {
+    let mut progress = Vec::new();
+    for Change { id, json } in read(body).await? {
+        let Report { switch, time_us, seq, sign_off } = serde_json::from_slice(&json)
+            .map_err(|error| Status::invalid_argument(format!("line {id}: {error}")))?;
+        progress.push(Progress { switch, time_us, seq, sign_off });
+    }
+    let names: Vec<String> = progress.iter().map(|it| it.switch.clone()).collect();
+    let request = SubmitRequest { progress, sync: true, ..SubmitRequest::default() };
+    let settings = peer.settings(Mode::Record, 0, None);
+    let responses = call::answer(peer.worker.clone(), settings, stream::iter([Ok(request)]));
+    gateway.patiently(responses.try_collect::<Vec<_>>()).await?;
+    let network = peer.worker.state.lock().core.network().cloned().unwrap_or_default();
+    if let Some(name) = names.iter().find(|name| network.switch_id(name).is_none()) {
+        let problem = format!("the network has no switch {name:?}; any other reports were taken");
+        return Err(Status::invalid_argument(problem).into());
+    }
+    Ok(object(format!(r#"{{"reports":{}}}"#, names.len())))
 }
 
 fn line_of(message: Verdict) -> String {

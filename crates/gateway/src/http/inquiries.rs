@@ -5,7 +5,8 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use hopcheck_api::{Destination, DiffRequest, FaultsRequest, Grant, IntentsRequest};
-use hopcheck_api::{TraceRequest, WaiversRequest};
+use hopcheck_api::{HistoryRequest, TraceRequest, WaiversRequest};
+use hopcheck_model::At;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tonic::Status;
@@ -21,13 +22,52 @@ pub(super) struct Which {
     cleared: bool,
     quick: bool,
     limit: Option<usize>,
+    id: Option<String>,
 }
 
 pub(super) async fn faults(State(gateway): Shared, Query(which): Query<Which>) -> Answer {
     let request = FaultsRequest { cleared: which.cleared, quick: which.quick };
     let mut faults = gateway.patiently(gateway.questions.faults(request)).await?;
     let gaps = faults.split_off(faults.partition_point(|line| !hopcheck_api::tells_of_a_gap(line)));
+    if let Some(id) = which.id {
+        faults.retain(|line| {
+            serde_json::from_str::<serde_json::Value>(line).is_ok_and(|it| it["id"] == id)
+        });
+    }
     Ok(lines(faults.into_iter().take(which.limit.unwrap_or(usize::MAX)).chain(gaps)))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Search {
+    switch: String,
+    prefix: String,
+    exact: bool,
+    result: String,
+    sender: String,
+    from: String,
+    until: String,
+    turned_down: bool,
+    limit: u32,
+    cursor: String,
+}
+
+pub(super) async fn history(State(gateway): Shared, Query(search): Query<Search>) -> Answer {
+    let Search { switch, prefix, exact, result, sender, from, until, turned_down, limit, cursor } =
+        search;
+    let request = HistoryRequest {
+        switch,
+        prefix,
+        exact,
+        result,
+        sender,
+        from,
+        until,
+        turned_down,
+        limit,
+        cursor,
+    };
+    Ok(lines(gateway.patiently(gateway.questions.history(request)).await?))
 }
 
 /// Where a packet starts. Written out, it is the packet's header.
@@ -39,7 +79,7 @@ pub(super) struct Packet {
     #[serde(skip_serializing, default)]
     port: String,
     #[serde(skip_serializing)]
-    position: Option<u64>,
+    position: Option<At>,
     #[serde(skip_serializing, default)]
     most_paths: u32,
     dst: String,
@@ -60,6 +100,7 @@ pub(super) struct Packet {
 pub(super) async fn trace(State(gateway): Shared, Query(packet): Query<Packet>) -> Answer {
     let header = json(&packet);
     let Packet { switch, port, position, most_paths, .. } = packet;
+    let position = gateway.locate(position).await?;
     let request = TraceRequest { position, switch, port, header, most_paths };
     Ok(object(gateway.patiently(gateway.questions.trace(request)).await?.concat()))
 }
@@ -67,10 +108,17 @@ pub(super) async fn trace(State(gateway): Shared, Query(packet): Query<Packet>) 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Between {
-    from: Option<u64>,
-    to: Option<u64>,
+    from: Option<At>,
+    to: Option<At>,
     dst: Option<String>,
     vrf: String,
+}
+
+pub(super) fn within(dst: Option<String>, vrf: String) -> Result<Vec<Destination>, Status> {
+    if dst.is_none() && !vrf.is_empty() {
+        return Err(Status::invalid_argument("`vrf` needs `dst`"));
+    }
+    Ok(dst.map(|prefix| Destination { vrf, prefix }).into_iter().collect())
 }
 
 pub(super) async fn diff(
@@ -78,10 +126,8 @@ pub(super) async fn diff(
     Query(Between { from, to, dst, vrf }): Query<Between>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
-    if dst.is_none() && !vrf.is_empty() {
-        return Err(Status::invalid_argument("`vrf` needs `dst`").into());
-    }
-    let within = dst.map(|prefix| Destination { vrf, prefix }).into_iter().collect();
+    let within = within(dst, vrf)?;
+    let (from, to) = (gateway.locate(from).await?, gateway.locate(to).await?);
     let request = DiffRequest { from, to, proposed: read(body).await?, within };
     Ok(lines(gateway.patiently(gateway.questions.diff(request)).await?))
 }

@@ -7,8 +7,8 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures::{StreamExt, TryStreamExt};
-use hopcheck_api::{InverseRequest, Outcome, Verdict, WatchRequest};
-use hopcheck_model::Position;
+use hopcheck_api::{InverseRequest, Outcome, TablesRequest, Verdict, WatchRequest};
+use hopcheck_model::{At, Position};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -24,6 +24,11 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const LOOKS: u32 = 50;
 
 impl Gateway {
+    pub(super) async fn locate(&self, at: Option<At>) -> Result<Option<u64>, Status> {
+        let Some(at) = at else { return Ok(None) };
+        self.patiently(self.questions.locate(at)).await.map(Some)
+    }
+
     pub(super) async fn patiently<T>(
         &self,
         question: impl Future<Output = Result<T, Status>>,
@@ -60,12 +65,34 @@ pub(super) async fn waits(State(gateway): Shared) -> Answer {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct At {
-    position: Option<Position>,
+pub(super) struct Cut {
+    position: Option<At>,
 }
 
-pub(super) async fn cut(State(gateway): Shared, Query(at): Query<At>) -> Answer {
-    Ok(object(gateway.patiently(gateway.questions.cut(at.position)).await?.concat()))
+pub(super) async fn cut(State(gateway): Shared, Query(cut): Query<Cut>) -> Answer {
+    let position = gateway.locate(cut.position).await?.map(Position);
+    Ok(object(gateway.patiently(gateway.questions.cut(position)).await?.concat()))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Switch {
+    switch: String,
+    position: Option<At>,
+    dst: Option<String>,
+    #[serde(default)]
+    vrf: String,
+}
+
+/// One switch's. All the tables would be too much to hold.
+pub(super) async fn tables(State(gateway): Shared, Query(of): Query<Switch>) -> Answer {
+    let Switch { switch, position, dst, vrf } = of;
+    if switch.is_empty() {
+        return Err(Status::invalid_argument("`switch` is empty").into());
+    }
+    let (position, within) = (gateway.locate(position).await?, super::inquiries::within(dst, vrf)?);
+    let responses = gateway.questions.tables(TablesRequest { position, switch, within });
+    Ok(lines(gateway.patiently(responses.map_ok(|it| it.base).try_concat()).await?))
 }
 
 #[derive(Deserialize)]
@@ -84,14 +111,17 @@ pub(super) async fn inverse(State(gateway): Shared, Query(of): Query<Recorded>) 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Span {
-    from: Option<u64>,
-    until: Option<u64>,
+    from: Option<At>,
+    until: Option<At>,
     skip: u64,
     safe_per_second: Option<u32>,
 }
 
 pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> Answer {
     let Span { from, until, skip, safe_per_second } = span;
+    let (before, further) = from.map(At::as_start).unzip();
+    let from = gateway.locate(before).await?.zip(further).map(|(at, more)| at + more);
+    let until = gateway.locate(until).await?;
     let mut responses = gateway.questions.watch(WatchRequest { from, until, skip });
     // The first says where the watch starts, and has no verdicts.
     let first = gateway.patiently(responses.try_next()).await?;

@@ -1,6 +1,6 @@
 //! Writes the model in the formats that the parsers read.
 
-use crate::{Action, Change, Expect, Intent, Interval, Match, Must, Network, Op, Place};
+use crate::{Action, Change, Edit, Expect, Intent, Interval, Match, Must, Network, Op, Place};
 use crate::{Fields, Hook, Prefix, Rewrite, Seq, Stage, Switch, VrfId};
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use std::fmt;
@@ -96,6 +96,38 @@ object!(Change, |network, change, map| {
     map.serialize_entry("ops", &List(|| change.ops.iter().map(|op| Json(network, op))))?;
     optional(&mut map, "expect", list(network, &change.expect))?;
     optional(&mut map, "meta", change.meta.as_ref())?;
+});
+
+object!(Edit, |network, edit, map| {
+    let name = |&id| network.switch_name(id);
+    let op = match edit {
+        Edit::AddSwitch { .. } => "add_switch",
+        Edit::RemoveSwitch(_) => "remove_switch",
+        Edit::AddLink(_) => "add_link",
+        Edit::RemoveLink(_) => "remove_link",
+        Edit::AddEdgePort(..) => "add_edge_port",
+        Edit::RemoveEdgePort(..) => "remove_edge_port",
+        Edit::AddVrf { .. } => "add_vrf",
+        Edit::RemoveVrf(_) => "remove_vrf",
+    };
+    map.serialize_entry("op", op)?;
+    match edit {
+        Edit::AddSwitch { name, transit, u_turns, .. } => {
+            map.serialize_entry("switch", name)?;
+            optional(&mut map, "transit", transit.then_some(true))?;
+            optional(&mut map, "u_turns", (!u_turns).then_some(false))
+        }
+        Edit::RemoveSwitch(id) => map.serialize_entry("switch", name(id)),
+        Edit::AddLink([a, b]) | Edit::RemoveLink([a, b]) => {
+            map.serialize_entry("link", &[name(&a.0), &a.1, name(&b.0), &b.1])
+        }
+        Edit::AddEdgePort(id, port) | Edit::RemoveEdgePort(id, port) => {
+            map.serialize_entry("switch", name(id))?;
+            map.serialize_entry("port", port)
+        }
+        Edit::AddVrf { name, .. } => map.serialize_entry("vrf", name),
+        Edit::RemoveVrf(id) => map.serialize_entry("vrf", network.vrf_name(*id)),
+    }?;
 });
 
 object!(Op, |network, op, map| {

@@ -11,8 +11,8 @@ use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Intent, Name, Position, Scope};
 use serde::Serialize;
 
-use super::past;
 use super::requests::{Serving, Stop};
+use super::{history, past};
 
 const INCOMPLETE: &str = r#"{"incomplete":true}"#;
 
@@ -56,6 +56,15 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             let count = move |it: &Ledger| past::unmodelled_switches(it, &[cuts.0, cuts.1]);
             lines.extend(unmodelled(serving.read(count).await?));
             lines
+        }
+        Inquiry::History(search) => {
+            if search.cursor.is_none() {
+                history::await_verdicts(serving, latest).await;
+            }
+            work(serving, move |it| history::page(it, &search, latest)).await?
+        }
+        Inquiry::Locate { unix_us } => {
+            work(serving, move |it| history::locate(it, unix_us)).await?
         }
         Inquiry::Waivers(order) => super::waivers::serve(serving, order).await?,
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,

@@ -3,6 +3,7 @@
 mod alerts;
 mod amend;
 mod faults;
+mod history;
 mod inquiries;
 mod lineage;
 mod links;

@@ -12,6 +12,7 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
     let mut status = office.call(|leader| leader.status()).await?;
     status.leader = node.name.clone();
     status.open_faults = office.desk.tracking.open_count();
+    status.founded_us = super::lineage::of(node).founded_us;
     status.retained_from = node.ledger.oldest();
     let log = node.log.status();
     let members = log.members.into_iter().map(|member| {

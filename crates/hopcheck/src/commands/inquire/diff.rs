@@ -6,7 +6,7 @@ use crate::output::{Escaped, Plain, Printer, progress};
 use hopcheck_api::{Change, DiffRequest};
 use hopcheck_engine::{Diff, Engine};
 use hopcheck_model::input::Input;
-use hopcheck_model::{Reachability, Scope, Shift, json};
+use hopcheck_model::{At, Reachability, Scope, Shift, json};
 use std::path::PathBuf;
 
 const SHOWN: usize = 8;
@@ -17,11 +17,11 @@ pub struct Args {
     #[command(flatten)]
     source: Source,
     /// The cluster's earlier cut [default: the same as --to]
-    #[arg(long, value_name = "POSITION", conflicts_with = "network")]
-    from: Option<u64>,
+    #[arg(long, value_name = "POSITION|TIME", conflicts_with = "network")]
+    from: Option<At>,
     /// Its later cut [default: the latest]
-    #[arg(long, value_name = "POSITION", conflicts_with = "network")]
-    to: Option<u64>,
+    #[arg(long, value_name = "POSITION|TIME", conflicts_with = "network")]
+    to: Option<At>,
     #[command(flatten)]
     within: Within,
     /// Proposed changes and edits, on top of the later cut or of the base. They need no `seq`
@@ -37,11 +37,13 @@ impl Args {
         let within = self.within.destinations();
         let (shifts, is_complete) = if let Some(server) = self.source.server() {
             let proposed = lines.into_iter().map(|(id, json)| Change { id, json: json.into() });
-            let request =
-                DiffRequest { from: self.from, to: self.to, proposed: proposed.collect(), within };
-            let call = async |mut stub: hopcheck_client::Stub| stub.diff(request.clone()).await;
             let spinner = progress::spinner("comparing");
-            let lines = block_on(async { Ok(server.connect()?.lines(call).await?) })?;
+            let lines = block_on(async {
+                let client = server.connect()?;
+                let (from, to) = (client.locate(self.from).await?, client.locate(self.to).await?);
+                let request = DiffRequest { from, to, proposed: proposed.collect(), within };
+                Ok(client.lines(async |mut stub| stub.diff(request.clone()).await).await?)
+            })?;
             drop(spinner);
             super::parse_lines(lines, printer)?
         } else {

@@ -2,6 +2,7 @@
 
 mod diff;
 mod faults;
+mod history;
 mod intents;
 mod source;
 mod suggest;
@@ -22,6 +23,7 @@ pub enum Command {
     Alerts(faults::AlertsArgs),
     Waive(waivers::GrantArgs),
     Waivers(waivers::ListArgs),
+    History(history::Args),
     Trace(trace::Args),
     Diff(diff::Args),
     Show(tables::ShowArgs),
@@ -36,6 +38,7 @@ impl Command {
             Command::Alerts(args) => block_on(args.run(printer)),
             Command::Waive(args) => block_on(args.run(printer)),
             Command::Waivers(args) => block_on(args.run(printer)),
+            Command::History(args) => block_on(args.run(printer)),
             Command::Trace(args) => args.run(printer),
             Command::Diff(args) => args.run(printer),
             Command::Show(args) => block_on(args.run(printer)),

@@ -5,7 +5,7 @@ use crate::commands::remote::Server;
 use crate::output::{Escaped, Folder, Printer, progress};
 use hopcheck_api::{TablesRequest, TablesResponse};
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Match, Network, Op, Stage};
+use hopcheck_model::{At, Match, Network, Op, Stage};
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
@@ -15,9 +15,9 @@ use std::path::PathBuf;
 pub struct ShowArgs {
     #[command(flatten)]
     server: Server,
-    /// The cut at this position [default: the latest]
-    #[arg(long, value_name = "POSITION")]
-    at: Option<u64>,
+    /// The cut at this position or time [default: the latest]
+    #[arg(long, value_name = "POSITION|TIME")]
+    at: Option<At>,
     #[command(flatten)]
     within: Within,
     /// The switch's name
@@ -27,8 +27,9 @@ pub struct ShowArgs {
 
 impl ShowArgs {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
+        let client = self.server.connect()?;
         let request = TablesRequest {
-            position: self.at,
+            position: client.locate(self.at).await?,
             switch: self.switch.clone(),
             within: self.within.destinations(),
         };
@@ -40,7 +41,7 @@ impl ShowArgs {
             }
             Ok(())
         };
-        self.server.connect()?.tables(request, take).await?;
+        client.tables(request, take).await?;
         let network = json::parse_network(tables.network.as_bytes())?;
         let (seq, position) =
             (tables.seqs.get(&self.switch).unwrap_or(&0), tables.position.unwrap_or(0));
@@ -87,9 +88,9 @@ fn plain(network: &Network, op: &Op) -> String {
 pub struct ExportArgs {
     #[command(flatten)]
     server: Server,
-    /// The cut at this position [default: the latest]
-    #[arg(long, value_name = "POSITION")]
-    at: Option<u64>,
+    /// The cut at this position or time [default: the latest]
+    #[arg(long, value_name = "POSITION|TIME")]
+    at: Option<At>,
     #[command(flatten)]
     within: Within,
     /// The folder to write to. An earlier export is replaced, unless it was edited
@@ -109,13 +110,14 @@ impl ExportArgs {
             }
             lines.iter().try_for_each(|line| writeln!(base, "{line}"))
         };
+        let client = self.server.connect()?;
         let request = TablesRequest {
-            position: self.at,
+            position: client.locate(self.at).await?,
             switch: String::new(),
             within: self.within.destinations(),
         };
         let spinner = progress::spinner("exporting");
-        self.server.connect()?.tables(request, take).await?;
+        client.tables(request, take).await?;
         drop(spinner);
         let cut =
             serde_json::json!({"position": head.position, "seqs": BTreeMap::from_iter(head.seqs)});

@@ -4,7 +4,7 @@ use super::source::{Source, apply_changes};
 use crate::commands::block_on;
 use crate::output::{Escaped, Exit, Plain, Printer};
 use hopcheck_api::TraceRequest;
-use hopcheck_model::{Name, Trace, json};
+use hopcheck_model::{At, Name, Trace, json};
 use hopcheck_oracle::Oracle;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -15,9 +15,9 @@ use std::path::PathBuf;
 pub struct Args {
     #[command(flatten)]
     source: Source,
-    /// The cluster's cut at this position [default: the latest]
-    #[arg(long, value_name = "POSITION", conflicts_with = "network")]
-    at: Option<u64>,
+    /// The cluster's cut at this position or time [default: the latest]
+    #[arg(long, value_name = "POSITION|TIME", conflicts_with = "network")]
+    at: Option<At>,
     /// The switch where the packet starts
     #[arg(long, value_name = "SWITCH")]
     from: String,
@@ -65,15 +65,16 @@ impl Args {
         let header = serde_json::to_string(&self.header)?;
         let trace = match self.source.server() {
             None => self.in_files(&header)?,
-            Some(server) => {
-                let (position, switch, port) = (self.at, self.from, self.port.unwrap_or_default());
+            Some(server) => block_on(async {
+                let client = server.connect()?;
+                let position = client.locate(self.at).await?;
+                let (switch, port) = (self.from, self.port.unwrap_or_default());
                 let request =
                     TraceRequest { position, switch, port, header, most_paths: self.most_paths };
                 let call =
                     async |mut stub: hopcheck_client::Stub| stub.trace(request.clone()).await;
-                let lines = block_on(async { Ok(server.connect()?.lines(call).await?) })?;
-                serde_json::from_str(&lines.concat())?
-            }
+                Ok(serde_json::from_str(&client.lines(call).await?.concat())?)
+            })?,
         };
         for rule in &trace.unmodelled {
             eprintln!(

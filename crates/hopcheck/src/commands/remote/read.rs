@@ -3,7 +3,7 @@
 use super::{Server, status_of};
 use crate::output::{Escaped, Printer, progress};
 use hopcheck_client::{Client, Watched};
-use hopcheck_model::Position;
+use hopcheck_model::{At, Position};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -12,14 +12,15 @@ use std::time::Duration;
 pub struct CutArgs {
     #[command(flatten)]
     server: Server,
-    /// As given in a verdict [default: the latest]
-    position: Option<u64>,
+    /// As given in a verdict, or a time [default: the latest]
+    #[arg(value_name = "POSITION|TIME")]
+    position: Option<At>,
 }
 
 impl CutArgs {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let client = self.server.connect()?;
-        let position = match self.position {
+        let position = match client.locate(self.position).await? {
             Some(position) => Position(position),
             None => status_of(&client).await?.position,
         };
@@ -34,12 +35,12 @@ impl CutArgs {
 pub struct WatchArgs {
     #[command(flatten)]
     server: Server,
-    /// Start at this position, or with 0, at the oldest that is retained [default: the next]
-    #[arg(long, value_name = "POSITION")]
-    from: Option<u64>,
-    /// Stop after this position, waiting for it if need be
-    #[arg(long, value_name = "POSITION")]
-    until: Option<u64>,
+    /// Start at this position or time, or with 0, at the oldest that is retained [default: the next]
+    #[arg(long, value_name = "POSITION|TIME")]
+    from: Option<At>,
+    /// Stop after this position, waiting for it if need be, or after this past time
+    #[arg(long, value_name = "POSITION|TIME")]
+    until: Option<At>,
 }
 
 impl WatchArgs {
@@ -59,8 +60,10 @@ impl WatchArgs {
             })?;
             printer.flush()
         };
-        let (from, until) = (self.from.map(Position), self.until.map(Position));
         let client = self.server.connect()?;
+        let (before, further) = self.from.map(At::as_start).unzip();
+        let from = client.locate(before).await?.zip(further).map(|(at, more)| Position(at + more));
+        let until = client.locate(self.until).await?.map(Position);
         tokio::select! {
             ended = client.watch(from, until, print) => ended.map_err(super::plain_error)?,
             never = mention_blind_spots(&client) => match never {},

@@ -1,0 +1,101 @@
+// The panel that shows one verdict, fault or trace: its facts, and a witness's drawing and hops.
+
+import { badge, byId, count, fillTable, html, words } from "./dom.js";
+import { drawPaths } from "./drawing.js";
+import { drawOverview } from "./overview.js";
+import { topology } from "./topology.js";
+
+/** More choices than this go in a menu. */
+const MOST_BUTTONS = 8;
+
+let [showings, retrace] = [0, null];
+
+/** `trace` gets the fields of the trace form. */
+export const onRetrace = (trace) => (retrace = trace);
+
+function packet(header) {
+  const isSet = ([, value]) => value && !["default", "0.0.0.0", "::"].includes(value);
+  const fields = Object.entries(header).filter((it) => it[0] === "dst" || isSet(it));
+  return fields.map((it) => it.join(" ")).join(", ");
+}
+
+function fillFacts(list, facts) {
+  const given = facts.filter(([, value]) => value);
+  list.replaceChildren(...given.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
+}
+
+function hopRows(paths) {
+  return paths.flatMap((path) => {
+    let stack = "";
+    return path.hops.map((hop, index) => {
+      const end = index === path.hops.length - 1 ? words(path.end) : "";
+      const before = stack;
+      stack = (hop.headers ?? []).map(packet).join("; around ");
+      const rewritten = stack === before ? "" : stack || "as it started";
+      return [index + 1, hop.switch, hop.seq, hop.in, rewritten, hop.rule, hop.out, end];
+    });
+  });
+}
+
+async function showWitness(witness, position) {
+  const showing = ++showings;
+  const { kind, intent, finding, header, addresses, blame, paths } = witness;
+  const what = [kind && words(kind), intent, finding === "cuts_off" && "the entry is cut off"];
+  fillFacts(byId("witness-about"), [
+    [witness.suspected ? "Suspected" : "Finding", what.filter(Boolean).join(", ")],
+    ["Packet", packet(header)],
+    ["Destinations", addresses?.join(", ")],
+    ["Look first at", blame],
+  ]);
+  const [first] = paths[0].hops;
+  byId("retrace").hidden = !kind;
+  byId("retrace").onclick = () => retrace({ switch: first.switch, port: first.in, ...header, position });
+  const columns = ["Hop", "Switch", "Seq", "In", "Rewritten to", "Rule", "Out", "End"];
+  fillTable(byId("hops"), columns, hopRows(paths));
+  const network = await topology(paths.flatMap((it) => it.hops.map((hop) => hop.switch)));
+  if (showing !== showings) return;
+  drawPaths(byId("drawing"), paths, network);
+  byId("overview-note").textContent = drawOverview(byId("overview"), paths, network);
+}
+
+function choices(names, onChoose) {
+  if (names.length > MOST_BUTTONS) {
+    const menu = html("select", { "aria-label": `One of ${count(names.length)}` });
+    for (const name of names) menu.append(html("option", {}, name));
+    menu.onchange = () => onChoose(menu.selectedIndex);
+    return [menu];
+  }
+  const buttons = names.map((name, index) => html("button", { "aria-pressed": index === 0 }, name));
+  buttons.forEach((button, index) => {
+    button.onclick = () => {
+      buttons.forEach((it) => it.setAttribute("aria-pressed", it === button));
+      onChoose(index);
+    };
+  });
+  return names.length > 1 ? buttons : [];
+}
+
+/** The panel's top, which may be shown again as it changes. `facts` are pairs of name and value. */
+export function showHeading(title, [word, tone], facts = []) {
+  byId("witness-title").replaceChildren(badge(word, tone), " ", title);
+  fillFacts(byId("facts"), facts);
+}
+
+/** Shows the first witness, and offers the others. `position` is where to trace them again. */
+export function showWitnesses(all, position) {
+  const witnesses = all.filter((it) => it.paths.length);
+  const choose = (index) => showWitness(witnesses[index], position).catch(() => {});
+  const names = witnesses.map((it) => it.name ?? [words(it.kind), it.intent].filter(Boolean).join(" "));
+  byId("witness-choices").replaceChildren(...choices(names, choose));
+  byId("witness-paths").hidden = !witnesses.length;
+  byId("drawing").replaceChildren();
+  showings++;
+  if (witnesses.length) choose(0);
+  const { top } = byId("witness").getBoundingClientRect();
+  if (top < 0 || top > innerHeight / 2) byId("witness").scrollIntoView();
+}
+
+export function showProblem(error) {
+  showHeading(error.message, ["not shown", "doubt"]);
+  showWitnesses([]);
+}

@@ -1,0 +1,67 @@
+// A verdict or a late finding, as a row of a list and in the panel.
+
+import { onShow, show } from "./address.js";
+import { get, search } from "./api.js";
+import { badge, count, html, listRow, words } from "./dom.js";
+import { showHeading, showWitnesses } from "./panel.js";
+
+function label(entry) {
+  if (entry.late) return ["late finding", entry.expected ? "doubt" : "bad"];
+  if (entry.withdrawn) return ["withdrawn", "good"];
+  if (entry.turned_down) return ["turned down", "bad"];
+  if (entry.unchecked && (entry.result !== "unsafe" || entry.expected)) return ["unchecked", "doubt"];
+  if (entry.expected) return ["expected", "doubt"];
+  return [entry.result, { safe: "good", unsafe: "bad" }[entry.result] ?? "doubt"];
+}
+
+const nameOf = (entry) => (entry.switch ? `${entry.switch} seq ${entry.seq}` : "An edit");
+
+const witnessesOf = (entry) => [
+  ...(entry.violations ?? []),
+  ...(entry.suspected ?? []).map((it) => ({ ...it, suspected: true })),
+];
+
+export function verdictRow(entry, note = count(entry.position)) {
+  const kinds = [...new Set(witnessesOf(entry).map((it) => words(it.kind)))].join(", ");
+  const what = [nameOf(entry), entry.reason && words(entry.reason), kinds].filter(Boolean).join(": ");
+  const [word, tone] = label(entry);
+  const { position, turned_down, seq } = entry;
+  const at = turned_down ? { turned_down } : { position };
+  const choose = () => show(entry.result ? "verdict" : "notice", { ...at, switch: entry.switch, seq });
+  const item = listRow(badge(word, tone), what, note, choose);
+  item.classList.toggle("safe", word === "safe");
+  return item;
+}
+
+function showEntry(entry) {
+  if (!entry) throw new Error("The cluster doesn't have this, or no longer does.");
+  const { position, turned_down, left_out } = entry;
+  const listed = [...(entry.edits ?? []), ...(entry.ops ?? [])].map((it) => JSON.stringify(it));
+  const title = turned_down ? nameOf(entry) : `${nameOf(entry)} at position ${count(position)}`;
+  showHeading(title, label(entry), [
+    ["Time", entry.time && `${new Date(entry.time).toLocaleString()} (${entry.time})`],
+    ["Sender", entry.sender],
+    ["Result", (turned_down || entry.unchecked) && entry.result],
+    ["Reason", [entry.reason && words(entry.reason), entry.detail].filter(Boolean).join(": ")],
+    ["Withdrawn", entry.withdrawn?.map(words).join(", ")],
+    ["Meta", "meta" in entry && JSON.stringify(entry.meta)],
+    ["Intents", entry.sets_intents && "replaced"],
+    ["Operations", listed.length && html("pre", {}, listed.join("\n"))],
+    ["Left out", left_out && `${count(left_out)} operations or witnesses`],
+  ]);
+  showWitnesses(witnessesOf(entry), entry.result && !turned_down ? position : null);
+}
+
+const isOf = (fields) => (entry) => !fields.seq || (entry.switch === fields.switch && `${entry.seq}` === fields.seq);
+
+onShow("verdict", async (fields, isWanted) => {
+  const [at, turned_down] = [fields.turned_down ?? fields.position, "turned_down" in fields];
+  const { found } = await search({ from: at, until: at, switch: fields.switch, turned_down, limit: 10_000 });
+  if (isWanted()) showEntry(found.find(isOf(fields)));
+});
+
+onShow("notice", async (fields, isWanted) => {
+  const query = { from: fields.position, until: fields.position, safe_per_second: 0 };
+  const entries = await get("watch", query, 5000);
+  if (isWanted()) showEntry(entries.filter((it) => !it.result).findLast(isOf(fields)));
+});

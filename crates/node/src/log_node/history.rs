@@ -1,0 +1,176 @@
+//! Answers a search of the history with one page of lines, the latest first.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use hopcheck_cluster::message::Search;
+use hopcheck_ledger::{Error, Ledger, Query, Record};
+use hopcheck_model::json::Json;
+use hopcheck_model::{At, Change, Name, Network, Position, Verdict};
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use super::inquiries::line;
+use super::requests::{Serving, Stop};
+
+/// A page ends with the line that takes it past this. That line has up to `LIST_BYTES` of
+/// operations, as much of edits and of witnesses, and 1 MiB of `meta`, so a page is under 4 MiB.
+const PAGE_BYTES: usize = 1 << 20;
+const LIST_BYTES: usize = 400 << 10;
+/// Verdicts are stored a moment after they are answered. A search waits this long for them.
+const STORING: Duration = Duration::from_secs(2);
+/// A client's "now" may be this far ahead of the leader's.
+const CLOCKS_DIFFER_US: u64 = 10_000_000;
+
+#[derive(Serialize)]
+struct Line<'a> {
+    time: Option<At>,
+    sender: Option<&'a Name>,
+    #[serde(flatten)]
+    verdict: Verdict,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    turned_down: Option<Position>,
+    ops: Vec<Box<RawValue>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    edits: Vec<Box<RawValue>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sets_intents: Option<bool>,
+    /// How many operations, edits and witnesses there was no room for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    left_out: Option<usize>,
+}
+
+pub async fn await_verdicts(serving: &Serving<'_>, through: Position) {
+    let mut progress = serving.node.ledger.progress();
+    // If they take longer, their lines say so.
+    _ = tokio::time::timeout(STORING, progress.wait_for(|it| it.stored >= through)).await;
+}
+
+pub fn locate(ledger: &Ledger, unix_us: u64) -> Result<Vec<String>, Stop> {
+    let now_us = crate::process::Clock::start().now_us();
+    if unix_us > now_us + CLOCKS_DIFFER_US {
+        let (time, now) = (At::Time(unix_us), At::Time(now_us));
+        return Err(
+            format!("{time} is yet to come: it is {now}, and a time with no zone is UTC").into()
+        );
+    }
+    Ok(vec![ledger.position_at(unix_us)?.to_string()])
+}
+
+/// `latest` is the last position to look at.
+pub fn page(ledger: &Ledger, search: &Search, latest: Position) -> Result<Vec<String>, Stop> {
+    let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
+    let query = query_of(search, &network, latest)?;
+    let (mut lines, mut bytes, mut next, mut named) = (Vec::new(), 0, None, None);
+    let reached = ledger.search(&query, |position, record| {
+        // Read once the search has begun, the network names every switch that it can come to.
+        let network = named
+            .get_or_insert_with(|| ledger.head().setup.map_or(network.clone(), |it| it.network));
+        let changes = record.step.changes.iter().filter(|it| query.picks(it)).map(Some);
+        let all = changes.chain(record.step.changes.is_empty().then_some(None));
+        let seen = search.cursor.filter(|it| it.0 == position).map_or(0, |it| it.1);
+        for (index, change) in (0..).zip(all).skip(seen as usize) {
+            if lines.len() >= search.limit as usize || bytes >= PAGE_BYTES {
+                next = Some((position, index));
+                return ControlFlow::Break(());
+            }
+            lines.push(line(&describe(network, &query, position, &record, change)));
+            bytes += lines.last().map_or(0, String::len);
+        }
+        ControlFlow::Continue(())
+    })?;
+    let next = next.or(reached.map(|it| (Position(it.0 - 1), 0)));
+    lines.extend(next.map(|(position, seen)| format!(r#"{{"next":"{position}.{seen}"}}"#)));
+    if next.is_none() && !is_retained(ledger, search)? {
+        lines.push(format!(r#"{{"incomplete":true,"retained_from":{}}}"#, ledger.oldest().next()));
+    }
+    Ok(lines)
+}
+
+/// Whether the ledger has all that the search goes back over.
+fn is_retained(ledger: &Ledger, search: &Search) -> Result<bool, Error> {
+    match search.from {
+        Some(At::Time(unix_us)) => match ledger.position_at(unix_us) {
+            Err(Error::TimeNotRetained { .. }) => Ok(false),
+            found => found.map(|_| true),
+        },
+        Some(At::Position(from)) if !search.turned_down && from > ledger.oldest() => Ok(true),
+        _ => Ok(ledger.oldest() == Position(0)),
+    }
+}
+
+fn query_of(search: &Search, network: &Network, latest: Position) -> Result<Query, String> {
+    let position = |at| if let Some(At::Position(it)) = at { Some(it) } else { None };
+    let time = |at| if let Some(At::Time(it)) = at { Some(it) } else { None };
+    let Search { from, until, turned_down, prefix, exact, .. } = *search;
+    let bounds = [position(until), search.cursor.map(|it| it.0), (!turned_down).then_some(latest)];
+    let last = bounds.into_iter().flatten().min().unwrap_or(Position(u64::MAX));
+    let switch = search.switch.as_ref().map(|name| {
+        network
+            .past_switch_id(name)
+            .ok_or_else(|| format!("the network never had a switch {name:?}"))
+    });
+    Ok(Query {
+        turned_down,
+        positions: position(from).unwrap_or_default()..=last,
+        unix_us: (time(from).or(time(until)))
+            .map(|_| time(from).unwrap_or(0)..=time(until).unwrap_or(u64::MAX)),
+        switch: switch.transpose()?,
+        prefix,
+        exact,
+        sender: search.sender.clone(),
+        results: search.results.clone(),
+    })
+}
+
+fn describe<'a>(
+    network: &Network,
+    query: &Query,
+    position: Position,
+    record: &'a Record,
+    change: Option<&Change>,
+) -> Line<'a> {
+    let pending = || Verdict {
+        position: Some(position),
+        reason: Some(hopcheck_model::Reason::Deadline.to_string()),
+        detail: Some("its verdict isn't stored yet".into()),
+        ..Verdict::default()
+    };
+    let mut verdict = record.verdict.clone().unwrap_or_else(pending);
+    verdict.switch = change.map(|it| network.switch_name(it.switch).clone());
+    (verdict.seq, verdict.meta) = (change.map(|it| it.seq), change.and_then(|it| it.meta.clone()));
+    verdict.unchecked = record.stamp.is_some_and(|stamp| stamp.unchecked);
+    let mut left_out = 0;
+    for witnesses in [&mut verdict.violations, &mut verdict.suspected] {
+        let kept = fitting(witnesses.iter()).len();
+        left_out += witnesses.drain(kept..).len();
+    }
+    let all = change.map_or(&[][..], |it| &it.ops);
+    let mut ops = fitting(all.iter().map(|op| Json(network, op)));
+    if ops.len() < all.len() {
+        ops = fitting(all.iter().filter(|op| query.picks_op(op)).map(|op| Json(network, op)));
+    }
+    let edits = fitting(record.step.edits.iter().map(|edit| Json(network, edit)));
+    left_out += all.len() - ops.len() + record.step.edits.len() - edits.len();
+    Line {
+        time: record.unix_us.map(At::Time),
+        sender: record.sender.as_ref(),
+        verdict,
+        turned_down: query.turned_down.then_some(position),
+        ops,
+        edits,
+        sets_intents: record.step.intents.as_ref().map(|_| true),
+        left_out: (left_out > 0).then_some(left_out),
+    }
+}
+
+/// As many of the first items as `LIST_BYTES` holds.
+fn fitting(items: impl Iterator<Item = impl Serialize>) -> Vec<Box<RawValue>> {
+    let mut bytes = 0;
+    let items = items.map(|it| serde_json::value::to_raw_value(&it).expect("it is plain data"));
+    let fitting = items.take_while(|item| {
+        bytes += item.get().len() + 1;
+        bytes <= LIST_BYTES
+    });
+    fitting.collect()
+}
