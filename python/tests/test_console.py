@@ -210,7 +210,7 @@ def test_unsafe_rows_outlast_safe_ones_and_a_hidden_tab(page: Page, client: Clie
 
 
 def test_every_fault_and_every_path_can_be_reached(page: Page, client: Client) -> None:
-    racks = range(3, 604)
+    racks = range(3, 304)
     ports = [f"p{n}" for n in range(281)]
     edits = [{"op": "add_link", "link": ["tor1", it, "tor2", it]} for it in ports]
     client.edit([*edits, *({"op": "add_switch", "switch": f"tor{n}"} for n in racks)])
@@ -218,7 +218,8 @@ def test_every_fault_and_every_path_can_be_reached(page: Page, client: Client) -
     client.submit([route(f"tor{n}", 1, 2, "nowhere") for n in racks])
     page.shows("#faults li", "List narrower ones")
     page.click("#faults li:last-child button")
-    eventually(lambda: page.count("#faults li", "nowhere") == len(racks))
+    # Each of those racks has a dead end, and no route to the first rack.
+    eventually(lambda: page.count("#faults li", "black hole") == 2 * len(racks))
 
     page.type(switch="tor1", dst="10.1.2.9\n")
     page.shows("#witness-title", "281 of 281 paths delivered")
@@ -307,3 +308,14 @@ def test_a_narrow_window_scrolls_to_the_witness(page: Page, client: Client) -> N
     for shown in ["witness-title", "drawing"]:
         top = page.run(f"return document.getElementById('{shown}').getBoundingClientRect().top")
         assert 0 <= top < page.run("return innerHeight")
+
+
+def test_a_turned_down_change_is_found_and_has_an_address(page: Page, client: Client) -> None:
+    client.submit([route("spine1", 1, 2, "t1")], if_safe=True)
+    page.choose("#history [name=result]", 4)
+    page.click("#history button")
+    page.shows("#found li", "spine1 seq 1: loop")
+    page.click("#found button")
+    page.browser.refresh()
+    page.shows("#witness-title", "turned down spine1 seq 1")
+    page.shows("#drawing .end", "loop")

@@ -90,10 +90,10 @@ def test_the_history_names_who_sent_each_change_and_edit(secured: Cluster) -> No
     secured.run("certs", *CONFIG, "--client", "deployer", "--switches", "tor1")
     with Client(secured.server, credential=credential(secured, "deployer")) as deployer:
         for flags in [(False, False), (True, False), (True, True)]:
-            change = route("tor1", deployer.next_seq("tor1"), 2, "up1")
+            change: Change = {"switch": "tor1", "seq": deployer.next_seq("tor1"), "ops": []}
             assert deployer.submit([change], if_safe=flags[0], atomic=flags[1])[0].passed
         with pytest.raises(Rejected, match="may not report for `spine1`"):
-            deployer.progress({"spine1": 0}, 0)
+            deployer.progress({"spine1": 0}, 1)
     with Client(secured.server, credential=credential(secured, "admin")) as admin:
         admin.edit([{"op": "add_vrf", "vrf": "red"}])
         admin.set_intents([])

@@ -2,6 +2,7 @@
 
 import json
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import Any
 
 from conftest import Cluster, call, route
@@ -82,3 +83,22 @@ def test_pages_are_bounded_and_miss_nothing(cluster: Cluster, client: Client) ->
     assert found[0].left_out > 0
     wanted = next(client.history(prefix="2001:db8::4e1f"))
     assert wanted.ops == ({"op": "delete_route", "dst": "2001:db8::4e1f/128"},)
+
+
+def test_what_the_gate_turned_down_is_found_once_and_after_a_restart(tmp_path: Path) -> None:
+    cluster, loop = Cluster(tmp_path), route("spine1", 1, 2, "t1")
+    with cluster.running(), Client(cluster.server) as client:
+        cluster.load()
+        client.submit([loop], dry_run=True)
+        for _ in range(2):
+            call(
+                cluster.gateways[0], "/v1/changes?if_safe=true&attempt=7", json.dumps(loop).encode()
+            )
+        client.submit([route("tor2", 1, 1, "nowhere")], if_safe=True)
+        client.submit([route("tor1", 1, 2, "up1")], if_safe=True)
+    with cluster.running(), Client(cluster.server) as client:
+        assert names(client) == ["tor1 1"]
+        assert names(client, turned_down=True) == ["tor2 1", "spine1 1"]
+        [found] = client.history(turned_down=True, prefix="10.1.2.0/24", start="1h ago")
+        assert (found.verdict.recorded, list(found.ops)) == (False, loop["ops"])
+        assert found.verdict.violations[0].kind == "loop"

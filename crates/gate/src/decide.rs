@@ -149,9 +149,14 @@ impl<T: Clone> Gate<T> {
         let is_free = view.sequencer.can_place(candidate.changes()).is_ok();
         let alike =
             verdict.position.filter(|_| is_free).map(|at| self.queue.take_alike(&candidate, at));
-        for Candidate { asker, attempt, .. } in
+        for Candidate { asker, attempt, step, .. } in
             [candidate].into_iter().chain(alike.into_iter().flatten())
         {
+            // An edit's step has ids that no network will ever name.
+            let is_judged_change = verdict.position.is_some() && step.edits.is_empty();
+            if is_judged_change && !self.memory.was_turned_down(attempt) {
+                self.out.actions.push(Action::TurnedDown(step, verdict.clone().into()));
+            }
             self.out.answers.push((asker, vec![self.memory.turn_down(attempt, verdict.clone())]));
         }
     }

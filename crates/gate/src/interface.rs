@@ -78,6 +78,8 @@ pub enum Action<T> {
     /// from their cut.
     AnswerOnceLogged(Vec<(Asker<T>, Vec<Verdict>)>),
     Answer(Asker<T>, Verdict),
+    /// Keep this step, which wasn't recorded, for searches of the history.
+    TurnedDown(Arc<Step>, Box<Verdict>),
     /// An answer that isn't final.
     Tell(T, Answer),
     /// The `seq`s of these changes are used up. Answer each as a repeat.

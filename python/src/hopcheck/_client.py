@@ -119,7 +119,7 @@ class Client:
 
     def sign_off(self, seqs: Mapping[str, int]) -> None:
         """Ends these sources, each after its last `seq`."""
-        self._report(seqs, time_us=0, sign_off=True)
+        self._report(seqs, time_us=time.time_ns() // 1000, sign_off=True)
 
     def _report(self, seqs: Mapping[str, int], **fields: int) -> None:
         reports = ({"switch": switch, "seq": seq, **fields} for switch, seq in seqs.items())

@@ -6,7 +6,7 @@ use hopcheck_gate::{
     Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, Moment, Pace, Repeat, Spots, TrialId,
     View,
 };
-use hopcheck_ledger::{Entry, Head, Placed};
+use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Judgement, Position, Seq, Step, SwitchId, Verdict};
 
 use super::batches::Proposed;
@@ -18,6 +18,7 @@ use crate::message::{
 
 /// Outcomes of edits that nobody has come for are dropped past this many.
 const KEPT_EDITS: usize = 1024;
+const TURNED_DOWN_AN_ENTRY: usize = 64;
 const MOST_LISTED: usize = 1000;
 /// A dry run with no more changes than this is shared between the replicas, like a recorded change.
 const FEW_CHANGES: usize = 16;
@@ -42,6 +43,8 @@ pub struct Gating {
     /// The replies that wait for the next entry, and a list for each entry that is proposed.
     pub untold: Vec<Reply>,
     unlogged: VecDeque<Vec<Reply>>,
+    /// To be logged ahead of their replies.
+    turned_down: Vec<TurnedDown>,
     /// Barriers that wait for a reservation to end, since it makes reports seem held.
     pub barriers: Vec<Tag>,
     /// Reports with used `seq`s that the ledger is being asked about.
@@ -59,9 +62,20 @@ struct Asked {
 
 impl Gating {
     pub fn new(head: &Head, blind: BlindSpots) -> Self {
-        let (trials, untold, unlogged, barriers, repeats, edits) = Default::default();
+        let (trials, untold, unlogged, turned_down, barriers, repeats, edits) = Default::default();
         let gate = Gate::new(&head.blobs, head.position);
-        Self { gate, blind, trials, untold, unlogged, barriers, repeats, edits, last_edit: 0 }
+        Self {
+            gate,
+            blind,
+            trials,
+            untold,
+            unlogged,
+            turned_down,
+            barriers,
+            repeats,
+            edits,
+            last_edit: 0,
+        }
     }
 }
 
@@ -127,6 +141,9 @@ impl Leader {
                 break;
             }
             actions.into_iter().for_each(|action| self.obey(action));
+        }
+        for some in std::mem::take(&mut self.gating.turned_down).chunks(TURNED_DOWN_AN_ENTRY) {
+            self.log(&Entry::TurnedDown(some.to_vec()));
         }
         let untold = std::mem::take(&mut self.gating.untold);
         let blob = self.gating.blind.poll_blob(!untold.is_empty(), self.now_us);
@@ -256,6 +273,15 @@ impl Leader {
                 self.gating.untold.extend(replies);
             }
             Action::Answer(asker, verdict) => self.tell(asker, vec![verdict]),
+            Action::TurnedDown(step, verdict) => {
+                let (unix_us, sender) = (self.now_us, step.sender().cloned());
+                self.gating.turned_down.push(TurnedDown {
+                    unix_us,
+                    sender,
+                    step,
+                    verdict: *verdict,
+                });
+            }
             Action::Tell(tag, answer) => self.outbox.answer(tag, answer),
             Action::Repeat(tags, step) => self.repeat_gated(&tags, &step),
             Action::EditRepeats(id, position) => self.end_edit(id, EditOutcome::Placed(position)),

@@ -82,6 +82,10 @@ pub(super) async fn progress(
     for Change { id, json } in read(body).await? {
         let Report { switch, time_us, seq, sign_off } = serde_json::from_slice(&json)
             .map_err(|error| Status::invalid_argument(format!("line {id}: {error}")))?;
+        if time_us <= 0 {
+            let problem = format!("line {id}: `time_us` must be microseconds since 1970");
+            return Err(Status::invalid_argument(problem).into());
+        }
         progress.push(Progress { switch, time_us, seq, sign_off });
     }
     let names: Vec<String> = progress.iter().map(|it| it.switch.clone()).collect();
