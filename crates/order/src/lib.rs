@@ -2,6 +2,7 @@
 //!
 //! Nothing here touches a socket or a clock. Time is passed in, as Unix microseconds.
 
+mod backlog;
 mod clock;
 mod holds;
 mod progress;

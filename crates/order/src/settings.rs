@@ -43,6 +43,11 @@ impl Settings {
     }
 }
 
+/// How far past a change a switch must have reported, for it to cast no doubt on the change's findings.
+pub(crate) fn settled_us(near_us: u64) -> u64 {
+    2 * near_us
+}
+
 /// How far past a change the others may bear on how long its findings stood. Its cut may hold one
 /// that is near, a finding must outlast those near that one, and any near those may come first.
 pub(crate) fn look_ahead_us(near_us: u64) -> u64 {

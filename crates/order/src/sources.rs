@@ -6,11 +6,13 @@
 //!
 //! The wait for a time starts when that time is first heard of, not when a clock says so. After an
 //! outage, when every report is old, it therefore starts afresh, and the backlog is still sorted.
+//! A crowd of sources that falls behind together is waited for longer: see [`Backlog`].
 
 use std::collections::VecDeque;
 
 use hopcheck_model::{Seq, SwitchId};
 
+use crate::backlog::Backlog;
 use crate::clock::{Clock, difference};
 use crate::status::ClockFault;
 use crate::{Progress, Roster, Settings, Timing, Trust};
@@ -56,7 +58,10 @@ pub(crate) struct Sources {
     sources: Vec<Source>,
     count: usize,
     pub roster: Roster,
+    pub backlog: Backlog,
     watermark_us: u64,
+    /// Where the watermark would be, but for a backlog.
+    target_us: u64,
     /// Whether any source is at or past the watermark.
     awaited: bool,
     moved: bool,
@@ -80,7 +85,9 @@ impl Sources {
             sources: Vec::new(),
             count: 0,
             roster: Roster::default(),
+            backlog: Backlog::default(),
             watermark_us: 0,
+            target_us: 0,
             awaited: false,
             moved: false,
             latest_heard_us: 0,
@@ -208,11 +215,12 @@ impl Sources {
             self.swept_us = steady_us;
             self.sweep();
         }
+        let mut is_news = self.backlog.handle_time(steady_us);
         let heard_us = self.latest_heard_us.min(self.clock.now_us());
         match self.heard.back_mut() {
             Some(last) if last.1 >= heard_us => {}
             Some(last) if last.0 == steady_us => last.1 = heard_us,
-            _ if heard_us > self.watermark_us => self.heard.push_back((steady_us, heard_us)),
+            _ if heard_us > self.target_us => self.heard.push_back((steady_us, heard_us)),
             _ => {}
         }
         while let Some(&(since_us, time_us)) = self.heard.front()
@@ -220,23 +228,36 @@ impl Sources {
             && !self.in_grace()
         {
             self.heard.pop_front();
-            self.raise_watermark(time_us);
+            self.moved |= time_us > self.target_us;
+            self.target_us = self.target_us.max(time_us);
         }
         if std::mem::take(&mut self.moved) {
-            let watermark_us = self.watermark_us;
+            let target_us = self.target_us;
             let awaited =
-                |&reported: &u64| if reported < watermark_us { NOT_A_SOURCE } else { reported };
-            let slowest_us = self.reported_us.iter().map(awaited).min().unwrap_or(NOT_A_SOURCE);
+                self.reported_us.iter().map(|&it| if it < target_us { NOT_A_SOURCE } else { it });
+            let slowest_us = awaited.min().unwrap_or(NOT_A_SOURCE);
             self.awaited = slowest_us != NOT_A_SOURCE;
-            if self.awaited {
-                self.watermark_us = slowest_us;
-            }
+            self.target_us = if self.awaited { slowest_us } else { target_us };
+            is_news = true;
         }
+        if is_news && self.watermark_us < self.target_us {
+            let limit_us = self.backlog.limit_us(self.target_us, &self.left_behind(), self.count);
+            self.watermark_us = self.watermark_us.max(limit_us);
+        }
+    }
+
+    /// The sources that keep up by progress reports, and that the watermark would pass if it went to its
+    /// target. Those that it has only just passed count too, since a crowd falls behind over some time.
+    fn left_behind(&self) -> Vec<(usize, u64)> {
+        let span =
+            self.watermark_us.saturating_sub(2 * self.settings.patience_us())..self.target_us;
+        let behind = self.reported_us.iter().copied().enumerate().filter(|it| span.contains(&it.1));
+        behind.filter(|it| self.roster.reports_progress(SwitchId(it.0 as u32))).collect()
     }
 
     /// Whether nobody is left to wait for before placing a change of this time.
     pub fn is_due(&self, time_us: u64) -> bool {
-        time_us <= self.watermark_us || !self.awaited
+        time_us <= self.watermark_us || !self.awaited && self.watermark_us >= self.target_us
     }
 
     pub fn watermark_us(&self) -> u64 {
@@ -345,14 +366,8 @@ impl Sources {
             let early = &mut self.sources[index].early;
             early[usize::from(early[0].is_some())] = Some(progress);
         } else if progress.time_us > self.reported_us[index] {
+            self.backlog.handle_advance(index, self.reported_us[index]);
             self.reported_us[index] = progress.time_us;
-            self.moved = true;
-        }
-    }
-
-    fn raise_watermark(&mut self, time_us: u64) {
-        if time_us > self.watermark_us {
-            self.watermark_us = time_us;
             self.moved = true;
         }
     }
@@ -393,6 +408,7 @@ impl Sources {
             self.set_trust(switch, None);
         }
         take_back(&mut self.watermark_us);
+        take_back(&mut self.target_us);
         take_back(&mut self.latest_heard_us);
         self.heard.retain(|&(_, time_us)| time_us <= horizon_us);
     }

@@ -62,10 +62,12 @@ impl Stamper {
     }
 
     /// Stamps the changes of one step. `moment` is that of a timed change, which is a step alone.
+    /// Any other step goes at `placed_until_us`.
     pub fn stamp(
         &mut self,
         changes: &[Change],
         moment: Option<Moment>,
+        placed_until_us: u64,
         sources: &Sources,
     ) -> Option<Stamp> {
         if !sources.is_active() {
@@ -91,7 +93,7 @@ impl Stamper {
             }
         } else {
             // It is judged as of now, even if every source has fallen silent and stopped the watermark.
-            let at_us = self.frontier_us.max(sources.watermark_us());
+            let at_us = self.frontier_us.max(placed_until_us);
             let behind_us =
                 now_us.saturating_sub(self.settings.patience_us()).saturating_sub(at_us);
             Stamp { at_us, behind_us, timing: Timing::Untimed, unchecked: false }

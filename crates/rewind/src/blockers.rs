@@ -17,9 +17,7 @@ impl History {
                 .reach
                 .iter()
                 .any(|it| it.dst.is_none_or(|dst| dst.enclosing().length() <= WIDE_BITS));
-            let until_us = own.stamp.at_us + 2 * review.near_us;
-            let stale = review.unsure.iter().filter(|it| it.1 < until_us);
-            let stale: Vec<SwitchId> = stale.map(|it| it.0).collect();
+            let stale = review.stale_for(own.stamp.at_us);
             for witness in &judgement.suspected {
                 let named = surely_blocking(witness, &stale, engine);
                 blockers.extend(match review.task {

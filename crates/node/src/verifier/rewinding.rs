@@ -1,10 +1,11 @@
-//! When a replica's rewind gives way to its other orders.
+//! When a replica's rewind gives way to its other orders, and to the machine's other threads.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopcheck_cluster::message::{Feed, FromReplica, Share, ToReplica};
 use hopcheck_cluster::{Replica, Slice};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -15,6 +16,12 @@ use super::worker::Order;
 const LONGEST: Duration = Duration::from_millis(700);
 /// A replica is alone if it has had steps to judge in this time, and its partner has had none.
 const RECENT: Duration = Duration::from_millis(100);
+
+/// A rewind looks this often at how long it has had to wait for a core. Most are over sooner.
+const STINT: Duration = Duration::from_millis(20);
+/// It rests for up to so many times as long as it has worked.
+const MOST_REST: u32 = 3;
+const NAP: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Pacer {
@@ -45,11 +52,23 @@ impl Pacer {
         waiting: &mut VecDeque<Order>,
     ) -> Option<FromReplica> {
         let (start, mut slice, mut has_urgent) = (Instant::now(), Slice::default(), false);
-        let is_alone = self.is_alone();
+        let (is_alone, mut stint) = (self.is_alone(), Stint::begin());
         let response = replica.go_on_rewinding(is_alone, || {
-            while let Ok(order) = orders.try_recv() {
-                has_urgent |= is_urgent(&order, is_alone);
-                waiting.push_back(order);
+            let mut rest = if is_alone { Duration::ZERO } else { stint.rest() };
+            loop {
+                while let Ok(order) = orders.try_recv() {
+                    has_urgent |= is_urgent(&order, is_alone);
+                    waiting.push_back(order);
+                }
+                if has_urgent || rest < NAP {
+                    break;
+                }
+                #[expect(
+                    clippy::disallowed_methods,
+                    reason = "a simulated rewind takes no time, so never rests"
+                )]
+                std::thread::sleep(NAP);
+                (rest, stint) = (rest - NAP, Stint::begin());
             }
             let elapsed = start.elapsed();
             let is_overdue = elapsed >= LONGEST && !waiting.is_empty();
@@ -58,6 +77,31 @@ impl Pacer {
         // More have come while it returned to the present.
         waiting.extend(std::iter::from_fn(|| orders.try_recv().ok()));
         response
+    }
+}
+
+/// If a rewind has had to wait for a core, so have gateways and the replicas that judge. Their delays
+/// would make more reports late, so it leaves the core to them for a while.
+struct Stint {
+    began: Instant,
+    used: Duration,
+}
+
+impl Stint {
+    fn begin() -> Self {
+        let used = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        Self { began: Instant::now(), used }
+    }
+
+    /// How long to rest now.
+    fn rest(&mut self) -> Duration {
+        if self.began.elapsed() < STINT {
+            return Duration::ZERO;
+        }
+        let old = std::mem::replace(self, Self::begin());
+        let worked = self.used.saturating_sub(old.used);
+        let waited = (self.began - old.began).saturating_sub(worked);
+        waited.saturating_sub(worked / 8).min(worked) * MOST_REST
     }
 }
 

@@ -8,8 +8,11 @@ use super::Found;
 use super::alarms::{Alarms, Topic, topic};
 use crate::{Stamp, Timing};
 
-/// Most stale switches have caught up by then, and settled their suspicions with no search.
-const FIRST_SEARCH_US: u64 = 6_000_000;
+/// A late finding is due within a second, so a narrow suspicion is searched this often.
+const NARROW_SEARCH_US: u64 = 500_000;
+/// A wide one takes whole shards back. Most stale switches have caught up by this time, and settled
+/// their suspicions with no search.
+const FIRST_WIDE_SEARCH_US: u64 = 6_000_000;
 
 #[derive(Clone, Debug)]
 pub(super) struct Suspicion {
@@ -48,7 +51,8 @@ impl Suspicion {
             is_last_look: false,
             has_new_question: false,
             is_wide: found.is_wide,
-            next_search_us: at_us + FIRST_SEARCH_US,
+            next_search_us: at_us
+                + if found.is_wide { FIRST_WIDE_SEARCH_US } else { NARROW_SEARCH_US },
         }
     }
 
@@ -64,8 +68,9 @@ impl Suspicion {
         (self.awaited, self.blockers, self.is_searched) = (Vec::new(), Vec::new(), searches);
         self.is_under_review = true;
         if searches {
-            let twice_as_old_us = now_us + now_us.saturating_sub(self.at_us);
-            self.next_search_us = self.next_search_us.max(twice_as_old_us);
+            let wait_us =
+                if self.is_wide { now_us.saturating_sub(self.at_us) } else { NARROW_SEARCH_US };
+            self.next_search_us = self.next_search_us.max(now_us + wait_us);
         }
     }
 }

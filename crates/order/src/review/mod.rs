@@ -10,6 +10,7 @@
 
 mod alarms;
 mod cases;
+mod pace;
 mod question;
 mod recall;
 mod reviewer;

@@ -30,6 +30,12 @@ impl Review {
         settings::look_ahead_us(self.near_us)
     }
 
+    /// The switches that cast doubt on the findings of a step of this time.
+    pub fn stale_for(&self, at_us: u64) -> Vec<SwitchId> {
+        let until_us = at_us + settings::settled_us(self.near_us);
+        self.unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect()
+    }
+
     /// How long before a late step the cuts that it bears on may differ.
     pub fn look_back_us(&self) -> u64 {
         settings::look_back_us(self.near_us)

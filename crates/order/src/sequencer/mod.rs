@@ -20,6 +20,8 @@ use crate::sources::{Moment, Sources};
 use crate::stamper::Stamper;
 use crate::{Enrolment, Obstacle, Progress, Refusal, Roster, Settings, Stamp, Trust, Wait};
 
+/// No more timed changes than this are placed in one round, so that a backlog can't hold the leader up.
+const MOST_AT_ONCE: usize = 4096;
 const TICK_US: u64 = 1000;
 const IDLE_TICK_US: u64 = 20_000;
 
@@ -73,6 +75,8 @@ pub struct Sequencer<T> {
     events: VecDeque<Event<T>>,
     position: Position,
     arrivals: u64,
+    /// The steady time at which a timed change was last placed, and how many were then.
+    burst: (u64, usize),
 }
 
 impl<T> Sequencer<T> {
@@ -94,6 +98,7 @@ impl<T> Sequencer<T> {
             events: VecDeque::new(),
             position,
             arrivals: 0,
+            burst: (0, 0),
         }
     }
 
@@ -208,6 +213,12 @@ impl<T> Sequencer<T> {
         }
     }
 
+    /// Says whether the caller has room for more. While it hasn't, reports aren't being read, so no crowd
+    /// is blamed for its silence, and a backlog stays here.
+    pub fn set_has_room(&mut self, has_room: bool) {
+        self.sources.backlog.is_deaf = !has_room;
+    }
+
     /// The next event. Hand in everything that has arrived first, so that it can be sorted.
     pub fn poll(&mut self, now_us: u64) -> Option<Event<T>> {
         while self.events.is_empty() {
@@ -281,7 +292,7 @@ impl<T> Sequencer<T> {
         self.can_place(changes)?;
         self.sources.handle_wall_time(now_us);
         self.position = self.position.next();
-        let stamp = self.stamper.stamp(changes, None, &self.sources);
+        let stamp = self.stamper.stamp(changes, None, self.placed_until_us(), &self.sources);
         for change in changes {
             self.advance(change.switch, change.seq);
         }
@@ -314,13 +325,25 @@ impl<T> Sequencer<T> {
             self.parked.extend(self.timed.pop());
         }
         let Reverse(turn) = self.timed.peek()?;
-        if self.sources.is_due(turn.at_us) { self.timed.pop() } else { None }
+        let steady_us = self.sources.steady_us();
+        let count = if self.burst.0 == steady_us { self.burst.1 } else { 0 };
+        let is_full = self.sources.backlog.is_deaf && self.timed.len() > MOST_AT_ONCE;
+        if !self.sources.is_due(turn.at_us) || count >= MOST_AT_ONCE || is_full {
+            return None;
+        }
+        self.burst = (steady_us, count + 1);
+        self.timed.pop()
     }
 
     fn place_change(&mut self, change: Change, moment: Option<Moment>, tag: T, twins: Vec<T>) {
         self.position = self.position.next();
         let (switch, seq) = (change.switch, change.seq);
-        let stamp = self.stamper.stamp(std::slice::from_ref(&change), moment, &self.sources);
+        let stamp = self.stamper.stamp(
+            std::slice::from_ref(&change),
+            moment,
+            self.placed_until_us(),
+            &self.sources,
+        );
         let repeats: Vec<_> =
             twins.into_iter().map(|tag| Event::Repeat { change: change.clone(), tag }).collect();
         self.events.push_back(Event::Placed { position: self.position, change, stamp, tag });

@@ -110,7 +110,17 @@ impl<T> Sequencer<T> {
 
     /// Whether all that is going to be placed in time order up to this time has been, as of the last poll.
     pub fn is_settled(&self, time_us: u64) -> bool {
-        self.sources.is_due(time_us)
+        self.sources.is_due(time_us) && self.timed.peek().is_none_or(|it| it.0.at_us > time_us)
+    }
+
+    /// The watermark, or less while changes that are due have yet to be placed.
+    pub(super) fn placed_until_us(&self) -> u64 {
+        self.timed.peek().map_or(u64::MAX, |it| it.0.at_us).min(self.sources.watermark_us())
+    }
+
+    /// Whether the service has been late, and is still sorting what came meanwhile.
+    pub fn has_backlog(&self) -> bool {
+        self.sources.backlog.is_awaited() || self.timed.len() > super::MOST_AT_ONCE
     }
 
     /// Whether steps get a stamp.

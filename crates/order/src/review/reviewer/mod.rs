@@ -9,6 +9,7 @@ use hopcheck_model::{Change, Footprint, Judgement, Network, Notice, Outcome, Pos
 
 use self::passes::{Lane, Pass};
 use super::cases::{Cases, Draft};
+use super::pace::Pace;
 use super::timeline::Timeline;
 use super::weighing::Weighing;
 use super::{Found, Memory, Recall, Review, Task};
@@ -41,7 +42,7 @@ pub enum Action {
 pub struct Reviewer {
     settings: Settings,
     /// A search for a firm witness takes back all that its step touches. Over fewer steps than this,
-    /// every look at a suspicion has one. Further back, it has one each time it is twice as old.
+    /// every look at a suspicion has one. Further back, it has one only now and then.
     pub cheap_steps: usize,
     timeline: Timeline,
     /// False until the steps of earlier leaders are in `timeline` and `cases`.
@@ -53,6 +54,7 @@ pub struct Reviewer {
     /// The last step with no stamp. Shards forget all before it.
     last_unstamped: Position,
     passes: Vec<Pass>,
+    pace: Pace,
     /// How many steps rewinds may go back, and since when, on the steady clock, that has been limited.
     depth_limit: Option<(usize, u64)>,
     /// The last step that the last rewind knew of, and the latest time that any was about.
@@ -87,6 +89,7 @@ impl Reviewer {
             untimed_from: None,
             last_unstamped: Position(0),
             passes: Vec::new(),
+            pace: Pace::default(),
             depth_limit: None,
             reviewed: (Position(0), 0),
             audit_cut: None,
@@ -188,6 +191,8 @@ impl Reviewer {
                 // A step's verdict must be known before anything more is said about it.
                 let unruled =
                     self.weighing.first().map_or(judged.next(), |first| first.min(judged.next()));
+                let positions = (sequencer.position(), judged);
+                self.pace.sample(sequencer.steady_us(), positions, self.cases.late.len());
                 self.finish_pass(sequencer, unruled);
                 self.question_alarms(network, unruled);
                 self.begin_pass(Lane::Quick, sequencer);

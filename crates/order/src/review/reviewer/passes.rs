@@ -9,12 +9,11 @@ use hopcheck_model::{Footprint, Network, Position, SwitchId};
 
 use super::{MARGIN_US, Reviewer};
 use crate::review::cases::{Content, Draft, Suspicion};
+use crate::review::pace::REWIND_EVERY_US;
 use crate::review::{Found, Review, Task};
-use crate::settings::look_ahead_us;
+use crate::settings::{look_ahead_us, settled_us};
 use crate::{Sequencer, Stamp};
 
-/// Rewinds start no more often than this, so that each serves many late reports.
-const REWIND_EVERY_US: u64 = 200_000;
 /// A limit on the depth of rewinds lapses after this long.
 const LONGEST_LIMIT_US: u64 = 60_000_000;
 /// Audits get one part in this many of the time.
@@ -46,7 +45,9 @@ impl Reviewer {
     pub(super) fn begin_pass<T>(&mut self, lane: Lane, sequencer: &Sequencer<T>) {
         let began_us = sequencer.steady_us();
         let is_taken = self.passes.iter().any(|pass| pass.lane == lane);
-        if is_taken || began_us < self.next_pass_us[lane as usize] {
+        let must_rest =
+            lane == Lane::Main && !self.pace.allows_rewind(began_us, sequencer.has_backlog());
+        if is_taken || must_rest || began_us < self.next_pass_us[lane as usize] {
             return;
         }
         let audit = (lane == Lane::Main).then(|| self.plan_audit(sequencer)).flatten();
@@ -89,8 +90,10 @@ impl Reviewer {
         let near_us = self.settings.near_us();
         let ahead_us = look_ahead_us(near_us);
         // Sources that have all gone quiet never settle a time. They are then stale for it.
-        let overdue_us =
-            sequencer.now_us().saturating_sub(2 * self.settings.patience_us() + ahead_us);
+        let overdue_us = match sequencer.has_backlog() {
+            true => 0,
+            false => sequencer.now_us().saturating_sub(2 * self.settings.patience_us() + ahead_us),
+        };
         let is_past =
             |time_us: u64| sequencer.is_settled(time_us + ahead_us) || time_us < overdue_us;
         self.cases.note_stragglers(self.reviewed.0, self.reviewed.1 + ahead_us);
@@ -133,15 +136,18 @@ impl Reviewer {
         let (mut again, mut searched, now_us) = (Vec::new(), Vec::new(), sequencer.now_us());
         for (&position, suspicion) in &mut self.cases.suspicions {
             let at_us = suspicion.at_us;
-            let until_us = at_us + 2 * self.settings.near_us();
+            let until_us = at_us + settled_us(self.settings.near_us());
             let is_known =
                 |switch| sequencer.known_until_us(switch).is_none_or(|it| it >= until_us);
             let has_expired = at_us + self.settings.rewind_us + MARGIN_US < now_us;
-            let may_search = has_expired
-                || now_us >= suspicion.next_search_us
-                || self.timeline.steps_since(at_us) < self.cheap_steps;
-            let is_free = !suspicion.is_under_review
-                && (may_search || suspicion.is_wide) == (lane == Lane::Main);
+            let must_search = has_expired || self.timeline.steps_since(at_us) < self.cheap_steps;
+            let may_search =
+                lane == Lane::Main && (must_search || now_us >= suspicion.next_search_us);
+            let is_own = match lane {
+                Lane::Quick => !must_search && !suspicion.is_wide,
+                Lane::Main => may_search || suspicion.is_wide,
+            };
+            let is_free = is_own && !suspicion.is_under_review;
             if is_free
                 && is_past(at_us)
                 && (has_expired || suspicion.has_news(is_known, may_search))
@@ -204,14 +210,17 @@ impl Reviewer {
 
     pub(super) fn finish_pass<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
         let is_done = |pass: &mut Pass| pass.reply.is_some() && pass.review.through < unruled;
-        let Some(Pass { review, needs: (origin, _), began_us, reply: Some(found), .. }) =
+        let Some(Pass { lane, review, needs: (origin, _), began_us, reply: Some(found), .. }) =
             self.passes.extract_if(.., is_done).next()
         else {
             return;
         };
-        let Review { through, unsure, task, .. } = review;
-        match task {
-            Task::Rewind { again, .. } => {
+        if lane == Lane::Main {
+            self.pace.handle_rewind(began_us, sequencer.steady_us());
+        }
+        let through = review.through;
+        match review.task {
+            Task::Rewind { ref again, .. } => {
                 for found in &found {
                     let Some(step) = self.timeline.get(found.position) else { continue };
                     let last = found.swap.as_ref().map_or(found.position, |swap| swap.last);
@@ -219,9 +228,7 @@ impl Reviewer {
                     let cut = (through, (last.at_us, last.position));
                     let without = found.swap.iter().flat_map(|swap| swap.without.clone()).collect();
                     let late = self.cases.handle_found(found, || {
-                        let until_us = step.at_us + 2 * self.settings.near_us();
-                        let awaited =
-                            unsure.iter().filter(|it| it.1 < until_us).map(|it| it.0).collect();
+                        let awaited = review.stale_for(step.at_us);
                         Suspicion { awaited, ..Suspicion::new(step.at_us, origin, found) }
                     });
                     self.drafts.extend(late.map(|content| Draft {
@@ -233,7 +240,7 @@ impl Reviewer {
                     }));
                 }
                 self.draft_unchecked(&found, through, origin);
-                for position in again {
+                for &position in again {
                     let suspicion = self.cases.suspicions.get_mut(&position);
                     let suspicion = suspicion.expect("only its own pass closes it");
                     suspicion.is_under_review = false;

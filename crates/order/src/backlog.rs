@@ -1,0 +1,84 @@
+//! Tells a backlog from stalled switches.
+//!
+//! Switches stall one by one. When a crowd of them falls behind together, it is the service that is
+//! late: a gateway or the leader was frozen, or the host is busy. To make them stale would turn every
+//! change in the backlog into a late report, whose rewinds would cause the next delay. So the
+//! watermark waits while the crowd catches up, and the backlog is sorted and judged once.
+
+/// One source in so many is a crowd. The wait ends once a third as many are behind.
+const CROWD_SHARE: usize = 16;
+const LEAST_CROWD: usize = 32;
+/// A crowd is catching up if one source in so many has got further within [`QUIET_US`].
+const MOVING_SHARE: usize = 200;
+const LEAST_MOVING: usize = 16;
+/// Long enough for clients to leave a gateway that has stopped.
+const QUIET_US: u64 = 200_000;
+/// A crowd that stays behind for this long has slow clocks or slow links, and goes stale after all.
+const LONGEST_US: u64 = 90_000_000;
+/// A leader wakes more often than this, so it wasn't listening for the rest of a longer gap.
+const LONGEST_TICK_US: u64 = 25_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Backlog {
+    /// Whether reports are being read.
+    pub is_deaf: bool,
+    steady_us: u64,
+    /// The time for which they have been. All the times below are on this clock.
+    listened_us: u64,
+    /// Since when a crowd has been behind.
+    since_us: Option<u64>,
+    /// The time that it is behind.
+    target_us: u64,
+    /// For each source, until when it counts as moving.
+    moving_until_us: Vec<u64>,
+}
+
+impl Backlog {
+    /// Says whether any has passed.
+    pub fn handle_time(&mut self, steady_us: u64) -> bool {
+        let passed_us = steady_us - std::mem::replace(&mut self.steady_us, steady_us);
+        self.listened_us += if self.is_deaf { 0 } else { passed_us.min(LONGEST_TICK_US) };
+        passed_us > 0
+    }
+
+    /// A source has reported more than `before_us`.
+    pub fn handle_advance(&mut self, index: usize, before_us: u64) {
+        if self.since_us.is_some() && before_us < self.target_us {
+            self.moving_until_us.resize(self.moving_until_us.len().max(index + 1), 0);
+            self.moving_until_us[index] = self.listened_us + QUIET_US;
+        }
+    }
+
+    /// Whether the watermark is being held back.
+    pub fn is_awaited(&self) -> bool {
+        self.since_us.is_some_and(|since_us| self.listened_us < since_us + LONGEST_US)
+    }
+
+    /// How far toward `target_us` the watermark may go. `behind` has the index and the reported time of
+    /// each source that was keeping up, and that would be left behind.
+    pub fn limit_us(&mut self, target_us: u64, behind: &[(usize, u64)], sources: usize) -> u64 {
+        let crowd = (sources / CROWD_SHARE).max(LEAST_CROWD);
+        let few = crowd / 3;
+        if behind.len() < if self.since_us.is_some() { few } else { crowd } {
+            self.since_us = None;
+            return target_us;
+        }
+        self.target_us = target_us;
+        let since_us = *self.since_us.get_or_insert(self.listened_us);
+        if self.listened_us < since_us + QUIET_US {
+            return behind.iter().map(|it| it.1).min().unwrap_or(target_us);
+        }
+        let moving = self.moving_until_us.iter().filter(|&&it| it > self.listened_us).count();
+        if moving < (sources / MOVING_SHARE).max(LEAST_MOVING) {
+            self.since_us = None;
+        }
+        if !self.is_awaited() {
+            return target_us;
+        }
+        // A few that have really stalled don't keep the rest of the backlog from being judged.
+        let is_moving = |index: usize| self.moving_until_us.get(index) > Some(&self.listened_us);
+        let waits_for_all = behind.iter().filter(|it| !is_moving(it.0)).count() >= few;
+        let awaited = behind.iter().filter(|it| waits_for_all || is_moving(it.0));
+        awaited.map(|it| it.1).min().unwrap_or(target_us)
+    }
+}
