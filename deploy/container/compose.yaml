@@ -1,4 +1,5 @@
-# One machine's three nodes of ../cluster.toml. On the first machine: NUMBER=1 docker compose up -d
+# One machine's nodes of ../cluster.toml. On the first machine: NUMBER=1 docker compose up -d
+# The fourth and fifth have a log node alone: NUMBER=4 docker compose up -d log
 x-node: &node
   image: hopcheck
   network_mode: host
@@ -13,7 +14,7 @@ services:
   log:
     <<: *node
     environment:
-      HOPCHECK_NODE: log${NUMBER:?set NUMBER to 1, 2 or 3}
+      HOPCHECK_NODE: log${NUMBER:?set NUMBER to one of 1 to 5}
   verifier:
     <<: *node
     environment:

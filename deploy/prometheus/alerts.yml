@@ -34,8 +34,8 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A shard is short of replicas"
-          description: "Start a verifier, or add one."
+          summary: "A log node is down, or a shard is short of replicas"
+          description: "Start the nodes that are down, or add a verifier."
       - alert: HopcheckSlowVerdicts
         expr: histogram_quantile(0.99, sum by (job, le) (rate(hopcheck_wait_seconds_bucket[5m]))) > 0.1
         for: 5m

@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub leadership: watch::Sender<Leadership>,
     pub status: Mutex<LogStatus>,
     pub wants_snapshot: AtomicBool,
+    /// See [`Log::set_reached`].
+    pub is_reached: AtomicBool,
     /// Set when the node has ended, and has let go of its folder.
     ended: watch::Sender<bool>,
     error: Mutex<Option<LogError>>,
@@ -142,6 +144,7 @@ impl Log {
             leadership: watch::Sender::new(Leadership::Unknown),
             status: Mutex::default(),
             wants_snapshot: AtomicBool::default(),
+            is_reached: AtomicBool::new(true),
             ended: watch::Sender::new(false),
             error: Mutex::default(),
         });
@@ -196,6 +199,12 @@ impl Log {
     /// Asks for a snapshot soon. The log also takes them by itself, as it grows.
     pub fn request_snapshot(&self) {
         self.shared.wants_snapshot.store(true, Ordering::Relaxed);
+    }
+
+    /// Says whether those whom the leader serves can reach this node. If they can't, and can reach
+    /// a peer, it hands leadership over.
+    pub fn set_reached(&self, is_reached: bool) {
+        self.shared.is_reached.store(is_reached, Ordering::Relaxed);
     }
 
     pub fn status(&self) -> LogStatus {

@@ -27,6 +27,7 @@ mod replica;
 mod run;
 mod serve;
 mod snapshot;
+mod spares;
 mod status;
 mod store;
 mod supervise;

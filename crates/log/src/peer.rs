@@ -89,7 +89,8 @@ impl Peer {
     }
 
     async fn take_link(&mut self) -> Result<Link, CallError> {
-        if let Some(link) = self.idle.take() {
+        if let Some(link) = self.idle.take().or_else(|| self.replica.spares.take(&self.member.name))
+        {
             return Ok(link);
         }
         let connecting = self.replica.host.connect(self.member.node_in(&self.replica.config));
@@ -104,6 +105,13 @@ impl Peer {
         let mut link = self.take_link().await?;
         let reply = timeout(self.silence(), call(&mut link, &request)).await??;
         self.idle = Some(link);
+        Ok(reply)
+    }
+
+    /// Raft makes a new `Peer` for each of these, so the link is left for the next.
+    async fn ask_once<T: DeserializeOwned>(&mut self, request: Request) -> RpcResult<T> {
+        let reply = self.ask(request).await?;
+        self.idle.take().into_iter().for_each(|link| self.replica.spares.keep(link));
         Ok(reply)
     }
 
@@ -251,7 +259,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
-        Ok(self.ask(Request::Vote(request)).await?)
+        self.ask_once(Request::Vote(request)).await
     }
 
     async fn pre_vote(
@@ -259,7 +267,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
-        Ok(self.ask(Request::PreVote(request)).await?)
+        self.ask_once(Request::PreVote(request)).await
     }
 
     async fn transfer_leader(
@@ -267,7 +275,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<TransferLeaderResponse<Types>> {
-        Ok(self.ask(Request::HandOver(request)).await?)
+        self.ask_once(Request::HandOver(request)).await
     }
 
     async fn full_snapshot(

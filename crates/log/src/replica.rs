@@ -17,6 +17,7 @@ use crate::handle::Shared;
 use crate::host::SharedHost;
 use crate::raft::{LogId, NodeId, Types};
 use crate::snapshot::Snapshots;
+use crate::spares::Spares;
 use crate::store::Store;
 use crate::wire::Report;
 
@@ -32,6 +33,7 @@ pub(crate) struct Replica {
     pub store: Store,
     pub snapshots: Snapshots,
     pub shared: Arc<Shared>,
+    pub spares: Spares,
     /// The latest report of each peer, and when it came. All were made after this node started.
     /// The time is taken away once the peer's link has failed.
     pub reports: watch::Sender<BTreeMap<NodeId, (Option<Instant>, Report)>>,
@@ -60,6 +62,10 @@ impl Replica {
         self.caught_up.load(Ordering::Relaxed)
     }
 
+    pub fn is_reached(&self) -> bool {
+        self.shared.is_reached.load(Ordering::Relaxed)
+    }
+
     pub fn report(&self) -> Report {
         let contents = self.store.contents();
         let in_snapshot = || Some(self.snapshots.current()?.manifest.covers.members.clone());
@@ -71,6 +77,7 @@ impl Replica {
             caught_up: self.is_caught_up(),
             is_current: self.is_current.load(Ordering::Relaxed),
             is_disk_full: self.store.is_disk_full(),
+            is_reached: self.is_reached(),
         }
     }
 

@@ -78,6 +78,7 @@ impl Launch {
             store,
             snapshots: opened.snapshots,
             shared: self.shared.clone(),
+            spares: Default::default(),
             reports: Default::default(),
             floor: Default::default(),
             caught_up: Default::default(),

@@ -57,7 +57,7 @@ pub struct MemberStatus {
     pub voter: bool,
     /// Whether it has answered lately.
     pub reachable: bool,
-    /// Whether it is reachable, votes, hears a leader and has applied nearly all of the log.
+    /// Whether it is reachable, votes, hears a leader, can write, and has applied nearly all of the log.
     pub caught_up: bool,
     /// The last entry that it has.
     pub durable_index: Option<Index>,
@@ -84,7 +84,9 @@ impl LogStatus {
                 voter,
                 reachable: recent.is_some(),
                 caught_up: voter
-                    && recent.is_some_and(|report| report.caught_up && report.is_current),
+                    && recent.is_some_and(|report| {
+                        report.caught_up && report.is_current && !report.is_disk_full
+                    }),
                 durable_index: reports.get(id).and_then(|report| Some(report.last?.index)),
             }
         };

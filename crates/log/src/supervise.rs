@@ -17,7 +17,8 @@ use crate::store::Record;
 use crate::timers::{Standing, Timers};
 use crate::{Condition, Leadership, LogError, LogStatus};
 
-/// For how long a handover may hold up a shutdown, and how often one is tried for a full disk.
+/// For how long a handover may hold up a shutdown, and how often one is tried by a leader that
+/// can't do its job.
 const HANDOVER: Duration = Duration::from_secs(1);
 
 /// How far the machine may lag behind the leader and still count as caught up in the status.
@@ -32,6 +33,8 @@ pub(crate) struct Supervisor<'a> {
     timers: Timers,
     purged_for: Option<LogId>,
     handed_over_at: Instant,
+    /// Since when a peer has been within reach of those whom this leader serves, and it has not.
+    outdone_since: Option<Instant>,
     /// An entry that the leader has committed, and since when this node has known that.
     applying: (Instant, Option<LogId>),
 }
@@ -47,6 +50,7 @@ impl<'a> Supervisor<'a> {
             timers,
             purged_for: None,
             handed_over_at: now,
+            outdone_since: None,
             applying: (now, None),
         }
     }
@@ -133,17 +137,34 @@ impl<'a> Supervisor<'a> {
         may_campaign && self.timers.poll_campaign(heard_at)
     }
 
+    /// The peer to hand over to, if this node leads and can't do the job.
+    fn better_leader(&mut self, metrics: &Metrics) -> Option<NodeId> {
+        let (replica, since) = (self.replica, self.outdone_since.take());
+        let is_disk_full = replica.store.is_disk_full();
+        if metrics.state != ServerState::Leader || replica.is_reached() && !is_disk_full {
+            return None;
+        }
+        let heir = heir(replica, metrics)?;
+        if is_disk_full {
+            return Some(heir);
+        }
+        // When the gateways all stop or start, the nodes find out at slightly different times.
+        let reports = replica.reports.borrow();
+        let (heard_at, _) = reports.get(&heir).filter(|(_, report)| report.is_reached)?;
+        let since = *self.outdone_since.insert(since.unwrap_or_else(Instant::now));
+        (*heard_at > Some(since + self.timers.patience())).then_some(heir)
+    }
+
     /// An error from Raft is fatal, and shows in the next metrics.
     async fn command(&mut self, metrics: &Metrics, campaigns: bool) {
         let (replica, trigger) = (self.replica, self.raft.trigger());
         if campaigns {
             _ = trigger.elect(true).await;
         }
-        let is_stuck = replica.store.is_disk_full() && metrics.state == ServerState::Leader;
-        if is_stuck
+        if let Some(heir) = self.better_leader(metrics)
             && self.handed_over_at.elapsed() > HANDOVER
-            && let Some(heir) = heir(replica, metrics)
         {
+            tracing::warn!("handing over: this node's disk is full, or it is out of reach");
             self.handed_over_at = Instant::now();
             _ = trigger.transfer_leader(heir).await;
         }
@@ -209,7 +230,7 @@ fn has_committed_in_term(metrics: &Metrics) -> bool {
     committed.is_some_and(|id| id.index > 0 && id.leader_id == metrics.vote.leader_id)
 }
 
-/// The healthy voter that has most of the leader's log.
+/// The healthy voter that has most of the leader's log, of those that are reached if there are any.
 fn heir(replica: &Replica, metrics: &Metrics) -> Option<NodeId> {
     let is_healthy = |id: &NodeId| {
         replica.recent_report(*id).is_some_and(|report| report.caught_up && !report.is_disk_full)
@@ -217,7 +238,12 @@ fn heir(replica: &Replica, metrics: &Metrics) -> Option<NodeId> {
     let peers = metrics.membership_config.voter_ids().filter(|id| *id != replica.id);
     let heard_at = |id: &NodeId| metrics.heartbeat.as_ref()?.get(id)?.map(|at| at.into_inner());
     peers.filter(is_healthy).max_by_key(|id| {
-        (metrics.replication.as_ref().and_then(|matched| *matched.get(id)?), heard_at(id))
+        let is_reached = replica.recent_report(*id).is_some_and(|report| report.is_reached);
+        (
+            is_reached,
+            metrics.replication.as_ref().and_then(|matched| *matched.get(id)?),
+            heard_at(id),
+        )
     })
 }
 

@@ -12,10 +12,12 @@ use crate::peer::Peer;
 use crate::raft::{Member, Members, NodeId};
 use crate::rejoin::latest_members;
 use crate::replica::Replica;
+use crate::spares::refill;
 use crate::wire::Request;
 
 fn interval(replica: &Replica) -> Duration {
-    Duration::from_millis(if replica.is_caught_up() { 200 } else { 20 })
+    let seeks_heir = !replica.is_reached() && replica.office.borrow().is_some();
+    Duration::from_millis(if replica.is_caught_up() && !seeks_heir { 200 } else { 20 })
 }
 
 pub(crate) async fn survey(replica: &Arc<Replica>) -> Infallible {
@@ -32,7 +34,7 @@ pub(crate) async fn survey(replica: &Arc<Replica>) -> Infallible {
         unwanted.for_each(|(_, (_, task))| task.abort());
         for (id, member) in wanted {
             asked.entry(id).or_insert_with(|| {
-                (member.clone(), tasks.spawn(keep_asking(replica.clone(), id, member)))
+                (member.clone(), tasks.spawn(keep_in_touch(replica.clone(), id, member)))
             });
         }
         while tasks.try_join_next().is_some() {}
@@ -40,12 +42,20 @@ pub(crate) async fn survey(replica: &Arc<Replica>) -> Infallible {
     }
 }
 
-async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) {
+async fn keep_in_touch(replica: Arc<Replica>, id: NodeId, member: Member) -> Infallible {
+    tokio::select! {
+        biased;
+        never = keep_asking(replica.clone(), id, member.clone()) => never,
+        never = refill(&replica, &member) => never,
+    }
+}
+
+async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) -> Infallible {
     let name = member.name.clone();
     let mut peer = Peer::new(replica.clone(), member);
     let mut was_reachable = false;
     loop {
-        match peer.ask(Request::Report).await {
+        match peer.ask(Request::Report).await.inspect_err(|_| replica.spares.forget(&name)) {
             Ok(report) => {
                 was_reachable = true;
                 replica

@@ -123,4 +123,6 @@ pub(crate) struct Report {
     /// Whether it has applied all that it knew, a moment ago, to be committed by a live leader.
     pub is_current: bool,
     pub is_disk_full: bool,
+    /// See [`crate::Log::set_reached`].
+    pub is_reached: bool,
 }

@@ -15,6 +15,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+pub use cluster::drill::{Drill, run as drill};
+
 /// How long a cluster has to work again once the last fault is undone.
 const RECOVERY_MS: u64 = 30_000;
 

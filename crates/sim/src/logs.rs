@@ -17,6 +17,11 @@ use crate::{Bug, Failures};
 
 const ADMIN: &str = "operator";
 
+/// How many log nodes a seed's run has.
+pub fn log_nodes(seed: u64) -> usize {
+    if seed % 3 == 2 { 5 } else { 3 }
+}
+
 /// What the log nodes' processes share with the run. Cheap to clone.
 #[derive(Clone)]
 pub struct Logs {
@@ -60,8 +65,8 @@ impl Drop for Opener {
 }
 
 impl Logs {
-    pub fn new(world: &World, bug: Option<Bug>, failures: &Failures) -> Self {
-        let nodes = (1..=3).map(|number| node(world, &format!("log{number}"))).collect();
+    pub fn new(world: &World, bug: Option<Bug>, failures: &Failures, count: usize) -> Self {
+        let nodes = (1..=count).map(|number| node(world, &format!("log{number}"))).collect();
         let mut config = Config::new("simulated", "network.json", nodes);
         config.log.snapshot_after_kib = world.dice.pick(&[4, 16, 256]);
         let config = Arc::new(Mutex::new(config));
@@ -113,7 +118,7 @@ impl Logs {
         }
     }
 
-    fn leader(&self) -> Option<String> {
+    pub fn leader(&self) -> Option<String> {
         let running = self.running.lock();
         let terms =
             running.iter().filter_map(|(name, node)| match *node.log.leadership().borrow() {

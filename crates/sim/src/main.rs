@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use hopcheck_sim::{Bug, Outcome, Scenario};
+use hopcheck_sim::{Bug, Drill, Outcome, Scenario};
 use tracing_subscriber::EnvFilter;
 
 /// Simulate a cluster under faults
@@ -19,12 +19,26 @@ struct Args {
     /// Plant a bug
     #[arg(long)]
     bug: Option<Bug>,
+    /// With `cluster`, play this one outage in place of random faults, and print the longest waits
+    #[arg(long, conflicts_with = "bug")]
+    drill: Option<Drill>,
 }
 
 fn main() -> ExitCode {
-    let Args { scenario, seed, runs, bug } = Args::parse();
+    let Args { scenario, seed, runs, bug, drill } = Args::parse();
     let filter = EnvFilter::try_from_env("HOPCHECK_LOG").unwrap_or_else(|_| EnvFilter::new("off"));
     tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
+    if let Some(drill) = drill {
+        let waits =
+            hopcheck_sim::in_parallel(seed..seed + runs, |it| hopcheck_sim::drill(drill, it));
+        for (seed, wait) in (seed..).zip(&waits) {
+            println!(
+                "seed {seed}: {}",
+                wait.clone().map_or_else(|why| why, |ms| format!("{ms} ms"))
+            );
+        }
+        return if waits.iter().all(Result::is_ok) { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
     let run =
         |seed| hopcheck_sim::run(scenario, seed, bug).inspect_err(|why| println!("{why}")).ok();
     let passed: Vec<_> =

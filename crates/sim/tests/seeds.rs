@@ -1,6 +1,6 @@
 //! A few seeds of each scenario, and the planted bugs. The `hopcheck-sim` program runs more.
 
-use hopcheck_sim::{Bug, Outcome, Scenario, in_parallel, run};
+use hopcheck_sim::{Bug, Drill, Outcome, Scenario, drill, in_parallel, run};
 
 /// Returns the counts of all the runs together.
 fn pass(scenario: Scenario, seeds: std::ops::Range<u64>) -> Outcome {
@@ -29,6 +29,35 @@ fn the_cluster_keeps_its_promises() {
         &pass(Scenario::Cluster, 0..8),
         "safe unsafe repeats cuts audits gated turned_down",
     );
+}
+
+/// The limit is in simulated time, so the machine's speed doesn't matter.
+fn assert_rides_out(outage: Drill, seeds: std::ops::Range<u64>, most_ms: u64) {
+    let waits = in_parallel(seeds, |seed| drill(outage, seed).unwrap());
+    assert!(waits.iter().all(|ms| *ms <= most_ms), "{outage:?}: waits of {waits:?} ms");
+}
+
+#[test]
+fn five_log_nodes_ride_out_a_restart_and_a_power_cut_with_one_gone() {
+    assert_rides_out(Drill::RestartWithOneGone, 0..2, 500);
+    // It takes 2 s to give up a link whose other end has lost power.
+    assert_rides_out(Drill::PowerCutWithOneGone, 0..2, 2500);
+}
+
+#[test]
+fn a_leader_that_no_gateway_or_no_verifier_reaches_hands_over() {
+    assert_rides_out(Drill::LeaderCutFromGateways, 0..3, 750);
+    assert_rides_out(Drill::LeaderCutFromVerifiers, 0..3, 750);
+}
+
+#[test]
+fn no_replica_waits_for_a_leader_that_is_cut_off() {
+    assert_rides_out(Drill::LeaderCutOff, 0..8, 500);
+}
+
+#[test]
+fn a_failover_between_sites_is_quick() {
+    assert_rides_out(Drill::LeaderLostAcrossSites, 0..3, 750);
 }
 
 #[cfg(tokio_unstable)]

@@ -4,6 +4,8 @@
 //! office, with no search and no timeout on the old one. A link serves at most one term: a node
 //! that stops leading closes it. Nothing said in one term can therefore be read in another.
 
+mod presence;
+
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
@@ -17,6 +19,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
+
+pub use presence::{PRESENCE_SERVICE, Presence};
 
 /// How often a log node says that it is there.
 pub const BEAT: Duration = Duration::from_millis(40);
@@ -92,6 +96,9 @@ struct Followed {
 pub struct Uplink<Up, Down> {
     transport: Transport,
     service: &'static str,
+    /// `None` for a process that is not in the cluster file.
+    role: Option<Role>,
+    answered: presence::Heard,
     nodes: Vec<Node>,
     /// Not tasks of their own: on a busy thread, each hand-over between tasks waits a whole round.
     dialers: FuturesUnordered<BoxFuture<'static, ()>>,
@@ -110,6 +117,8 @@ where
     pub fn open(transport: Transport, config: &Config, service: &'static str) -> Self {
         let (tell, heard) = mpsc::channel(QUEUED_MESSAGES);
         let mut uplink = Self {
+            role: config.node(transport.name()).ok().map(|node| node.role),
+            answered: presence::Heard::default(),
             transport,
             service,
             nodes: Vec::new(),
@@ -125,7 +134,11 @@ where
 
     /// A handle for opening further links. It learns of leaders only while `next` is being called.
     pub fn directory(&self) -> Directory {
-        Directory { transport: self.transport.clone(), whereabouts: self.whereabouts.subscribe() }
+        Directory {
+            transport: self.transport.clone(),
+            whereabouts: self.whereabouts.subscribe(),
+            answered: self.answered.clone(),
+        }
     }
 
     /// That of the last [`Event::Lead`]. What was learned under another may never have happened.
@@ -191,6 +204,10 @@ where
                     tell: self.tell.clone(),
                 };
                 self.dialers.push(dialer.run().boxed());
+                if let Some(role) = self.role {
+                    let (answered, transport) = (self.answered.clone(), self.transport.clone());
+                    self.dialers.push(answered.answer(transport, node.clone(), role).boxed());
+                }
                 self.nodes.push(node.clone());
             }
         }
@@ -275,9 +292,25 @@ struct Whereabouts {
 pub struct Directory {
     transport: Transport,
     whereabouts: watch::Receiver<Whereabouts>,
+    answered: presence::Heard,
 }
 
 impl Directory {
+    /// Gives up on `work`, which needs `node`, if that is silent while other log nodes are heard.
+    /// This takes a fraction of a second, and no time for a node that is silent already.
+    pub async fn while_heard<T>(&self, node: &Node, work: impl Future<Output = T>) -> Option<T> {
+        let silent = async {
+            while !self.answered.is_silent(&node.name) {
+                sleep(BEAT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            () = silent => None,
+        }
+    }
+
     /// The leader, if one is being followed.
     pub fn leader(&self) -> Option<Node> {
         self.whereabouts.borrow().leader.clone()

@@ -1,6 +1,8 @@
 //! Looking after a cluster: old and lost disks, backups, replacing a log node, and certificates.
 
 mod access;
+mod outages;
+mod relays;
 
 use crate::harness::{
     Background, Cluster, Run, change, eventually, fabric, free_ports, hopcheck, route,

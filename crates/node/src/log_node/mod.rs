@@ -29,6 +29,7 @@ use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
 use hopcheck_net::{Config, Link, REVOKE_SERVICE, Revocations, Transport};
+use hopcheck_uplink::{PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 
@@ -42,6 +43,7 @@ struct LogNode {
     log: Log,
     ledger: Ledger,
     revocations: Revocations,
+    presence: Presence,
     /// Set while this node leads.
     office: Sender<Option<Office>>,
     /// Runs the leader and its standing links, and nothing that takes long.
@@ -75,18 +77,32 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     let (hub, _running) = start_runtime("leader")?;
     let office = Sender::default();
     let revocations = transport.revocations().clone();
-    let node =
-        Arc::new(LogNode { revocations, config, name: name.into(), log, ledger, office, hub });
+    let node = Arc::new(LogNode {
+        revocations,
+        presence: Presence::default(),
+        config,
+        name: name.into(),
+        log,
+        ledger,
+        office,
+        hub,
+    });
 
     let accept = async {
         loop {
             node.clone().serve(listener.accept().await);
         }
     };
+    let watch_presence = async {
+        loop {
+            node.log.set_reached(node.presence.next_beat().await);
+        }
+    };
     let mut progress = node.ledger.progress();
     let ended = tokio::select! {
         () = stop => Ok(()),
         () = accept => Ok(()),
+        () = watch_presence => Ok(()),
         never = revocations::follow(&node) => match never {},
         Err(error) = hopcheck_monitor::serve(&transport, own, node.clone()) => Err(error.into()),
         ended = node.hub.spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,
@@ -111,6 +127,7 @@ impl LogNode {
             hopcheck_log::SERVICE => self.log.serve(link),
             GATEWAY_SERVICE => drop(self.hub.spawn(links::serve_gateway(self.clone(), link))),
             VERIFIER_SERVICE => drop(self.hub.spawn(links::serve_verifier(self.clone(), link))),
+            PRESENCE_SERVICE => drop(tokio::spawn(async move { self.presence.ping(link).await })),
             REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
             // Until it has heard its peers, its ledger may be about to be set aside.

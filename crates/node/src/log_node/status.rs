@@ -15,6 +15,7 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
     status.founded_us = super::lineage::of(node).founded_us;
     status.retained_from = node.ledger.oldest();
     let log = node.log.status();
+    status.redundant &= log.members.iter().all(|member| member.caught_up || !member.voter);
     let members = log.members.into_iter().map(|member| {
         let leads = member.name == node.name;
         NodeStatus {

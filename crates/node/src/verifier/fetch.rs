@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use hopcheck_cluster::Replica;
 use hopcheck_cluster::message::{Assignment, Need, SUPPLY_SERVICE, Supply};
 use hopcheck_engine::Engine;
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// A log node that is working says so several times in this long.
 const SILENCE: Duration = Duration::from_secs(2);
+const CUT_OFF: &str = "it is silent, while other log nodes are heard";
 const PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(PartialEq, Eq)]
@@ -171,7 +172,9 @@ impl Fetcher {
         let mut link =
             self.ask(node, Need::Steps(assignment, before, replica.mirrored().clone())).await?;
         while replica.lack().is_none() {
-            match self.next(&mut link).await? {
+            // Verdicts wait for this, and another node can go on from where it stops.
+            let next = self.directory.while_heard(node, self.next(&mut link)).await;
+            match next.context(CUT_OFF)?? {
                 Supply::Feed(feed) => replica.handle_feed(&feed, drop),
                 Supply::Gone => return Ok(CaughtUp::TooFarBehind),
                 Supply::Done => break,
@@ -242,7 +245,8 @@ impl Fetcher {
     }
 
     async fn ask(&self, node: &Node, need: Need) -> anyhow::Result<Link> {
-        let mut link = timeout(SILENCE, self.transport.connect(node, SUPPLY_SERVICE)).await??;
+        let connect = timeout(SILENCE, self.transport.connect(node, SUPPLY_SERVICE));
+        let mut link = self.directory.while_heard(node, connect).await.context(CUT_OFF)???;
         link.sender.send(&(self.directory.lineage(), need)).await?;
         Ok(link)
     }

@@ -5,6 +5,7 @@
 //! any change is still unanswered, or any replica missing, well after the faults end.
 
 mod client;
+pub mod drill;
 mod observer;
 mod record;
 mod workload;
@@ -19,7 +20,7 @@ use hopcheck_net::{Node, Role, Transport};
 use parking_lot::Mutex;
 
 use crate::faults::Faults;
-use crate::logs::Logs;
+use crate::logs::{Logs, log_nodes};
 use crate::world::{Environment, Program, World};
 use crate::{Bug, Failures, Outcome, RECOVERY_MS};
 use client::Client;
@@ -47,7 +48,7 @@ struct Run {
 
 pub fn run(seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
     let mut world = World::new(seed);
-    let run = Run { has_tunnels: seed % 4 == 3, ..Run::new(&world, bug) };
+    let run = Run { has_tunnels: seed % 4 == 3, ..Run::new(&world, bug, log_nodes(seed)) };
     let (logs, record) = (&run.logs, &run.record);
     let log_node = run.start_all(&mut world);
 
@@ -98,9 +99,9 @@ fn stuck(record: &Record) -> String {
 }
 
 impl Run {
-    fn new(world: &World, bug: Option<Bug>) -> Self {
+    fn new(world: &World, bug: Option<Bug>, log_nodes: usize) -> Self {
         let failures = Failures::default();
-        let logs = Logs::new(world, bug, &failures);
+        let logs = Logs::new(world, bug, &failures, log_nodes);
         let path = world.data_dir("network.json");
         std::fs::write(&path, workload::network().to_string()).expect("a writable folder");
         let network = Arc::new(read_network(&path).expect("a valid network"));

@@ -69,8 +69,11 @@ impl Record {
 
     /// Whether every change is answered and has come through `watch`, and all replicas are back.
     pub fn is_complete(&self) -> bool {
+        self.is_answered() && self.redundant_at >= Some(self.last_position)
+    }
+
+    pub fn is_answered(&self) -> bool {
         self.watched.len() >= self.sent.len()
-            && self.redundant_at >= Some(self.last_position)
             && self.sent.values().all(|sent| !sent.verdicts.is_empty())
             && !self.sent.is_empty()
     }

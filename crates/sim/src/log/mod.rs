@@ -15,7 +15,7 @@ use hopcheck_log::{Leadership, Log, Term};
 use parking_lot::Mutex;
 
 use crate::faults::Faults;
-use crate::logs::{Logs, Opener};
+use crate::logs::{Logs, Opener, log_nodes};
 use crate::world::{Dice, Program, World};
 use crate::{Bug, Failures, Outcome, RECOVERY_MS};
 use history::{Chain, History, Numbered};
@@ -33,7 +33,7 @@ struct Run {
 pub fn run(seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
     let mut world = World::new(seed);
     let failures = Failures::default();
-    let logs = Logs::new(&world, bug, &failures);
+    let logs = Logs::new(&world, bug, &failures, log_nodes(seed));
     let run = Run { logs: logs.clone(), history: Arc::default(), failures: failures.clone(), bug };
     let history = run.history.clone();
     let program: Program = Rc::new(move |environment| {
@@ -42,7 +42,8 @@ pub fn run(seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
             run.logs.keep_running(&environment, |opener| run.clone().node(opener).boxed()).await;
         })
     });
-    logs.listed().iter().for_each(|name| world.add(name, program.clone()));
+    let founders = logs.listed();
+    founders.iter().for_each(|name| world.add(name, program.clone()));
 
     let mut faults = Faults::new(&world);
     let replace_at_ms = world.dice.within(1000, 2 * FAULTS_MS);
@@ -72,7 +73,7 @@ pub fn run(seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
         ("reads", history.reads),
         ("terms", history.terms()),
         ("restores", history.restores),
-        ("replacements", u64::from(logs.listed() != ["log1", "log2", "log3"])),
+        ("replacements", u64::from(logs.listed() != founders)),
     ];
     Ok(Outcome::new(&world, &faults, FAULTS_MS, counts))
 }

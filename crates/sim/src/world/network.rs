@@ -32,6 +32,7 @@ const KEEPALIVE_MS: u64 = 7000;
 struct Pipe {
     from: String,
     to: String,
+    distance_ms: u64,
     /// When each write is due. An empty one is the end of the stream.
     travelling: VecDeque<(u64, Vec<u8>)>,
     arrived: BytesMut,
@@ -54,6 +55,9 @@ struct State {
     pipes: Vec<Arc<Mutex<Pipe>>>,
     listeners: BTreeMap<String, mpsc::Sender<Link>>,
     blocked: BTreeSet<(String, String)>,
+    /// A process that is in no site is next to all.
+    sites: BTreeMap<String, u8>,
+    site_delay_ms: u64,
     most_delay_ms: u64,
     loss_percent: u64,
     fingerprint: u64,
@@ -89,7 +93,9 @@ impl Network {
     pub async fn connect(&self, from: &str, to: &str, service: &str) -> Result<Link, LinkError> {
         for _ in 0..5 {
             let round_trips_ms = 4 * self.state.lock().most_delay_ms;
-            self.dice.sleep_ms(1, 1 + round_trips_ms).await;
+            // TCP, TLS and the greeting take a round trip each.
+            let least_ms = 1 + 6 * self.distance_ms(from, to);
+            self.dice.sleep_ms(least_ms, least_ms + round_trips_ms).await;
             if self.is_blocked(from, to) || self.is_blocked(to, from) {
                 sleep(Duration::from_secs(1)).await;
                 continue;
@@ -105,13 +111,30 @@ impl Network {
         Err(io::Error::from(io::ErrorKind::TimedOut).into())
     }
 
+    fn distance_ms(&self, from: &str, to: &str) -> u64 {
+        let state = self.state.lock();
+        let is_far = state.sites.get(from).zip(state.sites.get(to)).is_some_and(|(a, b)| a != b);
+        if is_far { state.site_delay_ms } else { 0 }
+    }
+
+    /// `delay_ms` is for one way. It holds for links that are opened later.
+    pub fn set_sites(&self, sites: BTreeMap<String, u8>, delay_ms: u64) {
+        let mut state = self.state.lock();
+        (state.sites, state.site_delay_ms) = (sites, delay_ms);
+    }
+
     fn is_blocked(&self, from: &str, to: &str) -> bool {
         self.state.lock().blocked.contains(&(from.into(), to.into()))
     }
 
     fn pipe(&self, from: &str, to: &str) -> (Reader, Writer) {
-        let pipe =
-            Arc::new(Mutex::new(Pipe { from: from.into(), to: to.into(), ..Pipe::default() }));
+        let distance_ms = self.distance_ms(from, to);
+        let pipe = Arc::new(Mutex::new(Pipe {
+            from: from.into(),
+            to: to.into(),
+            distance_ms,
+            ..Pipe::default()
+        }));
         self.state.lock().pipes.push(pipe.clone());
         (Reader(pipe.clone()), Writer(pipe, self.clone()))
     }
@@ -231,6 +254,7 @@ impl Writer {
         let mut pipe = self.0.lock();
         pipe.unread_bytes += bytes.len();
         if !pipe.is_silenced {
+            let due_ms = due_ms + pipe.distance_ms;
             pipe.travelling.push_back((due_ms, bytes.into()));
         }
     }

@@ -1,6 +1,7 @@
 //! The cluster file of a cluster on loopback, from `up`'s flags and from what its folder holds.
 
 use anyhow::{Context, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use hopcheck_model::json::{self, Json};
 use hopcheck_net::{Config, Node, Role};
 use std::fs;
@@ -8,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 pub const CLUSTER_FILE: &str = "cluster.toml";
 const NETWORK_FILE: &str = "network.json";
-const LOG_NODES: usize = 3;
+const DEFAULT_LOG_NODES: usize = 3;
 const DEFAULT_VERIFIERS: usize = 3;
 const DEFAULT_GATEWAYS: usize = 2;
 
@@ -21,6 +22,9 @@ pub struct Layout {
     /// The first port. Each gateway takes one, and each other node two
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
+    /// How many log nodes to run. Five ride out a restart while one is gone [default: 3]
+    #[arg(long, value_name = "COUNT", value_parser = log_node_count())]
+    log_nodes: Option<usize>,
     /// How many verifier processes to run [default: 3]
     #[arg(long, value_name = "COUNT", value_parser = count())]
     verifiers: Option<usize>,
@@ -48,6 +52,10 @@ fn count() -> clap::builder::RangedU64ValueParser<usize> {
     (1..=1024).into()
 }
 
+fn log_node_count() -> impl TypedValueParser<Value = usize> {
+    PossibleValuesParser::new(["3", "5"]).try_map(|count| count.parse::<usize>())
+}
+
 impl Layout {
     /// Writes the cluster file into `dir`, and returns it as the nodes will read it.
     pub fn settle(&self, dir: &Path) -> anyhow::Result<Config> {
@@ -68,6 +76,12 @@ impl Layout {
             Config::new(format!("local-{:016x}", rand::random::<u64>()), NETWORK_FILE, Vec::new())
         });
         let had = |role| Some(config.nodes_with(role).count()).filter(|&count| count > 0);
+        let log_nodes = had(Role::Log).or(self.log_nodes).unwrap_or(DEFAULT_LOG_NODES);
+        ensure!(
+            self.log_nodes.is_none_or(|wanted| wanted == log_nodes),
+            "{} holds a cluster with {log_nodes} log nodes. Leave out --log-nodes to resume it",
+            dir.display()
+        );
         let gateways = self.gateways.or(had(Role::Gateway)).unwrap_or(DEFAULT_GATEWAYS);
         let verifiers = self.verifiers.or(had(Role::Verifier));
         let verifiers = verifiers.unwrap_or(DEFAULT_VERIFIERS.max(self.replicas.unwrap_or(0)));
@@ -79,7 +93,11 @@ impl Layout {
         );
         // Relative paths let the folder be moved or copied.
         config.network = NETWORK_FILE.into();
-        config.nodes = self.nodes(gateways, verifiers)?;
+        config.nodes = self.nodes([
+            (Role::Gateway, gateways),
+            (Role::Log, log_nodes),
+            (Role::Verifier, verifiers),
+        ])?;
         config.shards = self.shards.or(config.shards);
         let time = &mut config.time;
         time.clock_error_us = self.clock_error_us.unwrap_or(time.clock_error_us);
@@ -118,9 +136,7 @@ impl Layout {
         })
     }
 
-    fn nodes(&self, gateways: usize, verifiers: usize) -> anyhow::Result<Vec<Node>> {
-        let roles =
-            [(Role::Gateway, gateways), (Role::Log, LOG_NODES), (Role::Verifier, verifiers)];
+    fn nodes(&self, roles: [(Role, usize); 3]) -> anyhow::Result<Vec<Node>> {
         let mut ports = self.port..=u16::MAX;
         let mut address = || {
             let port = ports.next().context("the ports run past 65535; give a lower --port");

@@ -39,7 +39,7 @@ impl Display for Overview<'_> {
             Status { ready: false, .. } => {
                 "Not ready: some shard has no replica that has caught up."
             }
-            Status { redundant: false, .. } => "Ready, but some shard is short of replicas.",
+            Status { redundant: false, .. } => "Ready, but a log node or a replica is missing.",
             Status { nodes, .. } if nodes.iter().any(|it| !it.up) => "Ready, but a node is down.",
             Status { base: BaseStatus::Empty, position: Position(0), .. } => {
                 "Ready, but no base has been loaded."

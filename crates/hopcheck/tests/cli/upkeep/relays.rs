@@ -1,0 +1,103 @@
+//! Relays in front of a cluster's log nodes, which can cut nodes apart or put them in distant sites.
+
+use crate::harness::{Cluster, free_ports};
+use hopcheck_net::{Config, Role};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, mpsc};
+use std::thread::{sleep, spawn};
+use std::time::{Duration, Instant};
+
+/// Pairs of nodes, between which nothing passes and no link ends.
+type Cuts = Arc<Mutex<BTreeSet<[String; 2]>>>;
+
+pub struct Relays {
+    cuts: Cuts,
+    _ports: TcpListener,
+}
+
+impl Relays {
+    /// Restarts every node. A name's last digit is its site, and `delay` is one way between two.
+    pub fn insert(cluster: &mut Cluster, delay: Duration) -> Relays {
+        let file = cluster.folder().join("cluster.toml");
+        let (mut config, cuts) = (Config::load(&file).unwrap(), Cuts::default());
+        config.nodes.iter().for_each(|node| cluster.kill(&node.name));
+        let (first, ports) = free_ports();
+        let logs = config.nodes.iter_mut().filter(|node| node.role == Role::Log);
+        for (node, port) in logs.zip(first..) {
+            let inner = std::mem::replace(&mut node.address, format!("127.0.0.1:{port}"));
+            node.listen = Some(inner.clone());
+            let (listener, cuts) = (TcpListener::bind(&node.address).unwrap(), cuts.clone());
+            spawn(move || {
+                for near in listener.incoming().flatten() {
+                    let (inner, cuts) = (inner.clone(), cuts.clone());
+                    spawn(move || relay(near, &inner, &cuts, delay));
+                }
+            });
+        }
+        config.save(&file).unwrap();
+        config.nodes.iter().for_each(|node| cluster.restart(&node.name));
+        Relays { cuts, _ports: ports }
+    }
+
+    pub fn cut(&self, node: &str, peers: &[&str]) {
+        self.cuts.lock().extend(peers.iter().map(|peer| pair(node, peer)));
+    }
+
+    pub fn heal(&self) {
+        self.cuts.lock().clear();
+    }
+}
+
+impl Drop for Relays {
+    fn drop(&mut self) {
+        self.heal();
+    }
+}
+
+fn pair(a: &str, b: &str) -> [String; 2] {
+    [a.min(b).into(), a.max(b).into()]
+}
+
+fn relay(mut near: TcpStream, inner: &str, cuts: &Cuts, delay: Duration) -> io::Result<()> {
+    let mut length = [0; 4];
+    near.read_exact(&mut length)?;
+    let mut greeting = vec![0; u32::from_le_bytes(length) as usize];
+    near.read_exact(&mut greeting)?;
+    let frame = hopcheck_net::Frame::from(bytes::Bytes::from(greeting.clone()));
+    let (_protocol, _cluster, from, to): (u32, String, String, String) = frame.decode().unwrap();
+    let delay = if from.chars().last() == to.chars().last() { Duration::ZERO } else { delay };
+    // The round trips of TCP and TLS, and the greeting's way there.
+    sleep(5 * delay);
+    let mut far = TcpStream::connect(inner)?;
+    far.write_all(&[&length[..], &greeting].concat())?;
+    for (mut reader, mut writer) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
+        writer.set_nodelay(true)?;
+        let (travel, travelling) = mpsc::sync_channel(1024);
+        spawn(move || {
+            let mut buffer = [0; 1 << 16];
+            while let Ok(length @ 1..) = reader.read(&mut buffer)
+                && travel.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok()
+            {
+            }
+        });
+        let (cuts, pair) = (cuts.clone(), pair(&from, &to));
+        spawn(move || {
+            let await_healing = || {
+                while cuts.lock().contains(&pair) {
+                    sleep(Duration::from_millis(20));
+                }
+            };
+            _ = travelling.into_iter().try_for_each(|(due, bytes)| {
+                sleep(due.saturating_duration_since(Instant::now()));
+                await_healing();
+                writer.write_all(&bytes)
+            });
+            await_healing();
+            writer.shutdown(Shutdown::Both)
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! Links to each peer that are opened before they are needed.
+//!
+//! Opening one takes three round trips, and an election needs new ones for the pre-vote, the vote
+//! and the first entries. Between sites, that would be most of a failover.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use hopcheck_net::Link;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::raft::{Member, node_id};
+use crate::replica::Replica;
+
+/// A new leader's replication, heartbeats and first read take one each. Votes give theirs back.
+const WANTED: usize = 4;
+const REFILL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(crate) struct Spares(Mutex<BTreeMap<String, Vec<Link>>>);
+
+impl Spares {
+    pub fn take(&self, peer: &str) -> Option<Link> {
+        self.open_to(peer, Vec::pop)
+    }
+
+    /// The link must have nothing under way, and never have carried appends.
+    pub fn keep(&self, link: Link) {
+        self.open_to(&link.peer.clone(), |links| {
+            links.extend((links.len() < WANTED).then_some(link))
+        });
+    }
+
+    /// For a peer that has stopped answering. If it has lost power, its links only seem open.
+    pub fn forget(&self, peer: &str) {
+        self.0.lock().remove(peer);
+    }
+
+    fn open_to<T>(&self, peer: &str, work: impl FnOnce(&mut Vec<Link>) -> T) -> T {
+        let mut all = self.0.lock();
+        let links = all.entry(peer.into()).or_default();
+        // They have been asked nothing, so whatever comes is the end.
+        links.retain_mut(|link| link.receiver.recv_frame().now_or_never().is_none());
+        work(links)
+    }
+}
+
+/// Keeps the spares for a peer topped up while it answers.
+pub(crate) async fn refill(replica: &Replica, member: &Member) -> Infallible {
+    loop {
+        sleep(REFILL).await;
+        if replica.recent_report(node_id(&member.name)).is_some() {
+            let lacking = WANTED - replica.spares.open_to(&member.name, |links| links.len());
+            let open = |_| replica.host.connect(member.node_in(&replica.config));
+            let opened = join_all((0..lacking).map(open)).await;
+            opened.into_iter().flatten().for_each(|link| replica.spares.keep(link));
+        }
+    }
+}
