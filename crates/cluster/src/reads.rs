@@ -1,8 +1,9 @@
 //! What the cores need from a ledger. These calls block on files, so a shell makes them on a
 //! thread of their own and hands the results in.
 
+use bytes::Bytes;
 use hopcheck_ledger::{Error, Ledger, Placed, Placement};
-use hopcheck_model::{Change, Judgement, Network, Position, Scope, Targets};
+use hopcheck_model::{Change, Judgement, KeyRange, Network, Position, Scope, Targets};
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
@@ -178,6 +179,31 @@ fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> R
         share: Share::Nothing,
         steps: steps.into(),
     })
+}
+
+/// For [`Output::ReadFeeds`](crate::Output::ReadFeeds). Steps that are no longer retained are no
+/// longer owed either, so then there is nothing to give.
+pub fn feeds(
+    ledger: &Ledger,
+    range: KeyRange,
+    bounds: &[Position],
+) -> Result<Vec<(Position, Bytes)>, Error> {
+    let (scope, mut feeds, mut steps) = (Scope::from(range), Vec::new(), Vec::new());
+    let mut ends = bounds[1..].iter().copied().peekable();
+    for placed in ledger.steps(bounds[0]).take((bounds[bounds.len() - 1].0 - bounds[0].0) as usize)
+    {
+        let placed = match placed {
+            Err(Error::NotRetained { .. }) => break,
+            placed => placed?,
+        };
+        if placed.step.footprint().touches(&scope) {
+            postcard::to_io(&placed, &mut steps).expect("a step is plain data");
+        }
+        if let Some(end) = ends.next_if_eq(&placed.position) {
+            feeds.push((end, std::mem::take(&mut steps).into()));
+        }
+    }
+    Ok(feeds)
 }
 
 /// For [`Output::LookUp`](crate::Output::LookUp).

@@ -65,6 +65,15 @@ pub struct Placed {
     pub stamp: Option<Stamp>,
 }
 
+impl Placed {
+    /// Appends the encoding of one with no stamp, whose step is already encoded.
+    pub fn encode_unstamped(position: Position, step: &[u8], to: &mut Vec<u8>) {
+        file::encode_into(to, &position);
+        to.extend_from_slice(step);
+        file::encode_into(to, &None::<Stamp>);
+    }
+}
+
 impl Batch {
     /// How [`Entry::Batch`] and [`Entry::SentBatch`] begin: the format, and the variant's index.
     const START: [u8; 2] = [FORMAT_VERSION, 4];

@@ -17,7 +17,7 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToLeader {
     /// Records these changes. A repeat gets the answer of the original.
-    Submit(#[serde(with = "super::sent")] Vec<(Ticket, Change)>),
+    Submit(crate::Submission),
     /// Asks for [`ToGateway::Barrier`] once everything sent before has been dealt with.
     Barrier(Ticket),
     Gate(Gate),

@@ -9,8 +9,10 @@ mod packed;
 mod request;
 mod sent;
 mod status;
+mod submission;
 
 pub use gateway::*;
 pub use inquiry::*;
 pub use request::*;
 pub use status::*;
+pub use submission::*;

@@ -40,8 +40,12 @@ impl Change {
     pub fn ops_digest(&self) -> u64 {
         let bytes = postcard::to_extend(&self.ops, smallvec::SmallVec::<[u8; 256]>::new())
             .expect("operations always encode");
-        xxhash_rust::xxh3::xxh3_64(&bytes)
+        digest(&bytes)
     }
+}
+
+pub(crate) fn digest(encoded_ops: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(encoded_ops)
 }
 
 /// New findings that are meant.

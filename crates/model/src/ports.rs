@@ -16,6 +16,11 @@ const END: char = '\0';
 pub struct PortSet(Arc<str>);
 
 impl PortSet {
+    /// Whether this is a set's binary form.
+    pub(crate) fn is_text(text: &str) -> bool {
+        text.is_empty() || text.ends_with(END)
+    }
+
     /// The names in bytewise order.
     pub fn iter(&self) -> impl Iterator<Item = &str> + Clone {
         self.0.split_terminator(END)
@@ -77,7 +82,7 @@ impl<'de> Deserialize<'de> for PortSet {
             return Ok(Vec::<String>::deserialize(deserializer)?.into_iter().collect());
         }
         let text = <&str>::deserialize(deserializer)?;
-        if text.is_empty() || text.ends_with(END) {
+        if PortSet::is_text(text) {
             Ok(PortSet(text.into()))
         } else {
             Err(de::Error::custom("not a set of ports"))

@@ -78,7 +78,10 @@ fn main() -> anyhow::Result<()> {
         println!("{}", Json(workload.network(), workload.network()));
         return Ok(());
     }
-    let target = Target::new(server)?.with_credential(credential.as_ref())?;
+    let target = match credential.as_str() {
+        "-" => Target::new(server)?,
+        file => Target::new(server)?.with_credential(file.as_ref())?,
+    };
     let [index, count, threads, start_s, broad, stages @ ..] = rest else {
         return load(&target, workload);
     };

@@ -4,11 +4,13 @@
 
 use bytes::Bytes;
 use hopcheck_ledger::{Base, Batch, Entry, Placed, Senders};
-use hopcheck_model::{Judgement, Position};
+use hopcheck_model::{Judgement, Name, Outline, Position};
+use smallvec::smallvec;
 
 use super::window::Waiters;
-use super::{Leader, Output, verdicts};
+use super::{Leader, Output, Tag, verdicts};
 use crate::map::MAP_BLOB;
+use crate::message::Submitted;
 
 /// Each batch wakes every thread on its way, so the next follows before the commit only if that
 /// takes this long, as with a slow disk or a distant follower.
@@ -110,8 +112,31 @@ impl Leader {
         if let Some(found) = judged.filter(|it| *it != Judgement::default()) {
             self.window.slot_mut(placed.position).judgement = Some(found.into());
         }
+        self.add_to_batch(placed.step.sender());
+    }
+
+    /// The same for a step that needn't be decoded.
+    pub(super) fn place_outlined(
+        &mut self,
+        position: Position,
+        outline: &Outline,
+        submitted: Submitted,
+        tag: Tag,
+    ) {
+        let Outline { switch, seq, digest, .. } = *outline;
+        self.reviewer.handle_unstamped(position, switch, seq);
+        let encoded = &mut self.batches.encoded;
+        encoded.clear();
+        Placed::encode_unstamped(position, submitted.step, encoded);
+        let needs = self.fleet.route(position, &outline.footprint(), encoded, false) + 1;
+        let digests = [(switch, seq, digest)].into_iter();
+        self.window.push(position, digests, None, encoded, needs, smallvec![(tag, 0)]);
+        self.add_to_batch(submitted.sender);
+    }
+
+    fn add_to_batch(&mut self, sender: Option<&Name>) {
         self.batches.open_steps += 1;
-        self.batches.open_senders.push(placed.step.sender());
+        self.batches.open_senders.push(sender);
         self.batches.open_bytes += self.batches.encoded.len();
         let full_steps = FULL_STEPS * self.fleet.pace.size();
         if self.batches.open_steps >= full_steps || self.batches.open_bytes >= FULL_BYTES {
@@ -185,7 +210,8 @@ impl Leader {
         let narrowed = self.filters.narrow(placed.position, &placed.step).filter(|_| may_narrow);
         let footprint = narrowed.unwrap_or_else(|| placed.step.footprint());
         let needs = self.fleet.route(placed.position, &footprint, encoded, is_judged) + 1;
-        self.window.push(placed, encoded, needs, waiters);
+        let digests = placed.step.changes.iter().map(|it| (it.switch, it.seq, it.ops_digest()));
+        self.window.push(placed.position, digests, placed.stamp, encoded, needs, waiters);
     }
 
     fn commit_steps(&mut self, through: Position) {

@@ -1,17 +1,20 @@
 //! Takes changes from gateways and gives them positions, or finds that they already have one.
+//!
+//! A gateway sends each change encoded as the log will hold it. Most are placed by their [`Outline`]
+//! and copied. One is decoded only if something has to hold it, alter it or look into it.
 
 use hopcheck_ledger::{Base, Placed};
-use hopcheck_model::{Change, Network, Op, Verdict};
+use hopcheck_model::{Change, Network, Op, Outline, Target, Verdict};
 use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
 
 use super::gating::Reply;
-use super::window::Whereabouts;
+use super::window::{Placing, Whereabouts};
 use super::{Leader, LinkId, Output, Tag, verdicts};
-use crate::message::{Answer, Gate, GateMode, HeldStatus, Status, ToGateway, ToLeader};
+use crate::message::{Answer, Gate, GateMode, HeldStatus, Status, Submitted, ToGateway, ToLeader};
 
 /// Past these, gateways are no longer read. Between them they bound the leader's memory.
-const UNSTORED_STEPS: usize = 200_000;
+const UNSTORED_STEPS: usize = 1_000_000;
 const UNSTORED_BYTES: usize = 64 << 20;
 const UNCOMMITTED_STEPS: u64 = 32_000;
 const LOOK_UPS: usize = 100_000;
@@ -34,9 +37,7 @@ impl Leader {
     pub fn handle_gateway(&mut self, link: LinkId, message: ToLeader) {
         match message {
             ToLeader::Submit(changes) => {
-                for (ticket, change) in changes {
-                    self.submit(Tag { link, ticket }, change);
-                }
+                changes.iter().for_each(|submitted| self.take_change(link, submitted));
                 self.take_sequenced();
             }
             ToLeader::Barrier(ticket) => self.take_barrier(Tag { link, ticket }),
@@ -97,6 +98,39 @@ impl Leader {
         self.fleet.has_shards() && !self.batches.has_inherited()
     }
 
+    fn take_change(&mut self, link: LinkId, submitted: Submitted) {
+        let tag = Tag { link, ticket: submitted.ticket };
+        if let Some((outline, [])) = Outline::read(submitted.step)
+            && self.needs_no_more(&outline)
+            && let Some(position) =
+                self.sequencer.place_next(outline.switch, outline.seq, self.now_us)
+        {
+            return self.place_outlined(position, &outline, submitted, tag);
+        }
+        match submitted.decode() {
+            Some(change) => self.submit(tag, change),
+            None => self.outbox.answer(tag, Answer::Refused("its gateway garbled it".into())),
+        }
+        // Timed changes wait for the whole message, to be sorted.
+        self.take_decided();
+    }
+
+    /// Whether a step can be placed as it is, with only the sequencer's leave.
+    fn needs_no_more(&self, outline: &Outline) -> bool {
+        let is_plain = |&(vrf, dst): &_| {
+            self.network.has_vrf(vrf)
+                && (self.targets.is_empty()
+                    || !self.targets.touches(Target { vrf: Some(vrf), dst }))
+        };
+        self.can_place()
+            && !self.is_loading()
+            && self.network.has_switch(outline.switch)
+            && outline.routes.iter().all(is_plain)
+            && (self.now_us >= self.waived_until_us || !self.is_waived(&outline.footprint()))
+            && self.gating.gate.is_idle()
+            && !self.gating.blind.concerns(outline.switch)
+    }
+
     fn submit(&mut self, tag: Tag, change: Change) {
         let problem = self.refusal_without_base().or_else(|| stray(&change, &self.network));
         let (switch, seq) = (change.switch, change.seq);
@@ -150,29 +184,30 @@ impl Leader {
         change: Change,
         is_report: bool,
     ) -> Option<(Tag, Change)> {
-        let position = match self.window.find(change.switch, change.seq) {
-            Whereabouts::At(position) => position,
-            Whereabouts::BeforeWindow => {
-                if is_report {
-                    self.note_looking_up(tag, &change);
+        let Placing { position, digest, index, .. } =
+            match self.window.find(change.switch, change.seq) {
+                Whereabouts::At(placing) => placing,
+                Whereabouts::BeforeWindow => {
+                    if is_report {
+                        self.note_looking_up(tag, &change);
+                    }
+                    return Some((tag, change));
                 }
-                return Some((tag, change));
-            }
-            Whereabouts::Skipped => {
-                self.refuse_once_logged(tag, Refusal::Skipped);
-                return None;
-            }
-        };
+                Whereabouts::Skipped => {
+                    self.refuse_once_logged(tag, Refusal::Skipped);
+                    return None;
+                }
+            };
         let is_committed = position <= self.committed();
-        let Some(index) = self.window.index_of_repeat(position, &change) else {
+        if digest != change.ops_digest() {
             match is_report {
                 true => self.refuse_unordered(tag, &change, Refusal::OtherOps),
                 false => self.refuse_once_logged(tag, Refusal::OtherOps),
             }
             return None;
-        };
+        }
         let slot = self.window.slot_mut(position);
-        slot.waiters.push((tag, index as u32));
+        slot.waiters.push((tag, index));
         if slot.needs == 0 && !slot.must_be_stored_first() {
             verdicts::answer_waiters(slot, &self.network, &mut self.outbox);
         } else if is_committed {

@@ -201,6 +201,11 @@ impl Leader {
         self.filters.handle_table(table);
     }
 
+    /// Answers [`Output::ReadFeeds`].
+    pub fn handle_feeds(&mut self, shard: crate::ShardId, read: Vec<(Position, bytes::Bytes)>) {
+        self.fleet.handle_feeds(shard, read);
+    }
+
     /// Acts on a round of events. Call it before polling, after as many events as are at hand:
     /// whatever came in one round is logged as one batch.
     pub fn advance(&mut self) {
@@ -218,6 +223,8 @@ impl Leader {
         if self.batch_is_due() {
             self.propose_batch();
         }
+        self.window.shed(self.committed());
+        self.outbox.pace_answers(self.now_us, self.fleet.pace.answer_spacing_us());
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -232,6 +239,7 @@ impl Leader {
             self.next_batch_us(),
             self.next_store_us(),
             self.next_ack_us(),
+            self.outbox.next_answers_us(),
         ];
         wakes.into_iter().flatten().fold(self.now_us + TICK_US, u64::min)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use hopcheck_model::{Change, Position};
+use hopcheck_model::{Change, KeyRange, Position};
 use hopcheck_order::review::Memory;
 
 use crate::ShardId;
@@ -38,6 +38,9 @@ pub enum Output {
     Weigh(Option<u64>),
     /// Read the filters that stand at this position, and pass them to `handle_filters`.
     ReadFilters(Position),
+    /// Read the shard's steps from each of these positions to the next, and pass them to
+    /// `handle_feeds`.
+    ReadFeeds(ShardId, KeyRange, Vec<Position>),
     /// Read back the recent steps, through this position, and pass them to `handle_recall`.
     Recall(Memory, Position),
 }
@@ -46,6 +49,9 @@ pub enum Output {
 pub struct Outbox {
     outputs: VecDeque<Output>,
     answers: BTreeMap<LinkId, Vec<(Ticket, Answer)>>,
+    /// Answers are gathered until then, and whether that time has yet to come.
+    due_us: u64,
+    is_gathering: bool,
 }
 
 impl Outbox {
@@ -71,9 +77,22 @@ impl Outbox {
         self.push(Output::Verifier(link, ToVerifier::Replica(shard, message)));
     }
 
+    /// Call this after each round. Answers go out at most once in `spacing_us`.
+    pub fn pace_answers(&mut self, now_us: u64, spacing_us: u64) {
+        self.is_gathering = now_us < self.due_us;
+        if !self.is_gathering && !self.answers.is_empty() {
+            self.due_us = now_us + spacing_us;
+        }
+    }
+
+    pub fn next_answers_us(&self) -> Option<u64> {
+        (!self.answers.is_empty()).then_some(self.due_us)
+    }
+
     pub fn pop(&mut self) -> Option<Output> {
         self.outputs.pop_front().or_else(|| {
-            let (link, answers) = self.answers.pop_first()?;
+            let (link, answers) =
+                self.answers.first_entry().filter(|_| !self.is_gathering)?.remove_entry();
             Some(Output::Gateway(link, ToGateway::Answers(answers)))
         })
     }

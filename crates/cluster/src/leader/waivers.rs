@@ -90,6 +90,11 @@ impl Leader {
         waivers.into_iter().map(|waiver| waiver.expect.clone()).collect()
     }
 
+    /// Whether a waiver in force may concern a step that isn't entangled.
+    pub(super) fn is_waived(&self, footprint: &Footprint) -> bool {
+        self.waivers.iter().any(|it| self.now_us < it.expires_us && it.concerns(footprint))
+    }
+
     fn log_waivers(&mut self) {
         self.waived_until_us = last_expiry_us(&self.waivers);
         self.log(&Entry::value(BLOB, FORMAT_VERSION, &self.waivers));

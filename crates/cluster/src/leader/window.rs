@@ -2,18 +2,20 @@
 //!
 //! Positions in the window have no gaps. Everything before it is in the ledger.
 //!
-//! Steps are kept encoded, back to back. Few are ever read again, and by the time that a verdict is
-//! stored a decoded step has left the cache, so that even freeing it would be slow.
+//! A step itself is kept, encoded, only until it is committed, or if it is stamped, until it has its
+//! verdict. After that it is in the ledger, and a slow shard's backlog costs little memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Change, Judgement, Position, Reason, Seq, SwitchId};
+use hopcheck_model::{Judgement, Position, Reason, Seq, SwitchId};
+use hopcheck_order::Stamp;
 use smallvec::SmallVec;
 
 use super::Tag;
 
 const KEPT_SEQS: usize = 512;
+const KEPT_SLOTS: usize = 1 << 17;
 
 /// Who waits for a verdict, and for which of the step's changes.
 pub type Waiters = SmallVec<[(Tag, u32); 1]>;
@@ -44,19 +46,27 @@ impl Slot {
     }
 }
 
-/// The index and digest of each change of a step.
-type Digests = BTreeMap<(SwitchId, Seq), (usize, u64)>;
+/// One change of a step.
+#[derive(Clone, Copy)]
+pub struct Placing {
+    pub position: Position,
+    seq: Seq,
+    /// Of its operations.
+    pub digest: u64,
+    /// Its place among the step's changes.
+    pub index: u32,
+}
 
 #[derive(Default)]
 struct Seqs {
     /// In the cut just before the window.
     before: Seq,
-    since: VecDeque<(Position, Seq)>,
+    since: VecDeque<Placing>,
 }
 
 /// Where a `seq` that is used up has gone.
 pub enum Whereabouts {
-    At(Position),
+    At(Placing),
     Skipped,
     BeforeWindow,
 }
@@ -69,11 +79,11 @@ pub struct Window {
     seqs: Vec<Seqs>,
     /// Slots that have yet to be handed to the reviewer.
     accused: Vec<Position>,
+    /// The steps after `shed`, back to back.
     encoded: VecDeque<u8>,
+    shed: Position,
     /// Where `encoded` begins, counted like a slot's `end`.
     encoded_start: u64,
-    /// The step that was last repeated.
-    repeated: Option<(Position, Digests)>,
 }
 
 impl Window {
@@ -88,7 +98,7 @@ impl Window {
             accused: Vec::new(),
             encoded: VecDeque::new(),
             encoded_start: 0,
-            repeated: None,
+            shed: stored,
         }
     }
 
@@ -122,17 +132,24 @@ impl Window {
         slots.filter(|slot| slot.needs > 0).count() as u64
     }
 
-    /// `needs` and `waiters` are as in a [`Slot`].
-    pub fn push(&mut self, placed: &Placed, encoded: &[u8], needs: u32, waiters: Waiters) {
-        let Placed { position, ref step, stamp } = *placed;
+    /// Takes the next step, with each change's digest. `needs` and `waiters` are as in a [`Slot`].
+    pub fn push(
+        &mut self,
+        position: Position,
+        digests: impl Iterator<Item = (SwitchId, Seq, u64)>,
+        stamp: Option<Stamp>,
+        encoded: &[u8],
+        needs: u32,
+        waiters: Waiters,
+    ) {
         assert_eq!(position, self.last().next(), "positions have no gaps");
         let mut changes = SmallVec::new();
-        for change in &step.changes {
-            if self.seqs.len() <= change.switch.index() {
-                self.seqs.resize_with(change.switch.index() + 1, Seqs::default);
+        for (index, (switch, seq, digest)) in (0..).zip(digests) {
+            if self.seqs.len() <= switch.index() {
+                self.seqs.resize_with(switch.index() + 1, Seqs::default);
             }
-            self.seqs[change.switch.index()].since.push_back((position, change.seq));
-            changes.push((change.switch, change.seq));
+            self.seqs[switch.index()].since.push_back(Placing { position, seq, digest, index });
+            changes.push((switch, seq));
         }
         self.encoded.extend(encoded);
         self.slots.push_back(Slot {
@@ -148,9 +165,22 @@ impl Window {
         });
     }
 
+    /// Drops the encodings that are no longer needed.
+    pub fn shed(&mut self, committed: Position) {
+        let is_done = |slot: &&Slot| !slot.is_stamped || slot.needs == 0;
+        let Some(last) = self.span(self.shed, committed.max(self.shed)).take_while(is_done).last()
+        else {
+            return;
+        };
+        let (position, end) = (last.position, last.end);
+        self.encoded.drain(..(end - self.encoded_start) as usize);
+        (self.shed, self.encoded_start) = (position, end);
+    }
+
     /// Takes out the slots through `stored`, after showing each to `last_look`.
     pub fn remove_through(&mut self, stored: Position, mut last_look: impl FnMut(&mut Slot)) {
-        let (count, end) = (self.index(stored.next()), self.end_of(stored));
+        self.shed(stored);
+        let count = self.index(stored.next());
         for slot in self.slots.range_mut(..count) {
             last_look(slot);
             for &(switch, seq) in &slot.changes {
@@ -164,8 +194,9 @@ impl Window {
             }
         }
         self.slots.drain(..count);
-        self.encoded.drain(..end);
-        self.encoded_start += end as u64;
+        if self.slots.len() < KEPT_SLOTS / 4 {
+            self.slots.shrink_to(KEPT_SLOTS);
+        }
         (self.stored, self.answered) = (stored, self.answered - count);
     }
 
@@ -180,28 +211,15 @@ impl Window {
         ]
     }
 
+    /// For a step that isn't committed, or is stamped and has no verdict.
     pub fn placed(&self, position: Position) -> Placed {
         let encoded = self.encoded(Position(position.0 - 1), position).concat();
         postcard::from_bytes(&encoded).expect("it was encoded here")
     }
 
-    /// Which of the changes at a position this one repeats. `None` if its operations differ.
-    pub fn index_of_repeat(&mut self, position: Position, change: &Change) -> Option<usize> {
-        // An atomic step may have a great many changes, and they are repeated together.
-        if self.repeated.as_ref().is_none_or(|(known, _)| *known != position) {
-            let placed = self.placed(position);
-            let changes = placed.step.changes.iter().enumerate();
-            let digests =
-                changes.map(|(index, it)| ((it.switch, it.seq), (index, it.ops_digest())));
-            self.repeated = Some((position, digests.collect()));
-        }
-        let (index, digest) = self.repeated.as_ref()?.1[&(change.switch, change.seq)];
-        (digest == change.ops_digest()).then_some(index)
-    }
-
     /// Where in `encoded` the step at a position ends.
     fn end_of(&self, position: Position) -> usize {
-        if position == self.stored {
+        if position == self.shed {
             return 0;
         }
         (self.slots[self.index(position)].end - self.encoded_start) as usize
@@ -231,15 +249,15 @@ impl Window {
     /// The switch's `seq` in the cut at a position in the window, or just before it.
     pub fn seq_at(&self, switch: SwitchId, position: Position) -> Seq {
         let Some(Seqs { before, since }) = self.seqs.get(switch.index()) else { return Seq(0) };
-        let count = since.partition_point(|&(at, _)| at <= position);
-        count.checked_sub(1).map_or(*before, |last| since[last].1)
+        let count = since.partition_point(|it| it.position <= position);
+        count.checked_sub(1).map_or(*before, |last| since[last].seq)
     }
 
     pub fn find(&self, switch: SwitchId, seq: Seq) -> Whereabouts {
         match self.seqs.get(switch.index()) {
             Some(Seqs { before, since }) if seq > *before => {
-                let found = since.binary_search_by_key(&seq, |&(_, seq)| seq);
-                found.map_or(Whereabouts::Skipped, |index| Whereabouts::At(since[index].0))
+                let found = since.binary_search_by_key(&seq, |it| it.seq);
+                found.map_or(Whereabouts::Skipped, |index| Whereabouts::At(since[index]))
             }
             _ => Whereabouts::BeforeWindow,
         }

@@ -267,21 +267,18 @@ fn a_full_leader_stops_reading_and_then_recovers() {
 }
 
 #[test]
-fn so_does_one_that_holds_64_mib_of_steps_without_verdicts() {
+fn so_does_one_that_holds_64_mib_of_steps_that_are_not_committed() {
     let (mut world, mut ring) = start(14, &THREE[..2], Some(1));
-    let pause = |world: &mut World, paused| {
-        world.verifiers.values_mut().for_each(|verifier| verifier.paused = paused);
-    };
-    pause(&mut world, true);
+    world.log_is_stalled = true;
     let padding = format!("\"{}\"", "x".repeat(1 << 20));
-    for _ in 0..3 * 64 {
+    for _ in 0..2 * 64 {
         let meta = Some(Meta::parse(&padding).unwrap());
         world.submit(Change { meta, ..ring.change_of(1) });
         world.tick();
     }
     let taken = world.sent.len() - world.waiting.len();
     assert!((60..=66).contains(&taken), "it took {taken}");
-    pause(&mut world, false);
+    world.log_is_stalled = false;
     ring.check(&mut world);
 }
 

@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use hopcheck_cluster::ShardId;
+use hopcheck_model::{Change, Meta};
+
 use crate::ring::Ring;
 use crate::world::{TICK_US, World};
 use crate::{THREE, start};
@@ -73,5 +76,28 @@ fn slower_verifiers_get_fewer_of_the_steps() {
     let loads = loads_after(&mut world, &mut ring, 1..60);
     let [slow, quick] = [0, 1].map(|index| loads[index].iter().sum::<f32>());
     assert!(slow < 1.6 * quick && quick < 1.6 * slow, "three times as much at first: {loads:?}");
+    ring.check(&mut world);
+}
+
+#[test]
+fn a_shard_that_is_far_behind_is_fed_from_the_ledger_and_stops_no_other() {
+    let (mut world, mut ring) = start(24, &THREE, Some(2));
+    world.stuck = Some(ShardId(world.leader.status().shards[0].id));
+    // More than the 64 MiB that the leader holds of steps.
+    let meta = Some(Meta::parse(&format!("\"{}\"", "x".repeat(1 << 15))).unwrap());
+    for round in 0..300 {
+        (0..8).for_each(|each| {
+            world.submit(Change { meta: meta.clone(), ..ring.change_of(1 + each) })
+        });
+        world.submit(ring.change_of(50 + round % 8));
+        world.tick();
+    }
+    (0..50).for_each(|_| world.tick());
+    let answered = world.sent.iter().filter(|(_, answers)| !answers.is_empty()).count();
+    assert_eq!((world.waiting.len(), answered), (0, 300));
+    world.stuck = None;
+    world.run_until("some is read back", |world| world.feeds_read > 10);
+    let judge = world.leader.status().shards[0].replicas[0].verifier.clone();
+    world.kill_verifier(&judge);
     ring.check(&mut world);
 }

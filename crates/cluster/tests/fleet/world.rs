@@ -56,6 +56,11 @@ pub struct World {
     pub work_limit: u64,
     /// How often a shard was asked about a slow gated step that others had overtaken there.
     pub overtaken: usize,
+    /// How often a shard's backlog was read from the ledger.
+    pub feeds_read: usize,
+    /// A shard whose replicas are given nothing, and what waits for them.
+    pub stuck: Option<ShardId>,
+    withheld: Vec<Output>,
     /// Whether the log commits nothing.
     pub log_is_stalled: bool,
     /// The tickets that the leader has yet to read.
@@ -98,6 +103,9 @@ impl World {
             quick_visits: 0,
             work_limit: hopcheck_engine::Settings::default().work_limit,
             overtaken: 0,
+            feeds_read: 0,
+            stuck: None,
+            withheld: Vec::new(),
             log_is_stalled: false,
             waiting: VecDeque::new(),
             filters_read: None,
@@ -211,6 +219,7 @@ impl World {
     pub fn tick(&mut self) {
         self.deliver();
         self.leader.advance();
+        std::mem::take(&mut self.withheld).into_iter().for_each(|output| self.obey(output));
         while let Some(output) = self.leader.poll_output() {
             self.obey(output);
         }
@@ -223,8 +232,9 @@ impl World {
         while !self.waiting.is_empty() && self.leader.wants_changes() {
             let tickets = self.waiting.drain(..self.waiting.len().min(1000));
             let changes = tickets.map(|ticket| (ticket, self.sent[ticket as usize].0.clone()));
-            let (gated, reports): (Vec<_>, _) = changes.partition(|it| self.gated.contains(&it.0));
-            self.leader.handle_gateway(GATEWAY, ToLeader::Submit(reports));
+            let (gated, reports): (Vec<_>, Vec<_>) =
+                changes.partition(|it| self.gated.contains(&it.0));
+            self.leader.handle_gateway(GATEWAY, ToLeader::Submit(Submission::from_iter(reports)));
             let attempts = gated.into_iter().map(|(ticket, change)| (ticket, ticket, change));
             self.leader.handle_gateway(GATEWAY, ToLeader::IfSafe(attempts.collect()));
         }
@@ -261,6 +271,9 @@ impl World {
                     }
                 }
             }
+            Output::Verifier(_, ToVerifier::Replica(shard, _)) if self.stuck == Some(shard) => {
+                self.withheld.push(output);
+            }
             Output::Verifier(link, message) => {
                 if let ToVerifier::Replica(_, ToReplica::Ask { question, .. }) = &message
                     && let Question::Try(trial) = question
@@ -276,6 +289,11 @@ impl World {
             }
             Output::ReadFilters(at) => {
                 self.filters_read = Some(reads::filters(&self.ledger, at).unwrap());
+            }
+            Output::ReadFeeds(shard, range, bounds) => {
+                self.feeds_read += 1;
+                self.leader
+                    .handle_feeds(shard, reads::feeds(&self.ledger, range, &bounds).unwrap());
             }
             Output::Weigh(load) => {
                 self.leader.handle_weights(load, reads::weights(&self.ledger).unwrap_or_default());

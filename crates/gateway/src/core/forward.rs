@@ -102,7 +102,7 @@ impl Core {
             self.schedule(id);
         }
         if !records.is_empty() {
-            self.to_leader.push_back(ToLeader::Submit(records));
+            self.to_leader.push_back(ToLeader::Submit(records.into_iter().collect()));
         }
         if self.has_new_marks && (self.marks_due_us <= now_us || !barriers.is_empty()) {
             (self.has_new_marks, self.marks_due_us) = (false, now_us + MARKS_EVERY_US);
@@ -157,7 +157,7 @@ impl Core {
                 }
                 (Err(refusal), Mode::Record) if let Some(switch) = self.reporter(id, &refusal) => {
                     // The leader must have the switch's earlier lines first.
-                    self.to_leader.push_back(ToLeader::Submit(std::mem::take(records)));
+                    self.to_leader.push_back(ToLeader::Submit(records.drain(..).collect()));
                     self.to_leader.push_back(ToLeader::Malformed(ticket, switch, refusal));
                 }
                 (Err(refusal), _) => {

@@ -55,7 +55,9 @@ impl Script {
         let mut changes = Vec::new();
         while let Some(message) = self.core.poll_to_leader(self.now_us) {
             match message {
-                ToLeader::Submit(more) => changes.extend(more),
+                ToLeader::Submit(more) => {
+                    changes.extend(more.iter().map(|it| (it.ticket, it.decode().unwrap())))
+                }
                 ToLeader::Gate(gate) => changes.extend(gate.changes),
                 ToLeader::IfSafe(more) => changes.extend(more.into_iter().map(|it| (it.0, it.2))),
                 ToLeader::Malformed(ticket, _, refusal) => {
@@ -191,11 +193,16 @@ fn a_flood_is_pushed_back_and_another_call_goes_out_in_the_first_message() {
     assert!(script.core.has_room(other));
     script.send(other, "b1");
     let Some(ToLeader::Submit(first)) = script.core.poll_to_leader(0) else { panic!() };
-    assert!(first.iter().any(|(_, change)| (change.switch.0, change.seq) == (1, Seq(1))));
+    assert!(
+        first
+            .iter()
+            .filter_map(|it| it.decode())
+            .any(|change| (change.switch.0, change.seq) == (1, Seq(1)))
+    );
 
     // Answers make room only once the client has read them.
     let rest = script.forwarded();
-    first.iter().map(|it| it.0).chain(rest).for_each(|ticket| script.safe(ticket));
+    first.iter().map(|it| it.ticket).chain(rest).for_each(|ticket| script.safe(ticket));
     assert!(!script.core.has_room(flood));
     script.read(flood);
     assert!(script.core.has_room(flood));

@@ -4,6 +4,7 @@ mod alerts;
 mod amend;
 mod faults;
 mod history;
+mod hub;
 mod inquiries;
 mod lineage;
 mod links;
@@ -33,8 +34,9 @@ use hopcheck_uplink::{PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 
+use self::hub::Hub;
 use self::office::Office;
-use crate::process::{start_runtime, stop_signal};
+use crate::process::stop_signal;
 
 /// What the tasks of a log node share.
 struct LogNode {
@@ -46,8 +48,7 @@ struct LogNode {
     presence: Presence,
     /// Set while this node leads.
     office: Sender<Option<Office>>,
-    /// Runs the leader and its standing links, and nothing that takes long.
-    hub: Handle,
+    hub: Hub,
 }
 
 /// Runs the log node `name` until SIGTERM or SIGINT.
@@ -74,7 +75,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         .with_context(|| format!("can't use {}", folder.display()))?;
     let ledger = machine.ledger();
     let log = open(machine).await?;
-    let (hub, _running) = start_runtime("leader")?;
+    let (hub, _running) = Hub::start()?;
     let office = Sender::default();
     let revocations = transport.revocations().clone();
     let node = Arc::new(LogNode {
@@ -105,7 +106,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         () = watch_presence => Ok(()),
         never = revocations::follow(&node) => match never {},
         Err(error) = hopcheck_monitor::serve(&transport, own, node.clone()) => Err(error.into()),
-        ended = node.hub.spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,
+        ended = node.hub.leader().spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,
         error = node.log.failed() => return Err(error.into()),
         () = async { _ = progress.wait_for(|progress| progress.damaged).await } => {
             // The machine fails its next call, which has the log mark the files for mending.
@@ -125,9 +126,9 @@ impl LogNode {
     fn serve(self: Arc<Self>, link: Link) {
         match link.service.as_str() {
             hopcheck_log::SERVICE => self.log.serve(link),
-            GATEWAY_SERVICE => drop(self.hub.spawn(links::serve_gateway(self.clone(), link))),
-            VERIFIER_SERVICE => drop(self.hub.spawn(links::serve_verifier(self.clone(), link))),
             PRESENCE_SERVICE => drop(tokio::spawn(async move { self.presence.ping(link).await })),
+            GATEWAY_SERVICE => self.hub.serve(links::serve_gateway(self.clone(), link)),
+            VERIFIER_SERVICE => self.hub.serve(links::serve_verifier(self.clone(), link)),
             REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
             // Until it has heard its peers, its ledger may be about to be set aside.

@@ -23,7 +23,7 @@ use crate::process::{Clock, blocking};
 
 const QUEUED_EVENTS: usize = 4096;
 /// Few, since a change that waits here can't be overtaken by one from a quieter gateway.
-const QUEUED_MESSAGES: usize = 16;
+const QUEUED_MESSAGES: usize = 64;
 /// A round ends after this many changes, so that a storm doesn't keep answers waiting.
 const CHANGES_PER_ROUND: usize = 2048;
 const ROUND_US: u64 = 1000;
@@ -207,6 +207,10 @@ impl<'a> Driver<'a> {
                 Output::ReadFilters(at) => {
                     self.read(move |ledger| reads::filters(ledger, at), Leader::handle_filters);
                 }
+                Output::ReadFeeds(shard, range, bounds) => self.read(
+                    move |ledger| reads::feeds(ledger, range, &bounds),
+                    move |leader, read| leader.handle_feeds(shard, read),
+                ),
                 Output::Recall(memory, through) => self.read(
                     move |ledger| reads::recall(ledger, &memory, through),
                     Leader::handle_recall,

@@ -50,6 +50,11 @@ impl Timeline {
         }
     }
 
+    pub fn push_unstamped(&mut self, switch: SwitchId, seq: Seq) {
+        self.set_seq(switch, seq);
+        self.entries.clear();
+    }
+
     /// Puts the steps of earlier leaders in front.
     pub fn prepend(&mut self, mut earlier: Timeline) {
         let frontier_us = earlier.frontier_us();

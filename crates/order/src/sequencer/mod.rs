@@ -206,6 +206,24 @@ impl<T> Sequencer<T> {
         self.waits_for(switch, seq)
     }
 
+    /// Gives the next position to a change that has no `after` or time, and skips no `seq`, if it can
+    /// have it at once and with no stamp. It brings no event. Otherwise use [`Self::handle_change`].
+    pub fn place_next(&mut self, switch: SwitchId, seq: Seq, now_us: u64) -> Option<Position> {
+        self.sources.handle_wall_time(now_us);
+        let is_free = self.events.is_empty() && self.untimed.is_empty() && !self.is_reserving();
+        if !is_free
+            || self.sources.is_active()
+            || self.holds.placed(switch).next() != seq
+            || self.holds.queue(switch).next().is_some()
+        {
+            return None;
+        }
+        self.position = self.position.next();
+        self.stamper.stamp(&[], None, 0, &self.sources);
+        self.advance(switch, seq);
+        Some(self.position)
+    }
+
     pub fn handle_progress(&mut self, reports: &[Progress], now_us: u64) {
         self.sources.handle_wall_time(now_us);
         for &progress in reports {

@@ -1,4 +1,7 @@
 //! A shard's recent steps, encoded, in the pieces that are dealt to its replicas.
+//!
+//! A shard that falls behind keeps only the bounds of its older chunks. Their steps are read from
+//! the ledger again as its replicas come to them.
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
@@ -10,15 +13,20 @@ use super::cursor::CursorId;
 
 /// Small, so that a burst on one shard is shared out evenly.
 const MOST_STEPS: usize = 64;
-/// How much is kept past its verdicts being stored, for replicas that lag.
+/// How much is kept in memory, whether it is owed or only for replicas that lag.
 const KEPT_BYTES: usize = 8 << 20;
 const KEPT_CHUNKS: usize = 8192;
+/// How much is read again at a time, and how many of those reads are kept.
+const READ_BYTES: usize = 1 << 20;
+const READ_CHUNKS: usize = 1024;
+const KEPT_READS: usize = 4;
 
 /// The shard's steps in `(after, through]`, which are all of one batch.
 pub struct Chunk {
     pub after: Position,
     pub through: Position,
-    pub steps: Bytes,
+    steps: Bytes,
+    bytes: usize,
     pub count: usize,
     /// How many steps the shard's earlier chunks had.
     earlier: usize,
@@ -33,7 +41,12 @@ pub struct Chunks {
     /// How many times their usual size new chunks may have.
     pub size: usize,
     sealed: VecDeque<Chunk>,
+    /// How many at the front no longer have their steps, and the size of the others'.
+    shed: usize,
     bytes: usize,
+    /// What was last read again, by where each chunk ends.
+    reads: VecDeque<Vec<(Position, Bytes)>>,
+    is_reading: bool,
     /// Every step after this position is here.
     kept_after: Position,
     open: Vec<u8>,
@@ -67,6 +80,7 @@ impl Chunks {
             after: self.sealed.back().map_or(self.kept_after, |last| last.through),
             through,
             steps: Bytes::copy_from_slice(&self.open),
+            bytes: self.open.len(),
             earlier: self.sealed.back().map_or(0, |last| last.earlier + last.count),
             count: std::mem::take(&mut self.open_count),
             judge: None,
@@ -76,13 +90,57 @@ impl Chunks {
         self.open.shrink_to(KEPT_BYTES / 8);
     }
 
-    pub fn trim(&mut self, stored: Position) {
-        while (self.bytes > KEPT_BYTES || self.sealed.len() > KEPT_CHUNKS)
-            && let Some(chunk) = self.sealed.pop_front_if(|chunk| chunk.through <= stored)
+    /// The shard owes nothing through `answered`, and the ledger has every step through `committed`.
+    pub fn trim(&mut self, answered: Position, committed: Position) {
+        while self.bytes > KEPT_BYTES
+            && let Some(chunk) = self.sealed.get_mut(self.shed).filter(|it| it.through <= committed)
+        {
+            self.bytes -= std::mem::take(&mut chunk.steps).len();
+            self.shed += 1;
+        }
+        while (self.shed > 0 || self.sealed.len() > KEPT_CHUNKS)
+            && let Some(chunk) = self.sealed.pop_front_if(|chunk| chunk.through <= answered)
         {
             self.bytes -= chunk.steps.len();
-            self.kept_after = chunk.through;
+            (self.shed, self.kept_after) = (self.shed.saturating_sub(1), chunk.through);
         }
+        if self.shed == 0 {
+            self.reads.clear();
+        }
+    }
+
+    /// A chunk's steps, unless they have to be read again.
+    pub fn steps(&self, index: usize) -> Option<&Bytes> {
+        if index >= self.shed {
+            return Some(&self[index].steps);
+        }
+        self.reads.iter().find_map(|read| {
+            let found = read.binary_search_by_key(&self[index].through, |(through, _)| *through);
+            Some(&read[found.ok()?].1)
+        })
+    }
+
+    /// The bounds of the chunks to read again for a replica that has come to this one, if any.
+    pub fn poll_read(&mut self, index: usize) -> Option<Vec<Position>> {
+        if self.is_reading || index >= self.shed || self.steps(index).is_some() {
+            return None;
+        }
+        self.is_reading = true;
+        let (mut bounds, mut bytes) = (vec![self[index].after], 0);
+        for chunk in self.sealed.range(index..self.shed).take(READ_CHUNKS) {
+            bounds.push(chunk.through);
+            bytes += chunk.bytes;
+            if bytes >= READ_BYTES {
+                break;
+            }
+        }
+        Some(bounds)
+    }
+
+    pub fn handle_read(&mut self, read: Vec<(Position, Bytes)>) {
+        self.is_reading = false;
+        self.reads.truncate(KEPT_READS - 1);
+        self.reads.push_front(read);
     }
 
     /// The index of the first chunk that ends after a position. It is nearly always among the last.

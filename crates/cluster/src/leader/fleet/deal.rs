@@ -13,7 +13,7 @@ use hopcheck_model::Position;
 use super::Fleet;
 use super::cursor::{Cursor, CursorId, redo_us};
 use super::shard::{Marks, Replica, Shard};
-use crate::leader::Outbox;
+use crate::leader::{Outbox, Output};
 use crate::message::{Feed, Share, ToReplica};
 
 /// Verifiers report several times in this long.
@@ -71,14 +71,21 @@ impl Shard {
             self.relieve_stalled(now_us, outbox);
         }
         let is_due = |shard: &Self, cursor: &Cursor| {
+            let next = shard.next_chunk(cursor, marks.committed);
             cursor.has_room()
+                && next.is_none_or(|index| shard.chunks.steps(index).is_some())
                 && (!cursor.questions.is_empty()
-                    || cursor.sent < marks.committed
-                        && (even_if_idle || shard.next_chunk(cursor, marks.committed).is_some()))
+                    || cursor.sent < marks.committed && (even_if_idle || next.is_some()))
         };
         while let Some(place) = self.freest(self.deals, now_us, |cursor| is_due(self, cursor)) {
             let message = self.next_message(place, marks, now_us);
             outbox.tell_replica(self.cursor_mut(place).link, self.id, message);
+        }
+        let cursors = self.replicas.iter().filter_map(|replica| replica.cursor.as_ref());
+        for cursor in cursors.filter(|cursor| cursor.has_room()) {
+            if let Some(bounds) = self.chunks.poll_read(self.chunks.first_after(cursor.sent)) {
+                outbox.push(Output::ReadFeeds(self.id, self.range, bounds));
+            }
         }
     }
 
@@ -114,7 +121,7 @@ impl Shard {
             feed.share = self.deal(index, place);
             let chunk = &self.chunks[index];
             (feed.after, feed.through, count) = (chunk.after, chunk.through, chunk.count);
-            feed.steps = chunk.steps.clone();
+            feed.steps = self.chunks.steps(index).expect("it was due").clone();
         } else if cursor.sent >= limit {
             let asked = self.cursor_mut(place).questions.pop_front();
             let (id, at, question) = asked.expect("nothing else was due");

@@ -282,7 +282,6 @@ impl Fleet {
             self.pace.update(self.routed, UPKEEP_US, self.has_free_cores());
             for shard in &mut self.shards {
                 shard.chunks.size = self.pace.size();
-                shard.chunks.trim(self.marks.stored);
             }
             self.note_loads(UPKEEP_US);
             self.reshape();
@@ -294,6 +293,11 @@ impl Fleet {
         let even_if_idle = self.now_us >= self.idle_feed_us;
         if even_if_idle {
             self.idle_feed_us = self.now_us + IDLE_FEED_US;
+            for shard in &mut self.shards {
+                let committed = self.marks.committed;
+                let answered = shard.first_owed().map_or(committed, |it| Position(it.0 - 1));
+                shard.chunks.trim(answered.min(committed), committed);
+            }
             self.check_judges(outbox);
             self.restart_stuck_questions();
         }
@@ -302,6 +306,12 @@ impl Fleet {
             shard.feed(self.marks, self.now_us, even_if_idle, outbox);
         }
         changed_map
+    }
+
+    pub fn handle_feeds(&mut self, id: ShardId, read: Vec<(Position, Bytes)>) {
+        if let Some(shard) = self.shards.iter_mut().find(|shard| shard.id == id) {
+            shard.chunks.handle_read(read);
+        }
     }
 
     pub fn handle_map_committed(&mut self) {

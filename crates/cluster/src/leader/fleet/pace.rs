@@ -9,6 +9,7 @@ use hopcheck_model::Position;
 const RATE_A_SIZE: f32 = 120_000.0;
 const RATE_A_SIZE_IF_FULL: f32 = 40_000.0;
 const MOST_SIZES: usize = 3;
+const ANSWER_SPACING_US: u64 = 1_000;
 
 pub struct Pace {
     routed: Position,
@@ -30,6 +31,11 @@ impl Pace {
         let unit = if has_free_cores { RATE_A_SIZE } else { RATE_A_SIZE_IF_FULL };
         // Once a burst is over, what follows it is served at the usual pace.
         self.size = ((self.rate.min(rate) / unit) as usize).clamp(1, MOST_SIZES);
+    }
+
+    /// How far apart a gateway's messages of answers are.
+    pub fn answer_spacing_us(&self) -> u64 {
+        (self.size as u64 - 1) * ANSWER_SPACING_US
     }
 
     /// How many times their usual size batches and chunks may have.

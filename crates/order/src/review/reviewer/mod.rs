@@ -135,6 +135,17 @@ impl Reviewer {
         self.last_unstamped = stamp.map_or(position, |_| self.last_unstamped);
     }
 
+    /// Takes a step of one change that has no stamp.
+    pub fn handle_unstamped(
+        &mut self,
+        position: Position,
+        switch: hopcheck_model::SwitchId,
+        seq: Seq,
+    ) {
+        self.timeline.push_unstamped(switch, seq);
+        self.note_timing(position, None);
+    }
+
     /// Whether a stamped step's judgement has to be weighed before it is final.
     pub fn must_weigh(judgement: &Judgement) -> bool {
         judgement.outcome() == Outcome::Unsafe
