@@ -1,4 +1,5 @@
-//! The two threads that write files: one for segments, and one for checkpoints.
+//! The two threads that write files: one for segments, and one for checkpoints. A segment's steps
+//! are first decoded and sorted on a thread of its own, so several can be at once.
 //!
 //! A write that fails, as on a full disk, is tried again until it works. Meanwhile the sealed
 //! segments stay readable in memory, and once too many are waiting the machine waits too.
@@ -9,7 +10,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, TryRecvError, bounded, select};
-use hopcheck_model::{Position, Scope, SwitchId};
+use hopcheck_model::{Position, Scope, Step, SwitchId};
 use itertools::Itertools;
 
 use crate::archive::{Archive, Present};
@@ -19,8 +20,8 @@ use crate::part::{Kind, Needs, Part, PartWriter, Summary, latest_setup};
 use crate::run::{Run, Writes};
 use crate::state::{Sealed, State};
 use crate::store::Store;
-use crate::terms::Indexer;
-use crate::{Error, Ledger, Record};
+use crate::terms::{Indexer, Sorted};
+use crate::{Error, Ledger, Record, Settings};
 
 /// The sealed segments that may wait, beside the one being written.
 const BACKLOG: usize = 4;
@@ -31,8 +32,10 @@ const CHECKPOINT_RETRY: Duration = Duration::from_secs(10);
 const PLACINGS_PER_BLOCK: usize = 256;
 const ALL: RangeInclusive<Position> = Position(0)..=Position(u64::MAX);
 
+type Sorting = JoinHandle<Result<(Run, Sorted), Error>>;
+
 pub(crate) struct Background {
-    segments: Sender<(Arc<Sealed>, Writes)>,
+    segments: Sender<(Arc<Sealed>, Sorting)>,
     /// Never sent on: dropping it stops the threads.
     running: Option<Sender<()>>,
     threads: Vec<JoinHandle<()>>,
@@ -69,10 +72,14 @@ impl Background {
     /// Waits only if the backlog is full.
     pub fn write(&self, sealed: Arc<Sealed>, writes: Writes) -> Result<(), Error> {
         if let Some(worker) = &self.inline {
-            worker.store_segment(&sealed, writes).ok_or(Error::Interrupted)?;
+            let sorted = sort(&sealed, writes, self.ledger.settings())?;
+            worker.store_segment(&sealed, sorted).ok_or(Error::Interrupted)?;
             return worker.store_checkpoint().map(drop);
         }
-        self.segments.send((sealed, writes)).map_err(|_| Error::Interrupted)
+        let (own, settings) = (sealed.clone(), *self.ledger.settings());
+        let thread = std::thread::Builder::new().name("ledger-sort".into());
+        let sorting = thread.spawn(move || sort(&own, writes, &settings))?;
+        self.segments.send((sealed, sorting)).map_err(|_| Error::Interrupted)
     }
 }
 
@@ -109,19 +116,19 @@ impl Worker {
         self.stop.recv_timeout(wait) == Err(RecvTimeoutError::Timeout)
     }
 
-    fn write_segments(&self, queue: &Receiver<(Arc<Sealed>, Writes)>, wake: &Sender<()>) {
-        while let Some((sealed, writes)) = self.receive(queue)
-            && self.store_segment(&sealed, writes).is_some()
+    fn write_segments(&self, queue: &Receiver<(Arc<Sealed>, Sorting)>, wake: &Sender<()>) {
+        while let Some((sealed, sorting)) = self.receive(queue)
+            && let Ok(Ok(sorted)) = sorting.join()
+            && self.store_segment(&sealed, sorted).is_some()
         {
             _ = wake.try_send(());
         }
     }
 
     /// Returns `None` if it has given up.
-    fn store_segment(&self, sealed: &Sealed, writes: Writes) -> Option<()> {
-        let run = writes.sort(self.ledger.settings());
+    fn store_segment(&self, sealed: &Sealed, (run, terms): (Run, Sorted)) -> Option<()> {
         let part = loop {
-            match self.write_segment(sealed, &run) {
+            match self.write_segment(sealed, &run, &terms) {
                 Ok(part) => break part,
                 Err(error) if self.retry_after(&error, SEGMENT_RETRY) => {}
                 Err(_) => return None,
@@ -135,7 +142,12 @@ impl Worker {
         Some(())
     }
 
-    fn write_segment(&self, sealed: &Sealed, run: &Run) -> Result<Arc<Part>, Error> {
+    fn write_segment(
+        &self,
+        sealed: &Sealed,
+        run: &Run,
+        terms: &Sorted,
+    ) -> Result<Arc<Part>, Error> {
         let mut part = PartWriter::create(&self.store, sealed.summary.clone())?;
         part.write_setup(sealed.setup.as_ref())?;
         part.index.erasure = run.erasure.clone();
@@ -162,11 +174,10 @@ impl Worker {
         }
 
         let runs_per_block = self.ledger.settings().runs_per_block();
-        let mut terms = index(sealed.recent.records(false))?;
-        sealed.recent.results.iter().for_each(|&(at, outcome)| terms.add_result(at, outcome));
         part.index.terms = terms.write(&mut part.file, runs_per_block)?;
-        part.index.turned_down_terms =
-            index(sealed.recent.records(true))?.write(&mut part.file, runs_per_block)?;
+        part.index.turned_down_terms = index(sealed.recent.records(true), |_| {})?
+            .sort()
+            .write(&mut part.file, runs_per_block)?;
         part.finish()
     }
 
@@ -231,12 +242,22 @@ impl Worker {
 }
 
 /// The steps are decoded again here, so that applying them costs no more for being searchable.
-fn index(pages: &Pages) -> Result<Indexer, Error> {
+/// What a segment does to the tables, and its index. `writes` are those of its base, if it has one.
+fn sort(sealed: &Sealed, mut writes: Writes, settings: &Settings) -> Result<(Run, Sorted), Error> {
+    let write = |step: &Step| step.ops().for_each(|(switch, op)| writes.push(switch, op));
+    let mut terms = index(sealed.recent.records(false), write)?;
+    sealed.recent.results.iter().for_each(|&(at, outcome)| terms.add_result(at, outcome));
+    Ok((writes.sort(settings), terms.sort()))
+}
+
+fn index(pages: &Pages, mut visit: impl FnMut(&Step)) -> Result<Indexer, Error> {
     let mut indexer = Indexer::default();
     for (_, page) in pages.meeting(&ALL) {
         for record in encoded_records(&page) {
             let (position, bytes) = record?;
-            indexer.add(position, Record::decode(bytes)?);
+            let record = Record::decode(bytes)?;
+            visit(&record.step);
+            indexer.add(position, record);
         }
     }
     Ok(indexer)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Judgement, Name, Network, Notice, Position, Step, Verdict};
+use hopcheck_model::{Judgement, Name, Network, Notice, Outline, Position, Step, Verdict};
 use hopcheck_order::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -109,10 +109,15 @@ pub(crate) struct EncodedSteps<'a> {
 /// A [`Placed`] that isn't shared.
 pub(crate) struct DecodedStep<'a> {
     pub position: Position,
-    pub step: Step,
+    pub step: Read,
     pub stamp: Option<Stamp>,
     /// The step and the stamp, as they were encoded.
     pub record: &'a [u8],
+}
+
+pub(crate) enum Read {
+    Outline(Outline),
+    Whole(Step),
 }
 
 impl<'a> EncodedSteps<'a> {
@@ -125,7 +130,13 @@ impl<'a> EncodedSteps<'a> {
             return if self.rest.is_empty() { Ok(None) } else { Err(Error::bad_entry(LEFT_OVER)) };
         };
         let (position, record) = postcard::take_from_bytes(self.rest).map_err(Error::bad_entry)?;
-        let ((step, stamp), rest) = postcard::take_from_bytes(record).map_err(Error::bad_entry)?;
+        let (step, rest) = match Outline::read(record) {
+            Some((outline, rest)) => (Read::Outline(outline), rest),
+            None => postcard::take_from_bytes(record)
+                .map(|(step, rest)| (Read::Whole(step), rest))
+                .map_err(Error::bad_entry)?,
+        };
+        let (stamp, rest) = postcard::take_from_bytes(rest).map_err(Error::bad_entry)?;
         (self.left, self.rest) = (left, rest);
         Ok(Some(DecodedStep {
             position,

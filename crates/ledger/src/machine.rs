@@ -11,11 +11,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopcheck_log::{Index, Machine, SnapshotWriter};
-use hopcheck_model::{Judgement, Position, Seq, Targets};
+use hopcheck_model::{Judgement, Position, Seq, SwitchId, Targets};
 use parking_lot::MutexGuard;
 
 use crate::background::Background;
-use crate::entry::{DecodedStep, EncodedSteps};
+use crate::entry::{DecodedStep, EncodedSteps, Read};
 use crate::pages::Stream;
 use crate::part::Summary;
 use crate::placings::Placing;
@@ -131,6 +131,7 @@ struct Session {
 /// The part of the open segment that readers don't need.
 #[derive(Default)]
 struct Unsealed {
+    /// Those of a base.
     writes: Writes,
     bytes: usize,
     has_base: bool,
@@ -208,7 +209,8 @@ impl Session {
         self.grow(state, bytes, seal)
     }
 
-    /// Steps are decoded, used and freed one by one, which keeps them in the cache.
+    /// Commits wait for this, so it reads no more of a step than it must. What steps do to the
+    /// tables is worked out when their segment is written.
     fn apply_batch(
         &mut self,
         unix_us: u64,
@@ -274,24 +276,29 @@ impl Unsealed {
             return Err(broken("is out of order"));
         }
         let setup = state.head.setup.as_mut().ok_or_else(|| broken("has no network"))?;
-        setup.apply(position, step)?;
-        self.has_setup |= setup.since == position;
-        if step.entangled {
-            state.head.targets.note(step.ops().map(|(_, op)| op));
+        if let Read::Whole(step) = step {
+            setup.apply(position, step)?;
+            self.has_setup |= setup.since == position;
+            if step.entangled {
+                state.head.targets.note(step.ops().map(|(_, op)| op));
+            }
         }
         let switches = setup.network.switch_slots();
         state.cut.resize(switches, Seq(0));
         state.open.placings.resize_with(switches, Vec::new);
-        for change in &step.changes {
-            let (switch, seq) = (change.switch, change.seq);
+        let mut note = |switch: SwitchId, seq, digest, ops: usize| {
             match state.cut.get_mut(switch.index()) {
                 Some(latest) if *latest < seq => *latest = seq,
                 _ => return Err(broken(&format!("can't give switch {switch} the seq {seq}"))),
             }
-            let placing = Placing { seq, position, digest: change.ops_digest() };
-            state.open.placings[switch.index()].push(placing);
-            change.ops.iter().for_each(|op| self.writes.push(switch, op));
-            self.bytes += change.ops.len() * OP_BYTES + size_of::<Placing>();
+            state.open.placings[switch.index()].push(Placing { seq, position, digest });
+            self.bytes += ops * OP_BYTES + size_of::<Placing>();
+            Ok(())
+        };
+        match step {
+            Read::Outline(it) => note(it.switch, it.seq, it.digest, it.routes.len())?,
+            Read::Whole(step) => (step.changes.iter())
+                .try_for_each(|it| note(it.switch, it.seq, it.ops_digest(), it.ops.len()))?,
         }
         state.open.pages[Stream::Steps as usize].push_encoded(
             position,

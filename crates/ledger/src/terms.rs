@@ -102,12 +102,22 @@ impl Indexer {
         self.results.add(outcome as u8, position);
     }
 
-    pub fn write(self, file: &mut FileWriter, runs_per_block: usize) -> Result<Directory, Error> {
-        let mut postings = (self.switches.sorted(Term::Switch))
+    pub fn sort(self) -> Sorted {
+        let postings = (self.switches.sorted(Term::Switch))
             .chain(self.prefixes.sorted(Term::Prefix))
             .chain(self.senders.sorted(Term::Sender))
             .chain(self.times.sorted(Term::Time))
             .chain(self.results.sorted(Term::Result));
+        Sorted(postings.collect())
+    }
+}
+
+/// An index that is ready to be written.
+pub(crate) struct Sorted(Vec<(Term, Position, u32)>);
+
+impl Sorted {
+    pub fn write(&self, file: &mut FileWriter, runs_per_block: usize) -> Result<Directory, Error> {
+        let mut postings = self.0.iter().cloned();
         let mut directory = Directory::new();
         loop {
             let (mut runs, mut terms, mut before) = (Runs::new(), Terms::new(), 0);
