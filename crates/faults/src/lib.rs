@@ -1,26 +1,28 @@
-//! Follows faults from opening to clearing, behind the verdicts and away from the shards.
+//! Decides what pages, and follows root causes from opening to clearing, behind the verdicts.
 //!
-//! A [`Tracker`] replays the ledger's steps on an engine of its own. While it can keep up it *surveys*
-//! them, and knows what an audit after each would list. Otherwise it holds the rules of a few *probes* only: the
-//! headers of unsafe verdicts' witnesses and of open faults. A fault is then open while some probe
-//! shows it, and an audit by the shards corrects whatever the probes have missed.
-//!
-//! All that must last is in the [`Register`]. This crate reads files, but has no socket or clock.
+//! [`Alarms`] follow from verdicts: each unexpected finding is looked at again once it is old enough
+//! to page, and then until it is gone. A [`Tracker`] keeps the history of each root cause in a
+//! [`Register`], and so also knows the faults that no verdict reported. An [`Outbox`] tells a webhook
+//! of both. None of them holds large tables. This crate reads files, but has no socket or clock.
 //!
 //! | module | job |
 //! |---|---|
-//! | `tracker` | chooses between the two ways, and takes audits in |
-//! | `survey`, `part` | follow every step exactly, a range of destinations at a time |
-//! | `probes` | follows a few headers |
-//! | `register`, `moments` | the faults' histories |
-//! | `alerts`, `waivers` | which faults page, and in what words |
+//! | `alarms` | whether a verdict's findings still stand |
+//! | `alerts` | which alerts fire, in what words, and what the webhook has been told |
+//! | `tracker` | chooses between the two ways below, and takes the shards' audits in |
+//! | `exact` | audits small tables after every step |
+//! | `probes` | follows a few headers of each fault |
+//! | `register`, `moments`, `waivers` | the faults' histories |
+//! | `sieve`, `stored` | keep replays short; the stored form |
 
+mod alarms;
 mod alerts;
+mod exact;
 mod moments;
-mod part;
 mod probes;
 mod register;
-mod survey;
+mod sieve;
+pub mod stored;
 mod tracker;
 mod waivers;
 
@@ -29,10 +31,10 @@ use std::sync::Arc;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::Network;
 
-pub use alerts::Notification;
+pub use alarms::{Alarms, Retrial};
+pub use alerts::{Notification, Outbox, Situation};
 pub use register::Register;
-pub use survey::Limits;
-pub use tracker::Tracker;
+pub use tracker::{Limits, Tracker};
 
 fn network_of(ledger: &Ledger) -> Result<Arc<Network>, Error> {
     Ok(ledger.head().setup.ok_or(Error::NoNetwork)?.network)

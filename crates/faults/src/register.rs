@@ -1,27 +1,21 @@
 //! The faults that are open, and those that cleared last.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io::{BufReader, Write};
 
-use flate2::Compression;
-use flate2::bufread::DeflateDecoder;
-use flate2::write::DeflateEncoder;
 use hopcheck_ledger::Base;
-use hopcheck_model::{Fault, Header, Moment, Name, Position, TrackedFault, Waiver};
+use hopcheck_model::{
+    Fault, Header, Judgement, Kind, Moment, Name, Position, TrackedFault, Waiver,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::moments::before;
 
-/// The first byte of a stored register: whether its JSON is plain or deflated.
-const PLAIN: u8 = 1;
-const DEFLATED: u8 = 2;
 const MOST_CLEARED: usize = 1000;
 /// Past this many open faults, a further one gets no history, so that the log's entry stays small.
 const MOST_OPEN: usize = 10_000;
 /// As many as an audit of a small network lists.
 pub(crate) const STORED_ADDRESSES: usize = 32;
 
-/// Stored as a version byte and JSON, so fields may be added.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Register {
@@ -41,7 +35,14 @@ pub(crate) struct Record {
     pub tracked: TrackedFault,
     /// Headers that have the fault. With none, only an audit can clear it.
     pub probes: BTreeSet<Header>,
-    /// The webhook has been told that it fires, and not yet that it is resolved.
+    /// The verdict of the step that opened it had a witness of its kind.
+    #[serde(default)]
+    pub is_reported: bool,
+    /// What that witness said to look at first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub blame: Option<String>,
+    /// Only a register from 0.4.0 or before says here that its alert fires.
+    #[serde(default)]
     pub firing: bool,
 }
 
@@ -51,7 +52,7 @@ pub(crate) fn id_of(fault: &Fault) -> Name {
     format!("{hash:016x}").into()
 }
 
-fn tracked(fault: &Fault, opened: &Moment, expected: bool) -> TrackedFault {
+pub(crate) fn tracked(fault: &Fault, opened: &Moment, expected: bool) -> TrackedFault {
     let (id, fault, opened) = (id_of(fault), fault.clone(), opened.clone());
     TrackedFault { id, fault, opened, cleared: None, blast: None, expected, waiver: None }
 }
@@ -67,35 +68,28 @@ impl Register {
             fault.witness.addresses.truncate(STORED_ADDRESSES);
             fault.prefixes = Some(count).filter(|&it| it > fault.witness.addresses.len() as u64);
         }
-        // A wave changes it every round, and each copy holds up the log's entries behind it.
-        let json = serde_json::to_vec(&stored).expect("a register is plain data");
-        let mut bytes = DeflateEncoder::new(vec![DEFLATED], Compression::new(2));
-        bytes.write_all(&json).and_then(|()| bytes.finish()).expect("it writes to memory")
+        crate::stored::encode(&stored)
     }
 
-    /// `None` if it is of a later format.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        match bytes.split_first()? {
-            (&PLAIN, json) => serde_json::from_slice(json).ok(),
-            (&DEFLATED, rest) => {
-                serde_json::from_reader(BufReader::new(DeflateDecoder::new(rest))).ok()
-            }
-            _ => None,
-        }
-    }
-
-    /// A register for another base. It keeps only the alerts that are still to be resolved.
+    /// A register for another base. The open faults seem to clear, until an audit says whether they have.
     pub(crate) fn rebased(mut self, base: Base, now_ms: u64) -> Self {
-        self.open.retain(|_, record| record.firing);
-        self.cleared.retain(|record| record.firing);
-        self.clear_unless(|_| false, &before(Position(0), now_ms));
-        Self { base, cleared: self.cleared, ..Self::default() }
+        let earlier = std::mem::take(&mut self.open).into_values().map(|mut record| {
+            record.tracked.cleared = Some(before(Position(0), now_ms));
+            record
+        });
+        let unsure =
+            self.cleared.iter().filter(|it| self.is_unconfirmed(it) && it.is_of_another_base());
+        Self {
+            base,
+            cleared: unsure.cloned().chain(earlier).take(MOST_CLEARED).collect(),
+            ..Self::default()
+        }
     }
 
     /// Whether the two differ in more than how far they have got.
     pub fn has_news_for(&self, older: &Self) -> bool {
         let key = |it: &Record| {
-            (it.tracked.opened.clone(), it.tracked.cleared.clone(), it.tracked.expected, it.firing)
+            (it.tracked.opened.clone(), it.tracked.cleared.clone(), it.tracked.expected)
         };
         let keys = |it: &Self| it.open.values().chain(&it.cleared).map(key).collect::<Vec<_>>();
         self.base != older.base || keys(self) != keys(older)
@@ -119,7 +113,7 @@ impl Register {
     ) -> Vec<TrackedFault> {
         let by_now = Moment { or_before: true, ..before(self.through, now_ms) };
         let annotated = audit.into_iter().map(|fault| match self.open.get(&id_of(&fault)) {
-            Some(record) => TrackedFault { fault, ..record.shown(waivers) },
+            Some(record) => TrackedFault { fault: record.blamed(fault), ..record.shown(waivers) },
             None => tracked(&fault, &by_now, false),
         });
         ranked(annotated.collect())
@@ -127,25 +121,33 @@ impl Register {
 
     /// The latest first.
     pub fn cleared_faults(&self) -> Vec<TrackedFault> {
-        self.cleared.iter().rev().map(|record| record.tracked.clone()).collect()
+        let own = self.cleared.iter().rev().filter(|record| !record.is_of_another_base());
+        own.map(|record| record.tracked.clone()).collect()
     }
 
-    /// The record of a fault that stands, which opens at this moment unless it is open.
+    /// The record of a fault that stands, which opens at this moment unless it is open. `judgement`
+    /// is that of the moment's step.
     pub(crate) fn sight(
         &mut self,
         fault: &Fault,
         moment: &Moment,
-        expected: bool,
+        judgement: Option<&Judgement>,
     ) -> Option<&mut Record> {
         let id = id_of(fault);
         if self.open.len() >= MOST_OPEN && !self.open.contains_key(&id) {
             return None;
         }
         let open = || {
-            // An alert that is still to be resolved has the same labels, so it goes on as this one's.
-            let earlier = self.cleared.iter_mut().filter(|it| it.firing && it.tracked.id == id);
-            let firing = earlier.map(|it| it.firing = false).count() > 0;
-            Record { tracked: tracked(fault, moment, expected), probes: BTreeSet::new(), firing }
+            let mut witnesses =
+                judgement.iter().flat_map(|it| it.violations.iter().chain(&it.suspected));
+            let own = witnesses.find(|it| it.topic() == fault.witness.topic());
+            Record {
+                tracked: tracked(fault, moment, judgement.is_some_and(Judgement::is_expected)),
+                probes: BTreeSet::new(),
+                is_reported: own.is_some(),
+                blame: own.and_then(|it| it.blame.clone()),
+                firing: false,
+            }
         };
         Some(self.open.entry(id.clone()).or_insert_with(open))
     }
@@ -176,24 +178,30 @@ impl Register {
         record.probes.clear();
         self.cleared.push_back(record);
         if self.cleared.len() > MOST_CLEARED {
-            let told = self.cleared.iter().position(|record| !record.firing);
-            self.cleared.remove(told.filter(|&place| place < MOST_CLEARED).unwrap_or(0));
+            self.cleared.pop_front();
         }
     }
 
     /// Opens and clears faults to agree with an audit. One that is incomplete clears nothing.
-    pub(crate) fn take_audit(&mut self, faults: &[Fault], is_complete: bool, moment: &Moment) {
+    pub(crate) fn take_audit(
+        &mut self,
+        faults: &[Fault],
+        is_complete: bool,
+        moment: &Moment,
+        judgement: Option<&Judgement>,
+    ) {
         let standing: BTreeSet<Name> = faults.iter().map(id_of).collect();
         self.clear_unless(|id| !is_complete || standing.contains(id), moment);
         for fault in faults {
-            if let Some(record) = self.sight(fault, moment, false) {
+            if let Some(record) = self.sight(fault, moment, judgement) {
                 record.tracked.fault = fault.clone();
             }
         }
     }
 
     /// Takes in that an open fault has stood since then, whatever its probes seemed to say.
-    pub(crate) fn backdate(&mut self, since: &TrackedFault) {
+    pub(crate) fn backdate(&mut self, earlier: &Record) {
+        let since = &earlier.tracked;
         let Some(record) = self.open.get_mut(&since.id) else { return };
         let opened = &record.tracked.opened;
         if !opened.or_before && opened.position <= since.opened.position {
@@ -203,10 +211,11 @@ impl Register {
             it.tracked.id == since.id
                 && it.tracked.cleared.as_ref().is_some_and(|at| at.position > since.opened.position)
         };
-        let first = self.cleared.iter().find(|it| is_false(it)).map(|it| &it.tracked);
-        let first = first.filter(|it| it.opened.position <= since.opened.position).unwrap_or(since);
-        (record.tracked.opened, record.tracked.expected) = (first.opened.clone(), first.expected);
-        record.firing |= self.cleared.iter().any(|it| is_false(it) && it.firing);
+        let first = self.cleared.iter().find(|it| is_false(it));
+        let first = first.filter(|it| it.tracked.opened.position <= since.opened.position);
+        let Record { tracked, is_reported, blame, .. } = first.unwrap_or(earlier).clone();
+        (record.tracked.opened, record.tracked.expected) = (tracked.opened, tracked.expected);
+        (record.is_reported, record.blame) = (is_reported, blame);
         self.cleared.retain(|it| !is_false(it));
     }
 }
@@ -214,7 +223,20 @@ impl Register {
 impl Record {
     /// `waivers` are those in force.
     pub fn shown(&self, waivers: &[Waiver]) -> TrackedFault {
-        TrackedFault { waiver: self.waiver(waivers), ..self.tracked.clone() }
+        let fault = self.blamed(self.tracked.fault.clone());
+        TrackedFault { fault, waiver: self.waiver(waivers), ..self.tracked.clone() }
+    }
+
+    /// Every rule on a cycle is alike to an audit, but a verdict knows which one changed.
+    fn blamed(&self, mut fault: Fault) -> Fault {
+        if fault.witness.kind == Kind::Loop && self.blame.is_some() {
+            fault.witness.blame.clone_from(&self.blame);
+        }
+        fault
+    }
+
+    fn is_of_another_base(&self) -> bool {
+        self.tracked.cleared.as_ref().is_some_and(|at| at.position == Position(0))
     }
 }
 
@@ -225,7 +247,7 @@ fn ranked(mut faults: Vec<TrackedFault>) -> Vec<TrackedFault> {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use hopcheck_model::{Family, Kind, Network, Violation, VrfId};
+    use hopcheck_model::{Family, Network, Violation, VrfId};
 
     use super::*;
 

@@ -54,7 +54,7 @@ mod tests {
         fault.witness.addresses = listed.iter().map(ToString::to_string).collect();
         fault.prefixes = count;
         let first = listed_prefixes(&fault.witness).next().unwrap();
-        let record = register.sight(&fault, &at(1), false).unwrap();
+        let record = register.sight(&fault, &at(1), None).unwrap();
         record.probes.insert(Header::to(VrfId(0), first.family(), first.bits()));
         let waiver = |&matching: &Match| Waiver {
             id: "w".into(),
@@ -67,7 +67,7 @@ mod tests {
             withdrawn_by: None,
         };
         let waivers: Vec<Waiver> = matches.iter().map(waiver).collect();
-        let stored = Register::decode(&register.encode()).unwrap();
+        let stored: Register = crate::stored::decode(&register.encode()).unwrap();
         let [own, stored] =
             [register, stored].map(|it| it.open_faults(&waivers)[0].waiver.is_some());
         assert_eq!(own, stored, "a new leader disagrees");

@@ -109,9 +109,12 @@ pub fn memory_bytes() -> u64 {
     if simulation::is_active() { 0 } else { hopcheck_monitor::memory_bytes() }
 }
 
-/// What the machine has, or the process's container if that is less.
-pub fn machine_memory_bytes() -> Option<u64> {
-    hopcheck_monitor::machine_memory_bytes().filter(|_| !simulation::is_active())
+/// The processor time that the calling thread has used.
+pub fn thread_time() -> Duration {
+    if simulation::is_active() {
+        return Duration::ZERO;
+    }
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// The time for which the machine's cores have been idle, and that in all. Zeros where the system

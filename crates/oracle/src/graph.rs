@@ -69,11 +69,23 @@ impl Numbering {
 impl<'a> Graph<'a> {
     /// `first` is the stack that packets start with.
     pub fn new(cut: &'a Cut, sets: &mut Sets, first: Stack) -> Graph<'a> {
+        Graph::of_switches(cut, sets, first, |_| true)
+    }
+
+    /// As if only these switches had starts.
+    pub fn of_switches(
+        cut: &'a Cut,
+        sets: &mut Sets,
+        first: Stack,
+        has_starts: impl Fn(SwitchId) -> bool,
+    ) -> Graph<'a> {
         // A VRF that the network lacks has no headers.
         let exists = cut.network.has_vrf(sets.block.range.first.vrf);
-        let starts = cut.network.switches().filter(|_| exists).flat_map(|(id, switch)| {
-            [None].into_iter().chain(switch.edge_ports().map(Some)).map(move |port| (id, port))
-        });
+        let starts = cut.network.switches().filter(|it| exists && has_starts(it.0)).flat_map(
+            |(id, switch)| {
+                [None].into_iter().chain(switch.edge_ports().map(Some)).map(move |port| (id, port))
+            },
+        );
         let starts: Vec<_> = starts.collect();
         let states = starts.iter().map(|&(switch, port)| State {
             switch,

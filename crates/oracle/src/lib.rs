@@ -208,6 +208,14 @@ impl Oracle {
         self.now().all_for_header(header)
     }
 
+    /// Likewise, as far as the starts of these switches have them. It looks only downstream of those.
+    pub fn findings_from(&self, header: &Header, switches: &[SwitchId]) -> Vec<Finding> {
+        let (sets, first) = (&mut Sets::of_one(header), [hop::Layer::constant(header)].into());
+        let graph = graph::Graph::of_switches(&self.cut, sets, first, |it| switches.contains(&it));
+        let found = findings::findings(&graph, sets, &self.cut.intents, &[]);
+        found.all.into_iter().map(|(finding, _)| finding).collect()
+    }
+
     /// The findings in `scope` that an audit counts and `keep` accepts, each with one of its headers.
     pub fn standing(
         &self,

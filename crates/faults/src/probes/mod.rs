@@ -1,8 +1,7 @@
-//! What a tracker does when it can't survey: it follows a few headers of each fault.
+//! What a tracker does in large tables, or when it can't keep up: it follows a few headers of each fault.
 
 mod headers;
 mod replay;
-mod sieve;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +11,8 @@ use hopcheck_model::{Header, Name, Network, Position, Violation};
 use crate::moments::before;
 use crate::network_of;
 use crate::register::{Register, id_of};
-use headers::headers_of;
-pub(crate) use headers::{PROBES_PER_FAULT, causes_behind, headers_like, listed_prefixes};
+use headers::{PROBES_PER_FAULT, headers_like, headers_of};
+pub(crate) use headers::{causes_behind, listed_prefixes};
 use replay::{Replay, Seen};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.
@@ -140,6 +139,6 @@ pub(crate) fn date_faults(
     replay.most_looks = most_looks;
     replay.run(ledger, (from, register.through), &BTreeMap::new(), now_ms)?;
     let dated = undated.keys().filter_map(|id| past.open.get(id));
-    dated.for_each(|record| register.backdate(&record.tracked));
+    dated.for_each(|record| register.backdate(record));
     Ok(())
 }

@@ -7,14 +7,13 @@ use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Fault, Footprint, Header, Judgement, Key, KeyRange, Moment, Name, Op, Port, Position, Prefix,
-    Step,
+    Fault, Footprint, Header, Judgement, Key, KeyRange, Moment, Name, Op, Port, Position, Step,
 };
 
-use super::sieve::Sieve;
 use super::{PROBES_PER_FAULT, causes_behind};
 use crate::moments::{before, moment_of};
 use crate::register::{Register, id_of};
+use crate::sieve::{Sieve, scope_of};
 
 /// Looks at probes, times the network's switches, after which a replay stops being thorough.
 const THOROUGH_WORK: usize = 600_000;
@@ -52,10 +51,7 @@ impl<'a> Replay<'a> {
         later: impl Iterator<Item = Header>,
     ) -> Result<Self, Error> {
         let headers: Vec<Header> = seen.keys().copied().chain(later).collect();
-        let scope = headers
-            .iter()
-            .map(|it| KeyRange::of(it.vrf, Prefix::host(it.family, it.dst)))
-            .collect();
+        let scope = scope_of(&headers);
         let targets = ledger.head().targets;
         let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
         let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
@@ -200,10 +196,9 @@ impl<'a> Replay<'a> {
                 self.shrunk.push(id.clone());
             }
         }
-        let expected = judgement.is_some_and(Judgement::is_expected);
         let is_alarm = judgement.is_some_and(|judgement| judgement.unexpected);
         for fault in &faults {
-            if let Some(record) = self.register.sight(fault, moment, expected) {
+            if let Some(record) = self.register.sight(fault, moment, judgement) {
                 record.tracked.expected &= !(record.probes.insert(header) && is_alarm);
             }
         }

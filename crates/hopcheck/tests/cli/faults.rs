@@ -1,21 +1,19 @@
-//! Faults that open and clear, and their alerts.
+//! Faults that open and clear.
 
-use crate::harness::{Cluster, PATIENCE, Run, change, fabric, route};
+use crate::harness::{Cluster, Run, change, fabric, route};
 use serde_json::{Value, json};
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{Ipv6Addr, TcpListener};
-use std::sync::mpsc::{Receiver, channel};
+use std::net::Ipv6Addr;
 
-fn null(switch: &str, seq: u64, dst: &str) -> String {
+pub fn null(switch: &str, seq: u64, dst: &str) -> String {
     change(switch, seq, &[json!({"op": "set_route", "dst": dst, "action": "discard"})])
 }
 
-fn delete(switch: &str, seq: u64, dst: &str) -> String {
+pub fn delete(switch: &str, seq: u64, dst: &str) -> String {
     change(switch, seq, &[json!({"op": "delete_route", "dst": dst})])
 }
 
 /// Each fault's cause, and the changes that opened and cleared it.
-fn lives(cluster: &Cluster, flags: &[&str]) -> Vec<String> {
+pub fn lives(cluster: &Cluster, flags: &[&str]) -> Vec<String> {
     let by = |at: &Value| {
         format!("{}#{}", at["switch"].as_str().unwrap_or("-"), at["seq"].as_u64().unwrap_or(0))
     };
@@ -102,94 +100,6 @@ fn faults_in_small_tables_keep_their_history_through_failures() {
 #[test]
 fn faults_in_large_tables_keep_their_history_through_failures() {
     faults_keep_their_history(126_000);
-}
-
-/// A webhook on loopback, which refuses its first post. It passes on the others' bodies.
-fn webhook() -> (String, Receiver<Value>) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (url, (sender, posts)) = (format!("http://{}", listener.local_addr().unwrap()), channel());
-    std::thread::spawn(move || {
-        for (number, stream) in listener.incoming().enumerate() {
-            let mut stream = BufReader::new(stream.unwrap());
-            let head: Vec<String> = stream
-                .by_ref()
-                .lines()
-                .map_while(Result::ok)
-                .take_while(|it| !it.is_empty())
-                .collect();
-            let length = head
-                .iter()
-                .find_map(|it| it.to_lowercase().strip_prefix("content-length: ")?.parse().ok());
-            let Ok(body) = serde_json::from_reader(stream.by_ref().take(length.unwrap_or(0)))
-            else {
-                continue;
-            };
-            let status = if number == 0 { "503 Busy" } else { "200 OK" };
-            _ = write!(
-                stream.get_mut(),
-                "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
-            );
-            if number > 0 && sender.send(body).is_err() {
-                return;
-            }
-        }
-    });
-    (url, posts)
-}
-
-#[test]
-fn an_alert_fires_for_a_fault_that_lasts_and_is_resolved_by_the_next_leader() {
-    let (mut cluster, (url, posts)) = (Cluster::fabric(&[]), webhook());
-    cluster.run("alerts", &["--webhook", "nowhere"], "").exits(2);
-    cluster.run("alerts", &["--webhook", &url, "--after", "1h"], "").exits(0);
-    cluster.submit(&null("spine1", 1, "10.1.2.1")).exits(1);
-    assert_eq!(lives(&cluster, &[]).len(), 1);
-    cluster.submit(&delete("spine1", 2, "10.1.2.1")).exits(0);
-    let mut meant: Value = null("spine1", 3, "10.1.2.2").parse().unwrap();
-    meant["expect"] = json!([{"kind": "black_hole"}]);
-    cluster.submit(&meant.to_string()).exits(0);
-    cluster.submit(&null("spine1", 4, "10.1.2.3")).exits(1);
-    let waiver = [
-        "--kind",
-        "black_hole",
-        "--match",
-        r#"{"dst": "10.1.2.3"}"#,
-        "--reason",
-        "known",
-        "--for",
-        "1h",
-    ];
-    cluster.run("waive", &waiver, "").exits(0);
-    cluster.submit(&null("spine1", 5, "10.1.2.4")).exits(1);
-    assert_eq!(lives(&cluster, &[]).len(), 3);
-
-    cluster.run("alerts", &["--webhook", &url, "--after", "0s"], "").exits(0);
-    let fired = posts.recv_timeout(PATIENCE).unwrap();
-    assert_eq!(
-        (&fired["version"], &fired["status"], fired["alerts"].as_array().unwrap().len()),
-        (&json!("4"), &json!("firing"), 1)
-    );
-    let alert = &fired["alerts"][0];
-    assert_eq!(
-        alert["annotations"]["summary"],
-        "spine1 has a null route for 10.1.2.4/32 in default"
-    );
-    assert_eq!(alert["annotations"]["opened"], "by spine1 #5 at position 5");
-
-    // Alertmanager's own format repeats the alert, which shows that its sending has been noted.
-    let (url, posts) = webhook();
-    cluster
-        .run("alerts", &["--webhook", &format!("{url}/api/v2/alerts"), "--after", "0s"], "")
-        .exits(0);
-    assert_eq!(posts.recv_timeout(PATIENCE).unwrap()[0]["labels"], alert["labels"]);
-    cluster.kill(&cluster.leader());
-    cluster.submit(&delete("spine1", 6, "10.1.2.4")).exits(0);
-    let mut later = std::iter::repeat_with(|| posts.recv_timeout(PATIENCE).unwrap());
-    let resolved = later.find(|post| post[0]["annotations"]["cleared"].is_string()).unwrap();
-    assert_eq!(
-        (&resolved[0]["labels"], &resolved[0]["annotations"]["cleared"]),
-        (&alert["labels"], &json!("by spine1 #6 at position 6"))
-    );
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod agent;
+mod alerts;
 mod blind;
 mod check;
 mod faults;

@@ -1,8 +1,11 @@
 //! Posts alerts to the webhook. Each is sent until the webhook has taken it, so one may come twice.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use hopcheck_cluster::message::AlertSettings;
+use hopcheck_cluster::message::{AlertSettings, BlindSpot};
+use hopcheck_faults::{Outbox, Situation};
 use hopcheck_ledger::{Entry, Ledger};
 use tokio::time::{Instant, sleep};
 use ureq::http::Uri;
@@ -12,14 +15,17 @@ use super::inquiries::line;
 use super::requests::{Serving, Stop};
 
 const BLOB: &str = "alerts";
+const OUTBOX_BLOB: &str = "outbox";
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// How often the leader is asked for its blind spots.
+const ASK_EVERY: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// A URL with this ending is Alertmanager itself, which forgets an alert that isn't repeated.
+/// A URL with this ending is Alertmanager itself, which forgets its alerts when it restarts.
 const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
 const REPEAT: Duration = Duration::from_secs(60);
 
-fn settings(ledger: &Ledger) -> AlertSettings {
+pub fn settings(ledger: &Ledger) -> AlertSettings {
     ledger.head().blobs.get(BLOB).and_then(|it| serde_json::from_slice(it).ok()).unwrap_or_default()
 }
 
@@ -45,15 +51,18 @@ pub async fn serve(serving: &Serving<'_>, new: Option<AlertSettings>) -> Result<
 
 /// Never returns.
 pub async fn send(serving: &Background<'_>) {
-    let mut repeat_at = Instant::now();
+    let stored: Option<Outbox> = faults::load(&serving.node.ledger, OUTBOX_BLOB);
+    let inherited = async || {
+        let register = &faults::lock(serving).await.1;
+        Outbox::inherited(register, &settings(&serving.node.ledger).webhook)
+    };
+    let outbox = if let Some(stored) = &stored { stored.clone() } else { inherited().await };
+    let (stored, now) = (Arc::new(stored.unwrap_or_default()), Instant::now());
+    let mut sender =
+        Sender { outbox, stored, blind_spots: Vec::new(), ask_at: now, repeat_at: now };
     loop {
         sleep(LOOK_EVERY).await;
-        let settings = settings(&serving.node.ledger);
-        if settings.webhook.is_empty() {
-            continue;
-        }
-        let repeat = settings.webhook.ends_with(ALERTMANAGER_PATH) && repeat_at <= Instant::now();
-        let failure = match send_due(serving, settings, repeat).await {
+        let failure = match sender.round(serving).await {
             Ok(()) => None,
             Err(Stop::Failed(reason)) => Some(reason),
             Err(Stop::Retry) => continue,
@@ -64,31 +73,70 @@ pub async fn send(serving: &Background<'_>) {
                 tracing::warn!(reason, "the webhook isn't taking alerts");
             }
             sleep(RETRY).await;
-        } else if repeat {
-            repeat_at = Instant::now() + REPEAT;
         }
     }
 }
 
-async fn send_due(
-    serving: &Background<'_>,
-    settings: AlertSettings,
-    repeat: bool,
-) -> Result<(), Stop> {
-    let is_alertmanager = settings.webhook.ends_with(ALERTMANAGER_PATH);
-    // A round or an audit may hold the tracker for seconds.
-    let Some(register) = serving.office.desk.tracking.latest() else { return Ok(()) };
-    let (waivers, now_ms) = faults::in_force(serving).await?;
-    let due = register.due_alerts(settings.after_ms, &waivers, repeat, now_ms);
-    let Some(due) = due else { return Ok(()) };
-    // A leader that has been cut off must not go on speaking for the cluster.
-    serving.node.log.read_index(serving.office.term).await?;
-    let body = line(&if is_alertmanager { due.for_alertmanager() } else { due.for_receiver() });
-    serving.read(move |_| Ok(post(&settings.webhook, body))).await??;
-    let mut state = faults::lock(serving).await;
-    let mut tracker = state.0.fork();
-    tracker.register.note_sent(&due);
-    faults::keep(serving, &mut state, tracker).await
+struct Sender {
+    outbox: Outbox,
+    /// As the log has it.
+    stored: Arc<Outbox>,
+    blind_spots: Vec<BlindSpot>,
+    ask_at: Instant,
+    repeat_at: Instant,
+}
+
+impl Sender {
+    async fn round(&mut self, serving: &Background<'_>) -> Result<(), Stop> {
+        let AlertSettings { webhook, after_ms } = settings(&serving.node.ledger);
+        if webhook.is_empty() {
+            self.outbox.handle_off();
+            return self.store(serving).await;
+        }
+        // Neither a round of the tracker nor an audit holds up a page.
+        let tracking = &serving.office.desk.tracking;
+        let (Some(register), Some(alarms)) = (tracking.latest(), tracking.alarms.borrow().clone())
+        else {
+            return Ok(());
+        };
+        if self.ask_at <= Instant::now() {
+            self.blind_spots =
+                serving.office.call(|it| it.blind_spots().statuses(it.network())).await?;
+            self.ask_at = Instant::now() + ASK_EVERY;
+        }
+        let (waivers, now_ms) = faults::in_force(serving).await?;
+        let (register, alarms, waivers) = (&*register, &*alarms, &waivers[..]);
+        let blind_spots = &self.blind_spots[..];
+        self.outbox.update(
+            &webhook,
+            &Situation { register, alarms, waivers, blind_spots, after_ms, now_ms },
+        );
+        tracking.is_awaited.store(self.outbox.awaits_an_audit(register), Ordering::Relaxed);
+        self.store(serving).await?;
+        let is_alertmanager = webhook.ends_with(ALERTMANAGER_PATH);
+        if is_alertmanager && self.repeat_at <= Instant::now() {
+            self.outbox.repeat(now_ms);
+            self.repeat_at = Instant::now() + REPEAT;
+        }
+        while let Some(due) = self.outbox.poll_notification(now_ms) {
+            // A leader that has been cut off must not go on speaking for the cluster.
+            serving.node.log.read_index(serving.office.term).await?;
+            let body = if is_alertmanager { due.for_alertmanager() } else { due.for_receiver() };
+            let url = webhook.clone();
+            serving.read(move |_| Ok(post(&url, line(&body)))).await??;
+            self.outbox.handle_sent(due);
+        }
+        self.store(serving).await
+    }
+
+    async fn store(&mut self, serving: &Background<'_>) -> Result<(), Stop> {
+        if self.outbox.has_news_for(&self.stored) {
+            let copy = Arc::new(self.outbox.clone());
+            faults::store(serving, OUTBOX_BLOB, copy.clone()).await?;
+            self.stored = copy;
+        }
+        Ok(())
+    }
 }
 
 fn post(url: &str, body: String) -> Result<(), String> {

@@ -4,34 +4,30 @@
 //! state that is no older than any alert or answer.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_engine::Audit;
-use hopcheck_faults::{Limits, Register, Tracker};
-use hopcheck_ledger::{Entry, Error};
+use hopcheck_faults::{Alarms, Limits, Register, Tracker, stored};
+use hopcheck_ledger::{Entry, Error, Ledger};
 use hopcheck_model::{Position, Waiver};
-use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, watch};
 use tokio::time::{Instant, sleep};
 
 use super::inquiries::{line, too_complex, unmodelled};
 use super::requests::{Serving, Stop};
-use crate::process::{in_background, machine_memory_bytes};
+use crate::process::{in_background, thread_time};
 
 const BLOB: &str = "faults";
-/// A round that loads tables is followed by a pause this many times as long, within these bounds.
+/// A round has one thread, and is followed by a pause this many times its processor time.
 const PAUSE_FACTOR: u32 = 4;
-const PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(10)];
-/// While the log is busy a survey has a round this often, since each stores the register.
-const BUSY_ROUND: Duration = Duration::from_secs(1);
-/// What a survey's tables take, and the share of the machine's memory that they may keep.
-const BYTES_PER_RULE: u64 = 40;
-const MEMORY_SHARE: u64 = 4;
-/// How long a round may survey steps one by one.
-const SURVEY: Duration = Duration::from_secs(60);
-/// How long it may wait for a burst of steps to end.
-const BURST: Duration = Duration::from_secs(5);
+const LEAST_PAUSE: Duration = Duration::from_millis(200);
+/// How much processor time a round may spend on auditing small tables after each step.
+const EXACT: Duration = Duration::from_secs(2);
 /// The log is calm while it has fewer steps than this a second.
 const CALM_RATE: f64 = 200.0;
 /// A tracker in doubt has the shards audited once the log has been calm for this long: if that is
@@ -51,6 +47,9 @@ pub struct Tracking {
     state: Mutex<Option<(Tracker, Register)>>,
     /// The register as of the last round, for those who won't wait for the one that is running.
     latest: std::sync::Mutex<Option<Arc<Register>>>,
+    pub alarms: watch::Sender<Option<Arc<Alarms>>>,
+    /// Whether an alert waits for an audit.
+    pub is_awaited: AtomicBool,
 }
 
 pub type Locked<'a> = MappedMutexGuard<'a, (Tracker, Register)>;
@@ -75,16 +74,28 @@ impl Tracking {
 pub async fn lock<'a, S>(serving: &Serving<'a, S>) -> Locked<'a> {
     MutexGuard::map(serving.office.desk.tracking.state.lock().await, |state| {
         state.get_or_insert_with(|| {
-            let stored =
-                serving.node.ledger.head().blobs.get(BLOB).and_then(|it| Register::decode(it));
-            let register = stored.unwrap_or_default();
+            let register: Register = load(&serving.node.ledger, BLOB).unwrap_or_default();
             serving.office.desk.tracking.publish(&register);
-            let room = machine_memory_bytes().map(|all| all / MEMORY_SHARE / BYTES_PER_RULE);
-            let limits =
-                Limits { loaded: room.map_or(usize::MAX, |it| it as usize), ..Limits::default() };
-            (Tracker::new(register.clone(), limits), register)
+            (Tracker::new(register.clone(), Limits::default()), register)
         })
     })
+}
+
+/// One of a later format stops the node, which would otherwise overwrite it.
+pub fn load<T: DeserializeOwned>(ledger: &Ledger, name: &str) -> Option<T> {
+    let unknown = || panic!("this release can't read the log's `{name}`; run a newer one");
+    ledger.head().blobs.get(name).map(|bytes| stored::decode(bytes).unwrap_or_else(unknown))
+}
+
+pub async fn store<T: Serialize + Send + Sync + 'static>(
+    serving: &Background<'_>,
+    name: &str,
+    value: Arc<T>,
+) -> Result<(), Stop> {
+    let value = serving.read(move |_| Ok(stored::encode(&*value))).await?;
+    let entry = Entry::Blob { name: name.into(), value: Some(value.into()) };
+    serving.node.log.propose(serving.office.term, entry.encode()).await?;
+    Ok(())
 }
 
 /// Waits for this node's term to begin, and works until it is aborted.
@@ -93,15 +104,18 @@ pub async fn run(node: Arc<super::LogNode>) {
         node.office.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
     if let Some(office) = &office {
         let serving = Serving { node: &node, office, sender: () };
-        tokio::join!(track(&serving), super::alerts::send(&serving));
+        tokio::join!(
+            track(&serving),
+            super::alarms::follow(&serving),
+            super::alerts::send(&serving)
+        );
     }
 }
 
 async fn track(serving: &Background<'_>) {
-    let (mut pause, mut audited_at, mut audit_time) = (PAUSES[0], Instant::now(), Duration::ZERO);
+    let (mut pause, mut audited_at, mut audit_time) = (LEAST_PAUSE, Instant::now(), Duration::ZERO);
     let (mut last, mut last_at, mut calm_since) =
         (Default::default(), Instant::now(), Instant::now());
-    let mut put_off_since = None;
     loop {
         sleep(pause).await;
         let mut state = lock(serving).await;
@@ -114,38 +128,28 @@ async fn track(serving: &Background<'_>) {
             calm_since = started;
         }
         let tracker = &state.0;
-        if is_busy
-            && tracker.can_put_off(&head)
-            && started - *put_off_since.get_or_insert(started) < BURST
-        {
-            pause = PAUSES[0];
-            continue;
-        }
-        put_off_since = None;
         if !tracker.is_in_doubt() {
             audited_at = audited_at.max(started - audit_time * AUDIT_PAUSE_FACTOR);
         }
-        let can_wait = tracker.is_large() && !tracker.register.holds_an_alert();
+        let can_wait =
+            tracker.is_large() && !serving.office.desk.tracking.is_awaited.load(Ordering::Relaxed);
         let is_calm = started - calm_since >= CALM[usize::from(can_wait)];
         let is_due = started - audited_at
             >= if is_calm { audit_time * AUDIT_PAUSE_FACTOR } else { AUDIT_EVERY };
-        // Counting waits for a round without steps, so that it delays no history.
-        let is_idle = head.stored <= tracker.register.through;
-        let round = match tracker.next_stop(&head, is_idle) {
-            _ if head.is_loading() => Ok(()),
-            _ if tracker.is_in_doubt() && is_due => audit(serving, &mut state).await.map(|_| {
+        let round = match tracker.is_behind(&head) {
+            _ if head.is_loading() => Ok(Duration::ZERO),
+            _ if tracker.is_in_doubt() && is_due => audit(serving, &mut state).await.map(|it| {
                 (audited_at, audit_time) =
                     (Instant::now(), started.elapsed().min(AUDIT_EVERY / AUDIT_PAUSE_FACTOR));
+                it.1
             }),
-            Some(to) => advance(serving, &mut state, (to, is_idle), None).await,
-            None => Ok(()),
+            true => advance(serving, &mut state, head.stored, None).await,
+            false => Ok(Duration::ZERO),
         };
-        pause = match state.0.is_surveying() {
-            true if state.0.register.through < head.stored => Duration::ZERO,
-            true if is_busy => BUSY_ROUND.saturating_sub(started.elapsed()),
-            true => PAUSES[0],
-            false => (started.elapsed() * PAUSE_FACTOR).clamp(PAUSES[0], PAUSES[1]),
-        };
+        pause = round
+            .as_ref()
+            .map_or(started.elapsed(), |&spent| spent * PAUSE_FACTOR)
+            .max(LEAST_PAUSE);
         if let Err(Stop::Failed(reason)) = round {
             tracing::debug!(reason, "faults couldn't be followed, and will be tried again");
         }
@@ -157,7 +161,7 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
         Some(register) => (None, register),
         None => {
             let mut state = lock(serving).await;
-            let audit = if quick { None } else { Some(audit(serving, &mut state).await?) };
+            let audit = if quick { None } else { Some(audit(serving, &mut state).await?.0) };
             (audit, Arc::new(state.0.register.clone()))
         }
     };
@@ -186,8 +190,11 @@ pub async fn in_force<S>(serving: &Serving<'_, S>) -> Result<(Vec<Waiver>, u64),
     Ok(waivers.await?)
 }
 
-/// Has the shards audited, and brings the tracker to that cut.
-async fn audit<S: Sync>(serving: &Serving<'_, S>, state: &mut Locked<'_>) -> Result<Audit, Stop> {
+/// Has the shards audited, and brings the tracker to that cut. Also returns the processor time of that.
+async fn audit<S: Sync>(
+    serving: &Serving<'_, S>,
+    state: &mut Locked<'_>,
+) -> Result<(Audit, Duration), Stop> {
     let base = serving.node.ledger.head().base;
     let (position, audit) = serving.audit_by(Question::Audit).await?;
     let mut progress = serving.node.ledger.progress();
@@ -195,30 +202,29 @@ async fn audit<S: Sync>(serving: &Serving<'_, S>, state: &mut Locked<'_>) -> Res
     if serving.node.ledger.head().base != base {
         return Err(Error::Loading.into());
     }
-    advance(serving, state, (position, false), Some(audit.clone())).await?;
-    Ok(audit)
+    let spent = advance(serving, state, position, Some(audit.clone())).await?;
+    Ok((audit, spent))
 }
 
 async fn advance<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
-    (to, is_idle): (Position, bool),
+    to: Position,
     audit: Option<Audit>,
-) -> Result<(), Stop> {
+) -> Result<Duration, Stop> {
     let (now_ms, mut tracker) = (in_force(serving).await?.1, state.0.fork());
     let ledger = serving.node.ledger.clone();
     let advanced = in_background("faults".into(), STACK_BYTES, async move {
-        let (ledger, started) = (&ledger, Instant::now());
-        tracker.advance(ledger, to, (now_ms, is_idle), &|| started.elapsed() > SURVEY)?;
-        audit.iter().try_for_each(|audit| tracker.reconcile(ledger, audit, now_ms))?;
-        Ok::<_, Error>(tracker)
+        tracker.advance(&ledger, to, now_ms, &|| thread_time() > EXACT)?;
+        audit.iter().try_for_each(|audit| tracker.reconcile(&ledger, audit, now_ms))?;
+        Ok::<_, Error>((tracker, thread_time()))
     });
-    let tracker = advanced.await.ok_or(Stop::Retry)??;
-    keep(serving, state, tracker).await
+    let (tracker, spent) = advanced.await.ok_or(Stop::Retry)??;
+    keep(serving, state, tracker).await.map(|()| spent)
 }
 
 /// Makes this the tracker, once its register is in the log.
-pub async fn keep<S: Sync>(
+async fn keep<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
     tracker: Tracker,

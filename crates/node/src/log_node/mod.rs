@@ -1,5 +1,6 @@
 //! A log node: the log and its ledger, and the leader whenever this node is elected.
 
+mod alarms;
 mod alerts;
 mod amend;
 mod faults;

@@ -3,6 +3,7 @@
 
 mod background;
 mod cluster;
+pub mod webhook;
 
 pub use background::Background;
 #[allow(unused_imports)]

@@ -1,57 +1,16 @@
 //! The tracker's history against an audit of all tables after every step, on random networks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use hopcheck_compare::{Case, Features, Way, random_case};
-use hopcheck_engine::{Audit, Engine};
-use hopcheck_faults::{Limits, Register, Tracker};
-use hopcheck_ledger::{Batch, Entry, LedgerMachine, Placed, Rules, Settings};
-use hopcheck_log::Machine;
-use hopcheck_model::{Op, Position, Scope, Seq, Targets, TrackedFault};
-use tempfile::TempDir;
+use hopcheck_compare::{Features, random_case};
+use hopcheck_engine::Audit;
+use hopcheck_faults::{Limits, Register, Tracker, stored};
+use hopcheck_model::{Op, Position, TrackedFault};
+
+use crate::{play, store};
 
 /// A cause, and the positions at which it opened and cleared.
 type Life = (String, u64, Option<u64>);
-
-/// The ledger's entries, and an audit at each position.
-fn play(case: &Case) -> (Vec<Entry>, Vec<Audit>) {
-    let (mut rules, mut targets) = (Rules::default(), Targets::default());
-    let mut engine = Engine::new(case.network.clone(), Scope::everything());
-    for line in &case.base {
-        line.ops.iter().for_each(|op| rules.push(line.switch, op));
-        targets.note(&line.ops);
-        engine.load(line.switch, &line.ops);
-    }
-    engine.finish_load();
-    let start = [Entry::Start(case.network.clone()), Entry::BaseBegin { load: 1 }];
-    let mut entries = [start, [Entry::BaseRules(rules), Entry::BaseDone]].concat();
-    let turns = case.turns.iter().filter(|it| it.way != Way::DryRun).map(|it| it.step.clone());
-    let (mut audits, mut seq) = (vec![engine.audit()], 0);
-    for (position, mut step) in
-        (1..).map(Position).zip(case.intents_step().into_iter().chain(turns))
-    {
-        for change in &mut step.changes {
-            seq += 1;
-            change.seq = Seq(seq);
-        }
-        step.entangled = targets.note_step(&step);
-        let exceptions = Some((position, engine.judge(&step))).filter(|it| !it.1.is_safe());
-        audits.push(engine.audit());
-        let steps = vec![Placed { position, step: Arc::new(step), stamp: None }];
-        entries.push(Entry::Batch(Batch { unix_us: 0, steps }));
-        entries.push(Entry::Verdicts { through: position, exceptions: Vec::from_iter(exceptions) });
-    }
-    (entries, audits)
-}
-
-fn store(entries: Vec<Entry>) -> (TempDir, LedgerMachine) {
-    let dir = tempfile::tempdir().unwrap();
-    let mut machine = LedgerMachine::open(dir.path(), Settings::default()).unwrap();
-    machine.restore(None).unwrap();
-    (1..).zip(entries).for_each(|(index, entry)| machine.apply(index, entry.encode()).unwrap());
-    (dir, machine)
-}
 
 fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
     let (mut open, mut lives) = (BTreeMap::<String, u64>::new(), BTreeSet::new());
@@ -82,12 +41,12 @@ fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
     let (ledger, last, mut tracker) = (machine.ledger(), audits.len() - 1, Tracker::default());
     tracker.limits = limits;
     for to in (0..last).step_by(seed as usize % 3 + 1).chain([last]) {
-        tracker.advance(&ledger, Position(to as u64), (0, seed % 7 < 3), &|| false).unwrap();
+        tracker.advance(&ledger, Position(to as u64), 0, &|| false).unwrap();
         if to == 0 && seed.is_multiple_of(2) {
             tracker.reconcile(&ledger, &audits[to], 0).unwrap();
         }
         if seed.is_multiple_of(5) {
-            tracker = Tracker::new(Register::decode(&tracker.register.encode()).unwrap(), limits);
+            tracker = Tracker::new(stored::decode(&tracker.register.encode()).unwrap(), limits);
         }
     }
     let life = |it: TrackedFault| {
@@ -113,14 +72,21 @@ fn small_tables_have_the_history_of_an_audit_after_every_step() {
     check_many(Limits::default());
 }
 
+/// Large tables are never loaded whole, so a fault's history may be unsure. The list must not be.
 #[test]
-fn so_have_tables_that_are_surveyed_in_parts() {
-    check_many(Limits { whole: 0, ..Limits::default() });
-}
-
-#[test]
-fn and_those_that_are_loaded_again_for_each_round() {
-    check_many(Limits { whole: 0, loaded: 0, ..Limits::default() });
+fn in_large_tables_the_open_faults_are_those_of_the_shards_audit() {
+    for seed in 0..100 {
+        let (entries, audits) = play(&random_case(seed, Features::default()));
+        let ((_dir, machine), limits) = (store(entries), Limits { whole: 0, ..Limits::default() });
+        let (ledger, mut tracker) = (machine.ledger(), Tracker::new(Register::default(), limits));
+        for (to, audit) in (0..).map(Position).zip(&audits).step_by(3) {
+            tracker.advance(&ledger, to, 0, &|| false).unwrap();
+            tracker.reconcile(&ledger, audit, 0).unwrap();
+            let open = tracker.register.open_faults(&[]).into_iter().map(|it| it.fault.cause);
+            let audited = audit.faults.iter().map(|it| it.cause.clone());
+            assert_eq!(BTreeSet::from_iter(open), BTreeSet::from_iter(audited), "seed {seed}");
+        }
+    }
 }
 
 /// Follows probes through all steps in one round, and returns the positions of the steps that it names.
@@ -129,7 +95,7 @@ fn named_by_probes(seed: u64, looks: usize) -> BTreeSet<Position> {
         play(&random_case(seed, Features { no_edits: true, ..Default::default() }));
     let ((_dir, machine), last) = (store(entries), audits.len() - 1);
     let mut tracker = Tracker::new(Register::default(), Limits { looks, ..Limits::default() });
-    tracker.advance(&machine.ledger(), Position(last as u64), (0, false), &|| true).unwrap();
+    tracker.advance(&machine.ledger(), Position(last as u64), 0, &|| true).unwrap();
     let (open, cleared) = (tracker.register.open_faults(&[]), tracker.register.cleared_faults());
     let stands =
         |it: &TrackedFault| audits[last].faults.iter().any(|own| own.cause == it.fault.cause);
@@ -155,7 +121,7 @@ fn expected_faults(seed: u64, looks: Option<usize>) -> BTreeMap<(String, Positio
     let ((_dir, machine), mut tracker) = (store(entries), Tracker::default());
     tracker.limits.looks = looks.unwrap_or_default();
     let last = Position(audits.len() as u64 - 1);
-    tracker.advance(&machine.ledger(), last, (0, false), &|| looks.is_some()).unwrap();
+    tracker.advance(&machine.ledger(), last, 0, &|| looks.is_some()).unwrap();
     let faults = tracker.register.open_faults(&[]).into_iter();
     faults.map(|it| ((it.fault.cause, it.opened.position), it.expected)).collect()
 }

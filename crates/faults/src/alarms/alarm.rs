@@ -1,0 +1,295 @@
+//! One kind of finding of one verdict, and whether it still stands.
+
+use std::collections::BTreeSet;
+
+use hopcheck_model::{
+    Expect, Header, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row,
+    Step, Violation, Waiver,
+};
+use hopcheck_oracle::{Finding, Site};
+use serde::{Deserialize, Serialize};
+
+use super::cuts::{Cut, Cuts};
+use crate::alerts::Alert;
+use crate::probes::listed_prefixes;
+
+/// An alarm gives up after this many retrials whose witnesses were none of its step's.
+const MOST_IN_VAIN: usize = 4;
+/// So many of the findings of a witness's header are followed.
+const MOST_FINDINGS: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Alarm {
+    pub opened: Moment,
+    /// It is a late finding, so the step at its position isn't its own.
+    pub is_late: bool,
+    /// With no paths.
+    pub witness: Violation,
+    /// Where the paths began.
+    pub starts: Vec<Name>,
+    /// What the step brought for the witness's header, from those switches.
+    pub findings: Vec<Place>,
+    pub phase: Phase,
+    /// Once it has stood long enough.
+    pub alert: Option<Alert>,
+    /// The last look found it covered by waivers, so its alert doesn't fire.
+    pub is_waived: bool,
+    /// Witnesses that are gone, or that retrials gave in vain.
+    misled: Vec<Match>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    /// Its witness is to be held against the tables around its step.
+    Due,
+    /// Its witness is gone or excused. The shards are to say whether the step has another.
+    Retried {
+        is_excused: bool,
+    },
+    Standing,
+    /// These waivers were in force when it was found to be covered.
+    Waived(Vec<Name>),
+    Over,
+    /// It can't be told whether it stands, so it is left to audits.
+    Unsettled,
+}
+
+/// A finding less its kind and header: the row, and a switch with a port or a number of ports.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Place(Row, pub Option<Name>, Option<Name>);
+
+/// A dry run on the latest cut, which takes back what is left of a step and then makes it again.
+/// Whatever the second finds new is still that step's doing.
+#[derive(Clone, Debug)]
+pub struct Retrial {
+    pub undo: Step,
+    pub redo: Step,
+}
+
+/// What a round knows beside the alarm.
+pub(super) struct Evidence<'a> {
+    pub cuts: &'a Cuts,
+    pub now: &'a Cut,
+    pub waivers: &'a [Waiver],
+}
+
+impl Alarm {
+    pub fn new(opened: Moment, witness: &Violation, is_late: bool) -> Self {
+        let starts =
+            witness.paths.iter().filter_map(|path| Some(path.hops.first()?.switch.clone()));
+        let mut witness = Violation { paths: Vec::new(), ..witness.clone() };
+        witness.addresses.truncate(crate::alerts::SHOWN_ADDRESSES);
+        let (findings, alert, is_waived, misled) = Default::default();
+        let (starts, phase) = (starts.collect(), Phase::Due);
+        Self { opened, is_late, witness, starts, findings, phase, alert, is_waived, misled }
+    }
+
+    pub fn header(&self) -> &NamedHeader {
+        &self.witness.header
+    }
+
+    pub fn before(&self) -> Position {
+        Position(self.opened.position.0.saturating_sub(1))
+    }
+
+    /// Whether a later verdict may be about its finding again.
+    pub fn may_recur_in(&self, later: &Judgement) -> bool {
+        let mut witnesses = later.violations.iter().chain(&later.suspected);
+        witnesses.any(|it| {
+            it.topic() == self.witness.topic()
+                && (it.header.dst == self.header().dst
+                    || it.blame.is_some() && it.blame == self.witness.blame)
+        })
+    }
+
+    /// Looks at an alarm that was standing or waived.
+    pub(super) fn look_again(&mut self, evidence: &Evidence) {
+        let is_alike = match &self.phase {
+            Phase::Waived(ids) => *ids == evidence.waiver_ids(),
+            _ => !self.is_excused_by(evidence.waivers.iter().map(|it| &it.expect), evidence.now),
+        };
+        if !(is_alike && self.stands(evidence.now)) {
+            self.phase = Phase::Due;
+        }
+    }
+
+    /// Looks at an alarm that is due. `lulls` are the positions just before later verdicts that may
+    /// have had its finding anew.
+    pub(super) fn examine(
+        &mut self,
+        step: &Step,
+        lulls: &[Position],
+        evidence: &Evidence,
+    ) -> Option<Retrial> {
+        let (at, now) = (&evidence.cuts.at, evidence.now);
+        let (before, after) = (&at[&self.before()], &at[&self.opened.position]);
+        // Nearly every alarm of a wave ends here, after one look.
+        let is_undone = |cut: &Cut| self.is_late || cut.changes_to(before, step).is_empty();
+        if is_undone(now) && step.edits.is_empty() && self.findings_at(now).is_empty() {
+            return self.end(Phase::Over);
+        }
+        let findings = self.brought(before, after);
+        let stands = |cut: &Cut| self.findings_at(cut).iter().any(|it| findings.contains(it));
+        let gone = lulls.iter().map(|lull| &at[lull]).chain([now]).filter(|cut| !stands(cut));
+        let gone: Vec<&Cut> = gone.collect();
+        let excuses = self.excuses(step, evidence);
+        let is_excused = self.is_excused_by(excuses.iter(), now);
+        let was_undone = gone.iter().any(|cut| is_undone(cut));
+        let is_all_excused = step.ops().all(|(_, op)| {
+            let route = op.route().map(|(vrf, dst)| Match::route(vrf, dst));
+            route.is_some_and(|route| excuses.iter().any(|it| it.matching.covers(&route)))
+        });
+        let is_left = !is_undone(now);
+        if gone.is_empty() {
+            self.findings = findings;
+        }
+        match (gone.is_empty(), is_excused) {
+            (true, false) => return self.end(Phase::Standing),
+            _ if !step.edits.is_empty() && !self.is_late => return self.end(Phase::Unsettled),
+            (true, true) if !is_left || is_all_excused => return self.excuse(evidence.waivers),
+            (false, _) if was_undone || !is_left => return self.end(Phase::Over),
+            (true, true) => {}
+            (false, _) if self.misled.len() == MOST_IN_VAIN => return self.end(Phase::Unsettled),
+            (false, _) => self.misled.extend(self.own_destinations(now.oracle.network())),
+        }
+        self.phase = Phase::Retried { is_excused: gone.is_empty() };
+        let others = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent, Kind::Intent].into_iter();
+        let others =
+            others.filter(|&kind| kind != self.witness.kind).map(|kind| (kind, Match::ANY));
+        let misled = self.misled.iter().map(|&matching| (self.witness.kind, matching));
+        let passed =
+            others.chain(misled).map(|(kind, matching)| Expect { kind, matching, intent: None });
+        let expect = excuses.into_iter().chain(passed).collect();
+        Some(Retrial {
+            undo: Step { changes: now.changes_to(before, step).into(), ..Step::default() },
+            redo: Step { changes: before.changes_to(now, step).into(), expect, ..Step::default() },
+        })
+    }
+
+    /// `judgement` is that of the retrial's second step.
+    pub(super) fn handle_retried(
+        &mut self,
+        retrial: &Retrial,
+        judgement: &Judgement,
+        (network, waivers): (&Network, &[Waiver]),
+    ) {
+        let is_open = |witness: &&Violation| {
+            witness.topic() == self.witness.topic()
+                && !covers(retrial.redo.expect.iter(), witness, witness.header.resolve(network))
+        };
+        match judgement.violations.iter().chain(&judgement.suspected).find(is_open) {
+            Some(witness) => {
+                let Self { witness, starts, .. } = Self::new(Moment::default(), witness, false);
+                let blame = self.witness.blame.take();
+                (self.witness, self.starts) = (Violation { blame, ..witness }, starts);
+                self.phase = Phase::Due;
+            }
+            None if judgement.doubt == Some(hopcheck_model::Reason::TooComplex) => {
+                self.phase = Phase::Unsettled;
+            }
+            None if self.phase == (Phase::Retried { is_excused: true }) => _ = self.excuse(waivers),
+            None => self.phase = Phase::Over,
+        }
+    }
+
+    fn end(&mut self, phase: Phase) -> Option<Retrial> {
+        if phase == Phase::Standing {
+            self.misled.clear();
+            self.is_waived = false;
+        }
+        self.phase = phase;
+        None
+    }
+
+    /// What only its own `expect` or a link's prefix covers stays covered, so it is over.
+    fn excuse(&mut self, waivers: &[Waiver]) -> Option<Retrial> {
+        let may_end = waivers.iter().any(|it| it.expect.kind == self.witness.kind);
+        let ids = waivers.iter().map(|it| it.id.clone()).collect();
+        self.end(if may_end { Phase::Waived(ids) } else { Phase::Over })
+    }
+
+    fn stands(&self, cut: &Cut) -> bool {
+        self.findings_at(cut).iter().any(|it| self.findings.contains(it))
+    }
+
+    /// The findings that the step brought. A header that nothing delivers has none but a dead end.
+    fn brought(&self, before: &Cut, after: &Cut) -> Vec<Place> {
+        let old = if self.is_late { BTreeSet::new() } else { self.findings_at(before) };
+        let is_alone = self.is_late || self.witness.finding == Some(Row::DeadEnd);
+        let counts = |it: &Place| !is_alone || self.witness.finding.is_none_or(|row| row == it.0);
+        let mut new: Vec<Place> = self.findings_at(after).difference(&old).cloned().collect();
+        new.retain(counts);
+        // The witness's own row comes first, and then those that are slowest to go.
+        new.sort_by_key(|it| (Some(it.0) != self.witness.finding, it.0 != Row::From));
+        new.truncate(MOST_FINDINGS);
+        new
+    }
+
+    /// With black holes even if nothing delivers the header: a prefix that is lost everywhere is lost.
+    fn findings_at(&self, Cut { oracle, .. }: &Cut) -> BTreeSet<Place> {
+        let network = oracle.network();
+        let Some(header) = self.header().resolve(network) else { return BTreeSet::new() };
+        let starts: Vec<_> = self.starts.iter().filter_map(|it| network.switch_id(it)).collect();
+        let place = |Finding { row, site, .. }| {
+            let (switch, detail) = match site {
+                Site::Anywhere => return Place(row, None, None),
+                Site::Switch(switch) => (switch, None),
+                Site::Entry(switch, port) | Site::Step(switch, port) => (switch, port),
+                Site::Spread(switch, ports) => (switch, Some(ports.to_string().into())),
+            };
+            Place(row, Some(network.switch_name(switch).clone()), detail)
+        };
+        let findings = oracle.findings_from(&header, &starts).into_iter();
+        findings
+            .filter(|it| (it.kind, it.intent.as_ref()) == self.witness.topic())
+            .map(place)
+            .collect()
+    }
+
+    /// All that may cover a finding of its kind.
+    fn excuses(&self, step: &Step, Evidence { cuts, now, waivers }: &Evidence) -> Vec<Expect> {
+        let header = self.header().resolve(now.oracle.network());
+        let is_changed = |switch| step.changes.iter().any(|it| it.switch == switch);
+        let own = cuts.local.iter().filter(|(switch, _)| is_changed(*switch)).map(|it| it.1);
+        let routed = step.ops().filter_map(|(_, op)| op.route());
+        let local = (header.iter().flat_map(|header| cuts.local.holding(header)))
+            .chain(routed.flat_map(|(vrf, dst)| cuts.local.overlapping(vrf, dst).take(1)))
+            .chain(own);
+        let given = step.expectations().chain(waivers.iter().map(|it| &it.expect)).cloned();
+        let all = given.chain(local.filter_map(|it| it.expectation()));
+        all.filter(|it| is_about(it, &self.witness)).collect()
+    }
+
+    fn is_excused_by<'a>(&self, excuses: impl Iterator<Item = &'a Expect>, now: &Cut) -> bool {
+        covers(excuses, &self.witness, self.header().resolve(now.oracle.network()))
+    }
+
+    /// The witness's prefix, if it has no longer routes inside it, or else its address.
+    fn own_destinations(&self, network: &Network) -> Option<Match> {
+        let header = self.header().resolve(network)?;
+        let is_whole = self.witness.addresses.iter().all(|it| !it.contains(' '));
+        let mut listed = listed_prefixes(&self.witness).filter(|_| is_whole);
+        let own = listed.find(|it| it.holds(header.family, header.dst));
+        let host = hopcheck_model::Prefix::host(header.family, header.dst);
+        Some(Match::route(header.vrf, own.unwrap_or(host)))
+    }
+}
+
+impl Evidence<'_> {
+    fn waiver_ids(&self) -> Vec<Name> {
+        self.waivers.iter().map(|it| it.id.clone()).collect()
+    }
+}
+
+fn is_about(expect: &Expect, witness: &Violation) -> bool {
+    expect.kind == witness.kind && (expect.intent.is_none() || expect.intent == witness.intent)
+}
+
+fn covers<'a>(
+    mut excuses: impl Iterator<Item = &'a Expect>,
+    witness: &Violation,
+    header: Option<Header>,
+) -> bool {
+    header
+        .is_some_and(|header| excuses.any(|it| is_about(it, witness) && it.matching.holds(&header)))
+}

@@ -1,0 +1,341 @@
+//! Follows each unexpected finding of a verdict, or late finding, for as long as it stands.
+//!
+//! Young ones wait in the ledger and cost nothing. Once one is old enough to page, its witness is
+//! held against the latest tables. A verdict has one witness of each kind, so if that is gone while
+//! some of the step is left, a [`Retrial`] on the shards looks for another.
+
+mod alarm;
+mod cuts;
+mod naming;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use hopcheck_ledger::{Base, Error, Head, Ledger};
+use hopcheck_model::{Judgement, Moment, Network, Position, Step, Waiver};
+use serde::{Deserialize, Serialize};
+
+pub use self::alarm::Retrial;
+use self::alarm::{Alarm, Evidence, Phase};
+use self::cuts::{Cuts, MOST_REPLAYED};
+use crate::alerts::Alert;
+use crate::moments::moment_of;
+use crate::network_of;
+
+/// With this many alarms, further ones wait in the ledger.
+const MOST_ALARMS: usize = 10_000;
+/// A round looks at this many alarms that are due, and as many that stand.
+const ROUND_ALARMS: usize = 250;
+/// It reads the verdicts of this many steps at a time.
+const STRETCH: u64 = 4096;
+/// When alerts are turned on, they go back over this many steps. Audits cover the rest.
+const FIRST_STEPS: u64 = 10_000;
+/// A finding is looked for before this many later verdicts that may have had it anew, among so many.
+const MOST_LULLS: usize = 4;
+const MOST_LATER_VERDICTS: usize = 5000;
+const MOST_MARKS: usize = 1024;
+const MOST_UNSETTLED: usize = 10_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Alarms {
+    /// The base that they are about. `None` before the first round.
+    base: Option<Base>,
+    /// The verdicts after the first of these, through the second, have been taken in.
+    began: Position,
+    through: Position,
+    /// How many notices have.
+    notices: u64,
+    /// When the service had the verdicts and notices that haven't, oldest first.
+    marks: VecDeque<Mark>,
+    /// By number.
+    alarms: BTreeMap<u64, Alarm>,
+    count: u64,
+    /// The steps of alarms that were left to audits.
+    unsettled: BTreeSet<Position>,
+    /// Alerts have been off since the last round.
+    is_off: bool,
+    /// Where the last round looked, and with which waivers.
+    #[serde(skip)]
+    looked: (Position, Vec<Waiver>),
+    /// The standing alarms that have yet to be looked at since then.
+    #[serde(skip)]
+    unseen: Vec<u64>,
+    #[serde(skip)]
+    retrials: BTreeMap<u64, Arc<Retrial>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Mark {
+    stored: Position,
+    notices: u64,
+    unix_ms: u64,
+}
+
+impl Alarms {
+    pub fn handle_off(&mut self) {
+        self.is_off = self.base.is_some();
+    }
+
+    /// Notes the time of the verdicts so far.
+    pub fn handle_progress(&mut self, head: &Head, now_ms: u64) {
+        if self.base != Some(head.base) || self.through > head.stored {
+            *self = Self {
+                base: Some(head.base),
+                notices: head.notices,
+                is_off: true,
+                ..Self::default()
+            };
+        }
+        let recent = Position(head.stored.0.saturating_sub(FIRST_STEPS));
+        if std::mem::take(&mut self.is_off) && self.through < recent {
+            (self.began, self.through, self.notices) = (recent, recent, head.notices);
+            self.marks.clear();
+        }
+        let last =
+            self.marks.back().map_or((self.through, self.notices), |it| (it.stored, it.notices));
+        if last != (head.stored, head.notices) {
+            self.marks.push_back(Mark {
+                stored: head.stored,
+                notices: head.notices,
+                unix_ms: now_ms,
+            });
+        }
+        if self.marks.len() > MOST_MARKS {
+            // Dropping a mark makes its verdicts seem younger, so the one that costs least goes.
+            let gap =
+                |&at: &usize| self.marks[at + 1].unix_ms.saturating_sub(self.marks[at - 1].unix_ms);
+            self.marks.remove((1..MOST_MARKS).min_by_key(gap).expect("there are many"));
+        }
+    }
+
+    /// Whether a round would do anything. Verdicts up to `old_ms` are old enough to page.
+    pub fn has_work(&self, head: &Head, waivers: &[Waiver], old_ms: u64) -> bool {
+        let has_moved = self.looked.0 != head.stored || self.looked.1 != waivers;
+        self.marks.front().is_some_and(|it| it.unix_ms <= old_ms)
+            || !self.unseen.is_empty()
+            || self.alarms.iter().any(|(&number, it)| has_moved || self.is_due(number, it))
+    }
+
+    /// Takes in the verdicts that are old enough, and looks at a bounded number of alarms. After an
+    /// error it is in no known state.
+    pub fn round(&mut self, ledger: &Ledger, waivers: &[Waiver], old_ms: u64) -> Result<(), Error> {
+        self.take_verdicts(ledger, old_ms)?;
+        let (now, network, oldest) = (ledger.head().stored, network_of(ledger)?, ledger.oldest());
+        if self.unseen.is_empty() && (self.looked.0 != now || self.looked.1 != waivers) {
+            self.unseen = self.alarms.keys().copied().collect();
+            self.looked = (now, waivers.to_vec());
+        }
+        let mut standing = self.unseen.split_off(self.unseen.len().saturating_sub(ROUND_ALARMS));
+        let stands = |it: &Alarm| matches!(it.phase, Phase::Standing | Phase::Waived(_));
+        standing.retain(|number| self.alarms.get(number).is_some_and(stands));
+        let due = self.due(ledger, now)?;
+        let numbers = standing.iter().chain(due.iter().map(|it| &it.number));
+        let headers = numbers.filter_map(|it| self.alarms[it].header().resolve(&network));
+        let headers: BTreeSet<_> = headers.collect();
+        if !(standing.is_empty() && due.is_empty()) {
+            let around = due.iter().map(|it| &self.alarms[&it.number]);
+            let around = around.flat_map(|it| [it.before(), it.opened.position]);
+            let lulls = due.iter().flat_map(|it| it.lulls.iter().copied());
+            let positions = around.chain(lulls).chain([now.max(oldest)]).collect();
+            let steps = due.iter().map(|it| &*it.step);
+            let cuts = Cuts::read(ledger, &positions, headers.into_iter().collect(), steps)?;
+            let evidence = Evidence { cuts: &cuts, now: &cuts.at[&now.max(oldest)], waivers };
+            standing.iter().for_each(|number| self.alarm(*number).look_again(&evidence));
+            for Due { number, step, lulls } in &due {
+                let retrial = self.alarm(*number).examine(step, lulls, &evidence);
+                self.retrials.extend(retrial.map(|it| (*number, it.into())));
+            }
+        }
+        naming::name(ledger, now, &mut self.alarms)?;
+        let ended =
+            self.alarms.extract_if(.., |_, it| matches!(it.phase, Phase::Over | Phase::Unsettled));
+        let unsettled = ended.filter(|(_, it)| it.phase == Phase::Unsettled);
+        self.unsettled.extend(unsettled.map(|(_, it)| it.opened.position));
+        while self.unsettled.len() > MOST_UNSETTLED {
+            self.unsettled.pop_first();
+        }
+        Ok(())
+    }
+
+    /// The oldest retrial that is wanted, with the number under which to hand in its judgement.
+    pub fn poll_retrial(&self) -> Option<(u64, Arc<Retrial>)> {
+        self.retrials.first_key_value().map(|(&number, retrial)| (number, retrial.clone()))
+    }
+
+    pub fn handle_retried(&mut self, number: u64, judgement: &Judgement, network: &Network) {
+        if let Some((retrial, alarm)) =
+            self.retrials.remove(&number).zip(self.alarms.get_mut(&number))
+        {
+            alarm.handle_retried(&retrial, judgement, (network, &self.looked.1));
+            self.unseen.push(number);
+        }
+    }
+
+    /// Whether a new leader would tell the webhook anything else than by the older copy, or have much
+    /// to do again.
+    pub fn has_news_for(&self, older: &Self) -> bool {
+        const STEPS: u64 = 200_000;
+        const WAIT_MS: u64 = 10_000;
+        let unstored = self
+            .marks
+            .iter()
+            .find(|it| older.marks.back().is_none_or(|last| it.unix_ms > last.unix_ms));
+        let has_waited =
+            unstored.zip(self.marks.back()).is_some_and(|(a, b)| a.unix_ms + WAIT_MS <= b.unix_ms);
+        (self.base, self.is_off) != (older.base, older.is_off)
+            || !self.alerts().eq(older.alerts())
+            || self.unsettled != older.unsettled
+            || self.through.0 >= older.through.0 + STEPS
+            || has_waited
+    }
+
+    /// One for each alarm that fires. Several may be the same.
+    pub(crate) fn alerts(&self) -> impl Iterator<Item = &Alert> {
+        let unwaived = self.alarms.values().filter(|it| !it.is_waived);
+        unwaived.filter_map(|it| it.alert.as_ref())
+    }
+
+    /// Whether the verdict at a position is yet to be taken in or settled.
+    pub(crate) fn awaits(&self, position: Position) -> bool {
+        self.base.is_none() || position > self.through
+    }
+
+    /// Whether the findings of the verdict at a position have been followed.
+    pub(crate) fn answers_for(&self, position: Position) -> bool {
+        position > self.began && !self.unsettled.contains(&position)
+    }
+
+    pub(crate) fn looked(&self) -> Position {
+        self.looked.0
+    }
+
+    /// When the service had the oldest verdict that has yet to be taken in.
+    pub(crate) fn waiting_since_ms(&self) -> Option<u64> {
+        self.marks.front().map(|it| it.unix_ms)
+    }
+
+    fn alarm(&mut self, number: u64) -> &mut Alarm {
+        self.alarms.get_mut(&number).expect("alarms go only at the end of a round")
+    }
+
+    /// A new leader doesn't have the retrials that the last one wanted.
+    fn is_due(&self, number: u64, alarm: &Alarm) -> bool {
+        matches!(alarm.phase, Phase::Due | Phase::Retried { .. })
+            && !self.retrials.contains_key(&number)
+    }
+
+    fn take_verdicts(&mut self, ledger: &Ledger, old_ms: u64) -> Result<(), Error> {
+        if self.through < ledger.oldest() {
+            (self.began, self.through) = (ledger.oldest(), ledger.oldest());
+        }
+        let (network, most) = (network_of(ledger)?, self.alarms.len() + ROUND_ALARMS);
+        let has_room = |it: &Self| it.alarms.len() < most.min(MOST_ALARMS);
+        while let Some(mark) =
+            self.marks.front().copied().filter(|it| it.unix_ms <= old_ms && has_room(self))
+        {
+            if self.through < mark.stored {
+                let last = mark.stored.min(Position(self.through.0 + STRETCH));
+                for (position, judgement) in ledger.exceptions(self.through.next()..=last)? {
+                    if !has_room(self) {
+                        return Ok(());
+                    }
+                    self.take_verdict(ledger, (position, mark.unix_ms), &judgement, &network)?;
+                }
+                self.through = last;
+            } else if self.notices < mark.notices {
+                let most = ((mark.notices - self.notices) as usize).min(ROUND_ALARMS);
+                let noted = ledger.notices(ledger.oldest().next(), self.notices, most)?;
+                self.notices = noted.last().map_or(mark.notices, |it| it.number);
+                for notice in
+                    noted.into_iter().map(|it| it.notice).filter(|it| it.late && !it.expected)
+                {
+                    let (switch, seq) = (Some(notice.switch), Some(notice.seq));
+                    let (position, unix_ms) = (notice.position.min(mark.stored), mark.unix_ms);
+                    let opened = Moment { position, switch, seq, unix_ms, ..Moment::default() };
+                    notice
+                        .violations
+                        .iter()
+                        .for_each(|it| self.add(Alarm::new(opened.clone(), it, true)));
+                }
+            } else {
+                self.marks.pop_front();
+            }
+        }
+        Ok(())
+    }
+
+    /// A suspected finding stands on its cut too. If it never existed, it won't last.
+    fn take_verdict(
+        &mut self,
+        ledger: &Ledger,
+        (position, unix_ms): (Position, u64),
+        judgement: &Judgement,
+        network: &Network,
+    ) -> Result<(), Error> {
+        let unexpected = judgement.violations.iter().filter(|_| judgement.unexpected);
+        for witness in unexpected.chain(&judgement.suspected) {
+            let placed =
+                ledger.steps(Position(position.0 - 1)).next().ok_or(Error::Interrupted)??;
+            self.add(Alarm::new(moment_of(&placed, network, unix_ms), witness, false));
+        }
+        self.through = position;
+        Ok(())
+    }
+
+    fn add(&mut self, alarm: Alarm) {
+        self.count += 1;
+        self.alarms.insert(self.count, alarm);
+    }
+
+    /// The alarms to examine. They are the newest, which may have yet to page, and near each other,
+    /// so that the tables are read only once or twice.
+    fn due(&mut self, ledger: &Ledger, now: Position) -> Result<Vec<Due>, Error> {
+        let due = self.alarms.iter().rev().filter(|&(&number, it)| self.is_due(number, it));
+        let (mut due, mut chosen) = (Vec::from_iter(due.map(|it| *it.0)), Vec::<Due>::new());
+        due.truncate(ROUND_ALARMS);
+        let (mut first, mut newest) = (now, None);
+        for number in due {
+            let alarm = self.alarm(number);
+            let position = alarm.opened.position;
+            if alarm.before() < ledger.oldest() || position == Position(0) {
+                alarm.phase = Phase::Unsettled;
+            } else if newest.get_or_insert(position).0.abs_diff(position.0) <= MOST_REPLAYED {
+                let own = ledger.steps(alarm.before()).next().ok_or(Error::Interrupted)??.step;
+                first = first.min(if alarm.alert.is_none() { position } else { now });
+                let step = if alarm.is_late { Arc::default() } else { own };
+                chosen.push(Due { number, step, lulls: Vec::new() });
+            }
+        }
+        let later = later_witnesses(ledger, first, now)?;
+        for Due { number, lulls, .. } in &mut chosen {
+            let alarm = &self.alarms[number];
+            let after =
+                later.range(alarm.opened.position.next()..).filter(|_| alarm.alert.is_none());
+            let alike = after.filter(|(_, judgement)| alarm.may_recur_in(judgement));
+            lulls.extend(alike.take(MOST_LULLS).map(|(position, _)| Position(position.0 - 1)));
+        }
+        Ok(chosen)
+    }
+}
+
+struct Due {
+    number: u64,
+    /// Empty for a late finding.
+    step: Arc<Step>,
+    lulls: Vec<Position>,
+}
+
+fn later_witnesses(
+    ledger: &Ledger,
+    mut after: Position,
+    now: Position,
+) -> Result<BTreeMap<Position, Judgement>, Error> {
+    let (mut later, end) = (BTreeMap::new(), now.min(Position(after.0 + 4 * MOST_REPLAYED)));
+    while after < end && later.len() < MOST_LATER_VERDICTS {
+        let last = end.min(Position(after.0 + STRETCH));
+        later.append(&mut ledger.exceptions(after.next()..=last)?);
+        after = last;
+    }
+    Ok(later)
+}

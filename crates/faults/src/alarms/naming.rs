@@ -1,0 +1,99 @@
+//! Gives an alarm that has stood long enough its root cause and its alert.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_cluster::reads;
+use hopcheck_engine::Engine;
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Fault, Header, Kind, Name, Position, TrackedFault};
+
+use super::alarm::{Alarm, Phase};
+use crate::alerts::{Alert, SHOWN_ADDRESSES};
+use crate::register::{id_of, tracked};
+use crate::sieve::{Sieve, scope_of};
+
+/// Alarms that fire together for one cause share an alert, and so do later ones for the same header.
+pub(super) fn name(
+    ledger: &Ledger,
+    now: Position,
+    alarms: &mut BTreeMap<u64, Alarm>,
+) -> Result<(), Error> {
+    let network = crate::network_of(ledger)?;
+    let needs_a_cause = |it: &Alarm| match it.phase {
+        Phase::Standing => it.alert.is_none(),
+        Phase::Waived(_) => !it.is_waived,
+        _ => false,
+    };
+    let headers = alarms.iter().filter(|(_, it)| needs_a_cause(it));
+    let headers: BTreeMap<u64, Header> = headers
+        .filter_map(|(&number, it)| Some((number, it.header().resolve(&network)?)))
+        .collect();
+    if headers.is_empty() {
+        return Ok(());
+    }
+    let (all, targets) = (Vec::from_iter(headers.values().copied()), ledger.head().targets);
+    let scope = scope_of(&all);
+    let mut sieve = Sieve::new(targets.is_empty().then_some(all));
+    let mut engine = reads::engine_at(ledger, now, &scope, &targets, |op| sieve.keeps(op))?;
+    let mut new = BTreeMap::<Name, (TrackedFault, BTreeSet<u64>)>::new();
+    for (number, header) in headers {
+        let cause = cause_of(&alarms[&number], &header, &mut engine);
+        let id = cause.as_ref().map(id_of);
+        let alike = |it: &&Alarm| {
+            (it.header() == alarms[&number].header() || alarms[&number].is_late)
+                && it.alert.as_ref().is_some_and(|alert| alert.fault() == id.as_deref())
+        };
+        let known = alarms.values().find(alike).and_then(|it| it.alert.clone());
+        let alarm = alarms.get_mut(&number).expect("it was listed");
+        match (&alarm.phase, cause) {
+            // A prefix that is gone, and meant to be, mustn't page when its waiver ends.
+            (Phase::Waived(_), None) => alarm.phase = Phase::Over,
+            (Phase::Waived(_), _) => alarm.is_waived = true,
+            _ if known.is_some() => alarm.alert = known,
+            (_, cause) => {
+                let blast = cause.as_ref().and_then(|it| engine.blast(it));
+                let cause = cause.map_or_else(|| unlisted_cause(alarm), |it| it.cause);
+                let fault = Fault::new(alarm.witness.clone(), cause);
+                let own = TrackedFault { blast, ..tracked(&fault, &alarm.opened, false) };
+                let (shared, numbers) = new.entry(own.id.clone()).or_insert((own, BTreeSet::new()));
+                let known = &mut shared.fault.witness.addresses;
+                for address in fault.witness.addresses {
+                    if known.len() < SHOWN_ADDRESSES && !known.contains(&address) {
+                        known.push(address);
+                    }
+                }
+                numbers.insert(number);
+            }
+        }
+    }
+    for (fault, numbers) in new.into_values() {
+        let alert = Alert::of_alarm(&fault);
+        for number in numbers {
+            alarms.entry(number).and_modify(|it| it.alert = Some(alert.clone()));
+        }
+    }
+    Ok(())
+}
+
+/// Of the header's root causes, the one that has most to do with the alarm's findings.
+fn cause_of(alarm: &Alarm, header: &Header, engine: &mut Engine) -> Option<Fault> {
+    let is_named = |switch: &Name| alarm.findings.iter().any(|it| it.1.as_ref() == Some(switch));
+    let nearness = |fault: &Fault| {
+        let path = fault.witness.paths.last()?;
+        let is_loop = fault.witness.kind == Kind::Loop;
+        let hops = if is_loop { path.cycle() } else { path.hops.rchunks(1).next()? };
+        let is_changed = hops.iter().any(|hop| alarm.opened.switch.as_ref() == Some(&hop.switch));
+        Some((is_changed, hops.iter().any(|hop| is_named(&hop.switch))))
+    };
+    let faults = engine.faults_of(header).into_iter();
+    faults.filter(|it| it.witness.topic() == alarm.witness.topic()).max_by_key(nearness)
+}
+
+/// No audit lists the loss of a header that nothing delivers any more, or of a local prefix.
+fn unlisted_cause(alarm: &Alarm) -> String {
+    let switch = alarm.opened.switch.as_ref().or(alarm.starts.first());
+    format!(
+        "{} has lost a destination that was reachable",
+        switch.map_or("the network", Name::as_str)
+    )
+}

@@ -1,0 +1,77 @@
+//! A receiver of alerts.
+
+use super::{Cluster, PATIENCE};
+use serde_json::Value;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::mpsc::{Receiver, channel};
+
+/// A webhook on loopback, which refuses its first post. It passes on the others' bodies.
+pub fn webhook() -> (String, Receiver<Value>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, (sender, posts)) = (format!("http://{}", listener.local_addr().unwrap()), channel());
+    std::thread::spawn(move || {
+        for (number, stream) in listener.incoming().enumerate() {
+            let mut stream = BufReader::new(stream.unwrap());
+            let head: Vec<String> = stream
+                .by_ref()
+                .lines()
+                .map_while(Result::ok)
+                .take_while(|it| !it.is_empty())
+                .collect();
+            let length = head
+                .iter()
+                .find_map(|it| it.to_lowercase().strip_prefix("content-length: ")?.parse().ok());
+            let Ok(body) = serde_json::from_reader(stream.by_ref().take(length.unwrap_or(0)))
+            else {
+                continue;
+            };
+            let status = if number == 0 { "503 Busy" } else { "200 OK" };
+            _ = write!(
+                stream.get_mut(),
+                "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
+            );
+            if number > 0 && sender.send(body).is_err() {
+                return;
+            }
+        }
+    });
+    (url, posts)
+}
+
+/// A cluster's webhook, and every alert that it has been sent.
+pub struct Pager {
+    posts: Receiver<Value>,
+    pub alerts: Vec<Value>,
+}
+
+impl Pager {
+    pub fn of(cluster: &Cluster, after: &str) -> Pager {
+        let (url, posts) = webhook();
+        cluster.run("alerts", &["--webhook", &url, "--after", after], "").exits(0);
+        Pager { posts, alerts: Vec::new() }
+    }
+
+    /// Waits for an alert with this status, whose labels or annotations have this text.
+    #[track_caller]
+    pub fn until(&mut self, status: &str, text: &str) -> Value {
+        loop {
+            let is_it = |it: &&Value| it["status"] == status && it.to_string().contains(text);
+            if let Some(alert) = self.alerts.iter().find(is_it) {
+                return alert.clone();
+            }
+            let Ok(post) = self.posts.recv_timeout(PATIENCE) else {
+                panic!("no {status} alert has {text:?}: {:#?}", self.alerts)
+            };
+            self.alerts.extend(post["alerts"].as_array().unwrap().iter().cloned());
+        }
+    }
+
+    /// The summaries of all that have fired so far, in order of text. A repeat counts once.
+    pub fn fired(&self) -> Vec<String> {
+        let firing = self.alerts.iter().filter(|it| it["status"] == "firing");
+        let summary = |it: &Value| it["annotations"]["summary"].as_str().unwrap().to_owned();
+        let distinct = firing.map(|it| (summary(it), it["labels"].to_string()));
+        std::collections::BTreeSet::from_iter(distinct).into_iter().map(|it| it.0).collect()
+    }
+}

@@ -1,0 +1,105 @@
+//! Runs the alarms through one term: a round on a background thread, then retrials on the shards,
+//! then a pause. With alerts off it does nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopcheck_cluster::message::{Packed, Question, Response, Role, Trial};
+use hopcheck_cluster::reads::STACK_BYTES;
+use hopcheck_faults::{Alarms, Retrial};
+use hopcheck_model::{Judgement, Step};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::alerts::settings;
+use super::faults::{Background, in_force, load, store};
+use super::requests::Stop;
+use crate::process::{in_background, thread_time};
+
+const BLOB: &str = "alarms";
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A round is followed by a pause this many times its processor time.
+const PAUSE_FACTOR: u32 = 2;
+/// Retrials go on for this long between two rounds, one at a time, with a pause as long after them.
+const RETRIALS: Duration = Duration::from_millis(500);
+/// One that takes longer counts as too complex, so that it holds up no page for long.
+const RETRIAL: Duration = Duration::from_secs(10);
+
+/// Never returns.
+pub async fn follow(serving: &Background<'_>) {
+    let mut alarms: Alarms = load(&serving.node.ledger, BLOB).unwrap_or_default();
+    let mut stored = Arc::new(alarms.clone());
+    loop {
+        serving.office.desk.tracking.alarms.send_replace(Some(Arc::new(alarms.clone())));
+        sleep(LOOK_EVERY).await;
+        let mut next = alarms.clone();
+        let round = async {
+            let pause = work(serving, &mut next).await?;
+            if next.has_news_for(&stored) {
+                let copy = Arc::new(next.clone());
+                store(serving, BLOB, copy.clone()).await?;
+                stored = copy;
+            }
+            Ok(pause)
+        };
+        match round.await {
+            Ok(pause) => {
+                alarms = next;
+                serving.office.desk.tracking.alarms.send_replace(Some(Arc::new(alarms.clone())));
+                sleep(pause).await;
+            }
+            Err(Stop::Failed(reason)) => {
+                tracing::warn!(reason, "alarms couldn't be followed, and will be tried again");
+                sleep(10 * LOOK_EVERY).await;
+            }
+            Err(Stop::Retry) => {}
+        }
+    }
+}
+
+/// Returns how long to pause.
+async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration, Stop> {
+    let (head, settings) = (serving.node.ledger.head(), settings(&serving.node.ledger));
+    if settings.webhook.is_empty() || head.is_loading() {
+        alarms.handle_off();
+        return Ok(Duration::ZERO);
+    }
+    let (waivers, now_ms) = in_force(serving).await?;
+    alarms.handle_progress(&head, now_ms);
+    let (started, mut pause) = (Instant::now(), Duration::ZERO);
+    while let Some((number, retrial)) = alarms.poll_retrial().filter(|_| pause < RETRIALS) {
+        let judgement = timeout(RETRIAL, retry(serving, &retrial)).await;
+        let judgement = judgement.unwrap_or_else(|_| Ok(Judgement::too_complex()))?;
+        alarms.handle_retried(number, &judgement, &*serving.network()?);
+        pause = started.elapsed();
+    }
+    pause = pause.min(RETRIALS);
+    let old_ms = now_ms.saturating_sub(settings.after_ms);
+    if !alarms.has_work(&head, &waivers, old_ms) {
+        return Ok(pause);
+    }
+    let (ledger, mut own) = (serving.node.ledger.clone(), std::mem::take(alarms));
+    let round = in_background("alarms".into(), STACK_BYTES, async move {
+        own.round(&ledger, &waivers, old_ms).map(|()| (own, thread_time()))
+    });
+    let (own, spent) = round.await.ok_or(Stop::Retry)??;
+    *alarms = own;
+    Ok(pause.max(spent * PAUSE_FACTOR))
+}
+
+async fn retry(
+    serving: &Background<'_>,
+    Retrial { undo, redo }: &Retrial,
+) -> Result<Judgement, Stop> {
+    let mut targets = serving.node.ledger.head().targets;
+    let mut packed =
+        |step: &Step| Packed::new(&Step { entangled: targets.note_step(step), ..step.clone() });
+    let steps = vec![(packed(undo), Role::Given), (packed(redo), Role::Judged(0))];
+    let mut whole = Judgement::default();
+    for part in serving.ask(Question::Try(Trial { steps, ..Trial::default() })).await?.parts {
+        match part {
+            Response::Tried(tried) => tried.exceptions.into_iter().for_each(|it| whole.merge(it.1)),
+            _ => whole.merge(Judgement::too_complex()),
+        }
+    }
+    Ok(whole)
+}
