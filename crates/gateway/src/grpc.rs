@@ -102,6 +102,7 @@ impl Hopcheck for Service {
     type DiffStream = Replies<JsonLines>;
     type FaultsStream = Replies<JsonLines>;
     type WaiversStream = Replies<JsonLines>;
+    type TrustStream = Replies<JsonLines>;
     type AlertsStream = Replies<JsonLines>;
     type TablesStream = Replies<TablesResponse>;
     type PulseStream = Replies<PulseResponse>;
@@ -229,6 +230,12 @@ impl Hopcheck for Service {
             peer(&request).must_be_admin("grant or withdraw a waiver")?;
         }
         lines(self.0.questions.of(&peer(&request)).waivers(request.into_inner()).await)
+    }
+
+    async fn trust(&self, request: Request<hopcheck_api::TrustRequest>) -> Answer<JsonLines> {
+        let peer = peer(&request);
+        peer.must_be_admin("retire a switch or vouch for it")?;
+        lines(self.0.questions.of(&peer).trust(request.into_inner()).await)
     }
 
     async fn alerts(&self, request: Request<AlertsRequest>) -> Answer<JsonLines> {

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
+use hopcheck_api::trust_request::Term;
 use hopcheck_api::{self as api, BATCH_BYTES, TablesResponse};
 use hopcheck_messages::{AlertSettings, Destination, Inquiry, Reply, Request, WaiverOrder};
+use hopcheck_messages::{TrustOrder, TrustTerm};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Name, Network, Op, Position, Seq, SwitchId};
 use tonic::Status;
@@ -63,6 +65,27 @@ impl Questions {
         });
         let withdrawal = name(request.withdraw).map(|id| WaiverOrder::Withdraw(id, self.sender()));
         self.inquire(Inquiry::Waivers(grant.or(withdrawal))).await
+    }
+
+    pub async fn trust(&self, request: api::TrustRequest) -> Lines {
+        let term = match request.term {
+            Some(Term::Retire(true)) => TrustTerm::Retired,
+            Some(Term::Seconds(seconds)) => TrustTerm::Seconds(seconds),
+            Some(Term::Withdraw(true)) => TrustTerm::Withdrawn,
+            _ => {
+                return Err(Status::invalid_argument(
+                    "give one of `retire`, `seconds` and `withdraw`",
+                ));
+            }
+        };
+        let switches = request.switches.into_iter().map(Name::from).collect();
+        self.inquire(Inquiry::Trust(TrustOrder {
+            switches,
+            term,
+            reason: request.reason,
+            sender: self.sender(),
+        }))
+        .await
     }
 
     pub async fn alerts(&self, request: api::AlertsRequest) -> Lines {

@@ -43,6 +43,8 @@ pub enum Inquiry {
     Locate {
         unix_us: u64,
     },
+    /// A line for each of its switches that is then trusted.
+    Trust(TrustOrder),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,4 +83,21 @@ pub struct AlertSettings {
     pub webhook: String,
     /// How long a fault must have stood.
     pub after_ms: u64,
+}
+
+/// An administrator's word that the tables of some switches are as reported.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrustOrder {
+    pub switches: Vec<Name>,
+    pub term: TrustTerm,
+    pub reason: String,
+    pub sender: Option<Name>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TrustTerm {
+    /// Until they report again.
+    Retired,
+    Seconds(u64),
+    Withdrawn,
 }

@@ -197,3 +197,32 @@ pub(super) async fn withdraw(
     let request = WaiversRequest { withdraw: id, ..WaiversRequest::default() };
     Ok(object(gateway.questions.of(&peer).waivers(request).await?.concat()))
 }
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Trust {
+    switches: Vec<String>,
+    reason: String,
+    retire: bool,
+    seconds: Option<u64>,
+    withdraw: bool,
+}
+
+pub(super) async fn trust(
+    State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
+    body: Result<Bytes, BytesRejection>,
+) -> Answer {
+    use hopcheck_api::trust_request::Term;
+    peer.must_be_admin("retire a switch or vouch for it")?;
+    let Trust { switches, reason, retire, seconds, withdraw } = serde_json::from_slice(&body?)
+        .map_err(|error| Status::invalid_argument(error.to_string()))?;
+    let term = match (retire, seconds, withdraw) {
+        (true, None, false) => Some(Term::Retire(true)),
+        (false, Some(seconds), false) => Some(Term::Seconds(seconds)),
+        (false, None, true) => Some(Term::Withdraw(true)),
+        _ => None,
+    };
+    let request = hopcheck_api::TrustRequest { switches, reason, term };
+    Ok(lines(gateway.questions.of(&peer).trust(request).await?))
+}

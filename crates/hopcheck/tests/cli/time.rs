@@ -1,7 +1,7 @@
 //! Timed changes on real processes. On a busy machine any switch may be found stale, so these tests
 //! hold to what is promised whatever the delays.
 
-use crate::harness::{Cluster, Run, brief, change, eventually, route};
+use crate::harness::{Background, Cluster, Run, brief, change, eventually, hopcheck, route};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -182,4 +182,44 @@ fn a_migration_sent_in_reverse_with_no_progress_has_its_alarm_withdrawn() {
     cluster.submit(&timed("tor1", 1, time_us - 10_000, 0, route("10.1.2.0/24", &["up1"])));
     let is_withdrawn = |it: &Value| it["switch"] == "spine2" && it["withdrawn"] == json!(["loop"]);
     settled(&cluster, |lines| lines.iter().any(is_withdrawn));
+}
+
+#[test]
+fn a_killed_agent_stays_stale_through_a_restart_until_an_administrator_speaks() {
+    let mut cluster = Cluster::fabric(&["--rewind-s", "1"]);
+    let trace = cluster.dir.path().join("trace.jsonl");
+    let far_off = |switch| timed(switch, 1, 3_600_000_000, 3_600_001, route("10.9.0.0/24", &[]));
+    std::fs::write(&trace, ["tor1", "tor2", "spine1", "spine2"].map(far_off).concat()).unwrap();
+    let agents =
+        Background::start(hopcheck().args(["replay", "--server", &cluster.server]).arg(trace));
+    let all = eventually("there are sources", || {
+        let status = cluster.status();
+        status["sources"].as_u64().filter(|&it| it == 4 && status["stale"] == json!([]))
+    });
+    drop(agents);
+    let count = |cluster: &Cluster, field: &str| {
+        eventually("there is a leader", || cluster.status()[field].as_array().map(Vec::len)) as u64
+    };
+    eventually("the rewind window has passed twice", || {
+        (cluster.status()["stale"][0]["behind_us"].as_u64() > Some(2_000_000)).then_some(())
+    });
+    let switch = |cluster: &Cluster, args: &[&str]| {
+        let args = [&["switch"], args, &["--json", "--server", &cluster.server]].concat();
+        Run::new(cluster.dir.path(), &args, "")
+    };
+    switch(&cluster, &["retire", "--reason", "gone", "tor1", "nobody"]).exits(2);
+    assert_eq!(count(&cluster, "stale"), all);
+    let gated = change("tor1", 1, &[route("10.1.2.0/24", &["up1"])]);
+    cluster.run("submit", &["--if-safe", "-"], &gated).exits(3);
+
+    switch(&cluster, &["retire", "--reason", "gone", "tor1", "tor2"]).exits(0);
+    let vouched = switch(&cluster, &["vouch", "--for", "1h", "--reason", "frozen", "spine1"]);
+    assert_eq!(vouched.exits(0).json()[0]["trust"]["reason"], "frozen");
+    cluster.stop();
+    cluster.resume();
+    assert_eq!((count(&cluster, "stale"), count(&cluster, "trusted")), (1, 3));
+    switch(&cluster, &["vouch", "--for", "1h", "--reason", "frozen", "spine2"]).exits(0);
+    cluster.run("submit", &["--if-safe", "-"], &gated).exits(0);
+    switch(&cluster, &["unvouch", "spine1"]).exits(0);
+    assert_eq!(cluster.status()["stale"][0]["switch"], "spine1");
 }

@@ -67,6 +67,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             work(serving, move |it| history::locate(it, unix_us)).await?
         }
         Inquiry::Waivers(order) => super::waivers::serve(serving, order).await?,
+        Inquiry::Trust(order) => trust(serving, order).await?,
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,
         Inquiry::Alerts(settings) => super::alerts::serve(serving, settings).await?,
     };
@@ -80,6 +81,23 @@ async fn work<T: Send + 'static>(
 ) -> Result<T, Stop> {
     let turn = serving.office.desk.turns.clone().acquire_owned().await;
     serving.read(move |ledger| Ok((work(ledger), drop(turn)).0)).await?
+}
+
+/// Answers with those of the order's switches that are now trusted, once that is durable.
+async fn trust(
+    serving: &Serving<'_>,
+    order: hopcheck_cluster::message::TrustOrder,
+) -> Result<Vec<String>, Stop> {
+    let (office, named) = (serving.office, order.switches.clone());
+    office.call(move |leader| leader.set_trust(order)).await??;
+    let trusted = office.call(|leader| leader.status().trusted).await?;
+    // The leader's entries were proposed in an earlier round, so they are durable once this one is.
+    serving
+        .node
+        .log
+        .propose(office.term, hopcheck_ledger::Entry::Notices(Vec::new()).encode())
+        .await?;
+    Ok(trusted.iter().filter(|it| named.contains(&it.switch)).map(line).collect())
 }
 
 async fn declare(

@@ -2,6 +2,7 @@
 //! given out, and judging the past again for late reports.
 
 mod stored;
+mod trust;
 
 use hopcheck_ledger::{Entry, Error, Head};
 use hopcheck_order::review::{Action, Memory, Recall};

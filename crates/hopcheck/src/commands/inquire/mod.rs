@@ -6,6 +6,7 @@ mod history;
 mod intents;
 mod source;
 mod suggest;
+mod switch;
 mod tables;
 mod trace;
 mod waivers;
@@ -24,6 +25,8 @@ pub enum Command {
     Waive(waivers::GrantArgs),
     Waivers(waivers::ListArgs),
     History(history::Args),
+    #[command(subcommand)]
+    Switch(switch::Command),
     Trace(trace::Args),
     Diff(diff::Args),
     Show(tables::ShowArgs),
@@ -39,6 +42,7 @@ impl Command {
             Command::Waive(args) => block_on(args.run(printer)),
             Command::Waivers(args) => block_on(args.run(printer)),
             Command::History(args) => block_on(args.run(printer)),
+            Command::Switch(command) => block_on(command.run(printer)),
             Command::Trace(args) => args.run(printer),
             Command::Diff(args) => args.run(printer),
             Command::Show(args) => block_on(args.run(printer)),

@@ -1,0 +1,62 @@
+//! `hopcheck switch`.
+
+use crate::commands::remote::Server;
+use crate::output::{Plain, Printer};
+use hopcheck_api::TrustRequest;
+use hopcheck_api::trust_request::Term;
+use hopcheck_order::TrustedSwitch;
+use std::time::Duration;
+
+/// Have the tables of stale or blind switches taken as they were last reported
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// They are out of service: nothing waits for them, until they report again
+    Retire {
+        #[command(flatten)]
+        which: Which,
+        /// Why, for whoever reads `status`
+        #[arg(long)]
+        reason: String,
+    },
+    /// For a while, their tables are as reported
+    Vouch {
+        #[command(flatten)]
+        which: Which,
+        /// Why, for whoever reads `status`
+        #[arg(long)]
+        reason: String,
+        /// How long it lasts, like 30m or 2days
+        #[arg(long = "for", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        length: Duration,
+    },
+    /// Stop vouching for them
+    Unvouch(Which),
+}
+
+#[derive(clap::Args)]
+pub struct Which {
+    #[command(flatten)]
+    server: Server,
+    #[arg(value_name = "SWITCH", required = true)]
+    switches: Vec<String>,
+}
+
+impl Command {
+    pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
+        let (Which { server, switches }, reason, term) = match self {
+            Self::Retire { which, reason } => (which, reason, Term::Retire(true)),
+            Self::Vouch { which, reason, length } => {
+                (which, reason, Term::Seconds(length.as_secs()))
+            }
+            Self::Unvouch(which) => (which, String::new(), Term::Withdraw(true)),
+        };
+        let request = TrustRequest { switches, reason, term: Some(term) };
+        for line in
+            server.connect()?.lines(async |mut stub| stub.trust(request.clone()).await).await?
+        {
+            let trusted: TrustedSwitch = serde_json::from_str(&line)?;
+            printer.either(&trusted, Plain(&trusted))?;
+        }
+        Ok(())
+    }
+}
