@@ -17,24 +17,28 @@ mod acl;
 mod base;
 mod fabric;
 mod family;
+mod incident;
 mod intents;
 mod label;
 mod overlay;
 mod rule;
 mod shapes;
+mod tables;
 mod wave;
 
+pub use incident::{Cabling, Incident};
 pub use label::{Kinds, Label, Upset, labels};
 pub use shapes::Shape;
 pub use wave::{Event, Scenario, Storm, Timing, Wave};
 
-use fabric::{Fabric, rng_for};
+use fabric::rng_for;
 use family::{Draw, Drawn};
 use hopcheck_model::{Change, Intent, Network, Prefix, VrfId};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use wave::{Preset, Source};
+use tables::Tables;
+use wave::Source;
 
 /// The scales at which the address plans have room.
 pub const SCALES: RangeInclusive<f64> = 0.0..=2.0;
@@ -48,6 +52,11 @@ pub struct Spec {
 }
 
 impl Spec {
+    /// Whether some verdicts are rightly `unknown`, which a gate turns down.
+    pub fn has_unmodelled_rules(&self) -> bool {
+        self.shape == Shape::Family && Draw::new(self.seed).state.unmodelled > 0
+    }
+
     /// The share of changes that plant a narrow fault, unless another is asked for.
     pub fn usual_faults(&self) -> f64 {
         match self.shape {
@@ -55,12 +64,6 @@ impl Spec {
             _ => Scenario::wave(1.0).faults,
         }
     }
-}
-
-#[derive(Clone)]
-enum Tables {
-    Fixed(Arc<Fabric>, Arc<Preset>),
-    Drawn(Arc<Drawn>),
 }
 
 #[derive(Clone)]
@@ -95,7 +98,7 @@ impl Workload {
                 (Tables::Drawn(drawn), Source::Drawn(Box::new(mix)))
             }
         };
-        let wave = Arc::new(Wave::new(source, tables.network().switch_slots(), rng));
+        let wave = Arc::new(Wave::new(source, tables.clone(), seed, rng));
         Workload { tables, wave }
     }
 
@@ -112,18 +115,12 @@ impl Workload {
     }
 
     pub fn base_parts(&self) -> usize {
-        match &self.tables {
-            Tables::Fixed(fabric, _) => base::parts(fabric),
-            Tables::Drawn(drawn) => drawn.parts(),
-        }
+        self.tables.parts()
     }
 
     /// Some lines of the base, to be applied in order. No other part has the same keys.
     pub fn base_part(&self, index: usize) -> Vec<Change> {
-        match &self.tables {
-            Tables::Fixed(fabric, preset) => base::part(fabric, preset, index),
-            Tables::Drawn(drawn) => drawn.part(index),
-        }
+        self.tables.part(index)
     }
 
     /// The whole base, made a few parts at a time on all cores.
@@ -148,11 +145,7 @@ impl Workload {
         &self,
         work: impl Fn(Vec<Change>) -> T + Sync,
     ) -> impl Iterator<Item = Vec<T>> {
-        let batch = match &self.tables {
-            Tables::Fixed(fabric, _) if fabric.blocks.len() > 100_000 => 8,
-            Tables::Fixed(..) => 128,
-            Tables::Drawn(_) => 32,
-        };
+        let batch = self.tables.parts_per_batch();
         (0..self.base_parts()).step_by(batch).map(move |first| {
             let parts = (first..self.base_parts().min(first + batch)).into_par_iter();
             parts.with_max_len(1).map(|index| work(self.base_part(index))).collect()
@@ -174,19 +167,11 @@ impl Workload {
 
     /// The prefixes that the addresses are laid out in.
     pub fn blocks(&self) -> impl Iterator<Item = (VrfId, Prefix)> {
-        let blocks: Vec<_> = match &self.tables {
-            Tables::Fixed(it, _) => it.blocks.iter().map(|it| (it.space.vrf, it.prefix)).collect(),
-            Tables::Drawn(drawn) => drawn.blocks().collect(),
-        };
-        blocks.into_iter()
+        self.tables.blocks().into_iter()
     }
-}
 
-impl Tables {
-    fn network(&self) -> &Network {
-        match self {
-            Tables::Fixed(fabric, _) => &fabric.network,
-            Tables::Drawn(drawn) => drawn.network(),
-        }
+    /// Whether the incident can happen on this network. A leak needs two VRFs of one family.
+    pub fn can_have(&self, incident: Incident) -> bool {
+        incident != Incident::Leak || incident::tenant(&self.tables).is_some()
     }
 }

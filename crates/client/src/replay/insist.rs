@@ -1,9 +1,9 @@
-//! A controller that overrules the gate: it sends an unsafe change again, expecting what was found.
+//! A controller that overrules the gate: it sends an unsafe change again, expecting its findings.
 //! So a trace whose later lines count on that change can be gated whole.
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hopcheck_model::{Outcome, Verdict};
+use hopcheck_model::{Kind, Outcome, Verdict};
 use serde_json::{Value, json};
 
 use super::trace::Line;
@@ -23,20 +23,26 @@ impl Insister {
     }
 
     /// Keeps back a first verdict that turns a line down. The second then takes its time, since
-    /// that is how long the gate took, and is a refusal unless it has the same kinds.
+    /// that is how long the gate took, and is a refusal unless it was recorded. If it has
+    /// other kinds, its `reason` says so.
     pub fn handle(&mut self, event: Event, now_us: u64, sessions: &[Session]) -> Option<Event> {
         let Event::Answered { id, mut verdict } = event else { return Some(event) };
         if let Some(first) = self.turned_down.remove(&id) {
-            if verdict.recorded != Some(true) || verdict.kinds() != first.kinds() {
-                let why =
-                    format!("it was turned down for {:?}, and then not recorded so", first.kinds());
+            let why = format!("it was first turned down for {:?}", first.kinds());
+            if verdict.recorded != Some(true) {
                 verdict = Verdict::refused(first.switch, first.seq, why);
+            } else if verdict.kinds() != first.kinds() {
+                verdict.reason = Some(why);
             }
             verdict.answered_us = first.answered_us;
         } else if verdict.result == Outcome::Unsafe && verdict.recorded == Some(false) {
             let (switch, text) = &self.lines[id as usize];
             let mut line: Value = serde_json::from_slice(text).expect("the gate has read it");
-            line["expect"] = verdict.kinds().iter().map(|kind| json!({"kind": kind})).collect();
+            // On a later cut it may have other kinds.
+            let usual = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
+            let others = verdict.kinds().into_iter().filter(|kind| !usual.contains(kind));
+            let kinds = usual.into_iter().chain(others);
+            line["expect"] = kinds.map(|kind| json!({"kind": kind})).collect();
             sessions[*switch].send(id, line.to_string().into());
             self.turned_down.insert(id, Verdict { answered_us: Some(now_us), ..verdict });
             return None;

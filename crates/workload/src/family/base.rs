@@ -3,7 +3,7 @@
 use super::Drawn;
 use super::addresses::{self, Block, PLAIN, REGULAR};
 use super::graph::{Role, mix};
-use super::lists::priority;
+use super::lists::{OPEN_PORT, priority};
 use super::specifics::{self, Extent, Rules};
 use crate::base::lines;
 use crate::fabric::{Hops, Rng, id, rng_for};
@@ -160,7 +160,15 @@ impl Drawn {
                 ),
                 (2, _) => {
                     let outer = Header::to(main.vrf, main.family, host).vxlan();
-                    rule::set_route(main.vrf, public, Rewrite::encap([outer]).into())
+                    // The guard can't see into a tunnel, so nothing that it denies may enter one.
+                    let service = rule::tcp(OPEN_PORT, Match::route(main.vrf, public));
+                    let action = Rewrite::encap([outer]).into();
+                    rule::set(rule::filter(
+                        format!("vip-{number}"),
+                        priority::MARK,
+                        service,
+                        action,
+                    ))
                 }
                 (3, _) => {
                     let site = *self.graph.sites.choose(rng).expect("a draw has sites");
@@ -196,7 +204,7 @@ impl Drawn {
                 id: format!("copp-{number}").into(),
                 matching,
                 why: "rate limit".into(),
-                hook: Default::default(),
+                hook: None,
             };
             (self.plan.flood(block).origin, Op::SetUnmodelled(Arc::new(rule)))
         };

@@ -26,7 +26,7 @@ use crate::fabric::{Rng, Space, rng_for};
 use crate::label::{EVERY_KIND, Kinds, LOOP};
 use addresses::{Block, STANDING};
 use flood::Flood;
-use graph::Graph;
+use graph::{Graph, Role};
 use hopcheck_model::{Network, Op, Prefix, VrfId};
 use lists::{Guard, MOST_ENTRIES};
 use rand::Rng as _;
@@ -97,7 +97,7 @@ impl Drawn {
             owned[plan.flood(block).origin].push(number);
         }
         let has_table = |&switch: &usize| {
-            graph.nodes[switch].role != graph::Role::Dead
+            graph.nodes[switch].role != Role::Dead
                 && plan.public.iter().any(|&it| plan.announced[it].flood.is_carried(&graph, switch))
         };
         let exposed = match () {
@@ -141,6 +141,18 @@ impl Drawn {
 
     pub fn blocks(&self) -> impl Iterator<Item = (VrfId, Prefix)> {
         self.plan.blocks.iter().map(|block| (block.space.vrf, block.prefix))
+    }
+
+    pub fn spaces(&self) -> &[Space] {
+        &self.plan.spaces
+    }
+
+    pub fn is_in_service(&self, switch: usize) -> bool {
+        matches!(self.graph.nodes[switch].role, Role::Relay | Role::Border)
+    }
+
+    pub fn is_border(&self, switch: usize) -> bool {
+        self.graph.nodes[switch].role == Role::Border
     }
 
     fn main(&self) -> Space {

@@ -18,11 +18,16 @@ pub use timing::Timing;
 
 use crate::fabric::{Rng, id};
 use crate::family;
+use crate::incident::{Cabling, Day, Incident};
 use crate::label::{BLACK_HOLE, EVERY_KIND, INCONSISTENT, Kinds, LOOP, Upset};
+use crate::tables::Tables;
 use hopcheck_model::{Change, Expect, Op, Seq};
 use rand::Rng as _;
 use rand_distr::Exp1;
+use std::ops::Range;
 use timing::Delay;
+
+const OVERLOAD: f64 = 5.0;
 
 /// A stretch of the wave.
 #[derive(Clone, Debug, PartialEq)]
@@ -38,13 +43,25 @@ pub struct Scenario {
     pub storms: Vec<(Storm, f64)>,
     /// Gives changes a `time_us`, and delays their reports. Labels then hold in true order.
     pub timing: Option<Timing>,
+    /// Only in a wave's first scenario, and in its last if the incident stays.
+    pub incident: Option<Incident>,
+    /// In these seconds, changes come at five times the rate.
+    pub overload_s: Range<f64>,
 }
 
 impl Scenario {
     /// The usual wave: 20,000 changes a second, 0.1% of them broad and over 0.1% unsafe.
     pub fn wave(seconds: f64) -> Scenario {
-        let storms = Vec::new();
-        Scenario { rate: 20_000.0, seconds, broad: 0.001, faults: 0.0012, storms, timing: None }
+        Scenario {
+            rate: 20_000.0,
+            seconds,
+            broad: 0.001,
+            faults: 0.0012,
+            storms: Vec::new(),
+            timing: None,
+            incident: None,
+            overload_s: 0.0..0.0,
+        }
     }
 }
 
@@ -59,6 +76,8 @@ pub struct Event {
     pub upset: Option<Upset>,
     pub broad: bool,
     pub storm: Option<Storm>,
+    /// Whether it is one of the incident's own changes.
+    pub incident: bool,
     /// The true time. Without timing, the same as `at_us`.
     pub installed_us: u64,
     /// Whether its switch had stalled when it was installed.
@@ -76,6 +95,7 @@ pub(crate) struct Planned {
     pub upset: Option<Upset>,
     pub broad: bool,
     pub storm: Option<Storm>,
+    pub incident: bool,
     pub delay: Delay,
 }
 
@@ -91,11 +111,22 @@ pub(crate) struct Numbering(Vec<Seq>);
 
 impl Numbering {
     pub fn number(&mut self, planned: Planned, at_us: u64) -> Event {
-        let Planned { switch, ops, expect, kinds, open, upset, broad, storm, .. } = planned;
+        let Planned { switch, ops, expect, kinds, open, upset, broad, storm, incident, .. } =
+            planned;
         self.0[switch] = self.0[switch].next();
         let change =
             Change { at_us: Some(at_us), expect, ..Change::new(id(switch), self.0[switch], ops) };
-        Event { change, kinds, open, upset, broad, storm, installed_us: at_us, stalled: false }
+        Event {
+            change,
+            kinds,
+            open,
+            upset,
+            broad,
+            storm,
+            incident,
+            installed_us: at_us,
+            stalled: false,
+        }
     }
 }
 
@@ -109,24 +140,42 @@ pub(crate) enum Source {
 #[derive(Clone)]
 pub struct Wave {
     source: Source,
+    tables: Tables,
+    seed: u64,
     rng: Rng,
     seqs: Numbering,
 }
 
 impl Wave {
-    pub(crate) fn new(source: Source, switches: usize, rng: Rng) -> Wave {
-        Wave { source, rng, seqs: Numbering(vec![Seq(0); switches]) }
+    pub(crate) fn new(source: Source, tables: Tables, seed: u64, rng: Rng) -> Wave {
+        let seqs = Numbering(vec![Seq(0); tables.network().switch_slots()]);
+        Wave { source, tables, seed, rng, seqs }
+    }
+
+    fn day(&self, scenario: &Scenario) -> Option<Day<'_>> {
+        Some(Day::new(&self.tables, self.seed, scenario.incident?, scenario.seconds, scenario.rate))
+    }
+
+    /// The scenario's edits of the network, sorted by time. They change no label.
+    pub fn cablings(&self, scenario: &Scenario) -> Vec<Cabling> {
+        let has_any = scenario.incident == Some(Incident::Cables);
+        has_any.then(|| self.day(scenario)).flatten().map(|day| day.cablings).unwrap_or_default()
     }
 
     /// The scenario's changes, sorted by `at_us`.
     pub fn run(&mut self, scenario: &Scenario) -> Vec<Event> {
         let span_us = (scenario.seconds * 1e6) as u64;
-        let mut extras = self.extras(scenario, span_us).into_iter().peekable();
+        let (mut extras, aftermath) =
+            self.day(scenario).map(|day| (day.changes, day.aftermath)).unwrap_or_default();
+        extras.extend(self.extras(scenario, span_us));
+        extras.sort_by_key(|extra| extra.0);
+        let mut extras = extras.into_iter().peekable();
         let mut events = Vec::with_capacity((scenario.rate * scenario.seconds * 1.01) as usize);
         let mut delays = Vec::new();
         let mut clock_us = 0.0;
         loop {
-            clock_us += self.rng.sample::<f64, _>(Exp1) * 1e6 / scenario.rate;
+            let load = if scenario.overload_s.contains(&(clock_us / 1e6)) { OVERLOAD } else { 1.0 };
+            clock_us += self.rng.sample::<f64, _>(Exp1) * 1e6 / (scenario.rate * load);
             let now_us = clock_us as u64;
             let over = now_us >= span_us;
             while let Some((at_us, planned)) = extras.next_if(|extra| over || extra.0 <= now_us) {
@@ -151,6 +200,7 @@ impl Wave {
                 delays.resize(events.len(), Delay::Random);
             }
         }
+        aftermath.apply(&mut events);
         if let Some(timing) = &scenario.timing {
             timing.report(&mut events, &delays, self.seqs.0.len(), &mut self.rng);
         }
@@ -179,7 +229,6 @@ impl Wave {
                 ));
             }
         }
-        extras.sort_by_key(|extra| extra.0);
         extras
     }
 }

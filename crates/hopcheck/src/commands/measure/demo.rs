@@ -50,7 +50,8 @@ impl Args {
         say(printer, format!("\nThe switches now send {RATE} changes a second. A few are bad.\n"))?;
 
         let patience = Duration::from_secs(120);
-        let driver = Driver { target, options: Default::default(), threads: 1, patience };
+        let driver =
+            Driver { target, options: Default::default(), threads: 1, patience, halts: Vec::new() };
         let mut demo = Demo { wave: workload.wave(), workload, driver, shown: BTreeSet::new() };
         demo.stream(printer)?;
         if self.stay {

@@ -12,6 +12,7 @@ use hopcheck_model::{Kind, Network, Outcome, Position, Verdict};
 use hopcheck_workload::{Event, Label, Workload};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use std::io::Write;
+use std::ops::Range;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
@@ -50,7 +51,9 @@ pub struct Answer {
     pub position: Option<Position>,
     pub acked_us: Option<u64>,
     pub answered_us: Option<u64>,
-    /// Left out of safe ones, which are nearly all.
+    /// Whether its report was too old for the past to be judged again.
+    pub unchecked: bool,
+    /// Left out of plain safe ones, which are nearly all.
     pub verdict: Option<Box<Verdict>>,
 }
 
@@ -64,8 +67,9 @@ impl Answer {
         let kinds = self.kinds();
         let result = if kinds.is_empty() { Outcome::Safe } else { Outcome::Unsafe };
         let is_meant = label.is_settled() && !event.change.expect.is_empty();
-        let must_be_expected =
-            |it: &Verdict| (is_meant || it.recorded == Some(true)) && !it.expected;
+        let must_be_expected = |it: &Verdict| {
+            (is_meant || it.recorded == Some(true)) && !it.expected && !kinds.is_empty()
+        };
         self.result == result
             && label.allows(&kinds)
             && !self.verdict.as_deref().is_some_and(must_be_expected)
@@ -85,9 +89,10 @@ pub fn labels(events: &[Event], answers: &[Answer]) -> Vec<Label> {
 
 impl From<Verdict> for Answer {
     fn from(verdict: Verdict) -> Answer {
-        let Verdict { result, position, acked_us, answered_us, .. } = verdict;
-        let verdict = (result != Outcome::Safe).then(|| Box::new(verdict));
-        Answer { result, position, acked_us, answered_us, verdict }
+        let Verdict { result, position, acked_us, answered_us, unchecked, .. } = verdict;
+        let verdict =
+            (result != Outcome::Safe || verdict.reason.is_some()).then(|| Box::new(verdict));
+        Answer { result, position, acked_us, answered_us, unchecked, verdict }
     }
 }
 
@@ -132,6 +137,8 @@ pub struct Driver {
     pub threads: usize,
     /// How long to wait for answers after the last change.
     pub patience: Duration,
+    /// When the switches neither send nor read, from the first change on.
+    pub halts: Vec<Range<Duration>>,
 }
 
 impl Driver {
@@ -228,6 +235,15 @@ impl Driver {
         let Ok(Some(start_us)) = started.wait_for(Option::is_some).await.map(|start| *start) else {
             return Ok(answers);
         };
+        let ahead_us = (start_us - replay.service_time_us()).max(0) as u64;
+        let (start, halts) = (Instant::now() + Duration::from_micros(ahead_us), self.halts.clone());
+        tokio::spawn(async move {
+            for halt in halts {
+                tokio::time::sleep_until((start + halt.start).into()).await;
+                // The runtime has one thread, so this stops every connection of the share.
+                std::thread::sleep((start + halt.end).saturating_duration_since(Instant::now()));
+            }
+        });
         let running = replay.run(start_us, |id, verdict| {
             let answer = Answer::from(verdict);
             answer.verdict.clone().map(|verdict| tell.send(Note::Alarm(verdict)));

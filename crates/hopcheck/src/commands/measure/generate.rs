@@ -15,9 +15,10 @@ use std::path::PathBuf;
 type Labelled<'a> = (&'a Event, Label);
 
 const LINES_PER_PIECE: usize = 10_000;
-const FILES: [&str; 8] = [
+const FILES: [&str; 9] = [
     "network.json",
     "intents.jsonl",
+    "edits.jsonl",
     "base.jsonl",
     "wave.jsonl",
     "labels.jsonl",
@@ -48,7 +49,7 @@ pub struct Args {
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let scenario = self.wave.scenario(self.workload.spec(), 120.0)?;
-        let workload = self.workload.make()?;
+        let workload = self.workload.make(&self.wave)?;
         let mut out = Folder::claim(&self.out, &FILES)?;
         let network = workload.network();
         out.write("network.json", [json_lines([Json(network, network)])])?;
@@ -67,6 +68,10 @@ impl Args {
         out.write(&self.large("base"), parts)?;
 
         let _spinner = progress::spinner("writing the wave");
+        let cablings = workload.wave().cablings(&scenario);
+        if !cablings.is_empty() {
+            out.write("edits.jsonl", [json_lines(super::cabling::lines(network, &cablings))])?;
+        }
         let events = workload.wave().run(&scenario);
         let labelled: Vec<_> = events.iter().zip(labels(&events, |it| Some(it as u64))).collect();
         let pieces = |text: &(dyn Fn(&[Labelled]) -> Vec<u8> + Sync)| -> Vec<_> {
@@ -128,6 +133,9 @@ fn label(network: &Network, (event, label): &Labelled) -> impl Serialize {
         "kinds": label.kinds,
         "broad": event.broad,
     });
+    if event.incident {
+        json["incident"] = true.into();
+    }
     if !label.is_settled() {
         json["open"] = serde_json::json!(label.open);
     }

@@ -1,7 +1,9 @@
-//! The commands that make workloads and run them: `gen`, `bench` and `demo`.
+//! The commands that make workloads and run them: `gen`, `bench`, `draws` and `demo`.
 
 mod bench;
+mod cabling;
 mod demo;
+mod draws;
 mod drive;
 mod generate;
 mod local;
@@ -15,6 +17,7 @@ pub enum Command {
     Demo(demo::Args),
     Gen(generate::Args),
     Bench(Box<bench::Args>),
+    Draws(draws::Args),
 }
 
 impl Command {
@@ -22,6 +25,7 @@ impl Command {
         match self {
             Command::Demo(args) => args.run(printer),
             Command::Gen(args) => args.run(printer),
+            Command::Draws(args) => args.run(printer),
             Command::Bench(args) => args.run(printer),
         }
     }

@@ -1,6 +1,6 @@
 //! The options that choose a workload and its wave.
 
-use hopcheck_workload::{SCALES, Scenario, Shape, Spec, Storm, Timing, Workload};
+use hopcheck_workload::{Incident, SCALES, Scenario, Shape, Spec, Storm, Timing, Workload};
 
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Workload")]
@@ -27,14 +27,20 @@ impl WorkloadOptions {
         Spec { shape: self.shape, scale: self.scale, seed: self.seed }
     }
 
-    pub fn make(&self) -> anyhow::Result<Workload> {
+    pub fn make(&self, wave: &WaveOptions) -> anyhow::Result<Workload> {
         let is_draw = self.shape == Shape::Family;
         anyhow::ensure!(is_draw || !self.respell, "--respell needs the shape `family`");
         anyhow::ensure!(
             !is_draw || self.intents == 0,
             "the family has no intents; leave out --intents"
         );
-        Ok(if self.respell { Workload::respelled(self.spec()) } else { Workload::new(self.spec()) })
+        let make = if self.respell { Workload::respelled } else { Workload::new };
+        let workload = make(self.spec());
+        anyhow::ensure!(
+            wave.incident.is_none_or(|it| workload.can_have(it)),
+            "this network has no second VRF to leak; choose another shape or seed"
+        );
+        Ok(workload)
     }
 }
 
@@ -57,6 +63,9 @@ pub struct WaveOptions {
     /// Add a storm, one second in. Several follow each other
     #[arg(long, value_enum)]
     pub storm: Vec<Storm>,
+    /// Lay an incident over the wave, which then lasts 14 s: 3 before, 4 to break, 4 to mend, 3 after
+    #[arg(long, value_enum)]
+    pub incident: Option<Incident>,
     /// Give changes install times, delay their reports by up to 30 ms, and stall some switches
     #[arg(long)]
     pub timed: bool,
@@ -74,7 +83,9 @@ impl WaveOptions {
             spec.shape != Shape::Family || self.storm.is_empty(),
             "the family has no storms; leave out --storm"
         );
-        let wave = Scenario::wave(self.seconds.unwrap_or(default_seconds));
+        let wave = Scenario::wave(
+            self.seconds.or(self.incident.map(|_| Incident::SECONDS)).unwrap_or(default_seconds),
+        );
         let rate = self.rate.unwrap_or(wave.rate);
         anyhow::ensure!(
             rate * wave.seconds <= MOST_CHANGES,
@@ -89,6 +100,7 @@ impl WaveOptions {
             broad: self.broad.unwrap_or(wave.broad),
             faults: self.faults.unwrap_or_else(|| spec.usual_faults()),
             storms: starts.collect(),
+            incident: self.incident,
             timing: self.timed.then_some(timing),
             ..wave
         })
@@ -99,7 +111,7 @@ fn number(text: &str, fits: impl Fn(f64) -> bool, wanted: &str) -> Result<f64, S
     text.parse().ok().filter(|&number| fits(number)).ok_or_else(|| format!("write {wanted}"))
 }
 
-fn scale(text: &str) -> Result<f64, String> {
+pub fn scale(text: &str) -> Result<f64, String> {
     number(text, |scale| SCALES.contains(&scale), "a number from 0 to 2, such as 0.01")
 }
 

@@ -26,10 +26,14 @@ impl Wait {
     }
 
     pub fn since(event: &Event, until_us: Option<u64>) -> Wait {
-        until_us.map_or(Wait::ENDLESS, |us| Wait::from_us(us.saturating_sub(event.installed_us)))
+        Wait::between(event.installed_us, until_us)
     }
 
-    pub fn ms(self) -> Option<f64> {
+    pub fn between(from_us: u64, until_us: Option<u64>) -> Wait {
+        until_us.map_or(Wait::ENDLESS, |us| Wait::from_us(us.saturating_sub(from_us)))
+    }
+
+    fn ms(self) -> Option<f64> {
         (self != Wait::ENDLESS).then(|| self.ns as f64 / 1e6)
     }
 }

@@ -49,7 +49,9 @@ impl Harm {
         match self {
             Harm::Killed => Ok(process.signal(Signal::SIGKILL)?),
             Harm::Paused => Ok(process.signal(Signal::SIGSTOP)?),
-            Harm::CutOff => firewall::cut_off(process.gid.context("the node has no group id")?),
+            Harm::CutOff => {
+                firewall::cut_off(&[process.gid.context("the node has no group id")?])
+            }
         }
     }
 
@@ -77,13 +79,14 @@ impl Outage {
     pub async fn cause(
         outage: Option<(Victim, Harm)>,
         client: &Client,
-        processes: Vec<Process>,
+        processes: &[Process],
         start: Instant,
         span: Duration,
     ) -> anyhow::Result<Option<Outage>> {
         let Some((victim, harm)) = outage else { return Ok(None) };
-        sleep_until((start + span / 3).into()).await;
+        // Other trouble may keep the cluster from saying who leads when the time has come.
         let process = choose(victim, client, processes).await?;
+        sleep_until((start + span / 3).into()).await;
         harm.begin(&process)?;
         let struck = Instant::now();
         let wake = async {
@@ -104,19 +107,19 @@ impl Outage {
     }
 }
 
-async fn choose(
+pub async fn choose(
     victim: Victim,
     client: &Client,
-    processes: Vec<Process>,
+    processes: &[Process],
 ) -> anyhow::Result<Process> {
     let leader = status(client).await?.leader;
-    let suits = |process: &Process| match victim {
+    let suits = |process: &&Process| match victim {
         Victim::Leader => process.name == leader,
         Victim::Follower => process.role == "log" && process.name != leader,
         Victim::Verifier => process.role == "verifier",
         Victim::Gateway => process.role == "gateway",
     };
-    processes.into_iter().find(suits).context("the cluster has no such node")
+    processes.iter().find(suits).cloned().context("the cluster has no such node")
 }
 
 /// The cluster must first be seen to have noticed, or its old word that all is well would count.
@@ -143,6 +146,7 @@ pub fn dry_run_lines(workload: &Workload, per_s: u32, span: Duration) -> Vec<(Du
         Scenario { rate: 4.0 * rate, broad: 0.06, faults: 0.0, ..Scenario::wave(seconds) };
     let sets_route = |event: &&Event| {
         event.kinds.is_empty()
+            && event.open.is_empty()
             && matches!(event.change.ops[..], [Op::SetRoute { action: Action::Ports(_), .. }])
     };
     let events = workload.wave().run(&scenario);

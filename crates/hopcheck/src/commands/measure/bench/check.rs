@@ -6,7 +6,7 @@ use crate::commands::measure::waits::{Wait, Waits};
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Outcome};
-use hopcheck_workload::Event;
+use hopcheck_workload::{Cabling, Event};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
@@ -21,6 +21,7 @@ pub struct Checked {
     /// By reason.
     pub unknown: BTreeMap<String, usize>,
     pub unanswered: usize,
+    pub unchecked: usize,
     /// Those whose label leaves some kind open.
     pub open: usize,
     #[serde(flatten)]
@@ -56,6 +57,21 @@ impl Display for Wrong {
 }
 
 impl Checked {
+    pub fn undecided(&self) -> usize {
+        self.unanswered + self.unchecked + self.unknown.values().sum::<usize>()
+    }
+
+    pub fn add_cablings(&mut self, cablings: &[Cabling], answers: &[Answer]) {
+        for (cabling, answer) in cablings.iter().zip(answers) {
+            self.count(answer);
+            let is_right = answer.result != Outcome::Refused && answer.kinds() == cabling.kinds;
+            if answer.result != Outcome::Unknown && !is_right {
+                self.wrong.count += 1;
+                self.wrong.examples.push(format!("{cabling:?} was answered {:?}", answer.verdict));
+            }
+        }
+    }
+
     /// Counts the results, and checks that positions are distinct and keep to `seq` and `after`.
     pub fn add_order(&mut self, network: &Network, events: &[Event], answers: &[Answer]) {
         let awaited: HashSet<_> = events.iter().flat_map(|event| &event.change.after).collect();
@@ -83,6 +99,7 @@ impl Checked {
     }
 
     fn count(&mut self, answer: &Answer) {
+        self.unchecked += usize::from(answer.unchecked);
         match (answer.result, &answer.verdict) {
             (Outcome::Safe, _) => self.safe += 1,
             (Outcome::Unsafe, _) => self.not_safe += 1,
@@ -95,9 +112,13 @@ impl Checked {
     }
 
     pub fn add_labels(&mut self, network: &Network, events: &[Event], answers: &[Answer]) {
+        // The cut that a gate turned a change down on isn't known, and may have lain in an upset.
+        let has_upsets = events.iter().any(|event| event.upset.is_some());
         for ((event, answer), label) in events.iter().zip(answers).zip(labels(events, answers)) {
             self.open += usize::from(!label.is_settled());
-            if answer.result != Outcome::Unknown && !answer.agrees_with(event, label) {
+            let wavered = answer.verdict.as_ref().is_some_and(|it| it.reason.is_some());
+            let is_right = answer.agrees_with(event, label) && (has_upsets || !wavered);
+            if answer.result != Outcome::Unknown && !is_right {
                 self.wrong.add(network, event, answer, format_args!("its label is {label:?}"));
             }
         }
@@ -123,6 +144,9 @@ impl Display for Checked {
         }
         if self.unanswered > 0 {
             write!(f, ", {} missing", self.unanswered)?;
+        }
+        if self.unchecked > 0 {
+            write!(f, ", {} unchecked", self.unchecked)?;
         }
         if self.open > 0 {
             write!(f, "; {} have a label that leaves kinds open", self.open)?;

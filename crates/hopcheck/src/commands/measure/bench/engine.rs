@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const BULK_OPS: usize = 100;
+const INCIDENT: &str = "incident";
 
 #[derive(Serialize)]
 struct Loaded {
@@ -34,7 +35,9 @@ struct Report {
     #[serde(flatten)]
     loaded: Loaded,
     narrow_per_s: f64,
+    /// Leaves out an incident's own changes.
     all: Waits,
+    incident: Waits,
     /// How many cores the wave would keep busy.
     cores: f64,
     /// By what the change does.
@@ -63,10 +66,20 @@ pub fn run(args: &Args, workload: &Workload, printer: &mut Printer) -> anyhow::R
     let (began, limit_s) = (Instant::now(), args.judge_s.unwrap_or(f64::INFINITY));
     let (mut answers, mut times) = (Vec::new(), BTreeMap::<_, Vec<Duration>>::new());
     let mut cut = vec![Seq(0); network.switch_slots()];
+    let (cablings, mut edited) = (workload.wave().cablings(&scenario), Vec::new());
     let bar = progress::bar("judging", events.len() as u64);
     for (position, event) in bar.wrap_iter((1..).zip(&events)) {
         if began.elapsed().as_secs_f64() > limit_s {
             break;
+        }
+        while let Some(due) = cablings.get(edited.len()).filter(|it| it.at_us <= event.installed_us)
+        {
+            let (step, start) =
+                (Step { edits: due.edits.clone(), ..Step::default() }, Instant::now());
+            let judgement = engine.judge(&step);
+            let sort = (INCIDENT, "edit", judgement.outcome().to_string());
+            times.entry(sort).or_default().push(start.elapsed());
+            edited.push(Answer::from(Verdict::of_step(Position(position), judgement)));
         }
         let step = Step::from(event.change.clone());
         let start = Instant::now();
@@ -89,12 +102,16 @@ pub fn run(args: &Args, workload: &Workload, printer: &mut Printer) -> anyhow::R
         let times = times.iter().copied().map(Wait::from).collect();
         (format!("{width} {what}, {result}"), Sort { times, total_s })
     });
-    let all = times.values().flatten().copied().map(Wait::from).collect();
+    let [all, incident] = [false, true].map(|own| {
+        let sorts = times.iter().filter(|sort| (sort.0.0 == INCIDENT) == own);
+        sorts.flat_map(|sort| sort.1).copied().map(Wait::from).collect()
+    });
     let cores = times.values().flatten().sum::<Duration>().as_secs_f64() / judged_s;
-    let report = Report { loaded, narrow_per_s, all, cores, sorts: sorts.collect() };
+    let report = Report { loaded, narrow_per_s, all, incident, cores, sorts: sorts.collect() };
     publish(printer, "engine", &report)?;
 
     let mut checked = Checked::default();
+    checked.add_cablings(&cablings, &edited);
     checked.add_order(network, &events, &answers);
     checked.add_labels(network, &events, &answers);
     publish_check(printer, &checked)?;
@@ -136,8 +153,13 @@ fn sort_of(event: &Event, result: Outcome) -> (&'static str, &'static str, Strin
         Some(Op::SetPort { .. }) => "port",
         _ => "route",
     };
-    let narrow = if event.change.ops.len() < BULK_OPS { "narrow" } else { "bulk" };
-    (if event.broad { "broad" } else { narrow }, what, result.to_string())
+    let width = match event {
+        Event { incident: true, .. } => INCIDENT,
+        Event { broad: true, .. } => "broad",
+        _ if event.change.ops.len() >= BULK_OPS => "bulk",
+        _ => "narrow",
+    };
+    (width, what, result.to_string())
 }
 
 impl Display for Loaded {
@@ -154,10 +176,10 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (rate, cores) = (HumanCount(self.narrow_per_s as u64), self.cores);
         writeln!(f, "{rate} narrow changes a second; the wave would keep {cores:.2} cores busy")?;
-        writeln!(f, "  {:<24}{}     total", "time to judge", Waits::HEADING)?;
-        write!(f, "  {:<24}{}", "all", self.all)?;
+        writeln!(f, "  {:<28}{}     total", "time to judge", Waits::HEADING)?;
+        write!(f, "  {:<28}{}", "all", self.all)?;
         for (name, Sort { times, total_s }) in &self.sorts {
-            write!(f, "\n  {name:<24}{times} {total_s:>7.2} s")?;
+            write!(f, "\n  {name:<28}{times} {total_s:>7.2} s")?;
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Cuts one node of a local cluster off, in a network namespace that has nothing else in it.
+//! Cuts nodes of a local cluster off, in a network namespace that has nothing else in it.
 //!
 //! All nodes have one address, so the firewall tells their sockets apart by their group ids.
 
@@ -16,11 +16,12 @@ pub fn isolate() -> anyhow::Result<()> {
     heal()
 }
 
-/// Silently drops both directions of every connection on which the node sends a packet.
-pub fn cut_off(gid: u32) -> anyhow::Result<()> {
+/// Silently drops both directions of every connection on which one of these groups sends a packet.
+pub fn cut_off(gids: &[u32]) -> anyhow::Result<()> {
+    let gids = gids.iter().map(u32::to_string).collect::<Vec<_>>().join(", ");
     let chain =
         |hook, rule| format!("chain {hook} {{ type filter hook {hook} priority 0; {rule}; }};");
-    let mark = chain("output", format!("meta skgid {gid} ct mark set 1"));
+    let mark = chain("output", format!("meta skgid {{ {gids} }} ct mark set 1"));
     let drop = chain("input", "ct mark 1 drop".into());
     run("nft", &[&format!("table ip hopcheck {{ {mark} {drop} }}")])
 }

@@ -10,14 +10,16 @@ mod recheck;
 mod report;
 mod rig;
 mod timed;
+mod trouble;
 mod usage;
 
 use super::local::LocalOptions;
 use super::options::{WaveOptions, WorkloadOptions};
 use crate::output::{Exit, Printer};
 use background::{Harm, Victim};
-use hopcheck_workload::Scenario;
+use hopcheck_workload::{Incident, Scenario};
 use rig::Rig;
+use trouble::{Trouble, TroubleOptions};
 
 /// Measure a cluster on a generated workload, and check every answer
 ///
@@ -83,6 +85,8 @@ pub struct Args {
     #[command(flatten)]
     wave: WaveOptions,
     #[command(flatten)]
+    trouble: TroubleOptions,
+    #[command(flatten)]
     cluster: LocalOptions,
 }
 
@@ -102,7 +106,23 @@ enum Job {
 
 impl Args {
     fn scenario(&self, default_seconds: f64) -> anyhow::Result<Scenario> {
-        self.wave.scenario(self.workload.spec(), default_seconds)
+        let mut wave = self.wave.clone();
+        wave.seconds = wave.seconds.or(self.trouble.wave_s());
+        let mut scenario = wave.scenario(self.workload.spec(), default_seconds)?;
+        if let Some(span) = self.trouble.span_s() {
+            anyhow::ensure!(
+                span.end < scenario.seconds,
+                "the wave must outlast the trouble; raise --seconds"
+            );
+            if self.trouble.trouble == Some(Trouble::Overload) {
+                scenario.overload_s = span;
+            }
+        }
+        Ok(scenario)
+    }
+
+    fn needs_firewall(&self) -> bool {
+        self.cut_off.is_some() || self.trouble.trouble == Some(Trouble::CutOff)
     }
 
     fn outage(&self) -> Option<(Victim, Harm)> {
@@ -118,14 +138,28 @@ impl Args {
         );
         // Options that can't be met are refused before the long load.
         self.scenario(1.0)?;
-        if self.cut_off.is_some() {
+        anyhow::ensure!(
+            self.server.is_none() || !self.trouble.hits_nodes() && !self.needs_firewall(),
+            "that trouble needs a cluster of its own; leave out --server"
+        );
+        anyhow::ensure!(
+            self.wave.incident.is_none() || matches!(self.job, Job::Wave | Job::Engine),
+            "--incident needs --job wave or --job engine"
+        );
+        anyhow::ensure!(
+            !self.if_safe
+                || !self.workload.spec().has_unmodelled_rules()
+                    && self.wave.incident != Some(Incident::Unmodelled),
+            "the gate turns down what depends on an unmodelled rule, so this wave can't be gated"
+        );
+        if self.needs_firewall() {
             firewall::isolate()?;
         }
         // The engine's memory is measured in this process.
         if self.job != Job::Engine {
             crate::allocator::keep_freed_memory();
         }
-        let workload = self.workload.make()?;
+        let workload = self.workload.make(&self.wave)?;
         if let Some(draw) = workload.describe() {
             publish(printer, "draw", &draw)?;
         }
@@ -153,7 +187,7 @@ fn publish(
 fn publish_check(printer: &mut Printer, checked: &check::Checked) -> anyhow::Result<()> {
     if checked.wrong.count > 0 {
         printer.raise(Exit::Failure);
-    } else if checked.unanswered + checked.unknown.values().sum::<usize>() > 0 {
+    } else if checked.undecided() > 0 {
         printer.raise(Exit::Unknown);
     }
     publish(printer, "check", checked)

@@ -1,15 +1,17 @@
 //! The parts of a benchmark's results, as JSON and for people.
 
 use super::background::Outage;
+use super::trouble::Recovery;
 use super::usage::Usage;
 use crate::commands::measure::drive::Answer;
 use crate::commands::measure::waits::{Wait, Waits};
 use clap::ValueEnum;
-use hopcheck_workload::{Event, Scenario, Spec};
+use hopcheck_workload::{Event, Incident, Scenario, Spec};
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
+use std::ops::Range;
 
 pub fn name_of(value: &impl ValueEnum) -> String {
     value.to_possible_value().map(|it| it.get_name().to_owned()).unwrap_or_default()
@@ -23,6 +25,7 @@ pub struct Loaded {
     pub rules: u64,
     pub classes: u64,
     pub shards: usize,
+    pub replicas: usize,
     pub load_s: f64,
     pub redundant_s: f64,
 }
@@ -47,13 +50,15 @@ pub struct WaveReport {
     pub seconds: f64,
     /// Answers a second, from the start until the last answer.
     pub answered_per_s: f64,
-    /// Leaves out storms and stalls, like the next two.
+    /// Leaves out storms, stalls and an incident's own changes, like the next two.
     pub all: Waits,
     pub broad: Waits,
     /// Until a change was durable, which is before it has a verdict.
     pub acknowledged: Waits,
     pub stalled: Waits,
     pub storms: BTreeMap<String, Waits>,
+    pub incident: Waits,
+    pub recovery: Option<Recovery>,
     /// Of the changes due in each second.
     pub p99_by_second_ms: Vec<Wait>,
     pub dry_runs: Option<Waits>,
@@ -62,9 +67,16 @@ pub struct WaveReport {
 }
 
 impl WaveReport {
-    pub fn new(scenario: &Scenario, events: &[Event], answers: &[Answer]) -> WaveReport {
+    pub fn new(
+        scenario: &Scenario,
+        (events, answers): (&[Event], &[Answer]),
+        edits: impl Iterator<Item = Wait>,
+        trouble_s: Option<Range<f64>>,
+    ) -> WaveReport {
         let pairs = || events.iter().zip(answers);
-        let usual = || pairs().filter(|(event, _)| event.storm.is_none() && !event.stalled);
+        let usual = || {
+            pairs().filter(|(event, _)| event.storm.is_none() && !event.stalled && !event.incident)
+        };
         let wait = |(event, answer)| Wait::of(event, answer);
         let mut seconds = vec![Vec::new(); scenario.seconds.ceil() as usize];
         for pair in usual() {
@@ -89,6 +101,14 @@ impl WaveReport {
                 .iter()
                 .map(|&(storm, _)| (name_of(&storm), of_storm(storm)))
                 .collect(),
+            incident: pairs()
+                .filter(|it| it.0.incident && !it.0.stalled)
+                .map(wait)
+                .chain(edits)
+                .collect(),
+            recovery: trouble_s
+                .or(scenario.incident.map(|_| Incident::span_s(scenario.seconds)))
+                .map(|span| Recovery::new(span, usual().map(|it| (it.0.installed_us, wait(it))))),
             p99_by_second_ms: seconds
                 .into_iter()
                 .map(|waits| Waits::from_iter(waits).p99_ms)
@@ -111,7 +131,8 @@ impl Display for WaveReport {
         writeln!(f, "  {:<16}{}", "waits", Waits::HEADING)?;
         let rows =
             [("all", &self.all), ("broad", &self.broad), ("acknowledged", &self.acknowledged)];
-        let rows = rows.into_iter().chain([("in a stall", &self.stalled)]);
+        let rows =
+            rows.into_iter().chain([("in a stall", &self.stalled), ("incident", &self.incident)]);
         let rows = rows.chain(self.storms.iter().map(|(name, waits)| (name.as_str(), waits)));
         for (name, waits) in rows.chain(self.dry_runs.iter().map(|waits| ("dry runs", waits))) {
             if waits.count > 0 {
@@ -121,6 +142,9 @@ impl Display for WaveReport {
         if let Some((second, p99)) = self.p99_by_second_ms.iter().enumerate().max_by_key(|it| it.1)
         {
             write!(f, "  worst second: p99 {p99}, from {second} s")?;
+        }
+        if let Some(recovery) = &self.recovery {
+            write!(f, "\n  {recovery}")?;
         }
         if let Some(Outage { node, harm, at_s, redundant_after_s }) = &self.outage {
             write!(f, "\n  {node} was {} at {at_s:.1} s", harm.name())?;

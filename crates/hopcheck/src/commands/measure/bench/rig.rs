@@ -6,7 +6,8 @@ use super::recheck::Rechecker;
 use super::report::{Loaded, WaveReport};
 use super::usage::Meter;
 use super::{Args, publish, publish_check, publish_recheck};
-use crate::commands::measure::drive::{self, Driver, Moment};
+use crate::commands::measure::cabling;
+use crate::commands::measure::drive::{self, Answer, Driver, Moment};
 use crate::commands::measure::generate::json_lines;
 use crate::commands::measure::local::{LocalCluster, Process};
 use crate::commands::measure::waits::Wait;
@@ -17,7 +18,7 @@ use hopcheck_client::{Client, Target, Watched};
 use hopcheck_cluster::message::Status;
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Notice, Outcome, Position};
-use hopcheck_workload::{Scenario, Wave, Workload};
+use hopcheck_workload::{Cabling, Scenario, Wave, Workload};
 use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, Sender};
@@ -31,7 +32,8 @@ const RATE_PER_THREAD: f64 = 6_000.0;
 /// Late findings come within a second of the last report.
 const LATE_FINDINGS_DUE: Duration = Duration::from_secs(2);
 
-type Beside = anyhow::Result<(Option<Outage>, Option<Vec<(Outcome, Wait)>>)>;
+/// The outage, the dry runs, and the answers to edits.
+type Beside = anyhow::Result<(Option<Outage>, Option<Vec<(Outcome, Wait)>>, Vec<Answer>)>;
 
 pub struct Rig<'a> {
     pub args: &'a Args,
@@ -55,7 +57,7 @@ impl<'a> Rig<'a> {
         if args.wave.timed {
             options.flags.extend(["--clock-error-us".into(), args.wave.clock_error_us.to_string()]);
         }
-        if args.cut_off.is_some() {
+        if args.needs_firewall() {
             options.flags.extend(["--first-gid".into(), super::firewall::FIRST_GID.to_string()]);
         }
         let (local, server) = match &args.server {
@@ -108,7 +110,8 @@ impl<'a> Rig<'a> {
         }
         let (spec, switches) = (self.args.workload.spec(), network.switch_slots());
         let (classes, shards) = (status.classes, status.shards.len());
-        Ok(Loaded { spec, switches, rules, classes, shards, load_s, redundant_s })
+        let replicas = status.shards.iter().map(|shard| shard.replicas.len()).min().unwrap_or(1);
+        Ok(Loaded { spec, switches, rules, classes, shards, replicas, load_s, redundant_s })
     }
 
     fn declare_intents(&self, server: &str) -> anyhow::Result<()> {
@@ -155,7 +158,8 @@ impl<'a> Rig<'a> {
             self.wave.run(scenario)
         };
         let span = Duration::from_secs_f64(scenario.seconds);
-        let (beside, begin) = self.prepare_background(span)?;
+        let cablings = self.wave.cablings(scenario);
+        let (beside, begin) = self.prepare_background(span, &cablings)?;
         let (processes, mut meter) = (self.processes()?, None);
         let mut observe = |moment| {
             if let Moment::Start(start) = moment {
@@ -169,11 +173,17 @@ impl<'a> Rig<'a> {
                 .and_then(|()| drive::read_answers(path, self.workload.network(), &events))?,
             None => self.driver(scenario).replay(self.workload.network(), &events, observe)?,
         };
-        let mut report = WaveReport::new(scenario, &events, &answers);
-        report.nodes = meter.map(Meter::read).unwrap_or_default();
+        let nodes = meter.map(Meter::read).unwrap_or_default();
         let mut checked = Checked::default();
         drop(begin);
-        let (outage, dry_runs) = beside.join().expect("a panic ends the process")?;
+        let (outage, dry_runs, edited) = beside.join().expect("a panic ends the process")?;
+        checked.add_cablings(&cablings, &edited);
+        let edits = cablings.iter().zip(&edited).map(|(cabling, answer)| {
+            Wait::between(cabling.at_us, answer.answered_us.filter(|_| answer.is_decided()))
+        });
+        let trouble_s = args.trouble.span_s();
+        let mut report = WaveReport::new(scenario, (&events, &answers), edits, trouble_s.clone());
+        report.nodes = nodes;
         (report.outage, report.dry_runs) =
             (outage, dry_runs.map(|runs| checked.add_dry_runs(runs)));
         publish(printer, "wave", &report)?;
@@ -192,7 +202,8 @@ impl<'a> Rig<'a> {
                 &events,
                 &answers,
                 told,
-                (args.wave.clock_error_us, report.outage.is_some()),
+                (args.wave.clock_error_us, report.outage.is_some() || trouble_s.is_some()),
+                trouble_s.map(|span| span.end),
             );
         } else {
             checked.add_labels(network, &events, &answers);
@@ -207,22 +218,31 @@ impl<'a> Rig<'a> {
         Ok((report, checked))
     }
 
-    /// A thread for the outage and the dry runs, which waits to be told when the wave starts.
+    /// A thread for outages, trouble, dry runs and edits, which waits to be told when the wave starts.
     fn prepare_background(
         &self,
         span: Duration,
+        cablings: &[Cabling],
     ) -> anyhow::Result<(JoinHandle<Beside>, Sender<Instant>)> {
         let (outage, dry_runs) = (self.args.outage(), self.args.dry_runs);
         let lines = background::dry_run_lines(self.workload, dry_runs, span);
         let (client, processes, runtime) =
             (self.client.clone(), self.processes()?, self.runtime.handle().clone());
+        let times = cablings.iter().map(|it| it.at_us);
+        let edits = times.zip(cabling::lines(self.workload.network(), cablings)).collect();
+        let (trouble, patience) =
+            (self.args.trouble.clone(), Duration::from_secs(self.args.patience_s.into()));
         let (begin, begun) = mpsc::channel();
         let thread = std::thread::spawn(move || {
             let start = begun.recv()?;
-            let outage = Outage::cause(outage, &client, processes, start, span);
-            let both = futures::future::join(outage, background::dry_runs(&client, lines, start));
-            let (outage, dry_runs) = runtime.block_on(both);
-            Ok((outage?, dry_runs))
+            let (outage, troubled, dry_runs, edited) = runtime.block_on(futures::future::join4(
+                Outage::cause(outage, &client, &processes, start, span),
+                trouble.cause(&client, &processes, start),
+                background::dry_runs(&client, lines, start),
+                cabling::send(&client, edits, start, patience),
+            ));
+            troubled?;
+            Ok((outage?, dry_runs, edited?))
         });
         Ok((thread, begin))
     }
@@ -232,7 +252,8 @@ impl<'a> Rig<'a> {
         // A storm is as sudden as the highest rates, and a switch's own lateness would count.
         let busy = match scenario {
             Scenario { storms, .. } if !storms.is_empty() => cores,
-            Scenario { timing: Some(_), .. } => 4,
+            Scenario { overload_s, .. } if !overload_s.is_empty() => cores,
+            Scenario { timing: Some(_), .. } | Scenario { incident: Some(_), .. } => 4,
             _ => 2,
         };
         let threads = ((scenario.rate / RATE_PER_THREAD) as usize).max(busy).min(cores.div_ceil(3));
@@ -246,6 +267,7 @@ impl<'a> Rig<'a> {
             },
             threads: self.args.threads.map_or(threads, usize::from),
             patience: Duration::from_secs(self.args.patience_s.into()),
+            halts: self.args.trouble.halts_of_switches(),
         }
     }
 

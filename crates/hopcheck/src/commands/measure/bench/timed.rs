@@ -31,6 +31,8 @@ pub struct Timed {
     pub overdue: usize,
     /// From the last answer until no late report or suspicion was under review.
     pub reviewed_after_ms: u64,
+    /// From the end of a trouble until the last late finding for a change up to then, stalls apart.
+    pub late_after_trouble_s: Option<f64>,
     /// Not reported, having stood for less than four times the clock error.
     pub too_brief: usize,
     pub missed: usize,
@@ -46,6 +48,7 @@ impl Checked {
         answers: &[Answer],
         (notices, reviewed_after): (&[Notice], Duration),
         (clock_error_us, had_outage): (u64, bool),
+        trouble_end_s: Option<f64>,
     ) {
         let _spinner = progress::spinner("looking for phantoms and misses");
         let network = oracle.network().clone();
@@ -102,6 +105,11 @@ impl Checked {
                 }
             }
         }
+        timed.late_after_trouble_s = trouble_end_s.map(|end_s| {
+            let is_owed = |own: &Event| !own.stalled && own.installed_us as f64 <= end_s * 1e6;
+            let owed = late.iter().filter(|it| is_owed(&events[it.0]));
+            owed.map(|it| logged_us(it.1) as f64 / 1e6 - end_s).fold(0.0, f64::max)
+        });
         let mut delays: Vec<u64> =
             late.iter().filter(|it| events[it.0].stalled).filter_map(delay_ms).collect();
         delays.sort_unstable();
@@ -167,6 +175,8 @@ impl Display for Timed {
              {late_longest_ms}), {} overdue; {withdrawals} suspicions withdrawn; {} changes unchecked; reviews \
              ended {} ms after the last answer",
             self.overdue, self.unchecked, self.reviewed_after_ms,
-        )
+        )?;
+        let mut after_s = self.late_after_trouble_s.iter();
+        after_s.try_for_each(|it| write!(f, "; the trouble's were all in {it:.1} s after it"))
     }
 }

@@ -1,0 +1,146 @@
+//! `hopcheck draws`.
+
+mod bounded;
+mod figures;
+
+use super::options::{positive, scale};
+use crate::output::{Exit, Printer};
+use bounded::Limits;
+use figures::{Figures, Summary};
+use hopcheck_workload::{Shape, Spec};
+use serde::Serialize;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc;
+use std::time::Duration;
+
+/// Benchmark fresh draws of the family, and list the worst and the median
+///
+/// Each draw is a `hopcheck bench family` in a process of its own, which is ended at a limit on time
+/// or memory. On a cluster, one draw in five is timed and one is gated. Exit status: 2 if any answer
+/// is wrong or a run failed, 3 if any is missing or unknown or a limit was reached, and 0 otherwise.
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many draws
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..))]
+    count: u16,
+    /// The first draw's seed [default: a random one]
+    #[arg(long)]
+    seed: Option<u32>,
+    /// The size, as a share of the full number of rules, up to 2
+    #[arg(long, default_value_t = 1.0, value_parser = scale)]
+    scale: f64,
+    /// How long each wave lasts
+    #[arg(long, default_value_t = 14.0, value_parser = positive)]
+    seconds: f64,
+    /// Measure the engine alone, on one core. The waits are then times to judge
+    #[arg(long)]
+    engine: bool,
+    /// Also run each draw that has ACLs with them respelled, and give the ratio of the costs
+    #[arg(long)]
+    respell: bool,
+    /// How many to run at a time. More than one spoils a cluster's figures
+    #[arg(long, default_value_t = 1, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
+    parallel: u16,
+    /// End a run that takes longer. The engine stops judging after half of it
+    #[arg(long, default_value_t = 300.0, value_name = "S", value_parser = positive)]
+    limit_s: f64,
+    /// End a run whose processes take more memory
+    #[arg(long, default_value_t = 48.0, value_name = "GIB", value_parser = positive)]
+    limit_gib: f64,
+    /// More flags for `hopcheck bench`, such as --recheck 100 or --incident rack
+    #[arg(last = true, value_name = "BENCH FLAGS")]
+    flags: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Mode {
+    Engine,
+    Plain,
+    Timed,
+    Gated,
+}
+
+impl Args {
+    pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
+        let (draws, next) = (self.draws(), AtomicUsize::new(0));
+        let (tell, told) = mpsc::channel();
+        let mut all = Vec::new();
+        std::thread::scope(|scope| {
+            for _ in 0..self.parallel {
+                let (tell, take) =
+                    (tell.clone(), || draws.get(next.fetch_add(1, Ordering::Relaxed)));
+                let measured =
+                    std::iter::from_fn(take).map(|&(seed, mode)| self.measure(seed, mode));
+                scope.spawn(move || measured.map(|it| tell.send(it)).all(|sent| sent.is_ok()));
+            }
+            drop(tell);
+            for figures in told {
+                let figures = figures?;
+                printer.raise(figures.exit);
+                printer.either(&serde_json::json!({"draw": figures}), &figures)?;
+                printer.flush()?;
+                all.push(figures);
+            }
+            anyhow::Ok(())
+        })?;
+        let summary = Summary::of(&all);
+        Ok(printer.either(&serde_json::json!({"summary": summary}), &summary)?)
+    }
+
+    /// Seeds in a row. A gate turns `unknown` down for good, so a draw with unmodelled rules leaves
+    /// its turn to be gated to the next.
+    fn draws(&self) -> Vec<(u64, Mode)> {
+        let first = self.seed.unwrap_or_else(|| rand::random_range(1_000_000..u32::MAX));
+        let mut owed = 0;
+        let mode = |number: u64| {
+            let seed = u64::from(first) + number;
+            let can_gate =
+                !Spec { shape: Shape::Family, scale: self.scale, seed }.has_unmodelled_rules();
+            owed += usize::from(number % 5 == 2);
+            let mode = match number % 5 {
+                _ if self.engine => Mode::Engine,
+                1 => Mode::Timed,
+                _ if owed > 0 && can_gate => Mode::Gated,
+                _ => Mode::Plain,
+            };
+            owed -= usize::from(mode == Mode::Gated);
+            (seed, mode)
+        };
+        (0..self.count.into()).map(mode).collect()
+    }
+
+    fn measure(&self, seed: u64, mode: Mode) -> anyhow::Result<Figures> {
+        let Args { scale, seconds, limit_s, .. } = self;
+        let mode_flags = match mode {
+            Mode::Engine => format!("--job engine --judge-s {}", limit_s / 2.0),
+            Mode::Plain => String::new(),
+            Mode::Timed => "--timed".into(),
+            Mode::Gated => "--if-safe".into(),
+        };
+        let limits = Limits {
+            time: Duration::from_secs_f64(*limit_s),
+            memory_bytes: (self.limit_gib * f64::from(1 << 30)) as u64,
+        };
+        let run = |more: &str| {
+            let own = format!(
+                "family --seed {seed} --scale {scale} --seconds {seconds} {mode_flags} {more}"
+            );
+            let flags = own.split_whitespace().chain(self.flags.iter().map(String::as_str));
+            anyhow::Ok(Figures::read(seed, mode, &bounded::bench(flags, limits)?))
+        };
+        let mut figures = run("")?;
+        if self.respell && !figures.description.contains("no ACLs") {
+            figures.compare_with(&run("--respell")?);
+        }
+        Ok(figures)
+    }
+}
+
+fn exit_of(code: Option<i32>) -> Exit {
+    match code {
+        Some(0) => Exit::default(),
+        Some(3) => Exit::Unknown,
+        _ => Exit::Failure,
+    }
+}
