@@ -1,12 +1,14 @@
-//! Data folders that released versions wrote, which this version must open whole.
+//! Data folders and backups that released versions wrote, which this version must open whole.
 //!
-//! `tests/stored/` has an archive for each. Never change one: add another with `write_archive`.
+//! `tests/stored/` has an archive for each. Never change one: add another, as `docs/storage.md` says.
 
-use crate::harness::{Cluster, change, eventually, route};
+use crate::harness::{Cluster, Run, change, eventually, free_ports, route};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+const BACKUP: &str = "backup";
+const CONFIG: &str = "--config=cluster/cluster.toml";
 const ANSWERS: &str = "answers.json";
 
 fn archives() -> PathBuf {
@@ -56,7 +58,9 @@ fn answers(cluster: &Cluster) -> Value {
         lines.iter().map(|it| it[field].clone()).collect::<Vec<_>>()
     };
     let watch = || lines("watch", &["--from", "0", "--until", &last]);
+    let waiver = |it: &Value| ["id", "expect", "reason", "expires"].map(|field| it[field].clone());
     json!({
+        "waivers": lines("waivers", &[]).iter().map(waiver).collect::<Vec<_>>(),
         "verdicts": watch().iter().map(crate::harness::brief).collect::<Vec<_>>(),
         "positions": of(watch(), "position"),
         "meta": of(watch(), "meta"),
@@ -69,26 +73,65 @@ fn answers(cluster: &Cluster) -> Value {
     })
 }
 
+/// Each archive, unpacked.
+fn unpacked() -> impl Iterator<Item = (PathBuf, tempfile::TempDir)> {
+    std::fs::read_dir(archives()).unwrap().map(|entry| {
+        let (archive, dir) = (entry.unwrap().path(), tempfile::tempdir().unwrap());
+        tar(&["-xz"], &archive, dir.path());
+        (archive, dir)
+    })
+}
+
+/// An older archive has fewer sorts of answer.
+fn assert_is_whole(cluster: &Cluster, archive: &Path) {
+    let written = std::fs::read(cluster.dir.path().join(ANSWERS)).unwrap();
+    let (written, found): (Value, _) =
+        (serde_json::from_slice(&written).unwrap(), answers(cluster));
+    for (sort, written) in written.as_object().unwrap() {
+        assert_eq!(found[sort], *written, "the {sort} of {}", archive.display());
+    }
+    assert_eq!(cluster.submit(&change("spine2", 3, &[])).verdicts(), ["spine2 3 refused"]);
+    assert_eq!(cluster.submit(&change("spine3", 1, &[])).verdicts(), ["spine3 1 safe"]);
+}
+
 #[test]
 fn folders_of_earlier_releases_open_whole() {
-    let archives: Vec<_> =
-        std::fs::read_dir(archives()).unwrap().map(|it| it.unwrap().path()).collect();
-    assert!(!archives.is_empty());
-    for archive in archives {
-        let dir = tempfile::tempdir().unwrap();
-        tar(&["-xz"], &archive, dir.path());
-        let written: Value =
-            serde_json::from_slice(&std::fs::read(dir.path().join(ANSWERS)).unwrap()).unwrap();
-        let cluster = Cluster::start_in(dir, &[]);
-        assert_eq!(answers(&cluster), written, "{}", archive.display());
-        assert_eq!(cluster.submit(&change("spine2", 3, &[])).verdicts(), ["spine2 3 refused"]);
-        assert_eq!(cluster.submit(&change("spine3", 1, &[])).verdicts(), ["spine3 1 safe"]);
-    }
+    let opened =
+        unpacked().map(|(archive, dir)| assert_is_whole(&Cluster::start_in(dir, &[]), &archive));
+    assert!(opened.count() > 0);
+}
+
+#[test]
+fn backups_of_earlier_releases_are_restored_whole() {
+    let with_backups = unpacked().filter(|(_, dir)| dir.path().join(BACKUP).exists());
+    let restored = with_backups.map(|(archive, dir)| {
+        for name in ["log1", "log2", "log3"] {
+            std::fs::remove_dir_all(dir.path().join("cluster").join(name)).unwrap();
+        }
+        // The ports in its file may be another test's by now, and `restore` would ask at them.
+        let (file, (port, _reserved)) = (dir.path().join("cluster/cluster.toml"), free_ports());
+        let mut config = hopcheck_net::Config::load(&file).unwrap();
+        for (node, port) in config.nodes.iter_mut().zip(port..) {
+            node.address = format!("127.0.0.1:{port}");
+        }
+        config.save(&file).unwrap();
+        let restore = ["log", "restore", CONFIG, BACKUP, "--name=log1", "--give-up=log2,log3"];
+        Run::new(dir.path(), &restore, "").exits(0);
+        assert_is_whole(&Cluster::start_in(dir, &[]), &archive);
+    });
+    assert!(restored.count() > 0);
 }
 
 #[test]
 #[ignore = "run once for a release that changes what is stored"]
 fn write_archive() {
+    let name = std::env::var("HOPCHECK_ARCHIVE").unwrap_or(env!("CARGO_PKG_VERSION").into());
+    let archive = archives().join(format!("{name}.tar.gz"));
+    assert!(
+        !archive.exists(),
+        "{} exists; give another name in HOPCHECK_ARCHIVE",
+        archive.display()
+    );
     let mut cluster = Cluster::fabric(&[]);
     cluster.stop();
     // With frequent snapshots, the folder has checkpoints and history files as well as a log.
@@ -106,6 +149,9 @@ fn write_archive() {
     for seq in 1..=150 {
         cluster.submit(&change("tor2", seq, &[route(&format!("10.1.2.{seq}"), &["h"])])).exits(0);
     }
+    let now_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+    let timed = json!({"switch": "tor2", "seq": 151, "time_us": now_us, "ops": []});
+    cluster.submit(&timed.to_string()).exits(0);
     cluster.run(
         "edit",
         &["-"],
@@ -115,8 +161,8 @@ fn write_archive() {
         Some(cluster.status()).filter(|it| it["stored"] == it["position"])
     });
     std::fs::write(cluster.dir.path().join(ANSWERS), answers(&cluster).to_string()).unwrap();
+    Run::new(cluster.dir.path(), &["log", "backup", CONFIG, BACKUP], "").exits(0);
     cluster.stop();
-    let archive = archives().join(format!("{}.tar.gz", env!("CARGO_PKG_VERSION")));
     let contents = [
         "-cz",
         "--owner=0",
@@ -124,6 +170,7 @@ fn write_archive() {
         "--exclude=logs",
         "--exclude=nodes.json",
         ANSWERS,
+        BACKUP,
         "network.json",
         "cluster",
     ];

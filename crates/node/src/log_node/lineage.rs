@@ -7,15 +7,19 @@ use super::LogNode;
 use crate::process::Clock;
 
 const BLOB: &str = "founded";
+const FORMAT_VERSION: u8 = 1;
 
 /// To be logged ahead of a new log's network.
 pub fn founding() -> Entry {
     let now_us = Clock::start().now_us();
-    Entry::Blob { name: BLOB.into(), value: Some(now_us.to_le_bytes().to_vec().into()) }
+    Entry::value(BLOB, FORMAT_VERSION, &now_us.to_le_bytes())
 }
 
 pub fn of(node: &LogNode) -> Lineage {
-    let founded = node.ledger.head().blobs.get(BLOB).and_then(|it| it.first_chunk().copied());
+    let head = node.ledger.head();
+    // Up to release 0.4.0 it was the eight bytes alone.
+    let bare = head.blobs.get(BLOB).and_then(|it| it[..].try_into().ok());
+    let founded = bare.or_else(|| head.value(BLOB, FORMAT_VERSION));
     Lineage {
         founded_us: founded.map_or(0, u64::from_le_bytes),
         generation: node.log.status().generation(),

@@ -61,8 +61,10 @@ pub fn shared(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared").join(path)
 }
 
+/// This build, unless `HOPCHECK_UNDER_TEST` names another.
 pub fn hopcheck() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_hopcheck"))
+    let other = std::env::var_os("HOPCHECK_UNDER_TEST");
+    Command::new(other.unwrap_or(env!("CARGO_BIN_EXE_hopcheck").into()))
 }
 
 /// What a finished command left.
