@@ -66,7 +66,11 @@ fn measure_traffic(stats: &Stats, readings: &mut Readings) {
 fn measure_cluster(status: &Status, readings: &mut Readings) {
     let mut gauge = |name, help, value: u64| readings.gauge(name, help, value);
     gauge("cluster_ready", "Whether every shard can judge", status.ready.into());
-    gauge("cluster_redundant", "Whether every shard has all its replicas", status.redundant.into());
+    gauge(
+        "cluster_redundant",
+        "Whether no log node or replica is missing",
+        status.redundant.into(),
+    );
     gauge("cluster_term", "Rises with each election", status.term);
     gauge("cluster_position", "The last acknowledged position", status.position.0);
     gauge("cluster_retained_from", "The oldest position retained", status.retained_from.0);

@@ -22,7 +22,8 @@ pub struct Status {
     pub base: BaseStatus,
     /// Whether every shard has a replica that has caught up.
     pub ready: bool,
-    /// Whether every shard has all its replicas, caught up, and none is being moved.
+    /// Whether every log node that votes is caught up, and every shard has all its replicas, caught
+    /// up, and none is being moved.
     pub redundant: bool,
     /// Summed over the shards. A rule that covers several counts in each.
     pub rules: u64,
