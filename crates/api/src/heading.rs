@@ -24,9 +24,10 @@ impl Heading {
         line: &[u8],
         position: Option<Position>,
         waits_for: Option<&str>,
+        needs_seq: bool,
     ) -> Verdict {
         if position.is_none()
-            && let Some(refusal) = json::refusal_anywhere(line)
+            && let Some(refusal) = json::refusal_anywhere(line, needs_seq)
         {
             return Verdict::refused(refusal.switch, refusal.seq, refusal.error);
         }

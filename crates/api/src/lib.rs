@@ -5,6 +5,7 @@ pub mod bare;
 mod codec;
 mod datagram;
 mod heading;
+mod key;
 mod numbered;
 mod verdict;
 
@@ -14,6 +15,7 @@ pub use codec::SmallCodec;
 pub use datagram::{BeaconKey, DATAGRAM_BYTES, Datagram};
 pub use generated::*;
 pub use heading::Heading;
+pub use key::Key;
 pub use numbered::Numbered;
 
 mod generated {

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 pub use error::Error;
 pub use gateways::Stub;
+pub use hopcheck_api::Key;
 pub use load::{BadLine, Loaded};
 pub use propose::Proposal;
 pub use queries::Watched;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopcheck_api::{BATCH_BYTES, Change, Heading, ProposeOptions, ProposeRequest};
+use hopcheck_api::{BATCH_BYTES, Change, Heading, Key, ProposeOptions, ProposeRequest};
 use hopcheck_model::Verdict;
 
 use crate::error::Failure;
@@ -16,6 +16,8 @@ pub struct Proposal {
     pub dry_run: bool,
     pub atomic: bool,
     pub deadline: Option<Duration>,
+    /// As in [`SessionOptions`](crate::SessionOptions).
+    pub key: Option<Key>,
 }
 
 impl Client {
@@ -23,12 +25,13 @@ impl Client {
     /// those of a dry run are on one cut.
     pub async fn propose(
         &self,
-        Proposal { dry_run, atomic, deadline }: Proposal,
+        Proposal { dry_run, atomic, deadline, key }: Proposal,
         lines: &[(u64, Bytes)],
     ) -> Result<Vec<(u64, Verdict)>, Error> {
-        let options =
-            ProposeOptions { dry_run, atomic, attempt: rand::random(), deadline_ms: None };
-        let mut requests = vec![ProposeRequest { options: Some(options), ..Default::default() }];
+        let attempt = key.map_or_else(rand::random, Key::attempt);
+        let options = ProposeOptions { dry_run, atomic, attempt, ..ProposeOptions::default() };
+        let mut requests =
+            vec![ProposeRequest { options: Some(options.clone()), ..Default::default() }];
         let mut bytes = 0;
         for (id, line) in lines {
             if bytes >= BATCH_BYTES {
@@ -49,8 +52,9 @@ impl Client {
                     verdicts.push((message.id, message.decode_verdict().map_err(Error::from)?));
                 }
             }
-            if verdicts.iter().any(|(_, verdict)| verdict.is_spent_attempt()) {
-                requests[0].options = Some(ProposeOptions { attempt: rand::random(), ..options });
+            if key.is_none() && verdicts.iter().any(|(_, verdict)| verdict.is_spent_attempt()) {
+                requests[0].options =
+                    Some(ProposeOptions { attempt: rand::random(), ..options.clone() });
                 return Err(Failure::spent_attempt());
             }
             verdicts.sort_by_key(|(id, _)| *id);
@@ -59,8 +63,9 @@ impl Client {
         let answered = self.gateways.persist(None, attempt);
         tokio::time::timeout(deadline.unwrap_or(Duration::MAX), answered).await.unwrap_or_else(
             |_| {
-                let overdue =
-                    |(id, line): &(u64, Bytes)| (*id, Heading::past_deadline(line, None, None));
+                let overdue = |(id, line): &(u64, Bytes)| {
+                    (*id, Heading::past_deadline(line, None, None, false))
+                };
                 Ok(lines.iter().map(overdue).collect())
             },
         )

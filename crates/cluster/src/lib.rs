@@ -14,8 +14,8 @@ mod touched;
 pub use hopcheck_gate::{EditId, Moment, Spots};
 pub use hopcheck_rewind::Slice;
 pub use leader::{
-    Bucket, EditOutcome, FilterTable, Inheritance, Leader, LinkId, Output, QuestionId, Responses,
-    Settings, Tag, Weights,
+    Bucket, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Output, QuestionId,
+    Responses, Settings, Tag, Weights, has_base,
 };
 pub use map::ShardId;
 pub use replica::{Lack, Replica};

@@ -87,8 +87,11 @@ impl<T: Clone> Gate<T> {
         }
         if candidate.turn.is_some() {
             if let Some((_, before)) = self.memory.recorded(candidate.attempt) {
-                let before = before.clone();
-                self.repeat_unnumbered(candidate, &before);
+                number(&mut candidate.step, |it| before.get(&it).copied().unwrap_or_default());
+                self.tell_seqs(&candidate);
+                self.out
+                    .actions
+                    .push(Action::Repeat(candidate.asker.tags().into(), candidate.step));
                 return None;
             }
             let before = |it| assumed.get(&it).copied().unwrap_or_else(|| view.placed_seq(it));
@@ -99,16 +102,6 @@ impl<T: Clone> Gate<T> {
             Arc::make_mut(&mut candidate.step).expect = waived;
         }
         Some(candidate)
-    }
-
-    /// Answers a copy of an unnumbered step that is recorded, as a repeat under its `seq`s.
-    fn repeat_unnumbered(&mut self, mut candidate: Candidate<T>, before: &BTreeMap<SwitchId, Seq>) {
-        if !candidate.seqs().all(|(switch, _)| before.contains_key(&switch)) {
-            return self.out.refuse(candidate.asker, "this key was used for another change");
-        }
-        number(&mut candidate.step, |switch| before[&switch]);
-        self.tell_seqs(&candidate);
-        self.out.actions.push(Action::Repeat(candidate.asker.tags().into(), candidate.step));
     }
 
     /// Deals with a candidate that can't be placed now.

@@ -85,6 +85,7 @@ impl<T: Clone> Gate<T> {
     pub fn handle_step(&mut self, mut changes: Vec<(T, Change)>, attempt: u64, view: &View<T>) {
         sort_by_seq(&mut changes);
         let (asker, step) = unzip(changes);
+        let attempt = attempt ^ digest(&step);
         let numbered = step.changes.iter().filter(|change| change.seq != Seq(0)).count();
         if numbered != 0 && numbered != step.changes.len() {
             self.out.refuse(asker, "give every line of an atomic step a seq, or none");
@@ -233,6 +234,15 @@ fn sort_by_seq<T>(changes: &mut [(T, Change)]) {
     if changes.len() > 1 && !changes.iter().all(|(_, change)| is_next(change)) {
         changes.sort_by_key(|(_, change)| (change.switch, change.seq));
     }
+}
+
+/// Makes a key that is used again for another step name another attempt.
+fn digest(step: &Step) -> u64 {
+    let parts = step
+        .changes
+        .iter()
+        .flat_map(|it| [it.switch.0.into(), it.seq.0, it.ops_digest(), it.expect.len() as u64]);
+    parts.fold(0, |sum, part| (sum ^ part).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31))
 }
 
 fn unzip<T>(changes: Vec<(T, Change)>) -> (Asker<T>, Step) {

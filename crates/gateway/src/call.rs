@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 
 use futures::{Stream, StreamExt};
 use hopcheck_api::{Change, SubmitRequest, SubmitResponse};
-use hopcheck_model::json::parse_change;
+use hopcheck_model::json::parse_line_of_changes;
 use tonic::Status;
 
 use crate::core::{CallId, Forbidden, Line, Settings};
@@ -22,6 +22,7 @@ pub(crate) const INLINE_BYTES: usize = 512 << 10;
 struct Call {
     worker: Arc<Worker>,
     id: CallId,
+    needs_seq: bool,
 }
 
 impl Drop for Call {
@@ -47,9 +48,10 @@ pub(crate) fn answer<S>(
 where
     S: Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin,
 {
+    let needs_seq = settings.needs_seq();
     let id = worker.state.lock().core.open(settings);
     futures::stream::try_unfold(
-        (Call { worker, id }, Some(requests)),
+        (Call { worker, id, needs_seq }, Some(requests)),
         async |(call, mut requests)| {
             loop {
                 match poll_fn(|context| call.poll(&mut requests, context)).await {
@@ -110,9 +112,11 @@ impl Call {
             return lines;
         }
         let Some(network) = self.worker.state.lock().core.network().cloned() else { return lines };
+        let needs_seq = self.needs_seq;
         let parse = move || {
             for line in &mut lines {
-                line.parsed = Some(Box::new(parse_change(&network, &line.json)));
+                line.parsed =
+                    Some(Box::new(parse_line_of_changes(&network, &line.json, needs_seq)));
             }
             lines
         };

@@ -49,20 +49,29 @@ impl Peer {
         requests: impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin,
     ) -> impl Stream<Item = Result<SubmitResponse, Status>> + Send {
         let opened = requests.into_future().map(move |(first, rest)| {
-            let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options);
-            let SubmitOptions { if_safe, attempt, deadline_ms, acks } = options.unwrap_or_default();
+            let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options.clone());
+            let SubmitOptions { if_safe, attempt, deadline_ms, acks, key } =
+                options.unwrap_or_default();
             let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
-            let settings = Settings { acks, ..self.settings(mode, attempt, deadline_ms) };
+            let settings = Settings { acks, ..self.settings(mode, attempt, &key, deadline_ms) };
             call::answer(self.worker, settings, stream::iter(first).chain(rest))
         });
         opened.flatten_stream()
     }
 
-    pub fn settings(&self, mode: Mode, attempt: u64, deadline_ms: Option<u64>) -> Settings {
+    pub fn settings(
+        &self,
+        mode: Mode,
+        attempt: u64,
+        key: &str,
+        deadline_ms: Option<u64>,
+    ) -> Settings {
         let deadline_us = deadline_ms.map(|ms| ms.saturating_mul(1000));
+        let attempt = if key.is_empty() { attempt } else { hopcheck_api::Key::new(key).attempt() };
+        let is_keyed = attempt != 0;
         // Two clients that give no number are not making the same attempt.
-        let attempt = if attempt == 0 { rand::random() } else { attempt };
-        Settings { mode, caller: self.caller.clone(), attempt, deadline_us, acks: false }
+        let attempt = if is_keyed { attempt } else { rand::random() };
+        Settings { mode, caller: self.caller.clone(), attempt, is_keyed, deadline_us, acks: false }
     }
 
     pub fn must_be_admin(&self, deed: &str) -> Result<(), Status> {
@@ -127,13 +136,14 @@ impl Hopcheck for Service {
                 break;
             }
         }
-        let ProposeOptions { dry_run, atomic, attempt, deadline_ms } = options.unwrap_or_default();
+        let ProposeOptions { dry_run, atomic, attempt, deadline_ms, key } =
+            options.unwrap_or_default();
         let mode = match (dry_run, atomic) {
             (true, atomic) => Mode::DryRun { atomic },
             (false, true) => Mode::Atomic,
             (false, false) => return Err(Status::invalid_argument("set `dry_run` or `atomic`")),
         };
-        let settings = peer.settings(mode, attempt, deadline_ms);
+        let settings = peer.settings(mode, attempt, &key, deadline_ms);
         let file = stream::iter([Ok(SubmitRequest { changes, ..SubmitRequest::default() })]);
         let keep_counting = move |_: &_| {
             let _file = &peer.upload;

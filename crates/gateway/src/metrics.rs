@@ -20,7 +20,11 @@ impl Gateway {
 
 impl Monitored for Gateway {
     fn obstacle(&self) -> Option<String> {
-        (!self.has_leader()).then(|| "this gateway can't reach a leader of the log".into())
+        let has_base = || self.workers.iter().any(|worker| worker.state.lock().core.has_base);
+        match self.has_leader() {
+            false => Some("this gateway can't reach a leader of the log".into()),
+            true => (!has_base()).then(|| "no base is loaded".into()),
+        }
     }
 
     async fn measure(&self, readings: &mut Readings) {

@@ -20,7 +20,7 @@ pub struct Status {
     /// How many acknowledged steps have no verdict yet.
     pub lag: u64,
     pub base: BaseStatus,
-    /// Whether every shard has a replica that has caught up.
+    /// Whether there is a base, and every shard has a replica that has caught up.
     pub ready: bool,
     /// Whether every log node that votes is caught up, and every shard has all its replicas, caught
     /// up, and none is being moved.
@@ -53,6 +53,13 @@ pub struct Status {
     pub blind_spots: Vec<BlindSpot>,
     /// How many faults the tracker has open. It may be some seconds behind.
     pub open_faults: u64,
+}
+
+impl Status {
+    /// Releases up to 0.4.0 took changes without a base, and such a cluster has started with no rules.
+    pub fn has_base(&self) -> bool {
+        self.base == BaseStatus::Loaded || self.position > Position(0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

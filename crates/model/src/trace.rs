@@ -17,6 +17,9 @@ pub struct Trace {
     /// The rules on the way that the model can't express, for people. With any, the real paths may differ.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unmodelled: Vec<String>,
+    /// Likewise the switches on the way whose tables aren't known, on a cluster's latest cut.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blind_spots: Vec<String>,
 }
 
 /// Whether some path from an entry is delivered now and none was, or the reverse.

@@ -55,7 +55,8 @@ impl Oracle {
         let paths = ways.iter().map(|way| states.path(way)).collect();
         let (header, unmodelled) =
             (header.named(self.network()), Vec::from_iter(states.unmodelled));
-        let trace = Trace { position: None, header, complete, paths, unmodelled };
+        let trace =
+            Trace { position: None, header, complete, paths, unmodelled, blind_spots: Vec::new() };
         (trace, states.looked_up.iter().map(|&key| KeyRange { first: key, last: key }).collect())
     }
 }

@@ -112,13 +112,15 @@ impl Replay {
             let ReplayOptions { deadline, if_safe, .. } = options;
             let if_safe = if_safe && index % options.gate_one_in == 0;
             let own_connection = Some(trace.home(index));
-            let settings = SessionOptions { if_safe, deadline, acks: true, own_connection };
+            let settings =
+                SessionOptions { if_safe, key: None, deadline, acks: true, own_connection };
             let tell = tell.clone();
             let report = move |event| drop(tell.send((Instant::now(), event)));
             let (session, driver) = client.session(settings, report);
             drivers.spawn(driver);
             let source = trace.switches[index].clone().filter(|_| trace.is_timed);
             let mut switch = Switch::new(session, reporter.clone(), source, earliest_us);
+            switch.is_gated = if_safe;
             // The start is not before now, so no line has a time that this report covers.
             switch.report(unix_us() + offset_us, -1);
             switches.push(switch);

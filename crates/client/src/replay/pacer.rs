@@ -29,6 +29,8 @@ pub(super) struct Switch {
     reporter: Option<Session>,
     /// Set if the switch is a source.
     name: Option<Name>,
+    /// It installs nothing before the gate has recorded it, so its reports wait for no change.
+    pub is_gated: bool,
     seq: Seq,
     /// The earliest `time_us` of the lines not yet sent, which no report may reach.
     unsent_us: i64,
@@ -47,6 +49,7 @@ impl Switch {
             session,
             reporter,
             name,
+            is_gated: false,
             seq: Seq(0),
             unsent_us,
             reported_us: i64::MIN,
@@ -91,7 +94,10 @@ impl Pacer {
             let report_due_us = slot(now_us + self.report_every_us);
             while let Some((index, line)) = lines.next_if(|(_, it)| it.at_us as i64 <= now_us) {
                 let switch = &mut self.switches[line.switch];
-                (switch.seq, switch.unsent_us) = (switch.seq.max(line.seq), line.time_us);
+                switch.unsent_us = line.time_us;
+                if !switch.is_gated {
+                    switch.seq = switch.seq.max(line.seq);
+                }
                 let mark = switch.mark(start_us, now_us);
                 if mark.is_some() {
                     switch.report_due_us = report_due_us;

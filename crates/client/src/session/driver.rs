@@ -38,7 +38,13 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
         options: SessionOptions,
         report: F,
     ) -> Self {
-        Self { gateways, shared, options, attempt: rand::random(), report: Mutex::new(report) }
+        Self {
+            gateways,
+            shared,
+            options,
+            attempt: options.key.map_or_else(rand::random, hopcheck_api::Key::attempt),
+            report: Mutex::new(report),
+        }
     }
 
     pub async fn run(self) -> Result<(), Error> {
@@ -153,8 +159,12 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
         };
         let SessionOptions { if_safe, acks, deadline, .. } = self.options;
         let acks = acks || deadline.is_some();
-        let mut options =
-            Some(SubmitOptions { if_safe, attempt: self.attempt, deadline_ms: None, acks });
+        let mut options = Some(SubmitOptions {
+            if_safe,
+            attempt: self.attempt,
+            acks,
+            ..SubmitOptions::default()
+        });
         futures::stream::poll_fn(move |context| {
             let mut state = shared.state.lock();
             if state.call != call {

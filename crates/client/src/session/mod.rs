@@ -24,6 +24,10 @@ use crate::{Client, Error};
 pub struct SessionOptions {
     /// Record a change only if it is safe or expected at its own position.
     pub if_safe: bool,
+    /// With `if_safe`, lines may leave out their `seq`, and the gate gives each its switch's next.
+    /// A session rides out failures by itself. A key lets another one, after a crash, send the same
+    /// lines in the same order without recording any twice.
+    pub key: Option<hopcheck_api::Key>,
     /// Answer `unknown` (`deadline`) this long after [`Session::send`], even with no gateway.
     pub deadline: Option<Duration>,
     /// Report [`Event::Acked`] too.
@@ -112,6 +116,7 @@ impl Client {
     ) -> (Session, impl Future<Output = Result<(), Error>> + Send + use<F>) {
         let (state, changed) = Default::default();
         let shared = Arc::new(Shared { state, deadline: options.deadline, changed });
+        shared.state.lock().outbox.is_gated = options.if_safe;
         let driver = Driver::new(self.gateways.clone(), shared.clone(), options, report);
         (Session { shared }, driver.run())
     }

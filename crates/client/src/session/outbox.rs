@@ -58,6 +58,7 @@ pub(super) struct Outbox {
     /// `Some(false)` until the request for it has gone out.
     sync: Option<bool>,
     pub time_offset_us: i64,
+    pub is_gated: bool,
     pub is_finished: bool,
     give_up_held: bool,
     has_sent_end: bool,
@@ -237,9 +238,11 @@ impl Outbox {
         Ok(())
     }
 
-    /// Makes a new attempt of a gated line, unless its deadline has passed.
+    /// Makes a new attempt of a gated line, unless its deadline has passed, or it has no `seq` to
+    /// keep it ahead of its switch's later lines.
     fn renumber(&mut self, old: u64) -> bool {
-        if self.pending.get(old).is_none_or(|pending| pending.is_overdue) {
+        let has_seq = |line| Heading::of(line).seq > Some(Seq(0));
+        if self.pending.get(old).is_none_or(|it| it.is_overdue || !has_seq(&it.line)) {
             return false;
         }
         let pending = self.pending.remove(old).expect("it is there");
@@ -252,6 +255,7 @@ impl Outbox {
 
     /// Reports the deadlines that have passed, and returns the next.
     pub fn handle_time(&mut self, now: Instant, events: &mut Vec<Event>) -> Option<Instant> {
+        let needs_seq = !self.is_gated;
         while let Some(&(deadline, number)) = self.deadlines.front() {
             if deadline > now && self.pending.get(number).is_some() {
                 return Some(deadline);
@@ -260,7 +264,7 @@ impl Outbox {
             if let Some(pending) = self.leave_window(number) {
                 pending.is_overdue = true;
                 let (position, waits_for) = (pending.position, pending.waits_for.as_deref());
-                let verdict = Heading::past_deadline(&pending.line, position, waits_for);
+                let verdict = Heading::past_deadline(&pending.line, position, waits_for, needs_seq);
                 events.push(Event::Answered { id: pending.id, verdict });
                 self.overdue += 1;
             }

@@ -9,8 +9,17 @@ use hopcheck_model::Position;
 
 use super::batches::Proposed;
 use super::{Leader, Output};
+use crate::message::ToGateway;
 
 const REPLACED: &str = "another load has begun since, and has replaced this one";
+
+pub const NO_BASE: &str = "this cluster has no base, so it judges nothing; run `hopcheck load`, with an \
+                           empty file if the switches start with no rules, or wait for it to end";
+
+/// Releases up to 0.4.0 took changes without a base, and such a cluster has started with no rules.
+pub fn has_base(base: Base, position: Position) -> bool {
+    matches!(base, Base::Done { .. }) || position > Position(0)
+}
 
 pub fn load_of(base: Base) -> Option<u64> {
     match base {
@@ -67,22 +76,39 @@ impl Leader {
     }
 
     /// Sets the intents without taking a position, so that a base can still be loaded, if the base
-    /// is still `empty`. The shards are built again under the load `id`, which this returns.
+    /// is still `empty`. If it is a loaded one, the shards are built again under the load `id`.
+    /// Says whether it has set them.
     pub fn declare_before_base(
         &mut self,
         intents: std::sync::Arc<[hopcheck_model::Intent]>,
         empty: Base,
         id: u64,
-    ) -> Option<u64> {
+    ) -> bool {
         if self.base != empty || self.sequencer.position() > Position(0) {
-            return None;
+            return false;
         }
         if load_of(self.base) != Some(id) {
-            self.log(&Entry::BaseIntents(intents));
-            self.restart_load(id);
-            self.propose_base(Entry::BaseDone.encode(), Base::Done { load: id });
+            self.propose_base(Entry::BaseIntents(intents).encode(), self.base);
+            if self.has_base() {
+                self.restart_load(id);
+                self.propose_base(Entry::BaseDone.encode(), Base::Done { load: id });
+            }
         }
-        Some(id)
+        true
+    }
+
+    /// Whether changes are taken.
+    pub fn has_base(&self) -> bool {
+        has_base(self.base, self.sequencer.position())
+    }
+
+    pub(super) fn refusal_without_base(&self) -> Option<&'static str> {
+        (!self.has_base()).then_some(NO_BASE)
+    }
+
+    /// What gateways are told.
+    pub(super) fn has_committed_base(&self) -> bool {
+        has_base(self.committed_base, self.sequencer.position())
     }
 
     /// What is durable of the base, once no more than `under_way` entries of it are uncommitted.
@@ -98,8 +124,15 @@ impl Leader {
     }
 
     pub(super) fn note_base_committed(&mut self, base: Base) {
-        self.committed_base = base;
-        if let Base::Done { load } = base {
+        let before = (self.has_committed_base(), std::mem::replace(&mut self.committed_base, base));
+        if self.has_committed_base() != before.0 {
+            for &link in self.gateways.keys() {
+                self.outbox.tell_gateway(link, ToGateway::HasBase(!before.0));
+            }
+        }
+        if let Base::Done { load } = base
+            && base != before.1
+        {
             self.outbox.push(Output::Weigh(Some(load)));
         }
     }

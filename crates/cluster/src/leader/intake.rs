@@ -3,7 +3,7 @@
 //! A gateway sends each change encoded as the log will hold it. Most are placed by their [`Outline`]
 //! and copied. One is decoded only if something has to hold it, alter it or look into it.
 
-use hopcheck_ledger::{Base, Placed};
+use hopcheck_ledger::Placed;
 use hopcheck_model::{Change, Network, Op, Outline, Target, Verdict};
 use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
@@ -19,9 +19,6 @@ const UNSTORED_BYTES: usize = 64 << 20;
 const UNCOMMITTED_STEPS: u64 = 32_000;
 const LOOK_UPS: usize = 100_000;
 
-const LOADING: &str =
-    "a base is being loaded; wait for `hopcheck load` to end, or run it again if it failed";
-
 impl Leader {
     /// Whether there is room for another message from a gateway.
     pub fn wants_changes(&self) -> bool {
@@ -30,7 +27,7 @@ impl Leader {
             && self.window.bytes() < UNSTORED_BYTES
             && uncommitted < UNCOMMITTED_STEPS
             && self.looking_up < LOOK_UPS;
-        has_room && !self.sequencer.is_backed_up() && (self.can_place() || self.is_loading())
+        has_room && !self.sequencer.is_backed_up() && (self.can_place() || !self.has_base())
     }
 
     /// Call this only while [`Self::wants_changes`].
@@ -85,14 +82,6 @@ impl Leader {
         answers.into_iter().for_each(|(tag, answer)| self.answer_looked_up(tag, answer));
     }
 
-    fn is_loading(&self) -> bool {
-        matches!(self.base, Base::Loading { .. })
-    }
-
-    pub(super) fn refusal_without_base(&self) -> Option<&'static str> {
-        self.is_loading().then_some(LOADING)
-    }
-
     /// Whether there are shards to judge a new step.
     pub(super) fn can_place(&self) -> bool {
         self.fleet.has_shards() && !self.batches.has_inherited()
@@ -123,7 +112,7 @@ impl Leader {
                     || !self.targets.touches(Target { vrf: Some(vrf), dst }))
         };
         self.can_place()
-            && !self.is_loading()
+            && self.has_base()
             && self.network.has_switch(outline.switch)
             && outline.routes.iter().all(is_plain)
             && (self.now_us >= self.waived_until_us || !self.is_waived(&outline.footprint()))

@@ -33,6 +33,7 @@ use hopcheck_order::review::Reviewer;
 
 use self::acks::Acks;
 pub(crate) use self::base::load_of;
+pub use self::base::{NO_BASE, has_base};
 use self::batches::{Batches, Proposed};
 pub use self::filters::FilterTable;
 use self::filters::Filters;
@@ -169,6 +170,7 @@ impl Leader {
     pub fn handle_gateway_connected(&mut self, link: LinkId, name: Name) {
         self.gateways.insert(link, name);
         self.outbox.tell_gateway(link, ToGateway::Network(self.announced.clone()));
+        self.outbox.tell_gateway(link, ToGateway::HasBase(self.has_committed_base()));
     }
 
     pub fn handle_verifier_connected(&mut self, link: LinkId, name: Name, report: Report) {
@@ -276,6 +278,11 @@ impl Leader {
         self.fleet.marks.committed
     }
 
+    /// The last that is given out.
+    pub fn last_placed(&self) -> Position {
+        self.sequencer.position()
+    }
+
     /// The network as of the last step placed. It names every id that an earlier step used.
     pub fn network(&self) -> &Arc<Network> {
         &self.network
@@ -302,6 +309,7 @@ impl Leader {
             ..Status::default()
         };
         self.fleet.fill_status(&mut status, &self.network);
+        status.ready &= self.has_committed_base();
         self.fill_order_status(&mut status);
         self.fill_gate_status(&mut status);
         let mut gateways: Vec<&Name> = self.gateways.values().collect();

@@ -1,7 +1,7 @@
 //! Who waits for whom at the gate.
 
 use hopcheck_cluster::message::{EditFile, GateMode};
-use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_model::{Change, Outcome, Position, Reason, Seq, SwitchId};
 use hopcheck_order::Refusal;
 
 use crate::THREE;
@@ -162,4 +162,84 @@ fn a_change_that_passed_on_one_base_is_judged_again_if_another_is_loaded_first()
     world.load_as(9, &base);
     world.run_until("it is answered", World::is_answered);
     assert!(unrecorded(&world.sent[0].1).is_some(), "{:?}", world.sent[0].1);
+}
+
+/// Has the switches of the ring report for a while, all but `stalled` up to the present.
+fn run_with_stall(world: &mut World, ticks: usize, stalled: (u32, u64)) {
+    for _ in 0..ticks {
+        let now_us = world.leader.now_us();
+        for switch in 0..world.leader.network().switch_slots() as u32 {
+            world.report_progress(switch, if switch == stalled.0 { stalled.1 } else { now_us });
+        }
+        world.tick();
+    }
+}
+
+#[test]
+fn a_stalled_switch_is_waited_for_only_until_it_has_reported_past_the_moment_of_asking() {
+    for mode in [GateMode::IfSafe, GateMode::DryRun] {
+        let mut world = ring_world();
+        let stalled_us = world.leader.now_us();
+        run_with_stall(&mut world, 100, (1, stalled_us));
+        let asked_us = world.leader.now_us();
+        world.submit_step(mode, vec![route(1, 1, "10.0.8.0/24", "host")]);
+        run_with_stall(&mut world, 400, (1, stalled_us));
+        run_with_stall(&mut world, 100, (1, asked_us - 500_000));
+        assert!(!world.is_answered());
+        // It is still stale.
+        run_with_stall(&mut world, 50, (1, asked_us + 500_000));
+        assert_eq!(world.leader.status().blind_spots.len(), 1);
+        assert!(world.is_answered());
+        assert!(unrecorded(&world.sent[0].1).is_none_or(|it| it.result == Outcome::Safe));
+
+        // One that stays silent is given up, and then no longer waited for.
+        for (ticket, ticks) in [(1, 1_500), (2, 150)] {
+            world.submit_step(
+                mode,
+                vec![route(1, world.leader.committed().0 + 1, "10.0.9.0/24", "host")],
+            );
+            run_with_stall(&mut world, ticks, (1, asked_us + 500_000));
+            let verdict = unrecorded(&world.sent[ticket].1).expect("it is answered");
+            assert_eq!(verdict.unknown_reason(), Some(Reason::BlindSpot));
+        }
+    }
+}
+
+#[test]
+fn reports_wait_for_the_gate_only_on_the_destinations_that_it_is_judging() {
+    let mut world = ring_world();
+    world.verifiers.values_mut().for_each(|it| it.paused = true);
+    world.submit_if_safe(route(1, 1, "10.0.8.0/24", "host"));
+    world.tick();
+    // This one gets in its way, so the gate reserves the prefix.
+    world.submit(route(2, 1, "10.0.8.0/24", "host"));
+    world.tick();
+    world.submit(route(2, 2, "10.0.8.0/25", "host"));
+    world.submit(route(3, 1, "10.0.9.0/24", "host"));
+    world.tick();
+    assert_eq!(world.leader.last_placed().0, 2);
+    assert_eq!(world.leader.seq_at(SwitchId(3), world.leader.last_placed()), Seq(1));
+    world.verifiers.values_mut().for_each(|it| it.paused = false);
+    world.run_until("all is answered", World::is_answered);
+}
+
+#[test]
+fn unnumbered_changes_are_recorded_once_and_in_order_however_often_the_leader_changes() {
+    for seed in 0..20 {
+        let mut world = ring_world();
+        let changes: Vec<_> =
+            (0..30).map(|it| route(it % 2, 0, &format!("10.0.8.{it}"), "host")).collect();
+        changes.iter().for_each(|it| world.submit_if_safe(it.clone()));
+        for ticks in (0..12).map(|it| 1 + (seed + it) % 7) {
+            (0..ticks).for_each(|_| world.tick());
+            world.replace_leader();
+        }
+        world.run_until("all is answered", World::is_answered);
+        let steps = world.ledger.steps(Position(0)).map(|it| it.unwrap().step.changes[0].clone());
+        let mut recorded: Vec<_> = steps.map(|it| (it.seq.0, it.switch, it.ops)).collect();
+        recorded.sort_by_key(|it| (it.0, it.1));
+        let sent =
+            changes.into_iter().zip(0..).map(|(it, index)| (index / 2 + 1, it.switch, it.ops));
+        assert_eq!(recorded, Vec::from_iter(sent), "seed {seed}");
+    }
 }

@@ -204,6 +204,14 @@ impl World {
         self.leader.handle_gateway(GATEWAY, ToLeader::Gate(gate));
     }
 
+    /// The switch says that it has sent all that it installed up to `time_us`.
+    pub fn report_progress(&mut self, switch: u32, time_us: u64) {
+        let switch = hopcheck_model::SwitchId(switch);
+        let last_seq = Default::default();
+        let progress = hopcheck_order::Progress { switch, time_us, last_seq, sign_off: false };
+        self.leader.handle_gateway(GATEWAY, ToLeader::Progress(vec![progress]));
+    }
+
     pub fn is_answered(&self) -> bool {
         self.waiting.is_empty() && self.sent.iter().all(|(_, answers)| !answers.is_empty())
     }

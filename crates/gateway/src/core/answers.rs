@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hopcheck_api::{self as api, Heading, Hold};
 use hopcheck_messages::{Answer, Ticket, ToGateway, ToLeader};
-use hopcheck_model::{Judgement, Network, Position, Reason, Verdict};
+use hopcheck_model::{Judgement, Network, Position, Reason, Seq, Verdict};
 
 use super::call::Ask;
 use super::{CallId, Core, Mode};
@@ -28,6 +28,7 @@ impl Core {
     pub fn handle_message(&mut self, message: ToGateway, now_us: u64) {
         match message {
             ToGateway::Network(network) => self.handle_network(network),
+            ToGateway::HasBase(has_base) => self.has_base = has_base,
             ToGateway::Barrier { ticket, held } => self.handle_barrier(ticket, held, now_us),
             ToGateway::Answers(answers) => {
                 for (ticket, answer) in answers {
@@ -38,7 +39,12 @@ impl Core {
                         Answer::Judged(verdict) => {
                             self.settle(ticket, Final::Other(verdict), now_us)
                         }
-                        Answer::Numbered(_) => {}
+                        Answer::Numbered(seq) => {
+                            self.entries
+                                .get_mut(ticket)
+                                .into_iter()
+                                .for_each(|it| it.given_seq = Some(seq));
+                        }
                         Answer::Refused(reason) => self.refuse(ticket, &reason, now_us),
                     }
                 }
@@ -59,6 +65,7 @@ impl Core {
                 &entry.line.json,
                 entry.position,
                 entry.waits_for.as_deref(),
+                self.calls[&entry.call].settings.needs_seq(),
             );
             let (id, verdict) = (entry.call, api::Verdict::encode_verdict(entry.line.id, &verdict));
             self.stats.count(verdict.result(), now_us - entry.received_us);
@@ -158,7 +165,9 @@ impl Core {
                     Final::Other(verdict) => *verdict,
                 };
                 if let Some((name, seq)) = named {
-                    (verdict.switch, verdict.seq) = (Some(name.clone()), Some(seq));
+                    let given = entry.given_seq.filter(|_| !verdict.leaves_gap());
+                    let seq = Some(seq).filter(|&own| own > Seq(0)).or(given);
+                    (verdict.switch, verdict.seq) = (Some(name.clone()), seq);
                 }
                 if call.settings.mode != Mode::Record && verdict.is_final() {
                     verdict.recorded.get_or_insert(verdict.position.is_some());

@@ -42,8 +42,21 @@ pub struct Settings {
     pub caller: Arc<Caller>,
     /// Tells the gate a copy of an attempt from a new attempt.
     pub attempt: u64,
+    /// The client chose `attempt`, and so can send a copy.
+    pub is_keyed: bool,
     pub deadline_us: Option<u64>,
     pub acks: bool,
+}
+
+impl Settings {
+    /// Without a key, nothing but its `seq` could tell a retry from a new change.
+    pub(crate) fn needs_seq(&self) -> bool {
+        match self.mode {
+            Mode::Record => true,
+            Mode::IfSafe | Mode::Atomic => !self.is_keyed,
+            Mode::DryRun { .. } => false,
+        }
+    }
 }
 
 pub struct Line {
@@ -92,6 +105,8 @@ pub(super) struct Entry {
     pub received_us: u64,
     /// Known once the line has been parsed, which also gives it a place in its switch's lane.
     pub change: Option<(SwitchId, Seq)>,
+    /// What the gate has numbered it, if it came with no `seq`.
+    pub given_seq: Option<Seq>,
     pub meta: Option<Meta>,
     pub position: Option<Position>,
     pub waits_for: Option<String>,
@@ -101,13 +116,14 @@ pub(super) struct Entry {
 
 impl Entry {
     pub fn new(call: CallId, line: Line, time_offset_us: i64, received_us: u64) -> Self {
-        let (change, meta, position, waits_for, is_overdue) = Default::default();
+        let (change, given_seq, meta, position, waits_for, is_overdue) = Default::default();
         Self {
             call,
             line,
             time_offset_us,
             received_us,
             change,
+            given_seq,
             meta,
             position,
             waits_for,

@@ -2,7 +2,7 @@
 
 use hopcheck_api::Numbered;
 use hopcheck_messages::{Gate, GateMode, Ticket, ToLeader};
-use hopcheck_model::json::parse_change;
+use hopcheck_model::json::parse_line_of_changes;
 use hopcheck_model::{Change, Network, Seq, SwitchId, Verdict, limits};
 use hopcheck_order::Progress;
 
@@ -210,7 +210,7 @@ impl Core {
         let parsed = match entry.line.parsed.take() {
             // A failure may have come from an older network.
             Some(parsed) if parsed.is_ok() || !call.may_refuse(ticket) => *parsed,
-            _ => parse_change(network, &entry.line.json),
+            _ => parse_line_of_changes(network, &entry.line.json, call.settings.needs_seq()),
         };
         let identity = match &parsed {
             Ok(change) => Some((change.switch, change.seq)),

@@ -50,6 +50,8 @@ pub struct Core {
     network: Option<Arc<Network>>,
     /// The current leader has sent its network.
     is_linked: bool,
+    /// As the last leader said.
+    pub has_base: bool,
     calls: HashMap<CallId, Call>,
     last_call: u64,
     /// By ticket.

@@ -29,8 +29,14 @@ impl Script {
 
     fn open(&mut self, adjust: impl FnOnce(&mut Settings)) -> CallId {
         let caller = Arc::new(Access::Admin.into());
-        let mut settings =
-            Settings { mode: Mode::Record, caller, attempt: 1, deadline_us: None, acks: false };
+        let mut settings = Settings {
+            mode: Mode::Record,
+            caller,
+            attempt: 1,
+            is_keyed: true,
+            deadline_us: None,
+            acks: false,
+        };
         adjust(&mut settings);
         self.core.open(settings)
     }

@@ -9,7 +9,7 @@ pub use folder::Folder;
 pub use plain::{Escaped, Plain};
 pub use report::ReportFiles;
 
-use hopcheck_model::{Fault, Notice, Outcome, Position, Verdict};
+use hopcheck_model::{Fault, Notice, Outcome, Verdict};
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, BufWriter, Stdout, Write};
@@ -89,15 +89,14 @@ pub struct Printer {
     out: BufWriter<Stdout>,
     exit: Exit,
     tally: Tally,
-    least_position: Option<Position>,
     report: Option<report::Report>,
 }
 
 impl Printer {
     pub fn new(json: bool) -> Printer {
         let out = BufWriter::with_capacity(1 << 16, io::stdout());
-        let (exit, tally, least_position, report) = Default::default();
-        Printer { json, out, exit, tally, least_position, report }
+        let (exit, tally, report) = Default::default();
+        Printer { json, out, exit, tally, report }
     }
 
     pub fn is_json(&self) -> bool {
@@ -106,11 +105,6 @@ impl Printer {
 
     pub fn exit(&self) -> Exit {
         self.exit
-    }
-
-    /// Of the verdicts printed so far.
-    pub fn least_position(&self) -> Option<Position> {
-        self.least_position
     }
 
     /// Has the verdicts from now on written to these files too, by [`Printer::summary`].
@@ -140,7 +134,6 @@ impl Printer {
             Outcome::Unknown => &mut self.tally.unknown,
             Outcome::Refused => &mut self.tally.refused,
         } += 1;
-        self.least_position = self.least_position.into_iter().chain(verdict.position).min();
         self.report.iter_mut().for_each(|report| report.add(verdict));
         if self.json && verdict.result == Outcome::Refused {
             // In one write, since a replay's processes share standard error.
@@ -186,6 +179,16 @@ impl Printer {
             eprintln!(
                 "unknown: this takes no account of unmodelled rules (switches that have some: {switches})"
             );
+            self.raise(Exit::Unknown);
+        }
+    }
+
+    /// For an answer that rests on this many switches whose tables aren't known.
+    pub fn admit_blind(&mut self, count: usize, spots: impl Iterator<Item = String>) {
+        const NAMED: usize = 5;
+        if count > 0 {
+            eprintln!("unknown: this rests on switches whose tables aren't known ({count})");
+            spots.take(NAMED).for_each(|spot| eprintln!("  {}", Escaped(spot)));
             self.raise(Exit::Unknown);
         }
     }

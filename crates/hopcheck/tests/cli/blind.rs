@@ -1,6 +1,6 @@
 //! Every way for a switch to become a blind spot, and to be known again, on a running cluster.
 
-use crate::harness::{Background, Cluster, change, eventually, hopcheck, route};
+use crate::harness::{Background, Cluster, Run, change, eventually, hopcheck, route};
 use serde_json::{Value, json};
 use std::process::Stdio;
 
@@ -108,4 +108,64 @@ fn a_stale_switch_closes_the_gate_under_any_leader() {
     for verdict in [before, after] {
         assert_eq!(verdict["reason"], "blind_spot", "{verdict}");
     }
+}
+
+#[test]
+fn whatever_speaks_of_the_present_is_unknown_if_it_rests_on_a_blind_switch() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.submit(&spine(1, "10.1.2.0/99")).exits(2);
+    cluster.stop();
+    cluster.resume();
+    let via = |port| change("tor1", 0, &[route("10.1.2.0/24", &[port])]);
+    let trace = |from| ["--from", from, "--dst", "10.1.2.1"];
+    // This would be a loop if spine1 had the tables that we know of.
+    let back = change("tor2", 0, &[route("10.1.2.0/24", &["up1"])]);
+    let ask = |code| {
+        for line in [&via("up1"), &back] {
+            let dry_run = cluster.run("submit", &["--dry-run", "-"], line);
+            let dry_run = dry_run.exits(if code == 0 && *line == back { 1 } else { code });
+            assert_eq!(dry_run.json()[0]["reason"] == "blind_spot", code == 3);
+        }
+        for (command, args) in [
+            ("audit", &[][..]),
+            ("faults", &[]),
+            ("faults", &["--quick"]),
+            ("trace", &trace("tor1")),
+            ("diff", &["-"]),
+            ("plan", &["-"]),
+        ] {
+            let run = cluster.run(command, args, &via("up1")).exits(code);
+            assert_eq!(
+                (run.stderr + &run.stdout).contains("a report was refused"),
+                code == 3,
+                "{command}"
+            );
+        }
+    };
+    ask(3);
+    // These rest on other switches, or speak of a cut.
+    let local = change("tor1", 0, &[route("10.1.1.7", &["h"])]);
+    cluster.run("submit", &["--dry-run", "-"], &local).exits(0);
+    cluster.run("plan", &["-"], &local).exits(0);
+    cluster.run("trace", &trace("spine2"), "").exits(0);
+    cluster.run("trace", &[&trace("tor1")[..], &["--at", "0"]].concat(), "").exits(0);
+    // A dry run may begin with what is missing, but a change with no seq doesn't stand in for it.
+    cluster.run("submit", &["--dry-run", "-"], &(resync(1) + &via("up1"))).exits(0);
+    cluster.run("submit", &["--if-safe", "-"], &spine(0, "10.1.2.1")).exits(3);
+    cluster.submit(&spine(1, "10.1.2.1")).exits(0);
+    ask(0);
+}
+
+#[test]
+fn status_sums_up_the_held_changes_by_what_they_wait_for() {
+    let cluster = Cluster::fabric(&[]);
+    let held: String = (2..300).map(|seq| spine(seq, "10.1.2.1")).collect();
+    let behind = with(change("tor1", 1, &[]), "after", json!({"spine1": 7}));
+    cluster.submit(&(held + &behind + &change("tor2", 2, &[]) + "{}\n")).exits(2);
+    let run = Run::new(cluster.dir.path(), &["status", "--server", &cluster.server], "").exits(0);
+    let held = run.stdout.split_once("Held changes: 300.").unwrap().1;
+    assert_eq!(
+        held,
+        "\n  101 of 2 switches wait for spine1 seq 1\n  tor2 seq 2 waits for tor2 seq 1\n"
+    );
 }

@@ -187,3 +187,43 @@ fn a_file_far_larger_than_a_calls_window_is_dry_run_and_gated_whole() {
         assert_eq!(run.exits(0).stdout.lines().count() as u64, LINES);
     }
 }
+
+#[test]
+fn controllers_that_share_a_switch_get_its_seqs_from_the_gate_and_can_retry_under_any_leader() {
+    let mut cluster = Cluster::fabric(&[]);
+    let file = |controller: usize| -> String {
+        let host = |it| format!("10.1.1.{}", controller * 25 + it);
+        (0..25).map(|it| change("tor1", 0, &[route(&host(it), &["h"])])).collect()
+    };
+    let submit = |cluster: &Cluster, controller: usize| -> Vec<(u64, u64)> {
+        let key = format!("controller {controller}");
+        let verdicts = cluster.run("submit", &["--if-safe", "--key", &key, "-"], &file(controller));
+        let number = |it: &Value| (it["seq"].as_u64().unwrap(), it["position"].as_u64().unwrap());
+        verdicts.exits(0).json().iter().map(number).collect()
+    };
+    let first: Vec<_> = std::thread::scope(|scope| {
+        let (cluster, submit) = (&cluster, &submit);
+        let threads = [0, 1, 2, 3].map(|it| scope.spawn(move || submit(cluster, it)));
+        threads.map(|thread| thread.join().unwrap()).into()
+    });
+    assert!(first.iter().all(|own| own.is_sorted()));
+    let mut all = first.concat();
+    all.sort_unstable();
+    assert_eq!(all, Vec::from_iter((1..=100).map(|it| (it, it))));
+    cluster.kill(&cluster.leader());
+    (0..4).for_each(|it| assert_eq!(submit(&cluster, it), first[it]));
+
+    // One that is turned down takes no seq, and holds nothing up.
+    let (looping, fine) =
+        (change("tor1", 0, &[route("10.1.1.0/24", &["up1"])]), change("tor1", 0, &[]));
+    let run =
+        cluster.run("submit", &["--if-safe", "--key", "controller 0", "-"], &(looping + &fine));
+    assert_eq!(run.exits(1).verdicts(), ["tor1 null unsafe loop", "tor1 101 safe"]);
+    let step = fine.repeat(2) + &change("tor2", 0, &[]);
+    for _ in 0..2 {
+        let run = cluster.run("submit", &["--if-safe", "--atomic", "--key", "step", "-"], &step);
+        assert_eq!(run.exits(0).verdicts(), ["tor1 102 safe", "tor1 103 safe", "tor2 1 safe"]);
+    }
+    // A report has a seq of its own.
+    cluster.submit(&fine).exits(2);
+}

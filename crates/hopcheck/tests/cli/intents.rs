@@ -161,6 +161,7 @@ fn each_kind_of_intent_is_judged_expected_and_audited() {
 fn a_cluster_keeps_its_intents_through_a_load_a_new_leader_and_a_restart() {
     let dir = fabric();
     let mut cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    cluster.run("load", &["-"], "").exits(0);
     let on_empty_tables = cluster.run("intents", &["-"], INTENTS).exits(0);
     assert_eq!(broken(&on_empty_tables), ["reach", "spread"].map(String::from).into());
     cluster.run("load", &["-"], &(crate::harness::base() + SETUP)).exits(0);

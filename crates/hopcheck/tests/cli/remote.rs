@@ -3,6 +3,7 @@
 use crate::harness::*;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::Stdio;
 
 /// Sends rack 2's prefix from spine1 back to rack 1.
@@ -115,7 +116,8 @@ fn a_base_with_a_bad_line_loads_nothing_and_can_be_loaded_again() {
     let removal = change("tor1", 0, &[json!({"op": "delete_route", "dst": "10.9.0.0/16"})]);
     let loaded = cluster.run("load", &["-"], &(base() + &filler + &removal)).exits(0);
     assert_eq!(loaded.json()[0]["operations"], 60_009);
-    cluster.run("audit", &[], "").exits(0);
+    // The report that was refused meanwhile is still missing.
+    assert_eq!(cluster.run("audit", &[], "").exits(3).stdout, "");
     assert_eq!(cluster.submit(&loop_at_spine(1)).exits(1).json()[0]["result"], "unsafe");
 }
 
@@ -139,14 +141,40 @@ fn with_no_cluster_a_deadline_is_kept_and_a_question_fails() {
 }
 
 #[test]
-fn a_cluster_that_was_never_loaded_says_so_beside_its_clean_answers() {
-    let cluster = Cluster::start_in(fabric(), &[]);
-    let notes = || {
-        let dry_run = cluster.run("submit", &["--dry-run", "-"], &change("tor1", 1, &[]));
-        let runs = [dry_run, cluster.run("audit", &[], "")];
-        runs.map(|run| run.exits(0).stderr.contains("no base was loaded"))
+fn a_cluster_with_no_base_judges_nothing_and_an_early_change_does_not_spoil_the_load() {
+    let mut cluster = Cluster::start_in(fabric(), &[]);
+    let is_ready = |cluster: &Cluster, node: &str| {
+        let node = cluster.node(node);
+        let address = node["http"].as_str().or(node["address"].as_str()).unwrap();
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream
+            .write_all(b"GET /readyz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+            .unwrap();
+        std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.1 200")
     };
-    assert_eq!(notes(), [true, true]);
+    // Intents may come first, and are no base.
+    cluster.run("intents", &["-"], r#"{"id": "a", "must": "agree"}"#).exits(0);
+    for flags in [&["-"][..], &["--if-safe", "-"], &["--dry-run", "-"]] {
+        let run = cluster.run("submit", flags, &loop_at_spine(1)).exits(2);
+        assert!(run.json()[0]["reason"].as_str().unwrap().contains("no base"), "{run:?}");
+    }
+    cluster.stop();
+    cluster.resume();
+    cluster.run("edit", &["-"], r#"{"edits": [{"op": "add_vrf", "vrf": "blue"}]}"#).exits(2);
+    for (command, args) in
+        [("audit", &[][..]), ("faults", &[]), ("trace", &["--from", "tor1", "--dst", "10.1.2.1"])]
+    {
+        assert!(cluster.run(command, args, "").exits(2).stderr.contains("no base"), "{command}");
+    }
+    assert_eq!(cluster.status()["ready"], false);
+    assert!(!is_ready(&cluster, "gateway1") && !is_ready(&cluster, "log1"));
+
+    cluster.run("load", &["-"], "").exits(0);
+    assert_eq!(cluster.status()["ready"], true);
     cluster.run("load", &["base.jsonl"], "").exits(0);
-    assert_eq!(notes(), [false, false]);
+    for node in ["gateway1", "log1"] {
+        eventually("it is ready", || is_ready(&cluster, node).then_some(()));
+    }
+    assert_eq!(cluster.run("intents", &[], "").json().len(), 1);
+    assert_eq!(cluster.submit(&loop_at_spine(1)).exits(1).json()[0]["position"], 1);
 }

@@ -126,6 +126,48 @@ fn verifiers_that_run_through_a_restore_forget_the_changes_that_it_lost() {
     assert_eq!(run.verdicts(), ["spine1 3 safe", "spine1 4 unsafe loop"]);
 }
 
+#[test]
+fn after_a_restore_every_switch_is_blind_until_it_resyncs() {
+    let mut cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    replace_log(&mut cluster, |cluster| {
+        wipe(cluster, "log1");
+        upkeep(cluster, "log restore saved --name log1").exits(0);
+    });
+    let proposal = change("tor1", 0, &[route("10.1.2.0/24", &["up1"])]);
+    for line in crate::harness::base()
+        .lines()
+        .map(|it| serde_json::from_str::<serde_json::Value>(it).unwrap())
+        .rev()
+        .take(4)
+    {
+        let run = cluster.run("submit", &["--dry-run", "-"], &proposal);
+        let blind = cluster.status()["blind_spots"].clone();
+        assert!(
+            blind
+                .as_array()
+                .unwrap()
+                .iter()
+                .any(|it| it["switch"] == line["switch"] && it["cause"] == "restored")
+        );
+        assert_eq!(run.exits(3).json()[0]["reason"], "blind_spot");
+        cluster.run("audit", &[], "").exits(3);
+        // A later leader of the same log knows who has resynced.
+        let tables = cluster.run("show", &[line["switch"].as_str().unwrap()], "").exits(0).json();
+        let mut ops = vec![serde_json::json!({"op": "clear"})];
+        ops.extend(tables.iter().flat_map(|it| it["ops"].as_array().unwrap().clone()));
+        let resync =
+            serde_json::json!({"switch": line["switch"], "seq": 5, "resync": true, "ops": ops});
+        cluster.submit(&resync.to_string()).exits(0);
+        if line["switch"] == "spine1" {
+            cluster.stop();
+            cluster.resume();
+        }
+    }
+    cluster.run("submit", &["--dry-run", "-"], &proposal).exits(0);
+    cluster.run("audit", &[], "").exits(0);
+}
+
 /// Passes on only the links by which verifiers fetch tables, for as long as the test runs.
 fn relay_supply(port: u16, to: String) {
     let listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
@@ -182,10 +224,13 @@ fn a_log_node_that_has_not_heard_of_a_restore_builds_no_replica() {
 #[test]
 fn verifiers_that_outlive_every_disk_forget_the_old_log() {
     let mut cluster = Cluster::start_in(fabric(), &[]);
+    cluster.run("load", &["-"], "").exits(0);
     let (there, back) = (route("10.9.0.0/16", &["up1"]), route("10.9.0.0/16", &["t1"]));
     cluster.submit(&change("tor1", 1, std::slice::from_ref(&there)));
     cluster.submit(&change("spine1", 1, &[back]));
     replace_log(&mut cluster, |it| ["log1", "log2", "log3"].iter().for_each(|name| wipe(it, name)));
+    cluster.run("submit", &["--if-safe", "-"], &change("tor1", 1, &[])).exits(2);
+    cluster.run("load", &["-"], "").exits(0);
     let again = [change("tor1", 1, &[]), change("tor1", 2, &[]), change("tor1", 3, &[there])];
     let run = cluster.run("submit", &["--deadline-ms", "60000", "-"], &again.concat());
     assert_eq!(run.verdicts(), ["tor1 1 safe", "tor1 2 safe", "tor1 3 unsafe black_hole"]);

@@ -36,19 +36,29 @@ impl Refusal {
 
 /// Parses a change, which has a `seq` of 1 or more.
 pub fn parse_change(network: &Network, line: &[u8]) -> Result<Change, Box<Refusal>> {
-    numbered(network, line)
+    numbered(network, line, true)
+}
+
+/// The same, but the `seq` may be left out, and is then 0, unless the line `needs_seq`.
+pub fn parse_line_of_changes(
+    network: &Network,
+    line: &[u8],
+    needs_seq: bool,
+) -> Result<Change, Box<Refusal>> {
+    numbered(network, line, needs_seq)
 }
 
 /// Why every network would refuse this change, if it would.
-pub fn refusal_anywhere(line: &[u8]) -> Option<Box<Refusal>> {
-    numbered(&AnyNames, line).err()
+pub fn refusal_anywhere(line: &[u8], needs_seq: bool) -> Option<Box<Refusal>> {
+    numbered(&AnyNames, line, needs_seq).err()
 }
 
-fn numbered(network: &impl Names, line: &[u8]) -> Result<Change, Box<Refusal>> {
+fn numbered(network: &impl Names, line: &[u8], needs_seq: bool) -> Result<Change, Box<Refusal>> {
     let change = unnumbered(network, line).and_then(|change| match change.seq {
-        Seq(0) => Err(Malformed::new(
+        Seq(0) if needs_seq => Err(Malformed::new(
             "seq",
-            "is missing or 0; number a switch's changes from 1, or move this line to the base",
+            "is missing or 0; number a switch's changes from 1, gate the line with a key, or move it to \
+             the base",
         )),
         _ => Ok(change),
     });

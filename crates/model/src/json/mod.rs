@@ -12,7 +12,8 @@ mod question;
 mod write;
 
 pub use change::{
-    Refusal, parse_base_line, parse_change, parse_expect, parse_proposal, refusal_anywhere,
+    Refusal, parse_base_line, parse_change, parse_expect, parse_line_of_changes, parse_proposal,
+    refusal_anywhere,
 };
 pub use edit::{EditLine, is_edit_line, parse_edit_line};
 pub use intent::{parse_held_intent, parse_intent, read_intents};

@@ -32,9 +32,18 @@ pub fn unmodelled(switches: usize) -> Option<String> {
 }
 
 pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), Stop> {
+    if matches!(inquiry, Inquiry::Trace { .. } | Inquiry::Diff { .. } | Inquiry::Faults { .. }) {
+        serving.must_have_base()?;
+    }
+    // Any switch can be an entry, or lie on the way from one.
+    let blind = match inquiry {
+        Inquiry::Diff { to: None, .. } => serving.await_all_switches(true).await?,
+        Inquiry::Faults { cleared: false, quick } => serving.await_all_switches(!quick).await?,
+        _ => None,
+    };
     let head = serving.node.ledger.head();
     let (latest, setup) = (head.position, head.setup.ok_or(Error::NoNetwork)?);
-    let lines = match inquiry {
+    let mut lines: Vec<String> = match inquiry {
         Inquiry::Intents => {
             setup.intents.iter().map(|it| line(&Json(&setup.network, it))).collect()
         }
@@ -42,11 +51,14 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             declare(serving, attempt, file, sender).await?
         }
         Inquiry::Trace { at, switch, port, header, most_paths } => {
-            let at = at.unwrap_or(latest);
-            vec![
-                work(serving, move |it| past::trace(it, at, (switch, port), &header, most_paths))
-                    .await?,
-            ]
+            let trace_at = |at| {
+                let (start, header) = ((switch.clone(), port.clone()), header.clone());
+                work(serving, move |it| past::trace(it, at, start, &header, most_paths))
+            };
+            vec![line(&match at {
+                Some(at) => trace_at(at).await?,
+                None => serving.trace_now(trace_at).await?,
+            })]
         }
         Inquiry::Diff { from, to, proposed, within } => {
             let cuts = (from.or(to).unwrap_or(latest), to.unwrap_or(latest));
@@ -71,6 +83,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,
         Inquiry::Alerts(settings) => super::alerts::serve(serving, settings).await?,
     };
+    lines.extend(blind);
     serving.send(Reply::Lines(lines)).await
 }
 
@@ -119,11 +132,16 @@ async fn declare(
     })
     .await?;
     let own = intents.clone();
-    let early =
-        move |it: &mut hopcheck_cluster::Leader| it.declare_before_base(own, empty_base?, attempt);
-    if let Some(load) = serving.office.call(early).await? {
+    let early = move |it: &mut hopcheck_cluster::Leader| {
+        (empty_base.is_some_and(|base| it.declare_before_base(own, base, attempt)), it.has_base())
+    };
+    if let (true, has_base) = serving.office.call(early).await? {
+        serving.office.until(|leader| leader.base_within(0)).await?;
+        if !has_base {
+            return Ok(Vec::new());
+        }
         let is_over = move |it: &mut hopcheck_cluster::Leader| {
-            (it.has_loaded(load) != Ok(false)).then_some(())
+            (it.has_loaded(attempt) != Ok(false)).then_some(())
         };
         serving.office.until(is_over).await?;
     } else {

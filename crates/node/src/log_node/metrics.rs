@@ -1,5 +1,6 @@
 //! What a log node shows of itself.
 
+use hopcheck_cluster::has_base;
 use hopcheck_monitor::{Monitored, Readings};
 
 use super::LogNode;
@@ -9,7 +10,9 @@ impl Monitored for LogNode {
         let status = self.log.status();
         let behind = (!status.caught_up).then(|| "catching up".into());
         let leaderless = status.leader.is_none().then(|| "the log has no leader".into());
-        status.disk_trouble.or(status.waiting_for).or(behind).or(leaderless)
+        let head = self.ledger.head();
+        let baseless = (!has_base(head.base, head.position)).then(|| "no base is loaded".into());
+        status.disk_trouble.or(status.waiting_for).or(behind).or(leaderless).or(baseless)
     }
 
     async fn measure(&self, readings: &mut Readings) {

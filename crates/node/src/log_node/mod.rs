@@ -3,6 +3,7 @@
 mod alarms;
 mod alerts;
 mod amend;
+mod blind;
 mod faults;
 mod history;
 mod hub;

@@ -7,7 +7,7 @@ use hopcheck_cluster::reads;
 use hopcheck_engine::Diff;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, json,
+    Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, Trace, json,
 };
 use hopcheck_oracle::Oracle;
 
@@ -26,7 +26,7 @@ pub fn trace(
     (switch, port): (Name, Option<Name>),
     header: &str,
     most_paths: u32,
-) -> Result<String, Stop> {
+) -> Result<Trace, Stop> {
     let network = network_at(ledger, at)?;
     let header = json::parse_header(&network, header.as_bytes()).map_err(|it| it.to_string())?;
     let start = json::find_state(&network, &switch, port)?;
@@ -43,7 +43,7 @@ pub fn trace(
         if wider == scope {
             trace.position = Some(at);
             fill_seqs(&mut trace.paths, &network, &ledger.cut(at)?);
-            return Ok(super::inquiries::line(&trace));
+            return Ok(trace);
         }
         scope = wider;
     }

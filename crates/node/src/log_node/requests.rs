@@ -177,10 +177,13 @@ impl Serving<'_> {
     }
 
     async fn audit(&mut self) -> Result<(), Stop> {
+        self.must_have_base()?;
+        let blind = self.await_all_switches(true).await?;
         let (position, Audit { faults, too_complex }) = self.audit_by(Question::Audit).await?;
         self.send(Reply::Faults { position, faults }).await?;
         let switches = self.read(move |it| super::past::unmodelled_switches(it, &[position]));
-        let gaps = [inquiries::too_complex(&too_complex), inquiries::unmodelled(switches.await?)];
+        let gaps =
+            [inquiries::too_complex(&too_complex), inquiries::unmodelled(switches.await?), blind];
         self.send(Reply::Lines(gaps.into_iter().flatten().collect())).await
     }
 }

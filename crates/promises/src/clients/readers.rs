@@ -4,7 +4,7 @@ use super::Actor;
 use super::admin::insist;
 use crate::record::{Event, Id, Mode, Way};
 use crate::world::Switch::Leaf;
-use hopcheck_api::{FaultsRequest, TablesRequest, TablesResponse};
+use hopcheck_api::{AuditRequest, FaultsRequest, TablesRequest, TablesResponse};
 use hopcheck_client::{Error, Watched};
 use hopcheck_model::Position;
 use rand::prelude::*;
@@ -173,7 +173,11 @@ impl Actor<'_> {
 
     async fn audit_once(&self) -> bool {
         let (id, _) = self.begin(Way::Audit, Vec::new());
-        self.end(id, self.client.audit().await.map(|faults| Event::Audited(id, faults)))
+        let lines = self.client.lines(async |mut stub| stub.audit(AuditRequest {}).await).await;
+        let parse =
+            |lines: Vec<String>| lines.iter().map(|it| Ok(serde_json::from_str(it)?)).collect();
+        let faults = lines.map(of_the_cut).and_then(parse);
+        self.end(id, faults.map(|faults| Event::Audited(id, faults)))
     }
 
     /// The open faults are an audit's lines, with more fields.
@@ -181,7 +185,7 @@ impl Actor<'_> {
         let (id, _) = self.begin(way, Vec::new());
         let request = FaultsRequest { cleared: way == Way::ClearedFaults, quick: false };
         let lines = self.client.lines(async |mut stub| stub.faults(request).await);
-        self.end(id, lines.await.map(|lines| Event::Replied(id, lines)))
+        self.end(id, lines.await.map(|lines| Event::Replied(id, of_the_cut(lines))))
     }
 
     /// Only an outage excuses a question from being answered, and only then does this give `false`.
@@ -194,4 +198,10 @@ impl Actor<'_> {
         });
         is_settled
     }
+}
+
+/// Other clients have reports refused on purpose. A list must be that of its cut all the same.
+fn of_the_cut(mut lines: Vec<String>) -> Vec<String> {
+    lines.pop_if(|line| line.starts_with(r#"{"incomplete":true,"blind_spots""#));
+    lines
 }

@@ -15,6 +15,7 @@ pub use source::Source;
 
 use super::block_on;
 use crate::output::{Exit, Printer};
+use hopcheck_cluster::message::BlindSpot;
 use serde::de::DeserializeOwned;
 
 #[derive(clap::Subcommand)]
@@ -57,6 +58,8 @@ impl Command {
 struct Gap {
     too_complex: Vec<String>,
     unmodelled_switches: usize,
+    blind_spots: Vec<BlindSpot>,
+    blind_count: usize,
 }
 
 /// Parses an answer, and admits what its last lines say that it lacks. Returns false with it if it was
@@ -67,10 +70,13 @@ pub fn parse_lines<T: DeserializeOwned>(
 ) -> anyhow::Result<(Vec<T>, bool)> {
     let mut is_complete = true;
     while let Some(line) = lines.pop_if(|line| hopcheck_api::tells_of_a_gap(line)) {
-        let Gap { too_complex, unmodelled_switches } = serde_json::from_str(&line)?;
+        let Gap { too_complex, unmodelled_switches, blind_spots, blind_count } =
+            serde_json::from_str(&line)?;
         printer.admit_too_complex(&too_complex);
         printer.admit_unmodelled(unmodelled_switches);
-        is_complete &= !too_complex.is_empty() || unmodelled_switches > 0;
+        let blind_spots = blind_spots.iter().map(|it| format!("{}: {}", it.switch, it.why));
+        printer.admit_blind(blind_count, blind_spots);
+        is_complete &= !too_complex.is_empty() || unmodelled_switches > 0 || blind_count > 0;
     }
     let parsed = lines.iter().map(|line| serde_json::from_str(line));
     Ok((parsed.collect::<Result<_, _>>()?, is_complete))

@@ -83,6 +83,7 @@ impl Args {
             );
             printer.raise(Exit::Unknown);
         }
+        printer.admit_blind(trace.blind_spots.len(), trace.blind_spots.iter().cloned());
         Ok(printer.either(&trace, plain(&trace))?)
     }
 

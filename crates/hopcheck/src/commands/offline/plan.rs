@@ -1,11 +1,16 @@
 //! `hopcheck plan`.
 
+use crate::commands::block_on;
 use crate::commands::inquire::Source;
+use crate::commands::remote::Server;
 use crate::output::{Escaped, Exit, Plain, Printer, progress};
+use hopcheck_client::Proposal;
 use hopcheck_engine::Engine;
 use hopcheck_model::input::Input;
 use hopcheck_model::json::{self, FileError, Json};
-use hopcheck_model::{Change, Judgement, Meta, Network, Position, Scope, Seq, SwitchId, Verdict};
+use hopcheck_model::{
+    Change, Judgement, Meta, Network, Outcome, Position, Reason, Scope, Seq, SwitchId, Verdict,
+};
 use hopcheck_plan::{Plan, Round, Stuck};
 use serde_json::json;
 use std::path::PathBuf;
@@ -35,6 +40,16 @@ impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let network = self.source.network()?;
         let wanted = Wanted::read(&network, Input::open(&self.changes)?)?;
+        if let Some(server) = self.source.server()
+            && let Some(verdict) = block_on(wanted.blind_spot(&network, &server))?
+        {
+            printer.raise(Exit::Unknown);
+            let plain = format!(
+                "There is no plan, since it would rest on a blind spot:\n{}",
+                Plain(&verdict)
+            );
+            return Ok(printer.either(&json!({"plan": "unknown", "verdict": verdict}), plain)?);
+        }
         let empty = || Engine::new(network.clone(), Scope::everything());
         let (mut engine, cut) = self.source.load(&network, wanted.destinations(&network), empty)?;
         let last_seqs = match self.source.server() {
@@ -92,6 +107,24 @@ impl Wanted {
         read.sort_by_key(|(change, _)| change.seq);
         let (changes, lines) = read.into_iter().unzip();
         Ok(Wanted { changes, lines })
+    }
+
+    /// The verdict of all the changes as one step, if it rests on a blind switch. In any order, they
+    /// lead packets only where they go before that step or after it.
+    async fn blind_spot(
+        &self,
+        network: &Network,
+        server: &Server,
+    ) -> anyhow::Result<Option<Verdict>> {
+        let line = |change| Json(network, change).to_string().into();
+        let lines: Vec<_> = self.lines.iter().copied().zip(self.changes.iter().map(line)).collect();
+        let proposal = Proposal { dry_run: true, atomic: true, ..Proposal::default() };
+        let Some((_, verdict)) = server.connect()?.propose(proposal, &lines).await?.pop() else {
+            return Ok(None);
+        };
+        anyhow::ensure!(verdict.result != Outcome::Refused, verdict.reason.unwrap_or_default());
+        let is_blind = verdict.unknown_reason() == Some(Reason::BlindSpot);
+        Ok(is_blind.then_some(Verdict { switch: None, seq: None, meta: None, ..verdict }))
     }
 
     /// The prefixes whose routes the plan depends on. None, which means all, if it has other rules.

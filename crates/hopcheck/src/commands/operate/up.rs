@@ -6,7 +6,7 @@ use crate::commands::remote::status_of;
 use crate::output::{Printer, progress};
 use anyhow::{Context, bail};
 use hopcheck_client::{Client, Target};
-use hopcheck_cluster::message::{BaseStatus, Status};
+use hopcheck_cluster::message::Status;
 use hopcheck_net::{Config, Role};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -113,8 +113,8 @@ async fn until_ready(gateways: &[&str], config: &Config) -> anyhow::Result<()> {
 fn is_ready(status: &Status, config: &Config) -> bool {
     let caught_up =
         |name: &str| status.nodes.iter().any(|it| it.name == name && it.up && it.caught_up);
-    let loading = status.base == BaseStatus::Loading;
-    config.nodes.iter().all(|node| caught_up(&node.name)) && (status.ready || loading)
+    let awaits_base = !status.has_base();
+    config.nodes.iter().all(|node| caught_up(&node.name)) && (status.ready || awaits_base)
 }
 
 fn describe(ended: &Ended) -> String {

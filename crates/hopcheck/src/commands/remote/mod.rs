@@ -14,7 +14,7 @@ pub use read::audit;
 use super::block_on;
 use crate::output::Printer;
 use hopcheck_client::{Client, Target};
-use hopcheck_cluster::message::{BaseStatus, Status};
+use hopcheck_cluster::message::Status;
 use hopcheck_model::{Outcome, Verdict, json};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -88,13 +88,6 @@ impl Server {
 
 pub async fn status_of(client: &Client) -> anyhow::Result<Status> {
     Ok(serde_json::from_str(&client.status().await?)?)
-}
-
-/// An empty start is legal, but more often `load` was forgotten, or the cluster has lost its disks.
-async fn mention_a_missing_base(client: &Client) {
-    if status_of(client).await.is_ok_and(|status| status.base == BaseStatus::Empty) {
-        eprintln!("note: no base was loaded, so the switches started with no rules");
-    }
 }
 
 /// Says in a refusal which line it was.

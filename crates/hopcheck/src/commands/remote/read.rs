@@ -104,7 +104,6 @@ pub async fn audit(server: &Server, printer: &mut Printer) -> anyhow::Result<()>
     let client = server.connect()?;
     let lines = client.lines(call).await?;
     drop(spinner);
-    super::mention_a_missing_base(&client).await;
     let faults = crate::commands::inquire::parse_faults(lines, printer)?;
     Ok(printer.faults(&faults)?)
 }

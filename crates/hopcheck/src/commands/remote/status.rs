@@ -3,14 +3,18 @@
 use super::Server;
 use crate::output::{Escaped, Plain, Printer};
 use comfy_table::{Table, presets};
-use hopcheck_cluster::message::{BaseStatus, NodeStatus, ReplicaStatus, Status};
-use hopcheck_model::Position;
+use hopcheck_cluster::message::{
+    BaseStatus, BlindCause, HeldStatus, NodeStatus, ReplicaStatus, Status,
+};
+use hopcheck_model::{Name, Seq};
 use indicatif::{HumanBytes, HumanCount};
 use serde_json::value::RawValue;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
 /// Longer lists are cut short for people. `--json` has more.
-const LISTED: usize = 20;
+const LISTED: usize = 5;
 
 /// Show a cluster's nodes, shards, lag, stale switches and held changes
 #[derive(clap::Args)]
@@ -36,14 +40,12 @@ impl Display for Overview<'_> {
             Status { base: BaseStatus::Loading, .. } => {
                 "Not ready: a base is being loaded, or its load failed."
             }
+            status if !status.has_base() => "Not ready: no base has been loaded.",
             Status { ready: false, .. } => {
                 "Not ready: some shard has no replica that has caught up."
             }
             Status { redundant: false, .. } => "Ready, but a log node or a replica is missing.",
             Status { nodes, .. } if nodes.iter().any(|it| !it.up) => "Ready, but a node is down.",
-            Status { base: BaseStatus::Empty, position: Position(0), .. } => {
-                "Ready, but no base has been loaded."
-            }
             _ => "Ready.",
         };
         writeln!(f, "{health} The leader is {leader}.")?;
@@ -72,34 +74,35 @@ impl Overview<'_> {
     fn switches(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Status { sources, stale, wrong_clocks, late_reports, suspicions, .. } = self.0;
         write!(f, "\nStale switches: {} of {sources} sources.", stale.len())?;
-        for it in stale.iter().take(LISTED) {
-            write!(f, "\n  {} ", Escaped(&it.switch))?;
-            match it.behind_us {
-                Some(us) => write!(f, "is {:.3} s behind", us as f64 / 1e6)?,
-                None => f.write_str("hasn't reported to this leader")?,
-            }
-        }
+        let behind = stale.iter().map(|it| match it.behind_us {
+            Some(us) => format!("{} is {:.3} s behind", Escaped(&it.switch), us as f64 / 1e6),
+            None => format!("{} hasn't reported to this leader", Escaped(&it.switch)),
+        });
+        list(f, behind)?;
         if !self.0.trusted.is_empty() {
             write!(f, "\nTrusted on an administrator's word: {}.", self.0.trusted.len())?;
         }
-        for it in self.0.trusted.iter().take(LISTED) {
-            write!(f, "\n  {}", Plain(it))?;
+        list(f, self.0.trusted.iter().map(Plain))?;
+        // Those that somebody has to mend come first.
+        let mut blind =
+            Vec::from_iter(self.0.blind_spots.iter().filter(|it| it.cause != BlindCause::Stale));
+        blind.sort_by_key(|it| (it.cause, it.since_us));
+        if !blind.is_empty() {
+            write!(f, "\nBlind spots besides those, which close the gate: {}.", blind.len())?;
         }
-        if !self.0.blind_spots.is_empty() {
-            write!(f, "\nBlind spots, which close the gate: {}.", self.0.blind_spots.len())?;
-        }
-        for it in self.0.blind_spots.iter().take(LISTED) {
-            write!(f, "\n  {}: {}", Escaped(&it.switch), it.why)?;
-        }
+        list(f, blind.iter().map(|it| format!("{}: {}", Escaped(&it.switch), it.why)))?;
         if let count @ 1.. = self.0.unmodelled_switches {
             write!(f, "\nSwitches with unmodelled rules: {count}.")?;
         }
         if !wrong_clocks.is_empty() {
             write!(f, "\nWrong clocks: {}.", wrong_clocks.len())?;
         }
-        for it in wrong_clocks.iter().take(LISTED) {
-            write!(f, "\n  the clock of {} {}", Escaped(&it.switch), it.fault)?;
-        }
+        list(
+            f,
+            wrong_clocks
+                .iter()
+                .map(|it| format!("the clock of {} {}", Escaped(&it.switch), it.fault)),
+        )?;
         if *late_reports > 0 || *suspicions > 0 {
             write!(f, "\nUnder review: {late_reports} late reports, {suspicions} suspicions.")?;
         }
@@ -107,13 +110,43 @@ impl Overview<'_> {
             write!(f, "\nChanges with too many close ones to try every order: {crowded}.")?;
         }
         write!(f, "\nHeld changes: {}.", self.0.held_count)?;
-        for held in self.0.held.iter().take(LISTED) {
-            let waits = held.waits_for.iter().map(|(name, seq)| format!("{name} seq {seq}"));
-            let waits = Escaped(waits.collect::<Vec<_>>().join(", "));
-            write!(f, "\n  {} seq {} waits for {waits}", Escaped(&held.switch), held.seq)?;
-        }
-        Ok(())
+        list(f, held_by_cause(&self.0.held).into_iter())
     }
+}
+
+/// The first few, a line each, and how many more there are.
+fn list(f: &mut fmt::Formatter<'_>, all: impl ExactSizeIterator<Item: Display>) -> fmt::Result {
+    let more = all.len().saturating_sub(LISTED);
+    all.take(LISTED).try_for_each(|item| write!(f, "\n  {item}"))?;
+    if more > 0 { write!(f, "\n  and {more} more") } else { Ok(()) }
+}
+
+/// A line for each change that hasn't come, with the held ones that wait for it, most first.
+fn held_by_cause(held: &[HeldStatus]) -> Vec<String> {
+    let waits =
+        held.iter().filter_map(|it| Some(((it.switch.clone(), it.seq), it.waits_for.first()?)));
+    let waits: BTreeMap<(Name, Seq), _> = waits.collect();
+    let mut by_cause: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for change in waits.keys() {
+        let chain = std::iter::successors(Some(change), |&it| waits.get(it).copied());
+        by_cause
+            .entry(chain.take(waits.len() + 1).last().unwrap_or(change))
+            .or_default()
+            .push(change);
+    }
+    let mut by_cause = Vec::from_iter(by_cause);
+    by_cause.sort_by_key(|(_, held)| Reverse(held.len()));
+    let line = |((name, seq), held): (&(Name, Seq), Vec<&(Name, Seq)>)| {
+        let (name, (first, first_seq)) = (Escaped(name), held[0]);
+        let switches = BTreeSet::from_iter(held.iter().map(|(switch, _)| switch)).len();
+        let who = match (held.len(), switches) {
+            (1, _) => format!("{} seq {first_seq} waits", Escaped(first)),
+            (count, 1) => format!("{count} of {} wait", Escaped(first)),
+            (count, _) => format!("{count} of {switches} switches wait"),
+        };
+        format!("{who} for {name} seq {seq}")
+    };
+    by_cause.into_iter().map(line).collect()
 }
 
 fn node_row(node: &NodeStatus) -> [String; 6] {

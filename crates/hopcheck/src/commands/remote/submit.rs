@@ -2,9 +2,9 @@
 
 use super::{Server, locate};
 use crate::output::{Escaped, Printer, ReportFiles, progress};
-use hopcheck_client::{Client, Event, Proposal, Session, SessionOptions};
+use hopcheck_client::{Client, Event, Key, Proposal, Session, SessionOptions};
 use hopcheck_model::input::{Input, ReadError};
-use hopcheck_model::{Position, json};
+use hopcheck_model::json;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -36,6 +36,10 @@ pub struct Args {
     /// With --if-safe or --dry-run: the whole file is one step
     #[arg(long, requires = "gate")]
     atomic: bool,
+    /// With --if-safe: any text that is unique to this submission. Lines with no seq get their
+    /// switch's next, and running the command again with the same key and file records nothing twice
+    #[arg(long, requires = "if_safe", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    key: Option<String>,
     #[command(flatten)]
     reports: ReportFiles,
     /// The changes, one JSON object a line, or - for standard input
@@ -49,16 +53,12 @@ impl Args {
         printer.report_to(&self.reports)?;
         let deadline = self.deadline_ms.map(Duration::from_millis);
         let Self { dry_run, if_safe, atomic, .. } = self;
+        let key = self.key.as_deref().map(Key::new);
         if dry_run || atomic {
-            propose(&client, Proposal { dry_run, atomic, deadline }, input, printer).await?;
+            propose(&client, Proposal { dry_run, atomic, deadline, key }, input, printer).await?;
         } else {
-            let options = SessionOptions { if_safe, deadline, ..SessionOptions::default() };
+            let options = SessionOptions { if_safe, deadline, key, ..SessionOptions::default() };
             stream(&client, options, input, printer).await?;
-        }
-        // Asking takes a round trip, so only a cluster's first verdicts lead to it.
-        if printer.least_position().is_some_and(|position| position <= Position(1)) {
-            let mention = super::mention_a_missing_base(&client);
-            _ = tokio::time::timeout(deadline.unwrap_or(Duration::MAX), mention).await;
         }
         Ok(printer.summary()?)
     }

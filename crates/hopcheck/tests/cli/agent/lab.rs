@@ -37,6 +37,7 @@ impl Lab {
         let network = json!({"switches": ROUTERS.map(switch), "links": ([(1, 1), (1, 2), (2, 1), (2, 2)].map(link))});
         fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
         let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+        cluster.run("load", &["-"], "").exits(0);
         let mut lab =
             Lab { cluster, dir, prefix, processes: HashMap::new(), receivers: Default::default() };
         lab.wire();
