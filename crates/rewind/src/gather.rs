@@ -15,6 +15,7 @@ use hopcheck_model::{Action, Change, KeyRange, Name, Op, Scope, Step, SwitchId};
 
 use crate::history::{Body, Past, Record};
 use crate::reach;
+use crate::rewrites::Rewritten;
 
 /// How a step may be pulled in although it touches nothing in the scope, or may pull in others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +48,19 @@ impl Ties {
 }
 
 /// In position order, with only the operations that matter.
-pub(crate) fn gather<'a>(records: impl Iterator<Item = &'a Record>, scope: &Scope) -> Vec<Past> {
+pub(crate) fn gather<'a>(
+    records: impl Iterator<Item = &'a Record>,
+    scope: &Scope,
+    rewritten: &Rewritten,
+) -> Vec<Past> {
+    if !rewritten.meets(scope) {
+        return touching(records, scope);
+    }
+    let steps = touching(records, &reach::union(scope, &rewritten.passed));
+    steps.into_iter().map(Past::widened).collect()
+}
+
+fn touching<'a>(records: impl Iterator<Item = &'a Record>, scope: &Scope) -> Vec<Past> {
     let ends = scope.ranges().first().zip(scope.ranges().last());
     let is_near = |hull: &KeyRange| {
         ends.is_some_and(|(first, last)| hull.first <= last.last && first.first <= hull.last)
@@ -58,9 +71,7 @@ pub(crate) fn gather<'a>(records: impl Iterator<Item = &'a Record>, scope: &Scop
     };
     let records: Vec<_> = records.map(|it| (it, it.ties, in_scope(it))).collect();
     if records.iter().any(|&(_, ties, _)| ties == Ties::Everything) {
-        let has_rewrites = records.iter().any(|(record, ..)| record.has_rewrites);
-        let all = records.into_iter().map(|(record, ..)| record.unpack());
-        return all.map(|past| if has_rewrites { past.widened() } else { past }).collect();
+        return records.into_iter().map(|(record, ..)| record.unpack()).collect();
     }
     let touches =
         |op: &Op| reach::of_op(op).is_some_and(|matching| reach::touches(&[matching], scope));
@@ -129,5 +140,5 @@ fn group_used_by(op: &Op) -> Option<&Name> {
         Op::SetFilter(filter) => &filter.action,
         _ => return None,
     };
-    if let Action::Group(id) = action { Some(id) } else { None }
+    if let Action::Group(id) = action.forwarding() { Some(id) } else { None }
 }

@@ -14,6 +14,7 @@ use crate::gather::Ties;
 use crate::inert::Stirred;
 use crate::leads::Leads;
 use crate::reach::{self, Reach};
+use crate::rewrites::is_rewrite;
 
 /// The last so many records stay decoded once a rewind has read them, since the next few will too.
 const RECENT_RECORDS: usize = 1 << 16;
@@ -32,8 +33,6 @@ pub(crate) struct Record {
     /// On its own cut, every state kept its outcome.
     pub was_idle: bool,
     pub ties: Ties,
-    /// Some rule rewrote packets, before it or after.
-    pub has_rewrites: bool,
     packed: Box<[u8]>,
     /// `None` unless it is one of the [`RECENT_RECORDS`].
     unpacked: Option<OnceCell<Arc<Body>>>,
@@ -69,7 +68,7 @@ impl Deref for Past {
 }
 
 impl Past {
-    /// For a step that was placed with no rewrite in sight, but may have been installed beside one.
+    /// As rewritten headers see it.
     pub fn widened(mut self) -> Self {
         if self.is_local {
             let body = Arc::make_mut(&mut self.body);
@@ -107,8 +106,8 @@ pub struct History {
     /// What earlier rewinds here have found. Without these two a later one only judges more.
     pub(crate) stirred: Stirred,
     pub(crate) leads: Leads,
-    /// The `frontier_us` of the last record that has rewrites.
-    rewrote_until_us: Option<u64>,
+    /// The records that add or remove a rewrite.
+    rewriting: VecDeque<Position>,
     scratch: Vec<u8>,
 }
 
@@ -121,10 +120,9 @@ impl History {
         step: &Step,
         stamp: Option<Stamp>,
     ) -> Judgement {
-        self.record(engine, position, step, stamp);
-        let stirs = engine.stirs();
+        let stirs = self.record(engine, position, step, stamp);
         let judgement = engine.judge(step);
-        self.note(&judgement, stirs.is_some() && stirs == engine.stirs());
+        self.note(&judgement, stirs.is_some() && stirs == engine.stirs_for([]));
         judgement
     }
 
@@ -136,10 +134,9 @@ impl History {
         step: &Step,
         stamp: Option<Stamp>,
     ) -> Option<Judgement> {
-        self.record(engine, position, step, stamp);
-        let stirs = engine.stirs();
+        let stirs = self.record(engine, position, step, stamp);
         let judgement = engine.judge_if_quick(step);
-        let is_idle = stirs.is_some() && stirs == engine.stirs();
+        let is_idle = stirs.is_some() && stirs == engine.stirs_for([]);
         judgement.iter().for_each(|judgement| self.note(judgement, is_idle));
         judgement
     }
@@ -163,6 +160,7 @@ impl History {
     /// Forgets the steps before `floor`.
     pub fn trim(&mut self, floor: Position) {
         self.records.drain(..self.records.partition_point(|record| record.position < floor));
+        self.rewriting.drain(..self.rewriting.partition_point(|&it| it < floor));
         self.alarms.extract_if(..floor, |_, _| true).for_each(drop);
         self.stirred.extract_if(..floor, |_, _| true).for_each(drop);
         self.leads.extract_if(..floor, |_, _| true).for_each(drop);
@@ -181,10 +179,8 @@ impl History {
         self.records.range(self.records.partition_point(|record| record.frontier_us < time_us)..)
     }
 
-    /// Whether the steps that may bear on this one were recorded with any rewrite.
-    pub(crate) fn may_meet_rewrites(&self, own: &Record, review: &Review) -> bool {
-        let before_us = review.look_ahead_us() + review.near_us + review.blur_us;
-        self.rewrote_until_us.is_some_and(|until_us| until_us + before_us >= own.stamp.at_us)
+    pub(crate) fn rewriting(&self) -> impl Iterator<Item = &Record> {
+        self.rewriting.iter().filter_map(|&position| self.get(position))
     }
 
     pub(crate) fn between(&self, positions: Range<Position>) -> impl Iterator<Item = &Record> {
@@ -210,26 +206,34 @@ impl History {
         }
     }
 
-    fn record(&mut self, engine: &Engine, position: Position, step: &Step, stamp: Option<Stamp>) {
+    /// Returns the engine's count of stirs, if that will tell whether the step is idle.
+    fn record(
+        &mut self,
+        engine: &Engine,
+        position: Position,
+        step: &Step,
+        stamp: Option<Stamp>,
+    ) -> Option<u64> {
         let Some(stamp) = stamp else {
-            (self.records, self.alarms, self.stirred, self.leads) = Default::default();
-            return;
+            (self.records, self.alarms, self.stirred, self.leads, self.rewriting) =
+                Default::default();
+            return None;
         };
         let undo = engine.inverse(step);
-        let spread = engine.spread(step, &undo);
+        let spread = engine.spread_apart_from_rewrites(step, &undo);
         self.scratch.clear();
         self.scratch =
             postcard::to_extend(&(spread, step, &undo), std::mem::take(&mut self.scratch))
                 .expect("steps always encode");
         let own_us = if stamp.is_late() { stamp.as_of_us() } else { stamp.at_us };
         let frontier_us = self.records.back().map_or(0, |last| last.frontier_us).max(own_us);
-        let has_rewrites = engine.has_rewrites() || step.ops().any(|it| it.1.rewrite().is_some());
-        self.rewrote_until_us = has_rewrites.then_some(frontier_us).or(self.rewrote_until_us);
+        if step.ops().chain(undo.ops()).any(|it| is_rewrite(it.1)) {
+            self.rewriting.push_back(position);
+        }
         self.records.push_back(Record {
             position,
             stamp,
             frontier_us,
-            has_rewrites,
             hull: reach::hull(step, &undo, spread),
             was_safe: false,
             was_idle: false,
@@ -240,5 +244,6 @@ impl History {
         if let Some(aged) = self.records.len().checked_sub(RECENT_RECORDS + 1) {
             self.records[aged].unpacked = None;
         }
+        engine.stirs_for(reach::matches(step, &undo, spread))
     }
 }

@@ -56,7 +56,7 @@ pub(crate) struct Stretch<'a> {
 
 impl<'a> Mix<'a> {
     pub fn new(engine: &'a Engine, steps: &'a [Past]) -> Self {
-        let is_local = steps.iter().all(|past| past.is_local) && !engine.has_rewrites();
+        let is_local = steps.iter().all(|past| past.is_local);
         let versions = steps.iter().flat_map(|past| [&past.step, &past.undo]);
         Self {
             steps,

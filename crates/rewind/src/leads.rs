@@ -13,6 +13,7 @@ use hopcheck_order::review::{Found, Review, Topic};
 
 use crate::history::{History, Record};
 use crate::reach::Reach;
+use crate::rewrites::Rewritten;
 
 pub(crate) type Leads = BTreeMap<Position, Lead>;
 
@@ -55,8 +56,13 @@ impl Lead {
 
 impl History {
     /// The headers for which a suspected step is to be judged again, unless that is all of them.
-    pub(crate) fn follow_lead(&self, own: &Record, review: &Review) -> Option<Reach> {
-        (!review.searches(own.position) && !self.may_meet_rewrites(own, review)).then_some(())?;
+    pub(crate) fn follow_lead(
+        &self,
+        own: &Record,
+        review: &Review,
+        rewritten: &Rewritten,
+    ) -> Option<Reach> {
+        (!review.searches(own.position) && !rewritten.rests_on(own)).then_some(())?;
         let lead = self.leads.get(&own.position).filter(|it| it.through <= review.through)?;
         let until_us = own.stamp.at_us + review.look_ahead_us() + review.blur_us;
         let since = self.between(lead.through.next()..review.through.next());

@@ -5,7 +5,7 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `history`, `reach` | the recent steps, and the headers that each may alter |
+//! | `history`, `reach`, `rewrites` | the recent steps, and the headers that each may alter |
 //! | `plan`, `inert`, `leads` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out, a little at a time and within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
@@ -24,6 +24,7 @@ mod plan;
 mod reach;
 mod replay;
 mod rewind;
+mod rewrites;
 mod verdict;
 mod window;
 
@@ -37,6 +38,7 @@ use budget::Budget;
 pub use history::History;
 use replay::{Order, Replay};
 pub use rewind::{LARGE_PIECES, Rewind, SMALL_PIECES, Slice};
+use rewrites::Rewritten;
 
 impl History {
     /// Answers for the steps that this shard has. Those that it has forgotten are left out.
@@ -58,14 +60,12 @@ impl History {
         review: &Review,
         steps: &[(Position, Option<Judgement>)],
     ) -> Vec<Found> {
-        let mut accused = BTreeMap::new();
+        let (mut accused, rewritten) = (BTreeMap::new(), Rewritten::new(self, engine));
         for (position, first) in steps {
             let Some(record) = self.get(*position).filter(|it| !it.was_safe) else { continue };
             let (scope, known) = match first {
                 Some(first) => own_part(first, engine),
-                None => {
-                    (reach::scope_of([record.unpack()], engine), self.alarms.get(position).cloned())
-                }
+                None => (rewritten.scope_of(record, engine), self.alarms.get(position).cloned()),
             };
             if !scope.ranges().is_empty() {
                 accused.insert(*position, (record.frontier_us, scope, known));
@@ -76,7 +76,14 @@ impl History {
         let (records, is_accused) =
             (self.since(earliest_us, review), |it| accused.contains_key(&it));
         let mut budget = Budget::new(engine.network().switch_slots(), 0);
-        let mut replay = Replay::new(records, &scope, Order::Positions, review, is_accused, engine);
+        let mut replay = Replay::new(
+            records,
+            (&scope, &rewritten),
+            Order::Positions,
+            review,
+            is_accused,
+            engine,
+        );
         let mut found = Vec::new();
         while let Some(index) = replay.upcoming() {
             match accused.get(&replay.steps[index].position) {
@@ -102,10 +109,11 @@ impl History {
         at: Position,
         as_of_us: u64,
     ) -> Vec<Found> {
+        let rewritten = Rewritten::new(self, engine);
         let touched: Vec<_> = touched
             .iter()
             .filter_map(|&position| self.get(position))
-            .map(|it| it.unpack())
+            .map(|it| if rewritten.rests_on(it) { it.unpack().widened() } else { it.unpack() })
             .collect();
         let scope: Scope = reach::scope_of(&touched, engine);
         if scope.ranges().is_empty() {
@@ -113,7 +121,7 @@ impl History {
         }
         let mut replay = Replay::new(
             self.since(as_of_us, review),
-            &scope,
+            (&scope, &rewritten),
             Order::Positions,
             review,
             |position| position > at,

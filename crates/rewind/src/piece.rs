@@ -15,6 +15,7 @@ use crate::inert::{Mix, Stirred};
 use crate::plan::{Asked, Ground, Job, Planner};
 use crate::reach::Reach;
 use crate::replay::{Order, Replay, keep_switch_order};
+use crate::rewrites::Rewritten;
 use crate::verdict;
 use crate::window::Window;
 
@@ -26,6 +27,7 @@ pub type Pause<'a> = &'a mut dyn FnMut() -> bool;
 /// What the pieces of a rewind have in common.
 pub(crate) struct Shared {
     pub review: Review,
+    pub rewritten: Rewritten,
     pub budget: Budget,
     pub found: Vec<Found>,
 }
@@ -35,7 +37,10 @@ pub(crate) struct Shared {
 pub(crate) struct Named {
     pub position: Position,
     pub at_us: u64,
-    pub hull: KeyRange,
+    /// Holds its own addresses that are in question, if there are any.
+    pub hull: Option<KeyRange>,
+    /// The rewritten addresses are in question too.
+    pub is_passed: bool,
     pub ground: Ground,
     /// If it is in question for only some of its headers.
     pub only: Option<Reach>,
@@ -96,11 +101,11 @@ impl Piece {
         &mut self,
         history: &History,
         engine: &Engine,
-        Shared { review, budget, found }: &mut Shared,
+        Shared { review, rewritten, budget, found }: &mut Shared,
         should_pause: Pause,
     ) -> ControlFlow<()> {
         let since_us = self.earliest_us.saturating_sub(review.look_ahead_us());
-        let mut steps = gather(history.since(since_us, review), &self.scope);
+        let mut steps = gather(history.since(since_us, review), &self.scope, rewritten);
         keep_switch_order(&mut steps);
         steps.sort_by_key(|past| past.stamp.at_us);
         let places: HashMap<_, _> = steps.iter().map(|past| (past.position, past)).collect();
@@ -135,7 +140,7 @@ fn carry_out(
     jobs: &mut BTreeMap<Position, Job>,
     history: &History,
     engine: &mut Engine,
-    Shared { review, budget, found }: &mut Shared,
+    Shared { review, rewritten, budget, found }: &mut Shared,
     should_pause: Pause,
 ) -> ControlFlow<()> {
     jobs.retain(|_, job| job.scopes().next().is_some());
@@ -144,7 +149,8 @@ fn carry_out(
     let times = jobs.keys().filter_map(|&position| Some(history.get(position)?.stamp.at_us));
     let Some(earliest_us) = times.min() else { return Continue(()) };
     let (records, has_job) = (history.since(earliest_us, review), |it| jobs.contains_key(&it));
-    let mut replay = Replay::new(records, &scope, Order::Time, review, has_job, engine);
+    let mut replay =
+        Replay::new(records, (&scope, rewritten), Order::Time, review, has_job, engine);
     while let Some(index) = replay.upcoming() {
         let position = replay.steps[index].position;
         let Some(job) = jobs.get_mut(&position) else {
@@ -158,9 +164,10 @@ fn carry_out(
         if by_clocks.ranges().is_empty() {
             replay.pass();
         } else {
-            let stirs = replay.engine().0.stirs();
+            let (engine, steps) = replay.engine();
+            let stirs = engine.stirs_for(steps[index].reach.iter().copied());
             let own = verdict::judge(&mut replay, &by_clocks, None, budget);
-            if stirs.is_some() && stirs == replay.engine().0.stirs() {
+            if stirs.is_some() && stirs == replay.engine().0.stirs_for([]) {
                 job.rivalries.retain(|it| !it.below.is_empty());
             }
             job.known.extend(own.iter().flat_map(|it| &it.judgement.violations).cloned());

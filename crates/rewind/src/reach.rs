@@ -14,13 +14,20 @@ pub(crate) type Reach = Vec<Match>;
 pub(crate) type Part = (VrfId, Prefix);
 
 pub(crate) fn of(step: &Step, undo: &Step, spread: Spread) -> Reach {
-    if spread != Spread::Rules {
-        return vec![Match::ANY];
-    }
-    let mut reach: Reach = step.ops().chain(undo.ops()).filter_map(|(_, op)| of_op(op)).collect();
+    let mut reach: Reach = matches(step, undo, spread).collect();
     reach.sort_unstable();
     reach.dedup();
     reach
+}
+
+/// A step's reach, with repeats.
+pub(crate) fn matches<'a>(
+    step: &'a Step,
+    undo: &'a Step,
+    spread: Spread,
+) -> impl Iterator<Item = Match> {
+    let ops = step.ops().chain(undo.ops()).take_while(move |_| spread == Spread::Rules);
+    ops.filter_map(|(_, op)| of_op(op)).chain((spread != Spread::Rules).then_some(Match::ANY))
 }
 
 /// A step that does more than change tables.
@@ -80,6 +87,25 @@ pub(crate) fn scope_of(
 /// The part of a scope that a reach touches.
 pub(crate) fn within(reach: &[Match], scope: &Scope, network: &Network) -> Scope {
     ranges_of(reach, network).flat_map(|range| scope.within(range)).collect()
+}
+
+pub(crate) fn union(a: &Scope, b: &Scope) -> Scope {
+    a.ranges().iter().chain(b.ranges()).copied().collect()
+}
+
+pub(crate) fn intersection(a: &Scope, b: &Scope) -> Scope {
+    b.ranges().iter().flat_map(|&range| a.within(range)).collect()
+}
+
+pub(crate) fn complement(scope: &Scope) -> Scope {
+    let ranges = scope.ranges();
+    let firsts =
+        [Some(KeyRange::ALL.first)].into_iter().chain(ranges.iter().map(|it| it.last.next()));
+    let lasts = ranges.iter().map(|it| it.first.previous()).chain([Some(KeyRange::ALL.last)]);
+    firsts
+        .zip(lasts)
+        .filter_map(|(first, last)| Some(KeyRange { first: first?, last: last? }))
+        .collect()
 }
 
 pub(crate) fn overlap(a: &[Match], b: &[Match]) -> bool {

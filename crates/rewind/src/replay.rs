@@ -14,6 +14,7 @@ use hopcheck_order::review::Review;
 use crate::gather::gather;
 use crate::history::{Body, Past, Record};
 use crate::net::apply_net;
+use crate::rewrites::Rewritten;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Order {
@@ -40,13 +41,13 @@ impl<'a> Replay<'a> {
     /// Goes back to just before the first step that is out of order or `is_named`.
     pub fn new<'r>(
         records: impl Iterator<Item = &'r Record>,
-        scope: &Scope,
+        (scope, rewritten): (&Scope, &Rewritten),
         order: Order,
         review: &'a Review,
         is_named: impl Fn(Position) -> bool,
         engine: &'a mut Engine,
     ) -> Self {
-        let mut steps = gather(records, scope);
+        let mut steps = gather(records, scope, rewritten);
         let mut places: Vec<usize> = (0..steps.len()).collect();
         if order == Order::Time {
             keep_switch_order(&mut steps);

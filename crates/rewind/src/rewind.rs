@@ -2,7 +2,7 @@
 //!
 //! A rewind can stop between any two of its steps, with the engine back in the present, so verdicts
 //! needn't wait for its end. To keep that way back short, a large one goes through the addresses in
-//! pieces, each as if it were a shard.
+//! pieces, each as if it were a shard. The addresses that are rewritten make the last piece.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -21,6 +21,7 @@ use crate::leads::Lead;
 use crate::piece::{Named, Pause, Piece, Shared};
 use crate::plan::Ground;
 use crate::reach::{self, Reach};
+use crate::rewrites::Rewritten;
 
 /// With pieces of this many steps, the way back and forth takes a few tens of milliseconds.
 pub const SMALL_PIECES: usize = 512;
@@ -58,6 +59,7 @@ struct Question {
     scope: Scope,
     /// The addresses that no piece has had yet.
     rest: Option<KeyRange>,
+    has_had_rewritten: bool,
     /// Where each step that may be taken back begins, in order. Empty if pieces wouldn't help.
     firsts: Vec<Key>,
     piece: Option<Piece>,
@@ -67,22 +69,29 @@ impl Rewind {
     /// `None` if the review is of another sort.
     pub fn new(history: &History, engine: &Engine, review: &Review) -> Option<Self> {
         let Task::Rewind { late, again, fresh, .. } = &review.task else { return None };
-        let late =
-            late.iter().filter_map(|&it| history.named((engine, review), it, Ground::Late, None));
+        let rewritten = Rewritten::new(history, engine);
+        let late = late
+            .iter()
+            .filter_map(|&it| history.named((engine, &rewritten), it, Ground::Late, None));
         let (mut reported, mut suspected): (Vec<_>, Vec<_>) = (late.collect(), Vec::new());
         for own in again.iter().filter_map(|&position| history.get(position)) {
-            let only = history.follow_lead(own, review);
+            let only = history.follow_lead(own, review, &rewritten);
             suspected.push((own.position, only.is_some()));
-            reported.extend(history.named((engine, review), own.position, Ground::Suspected, only));
+            reported.extend(history.named(
+                (engine, &rewritten),
+                own.position,
+                Ground::Suspected,
+                only,
+            ));
         }
         // Close steps have a question of their own, since they may be wide but never go far back.
-        let (close, shared) = history.close(engine, review, fresh);
+        let (close, shared) = history.close((engine, &rewritten), review, fresh);
         let budget = Budget::new(engine.network().switch_slots(), reported.len() + close.len());
         let questions = [
             Question::about(history, review, reported),
             Question::new(history, review, close, shared),
         ];
-        let shared = Shared { review: review.clone(), budget, found: Vec::new() };
+        let shared = Shared { review: review.clone(), rewritten, budget, found: Vec::new() };
         Some(Self { shared, questions: questions.into(), suspected, stirred: Stirred::new() })
     }
 
@@ -97,7 +106,7 @@ impl Rewind {
         should_pause: Pause,
     ) -> Option<Vec<Found>> {
         while let Some(question) = self.questions.front_mut() {
-            while let Some(piece) = question.piece(engine, piece_steps) {
+            while let Some(piece) = question.piece(engine, &self.shared.rewritten, piece_steps) {
                 piece.advance(history, engine, &mut self.shared, should_pause).continue_value()?;
                 for (position, parts) in std::mem::take(&mut piece.stirred) {
                     self.stirred.entry(position).or_default().extend(parts);
@@ -115,7 +124,7 @@ impl Rewind {
 
     /// Once the suspected steps have been judged. Those whose leads were lost are asked about again.
     fn note_leads(&mut self, history: &mut History, engine: &Engine) {
-        let (Shared { review, found, .. }, mut lost) = (&self.shared, Vec::new());
+        let (Shared { review, rewritten, found, .. }, mut lost) = (&self.shared, Vec::new());
         for (position, is_narrowed) in std::mem::take(&mut self.suspected) {
             let earlier = history.leads.remove(&position);
             let keeps_up = |lead: &Lead| earlier.is_some_and(|it| lead.keeps_up_with(&it));
@@ -125,7 +134,12 @@ impl Rewind {
                 }
                 _ if is_narrowed => {
                     self.suspected.push((position, false));
-                    lost.extend(history.named((engine, review), position, Ground::Suspected, None));
+                    lost.extend(history.named(
+                        (engine, rewritten),
+                        position,
+                        Ground::Suspected,
+                        None,
+                    ));
                 }
                 _ => {}
             }
@@ -140,38 +154,40 @@ impl History {
     /// With the addresses for which it is in question, if this shard has any.
     fn named(
         &self,
-        (engine, review): (&Engine, &Review),
+        (engine, rewritten): (&Engine, &Rewritten),
         position: Position,
         ground: Ground,
         only: Option<Reach>,
     ) -> Option<(Named, Scope)> {
         let record = self.get(position).filter(|it| it.hull.is_some())?;
-        let mut scope = match self.may_meet_rewrites(record, review) {
-            true => engine.scope().clone(),
-            false => reach::scope_of([record.unpack()], engine),
-        };
+        let mut scope = reach::scope_of([record.unpack()], engine);
         if let Some(only) = &only {
             scope = reach::within(only, &scope, engine.network());
         }
-        let hull =
-            KeyRange { first: scope.ranges().first()?.first, last: scope.ranges().last()?.last };
-        Some((Named { position, at_us: record.stamp.at_us, hull, ground, only }, scope))
+        let ends = scope.ranges().first().zip(scope.ranges().last());
+        let hull = ends.map(|(first, last)| KeyRange { first: first.first, last: last.last });
+        let (at_us, is_passed) = (record.stamp.at_us, rewritten.rests_on(record));
+        let named = Named { position, at_us, hull, is_passed, ground, only };
+        (is_passed || hull.is_some()).then_some((named, scope))
     }
 
     /// The steps that have close ones on their headers, and those headers.
     fn close(
         &self,
-        engine: &Engine,
+        (engine, rewritten): (&Engine, &Rewritten),
         review: &Review,
         fresh: &Range<Position>,
     ) -> (Vec<Named>, Scope) {
         // Thousands of steps can be close, so only the longest range from each key is kept.
         let (mut named, mut lasts) = (Vec::new(), BTreeMap::new());
         for own in self.between(fresh.clone()).filter(|own| own.stamp.timing != Timing::Untimed) {
-            let others = self.around(own.stamp.at_us, review.near_us);
-            let shared = others.filter(|other| other.position != own.position);
+            let others = || {
+                self.around(own.stamp.at_us, review.near_us)
+                    .filter(|it| it.position != own.position)
+            };
+            let is_passed = rewritten.rests_on(own) && others().any(|it| rewritten.rests_on(it));
             let mut is_shared = false;
-            for range in shared.filter_map(|other| other.hull?.intersection(&own.hull?)) {
+            for range in others().filter_map(|other| other.hull?.intersection(&own.hull?)) {
                 let last = lasts.entry(range.first).or_insert(range.last);
                 (*last, is_shared) = (range.last.max(*last), true);
                 if own.hull == Some(range) {
@@ -180,7 +196,9 @@ impl History {
             }
             let (position, at_us, ground) = (own.position, own.stamp.at_us, Ground::Fresh);
             let hull = own.hull.filter(|_| is_shared);
-            named.extend(hull.map(|hull| Named { position, at_us, hull, ground, only: None }));
+            if is_shared || is_passed {
+                named.push(Named { position, at_us, hull, is_passed, ground, only: None });
+            }
         }
         let ranges = lasts.into_iter().map(|(first, last)| KeyRange { first, last });
         let scope = ranges.flat_map(|range| engine.scope().within(range)).collect();
@@ -205,13 +223,24 @@ impl Question {
         let firsts: Option<Vec<_>> = earliest_us.into_iter().flat_map(since).map(first).collect();
         let mut firsts: Vec<Key> = firsts.into_iter().flatten().flatten().collect();
         firsts.sort_unstable();
-        Self { named, scope, rest: Some(KeyRange::ALL), firsts, piece: None }
+        Self {
+            named,
+            scope,
+            rest: Some(KeyRange::ALL),
+            has_had_rewritten: false,
+            firsts,
+            piece: None,
+        }
     }
 
     /// The piece at hand, or else the next.
-    fn piece(&mut self, engine: &Engine, steps: usize) -> Option<&mut Piece> {
-        while self.piece.is_none() {
-            let mut range = self.rest.take()?;
+    fn piece(
+        &mut self,
+        engine: &Engine,
+        rewritten: &Rewritten,
+        steps: usize,
+    ) -> Option<&mut Piece> {
+        while let Some(mut range) = self.rest.take_if(|_| self.piece.is_none()) {
             let firsts = &self.firsts[self.firsts.partition_point(|&it| it <= range.first)..];
             let pieces = firsts.len().div_ceil(steps.max(1));
             if pieces > 1 {
@@ -219,10 +248,18 @@ impl Question {
                 self.rest = Some(KeyRange { first: cut, ..range });
                 range.last = cut.previous().expect("it is past the range's first key");
             }
-            let named = self.named.iter().filter(|it| it.hull.intersection(&range).is_some());
+            let named = self
+                .named
+                .iter()
+                .filter(|it| it.hull.is_some_and(|it| it.intersection(&range).is_some()));
+            let plain: Scope = reach::complement(&rewritten.sources).within(range).collect();
             let [within, scope] =
-                [engine.scope(), &self.scope].map(|it| it.within(range).collect());
+                [engine.scope(), &self.scope].map(|it| reach::intersection(it, &plain));
             self.piece = Piece::new(named, within, scope);
+        }
+        if self.piece.is_none() && !std::mem::replace(&mut self.has_had_rewritten, true) {
+            let (named, all) = (self.named.iter().filter(|it| it.is_passed), &rewritten.sources);
+            self.piece = Piece::new(named, all.clone(), all.clone());
         }
         self.piece.as_mut()
     }

@@ -2,7 +2,7 @@
 //!
 //! It looks at switches, not states, and joins all the headers of a prefix and all the versions of
 //! each rule. Denies count for nothing, nor does a step that takes a port down. So it may find a way that no packet
-//! has, and never misses one. No rule may rewrite.
+//! has, and never misses one. It says nothing of headers that a rule rewrites.
 
 use std::rc::Rc;
 

@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Filter, Header, Key, Port, Step, SwitchId};
+use hopcheck_model::{Action, Filter, Header, Key, Match, Port, Step, SwitchId};
 
 use super::firm::all_switches;
 use crate::Engine;
-use crate::judge::{areas, changed_switches};
+use crate::judge::{Area, areas, changed_switches};
 use crate::sets::Set;
 use crate::store::{Dest, Door, FilterEdit, Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Ending, Vertex, Walker};
@@ -19,6 +19,14 @@ impl Engine {
         self.plane.intents.is_empty().then_some(self.walker.sketcher.stirred)
     }
 
+    /// Likewise for a step that touches only these headers, so that other intents don't count.
+    pub fn stirs_for(&self, headers: impl IntoIterator<Item = Match>) -> Option<u64> {
+        let plane = &self.plane;
+        let has_intent = |it| Area::of(plane, &it).any(|area| plane.intents.may_concern(area));
+        let has_one = !plane.intents.is_empty() && headers.into_iter().any(has_intent);
+        (!has_one).then_some(self.walker.sketcher.stirred)
+    }
+
     /// The switches that have a rule which would deliver the header.
     pub fn deliverers(&self, header: &Header) -> Vec<SwitchId> {
         let class = Class::over(&self.plane, Dest::host(Key::of(header))).only(header);
@@ -26,12 +34,16 @@ impl Engine {
         switches.filter(|&switch| may_deliver(&class, switch)).collect()
     }
 
-    /// Applies a step that only changes tables, and says whether it is idle. It goes through every
+    /// Applies a step that only changes tables, and says whether it is idle for the headers that no rule
+    /// rewrites. It goes through every
     /// class with the exact core, so it is for checking what [`Engine::stirs`] says.
     pub fn apply_and_is_idle(&mut self, step: &Step) -> bool {
         self.across(step, |plane, walker| {
             let areas = areas(plane);
-            areas.iter().flat_map(|area| area.classes(plane)).all(|class| is_idle(walker, &class))
+            let classes = areas.iter().flat_map(|area| area.classes(plane));
+            classes
+                .filter(|class| !plane.rewrites.meets(class.dest))
+                .all(|class| is_idle(walker, &class))
         })
     }
 }

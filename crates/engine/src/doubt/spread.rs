@@ -1,6 +1,6 @@
 //! How far the effect of a step can spread.
 
-use hopcheck_model::{Action, Op, Step};
+use hopcheck_model::{Action, Op, Step, Target};
 use serde::{Deserialize, Serialize};
 
 use crate::Engine;
@@ -19,10 +19,20 @@ pub enum Spread {
 }
 
 impl Engine {
+    /// The destinations that the rewrites act on, and then those that they send packets to.
+    pub fn rewritten(&self) -> (impl Iterator<Item = Target>, impl Iterator<Item = Target>) {
+        (self.plane.rewrites.sources(), self.plane.rewrites.targets())
+    }
+
     /// Ask before applying the step. `undo` is its [`Engine::inverse`].
     pub fn spread(&self, step: &Step, undo: &Step) -> Spread {
         let rewrites = self.has_rewrites() || step.ops().any(|(_, op)| op.rewrite().is_some());
-        if !step.edits.is_empty() || step.intents.is_some() || rewrites {
+        if rewrites { Spread::Everything } else { self.spread_apart_from_rewrites(step, undo) }
+    }
+
+    /// Likewise, if a rewritten packet is taken for one of the headers that it is given.
+    pub fn spread_apart_from_rewrites(&self, step: &Step, undo: &Step) -> Spread {
+        if !step.edits.is_empty() || step.intents.is_some() {
             return Spread::Everything;
         }
         let is_wide = |(switch, op): (_, &Op)| match op {
@@ -37,7 +47,9 @@ impl Engine {
                 written.sort_unstable();
                 written.dedup();
                 let mut filters = self.plane.filters(switch).iter();
-                users > written.len() || filters.any(|filter| filter.action == action)
+                self.plane.rewrites.forwards_by_group()
+                    || users > written.len()
+                    || filters.any(|filter| filter.action == action)
             }
             Op::SetPort { .. } | Op::Clear => true,
             _ => false,

@@ -88,6 +88,10 @@ impl Intents {
         self.watched.is_empty()
     }
 
+    pub fn may_concern(&self, area: Area) -> bool {
+        self.within(area).next().is_some()
+    }
+
     /// Each intent that may be about headers of the area, with the part of the area that holds those.
     pub(super) fn within(&self, area: Area) -> impl Iterator<Item = (&Watched, Area)> {
         let Dest { vrf, prefix } = area.dest;

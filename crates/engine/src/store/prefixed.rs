@@ -24,6 +24,10 @@ impl<T: Default + PartialEq> ByPrefix<T> {
         self.map.is_empty()
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = Target> {
+        self.map.keys().copied()
+    }
+
     pub fn get(&self, key: Target) -> Option<&T> {
         self.map.get(&key)
     }

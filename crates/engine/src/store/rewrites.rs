@@ -188,6 +188,10 @@ impl Rewrites {
         self.lookups.meeting(dest).flat_map(|(_, vrfs)| vrfs.keys().copied())
     }
 
+    pub fn sources(&self) -> impl Iterator<Item = Target> {
+        self.prefixes.keys()
+    }
+
     pub fn targets(&self) -> impl Iterator<Item = Target> {
         self.targets.keys().copied()
     }

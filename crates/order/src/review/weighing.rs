@@ -3,16 +3,25 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use hopcheck_model::{
-    Footprint, Judgement, Kind, Network, Position, Prefix, Reason, Row, Step, SwitchId, Violation,
-};
+use hopcheck_model::{Footprint, Judgement, Network, Position, Prefix, Reason, Step, SwitchId};
 
 use super::Found;
 use crate::{Sequencer, Settings, Stamp, Timing};
 
-/// Searches for firm witnesses and other weighings each have this many. More would only queue up in
+/// Each stage has this many. More would only queue up in
 /// the shards, where each would rewind on its own.
 const MOST_IN_FLIGHT: usize = 4;
+
+/// What is asked next about a step. Until a search, only the shards of its first witnesses are asked,
+/// about those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// Whether they are firm even if the switches that report no progress have changes on their way.
+    Wary,
+    First,
+    /// They have proved doubtful, so others are sought.
+    Search,
+}
 
 #[derive(Debug)]
 struct Accused {
@@ -22,8 +31,9 @@ struct Accused {
     judgement: Judgement,
     /// On the steady clock. It isn't delayed past this for reports that may never come.
     deadline_us: u64,
-    /// Its first witnesses have proved doubtful. Until then only their shards are asked, about them.
-    needs_search: bool,
+    stage: Stage,
+    /// It may rest on a switch that reports no progress, so it waits until its deadline.
+    must_wait: bool,
 }
 
 /// Steps that are ready, to be asked about together.
@@ -31,6 +41,8 @@ pub(super) struct Batch {
     pub steps: Vec<(Position, Option<Judgement>)>,
     pub footprint: Footprint,
     pub latest_us: u64,
+    /// Switches to doubt, besides the stale ones.
+    pub doubted: Vec<SwitchId>,
 }
 
 #[derive(Debug, Default)]
@@ -49,8 +61,10 @@ impl Weighing {
         deadline_us: u64,
     ) {
         let switch = step.changes.first().map(|change| change.switch);
-        let (footprint, needs_search) = (step.footprint(), false);
-        let accused = Accused { stamp, switch, footprint, judgement, deadline_us, needs_search };
+        let stage = if stamp.timing == Timing::Untimed { Stage::First } else { Stage::Wary };
+        let (footprint, must_wait) = (step.footprint(), false);
+        let accused =
+            Accused { stamp, switch, footprint, judgement, deadline_us, stage, must_wait };
         self.waiting.insert(position, accused);
     }
 
@@ -75,19 +89,9 @@ impl Weighing {
         settings: &Settings,
         network: &Network,
     ) -> Option<Batch> {
-        let has_room = |needs_search| {
+        let has_room = |stage| {
             let firsts = self.asked.values().filter_map(|steps| steps.values().next());
-            firsts.filter(|it| it.needs_search == needs_search).count() < MOST_IN_FLIGHT
-        };
-        // A switch that reports no progress may have an earlier change on its way.
-        let all_report =
-            LazyCell::new(|| network.switches().all(|it| sequencer.reports_progress(it.0)));
-        let rests_on_reports = |witness: &Violation| {
-            if witness.kind != Kind::Loop || witness.finding == Some(Row::CutsOff) {
-                return *all_report;
-            }
-            let mut switches = witness.hops().filter_map(|hop| network.switch_id(&hop.switch));
-            switches.all(|switch| sequencer.reports_progress(switch))
+            firsts.filter(|it| it.stage == stage).count() < MOST_IN_FLIGHT
         };
         let is_ready = |accused: &Accused| {
             let as_of_us = accused.stamp.as_of_us();
@@ -99,21 +103,30 @@ impl Weighing {
                 .filter(|_| accused.stamp.is_late())
                 .and_then(|it| sequencer.known_until_us(it));
             accused.deadline_us <= sequencer.steady_us()
-                || (sequencer.is_settled(as_of_us + near_us)
-                    && own_us.is_none_or(|own_us| own_us >= as_of_us)
-                    && (!is_timed || accused.judgement.violations.iter().all(rests_on_reports)))
+                || (!accused.must_wait
+                    && sequencer.is_settled(as_of_us + near_us)
+                    && own_us.is_none_or(|own_us| own_us >= as_of_us))
         };
+        let silent = LazyCell::new(|| {
+            let all = network.switches().map(|it| it.0);
+            Vec::from_iter(all.filter(|&it| !sequencer.reports_progress(it)))
+        });
+        for accused in self.waiting.values_mut().filter(|it| it.stage == Stage::Wary) {
+            let is_over = accused.deadline_us <= sequencer.steady_us();
+            // Where most switches report none, the question would be dear and the answer is plain.
+            if is_over
+                || is_ready(accused) && !(1..=network.switch_slots() / 2).contains(&silent.len())
+            {
+                (accused.stage, accused.must_wait) = (Stage::First, is_over || !silent.is_empty());
+            }
+        }
         // A search may be long, so the others don't go with it.
-        let needs_search = self
-            .waiting
-            .values()
-            .find(|it| has_room(it.needs_search) && is_ready(it))?
-            .needs_search;
-        let is_taken = |_: &_, it: &mut Accused| it.needs_search == needs_search && is_ready(it);
+        let stage = self.waiting.values().find(|it| has_room(it.stage) && is_ready(it))?.stage;
+        let is_taken = |_: &_, it: &mut Accused| it.stage == stage && is_ready(it);
         let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_taken).collect();
         let latest_us = ready.values().map(|accused| accused.stamp.as_of_us()).max()?;
         let routes = ready.values().map(|accused| match &accused.footprint {
-            _ if !accused.needs_search => {
+            _ if stage != Stage::Search => {
                 let headers =
                     accused.judgement.violations.iter().map(|it| it.header.resolve(network));
                 headers.map(|it| it.map(|it| (it.vrf, Prefix::host(it.family, it.dst)))).collect()
@@ -125,10 +138,11 @@ impl Weighing {
         let footprint = routes.map_or(Footprint::Everything, |all| {
             Footprint::Routes(all.into_iter().flatten().collect())
         });
-        let known = |it: &Accused| (!it.needs_search).then(|| it.judgement.clone());
+        let known = |it: &Accused| (stage != Stage::Search).then(|| it.judgement.clone());
         let steps = ready.iter().map(|(&position, accused)| (position, known(accused))).collect();
         self.asked.insert(id, ready);
-        Some(Batch { steps, footprint, latest_us })
+        let doubted = if stage == Stage::Wary { silent.clone() } else { Vec::new() };
+        Some(Batch { steps, footprint, latest_us, doubted })
     }
 
     /// The final judgements of the steps in question `id`, if that was a weighing.
@@ -139,8 +153,10 @@ impl Weighing {
             let mut ruling =
                 found.remove(&position).unwrap_or(Found::new(position, Judgement::default()));
             let is_firm = ruling.judgement.violations.len() >= accused.judgement.violations.len();
-            if !is_firm && !accused.needs_search {
-                self.waiting.insert(position, Accused { needs_search: true, ..accused });
+            if !is_firm && accused.stage != Stage::Search {
+                let must_wait = accused.stage == Stage::Wary;
+                let stage = if must_wait { Stage::First } else { Stage::Search };
+                self.waiting.insert(position, Accused { stage, must_wait, ..accused });
                 return None;
             }
             // Whatever no shard could weigh stays a suspicion. No kind is ever dropped here.

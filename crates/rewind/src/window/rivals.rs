@@ -5,7 +5,7 @@
 //! idle in that way alters no finding of the step, so it can stay where the clocks put it.
 
 use foldhash::HashSet;
-use hopcheck_model::{Judgement, Position, Reason, Violation};
+use hopcheck_model::{Judgement, Match, Position, Reason, Violation};
 use hopcheck_order::review::Found;
 
 use super::{Cut, Window};
@@ -126,10 +126,10 @@ impl Window<'_> {
     /// Judges a step on a cut that lacks it, and says whether it is idle there.
     fn judge(&mut self, index: usize, cut: &Cut) -> (Judgement, bool) {
         self.go_to(cut);
-        let stirs = self.engine.stirs();
+        let stirs = self.engine.stirs_for(self.steps[index].reach.iter().copied());
         let judgement = judge_news(self.engine, self.steps[index], self.scope, self.review);
         self.applied[index] = true;
-        let is_idle = judgement.is_safe() && stirs.is_some() && stirs == self.engine.stirs();
+        let is_idle = judgement.is_safe() && stirs.is_some() && stirs == self.engine.stirs_for([]);
         (judgement, is_idle)
     }
 
@@ -150,7 +150,9 @@ impl Window<'_> {
     /// For each rival, the steps on either side of it that its packets may come to. `None` if an
     /// idle step could matter: it may move the losses of a header that no rule delivers yet.
     fn below_each(&self, rivals: &[usize], cell: Part) -> Option<Vec<Vec<usize>>> {
-        if rivals.len() > self.budget.cuts_left() || self.engine.stirs().is_none() {
+        if rivals.len() > self.budget.cuts_left()
+            || self.engine.stirs_for([Match::route(cell.0, cell.1)]).is_none()
+        {
             return None;
         }
         let (mut mix, (from_us, to_us)) = (Mix::new(self.engine, self.all), self.span_us());

@@ -1,7 +1,7 @@
 //! Many changes to one header within the clock error, and a fault that is new in few of their orders.
 
 use hopcheck_model::Notice;
-use hopcheck_model::json::{parse_base_line, parse_change, parse_network};
+use hopcheck_model::json::{parse_base_line, parse_change, parse_intent, parse_network};
 use hopcheck_order::Settings;
 
 use crate::service::Trace;
@@ -72,6 +72,18 @@ fn every_order_of_ten_is_tried() {
 #[test]
 fn those_that_are_idle_in_every_order_do_not_count() {
     assert_eq!(told(&crowd(3, 40, true)), (true, false));
+}
+
+#[test]
+fn nor_do_they_beside_a_rewrite_or_an_intent_for_other_addresses() {
+    let mut trace = crowd(3, 40, true);
+    let nat = r#"{"switch": "in", "ops": [
+        {"op": "set_route", "dst": "203.0.113.9", "action": {"set": {"dst": "192.0.2.7"}}}]}"#;
+    trace.base.push(parse_base_line(&trace.network, nat.as_bytes()).unwrap());
+    assert_eq!(told(&trace), (true, false));
+    let intent = r#"{"id": "dark", "must": "not_reach", "match": {"dst": "198.51.100.0/24"}}"#;
+    trace.intents = [parse_intent(&trace.network, intent.as_bytes()).unwrap()].into();
+    assert_eq!(told(&trace), (true, false));
 }
 
 #[test]

@@ -18,9 +18,8 @@ fn idle_steps(seed: u64) -> usize {
     });
     let steps = case.turns.into_iter().flat_map(|turn| turn.step.changes).map(Step::from);
     let is_idle = |step: &Step| {
-        let (stirs, had_rewrites) = (quick.stirs(), quick.has_rewrites());
+        let stirs = quick.stirs();
         let is_idle = quick.judge(step).is_safe() && quick.stirs() == stirs;
-        let is_idle = is_idle && !had_rewrites && !quick.has_rewrites();
         assert!(
             exact.apply_and_is_idle(step) || !is_idle,
             "seed {seed}: {:?}",

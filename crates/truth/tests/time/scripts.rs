@@ -94,7 +94,11 @@ fn a_safe_migration_that_is_reported_in_reverse_raises_no_alarm() {
 #[test]
 fn with_no_progress_reports_an_alarm_waits_and_a_phantom_is_withdrawn() {
     let told = |changes: &[_], failovers_us| {
-        let trace = Trace { has_no_progress: true, failovers_us, ..trace(&[], changes) };
+        let trace = Trace {
+            without_progress: (0..5).map(SwitchId).collect(),
+            failovers_us,
+            ..trace(&[], changes)
+        };
         told(&trace, &trace.run(Settings::default()))
     };
     let migration =
@@ -114,6 +118,20 @@ fn with_no_progress_reports_an_alarm_waits_and_a_phantom_is_withdrawn() {
     // The first report shows it to be a phantom, although it isn't late by the clocks.
     let close = [("a", "out", 110.5, 400.0), ("b", "a", 110.0, 111.0)];
     assert_eq!(told(&close, vec![]), "safe unsafe withdrawn:b1");
+}
+
+#[test]
+fn only_an_alarm_that_rests_on_a_switch_with_no_progress_waits_for_it() {
+    let wait_ms = |silent| {
+        let trace = trace(&[], &[("b", "discard", 100.0, 101.0)]);
+        let without_progress = vec![trace.network.switch_id(silent).unwrap()];
+        let log = Trace { without_progress, ..trace }.run(Settings::default());
+        let (judgement, at_us) = log.steps[0].answer.as_ref().unwrap();
+        assert_eq!(judgement.outcome(), Outcome::Unsafe);
+        at_us / 1000 - 100
+    };
+    // `out` isn't on the witness's path, but it alone makes the header wanted.
+    assert!(wait_ms("idle") < 15 && wait_ms("a") > 50 && wait_ms("out") > 50);
 }
 
 #[test]

@@ -44,8 +44,8 @@ pub struct Trace {
     pub short_handed_us: Range<u64>,
     /// In this time the shards judge and answer nothing.
     pub away_us: Range<u64>,
-    /// Each change is a request of its own, and no switch reports its progress.
-    pub has_no_progress: bool,
+    /// These switches report no progress, and send each change as a request of its own.
+    pub without_progress: Vec<SwitchId>,
     /// No search is taken to be cheap, as in a wave.
     pub is_busy: bool,
     /// At this time every switch signs off, and the trace goes on until its edits and outage are over.
@@ -341,14 +341,18 @@ impl Trace {
             sent[first_unheard..]
                 .iter()
                 .for_each(|change| _ = service.sequencer.handle_change(change.clone(), (), now_us));
-            for change in sent[first_unheard..].iter().filter(|_| self.has_no_progress) {
+            for change in
+                sent[first_unheard..].iter().filter(|it| self.without_progress.contains(&it.switch))
+            {
                 let end = Progress::end_of_input(change.switch, change.seq);
                 service.sequencer.handle_progress(&[end], now_us);
             }
-            let due = (0..lanes.len()).filter(|_| !self.has_no_progress).filter(|&index| {
-                (now_us / TICK_US + index as u64).is_multiple_of(MARK_EVERY_US / TICK_US)
-                    && now_us < sign_off_us + MARK_EVERY_US
-            });
+            let due = (0..lanes.len())
+                .filter(|&it| !self.without_progress.contains(&SwitchId(it as u32)))
+                .filter(|&index| {
+                    (now_us / TICK_US + index as u64).is_multiple_of(MARK_EVERY_US / TICK_US)
+                        && now_us < sign_off_us + MARK_EVERY_US
+                });
             let mark = |index: usize| {
                 let switch = SwitchId(index as u32);
                 let clock_us =

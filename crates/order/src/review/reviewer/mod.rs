@@ -283,10 +283,11 @@ impl Reviewer {
         if let Some(batch) =
             self.weighing.take_ready(self.questions + 1, sequencer, &self.settings, network)
         {
-            self.ask(
-                self.review(sequencer, Task::Weigh(batch.steps), batch.latest_us),
-                batch.footprint,
-            );
+            let mut review = self.review(sequencer, Task::Weigh(batch.steps), batch.latest_us);
+            review.unsure.extend(batch.doubted.into_iter().map(|switch| (switch, 0)));
+            review.unsure.sort_unstable();
+            review.unsure.dedup_by_key(|it| it.0);
+            self.ask(review, batch.footprint);
         }
     }
 
