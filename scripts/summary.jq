@@ -1,4 +1,4 @@
-# One line from all that a run of `hopcheck bench --json` printed: jq -rsf scripts/summary.jq FILE
+# One line from all that a run of `hopcheck bench --json` or `hopcheck draws --json` printed: jq -rsf scripts/summary.jq FILE
 
 def short: if . < 100 then . * 100 | round / 100 else round end;
 def ms: if . == null then "endless" else "\(short) ms" end;
@@ -10,6 +10,10 @@ def wave:
   "p50 \(.all.p50_ms | ms), p99 \(.all.p99_ms | ms), longest \(.all.max_ms | ms),"
     + " longest broad \(.broad.max_ms | ms), worst second's p99 \(.p99_by_second_ms | max_by(endless_last) | ms)",
   (.storms | to_entries[] | "\(.key) p99 \(.value.p99_ms | ms), longest \(.value.max_ms | ms)"),
+  (.incident | select(.count > 0) | "the incident's own p99 \(.p99_ms | ms)"),
+  (.recovery // empty | if .recovered_after_s
+    then "recovered in \(.recovered_after_s) s of \(.allowed_s | short)" else "NEVER RECOVERED" end),
+  (.questions | select(.count > 0) | "\(.count) audits and diffs, longest \(.max_ms | ms)"),
   (.dry_runs // empty | "dry runs p99 \(.p99_ms | ms)"),
   (.outage // empty | "\(.node) \(.harm)"
     + if has("redundant_after_s") | not then ""
@@ -17,17 +21,25 @@ def wave:
       else ", replicas never back" end);
 
 def check:
-  "labels: \(total(.safe + .unsafe)) answers, \(total(.unknown[])) unknown,"
+  "labels: \(total(.safe + .unsafe)) answers, \(total(.open)) open, \(total(.unknown[])) unknown"
+    + " (\(total(.unknown.too_complex // 0)) too complex), \(total(.unchecked)) unchecked,"
     + " \(total(.unanswered)) missing, \(total(.wrong)) wrong",
   (.[].timed // empty
-    | "\(.answered_unsafe) of \(.faults_outside_stalls) faults answered unsafe, \(.missed) missed, \(.phantoms) phantoms");
+    | "\(.answered_unsafe) of \(.faults_outside_stalls) faults answered unsafe, \(.missed) missed, \(.phantoms) phantoms",
+      (.late_after_trouble_s // empty | "late findings in \(short) s after the trouble"));
 
 def recheck:
   "from scratch: \(total(.count)) over all headers (\(total(.unsafe)) unsafe, \(total(.safe_broad)) safe broad,"
     + " \(total(.unsafe_broad)) unsafe broad), \(total(.given_up_narrow + .given_up_broad)) given up,"
     + " \(total(.wrong)) wrong";
 
-[
+def draws:
+  "\(.p99_within_100_ms) of \(.draws) draws within 100 ms, \(.untimed_within_10_ms) of \(.untimed) untimed within 10",
+  (to_entries[] | select(.value | type == "object") | .key as $name | .value
+    | [.median, .worst | if . == null then "endless" else short end] as [$median, $worst]
+    | "\($name) median \($median), worst \($worst) (seed \(.worst_seed))");
+
+if parts("summary") | length > 0 then [parts("summary")[] | draws] else [
   (parts("load")[] | "loaded in \(.load_s | short) s"),
   (parts("wave") | if length > 2
     then "p99 by rate: " + (map("\(.rate) \(.all.p99_ms | ms)") | .[-4:] | join(", "))
@@ -40,4 +52,4 @@ def recheck:
     (.sorts | to_entries[] | select(.key | startswith("broad")) | "\(.key) \(.value.p50_ms | ms)")),
   (parts("check") | if length > 0 then check else "NOT CHECKED against labels" end),
   (parts("recheck") | if length > 0 then recheck else "NOT DECIDED from scratch" end)
-] | join("; ")
+] end | join("; ")

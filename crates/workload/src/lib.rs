@@ -52,6 +52,11 @@ pub struct Spec {
 }
 
 impl Spec {
+    /// Whether it is a draw that has no VRF to leak.
+    pub fn has_one_vrf(&self) -> bool {
+        self.shape == Shape::Family && Draw::new(self.seed).routes.vrfs == 1
+    }
+
     /// Whether some verdicts are rightly `unknown`, which a gate turns down.
     pub fn has_unmodelled_rules(&self) -> bool {
         self.shape == Shape::Family && Draw::new(self.seed).state.unmodelled > 0

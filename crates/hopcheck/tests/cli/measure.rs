@@ -70,3 +70,41 @@ fn the_demo_shows_each_kind_of_fault_and_cleans_up() {
         assert!(lines.iter().any(|line| line["violations"][0]["kind"] == kind), "{kind}");
     }
 }
+
+#[test]
+fn bench_checks_a_draw_through_an_incident_and_a_freeze() {
+    let trouble = "--trouble freeze --of gateway,switches --trouble-s 0.5 --patience-s 180";
+    let wave = "--seconds 4 --rate 200 --incident cables --engineers 2 --recheck 20";
+    let lines =
+        with_cluster(&format!("bench family --seed 6 --scale 0 {wave} {trouble}")).exits(0).json();
+    let (wave, check) = (part(&lines, "wave"), part(&lines, "check"));
+    assert!(part(&lines, "draw").as_str().unwrap().contains("campus"));
+    assert_eq!(
+        (&wave["incident"]["count"], &wave["recovery"]["until_s"]),
+        (&8.into(), &3.5.into())
+    );
+    assert!(wave["all"]["max_ms"].as_f64().unwrap() > 400.0, "nothing was frozen");
+    assert!(wave["questions"]["max_ms"].is_number() && wave["questions"]["count"] != 0);
+    assert_eq!([&check["wrong"], &check["unanswered"], &part(&lines, "recheck")["wrong"]], [0; 3]);
+}
+
+#[test]
+fn draws_lists_each_run_and_ends_one_at_its_limit() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |args: &str| {
+        let args = format!("draws --json --engine --seed 5 --count 2 --seconds 1 {args}");
+        Run::new(dir.path(), &args.split(' ').collect::<Vec<_>>(), "")
+    };
+    let lines =
+        run("--scale 0 --respell -- --rate 100 --recheck 5 --incident rack").exits(0).json();
+    assert_eq!([&lines[0]["draw"]["seed"], &lines[1]["draw"]["seed"]], [5, 6]);
+    let summary = part(&lines, "summary");
+    assert_eq!(summary["rechecked"]["worst"], 5.0);
+    for figure in ["p99_ms", "incident_p99_ms", "load_s", "respelled_cores_ratio"] {
+        assert!(summary[figure]["worst"].is_number(), "{figure}");
+    }
+
+    let lines = run("--scale 1 --limit-gib 0.001").exits(3).json();
+    assert_eq!(lines[0]["draw"]["ended"], "the limit on memory");
+    assert!(part(&lines, "summary")["p99_ms"]["median"].is_null());
+}

@@ -106,12 +106,14 @@ impl Drawn {
         let mut spare: Vec<_> = node.trunks.iter().flat_map(|trunk| trunk.iter().skip(1)).collect();
         // Each end spares its own first member, and those must be one link.
         spare.retain(|port| self.is_spare_at_far_end(switch, port));
+        // A member that comes up is a new step of any loop over its trunk.
+        let open = if spare.is_empty() { &[] } else { LOOP };
         if spare.is_empty() && !node.transit {
-            spare.extend(&EDGE_PORTS[2..]);
+            spare.extend(&EDGE_PORTS[3..]);
         }
         let count = rng.random_range(1..=self.draw.changes.most_ops.min(8));
         let chosen: Vec<_> = spare.choose_multiple(rng, count).copied().collect();
-        (!chosen.is_empty()).then(|| pair(switch, flap(chosen.into_iter()), [&[]; 2]))
+        (!chosen.is_empty()).then(|| pair(switch, flap(chosen.into_iter()), [&[], open]))
     }
 
     fn is_spare_at_far_end(&self, switch: usize, port: &str) -> bool {

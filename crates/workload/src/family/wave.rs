@@ -25,8 +25,6 @@ const BROAD_FAULTS: f64 = 0.15;
 const BROAD_STEADY: usize = 20;
 /// The share of changes that start a detour or a move, with few changes tied by `after` and with most.
 const REROUTES: [f64; 2] = [0.001, 0.02];
-/// An `after` that isn't needed names one of this many latest changes.
-const RECENT: usize = 1000;
 
 type Id = (SwitchId, Seq);
 /// A block, and one of its slots.
@@ -58,7 +56,6 @@ pub struct Mix {
     undoings: Vec<Planned>,
     /// Of the broad fault that stands, with its time.
     repair: Option<(u64, Planned)>,
-    recent: VecDeque<Id>,
     /// When the scenario began, by a clock that runs through all of them.
     start_us: u64,
     made: u64,
@@ -81,8 +78,7 @@ impl Mix {
             drawn.preset.entry(switch).or_default().extend(ops);
         }
         let drawn = Arc::new(drawn);
-        let (running, addresses, undoings, repair, recent, start_us, made, owed) =
-            Default::default();
+        let (running, addresses, undoings, repair, start_us, made, owed) = Default::default();
         let mix = Mix {
             drawn: drawn.clone(),
             popular,
@@ -92,7 +88,6 @@ impl Mix {
             addresses,
             undoings,
             repair,
-            recent,
             start_us,
             made,
             owed,
@@ -119,23 +114,20 @@ impl Mix {
         self.owed[1] = (self.owed[1] + scenario.faults).min(100.0);
         let broad = self.broad(scenario, now_us, rng);
         let script = broad.is_none().then(|| self.script(now_us, rng)).flatten();
-        let (mut event, mut after) = match (broad, script) {
+        let (mut event, after) = match (broad, script) {
             (None, Some(running)) => self.step(running, now_us, at_us, seqs),
             (Some(planned), _) => (seqs.number(planned, at_us), None),
             _ => (seqs.number(self.churn.next(&self.drawn, &self.popular, rng), at_us), None),
         };
-        let change = &mut event.change;
-        if after.is_none()
-            && !self.recent.is_empty()
-            && rng.random_bool(self.drawn.draw.changes.after)
-        {
-            after = Some(self.recent[rng.random_range(0..self.recent.len())]);
-        }
         // Install times order a timed wave.
+        let change = &mut event.change;
         change.after.extend(after.filter(|it| it.0 != change.switch && scenario.timing.is_none()));
-        self.recent.truncate(RECENT);
-        self.recent.push_front((change.switch, change.seq));
         event
+    }
+
+    /// The share of changes that have an `after` which they don't need.
+    pub fn usual_after(&self) -> f64 {
+        self.drawn.draw.changes.after
     }
 
     fn broad(&mut self, scenario: &Scenario, now_us: u64, rng: &mut Rng) -> Option<Planned> {

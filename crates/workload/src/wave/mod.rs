@@ -28,6 +28,8 @@ use std::ops::Range;
 use timing::Delay;
 
 const OVERLOAD: f64 = 5.0;
+/// An `after` that isn't needed names one of this many latest changes.
+const RECENT: usize = 1000;
 
 /// A stretch of the wave.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,6 +45,9 @@ pub struct Scenario {
     pub storms: Vec<(Storm, f64)>,
     /// Gives changes a `time_us`, and delays their reports. Labels then hold in true order.
     pub timing: Option<Timing>,
+    /// The share of changes that get an `after` which they don't need, if not the workload's own. A
+    /// timed wave has none.
+    pub after: Option<f64>,
     /// Only in a wave's first scenario, and in its last if the incident stays.
     pub incident: Option<Incident>,
     /// In these seconds, changes come at five times the rate.
@@ -59,6 +64,7 @@ impl Scenario {
             faults: 0.0012,
             storms: Vec::new(),
             timing: None,
+            after: None,
             incident: None,
             overload_s: 0.0..0.0,
         }
@@ -201,10 +207,27 @@ impl Wave {
             }
         }
         aftermath.apply(&mut events);
-        if let Some(timing) = &scenario.timing {
-            timing.report(&mut events, &delays, self.seqs.0.len(), &mut self.rng);
+        match &scenario.timing {
+            Some(timing) => timing.report(&mut events, &delays, self.seqs.0.len(), &mut self.rng),
+            None => self.tie(&mut events, scenario.after),
         }
         events
+    }
+
+    fn tie(&mut self, events: &mut [Event], share: Option<f64>) {
+        let share = share.unwrap_or(match &self.source {
+            Source::Fixed(_) => 0.0,
+            Source::Drawn(mix) => mix.usual_after(),
+        });
+        for index in (1..events.len()).filter(|_| share > 0.0) {
+            let earlier = self.rng.random_range(index.saturating_sub(RECENT)..index);
+            let earlier = (events[earlier].change.switch, events[earlier].change.seq);
+            let change = &mut events[index].change;
+            if self.rng.random_bool(share) && change.after.is_empty() && earlier.0 != change.switch
+            {
+                change.after.push(earlier);
+            }
+        }
     }
 
     /// Storms, and an empty change at the start of each stall, which holds back progress reports.

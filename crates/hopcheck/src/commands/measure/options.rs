@@ -60,6 +60,10 @@ pub struct WaveOptions {
     /// the family's seed draws]
     #[arg(long, value_parser = share, value_name = "SHARE")]
     pub faults: Option<f64>,
+    /// The share of changes that wait for a recent one of another switch [default: 0, or what the
+    /// family's seed draws]
+    #[arg(long, value_parser = any_share, value_name = "SHARE", conflicts_with = "timed")]
+    pub after: Option<f64>,
     /// Add a storm, one second in. Several follow each other
     #[arg(long, value_enum)]
     pub storm: Vec<Storm>,
@@ -100,11 +104,16 @@ impl WaveOptions {
             broad: self.broad.unwrap_or(wave.broad),
             faults: self.faults.unwrap_or_else(|| spec.usual_faults()),
             storms: starts.collect(),
+            after: self.after,
             incident: self.incident,
             timing: self.timed.then_some(timing),
             ..wave
         })
     }
+}
+
+pub fn name_of(value: &impl clap::ValueEnum) -> String {
+    value.to_possible_value().map(|it| it.get_name().to_owned()).unwrap_or_default()
 }
 
 fn number(text: &str, fits: impl Fn(f64) -> bool, wanted: &str) -> Result<f64, String> {
@@ -117,6 +126,10 @@ pub fn scale(text: &str) -> Result<f64, String> {
 
 fn share(text: &str) -> Result<f64, String> {
     number(text, |share| (0.0..=0.25).contains(&share), "a number from 0 to 0.25, such as 0.001")
+}
+
+fn any_share(text: &str) -> Result<f64, String> {
+    number(text, |share| (0.0..=1.0).contains(&share), "a number from 0 to 1, such as 0.7")
 }
 
 pub fn positive(text: &str) -> Result<f64, String> {

@@ -60,6 +60,9 @@ pub struct Args {
     /// Also ask for this many dry runs a second, one in twenty of them broad
     #[arg(long, default_value_t = 0, value_name = "RATE")]
     dry_runs: u32,
+    /// Also have this many engineers ask for audits and diffs, each one question after another
+    #[arg(long, default_value_t = 0, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(..=1000))]
+    engineers: u16,
     /// How many threads play the switches [default: by the rate]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,

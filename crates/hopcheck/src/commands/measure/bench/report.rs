@@ -4,18 +4,14 @@ use super::background::Outage;
 use super::trouble::Recovery;
 use super::usage::Usage;
 use crate::commands::measure::drive::Answer;
+use crate::commands::measure::options::name_of;
 use crate::commands::measure::waits::{Wait, Waits};
-use clap::ValueEnum;
 use hopcheck_workload::{Event, Incident, Scenario, Spec};
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::ops::Range;
-
-pub fn name_of(value: &impl ValueEnum) -> String {
-    value.to_possible_value().map(|it| it.get_name().to_owned()).unwrap_or_default()
-}
 
 #[derive(Serialize)]
 pub struct Loaded {
@@ -62,6 +58,8 @@ pub struct WaveReport {
     /// Of the changes due in each second.
     pub p99_by_second_ms: Vec<Wait>,
     pub dry_runs: Option<Waits>,
+    /// Audits and diffs.
+    pub questions: Waits,
     pub outage: Option<Outage>,
     pub nodes: Vec<Usage>,
 }
@@ -114,6 +112,7 @@ impl WaveReport {
                 .map(|waits| Waits::from_iter(waits).p99_ms)
                 .collect(),
             dry_runs: None,
+            questions: Waits::default(),
             outage: None,
             nodes: Vec::new(),
         }
@@ -134,6 +133,7 @@ impl Display for WaveReport {
         let rows =
             rows.into_iter().chain([("in a stall", &self.stalled), ("incident", &self.incident)]);
         let rows = rows.chain(self.storms.iter().map(|(name, waits)| (name.as_str(), waits)));
+        let rows = rows.chain([("audits and diffs", &self.questions)]);
         for (name, waits) in rows.chain(self.dry_runs.iter().map(|waits| ("dry runs", waits))) {
             if waits.count > 0 {
                 writeln!(f, "  {name:<16}{waits}")?;

@@ -32,8 +32,13 @@ const RATE_PER_THREAD: f64 = 6_000.0;
 /// Late findings come within a second of the last report.
 const LATE_FINDINGS_DUE: Duration = Duration::from_secs(2);
 
-/// The outage, the dry runs, and the answers to edits.
-type Beside = anyhow::Result<(Option<Outage>, Option<Vec<(Outcome, Wait)>>, Vec<Answer>)>;
+/// What came of all that went on beside a wave.
+struct Beside {
+    outage: Option<Outage>,
+    dry_runs: Option<Vec<(Outcome, Wait)>>,
+    questions: Vec<Wait>,
+    edited: Vec<Answer>,
+}
 
 pub struct Rig<'a> {
     pub args: &'a Args,
@@ -176,14 +181,15 @@ impl<'a> Rig<'a> {
         let nodes = meter.map(Meter::read).unwrap_or_default();
         let mut checked = Checked::default();
         drop(begin);
-        let (outage, dry_runs, edited) = beside.join().expect("a panic ends the process")?;
+        let Beside { outage, dry_runs, questions, edited } =
+            beside.join().expect("a panic ends the process")?;
         checked.add_cablings(&cablings, &edited);
         let edits = cablings.iter().zip(&edited).map(|(cabling, answer)| {
             Wait::between(cabling.at_us, answer.answered_us.filter(|_| answer.is_decided()))
         });
         let trouble_s = args.trouble.span_s();
         let mut report = WaveReport::new(scenario, (&events, &answers), edits, trouble_s.clone());
-        report.nodes = nodes;
+        (report.nodes, report.questions) = (nodes, questions.into_iter().collect());
         (report.outage, report.dry_runs) =
             (outage, dry_runs.map(|runs| checked.add_dry_runs(runs)));
         publish(printer, "wave", &report)?;
@@ -218,13 +224,14 @@ impl<'a> Rig<'a> {
         Ok((report, checked))
     }
 
-    /// A thread for outages, trouble, dry runs and edits, which waits to be told when the wave starts.
+    /// A thread for outages, trouble, questions and edits, which waits to be told when the wave starts.
     fn prepare_background(
         &self,
         span: Duration,
         cablings: &[Cabling],
-    ) -> anyhow::Result<(JoinHandle<Beside>, Sender<Instant>)> {
-        let (outage, dry_runs) = (self.args.outage(), self.args.dry_runs);
+    ) -> anyhow::Result<(JoinHandle<anyhow::Result<Beside>>, Sender<Instant>)> {
+        let (outage, dry_runs, engineers) =
+            (self.args.outage(), self.args.dry_runs, self.args.engineers);
         let lines = background::dry_run_lines(self.workload, dry_runs, span);
         let (client, processes, runtime) =
             (self.client.clone(), self.processes()?, self.runtime.handle().clone());
@@ -235,14 +242,16 @@ impl<'a> Rig<'a> {
         let (begin, begun) = mpsc::channel();
         let thread = std::thread::spawn(move || {
             let start = begun.recv()?;
-            let (outage, troubled, dry_runs, edited) = runtime.block_on(futures::future::join4(
-                Outage::cause(outage, &client, &processes, start, span),
-                trouble.cause(&client, &processes, start),
-                background::dry_runs(&client, lines, start),
-                cabling::send(&client, edits, start, patience),
-            ));
+            let (outage, troubled, dry_runs, questions, edited) =
+                runtime.block_on(futures::future::join5(
+                    Outage::cause(outage, &client, &processes, start, span),
+                    trouble.cause(&client, &processes, start),
+                    background::dry_runs(&client, lines, start),
+                    background::questions(&client, engineers, start, span),
+                    cabling::send(&client, edits, start, patience),
+                ));
             troubled?;
-            Ok((outage?, dry_runs, edited?))
+            Ok(Beside { outage: outage?, dry_runs, questions, edited: edited? })
         });
         Ok((thread, begin))
     }

@@ -9,10 +9,14 @@ use hopcheck_model::{Change, Notice, Outcome};
 use hopcheck_oracle::Oracle;
 use hopcheck_truth::{Alarm, Installed};
 use hopcheck_workload::{Event, labels};
+use rand::seq::SliceRandom;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
+
+/// Each takes a tenth of a second of a core at full size.
+const MOST_WITNESSES: usize = 10_000;
 
 /// What became of the changes that were unsafe in true order.
 #[derive(Default, Serialize)]
@@ -37,6 +41,8 @@ pub struct Timed {
     pub too_brief: usize,
     pub missed: usize,
     pub phantoms: usize,
+    /// Witnesses that were left out of the search for phantoms.
+    pub not_walked: usize,
 }
 
 impl Checked {
@@ -121,8 +127,15 @@ impl Checked {
             .enumerate()
             .filter_map(|(index, it)| Some((index, &it.verdict.as_ref()?.violations)));
         let all = verdicts.chain(late.iter().map(|&(index, notice)| (index, &notice.violations)));
-        let witnesses: Vec<_> =
+        let mut witnesses: Vec<_> =
             all.flat_map(|(index, all)| all.iter().map(move |witness| (index, witness))).collect();
+        // A witness that is left out of the sample still shows that its kind wasn't missed.
+        let mut sought: Vec<_> = labels.iter().map(|label| label.kinds.to_vec()).collect();
+        witnesses.shuffle(&mut rand::rng());
+        for (index, witness) in witnesses.split_off(witnesses.len().min(MOST_WITNESSES)) {
+            sought[index].retain(|&kind| kind != witness.kind);
+            timed.not_walked += 1;
+        }
         let alarms = witnesses.iter().map(|&(index, witness)| {
             let (switch, seq) = id(&events[index].change);
             Alarm { switch, seq, witness }
@@ -131,7 +144,7 @@ impl Checked {
         order.sort_by_key(|&index| events[index].installed_us);
         let installed = order.iter().map(|&index| {
             let Event { change, installed_us, .. } = &events[index];
-            Installed { change, true_us: *installed_us, kinds: Some(labels[index].kinds) }
+            Installed { change, true_us: *installed_us, kinds: Some(&sought[index]) }
         });
         let tally = hopcheck_truth::check(
             oracle,
@@ -176,6 +189,9 @@ impl Display for Timed {
              ended {} ms after the last answer",
             self.overdue, self.unchecked, self.reviewed_after_ms,
         )?;
+        if self.not_walked > 0 {
+            write!(f, "; {} witnesses weren't tested for phantoms", self.not_walked)?;
+        }
         let mut after_s = self.late_after_trouble_s.iter();
         after_s.try_for_each(|it| write!(f, "; the trouble's were all in {it:.1} s after it"))
     }

@@ -1,8 +1,9 @@
 //! The figures of one draw, and the worst and the median of many. One that a run never gave counts as
 //! endless, and is null in JSON.
 
-use super::Mode;
 use super::bounded::Run;
+use super::{Draw, Mode};
+use crate::commands::measure::options::name_of;
 use crate::output::Exit;
 use serde::Serialize;
 use serde_json::Value;
@@ -29,8 +30,8 @@ const NAMES: [&str; 13] = [
 
 #[derive(Serialize)]
 pub struct Figures {
-    seed: u64,
-    mode: Mode,
+    #[serde(flatten)]
+    draw: Draw,
     pub description: String,
     #[serde(flatten)]
     numbers: BTreeMap<&'static str, f64>,
@@ -41,12 +42,12 @@ pub struct Figures {
 }
 
 impl Figures {
-    pub fn read(seed: u64, mode: Mode, run: &Run) -> Figures {
+    pub fn read(draw: Draw, run: &Run) -> Figures {
         let Run { parts, exit, ended } = run;
         let number = |value: &Value| value.as_f64().unwrap_or(ENDLESS);
         let count = |value: &Value| value.as_f64().unwrap_or(0.0);
         let (check, recheck) = (&parts["check"], &parts["recheck"]);
-        let report = &parts[if mode == Mode::Engine { "engine" } else { "wave" }];
+        let report = &parts[if draw.mode == Mode::Engine { "engine" } else { "wave" }];
         let (cores, bytes) = match report["nodes"].as_array() {
             Some(nodes) => {
                 let nodes = || nodes.iter().filter(|node| node["role"] != "load");
@@ -78,7 +79,7 @@ impl Figures {
         let ended = example.map(|it| format!("wrong: {it}")).or(ended.clone());
         let exit = if example.is_some() { Exit::Failure } else { *exit };
         let description = parts["draw"].as_str().unwrap_or_default().into();
-        Figures { seed, mode, description, numbers, ended, exit }
+        Figures { draw, description, numbers, ended, exit }
     }
 
     /// The greater cost over the lesser, since either spelling might be the dearer one.
@@ -106,8 +107,10 @@ fn short(number: f64) -> String {
 
 impl Display for Figures {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let mode = format!("{:?}", self.mode).to_lowercase();
-        write!(f, "seed {}, {mode}: {}\n ", self.seed, self.description)?;
+        let mode = format!("{:?}", self.draw.mode).to_lowercase();
+        let incident =
+            self.draw.incident.map(|it| format!(", {}", name_of(&it))).unwrap_or_default();
+        write!(f, "seed {}, {mode}{incident}: {}\n ", self.draw.seed, self.description)?;
         for (name, &number) in NAMES.iter().filter_map(|name| self.numbers.get_key_value(name)) {
             write!(f, " {name} {}", short(number))?;
         }
@@ -136,7 +139,7 @@ impl Summary {
     pub fn of(all: &[Figures]) -> Summary {
         let spread = |name: &'static str| {
             let mut seen: Vec<_> =
-                all.iter().filter_map(|it| Some((*it.numbers.get(name)?, it.seed))).collect();
+                all.iter().filter_map(|it| Some((*it.numbers.get(name)?, it.draw.seed))).collect();
             seen.sort_by(|a, b| a.0.total_cmp(&b.0));
             if name == "rechecked" {
                 seen.reverse();
@@ -146,7 +149,7 @@ impl Summary {
         };
         let is_within =
             |it: &Figures, ms| it.numbers["p99_ms"] <= ms && it.numbers["missing"] == 0.0;
-        let untimed = || all.iter().filter(|it| it.mode != Mode::Timed);
+        let untimed = || all.iter().filter(|it| it.draw.mode != Mode::Timed);
         Summary {
             draws: all.len(),
             p99_within_100_ms: all.iter().filter(|it| is_within(it, 100.0)).count(),
@@ -181,7 +184,10 @@ mod tests {
     #[test]
     fn a_run_that_was_ended_is_the_worst() {
         let read = |seed, parts| {
-            Figures::read(seed, Mode::Engine, &Run { parts, exit: Exit::Unknown, ended: None })
+            Figures::read(
+                Draw { seed, mode: Mode::Engine, incident: None },
+                &Run { parts, exit: Exit::Unknown, ended: None },
+            )
         };
         let whole =
             |ms: f64| json!({"engine": {"all": {"p99_ms": ms}}, "check": {"unanswered": 0}});

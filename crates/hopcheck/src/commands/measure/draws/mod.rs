@@ -3,11 +3,12 @@
 mod bounded;
 mod figures;
 
-use super::options::{positive, scale};
+use super::options::{name_of, positive, scale};
 use crate::output::{Exit, Printer};
 use bounded::Limits;
+use clap::ValueEnum;
 use figures::{Figures, Summary};
-use hopcheck_workload::{Shape, Spec};
+use hopcheck_workload::{Incident, Shape, Spec};
 use serde::Serialize;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
@@ -38,6 +39,9 @@ pub struct Args {
     /// Also run each draw that has ACLs with them respelled, and give the ratio of the costs
     #[arg(long)]
     respell: bool,
+    /// Give each draw an incident, one sort after another
+    #[arg(long)]
+    incidents: bool,
     /// How many to run at a time. More than one spoils a cluster's figures
     #[arg(long, default_value_t = 1, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     parallel: u16,
@@ -47,7 +51,7 @@ pub struct Args {
     /// End a run whose processes take more memory
     #[arg(long, default_value_t = 48.0, value_name = "GIB", value_parser = positive)]
     limit_gib: f64,
-    /// More flags for `hopcheck bench`, such as --recheck 100 or --incident rack
+    /// More flags for `hopcheck bench`, such as --recheck 100 or --kill leader
     #[arg(last = true, value_name = "BENCH FLAGS")]
     flags: Vec<String>,
 }
@@ -61,6 +65,14 @@ enum Mode {
     Gated,
 }
 
+#[derive(Clone, Copy, Serialize)]
+struct Draw {
+    seed: u64,
+    mode: Mode,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    incident: Option<Incident>,
+}
+
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let (draws, next) = (self.draws(), AtomicUsize::new(0));
@@ -70,8 +82,7 @@ impl Args {
             for _ in 0..self.parallel {
                 let (tell, take) =
                     (tell.clone(), || draws.get(next.fetch_add(1, Ordering::Relaxed)));
-                let measured =
-                    std::iter::from_fn(take).map(|&(seed, mode)| self.measure(seed, mode));
+                let measured = std::iter::from_fn(take).map(|&draw| self.measure(draw));
                 scope.spawn(move || measured.map(|it| tell.send(it)).all(|sent| sent.is_ok()));
             }
             drop(tell);
@@ -89,14 +100,21 @@ impl Args {
     }
 
     /// Seeds in a row. A gate turns `unknown` down for good, so a draw with unmodelled rules leaves
-    /// its turn to be gated to the next.
-    fn draws(&self) -> Vec<(u64, Mode)> {
+    /// its turn to be gated to the next. One with a single VRF has a NAT in place of a leak.
+    fn draws(&self) -> Vec<Draw> {
         let first = self.seed.unwrap_or_else(|| rand::random_range(1_000_000..u32::MAX));
         let mut owed = 0;
         let mode = |number: u64| {
             let seed = u64::from(first) + number;
-            let can_gate =
-                !Spec { shape: Shape::Family, scale: self.scale, seed }.has_unmodelled_rules();
+            let (spec, sorts) = (
+                Spec { shape: Shape::Family, scale: self.scale, seed },
+                Incident::value_variants(),
+            );
+            let incident = self.incidents.then(|| match sorts[number as usize % sorts.len()] {
+                Incident::Leak if spec.has_one_vrf() => Incident::Nat,
+                sort => sort,
+            });
+            let can_gate = !spec.has_unmodelled_rules() && incident != Some(Incident::Unmodelled);
             owed += usize::from(number % 5 == 2);
             let mode = match number % 5 {
                 _ if self.engine => Mode::Engine,
@@ -105,19 +123,21 @@ impl Args {
                 _ => Mode::Plain,
             };
             owed -= usize::from(mode == Mode::Gated);
-            (seed, mode)
+            Draw { seed, mode, incident }
         };
         (0..self.count.into()).map(mode).collect()
     }
 
-    fn measure(&self, seed: u64, mode: Mode) -> anyhow::Result<Figures> {
+    fn measure(&self, draw: Draw) -> anyhow::Result<Figures> {
         let Args { scale, seconds, limit_s, .. } = self;
-        let mode_flags = match mode {
+        let Draw { seed, mode, incident } = draw;
+        let mut mode_flags = match mode {
             Mode::Engine => format!("--job engine --judge-s {}", limit_s / 2.0),
             Mode::Plain => String::new(),
             Mode::Timed => "--timed".into(),
             Mode::Gated => "--if-safe".into(),
         };
+        mode_flags.extend(incident.map(|it| format!(" --incident {}", name_of(&it))));
         let limits = Limits {
             time: Duration::from_secs_f64(*limit_s),
             memory_bytes: (self.limit_gib * f64::from(1 << 30)) as u64,
@@ -127,7 +147,7 @@ impl Args {
                 "family --seed {seed} --scale {scale} --seconds {seconds} {mode_flags} {more}"
             );
             let flags = own.split_whitespace().chain(self.flags.iter().map(String::as_str));
-            anyhow::Ok(Figures::read(seed, mode, &bounded::bench(flags, limits)?))
+            anyhow::Ok(Figures::read(draw, &bounded::bench(flags, limits)?))
         };
         let mut figures = run("")?;
         if self.respell && !figures.description.contains("no ACLs") {
