@@ -6,7 +6,7 @@ use std::net::{IpAddr, TcpListener};
 
 use netlink_packet_core::{NlasIterator, parse_ip, parse_u32};
 
-use crate::observer::{Input, Inputs};
+use crate::inputs::{Input, Inputs};
 use crate::router::Hop;
 
 const VERSION: u8 = 1;
@@ -19,11 +19,14 @@ pub fn serve(listener: &TcpListener, inputs: &Inputs) {
         inputs.send(Input::ZebraConnected);
         let mut stream = BufReader::new(stream);
         let error = loop {
-            match read_frame(&mut stream) {
-                Ok(frame) => inputs.send(Input::Zebra(frame)),
+            // Zebra must never wait. It sends everything again when it has reconnected.
+            match read_frame(&mut stream).map(|frame| inputs.offer(Input::Zebra(frame))) {
+                Ok(true) => {}
+                Ok(false) => break io::Error::other("the agent is too far behind"),
                 Err(error) => break error,
             }
         };
+        drop(stream);
         tracing::warn!(%error, "zebra's stream has ended, so the routes are no longer known");
         inputs.send(Input::ZebraGone);
     }

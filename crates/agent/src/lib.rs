@@ -3,7 +3,10 @@
 //! Threads read the kernel's and zebra's sockets as fast as they fill, so the router never waits.
 //! The `observer` turns what they read into operations, and the `reporter` numbers and sends those.
 
+mod clock;
+mod events;
 mod fpm;
+mod inputs;
 mod netlink;
 mod observer;
 mod reporter;
@@ -21,13 +24,16 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::observer::{Input, Inputs, Observation};
+use self::clock::{Clock, MEASURE_EVERY};
+use self::inputs::{Input, Inputs};
+use self::observer::{Observation, Observer};
 use self::reporter::Reporter;
 
 /// How long a stopping agent waits for its last verdicts.
 const FAREWELL: Duration = Duration::from_secs(2);
 /// A refusal that nothing explains must not become a busy loop.
 const RETRY: Duration = Duration::from_millis(200);
+const MOST_OBSERVATIONS: usize = 4096;
 
 pub struct Settings {
     pub switch: Name,
@@ -36,6 +42,8 @@ pub struct Settings {
     pub compare_every: Duration,
     /// How long a change that a controller recorded may take to show up on the switch.
     pub install_within: Duration,
+    /// On stopping, have the switch's tables taken to be as last reported. Otherwise it goes stale.
+    pub signs_off: bool,
 }
 
 enum Ended {
@@ -50,7 +58,9 @@ pub async fn run(
     stop: impl Future<Output = ()>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
-    let (mut stop, inputs) = (std::pin::pin!(stop), Inputs::listen(settings.fpm)?);
+    let (mut stop, (inputs, queue)) = (std::pin::pin!(stop), Inputs::listen(settings.fpm)?);
+    let observer = Observer::new(settings.fpm.is_some());
+    std::thread::spawn(move || observer.run(&queue));
     while let Ended::Outdated = report(client, &settings, &inputs, stop.as_mut(), &mut tell).await?
     {
     }
@@ -64,12 +74,13 @@ async fn report(
     mut stop: std::pin::Pin<&mut impl Future<Output = ()>>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<Ended> {
-    let (network, last_seq, offset_us) = tokio::select! {
+    let (network, last_seq, mut clock) = tokio::select! {
         met = meet(client, &settings.switch) => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
-    let (observe, mut observations) = mpsc::unbounded_channel();
+    let began = std::time::Instant::now();
+    let (observe, mut observations) = mpsc::channel(MOST_OBSERVATIONS);
     inputs.send(Input::Begin(network.clone(), switch, observe));
     let (hear, mut events) = mpsc::unbounded_channel();
     let options = SessionOptions {
@@ -94,15 +105,22 @@ async fn report(
         seq,
         sign_off,
     };
-    let mut fetch = None;
+    // From here on it is a source, and so a blind spot until its tables have been read.
+    session.mark(mark((clock.time_us(began), last_seq), false));
+    let (mut fetch, mut measurement) = (None, Box::pin(measure_later(client)));
+    let (mut is_periodic, mut held) = (false, None);
     loop {
         tokio::select! {
             () = &mut stop => break,
             error = client.rejected() => return Err(error.into()),
             ended = &mut driver => return Ok(ended?.map(|()| Ended::Stopped)?),
             observation = observations.recv() => {
-                let Observation { time_us, ops } = observation.context("the observer has stopped")??;
-                reporter.handle_observed(time_us + offset_us, ops);
+                let Observation { at, ops } = observation.context("the observer has stopped")??;
+                reporter.handle_observed(clock.time_us(at), ops);
+            }
+            measured = &mut measurement => {
+                measured.into_iter().for_each(|it| clock.correct(it));
+                measurement = Box::pin(measure_later(client));
             }
             Some(event) = events.recv() => match event {
                 Event::Acked { id, .. } => reporter.handle_recorded(id),
@@ -114,22 +132,29 @@ async fn report(
                     reporter.handle_recorded(id);
                     tell(&verdict)?;
                 }
-                // Only a refused report leaves a gap, which the next one fills.
-                Event::Held { .. } => {}
+                Event::Held { id, .. } => held = Some(id),
             },
             _ = comparisons.tick() => {
+                // A refusal's gap is filled at once. One that lasts is of a log that was restored.
+                if held.take().is_some_and(|id| reporter.is_under_way(id)) {
+                    reporter.handle_resync_needed();
+                }
                 reporter.handle_comparison_due();
-                inputs.send(Input::Reread);
+                is_periodic = true;
+                inputs.offer(Input::Compare);
             }
             fetched = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
                 fetch = None;
-                let (latest, last_seq, changes): Fetched = fetched;
+                let (latest, last_seq, changes, needs_resync): Fetched = fetched;
                 // Tables hold ids, which an edit of the network may have renumbered.
                 if !same_surroundings(&network, &latest, &settings.switch) {
                     tracing::info!("the network has been edited; starting afresh");
                     return Ok(Ended::Outdated);
                 }
                 reporter.handle_recorded_changes(last_seq, changes, std::time::Instant::now());
+                if needs_resync {
+                    reporter.handle_resync_needed();
+                }
             }
         }
         if let Some((after, is_retry)) = reporter.poll_fetch() {
@@ -138,7 +163,7 @@ async fn report(
                 &settings.switch,
                 network.clone(),
                 after,
-                is_retry,
+                (is_retry, std::mem::take(&mut is_periodic)),
             )));
         }
         while let Some((id, change)) = reporter.poll_change() {
@@ -146,7 +171,10 @@ async fn report(
         }
         reporter.progress().into_iter().for_each(|progress| session.mark(mark(progress, false)));
     }
-    reporter.progress().into_iter().for_each(|progress| session.mark(mark(progress, true)));
+    reporter
+        .progress()
+        .into_iter()
+        .for_each(|progress| session.mark(mark(progress, settings.signs_off)));
     session.finish(true);
     drop(timeout(FAREWELL, driver).await);
     Ok(Ended::Stopped)
@@ -162,23 +190,35 @@ fn same_surroundings(a: &Network, b: &Network, switch: &str) -> bool {
     b.switch_id(switch).is_some() && a.vrfs().eq(b.vrfs()) && ports(a) == ports(b)
 }
 
-/// The network, the switch's last `seq`, and how far the cluster's clock is ahead.
-async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Seq, i64)> {
+/// The network, the switch's last `seq`, and the cluster's clock.
+async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Seq, Clock)> {
     client.working().await?;
     let last_seq = client.changes(switch, None).await?.0;
     let network = json::parse_network(client.network().await?.as_bytes())?;
-    Ok((Arc::new(network), last_seq, client.clock_offset_us().await?.0))
+    Ok((Arc::new(network), last_seq, Clock::measure(client).await?))
 }
 
-/// The network, the switch's last `seq`, and its changes since, if they can be had.
-type Fetched = (Network, Seq, Option<Vec<hopcheck_model::Change>>);
+async fn measure_later(client: &Client) -> Option<Clock> {
+    tokio::time::sleep(MEASURE_EVERY).await;
+    Clock::measure(client).await.ok()
+}
+
+/// Whether the cluster has the switch as a blind spot that no further report would end.
+async fn needs_resync(client: &Client, switch: &str) -> anyhow::Result<bool> {
+    let status: serde_json::Value = client.status().await?.parse()?;
+    let mut spots = status["blind_spots"].as_array().into_iter().flatten();
+    Ok(spots.any(|it| it["switch"] == switch && it["cause"] != "stale" && it["cause"] != "held"))
+}
+
+/// The network, the switch's last `seq`, its changes since if they can be had, and whether it must resync.
+type Fetched = (Network, Seq, Option<Vec<hopcheck_model::Change>>, bool);
 
 async fn fetch_changes(
     client: &Client,
     switch: &str,
     known: Arc<Network>,
     after: Seq,
-    is_retry: bool,
+    (is_retry, is_periodic): (bool, bool),
 ) -> Fetched {
     if is_retry {
         tokio::time::sleep(RETRY).await;
@@ -189,7 +229,8 @@ async fn fetch_changes(
         let changes = lines.map(|lines| {
             lines.iter().map(|line| json::parse_change(&known, line.as_bytes()).ok()).collect()
         });
-        anyhow::Ok((latest, last_seq, changes.flatten()))
+        let needs_resync = is_periodic && needs_resync(client, switch).await?;
+        anyhow::Ok((latest, last_seq, changes.flatten(), needs_resync))
     };
     loop {
         match attempt().await {

@@ -18,6 +18,9 @@ pub const NEW_NEXT_HOP: u16 = 104;
 pub const DELETE_NEXT_HOP: u16 = 105;
 const DONE: u16 = 3;
 const ERROR: u16 = 2;
+/// nftables's `NFT_MSG_NEWGEN`.
+const NEW_GENERATION: u16 = 10 << 8 | 15;
+const MOST_DUMPS: usize = 3;
 
 /// The messages in a datagram, or in one of zebra's frames.
 pub fn split(mut bytes: &[u8]) -> impl Iterator<Item = NetlinkBuffer<&[u8]>> {
@@ -27,6 +30,10 @@ pub fn split(mut bytes: &[u8]) -> impl Iterator<Item = NetlinkBuffer<&[u8]>> {
         bytes = bytes.get(length.next_multiple_of(4)..).unwrap_or_default();
         message
     })
+}
+
+pub fn ends_a_transaction(datagram: &[u8]) -> bool {
+    split(datagram).any(|message| message.message_type() == NEW_GENERATION)
 }
 
 /// A route, with its destination. `None` for other families, and for the kernel's cache.
@@ -63,7 +70,13 @@ pub fn ip(address: &RouteAddress) -> Option<std::net::IpAddr> {
 }
 
 /// All routes of all tables, and whether the kernel says that none changed meanwhile.
-pub fn dump_routes() -> anyhow::Result<(Vec<(Prefix, RouteMessage)>, bool)> {
+pub fn dump_routes() -> anyhow::Result<Dump> {
+    (1..MOST_DUMPS).fold(try_to_dump(), |dump, _| dump.or_else(|_| try_to_dump()))
+}
+
+type Dump = (Vec<(Prefix, RouteMessage)>, bool);
+
+fn try_to_dump() -> anyhow::Result<Dump> {
     let socket = subscribe(NETLINK_ROUTE, &[])?;
     let mut request = NetlinkMessage::from(RouteNetlinkMessage::GetRoute(RouteMessage::default()));
     request.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
@@ -71,13 +84,22 @@ pub fn dump_routes() -> anyhow::Result<(Vec<(Prefix, RouteMessage)>, bool)> {
     let mut bytes = vec![0; request.buffer_len()];
     request.serialize(&mut bytes);
     socket.send(&bytes, 0)?;
+    read_dump(|| Ok(socket.recv_from_full()?.0))
+}
+
+fn read_dump(mut receive: impl FnMut() -> io::Result<Vec<u8>>) -> anyhow::Result<Dump> {
     let (mut routes, mut is_whole) = (Vec::new(), true);
     loop {
-        for message in split(&socket.recv_from_full()?.0) {
+        for message in split(&receive()?) {
             is_whole &= message.flags() & NLM_F_DUMP_INTR == 0;
+            // A dump that fails half-way ends as usual, with the error in its last message.
+            let code = message.payload().first_chunk().map_or(0, |it| i32::from_ne_bytes(*it));
             match message.message_type() {
-                DONE => return Ok((routes, is_whole)),
-                ERROR => anyhow::bail!("the kernel refused to list its routes"),
+                DONE if code >= 0 => return Ok((routes, is_whole)),
+                DONE | ERROR => {
+                    let error = io::Error::from_raw_os_error(code.saturating_neg());
+                    return Err(error).context("the kernel couldn't list its routes");
+                }
                 _ => routes.extend(route(&message)?),
             }
         }
@@ -89,4 +111,19 @@ pub fn subscribe(protocol: isize, groups: &[u32]) -> io::Result<Socket> {
     socket.bind_auto()?;
     socket.set_rx_buf_sz(16i32 << 20)?;
     groups.iter().try_for_each(|&group| socket.add_membership(group)).map(|()| socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dump_that_ends_in_an_error_is_no_table() {
+        let done = |code: i32| {
+            let header = [&20u32.to_ne_bytes()[..], &DONE.to_ne_bytes(), &[0; 10]].concat();
+            read_dump(|| Ok([&header[..], &code.to_ne_bytes()].concat()))
+        };
+        assert!(done(0).is_ok_and(|(routes, is_whole)| routes.is_empty() && is_whole));
+        assert!(format!("{:#}", done(-12).unwrap_err()).contains("os error 12"));
+    }
 }

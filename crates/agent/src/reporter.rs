@@ -6,19 +6,38 @@
 //! still lacks after a while is flagged and corrected. No sockets and no clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Change, Meta, Name, Op, Seq, SwitchId, Tables};
+use hopcheck_model::{Change, Match, Meta, Name, Op, Seq, SwitchId, Tables, Unmodelled};
 
-/// With this many reports unanswered, as in an outage, later ones are merged into one.
+/// With this many reports unanswered, as in an outage, later ones wait.
 const MOST_UNDER_WAY: usize = 4096;
+/// With this many operations waiting, the oldest changes are merged into one.
+const MOST_WAITING_OPS: usize = 100_000;
+const UNCHECKED: &str = "unchecked";
+const UNCHECKED_META: &str = r#"{"unchecked": "the agent didn't see every state of this switch"}"#;
 const NEVER_INSTALLED: &str = r#"{"agent": "a recorded change never showed up on the switch"}"#;
+
+pub fn unknown_tables(id: &str, why: &str) -> Op {
+    let (id, why) = (id.into(), why.into());
+    Op::SetUnmodelled(Arc::new(Unmodelled { id, matching: Match::ANY, hook: None, why }))
+}
+
+/// Two changes that stand for states that went unseen. Their verdicts are `unknown`.
+pub fn unchecked() -> [Op; 2] {
+    let why = "the agent didn't see every state of this switch";
+    [unknown_tables(UNCHECKED, why), Op::DeleteUnmodelled { id: UNCHECKED.into() }]
+}
 
 pub struct Reporter {
     switch: SwitchId,
     ports: Vec<Name>,
     install_within: Duration,
-    /// The switch's tables, and the time up to which they are known.
+    /// What the switch has done that can't be reported yet, and how many operations that is.
+    waiting: VecDeque<(i64, Vec<Op>)>,
+    waiting_ops: usize,
+    /// The switch's tables before that, and the time up to which they are known.
     actual: Tables,
     time_us: Option<i64>,
     /// The service's tables after `seq`. `None` until a resync is recorded.
@@ -30,6 +49,8 @@ pub struct Reporter {
     last_id: u64,
     /// Since when the switch has had changes that no report has.
     behind_us: Option<i64>,
+    /// How many those are.
+    merged: usize,
     /// What others have recorded and the switch doesn't show yet, and since when.
     awaited: Vec<(Op, Instant)>,
     /// Once a controller has been seen, reports go one at a time, so that none overtakes a refusal.
@@ -53,6 +74,8 @@ impl Reporter {
             switch,
             ports,
             install_within,
+            waiting: VecDeque::new(),
+            waiting_ops: 0,
             actual: Tables::default(),
             time_us: None,
             recorded: None,
@@ -62,6 +85,7 @@ impl Reporter {
             unsent: VecDeque::new(),
             last_id: 0,
             behind_us: None,
+            merged: 0,
             awaited: Vec::new(),
             is_shared: false,
             is_flagged: false,
@@ -71,6 +95,26 @@ impl Reporter {
     }
 
     pub fn handle_observed(&mut self, time_us: i64, ops: Vec<Op>) {
+        self.waiting.pop_back_if(|(_, ops)| ops.is_empty());
+        self.waiting_ops += ops.len();
+        self.waiting.push_back((time_us, ops));
+        while self.waiting_ops > MOST_WAITING_OPS {
+            self.take_waiting();
+        }
+    }
+
+    /// Whether a change can be sent as it is, behind those that are under way.
+    fn flows(&self) -> bool {
+        self.recorded.is_some()
+            && self.fetch == Fetch::Idle
+            && !self.is_shared
+            && self.behind_us.is_none()
+            && self.under_way.len() < MOST_UNDER_WAY
+    }
+
+    fn take_waiting(&mut self) {
+        let Some((time_us, ops)) = self.waiting.pop_front() else { return };
+        self.waiting_ops -= ops.len();
         if ops.is_empty() && self.time_us.is_none() {
             return;
         }
@@ -81,11 +125,11 @@ impl Reporter {
         }
         ops.iter().for_each(|op| self.actual.apply(op));
         self.awaited.retain(|(awaited, _)| !ops.iter().any(|op| op.written() == awaited.written()));
-        let flows = self.recorded.is_some() && self.fetch == Fetch::Idle && !self.is_shared;
-        if flows && self.behind_us.is_none() && self.under_way.len() < MOST_UNDER_WAY {
+        if self.flows() {
             self.send(ops, false);
         } else {
             self.behind_us.get_or_insert(time_us);
+            self.merged += 1;
         }
     }
 
@@ -108,6 +152,7 @@ impl Reporter {
         if self.under_way.contains_key(&id) {
             // Later reports may have been recorded all the same. The fetch will tell.
             self.behind_us = self.under_way.values().next().and_then(|change| change.time_us);
+            self.merged += self.under_way.len();
             self.under_way.clear();
             self.acknowledged.clear();
             self.unsent.clear();
@@ -119,6 +164,19 @@ impl Reporter {
         if self.fetch == Fetch::Idle && self.recorded.is_some() {
             self.fetch = Fetch::Wanted { after_refusal: false };
         }
+    }
+
+    pub fn is_under_way(&self, id: u64) -> bool {
+        self.under_way.contains_key(&id)
+    }
+
+    /// Has the next report replace all that is recorded, and skip any that is held.
+    pub fn handle_resync_needed(&mut self) {
+        (self.seq, self.recorded) = (self.last_sent(), None);
+        self.under_way.clear();
+        self.acknowledged.clear();
+        self.unsent.clear();
+        self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
     }
 
     /// The `seq` after which to read the switch's recorded changes, and whether to pause first.
@@ -174,9 +232,15 @@ impl Reporter {
 
     /// The next report, with the id under which its answers are to be handed in.
     pub fn poll_change(&mut self) -> Option<(u64, &Change)> {
-        if self.under_way.is_empty() && self.fetch == Fetch::Idle && self.behind_us.take().is_some()
-        {
-            self.catch_up();
+        while self.unsent.is_empty() {
+            let is_idle = self.under_way.is_empty() && self.fetch == Fetch::Idle;
+            if let Some(since_us) = self.behind_us.take_if(|_| is_idle) {
+                self.catch_up(since_us);
+            } else if (is_idle || self.flows()) && !self.waiting.is_empty() {
+                self.take_waiting();
+            } else {
+                break;
+            }
         }
         let id = self.unsent.pop_front()?;
         Some((id, &self.under_way[&id]))
@@ -188,12 +252,22 @@ impl Reporter {
         Some((time_us, self.last_sent()))
     }
 
-    fn catch_up(&mut self) {
+    fn catch_up(&mut self, since_us: i64) {
+        if std::mem::take(&mut self.merged) > 1 && self.recorded.is_some() {
+            let time_us = self.time_us.replace(since_us - 1);
+            unchecked().into_iter().for_each(|op| self.send(vec![op], false));
+            self.time_us = self.time_us.max(time_us);
+        }
         let Some(recorded) = &self.recorded else {
+            if self.time_us.is_none() {
+                return;
+            }
             // `clear` leaves port states alone, so those that were recorded as down are set too.
             let up = self.ports.iter().filter(|port| !self.actual.down.contains(*port));
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
-            let ops = [Op::Clear].into_iter().chain(up).chain(self.actual.to_ops()).collect();
+            let awaited = self.awaited.iter().map(|(op, _)| op.clone());
+            let ops = [Op::Clear].into_iter().chain(up).chain(self.actual.to_ops()).chain(awaited);
+            let ops = ops.collect();
             return self.send(ops, true);
         };
         let mut ops = recorded.ops_to_reach(&self.actual);
@@ -204,14 +278,17 @@ impl Reporter {
     }
 
     fn send(&mut self, ops: Vec<Op>, resync: bool) {
-        let meta = std::mem::take(&mut self.is_flagged)
-            .then(|| Meta::parse(NEVER_INSTALLED).expect("it is JSON"));
+        let is_gap = matches!(&ops[..], [op] if op.written() == unchecked()[1].written());
+        let is_flagged = !is_gap && std::mem::take(&mut self.is_flagged);
+        let meta = is_gap.then_some(UNCHECKED_META).or(is_flagged.then_some(NEVER_INSTALLED));
+        let meta = meta.map(|it| Meta::parse(it).expect("it is JSON"));
         // A progress report has already covered the last time that was observed.
         self.time_us = self.time_us.map(|time_us| time_us + 1);
         let change = Change {
             resync,
             meta,
             time_us: self.time_us,
+            expect: self.actual.link_expectations(&ops),
             ..Change::new(self.switch, self.last_sent().next(), ops)
         };
         self.last_id += 1;
@@ -221,5 +298,77 @@ impl Reporter {
 
     fn last_sent(&self) -> Seq {
         self.under_way.values().next_back().map_or(self.seq, |change| change.seq)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopcheck_model::{Action, Family, Prefix, VrfId};
+
+    use super::*;
+
+    fn route(number: u32, is_there: bool) -> Vec<Op> {
+        let (vrf, dst) = (VrfId(0), Prefix::host(Family::V4, u128::from(number) << 96));
+        vec![if is_there {
+            Op::SetRoute { vrf, dst, action: Action::Deliver }
+        } else {
+            Op::DeleteRoute { vrf, dst }
+        }]
+    }
+
+    /// Has everything recorded that there is to send.
+    fn sent(reporter: &mut Reporter) -> Vec<Change> {
+        let next = || {
+            let (id, change) = reporter.poll_change().map(|(id, it)| (id, it.clone()))?;
+            reporter.handle_recorded(id);
+            Some(change)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    /// One that has resynced, and is reading what was recorded.
+    fn comparing() -> Reporter {
+        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO);
+        reporter.handle_observed(10, route(0, true));
+        assert!(sent(&mut reporter)[0].resync);
+        reporter.handle_comparison_due();
+        assert!(reporter.poll_fetch().is_some());
+        reporter
+    }
+
+    #[test]
+    fn a_brief_fault_during_a_comparison_is_reported_at_its_own_time() {
+        let mut reporter = comparing();
+        reporter.handle_observed(100, route(0, false));
+        reporter.handle_observed(200, route(0, true));
+        assert!(sent(&mut reporter).is_empty() && reporter.progress().unwrap().0 < 100);
+        reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+        let changes = sent(&mut reporter).into_iter().map(|it| (it.time_us.unwrap(), it.ops));
+        assert_eq!(Vec::from_iter(changes), [(101, route(0, false)), (201, route(0, true))]);
+    }
+
+    #[test]
+    fn a_resync_skips_a_report_that_is_held() {
+        let mut reporter = comparing();
+        reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+        reporter.handle_observed(100, route(1, true));
+        assert_eq!(reporter.poll_change().map(|it| it.1.seq), Some(Seq(2)));
+        reporter.handle_resync_needed();
+        let resync = sent(&mut reporter).remove(0);
+        assert!(resync.may_skip() && resync.seq == Seq(3));
+        assert_eq!(resync.ops[1..], [route(0, true), route(1, true)].concat());
+    }
+
+    #[test]
+    fn changes_that_had_to_be_merged_are_called_unchecked() {
+        let mut reporter = comparing();
+        for number in 0..MOST_WAITING_OPS as u32 + 2 {
+            reporter.handle_observed(100 + i64::from(number), route(number / 2, number % 2 == 1));
+        }
+        reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+        let changes = sent(&mut reporter);
+        assert_eq!([&changes[0].ops[..], &changes[1].ops].concat(), unchecked());
+        assert!(changes[0].meta.is_some() && changes[0].time_us == Some(100));
+        assert_eq!(changes.len(), 2 + MOST_WAITING_OPS);
     }
 }

@@ -7,10 +7,11 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use hopcheck_feeds::linux::{self, IpLink, IpNextHop, IpRoute, Links};
 use hopcheck_feeds::{Device, Peer, Surroundings};
-use hopcheck_model::{Family, Name, Network, Port, Prefix, SwitchId, Tables};
+use hopcheck_model::{Family, Name, Network, Op, Port, Prefix, SwitchId, Tables};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType, RouteVia};
 
-use crate::netlink::ip;
+use crate::events::RouteEvent;
+use crate::netlink::{self, ip};
 
 const DEAD: u32 = 1;
 const ON_LINK: u32 = 4;
@@ -107,7 +108,9 @@ pub struct Router {
     /// The routes of all tables for each prefix, in the kernel's order.
     pub routes: BTreeMap<Prefix, Vec<Route>>,
     /// Zebra doesn't tell of the routes that close the kernel's VRFs.
-    pub has_kernel_routes: bool,
+    has_kernel_routes: bool,
+    /// The interfaces, by index, that count as down whatever was read of them.
+    pub held_down: BTreeSet<u32>,
     links: Links,
     names: BTreeMap<u32, Name>,
     /// Everything but its routes.
@@ -115,8 +118,104 @@ pub struct Router {
 }
 
 impl Router {
+    /// Also says whether the kernel's routes stood still while they were read.
+    pub fn read(with_routes: bool) -> anyhow::Result<(Router, bool)> {
+        let mut router = Router { has_kernel_routes: with_routes, ..Router::default() };
+        router.read_configuration()?;
+        let (routes, is_whole) =
+            if with_routes { netlink::dump_routes()? } else { (Vec::new(), true) };
+        for (dst, route) in routes {
+            router.routes.entry(dst).or_default().push(Route::new(&route));
+        }
+        Ok((router, is_whole))
+    }
+
+    pub fn port(&self, index: u32) -> Option<&Name> {
+        self.names
+            .get(&index)
+            .filter(|&name| self.device.interfaces.get(name).is_some_and(|it| it.is_port()))
+    }
+
+    /// Says whether that changes anything.
+    pub fn hold(&mut self, index: u32, is_up: bool) -> bool {
+        if is_up { self.held_down.remove(&index) } else { self.held_down.insert(index) }
+    }
+
+    /// Returns the prefix's old routes.
+    pub fn replace(&mut self, dst: Prefix, routes: Vec<Route>) -> Vec<Route> {
+        let old = if routes.is_empty() {
+            self.routes.remove(&dst)
+        } else {
+            self.routes.insert(dst, routes)
+        };
+        old.unwrap_or_default()
+    }
+
+    pub fn forget_rivals(&mut self, RouteEvent { dst, route, .. }: &RouteEvent) {
+        let mut known = self.replace(*dst, Vec::new());
+        known.retain(|it| (it.table, it.metric) != (route.table, route.metric));
+        self.replace(*dst, known);
+    }
+
+    /// Zebra has one route for a prefix in each table.
+    pub fn apply_zebras(&mut self, RouteEvent { dst, route, is_new, .. }: RouteEvent) {
+        let mut known = self.replace(dst, Vec::new());
+        known.retain(|it| it.table != route.table);
+        known.extend(is_new.then_some(route));
+        self.replace(dst, known);
+    }
+
+    /// False if only a reading can tell the outcome, as among several routes with one metric.
+    pub fn apply_kernels(
+        &mut self,
+        RouteEvent { dst, route, is_new, is_alone, .. }: RouteEvent,
+    ) -> bool {
+        let mut known = self.replace(dst, Vec::new());
+        let is_rival = |it: &Route| (it.table, it.metric) == (route.table, route.metric);
+        let rivals: Vec<usize> = (0..known.len()).filter(|&it| is_rival(&known[it])).collect();
+        // A next hop's flags change with no message.
+        let is_named = |hop: &Hop| {
+            route.hops.iter().any(|it| (it.interface, it.gateway) == (hop.interface, hop.gateway))
+        };
+        // IPv6 adds and deletes the next hops of a multipath route one by one.
+        let has_gateways = |it: &Route| {
+            it.next_hop_id.is_none() && it.hops.iter().all(|hop| hop.gateway.is_some())
+        };
+        let is_multipath =
+            |it: &Route| dst.family() == Family::V6 && has_gateways(it) && has_gateways(&route);
+        let is_same = |it: &Route| {
+            it.kind == route.kind
+                && it.hops.len() == route.hops.len()
+                && it.hops.iter().all(is_named)
+        };
+        let same = rivals.iter().copied().find(|&it| is_same(&known[it]));
+        let sibling = rivals.iter().copied().find(|&it| is_multipath(&known[it]));
+        let mut is_clear = true;
+        match (&rivals[..], same, sibling) {
+            ([], ..) => known.extend(is_new.then_some(route)),
+            (&[index], ..) if is_new && is_alone => known[index] = route,
+            _ if is_new && is_alone => is_clear = false,
+            (_, Some(index), _) if is_new => known[index] = route,
+            (_, Some(index), _) => _ = known.remove(index),
+            (.., Some(index)) => {
+                known[index].hops.retain(|hop| !is_named(hop));
+                known[index].hops.extend(route.hops.into_iter().filter(|_| is_new));
+                known.retain(|it| !it.hops.is_empty());
+            }
+            // IPv4 may put it before its rivals too.
+            _ if is_new && dst.family() == Family::V6 => known.push(route),
+            _ => is_clear = false,
+        }
+        self.replace(dst, known);
+        is_clear
+    }
+
+    pub fn local_prefixes(&self, network: &Network, switch: SwitchId) -> Vec<Op> {
+        self.device.local_prefixes(network, switch)
+    }
+
     /// Reads interfaces, rules and filters. They change rarely, so `ip` and `nft` do the decoding.
-    pub fn read_configuration(&mut self) -> anyhow::Result<()> {
+    fn read_configuration(&mut self) -> anyhow::Result<()> {
         let links: Vec<IpLink> = serde_json::from_str(&output("ip", &["-j", "-d", "addr"])?)?;
         self.names = links.iter().map(|link| (link.ifindex, link.ifname.clone())).collect();
         self.links = Links(links.into_iter().map(|link| (link.ifname.clone(), link)).collect());
@@ -137,6 +236,9 @@ impl Router {
         switch: SwitchId,
     ) -> anyhow::Result<Tables> {
         let mut device = self.device.clone();
+        for name in self.held_down.iter().filter_map(|&index| self.port(index)) {
+            device.interface(name).is_down = true;
+        }
         for &dst in prefixes {
             for route in self.routes.get(&dst).into_iter().flatten() {
                 linux::add_route(

@@ -26,6 +26,9 @@ pub struct Args {
     /// How long a change that a controller has recorded may take to show up here
     #[arg(long, value_name = "S", default_value_t = 30)]
     install_within_s: u32,
+    /// When stopped, have the tables taken to be as last reported. Otherwise the switch is then a blind spot
+    #[arg(long)]
+    sign_off: bool,
 }
 
 impl Args {
@@ -44,6 +47,7 @@ impl Args {
             fpm: self.fpm,
             compare_every: Duration::from_secs(self.compare_every_s.into()),
             install_within: Duration::from_secs(self.install_within_s.into()),
+            signs_off: self.sign_off,
         };
         let tell = |verdict: &_| printer.verdict(verdict).and_then(|()| printer.flush());
         hopcheck_agent::run(&self.server.connect()?, settings, stop, tell).await?;

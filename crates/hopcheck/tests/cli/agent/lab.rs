@@ -1,7 +1,8 @@
 //! Two leaves under two spines, running FRR in network namespaces, with a host on each leaf.
 //!
 //! Host N has 10.1.N.10, and 10.1.N.64/26 too. The link between leaf L and spine S is
-//! 10.2.LS.0/31, with the spine at `.0`.
+//! 10.2.LS.0/31, with the spine at `.0`, and 2001:db8:LS::/64. No link is announced. Leaf L announces
+//! its loopback 10.0.1.L, and spine S keeps 10.0.0.S to itself.
 
 use crate::harness::{Cluster, eventually, hopcheck};
 use nix::sched::{CloneFlags, setns};
@@ -33,7 +34,7 @@ impl Lab {
         let link = |(l, s)| {
             json!([format!("leaf{l}"), format!("up{s}"), format!("spine{s}"), format!("down{l}")])
         };
-        let switch = |name: &str| json!({"name": name, "transit": true, "edge_ports": if name.starts_with("leaf") { vec!["host"] } else { vec![] }});
+        let switch = |name: &str| json!({"name": name, "transit": name.starts_with("spine"), "edge_ports": if name.starts_with("leaf") { vec!["host"] } else { vec![] }});
         let network = json!({"switches": ROUTERS.map(switch), "links": ([(1, 1), (1, 2), (2, 1), (2, 2)].map(link))});
         fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
         let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
@@ -113,6 +114,14 @@ impl Lab {
         process.kill().and_then(|()| process.wait()).unwrap();
     }
 
+    /// Stops a process as a service manager does, and waits until it has ended.
+    pub fn stop(&mut self, router: &str, name: &str) {
+        let mut process = self.processes.remove(&format!("{router} {name}")).unwrap();
+        let pid = nix::unistd::Pid::from_raw(process.id().cast_signed());
+        nix::sys::signal::kill(pid, nix::sys::signal::Signal::SIGTERM).unwrap();
+        process.wait().unwrap();
+    }
+
     pub fn path(&self, router: &str, name: &str) -> String {
         format!("{}/{router}/{name}", self.dir.path().display())
     }
@@ -139,7 +148,7 @@ impl Lab {
                     .unwrap()
                     .success()
             );
-            self.sh(node, "ip link set lo up; cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 1 > fib_multipath_hash_policy; echo 0 > conf/all/rp_filter; echo 0 > conf/default/rp_filter");
+            self.sh(node, "ip link set lo up; cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 1 > ../ipv6/conf/all/forwarding; echo 1 > fib_multipath_hash_policy; echo 0 > conf/all/rp_filter; echo 0 > conf/default/rp_filter");
         }
         let cable = |[a, a_port, a_address]: [&str; 3], [b, b_port, b_address]: [&str; 3]| {
             self.sh(
@@ -165,10 +174,17 @@ impl Lab {
                     "ip route add default via 10.1.{l}.1; ip route add local 10.1.{l}.64/26 dev lo"
                 ),
             );
+            self.sh(&leaf, &format!("ip addr add 10.0.1.{l}/32 dev lo"));
+            self.sh(&format!("spine{l}"), &format!("ip addr add 10.0.0.{l}/32 dev lo"));
             for s in 1..=2 {
                 cable(
                     [&leaf, &format!("up{s}"), &format!("10.2.{l}{s}.1/31")],
                     [&format!("spine{s}"), &format!("down{l}"), &format!("10.2.{l}{s}.0/31")],
+                );
+                self.sh(&leaf, &format!("ip addr add 2001:db8:{l}{s}::1/64 dev up{s} nodad"));
+                self.sh(
+                    &format!("spine{s}"),
+                    &format!("ip addr add 2001:db8:{l}{s}::2/64 dev down{l} nodad"),
                 );
             }
         }
@@ -193,7 +209,9 @@ impl Lab {
             );
         }
         if is_leaf {
-            bgp += &format!(" address-family ipv4 unicast\n  network 10.1.{own}.0/24\n");
+            bgp += &format!(
+                " address-family ipv4 unicast\n  network 10.1.{own}.0/24\n  network 10.0.1.{own}/32\n"
+            );
         }
         let zebra = if router == FPM_ROUTER { "fpm address 127.0.0.1\n" } else { "" };
         for (daemon, text) in DAEMONS.into_iter().zip([zebra, "", &bgp]) {

@@ -1,6 +1,7 @@
 //! Agents on real FRR routers, with real packets as the judge.
 
 mod lab;
+mod main_job;
 
 use crate::harness::{change, eventually, route};
 use hopcheck_needs::needs;
@@ -58,6 +59,19 @@ fn arrivals(lab: &Lab, header: &Value) -> usize {
 /// How many packets have run out of TTL on a router.
 fn expired(lab: &Lab, router: &str) -> u64 {
     lab.sh(router, "awk '/^Ip: [0-9]/ { print $5 }' /proc/net/snmp").trim().parse().unwrap()
+}
+
+fn until_blind(lab: &Lab, switch: &str, is_blind: bool) {
+    eventually(&format!("{switch} is blind: {is_blind}"), || {
+        let status = lab.cluster.status();
+        let spots = status["blind_spots"].as_array()?;
+        (spots.iter().any(|it| it["switch"] == switch) == is_blind).then_some(())
+    });
+}
+
+fn next_seq(lab: &Lab, switch: &str) -> u64 {
+    let cut = lab.cluster.run("cut", &[&lab.cluster.status()["position"].to_string()], "").json();
+    cut[0]["seqs"][switch].as_u64().unwrap() + 1
 }
 
 fn converged() -> Lab {
@@ -125,12 +139,9 @@ fn agents_catch_up_with_silent_changes_restarts_and_controllers() {
     until_shown(&lab, "leaf2", "10.8.0.0/16", true);
 
     // The controller records two changes, and installs only the first.
-    let seq = || {
-        lab.cluster.run("cut", &[&lab.cluster.status()["position"].to_string()], "").json()[0]["seqs"]["leaf2"].as_u64().unwrap()
-    };
     for dst in ["10.1.2.80", "10.1.2.81"] {
         eventually("the gate passes it", || {
-            let line = change("leaf2", seq() + 1, &[route(dst, &["host"])]);
+            let line = change("leaf2", next_seq(&lab, "leaf2"), &[route(dst, &["host"])]);
             (lab.cluster.run("submit", &["--if-safe", "-"], &line).code == 0).then_some(())
         });
         if dst == "10.1.2.80" {
@@ -146,8 +157,53 @@ fn agents_catch_up_with_silent_changes_restarts_and_controllers() {
     lab.kill(FPM_ROUTER, "zebra");
     until_shown(&lab, FPM_ROUTER, "set_unmodelled", true);
     assert!(shown(&lab, FPM_ROUTER).contains("10.1.2.0/24"));
+    until_blind(&lab, FPM_ROUTER, true);
     lab.start_daemon(FPM_ROUTER, "zebra");
     until_shown(&lab, FPM_ROUTER, "set_unmodelled", false);
+    until_blind(&lab, FPM_ROUTER, false);
+
+    // Only a report would end this blind spot, and the router has nothing to report.
+    let nonsense = change("spine1", next_seq(&lab, "spine1"), &[json!({"op": "nonsense"})]);
+    lab.cluster.submit(&nonsense).exits(2);
+    until_blind(&lab, "spine1", false);
+}
+
+#[needs("root", "/usr/lib/frr/zebra", "nft")]
+#[test]
+fn what_happens_while_an_agent_reads_the_tables_is_reported_too() {
+    let lab = converged();
+    // Another switch may be stale, so a fault may be only suspected.
+    let until_witnessed = |what: &str, is_it: &dyn Fn(&Value) -> bool| {
+        eventually(what, || {
+            let lists = history(&lab)
+                .into_iter()
+                .flat_map(|it| ["violations", "suspected"].map(|key| it[key].clone()));
+            lists.filter_map(|it| it.as_array().cloned()).flatten().find(is_it)
+        });
+    };
+    for number in 1..=8 {
+        let (dst, mtu) = (format!("10.1.2.{}", 100 + number), 1400 + number);
+        lab.sh("spine1", &format!("ip link set down1 mtu {mtu}; ip route add blackhole {dst}; sleep 0.01; ip route del {dst}"));
+        until_witnessed("the null route is seen", &|it| it["header"]["dst"] == dst);
+        until_shown(&lab, "spine1", &dst, false);
+    }
+    lab.sh("leaf2", "printf 'link set host down\nlink set host up\n' | ip -batch -");
+    until_witnessed("the flap is seen", &|it| {
+        it["blame"].as_str().is_some_and(|it| it.starts_with("leaf2"))
+    });
+
+    // No message says enough of a rule that has come and gone.
+    lab.sh(
+        "spine1",
+        "printf 'rule add to 10.1.2.9 blackhole\nrule del to 10.1.2.9 blackhole\n' | ip -batch -",
+    );
+    let gap = eventually("the agent says what it missed", || {
+        history(&lab).into_iter().find(|it| {
+            it["meta"]["unchecked"].is_string() && it["result"] == "unknown"
+                || it.to_string().contains("10.1.2.9\"")
+        })
+    });
+    assert_eq!(gap["switch"], "spine1", "routes and links alone leave no gap");
 }
 
 #[test]
