@@ -155,3 +155,18 @@ def test_a_source_is_waited_for_from_its_first_report_until_it_signs_off(client:
     client.sign_off({"tor1": 1, "spine1": 0})
     status = client.status()
     assert (status["sources"], status["stale"], status["blind_spots"]) == (0, [], [])
+
+
+def test_a_silent_source_is_blind_unless_it_is_vouched_for_or_retired(client: Client) -> None:
+    def blind() -> list[str]:
+        return [it["switch"] for it in client.status()["blind_spots"]]
+
+    client.progress({"spine1": 0}, time.time_ns() // 1000)
+    eventually(lambda: blind() == ["spine1"])
+    client.vouch("spine1", reason="its agent is being upgraded", duration=timedelta(hours=1))
+    assert blind() == []
+    client.unvouch("spine1")
+    eventually(lambda: blind() == ["spine1"])
+    client.retire("spine1", reason="it is switched off")
+    assert blind() == []
+    assert client.status()["trusted"][0]["trust"]["reason"] == "it is switched off"

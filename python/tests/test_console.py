@@ -111,6 +111,9 @@ def test_a_lost_node_and_a_held_change_are_named(
 ) -> None:
     client.submit([route("tor1", 2, 2, "up1")], deadline_ms=1000)
     page.shows("#doubts li", "tor1 seq 2 waits for tor1 seq 1")
+    client.progress({"tor2": 0}, 1)
+    client.retire("tor2", reason="switched off")
+    page.shows("#doubts li", "tor2 is retired: switched off")
     cluster.signal("verifier1", signal.SIGKILL)
     page.shows("#health", "verifier1 down")
     page.shows("#nodes tr", "verifier1verifierdown")

@@ -59,6 +59,7 @@ def test_every_described_call_answers_as_described(cluster: Cluster) -> None:
         "post", "/v1/waivers", {"expect": {"kind": "loop"}, "reason": "x", "seconds": 999}
     )
     check("get", "/v1/waivers")
+    check("post", "/v1/trust", {"switches": ["tor2"], "reason": "x", "seconds": 999})
     check("delete", f"/v1/waivers?id={waiver['id']}")
     for method, path in sorted(untried):
         check(method, path)

@@ -180,6 +180,21 @@ class Client:
     def withdraw_waiver(self, waiver_id: str) -> Json:
         return self._lines("DELETE", _path("waivers", id=waiver_id), None, math.inf)[0]
 
+    def retire(self, *switches: str, reason: str) -> None:
+        """Takes the tables of silent switches as reported, until they report again."""
+        self._trust(switches, reason=reason, retire=True)
+
+    def vouch(self, *switches: str, reason: str, duration: timedelta) -> None:
+        """Likewise, but only for a while."""
+        self._trust(switches, reason=reason, seconds=_seconds(duration))
+
+    def unvouch(self, *switches: str) -> None:
+        """Ends a `vouch` now."""
+        self._trust(switches, withdraw=True)
+
+    def _trust(self, switches: Iterable[str], **term: object) -> None:
+        self._lines("POST", _path("trust"), _body([{"switches": switches, **term}]), math.inf)
+
     def inverse(self, switch: str, seq: int) -> Change:
         """The change that takes a recorded one back, as after a failed install. Submit it."""
         change: Change = self._get("inverse", switch=switch, seq=seq)[0]["change"]
