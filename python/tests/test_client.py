@@ -9,7 +9,7 @@ from datetime import timedelta
 import pytest
 from conftest import PATIENCE_S, ROOT, Cluster, eventually, free_ports, route
 
-from hopcheck import Client, Incomplete, Rejected, Unreachable, Verdict
+from hopcheck import Change, Client, Incomplete, Op, Rejected, Unreachable, Verdict
 
 LOOP = route("spine1", 1, 2, "t1")
 
@@ -170,3 +170,23 @@ def test_a_silent_source_is_blind_unless_it_is_vouched_for_or_retired(client: Cl
     client.retire("spine1", reason="it is switched off")
     assert blind() == []
     assert client.status()["trusted"][0]["trust"]["reason"] == "it is switched off"
+
+
+def test_controllers_that_share_a_switch_lose_nothing_and_retry_safely(client: Client) -> None:
+    def deploy(number: int) -> Verdict:
+        op: Op = {"op": "delete_route", "dst": f"192.0.2.{number}"}
+        change: Change = {"switch": "tor1", "ops": [op]}
+        return client.submit([change], if_safe=True, key=f"deploy {number}")[0]
+
+    with ThreadPoolExecutor(4) as pool:
+        verdicts = list(pool.map(deploy, range(100)))
+    assert {(it.seq, it.recorded) for it in verdicts} == {(n, True) for n in range(1, 101)}
+    assert (deploy(7), client.next_seq("tor1")) == (verdicts[7], 101)
+    assert client.submit([{"switch": "tor1", "ops": []}], dry_run=True)[0].passed
+
+
+def test_an_audit_and_a_trace_admit_a_blind_switch(client: Client) -> None:
+    assert client.submit([route("spine1", 1, 999)])[0].result == "refused"
+    with pytest.raises(Incomplete, match="aren't known: spine1"):
+        client.audit(allow_unmodelled=True)
+    assert "spine1" in client.trace("tor1", "10.1.2.1").blind_spots[0]

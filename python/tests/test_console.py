@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import time
 from collections.abc import Iterator
 from datetime import timedelta
 from pathlib import Path
@@ -321,4 +322,28 @@ def test_a_turned_down_change_is_found_and_has_an_address(page: Page, client: Cl
     page.click("#found button")
     page.browser.refresh()
     page.shows("#witness-title", "turned down spine1 seq 1")
+    page.shows("#drawing .end", "loop")
+
+
+def test_a_trace_through_a_blind_switch_is_unknown(page: Page, client: Client) -> None:
+    assert client.submit([route("spine1", 1, 999)])[0].result == "refused"
+    page.type(switch="tor1", dst="10.1.2.9\n")
+    page.shows("#witness-title .badge", "unknown")
+    assert "spine1" in page.facts()["Blind switches"]
+    page.browser.refresh()
+    page.shows("#witness-title .badge", "unknown")
+    page.shows("#faults-note", "aren't known")
+
+
+def test_a_late_finding_is_listed_once_and_has_an_address(page: Page, client: Client) -> None:
+    now_us = time.time_ns() // 1000
+    client.submit([{**route("tor1", 1, 2, "up2"), "time_us": now_us - 1_000_000}])
+    client.submit([{**route("spine1", 1, 2, "t1"), "time_us": now_us - 2_000_000}])
+    page.shows("#feed li", "late finding")
+    client.submit(idle("tor2", 1, 1))
+    page.shows("#feed li", "tor2 seq 1")
+    assert page.count("#feed li", "late finding") == 1
+    page.click("#feed li:has(.bad) button")
+    page.browser.refresh()
+    page.shows("#witness-title", "late finding spine1 seq 1")
     page.shows("#drawing .end", "loop")

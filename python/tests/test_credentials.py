@@ -18,6 +18,7 @@ CONFIG = ["--config", "cluster/cluster.toml"]
 def secured(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     cluster = Cluster(tmp_path_factory.mktemp("secured"))
     with cluster.running():
+        cluster.load()
         nodes = cluster.nodes()
     cluster.run("certs", *CONFIG)
     cluster.run("certs", *CONFIG, "--client", "reader", "--read-only")

@@ -15,6 +15,13 @@ function age(unixMs) {
   return `${Math.floor(seconds / size)} ${unit}`;
 }
 
+function gapsIn(lines) {
+  const why = (gap) =>
+    gap.blind_spots ? "the tables of some switches aren't known"
+    : gap.unmodelled_switches ? "some rules are unmodelled" : "some destinations weren't looked at";
+  return lines.filter((line) => line.incomplete).map(why).join(", and ");
+}
+
 function row({ id, kind, expected, opened, cause }) {
   const label = badge(words(kind), expected ? "doubt" : "bad");
   return listRow(label, cause, opened?.unix_ms ? age(opened.unix_ms) : "", () => show("fault", { id }));
@@ -73,7 +80,7 @@ export function startFaults() {
     const lines = await get("faults", { quick: true, limit: limit + 1 });
     const faults = lines.filter((line) => !line.incomplete);
     const isWhole = faults.length === lines.length;
-    note.textContent = isWhole ? "" : "There may be more, which the cluster has not looked at.";
+    note.textContent = isWhole ? "" : `There may be more, since ${gapsIn(lines)}.`;
     list.dataset.empty = isWhole ? "None." : "";
     if (!isAsked && list.matches(":hover, :has(:focus-visible)")) return;
     list.replaceChildren(...faults.slice(0, limit).map(row));

@@ -53,8 +53,9 @@ export function startTrace() {
       throw error;
     });
     if (!isWanted()) return;
-    // The address names this very cut, while the form goes on asking for the latest.
-    pin("trace", { ...query, pinned: trace.position });
+    // The address names this very cut, while the form goes on asking for the latest. Only a trace of
+    // the present knows of blind switches, so one that met any is made afresh.
+    if (!trace.blind_spots) pin("trace", { ...query, pinned: trace.position });
     showTrace(trace, query.switch);
   });
 }

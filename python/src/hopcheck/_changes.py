@@ -118,7 +118,8 @@ class Expect(TypedDict):
 
 class Change(TypedDict):
     switch: str
-    seq: int
+    seq: NotRequired[int]
+    """The gate numbers a change that has none, and a dry run needs none."""
     ops: list[Op]
     after: NotRequired[dict[str, int]]
     time_us: NotRequired[int]

@@ -84,15 +84,21 @@ class Client:
         dry_run: bool = False,
         atomic: bool = False,
         deadline_ms: int | None = None,
+        key: str | None = None,
     ) -> list[Verdict]:
         """Records changes, and returns a verdict for each, in the same order.
 
         With `if_safe`, a change is recorded only if it passes. With `dry_run`, none is. With
         either, `atomic` makes them one step. Without a deadline, this waits through any outage.
+
+        A gated change may leave out its `seq`, and its verdict then has the one that it got. This
+        call records it once, whatever fails. To make the call again, as after a deadline or a
+        crash, give both the same `key`, and the same changes in the same order.
         """
         changes = list(changes)
         flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
-        path = _path("changes", **flags, deadline_ms=deadline_ms, attempt=_attempt())
+        once = {"key": key} if key else {"attempt": _attempt()}
+        path = _path("changes", **flags, deadline_ms=deadline_ms, **once)
         wait_s = math.inf if deadline_ms is None else deadline_ms / 1000 + _DEADLINE_GRACE_S
         try:
             lines = self._lines("POST", path, _body(changes), wait_s)
@@ -213,21 +219,22 @@ class Client:
         """A witness for each standing fault. Its `raw["cause"]` names the root cause.
 
         It takes no account of unmodelled rules. If there are any, it raises `Incomplete` instead of
-        returning an empty list, unless they are allowed. It always raises that if some destinations
-        are too complex to audit.
+        returning an empty list, unless they are allowed. So it does, allowed or not, if the tables
+        of some switches aren't known. It always raises that if some destinations are too complex.
         """
         lines = self._get("audit")
         faults = [Violation.from_json(line) for line in lines if "incomplete" not in line]
         gaps: Json = {key: value for line in lines[len(faults) :] for key, value in line.items()}
-        if "too_complex" in gaps or (gaps and not faults and not allow_unmodelled):
-            raise Incomplete(gaps.get("unmodelled_switches", 0), gaps.get("too_complex", []))
+        blind = [it["switch"] for it in gaps.get("blind_spots", [])]
+        if "too_complex" in gaps or (not faults and (blind or (gaps and not allow_unmodelled))):
+            raise Incomplete(gaps.get("unmodelled_switches", 0), gaps.get("too_complex", []), blind)
         return faults
 
     def faults(self, *, quick: bool = False) -> list[Json]:
         """The open faults, the widest first, each with its id and the change that opened it.
 
         `quick` answers from what is tracked, without an audit. Last lines with `incomplete` say
-        that there may be more, and why: `too_complex` or `unmodelled_switches`.
+        that there may be more, and why: `too_complex`, `blind_spots` or `unmodelled_switches`.
         """
         return self._get("faults", quick=quick)
 

@@ -14,14 +14,22 @@ class Unreachable(Error):
 
 
 class Incomplete(Error):
-    """An audit may lack faults: of rules that it can't take into account, or too complex."""
+    """An audit may lack faults: of unmodelled rules or blind switches, or too complex."""
 
-    def __init__(self, unmodelled_switches: int, too_complex: Sequence[str] = ()) -> None:
-        super().__init__(
-            f"these destinations are too complex to audit: {', '.join(too_complex)}"
-            if too_complex
-            else "the audit takes no account of unmodelled rules"
-            f" (switches that have some: {unmodelled_switches})"
-        )
+    def __init__(
+        self,
+        unmodelled_switches: int,
+        too_complex: Sequence[str] = (),
+        blind_spots: Sequence[str] = (),
+    ) -> None:
+        if too_complex:
+            why = f"these destinations are too complex to audit: {', '.join(too_complex)}"
+        elif blind_spots:
+            why = f"the tables of these switches aren't known: {', '.join(blind_spots)}"
+        else:
+            why = "the audit takes no account of unmodelled rules"
+            why += f" (switches that have some: {unmodelled_switches})"
+        super().__init__(why)
         self.unmodelled_switches = unmodelled_switches
         self.too_complex = list(too_complex)
+        self.blind_spots = list(blind_spots)

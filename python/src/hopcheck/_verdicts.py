@@ -161,8 +161,11 @@ class Trace:
     """False if there were too many paths to list."""
     unmodelled: tuple[str, ...] = ()
     """Rules on the way that hopcheck can't express. With any, the real paths may differ."""
+    blind_spots: tuple[str, ...] = ()
+    """Switches on the way whose tables aren't known. Likewise."""
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
         paths = tuple(map(Path.from_json, raw["paths"]))
-        return cls(raw["position"], paths, raw["complete"], tuple(raw.get("unmodelled", ())))
+        unmodelled, blind = tuple(raw.get("unmodelled", ())), tuple(raw.get("blind_spots", ()))
+        return cls(raw["position"], paths, raw["complete"], unmodelled, blind)

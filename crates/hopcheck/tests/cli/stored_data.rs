@@ -92,6 +92,17 @@ fn assert_is_whole(cluster: &Cluster, archive: &Path) {
     }
     assert_eq!(cluster.submit(&change("spine2", 3, &[])).verdicts(), ["spine2 3 refused"]);
     assert_eq!(cluster.submit(&change("spine3", 1, &[])).verdicts(), ["spine3 1 safe"]);
+
+    let search = |args: &[&str]| {
+        let lines = cluster.run("history", args, "").json();
+        lines.iter().map(crate::harness::brief).collect::<Vec<_>>()
+    };
+    let mut all = search(&["--limit=0"]).into_iter().rev();
+    let watched = written["verdicts"].as_array().unwrap().iter();
+    watched.for_each(|verdict| assert!(all.any(|it| it == *verdict), "{verdict}"));
+    assert_eq!(search(&["--prefix=10.1.2.77", "--exact"]), ["tor2 77 safe"]);
+    assert_eq!(search(&["--switch=spine1", "--result=unsafe"]).len(), 1);
+    assert_eq!(search(&["--from=1h ago"])[0], "spine3 1 safe");
 }
 
 #[test]
