@@ -40,7 +40,7 @@ Two rules were added once that was written down:
 
 With one node down, a restart of a second stops the log until the first is back or `hopcheck log recover` is run. Plain
 Raft would go on. No rule can do better from the disks and the network alone: to B and C this case looks exactly like
-the trap. The mark in shared memory would remove the cost for restarts without a reboot, and is the next thing to try.
+the trap. So a deployment now has [five log nodes](log-outages.md#a-restart-with-one-gone).
 
 ## Recovery starts a generation
 

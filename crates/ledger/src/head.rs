@@ -114,3 +114,18 @@ impl Clock {
         self.last_unix_us = Some(unix_us);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Entry;
+
+    #[test]
+    #[should_panic = "`waivers` has format 3, which this release can't read"]
+    fn a_value_is_read_in_its_own_format_and_no_other() {
+        let Entry::Blob { name, value } = Entry::value("waivers", 3, &7u64) else { return };
+        let head = Head { blobs: [(name, value.unwrap())].into(), ..Head::default() };
+        assert_eq!(head.value("waivers", 3), Some(7u64));
+        head.value::<u64>("waivers", 2);
+    }
+}

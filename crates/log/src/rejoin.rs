@@ -105,6 +105,10 @@ pub(crate) fn next_step(me: NodeId, reports: &BTreeMap<NodeId, Report>, listed: 
         report.condition != Condition::Damaged && report.last.is_none_or(|last| last.index == 0)
     };
     if heard().all(is_new) {
+        // Every other disk may have been lost, and the silent one have all that is left.
+        if members.voters.iter().flatten().any(|id| is_silent(*id)) {
+            return Step::Wait(Obstacle::Silent(names(&is_silent)));
+        }
         return Step::Found { vote, floor };
     }
     let is_lost = |id| report_of(id).is_some_and(|report| report.condition != Condition::Whole);
@@ -174,6 +178,20 @@ mod tests {
         let lost = Step::Wait(Obstacle::Lost(names(&["n2", "n3"])));
         assert_eq!(step(2, &[(1, whole(1, 5)), empty(2), empty(3)]), lost);
         assert_eq!(step(2, &[(1, whole(1, 5)), empty(2), (3, whole(1, 4))]), join(1, 5));
+    }
+
+    #[test]
+    fn of_five_nodes_one_may_be_silent_except_at_the_founding() {
+        let five = members(&[1, 2, 3, 4, 5]);
+        let step = |report: Report, heard| {
+            next_step(1, &(1..=heard).map(|id| (id, report.clone())).collect(), &five)
+        };
+        let silent = |list| Step::Wait(Obstacle::Silent(names(list)));
+        let member = Report { members: Some(five.clone()), ..whole(1, 5) };
+        assert_eq!(step(member.clone(), 4), join(1, 5));
+        assert_eq!(step(member, 3), silent(&["n4", "n5"]));
+        assert_eq!(step(Report::default(), 4), silent(&["n5"]));
+        assert_eq!(step(Report::default(), 5), Step::Found { vote: None, floor: None });
     }
 
     #[test]

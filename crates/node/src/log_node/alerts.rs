@@ -26,7 +26,9 @@ const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
 const REPEAT: Duration = Duration::from_secs(60);
 
 pub fn settings(ledger: &Ledger) -> AlertSettings {
-    ledger.head().blobs.get(BLOB).and_then(|it| serde_json::from_slice(it).ok()).unwrap_or_default()
+    // Up to release 0.4.0 they were JSON alone, which no format byte can be taken for.
+    let bare = ledger.head().blobs.get(BLOB).and_then(|it| serde_json::from_slice(it).ok());
+    bare.or_else(|| faults::load(ledger, BLOB)).unwrap_or_default()
 }
 
 pub async fn serve(serving: &Serving<'_>, new: Option<AlertSettings>) -> Result<Vec<String>, Stop> {
@@ -38,7 +40,10 @@ pub async fn serve(serving: &Serving<'_>, new: Option<AlertSettings>) -> Result<
                 .to_owned()
                 .into());
         }
-        let entry = Entry::Blob { name: BLOB.into(), value: Some(line(&new).into()) };
+        let entry = Entry::Blob {
+            name: BLOB.into(),
+            value: Some(hopcheck_faults::stored::encode(&new).into()),
+        };
         serving.node.log.propose(serving.office.term, entry.encode()).await?;
     }
     let AlertSettings { webhook, after_ms } = settings(&serving.node.ledger);
