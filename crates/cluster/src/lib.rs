@@ -11,7 +11,7 @@ pub mod reads;
 mod replica;
 mod touched;
 
-pub use hopcheck_gate::{EditId, Moment, Spots};
+pub use hopcheck_gate::{EditId, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
 pub use leader::{
     Bucket, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Output, QuestionId,

@@ -110,6 +110,7 @@ pub fn supply(
     mut send: impl FnMut(Supply) -> bool,
 ) -> Result<(), Error> {
     let (Need::Tables(Assignment { range, base, .. })
+    | Need::TablesAt(Assignment { range, base, .. }, _)
     | Need::Steps(Assignment { range, base, .. }, ..)
     | Need::Mirror(Assignment { range, base, .. }, ..)) = need;
     let has_base = || {
@@ -123,11 +124,15 @@ pub fn supply(
     let (scope, head) = (Scope::from(range), has_base()?);
     let vrf_slots = head.setup.as_ref().ok_or(Error::NoNetwork)?.network.vrf_slots();
     match need {
-        Need::Tables(_) => {
+        Need::Tables(_) | Need::TablesAt(..) => {
             // A replica must have seen every step that a late report could make it take back.
             let start = before_floor(ledger, &memory_in(&head))
                 .map_or(head.stored, |it| it.min(head.stored));
-            let mut tables = ledger.tables(&scope, start)?;
+            let start = if let Need::TablesAt(_, at) = need { at } else { start };
+            let mut tables = match ledger.tables(&scope, start) {
+                Err(Error::NotRetained { .. }) => return Ok(_ = send(Supply::Gone)),
+                tables => tables?,
+            };
             // A load may have begun and ended since the first look.
             has_base()?;
             let mut wanted = send(Supply::Start(start, tables.setup.clone()));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use hopcheck_model::{Change, Position, Seq, Step, SwitchId, Verdict};
 
 use crate::gate::Outgoing;
-use crate::trial::{Outcomes, Packed, Role, Trial};
+use crate::trial::{Outcomes, Packed, Role, Trial, entangle};
 use crate::{Answered, Asker, Moment, Pace, TrialId, View};
 
 /// How often those that wait for a blind switch are looked at.
@@ -77,7 +77,7 @@ impl<T> DryRuns<T> {
 
     fn ask(&mut self, mut run: DryRun<T>, view: &View<T>, out: &mut Outgoing<T>) {
         // This comes first, since it widens the footprints that waivers go by.
-        view.entangle(&mut run.steps);
+        entangle(view.targets, run.steps.iter_mut().map(Arc::make_mut));
         for step in run.steps.iter_mut().map(Arc::make_mut) {
             step.expect.truncate(run.own_expects);
             step.expect.extend(view.waived_for(step));

@@ -125,17 +125,4 @@ impl<T> View<'_, T> {
     pub(crate) fn waived_for(&self, step: &Step) -> Vec<Expect> {
         (self.waivers_of)(step).into_iter().map(|waiver| waiver.expect.clone()).collect()
     }
-
-    /// Marks those of some steps, to be tried in turn, that bear on packets from other shards. If one
-    /// brings a new target, shards mirror it before the first, and so must see them all.
-    pub(crate) fn entangle<'s>(&self, steps: impl IntoIterator<Item = &'s mut Arc<Step>>) {
-        let steps: Vec<_> = steps.into_iter().collect();
-        let is_new = steps.iter().any(|step| self.targets.lacks_one_of(step));
-        for step in steps {
-            let entangled = is_new || self.targets.is_written_by(step);
-            if step.entangled != entangled {
-                Arc::make_mut(step).entangled = entangled;
-            }
-        }
-    }
 }

@@ -40,4 +40,4 @@ pub use blobs::{Blob, Blobs};
 pub use gate::Gate;
 pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};
 pub use spots::{Moment, Spots};
-pub use trial::{Packed, Role, Trial, Tried};
+pub use trial::{Packed, Role, Trial, Tried, entangle};

@@ -1,10 +1,11 @@
 //! Sends the line to the shards, in rounds that wait neither for the log nor for each other.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use hopcheck_model::{Position, Scope, Step, Targets};
 
-use crate::trial::{Outcomes, Packed, Role, Trial};
+use crate::trial::{Outcomes, Packed, Role, Trial, entangle};
 use crate::{Gate, Pace, TrialId, View};
 
 /// While rounds are out, the next waits this long for each two of them, unless it is full.
@@ -121,7 +122,7 @@ impl<T: Clone> Gate<T> {
         if candidates.is_empty() {
             return false;
         }
-        view.entangle(candidates.iter_mut().map(|candidate| &mut candidate.step));
+        entangle(view.targets, candidates.iter_mut().map(|it| Arc::make_mut(&mut it.step)));
         self.line.is_closed =
             candidates.iter().any(|it| must_settle(&it.step, view.targets) || is_large(&it.step));
         for mut candidate in candidates {

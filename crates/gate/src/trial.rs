@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Footprint, Judgement, KeyRange, Kind, Position, Scope, Step, SwitchId};
+use hopcheck_model::{
+    Footprint, Judgement, KeyRange, Kind, Position, Scope, Step, SwitchId, Targets,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Answered;
@@ -181,4 +183,12 @@ impl Outcomes {
 
 pub(crate) fn passes(judgement: &Judgement) -> bool {
     judgement.is_safe() || judgement.is_expected()
+}
+
+/// Marks those of some steps, to be tried in turn, that bear on packets from other shards. If one
+/// brings a new target, shards mirror it before the first, and so must see them all.
+pub fn entangle<'a>(targets: &Targets, steps: impl IntoIterator<Item = &'a mut Step>) {
+    let steps: Vec<_> = steps.into_iter().collect();
+    let is_new = steps.iter().any(|step| targets.lacks_one_of(step));
+    steps.into_iter().for_each(|step| step.entangled = is_new || targets.is_written_by(step));
 }

@@ -109,6 +109,7 @@ impl Hopcheck for Service {
     type HistoryStream = Replies<JsonLines>;
     type TraceStream = Replies<JsonLines>;
     type DiffStream = Replies<JsonLines>;
+    type PlanStream = Replies<JsonLines>;
     type FaultsStream = Replies<JsonLines>;
     type WaiversStream = Replies<JsonLines>;
     type TrustStream = Replies<JsonLines>;
@@ -225,6 +226,10 @@ impl Hopcheck for Service {
 
     async fn trace(&self, request: Request<TraceRequest>) -> Answer<JsonLines> {
         lines(self.0.questions.trace(request.into_inner()).await)
+    }
+
+    async fn plan(&self, request: Request<hopcheck_api::PlanRequest>) -> Answer<JsonLines> {
+        lines(self.0.questions.plan(request.into_inner()).await)
     }
 
     async fn diff(&self, request: Request<DiffRequest>) -> Answer<JsonLines> {

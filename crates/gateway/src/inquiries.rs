@@ -44,6 +44,11 @@ impl Questions {
         .await
     }
 
+    pub async fn plan(&self, api::PlanRequest { changes, effort }: api::PlanRequest) -> Lines {
+        let changes = changes.into_iter().map(|line| (line.id, line.json)).collect();
+        self.inquire(Inquiry::Plan { changes, effort }).await
+    }
+
     pub async fn diff(&self, request: api::DiffRequest) -> Lines {
         self.inquire(Inquiry::Diff {
             from: request.from.map(Position),

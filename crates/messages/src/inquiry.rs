@@ -45,6 +45,11 @@ pub enum Inquiry {
     },
     /// A line for each of its switches that is then trusted.
     Trust(TrustOrder),
+    /// Gets a line with a safe order for these lines, or one for each reason that there is none.
+    Plan {
+        changes: Vec<(u64, Bytes)>,
+        effort: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -93,15 +93,24 @@ pub async fn in_background<T: Send + 'static>(
     task: impl Future<Output = T> + Send + 'static,
 ) -> Option<T> {
     let (tell, told) = tokio::sync::oneshot::channel();
+    spawn_in_background(name, stack_bytes, async move { drop(tell.send(task.await)) }).ok()?;
+    told.await.ok()
+}
+
+/// The same, for a task that nobody waits for.
+pub fn spawn_in_background(
+    name: String,
+    stack_bytes: usize,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> std::io::Result<()> {
     let task = async move {
         // Only Linux has a priority for each thread. It can't be raised again.
         if cfg!(target_os = "linux") && !simulation::is_active() {
             _ = rustix::process::nice(BACKGROUND_NICENESS);
         }
-        drop(tell.send(task.await));
+        task.await;
     };
-    spawn_thread(name, stack_bytes, task).ok()?;
-    told.await.ok()
+    spawn_thread(name, stack_bytes, task)
 }
 
 /// This process's resident memory, or 0 where the system doesn't tell.

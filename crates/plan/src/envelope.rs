@@ -1,30 +1,29 @@
 //! Starts a round with as many route changes as the engine can show to be safe in any order.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 
 use crate::Round;
-use crate::trial::Trial;
+use crate::trial::{Trial, passes};
 
 /// Of the changes that are left, some that can make the next round. None of them is applied.
 pub fn start_round(trial: &mut Trial, left: &[usize]) -> Round {
     let relations = trial.relations();
+    let ready =
+        left.iter().copied().filter(|&it| !relations.touches_everything(it) && trial.is_ready(it));
+    let ready: Vec<usize> = ready.collect();
     let mut by_switch: HashMap<SwitchId, Vec<usize>> = HashMap::default();
-    let (mut round, mut stirring) = (Round::new(), HashSet::default());
-    for &change in left.iter().filter(|&&change| !relations.touches_everything(change)) {
+    let (mut round, mut stirring) = (Round::new(), Vec::new());
+    for (&change, (judgement, stirs)) in ready.iter().zip(trial.judge_each(&ready)) {
         let switch = trial.switch_of(change);
         let own = by_switch.entry(switch).or_default();
-        if !trial.is_ready(change) || own.iter().any(|&other| relations.overlap(other, change)) {
-            continue;
-        }
-        let stirs = trial.stirs();
-        if trial.passes(change) {
-            stirring.extend((stirs.is_none() || stirs != trial.stirs()).then_some(switch));
+        if passes(&judgement) && !own.iter().any(|&other| relations.overlap(other, change)) {
+            stirring.extend(stirs.then_some(switch));
             own.push(change);
             round.push(change);
         }
     }
-    let Some(left_out) = trial.left_out(&round, &stirring) else { return Round::new() };
+    let Some(left_out) = trial.left_out(&round, stirring) else { return Round::new() };
     round.retain(|&change| !left_out.contains(&trial.switch_of(change)));
     round
 }
@@ -89,14 +88,14 @@ mod tests {
             case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
             engine.finish_load();
             let relations = Relations::of(&changes, engine.targets()).unwrap();
-            let mut trial = Trial::new(&mut engine, &changes, &relations);
+            let mut tables = crate::Local::new(&mut engine);
+            let mut trial = Trial::new(&mut tables, &changes, &relations);
             let mut round = start_round(&mut trial, &Vec::from_iter(0..changes.len()));
             for &change in &round {
                 let others = round.iter().filter(|&&it| relations.overlap(it, change)).count() - 1;
-                let stirs = trial.stirs();
-                trial.judge(change);
+                let (_, stirs) = trial.judge_each(&[change]).remove(0);
                 overlaps += others;
-                stirring_overlaps += if stirs == trial.stirs() { 0 } else { others };
+                stirring_overlaps += if stirs { others } else { 0 };
             }
             for _ in 0..3 {
                 let mut oracle = Oracle::new(case.network.clone());

@@ -2,7 +2,7 @@
 
 use crate::Round;
 use crate::relations::Relations;
-use crate::trial::Trial;
+use crate::trial::{Trial, passes};
 use std::collections::VecDeque;
 
 /// A part of n changes takes up to n * 2^(n-1) judgements: 1,024 for 8, and 24,576 for 12.
@@ -56,10 +56,11 @@ impl Steps<'_, '_> {
     fn passing(&mut self, done: usize) -> usize {
         *self.passing[done].get_or_insert_with(|| {
             self.trial.set(self.part, |place| done & (1 << place) != 0);
-            let changes = self.part.iter().enumerate();
-            let passing =
-                changes.filter(|&(_, &it)| self.trial.is_ready(it) && self.trial.passes(it));
-            passing.map(|(place, _)| 1 << place).sum()
+            let ready =
+                self.part.iter().copied().enumerate().filter(|(_, it)| self.trial.is_ready(*it));
+            let (places, ready): (Vec<_>, Vec<_>) = ready.unzip();
+            let judged = places.into_iter().zip(self.trial.judge_each(&ready));
+            judged.filter(|(_, (it, _))| passes(it)).map(|(place, _)| 1 << place).sum()
         })
     }
 }

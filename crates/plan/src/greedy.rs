@@ -66,13 +66,17 @@ fn joins(trial: &mut Trial, round: &mut Round, change: usize) -> bool {
         return false;
     }
     group.insert(0, change);
-    let safe = (0..1usize << group.len()).all(|applied| {
-        let is_applied = |place: usize| applied & (1 << place) != 0;
-        trial.set(&group, is_applied);
-        // Steps that the change has no part in were tried when their own changes joined.
-        let mut next =
-            (0..group.len()).filter(|&place| !is_applied(place) && (place == 0 || is_applied(0)));
-        next.all(|place| trial.passes(group[place]))
+    let subsets = 1usize << group.len();
+    // Most that fail do so with no other member applied, so that is tried before all the rest.
+    let safe = [0..2, 2..subsets].into_iter().filter(|batch| !batch.is_empty()).all(|batch| {
+        for applied in batch {
+            let is_applied = |place: usize| applied & (1 << place) != 0;
+            trial.set(&group, is_applied);
+            // Steps that the change has no part in were tried when their own changes joined.
+            let next = (0..group.len()).filter(|&it| !is_applied(it) && (it == 0 || is_applied(0)));
+            next.for_each(|place| trial.require(group[place]));
+        }
+        trial.all_passed()
     });
     trial.set(&group, |_| false);
     round.extend(safe.then_some(change));

@@ -8,14 +8,18 @@ mod envelope;
 mod exact;
 mod greedy;
 mod relations;
+mod report;
+mod script;
 mod sequence;
 mod trial;
 
-use hopcheck_engine::Engine;
-use hopcheck_model::{Change, Judgement, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Judgement, Seq, SwitchId, Targets};
 use relations::Relations;
 use std::collections::BTreeMap;
 use trial::Trial;
+
+pub use report::{Blocked, Conclusion, DEFAULT_EFFORT, Report, Wanted, list};
+pub use script::{Local, Move, Results, Script, Tables};
 
 /// Changes are named by their index in the input.
 pub type Round = Vec<usize>;
@@ -45,23 +49,25 @@ pub struct Stuck {
     pub blocked: Vec<(usize, Judgement)>,
 }
 
-/// Plans `changes` on top of the engine's state, and leaves that state as it was. A step may bring
+/// Plans `changes` on top of the tables, and leaves those as they were. A step may bring
 /// what its own change expects. `judgements` bounds the search through a part with no easy order.
 ///
 /// Changes that write the same key of a switch keep their order, which is the input's.
-pub fn plan(engine: &mut Engine, changes: &[Change], judgements: u64) -> Plan {
-    let relations = match Relations::of(changes, engine.targets()) {
+pub fn plan(
+    tables: &mut dyn Tables,
+    targets: Targets,
+    changes: &[Change],
+    judgements: u64,
+) -> Plan {
+    let relations = match Relations::of(changes, targets) {
         Ok(relations) => relations,
         Err(cycle) => return Plan::Circular(cycle),
     };
-    let whole = Step { changes: changes.iter().cloned().collect(), ..Step::default() };
-    let undo = engine.inverse(&whole);
-    let end = engine.judge(&whole);
-    engine.apply(&undo);
+    let mut trial = Trial::new(tables, changes, &relations);
+    let end = trial.judge_whole();
     if !trial::passes(&end) {
         return Plan::BadEnd(end);
     }
-    let mut trial = Trial::new(engine, changes, &relations);
     let (mut rounds, mut stuck, mut at_least) = (Vec::<Round>::new(), Vec::new(), 0);
     for part in relations.parts() {
         match plan_part(&mut trial, &part, judgements) {
@@ -74,6 +80,7 @@ pub fn plan(engine: &mut Engine, changes: &[Change], judgements: u64) -> Plan {
         }
         trial.set(&part, |_| false);
     }
+    trial.flush();
     rounds.iter_mut().for_each(|round| round.sort_unstable());
     let fewest = rounds.len() == at_least;
     if stuck.is_empty() { Plan::Found { rounds, fewest } } else { Plan::Stuck(stuck) }
@@ -103,13 +110,13 @@ fn plan_part(
 
 /// The changes in the plan's order, numbered on from each switch's `last_seq`. Each comes `after`
 /// the changes of its own part in the round before.
-pub fn number(
-    engine: &Engine,
+fn number(
+    targets: Targets,
     changes: &[Change],
     rounds: &[Round],
     last_seq: impl Fn(SwitchId) -> Seq,
 ) -> Vec<Vec<Change>> {
-    let relations = Relations::of(changes, engine.targets()).expect("these changes have a plan");
+    let relations = Relations::of(changes, targets).expect("these changes have a plan");
     let mut part_of = vec![0; changes.len()];
     for (number, part) in relations.parts().into_iter().enumerate() {
         part.into_iter().for_each(|index| part_of[index] = number);

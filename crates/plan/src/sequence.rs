@@ -55,7 +55,8 @@ fn stuck(trial: &mut Trial, part: &[usize], done: Vec<usize>, none_exists: bool)
     trial.set(part, |_| false);
     trial.set(&done, |_| true);
     let ready: Vec<usize> = part.iter().copied().filter(|&change| trial.is_ready(change)).collect();
-    let judged = ready.into_iter().map(|change| (change, trial.judge(change)));
+    let judged =
+        trial.judge_each(&ready).into_iter().zip(ready).map(|((it, _), change)| (change, it));
     Stuck {
         none_exists,
         done,

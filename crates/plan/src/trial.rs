@@ -1,54 +1,53 @@
-//! Moves an engine between the states that subsets of the changes make.
+//! Moves the tables between the states that subsets of the changes make. Moves are saved up until an
+//! answer is needed.
+
+use foldhash::HashSet;
+use hopcheck_model::{Change, Judgement, Step, SwitchId};
 
 use crate::relations::Relations;
-use foldhash::HashSet;
-use hopcheck_engine::Engine;
-use hopcheck_model::{Change, Judgement, Step, SwitchId};
+use crate::script::{Move, Results, Tables, left_applied};
 
 pub fn passes(judgement: &Judgement) -> bool {
     judgement.is_safe() || judgement.is_expected()
 }
 
-/// Changes that write the same key are applied in their order and taken back in the reverse. All
-/// others commute, so each can be taken back alone.
 pub struct Trial<'a> {
-    engine: &'a mut Engine,
+    tables: &'a mut dyn Tables,
     relations: &'a Relations,
     steps: Vec<Step>,
-    /// For each applied change, what takes it back.
-    undo: Vec<Option<Step>>,
+    is_applied: Vec<bool>,
+    /// What the tables have applied, and the moves that they have yet to make.
+    applied: Vec<usize>,
+    moves: Vec<Move>,
     pub judged: u64,
 }
 
 impl<'a> Trial<'a> {
-    pub fn new(engine: &'a mut Engine, changes: &[Change], relations: &'a Relations) -> Trial<'a> {
+    pub fn new(tables: &'a mut dyn Tables, changes: &[Change], relations: &'a Relations) -> Self {
         let steps = changes.iter().cloned().map(Step::from).collect();
-        Trial { engine, relations, steps, undo: vec![None; changes.len()], judged: 0 }
+        let (is_applied, applied, moves) = (vec![false; changes.len()], Vec::new(), Vec::new());
+        Trial { tables, relations, steps, is_applied, applied, moves, judged: 0 }
     }
 
     pub fn relations(&self) -> &'a Relations {
         self.relations
     }
 
-    pub fn is_applied(&self, change: usize) -> bool {
-        self.undo[change].is_some()
-    }
-
     /// Whether it isn't applied, and all that must come before it are.
     pub fn is_ready(&self, change: usize) -> bool {
-        !self.is_applied(change)
-            && self.relations.before(change).iter().all(|&it| self.is_applied(it))
+        !self.is_applied[change]
+            && self.relations.before(change).iter().all(|&it| self.is_applied[it])
     }
 
     pub fn apply(&mut self, change: usize) {
         debug_assert!(self.is_ready(change));
-        self.undo[change] = Some(self.engine.inverse(&self.steps[change]));
-        self.engine.apply(&self.steps[change]);
+        self.is_applied[change] = true;
+        self.moves.push(Move::Apply(change));
     }
 
     pub fn take_back(&mut self, change: usize) {
-        if let Some(undo) = self.undo[change].take() {
-            self.engine.apply(&undo);
+        if std::mem::take(&mut self.is_applied[change]) {
+            self.moves.push(Move::TakeBack(change));
         }
     }
 
@@ -59,43 +58,63 @@ impl<'a> Trial<'a> {
             self.take_back(change);
         }
         for (place, &change) in changes.iter().enumerate() {
-            if wanted(place) && !self.is_applied(change) {
+            if wanted(place) && !self.is_applied[change] {
                 self.apply(change);
             }
         }
     }
 
-    /// What a ready change would bring now. It is left unapplied.
+    /// What each of some ready changes would bring now, and whether it isn't idle.
+    pub fn judge_each(&mut self, changes: &[usize]) -> Vec<(Judgement, bool)> {
+        debug_assert!(changes.iter().all(|&it| self.is_ready(it)));
+        self.judged += changes.len() as u64;
+        self.moves.extend(changes.iter().map(|&it| Move::Judge(vec![it])));
+        let mut judged = self.flush().judged;
+        // No shard has answered for a change with no operations.
+        judged.resize_with(changes.len(), Default::default);
+        judged
+    }
+
     pub fn judge(&mut self, change: usize) -> Judgement {
+        self.judge_each(&[change]).swap_remove(0).0
+    }
+
+    /// What all the changes would bring as one step, while none is applied.
+    pub fn judge_whole(&mut self) -> Judgement {
+        self.moves.push(Move::Judge((0..self.steps.len()).collect()));
+        self.flush().judged.pop().unwrap_or_default().0
+    }
+
+    /// Has the next [`Self::all_passed`] tell whether this ready change passes now.
+    pub fn require(&mut self, change: usize) {
         debug_assert!(self.is_ready(change));
         self.judged += 1;
-        let undo = self.engine.inverse(&self.steps[change]);
-        let judgement = self.engine.judge(&self.steps[change]);
-        self.engine.apply(&undo);
-        judgement
+        self.moves.push(Move::Require(change));
+    }
+
+    pub fn all_passed(&mut self) -> bool {
+        !self.flush().has_failed
     }
 
     pub fn switch_of(&self, change: usize) -> SwitchId {
         self.steps[change].changes[0].switch
     }
 
-    /// It stays the same across the judging of a change that is idle.
-    pub fn stirs(&self) -> Option<u64> {
-        self.engine.stirs()
-    }
-
     /// The switches whose changes keep the others from being safe in any order, as far as is known.
     pub fn left_out(
         &mut self,
         round: &[usize],
-        stirring: &HashSet<SwitchId>,
+        stirring: Vec<SwitchId>,
     ) -> Option<HashSet<SwitchId>> {
-        let changes = round.iter().map(|&change| self.steps[change].changes[0].clone());
-        self.engine
-            .left_out_of_round(&Step { changes: changes.collect(), ..Step::default() }, stirring)
+        self.moves.push(Move::Sift(round.into(), stirring));
+        let Results { has_failed, left_out, .. } = self.flush();
+        (!has_failed).then(|| left_out.into_iter().collect())
     }
 
-    pub fn passes(&mut self, change: usize) -> bool {
-        passes(&self.judge(change))
+    pub fn flush(&mut self) -> Results {
+        let results = self.tables.run(&self.steps, &self.applied, &self.moves);
+        self.applied = left_applied(std::mem::take(&mut self.applied), &self.moves);
+        self.moves.clear();
+        results
     }
 }

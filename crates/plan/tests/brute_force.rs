@@ -61,7 +61,8 @@ impl Case {
         let mut engine = Engine::new(self.network.clone(), Scope::everything());
         self.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
         engine.finish_load();
-        plan(&mut engine, &self.changes, u64::MAX)
+        let targets = engine.targets();
+        plan(&mut hopcheck_plan::Local::new(&mut engine), targets, &self.changes, u64::MAX)
     }
 
     fn is_safe(&mut self, done: u64, next: usize) -> bool {

@@ -10,6 +10,7 @@ use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Judgement, Position, Seq, Step, SwitchId, Verdict};
 
 use super::batches::Proposed;
+use super::fleet::Lane;
 use super::intake::stray;
 use super::{Leader, LinkId, Output, QuestionId, Responses, Tag};
 use crate::message::{
@@ -256,9 +257,10 @@ impl Leader {
             Action::Try(id, trial, pace) => {
                 let question = match pace {
                     Pace::Quick | Pace::DryRun { changes: ..=FEW_CHANGES } => {
-                        self.fleet.ask_urgently(Question::Try(trial))
+                        self.fleet.ask_now(Question::Try(trial), Lane::Quick)
                     }
-                    Pace::Slow | Pace::DryRun { .. } => self.fleet.ask(Question::Try(trial)),
+                    Pace::Slow => self.fleet.ask_now(Question::Try(trial), Lane::Long),
+                    Pace::DryRun { .. } => self.fleet.ask(Question::Try(trial)),
                 };
                 let wants_cut = matches!(pace, Pace::DryRun { .. });
                 self.gating.trials.insert(id, Asked { question, wants_cut, cut: None });

@@ -19,6 +19,8 @@ pub enum Need {
     Steps(Assignment, Position, Targets),
     /// Gets [`Supply::Rules`] for these targets, as they were at the position.
     Mirror(Assignment, Position, Targets),
+    /// Like `Tables`, as they were at the position.
+    TablesAt(Assignment, Position),
 }
 
 /// If the link ends before `Done` or `Gone`, try another node.
@@ -26,7 +28,7 @@ pub enum Need {
 pub enum Supply {
     /// The node is working on it.
     Wait,
-    /// Every verdict through this position is stored.
+    /// Unless the position was asked for, every verdict through it is stored.
     Start(Position, Setup),
     Rules(Rules),
     Feed(Feed),

@@ -139,6 +139,7 @@ pub enum Question {
     Try(super::Trial),
     /// Gets [`Response::Audit`].
     AuditIntents,
+    Plan(Arc<hopcheck_plan::Script>),
 }
 
 impl Question {
@@ -146,6 +147,20 @@ impl Question {
         match self {
             Question::Try(trial) => Some(trial),
             _ => None,
+        }
+    }
+
+    /// Whether it is answered on a copy of the shard's tables, while the replica goes on.
+    pub fn is_audit(&self) -> bool {
+        matches!(self, Question::Audit | Question::AuditIntents)
+    }
+
+    /// About how many steps it has judged.
+    pub fn steps(&self) -> usize {
+        match self {
+            Question::Try(trial) => trial.work(),
+            Question::Plan(script) => script.moves(),
+            _ => 0,
         }
     }
 
@@ -158,6 +173,10 @@ impl Question {
     pub fn within(&self, range: KeyRange) -> Option<Question> {
         match self {
             Question::Try(trial) => trial.within(range).map(Question::Try),
+            Question::Plan(script) => {
+                let touches = |step: &hopcheck_model::Step| step.footprint().touches(&range.into());
+                script.steps.values().any(touches).then(|| self.clone())
+            }
             question => Some(question.clone()),
         }
     }
@@ -171,4 +190,5 @@ pub enum Response {
     /// The text is for the user.
     Failed(String),
     Tried(super::Tried),
+    Planned(hopcheck_plan::Results),
 }

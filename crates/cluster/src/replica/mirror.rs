@@ -42,10 +42,19 @@ impl Replica {
 
     /// Call this before [`Self::handle_question`], until nothing is lacking.
     pub fn prepare_for(&mut self, at: Position, question: &Question) {
-        let Some(trial) = question.trial() else { return };
         let mut targets = Targets::default();
-        for (packed, _) in trial.steps.iter().filter(|it| it.0.has_rewrites && at == self.through) {
-            targets.extend(self.engine.lacks_for(&packed.unpack()).iter());
+        let mut note = |step: &Step| targets.extend(self.engine.lacks_for(step).iter());
+        match question {
+            _ if at != self.through => {}
+            Question::Try(trial) => {
+                trial
+                    .steps
+                    .iter()
+                    .filter(|it| it.0.has_rewrites)
+                    .for_each(|it| note(&it.0.unpack()));
+            }
+            Question::Plan(script) => script.steps.values().for_each(note),
+            _ => {}
         }
         if !targets.is_empty() {
             self.ahead.take_back(&mut self.engine);

@@ -153,6 +153,7 @@ impl Replica {
             }
             Question::AuditIntents => Response::Audit(self.engine.audit_intents()),
             Question::Try(trial) => self.ahead.run(&mut self.engine, trial),
+            Question::Plan(script) => Response::Planned(script.run(&mut self.engine)),
             Question::Audit => Response::Audit(self.engine.audit()),
         });
         self.drop_mirrors_of_trial();

@@ -60,3 +60,46 @@ fn the_example_pipeline_passes_a_good_plan_and_fails_a_bad_one() {
         assert_eq!(dir.path().join("ordered.jsonl").exists(), code == 0);
     }
 }
+
+#[test]
+fn a_cluster_plans_on_its_shards_as_one_process_does() {
+    let cluster = crate::harness::Cluster::fabric(&["--shards", "3"]);
+    let set = |switch, dst: &str, ports| change(switch, 0, &[route(dst, ports)]);
+    let new_prefix = |dst: &str| {
+        [("tor1", &["up1", "up2"][..]), ("spine1", &["t2"]), ("spine2", &["t2"]), ("tor2", &["h"])]
+            .map(|(switch, ports)| set(switch, dst, ports))
+    };
+    let port = |switch| {
+        change(switch, 0, &[serde_json::json!({"op": "set_port", "port": "up1", "up": false})])
+    };
+    let deny = serde_json::json!({"op": "set_filter", "id": "f", "priority": 1, "match": {"dport": 23}, "action": "deny"});
+    let nested =
+        ["10.9.0.0/16", "10.9.1.0/24", "10.9.2.0/24", "10.9.2.0/25"].map(new_prefix).concat();
+    let many = Vec::from_iter((0..70).flat_map(|it| new_prefix(&format!("10.8.{it}.0/24"))));
+    for (wanted, code) in [
+        (new_prefix("10.9.0.0/24").into(), 0),
+        (nested.clone(), 0),
+        ([&nested[..], &[port("tor1")]].concat(), 1),
+        (
+            vec![
+                port("tor1"),
+                port("tor2"),
+                set("tor1", "10.1.2.0/24", &["up2"]),
+                set("tor2", "10.1.1.0/24", &["up2"]),
+            ],
+            0,
+        ),
+        (["spine1", "spine2"].map(|it| change(it, 0, std::slice::from_ref(&deny))).into(), 1),
+        (many, 0),
+    ] {
+        let (here, there) = (run("plan", &wanted), cluster.run("plan", &["-"], &wanted.concat()));
+        let (here, there) = (here.exits(code), there.exits(code));
+        assert_eq!(here.stderr, there.stderr);
+        // Witnesses may differ.
+        let gist = |run: &Run| match code {
+            0 => run.stdout.clone(),
+            _ => run.json()[0]["plan"].to_string(),
+        };
+        assert_eq!(gist(&here), gist(&there));
+    }
+}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hopcheck_cluster::EditOutcome;
 use hopcheck_cluster::message::{EditFile, Inquiry, Question, Reply};
+use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::input::Input;
 use hopcheck_model::json::{self, Json};
@@ -13,6 +14,7 @@ use serde::Serialize;
 
 use super::requests::{Serving, Stop};
 use super::{history, past};
+use crate::process::in_background;
 
 const INCOMPLETE: &str = r#"{"incomplete":true}"#;
 
@@ -63,7 +65,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Diff { from, to, proposed, within } => {
             let cuts = (from.or(to).unwrap_or(latest), to.unwrap_or(latest));
             let (mut lines, is_complete) =
-                work(serving, move |it| past::diff(it, cuts, &proposed, &within)).await?;
+                work_long(serving, move |it| past::diff(it, cuts, &proposed, &within)).await?;
             lines.extend((!is_complete).then(|| INCOMPLETE.to_owned()));
             let count = move |it: &Ledger| past::unmodelled_switches(it, &[cuts.0, cuts.1]);
             lines.extend(unmodelled(serving.read(count).await?));
@@ -77,6 +79,10 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         }
         Inquiry::Locate { unix_us } => {
             work(serving, move |it| history::locate(it, unix_us)).await?
+        }
+        Inquiry::Plan { changes, effort } => {
+            super::plan::serve(serving, changes, effort.unwrap_or(hopcheck_plan::DEFAULT_EFFORT))
+                .await?
         }
         Inquiry::Waivers(order) => super::waivers::serve(serving, order).await?,
         Inquiry::Trust(order) => trust(serving, order).await?,
@@ -111,6 +117,17 @@ async fn trust(
         .propose(office.term, hopcheck_ledger::Entry::Notices(Vec::new()).encode())
         .await?;
     Ok(trusted.iter().filter(|it| named.contains(&it.switch)).map(line).collect())
+}
+
+/// The same for what may take many seconds. It has turns of its own, and gets only idle cores.
+async fn work_long<T: Send + 'static>(
+    serving: &Serving<'_>,
+    work: impl FnOnce(&Ledger) -> Result<T, Stop> + Send + 'static,
+) -> Result<T, Stop> {
+    let turn = serving.office.desk.long_turns.clone().acquire_owned().await;
+    let ledger = serving.node.ledger.clone();
+    let task = async move { (work(&ledger), drop(turn)).0 };
+    in_background("diff".into(), STACK_BYTES, task).await.ok_or(Stop::Retry)?
 }
 
 async fn declare(

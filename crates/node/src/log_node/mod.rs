@@ -14,6 +14,7 @@ mod load;
 mod metrics;
 mod office;
 mod past;
+mod plan;
 mod requests;
 mod revocations;
 mod status;

@@ -35,6 +35,9 @@ pub struct Office {
 pub struct Desk {
     /// For questions that keep a core busy.
     pub turns: std::sync::Arc<tokio::sync::Semaphore>,
+    /// Likewise the diffs, and the plans.
+    pub long_turns: std::sync::Arc<tokio::sync::Semaphore>,
+    pub plans: tokio::sync::Semaphore,
     pub tracking: super::faults::Tracking,
     /// Why the last post of alerts failed.
     pub alert_failure: tokio::sync::watch::Sender<Option<String>>,
@@ -44,6 +47,8 @@ impl Default for Desk {
     fn default() -> Self {
         Self {
             turns: tokio::sync::Semaphore::new(2).into(),
+            long_turns: tokio::sync::Semaphore::new(2).into(),
+            plans: tokio::sync::Semaphore::new(4),
             tracking: Default::default(),
             alert_failure: Default::default(),
         }

@@ -53,6 +53,21 @@ impl Fetcher {
         self.build_with(assignment, &Targets::default()).await
     }
 
+    /// A replica that stands at a committed position. `None` if no log node can supply it.
+    pub async fn copy(&self, assignment: Assignment, at: Position) -> Option<Replica> {
+        // A follower may be a moment short of the position.
+        const TRIES: usize = 3;
+        let nodes = self.followers_first(assignment);
+        for node in nodes.iter().flat_map(|node| std::iter::repeat_n(node, TRIES)) {
+            let (need, none) = (Need::TablesAt(assignment, at), Targets::default());
+            match self.build_from(node, need, assignment, &none).await {
+                Ok(replica) => return Some(replica),
+                Err(error) => self.pause_after(node, error).await?,
+            }
+        }
+        None
+    }
+
     /// Gives a replica that has stopped the tables that it lacks, and says whether it had.
     pub async fn mirror(&mut self, assignment: Assignment, replica: &mut Replica) -> Option<bool> {
         let had_stopped = replica.lack().is_some();
@@ -134,7 +149,7 @@ impl Fetcher {
         let mut sources = self.sources(self.followers_first(assignment));
         let replica = loop {
             let node = sources.next()?;
-            match self.build_from(&node, assignment, targets).await {
+            match self.build_from(&node, Need::Tables(assignment), assignment, targets).await {
                 Ok(replica) => break replica,
                 Err(error) => self.pause_after(&node, error).await?,
             }
@@ -190,13 +205,14 @@ impl Fetcher {
     async fn build_from(
         &self,
         node: &Node,
+        need: Need,
         assignment: Assignment,
         targets: &Targets,
     ) -> anyhow::Result<Replica> {
-        let mut link = self.ask(node, Need::Tables(assignment)).await?;
+        let mut link = self.ask(node, need).await?;
         let Supply::Start(position, Setup { network, intents, .. }) = self.next(&mut link).await?
         else {
-            bail!("the tables came without their network");
+            bail!("the tables are gone, or came without their network");
         };
         let mut engine = Engine::new(self.share(network), assignment.range.into());
         let mut lacking = targets.clone();

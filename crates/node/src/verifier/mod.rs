@@ -2,6 +2,7 @@
 //!
 //! It keeps nothing on disk, and goes on with the replicas that it has while there is no leader.
 
+mod audits;
 mod cores;
 mod fetch;
 mod metrics;
@@ -57,6 +58,7 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
         cores: Cores::default(),
         fetcher: Fetcher::new(transport.clone(), uplink.directory()),
         builders: Semaphore::new(threads.div_ceil(THREADS_A_BUILDER).max(1)).into(),
+        copies: Semaphore::new(threads.div_ceil(2).max(1)).into(),
         leader: None,
         workers: BTreeMap::new(),
         vitals: vitals.clone(),
@@ -74,6 +76,8 @@ struct Verifier {
     fetcher: Fetcher,
     /// Bounds the replicas being built while others are at work.
     builders: Arc<Semaphore>,
+    /// And the copies being audited. It is first for about half of its shards, and is asked about those.
+    copies: Arc<Semaphore>,
     leader: Option<mpsc::Sender<FromVerifier>>,
     workers: BTreeMap<ShardId, Worker>,
     vitals: Arc<Vitals>,
@@ -126,7 +130,12 @@ impl Verifier {
         let builders = Some(self.builders.clone()).filter(|_| !self.workers.is_empty());
         for &assignment in wanted {
             if !self.workers.contains_key(&assignment.shard) {
-                let worker = Worker::start(assignment, self.fetcher.clone(), builders.clone())?;
+                let worker = Worker::start(
+                    assignment,
+                    self.fetcher.clone(),
+                    builders.clone(),
+                    self.copies.clone(),
+                )?;
                 self.leader.iter().for_each(|leader| worker.send(Order::Follow(leader.clone())));
                 self.workers.insert(assignment.shard, worker);
             }

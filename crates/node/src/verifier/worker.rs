@@ -10,6 +10,7 @@ use hopcheck_cluster::reads::STACK_BYTES;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
+use super::audits::{Audited, Auditor};
 use super::fetch::{CaughtUp, Fetcher};
 use super::rewinding::Pacer;
 use super::upstream::Upstream;
@@ -21,6 +22,7 @@ pub enum Order {
     /// There is a new link to a leader.
     Follow(mpsc::Sender<FromVerifier>),
     Message(ToReplica),
+    Audited(Audited),
 }
 
 /// Dropping it ends the thread.
@@ -37,11 +39,13 @@ impl Worker {
         assignment: Assignment,
         fetcher: Fetcher,
         builders: Option<Arc<Semaphore>>,
+        copies: Arc<Semaphore>,
     ) -> std::io::Result<Self> {
         let (orders, queued) = mpsc::unbounded_channel();
         let dropped = Arc::<AtomicBool>::default();
         let fetcher = fetcher.until(dropped.clone());
-        let task = async move { _ = run(assignment, fetcher, builders, queued).await };
+        let auditor = Auditor::new(copies, orders.downgrade());
+        let task = async move { _ = run(assignment, fetcher, builders, auditor, queued).await };
         spawn_thread(format!("shard-{}", assignment.shard.0), STACK_BYTES, task)?;
         Ok(Self { assignment, orders, dropped })
     }
@@ -67,6 +71,7 @@ async fn run(
     assignment: Assignment,
     mut fetcher: Fetcher,
     builders: Option<Arc<Semaphore>>,
+    mut auditor: Auditor,
     mut orders: mpsc::UnboundedReceiver<Order>,
 ) -> Option<()> {
     let mut upstream = Upstream::new(assignment.shard);
@@ -103,6 +108,7 @@ async fn run(
         match order {
             Some(Order::Follow(leader)) => {
                 upstream.follow(leader);
+                auditor.give_up();
                 must_follow = true;
             }
             Some(Order::Message(ToReplica::Feed(feed))) => {
@@ -113,6 +119,12 @@ async fn run(
                     must_follow = true;
                 }
             }
+            Some(Order::Audited(audited)) => {
+                audited.answer().into_iter().for_each(|it| upstream.send(it))
+            }
+            Some(Order::Message(ToReplica::Ask { id, at, question })) if question.is_audit() => {
+                auditor.start(&fetcher, assignment, (id, at, question)).ok()?;
+            }
             Some(Order::Message(ToReplica::Ask { id, at, question })) => {
                 replica.prepare_for(at, &question);
                 while fetcher.mirror(assignment, &mut replica).await? {
@@ -121,7 +133,7 @@ async fn run(
                 if !replica.begin_rewind(id, at, &question) {
                     upstream.send(replica.handle_question(id, at, &question));
                 }
-                // One audit or long dry run is no reason to cut the shards anew.
+                // One plan or long dry run is no reason to cut the shards anew.
                 meter.begun.take_if(|at| question.trial().is_none() || at.elapsed() > USAGE / 4);
             }
             Some(Order::Message(ToReplica::GoBack(mut positions))) => {

@@ -91,8 +91,10 @@ impl Cursor {
             self.rewind = Some(id);
             return;
         }
-        let steps = question.trial().map_or(0, |trial| trial.work());
-        let work_us = QUESTION_US + steps as u64 * JUDGE_US;
+        if question.is_audit() {
+            return;
+        }
+        let work_us = QUESTION_US + question.steps() as u64 * JUDGE_US;
         self.push(None, Burden { work_us, question: Some(id), ..Burden::default() }, now_us);
     }
 
@@ -113,7 +115,12 @@ impl Cursor {
         if self.rewind.take_if(|rewind| *rewind == id).is_some() {
             return;
         }
-        self.pop(self.unanswered.iter().position(|(end, _)| end.is_none()).map_or(0, |at| at + 1));
+        self.pop(
+            self.unanswered
+                .iter()
+                .position(|(_, it)| it.question == Some(id))
+                .map_or(0, |at| at + 1),
+        );
     }
 
     /// Whether what it has to answer next is a question.

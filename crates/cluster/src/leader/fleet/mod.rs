@@ -9,7 +9,7 @@
 //! | `routes`, `shard` | which shards a step goes to, and what each still owes |
 //! | `chunks`, `cursor`, `deal`, `allowance` | a shard's feed, how far each replica has got, and who judges what |
 //! | `pace` | how large batches and chunks are |
-//! | `questions`, `reviews` | what is asked of the shards besides verdicts |
+//! | `questions`, `lanes`, `reviews` | what is asked of the shards besides verdicts |
 //! | `loads`, `level`, `reshape` | where the work lies, where the keys should be cut, and when |
 //! | `place` | which verifiers run the replicas |
 
@@ -17,6 +17,7 @@ mod allowance;
 mod chunks;
 mod cursor;
 mod deal;
+mod lanes;
 mod level;
 mod loads;
 mod pace;
@@ -33,6 +34,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use hopcheck_model::{Footprint, Judgement, Name, Position};
 
+pub use self::lanes::Lane;
 use self::pace::Pace;
 use self::questions::Questions;
 pub use self::questions::{QuestionId, Responses};

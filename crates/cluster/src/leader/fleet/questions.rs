@@ -1,26 +1,28 @@
 //! Asks one replica of every shard the same thing, at the same position.
 //!
 //! The question travels in the feed, so a replica meets it exactly after the steps before it. The
-//! shard's other replicas go on judging meanwhile, which hides a long answer. If a replica fails,
+//! shard's other replicas go on judging meanwhile, which hides a long answer, and `lanes` says whose
+//! turn it is. If a replica fails,
 //! the whole question is put again at a later position, since the others have moved on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hopcheck_model::{Name, Position};
 
 use super::Fleet;
 use super::cursor::Cursor;
 use super::deal::STALLED_US;
+use super::lanes::{Lane, Lanes, Turn};
 use super::shard::{Duty, Shard};
 use crate::ShardId;
 use crate::leader::LinkId;
 use crate::message::{Question, Response};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct QuestionId(u64);
+pub struct QuestionId(pub(super) u64);
 
 /// Every serving shard's response, in key order.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Responses {
     /// At or after the last position that was committed when the question was put.
     pub position: Position,
@@ -30,17 +32,16 @@ pub struct Responses {
 #[derive(Default)]
 pub struct Questions {
     ids: u64,
-    unasked: Vec<(QuestionId, Question)>,
-    /// These go to whichever replica is free.
-    urgent: BTreeSet<QuestionId>,
+    lanes: Lanes,
+    /// Those whose turn has come.
+    unasked: Vec<Turn>,
     /// By the id on the wire, which is new for each try.
     tries: BTreeMap<u64, Try>,
     done: BTreeMap<QuestionId, Responses>,
 }
 
 struct Try {
-    id: QuestionId,
-    question: Question,
+    turn: Turn,
     position: Position,
     parts: Vec<Part>,
 }
@@ -64,10 +65,19 @@ impl Questions {
             part.response = response;
         }
         if attempt.parts.iter().all(|part| part.response.is_some()) {
-            let Try { id, position, parts, .. } = self.tries.remove(&wire_id).expect("just seen");
+            let Try { turn, position, parts } = self.tries.remove(&wire_id).expect("just seen");
             let parts = parts.into_iter().filter_map(|part| part.response).collect();
-            self.done.insert(id, Responses { position, parts });
+            self.finish(turn, Responses { position, parts });
         }
+    }
+
+    fn finish(&mut self, Turn { askers, .. }: Turn, responses: Responses) {
+        let copies = std::iter::repeat_n(responses, askers.len());
+        self.done.extend(askers.into_iter().zip(copies));
+    }
+
+    fn try_of(&self, id: QuestionId) -> Option<(&u64, &Try)> {
+        self.tries.iter().find(|(_, attempt)| attempt.turn.askers.contains(&id))
     }
 
     /// The replica has begun to follow afresh, so what it was asked before may be lost.
@@ -77,7 +87,7 @@ impl Questions {
 
     /// Whether the replica has a question to answer that may be long.
     pub fn occupies(&self, link: LinkId, shard: ShardId) -> bool {
-        let long = self.tries.values().filter(|attempt| !self.urgent.contains(&attempt.id));
+        let long = self.tries.values().filter(|attempt| attempt.turn.lane == Lane::Long);
         let mut parts = long.flat_map(|attempt| &attempt.parts);
         parts.any(|part| part.link == link && part.shard == shard && part.response.is_none())
     }
@@ -91,30 +101,31 @@ impl Questions {
     }
 
     fn restart(&mut self, wire_id: u64) {
-        self.unasked.extend(self.tries.remove(&wire_id).map(|it| (it.id, it.question)));
+        self.unasked.extend(self.tries.remove(&wire_id).map(|it| it.turn));
     }
 }
 
 impl Fleet {
+    /// For a question that can wait for its turn.
     pub fn ask(&mut self, question: Question) -> QuestionId {
         self.questions.ids += 1;
         let id = QuestionId(self.questions.ids);
-        self.questions.unasked.push((id, question));
+        self.questions.lanes.push(id, question, self.now_us);
         id
     }
 
-    /// For a short question that others wait for. It goes to the replica with least to do.
-    pub fn ask_urgently(&mut self, question: Question) -> QuestionId {
-        let id = self.ask(question);
-        self.questions.urgent.insert(id);
+    /// For one that others wait for. It is put on the cut that is committed now.
+    pub fn ask_now(&mut self, question: Question, lane: Lane) -> QuestionId {
+        self.questions.ids += 1;
+        let id = QuestionId(self.questions.ids);
+        self.questions.unasked.push(Turn { askers: vec![id], question, lane });
         id
     }
 
     /// Whether an urgent question waits for a replica that has stalled at something else, while its
     /// partner hasn't. It is then quicker to ask anew.
     pub fn is_held_up(&self, id: QuestionId) -> bool {
-        let Some((&wire_id, attempt)) = self.questions.tries.iter().find(|(_, it)| it.id == id)
-        else {
+        let Some((&wire_id, attempt)) = self.questions.try_of(id) else {
             return false;
         };
         let open = attempt.parts.iter().filter(|part| part.is_relied_on && part.response.is_none());
@@ -137,22 +148,33 @@ impl Fleet {
 
     /// Where a question that is out is being answered.
     pub fn position_of(&self, id: QuestionId) -> Option<Position> {
-        self.questions.tries.values().find(|attempt| attempt.id == id).map(|it| it.position)
+        self.questions.try_of(id).map(|(_, it)| it.position)
     }
 
     pub fn take_responses(&mut self, id: QuestionId) -> Option<Responses> {
-        self.questions.done.remove(&id).inspect(|_| _ = self.questions.urgent.remove(&id))
+        self.questions.done.remove(&id)
     }
 
     /// Nobody wants the responses any more.
     pub fn forget_question(&mut self, id: QuestionId) {
-        self.questions.unasked.retain(|(unasked, _)| *unasked != id);
-        self.questions.tries.retain(|_, attempt| attempt.id != id);
+        let is_wanted = |turn: &mut Turn| {
+            turn.askers.retain(|&it| it != id);
+            !turn.askers.is_empty()
+        };
+        self.questions.lanes.forget(id);
+        self.questions.unasked.retain_mut(is_wanted);
+        self.questions.tries.retain(|_, attempt| is_wanted(&mut attempt.turn));
         self.questions.done.remove(&id);
-        self.questions.urgent.remove(&id);
     }
 
     pub(super) fn start_questions(&mut self) {
+        let Questions { lanes, unasked, tries, .. } = &mut self.questions;
+        let is_busy = |lane| {
+            unasked.iter().chain(tries.values().map(|it| &it.turn)).any(|it| it.lane == lane)
+        };
+        let mut turns =
+            lanes.poll(is_busy, self.replicas > 1 && !self.is_short_handed, self.now_us);
+        unasked.append(&mut turns);
         if self.questions.unasked.is_empty() || !self.has_shards() {
             return;
         }
@@ -162,18 +184,19 @@ impl Fleet {
         }
         let serving: Vec<usize> = serving().map(|(index, _)| index).collect();
         let position = self.marks.committed;
-        for (id, question) in std::mem::take(&mut self.questions.unasked) {
+        for turn in std::mem::take(&mut self.questions.unasked) {
             self.questions.ids += 1;
             let (wire_id, mut parts) = (self.questions.ids, Vec::new());
             for &index in &serving {
-                if let Some(own) = question.within(self.shards[index].range) {
-                    parts.push(self.put(index, wire_id, own, self.questions.urgent.contains(&id)));
+                if let Some(own) = turn.question.within(self.shards[index].range) {
+                    let is_urgent = matches!(turn.lane, Lane::Quick | Lane::Passing);
+                    parts.push(self.put(index, wire_id, own, is_urgent));
                 }
             }
             if parts.is_empty() {
-                self.questions.done.insert(id, Responses { position, parts: Vec::new() });
+                self.questions.finish(turn, Responses { position, parts: Vec::new() });
             } else {
-                self.questions.tries.insert(wire_id, Try { id, question, position, parts });
+                self.questions.tries.insert(wire_id, Try { turn, position, parts });
             }
         }
     }

@@ -1,0 +1,94 @@
+//! Plans an order for some changes on the shards, which have the tables already.
+
+use std::sync::{Arc, mpsc as sync};
+
+use bytes::Bytes;
+use hopcheck_cluster::EditOutcome;
+use hopcheck_cluster::message::{EditFile, GateMode, Question, Response};
+use hopcheck_model::{Judgement, Outcome, Step, SwitchId, Targets, json};
+use hopcheck_plan::{Move, Report, Results, Script, Tables, Wanted};
+use tokio::sync::mpsc;
+
+use super::inquiries::line;
+use super::requests::{Serving, Stop};
+
+/// The planner's end of the way to the shards.
+struct Shards {
+    scripts: mpsc::Sender<(Script, sync::Sender<Results>)>,
+    targets: Targets,
+}
+
+impl Tables for Shards {
+    fn run(&mut self, steps: &[Step], applied: &[usize], moves: &[Move]) -> Results {
+        if moves.iter().all(|it| matches!(it, Move::Apply(_) | Move::TakeBack(_))) {
+            return Results::default();
+        }
+        let mut script = Script::new(steps, applied, moves);
+        hopcheck_cluster::entangle(&self.targets, script.steps.values_mut());
+        let (reply, replied) = sync::channel();
+        let answered =
+            self.scripts.blocking_send((script, reply)).ok().and_then(|()| replied.recv().ok());
+        // The asker has gone. Nothing passes from here on, which ends the search.
+        answered.unwrap_or_else(|| Results {
+            judged: vec![(Judgement::too_complex(), true); moves.len()],
+            has_failed: true,
+            left_out: Vec::new(),
+        })
+    }
+}
+
+pub async fn serve(
+    serving: &Serving<'_>,
+    lines: Vec<(u64, Bytes)>,
+    effort: u64,
+) -> Result<Vec<String>, Stop> {
+    let network = serving.network()?;
+    let read = lines.iter().map(|(number, line)| {
+        let change = json::parse_proposal(&network, line);
+        Ok((change.map_err(|error| format!("line {number}: {error}"))?, *number))
+    });
+    let wanted = Wanted::new(read.collect::<Result<_, String>>()?);
+    if let Some(report) = blind_spot(serving, lines).await? {
+        return Ok(vec![line(&report)]);
+    }
+    let _turn = serving.office.desk.plans.acquire().await;
+    let (head, seqs) = serving.node.ledger.head_and_cut();
+    let (scripts, mut asked) = mpsc::channel(1);
+    let planner = crate::process::blocking(move || {
+        let mut shards = Shards { scripts, targets: head.targets.clone() };
+        let last_seq = |switch: SwitchId| seqs.get(switch.index()).copied().unwrap_or_default();
+        wanted.plan(&mut shards, (&network, head.targets), effort, last_seq)
+    });
+    let relay = async {
+        while let Some((script, reply)) = asked.recv().await {
+            let mut results = Results::default();
+            for part in serving.ask(Question::Plan(Arc::new(script))).await?.parts {
+                let Response::Planned(own) = part else {
+                    unreachable!("a script is answered as one")
+                };
+                results.merge(own);
+            }
+            _ = reply.send(results);
+        }
+        Ok(())
+    };
+    let (reports, ()) = tokio::try_join!(async { planner.await.map_err(|_| Stop::Retry) }, relay)?;
+    Ok(reports?.iter().map(line).collect())
+}
+
+/// A dry run waits for the stalled switches that matter.
+async fn blind_spot(
+    serving: &Serving<'_>,
+    lines: Vec<(u64, Bytes)>,
+) -> Result<Option<Report>, Stop> {
+    let mode = Some(GateMode::DryRun);
+    let file = EditFile { mode, attempt: 0, lines, sender: None, intents: None };
+    let id = serving.office.call(move |leader| leader.edit(file)).await?;
+    match serving.office.until(move |leader| leader.take_edit_outcome(id)).await? {
+        EditOutcome::NotRecorded(it) if it.result == Outcome::Refused => {
+            Err(it.reason.unwrap_or_default().into())
+        }
+        EditOutcome::NotRecorded(verdict) => Ok(Report::of_blind_spot(*verdict)),
+        EditOutcome::Placed(_) => unreachable!("a dry run isn't recorded"),
+    }
+}

@@ -1,0 +1,156 @@
+//! A plan as users get it, with changes named by their lines.
+
+use hopcheck_model::json::Json;
+use hopcheck_model::{Change, Judgement, Meta, Network, Position, Seq, SwitchId, Targets, Verdict};
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::{Plan, Stuck, Tables};
+
+/// Past this many judgements, the search through one part of the changes gives up.
+pub const DEFAULT_EFFORT: u64 = 200_000;
+
+/// The input's changes, and the line that each is on.
+pub struct Wanted {
+    pub changes: Vec<Change>,
+    pub lines: Vec<u64>,
+}
+
+/// A plan, or one reason why there is none. Its JSON is the documented format.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Report {
+    pub plan: Conclusion,
+    /// In order, with `seq` and `after`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changes: Option<Vec<Box<RawValue>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rounds: Option<Vec<Vec<u64>>>,
+    /// Whether it is proved that no plan has fewer rounds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fewest: Option<bool>,
+    /// Of all the changes as one step.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub verdict: Option<Verdict>,
+    /// The longest safe start that was found, and each change that could come next.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub done: Option<Vec<u64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub blocked: Option<Vec<Blocked>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Conclusion {
+    Found,
+    UnsafeEnd,
+    NoneExists,
+    GaveUp,
+    /// It would rest on a switch whose tables aren't known.
+    #[default]
+    Unknown,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Blocked {
+    pub line: u64,
+    pub verdict: Verdict,
+}
+
+impl Report {
+    /// For the verdict of a dry run of all the changes as one step, if that rests on a blind switch.
+    /// In any order, they lead packets only where they go before that step or after it.
+    pub fn of_blind_spot(verdict: Verdict) -> Option<Self> {
+        let is_blind = verdict.unknown_reason() == Some(hopcheck_model::Reason::BlindSpot);
+        let verdict = Some(Verdict { switch: None, seq: None, meta: None, ..verdict });
+        is_blind.then(|| Report { plan: Conclusion::Unknown, verdict, ..Report::default() })
+    }
+}
+
+impl Wanted {
+    pub fn new(mut read: Vec<(Change, u64)>) -> Self {
+        // Where `seq` is given, it says in which order a switch's changes are meant.
+        read.sort_by_key(|(change, _)| change.seq);
+        let (changes, lines) = read.into_iter().unzip();
+        Self { changes, lines }
+    }
+
+    /// Plans on tables whose rewrites have these `targets`, and numbers on from each `last_seq`. The
+    /// error is for the user.
+    pub fn plan(
+        &self,
+        tables: &mut dyn Tables,
+        (network, targets): (&Network, Targets),
+        effort: u64,
+        last_seq: impl Fn(SwitchId) -> Seq,
+    ) -> Result<Vec<Report>, String> {
+        let (rounds, fewest) = match crate::plan(tables, targets.clone(), &self.changes, effort) {
+            Plan::Found { rounds, fewest } => (rounds, fewest),
+            Plan::BadEnd(judgement) => {
+                let verdict = Some(unplaced(judgement));
+                return Ok(vec![Report {
+                    plan: Conclusion::UnsafeEnd,
+                    verdict,
+                    ..Report::default()
+                }]);
+            }
+            Plan::Circular(changes) => {
+                return Err(format!(
+                    "the changes on lines {} wait for each other; remove one of their `after` entries",
+                    list(&self.lines_of(&changes))
+                ));
+            }
+            Plan::Stuck(parts) => {
+                return Ok(parts.into_iter().map(|it| self.explain(it, network)).collect());
+            }
+        };
+        let mut changes = Vec::new();
+        let numbered = crate::number(targets, &self.changes, &rounds, last_seq);
+        for (round, number) in numbered.into_iter().zip(1..) {
+            let meta = Meta::parse(&format!(r#"{{"round":{number}}}"#)).expect("it is JSON");
+            for mut change in round {
+                change.meta.get_or_insert_with(|| meta.clone());
+                changes
+                    .push(to_raw_value(&Json(network, &change)).expect("a change is plain data"));
+            }
+        }
+        Ok(vec![Report {
+            plan: Conclusion::Found,
+            changes: Some(changes),
+            rounds: Some(rounds.iter().map(|round| self.lines_of(round)).collect()),
+            fewest: Some(fewest),
+            ..Report::default()
+        }])
+    }
+
+    fn explain(&self, part: Stuck, network: &Network) -> Report {
+        let blocked = part.blocked.into_iter().map(|(index, judgement)| {
+            let switch = Some(network.switch_name(self.changes[index].switch).clone());
+            Blocked { line: self.lines[index], verdict: Verdict { switch, ..unplaced(judgement) } }
+        });
+        Report {
+            plan: if part.none_exists { Conclusion::NoneExists } else { Conclusion::GaveUp },
+            done: Some(self.lines_of(&part.done)),
+            blocked: Some(blocked.collect()),
+            ..Report::default()
+        }
+    }
+
+    fn lines_of(&self, changes: &[usize]) -> Vec<u64> {
+        changes.iter().map(|&index| self.lines[index]).collect()
+    }
+}
+
+/// Line numbers, for people.
+pub fn list(lines: &[u64]) -> String {
+    const SHOWN: usize = 20;
+    let shown: Vec<String> = lines.iter().take(SHOWN).map(u64::to_string).collect();
+    match lines.len() - shown.len() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}
+
+fn unplaced(judgement: Judgement) -> Verdict {
+    Verdict { position: None, ..Verdict::of_step(Position(0), judgement) }
+}

@@ -1,0 +1,161 @@
+//! What the planner asks of the tables, in batches, so that they can be in shards elsewhere.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use hopcheck_engine::Engine;
+use hopcheck_model::{Judgement, Step, SwitchId};
+use serde::{Deserialize, Serialize};
+
+use crate::trial::passes;
+
+/// Changes are named by their index in the input.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Move {
+    Apply(usize),
+    /// Changes that write the same key are taken back in the reverse of their order. All others
+    /// commute, so each can be taken back alone.
+    TakeBack(usize),
+    /// Judges these as one step, and leaves them unapplied.
+    Judge(Vec<usize>),
+    /// The same for one, but unless it passes the rest of the moves may be left out.
+    Require(usize),
+    /// Finds the switches whose changes keep a round from being safe in any order, given those whose
+    /// changes aren't idle.
+    Sift(Vec<usize>, Vec<SwitchId>),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Results {
+    /// By the count of `Judge`s before it: each one's judgement, and whether it stirs the ends of its
+    /// switch's paths.
+    pub judged: Vec<(Judgement, bool)>,
+    /// Some `Require` didn't pass, or a `Sift` could show nothing.
+    pub has_failed: bool,
+    pub left_out: Vec<SwitchId>,
+}
+
+impl Results {
+    /// Adds another shard's.
+    pub fn merge(&mut self, other: Results) {
+        self.judged.resize_with(self.judged.len().max(other.judged.len()), Default::default);
+        for (own, (judgement, stirs)) in self.judged.iter_mut().zip(other.judged) {
+            own.0.merge(judgement);
+            own.1 |= stirs;
+        }
+        self.has_failed |= other.has_failed;
+        self.left_out.extend(other.left_out);
+    }
+}
+
+/// Where the tables are.
+pub trait Tables {
+    /// `applied` are the changes that earlier moves have left applied, in their order.
+    fn run(&mut self, steps: &[Step], applied: &[usize], moves: &[Move]) -> Results;
+}
+
+/// An engine that stays as the moves leave it.
+pub struct Local<'a> {
+    engine: &'a mut Engine,
+    /// For each applied change, what takes it back.
+    undo: HashMap<usize, Step>,
+}
+
+impl<'a> Local<'a> {
+    pub fn new(engine: &'a mut Engine) -> Self {
+        Self { engine, undo: HashMap::default() }
+    }
+
+    /// After a `Require` that fails, the moves only apply and take back.
+    fn make<'s>(&mut self, step: impl Fn(usize) -> &'s Step, moves: &[Move]) -> Results {
+        let mut results = Results::default();
+        let joined = |all: &[usize]| Step {
+            changes: all.iter().flat_map(|&it| &step(it).changes).cloned().collect(),
+            entangled: all.iter().any(|&it| step(it).entangled),
+            ..Step::default()
+        };
+        for next in moves {
+            match next {
+                &Move::Apply(change) => {
+                    self.undo.insert(change, self.engine.inverse(step(change)));
+                    self.engine.apply(step(change));
+                }
+                Move::TakeBack(change) => {
+                    self.engine.apply(&self.undo.remove(change).expect("it is applied"))
+                }
+                Move::Judge(all) => results.judged.push(self.judge(&joined(all))),
+                &Move::Require(change) => {
+                    results.has_failed = results.has_failed || !passes(&self.judge(step(change)).0);
+                }
+                Move::Sift(round, stirring) => {
+                    let stirring: HashSet<_> = stirring.iter().copied().collect();
+                    let left_out = self.engine.left_out_of_round(&joined(round), &stirring);
+                    results.has_failed |= left_out.is_none();
+                    results.left_out.extend(left_out.into_iter().flatten());
+                }
+            }
+        }
+        results
+    }
+
+    fn judge(&mut self, step: &Step) -> (Judgement, bool) {
+        let (undo, stirs) = (self.engine.inverse(step), self.engine.stirs());
+        let judgement = self.engine.judge(step);
+        self.engine.apply(&undo);
+        (judgement, stirs.is_none() || stirs != self.engine.stirs())
+    }
+}
+
+impl Tables for Local<'_> {
+    fn run(&mut self, steps: &[Step], _: &[usize], moves: &[Move]) -> Results {
+        self.make(|change| &steps[change], moves)
+    }
+}
+
+/// Moves with all that they need, which leave an engine as they found it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Script {
+    pub steps: BTreeMap<usize, Step>,
+    moves: Vec<Move>,
+}
+
+impl Script {
+    /// As in [`Tables::run`].
+    pub fn new(steps: &[Step], applied: &[usize], moves: &[Move]) -> Self {
+        let mut moves =
+            Vec::from_iter(applied.iter().copied().map(Move::Apply).chain(moves.iter().cloned()));
+        let left = left_applied(Vec::new(), &moves);
+        moves.extend(left.into_iter().rev().map(Move::TakeBack));
+        let named = moves.iter().flat_map(|it| match it {
+            Move::Apply(one) | Move::TakeBack(one) | Move::Require(one) => {
+                std::slice::from_ref(one)
+            }
+            Move::Judge(all) | Move::Sift(all, _) => all,
+        });
+        let named: HashSet<usize> = named.copied().collect();
+        Self { steps: named.into_iter().map(|it| (it, steps[it].clone())).collect(), moves }
+    }
+
+    pub fn moves(&self) -> usize {
+        self.moves.len()
+    }
+
+    pub fn run(&self, engine: &mut Engine) -> Results {
+        Local::new(engine).make(|change| &self.steps[&change], &self.moves)
+    }
+}
+
+/// The changes that are applied after these moves, in their order.
+pub(crate) fn left_applied(mut applied: Vec<usize>, moves: &[Move]) -> Vec<usize> {
+    for next in moves {
+        match *next {
+            Move::Apply(change) => applied.push(change),
+            Move::TakeBack(change) => {
+                applied
+                    .remove(applied.iter().rposition(|&it| it == change).expect("it is applied"));
+            }
+            _ => {}
+        }
+    }
+    applied
+}
