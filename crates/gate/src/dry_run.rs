@@ -3,19 +3,22 @@
 //! Their `seq`s order nothing, and may be left out: under a running wave, an engineer can't know a
 //! switch's next one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_model::{Change, Position, Seq, Step, SwitchId, Verdict};
 
 use crate::gate::Outgoing;
 use crate::trial::{Outcomes, Packed, Role, Trial, entangle};
-use crate::{Answered, Asker, Moment, Pace, TrialId, View};
+use crate::{Answered, Asker, Moment, Pace, Spots, TrialId, View};
 
 /// How often those that wait for a blind switch are looked at.
 const BLIND_CHECK_US: u64 = 10_000;
 
 pub struct DryRuns<T> {
+    /// Each with the blind switches as of a position, which its cut must have: a switch counts as
+    /// known once its reports are placed.
+    early: VecDeque<(Position, Spots, DryRun<T>)>,
     judged: BTreeMap<TrialId, DryRun<T>>,
     /// Each with the blind switches that it waits for.
     blinded: Vec<(DryRun<T>, Vec<SwitchId>)>,
@@ -34,7 +37,12 @@ struct DryRun<T> {
 
 impl<T> DryRuns<T> {
     pub fn new() -> Self {
-        Self { judged: BTreeMap::new(), blinded: Vec::new(), next_blind_check_us: 0 }
+        Self {
+            early: VecDeque::new(),
+            judged: BTreeMap::new(),
+            blinded: Vec::new(),
+            next_blind_check_us: 0,
+        }
     }
 
     pub fn start(
@@ -44,14 +52,13 @@ impl<T> DryRuns<T> {
         atomic: bool,
         asked: Moment,
         view: &View<T>,
-        out: &mut Outgoing<T>,
     ) {
         let own_expects = if atomic { step.expect.len() } else { 0 };
         let steps = match atomic {
             true => vec![Arc::new(step)],
             false => step.changes.into_iter().map(|it| Arc::new(it.into())).collect(),
         };
-        self.ask(DryRun { asker, asked, steps, own_expects, reveals: BTreeMap::new() }, view, out);
+        self.queue(DryRun { asker, asked, steps, own_expects, reveals: BTreeMap::new() }, view);
     }
 
     pub fn advance(&mut self, view: &View<T>, out: &mut Outgoing<T>) {
@@ -60,7 +67,7 @@ impl<T> DryRuns<T> {
             let answered = out.answered.remove(&id).expect("it is answered");
             match run.has_waivers_of(answered.position, view) {
                 true => self.conclude(run, answered, view, out),
-                false => self.ask(run, view, out),
+                false => self.queue(run, view),
             }
         }
         if !self.blinded.is_empty() && view.now_us >= self.next_blind_check_us {
@@ -70,19 +77,26 @@ impl<T> DryRuns<T> {
                 !switches.iter().any(|&it| spots.is_awaited(it, run.asked, view.now_us))
             };
             for (run, _) in Vec::from_iter(self.blinded.extract_if(.., is_over)) {
-                self.ask(run, view, out);
+                self.queue(run, view);
             }
+        }
+        while let Some((_, spots, run)) = self.early.pop_front_if(|it| it.0 <= view.committed) {
+            self.ask(run, &spots, view, out);
         }
     }
 
-    fn ask(&mut self, mut run: DryRun<T>, view: &View<T>, out: &mut Outgoing<T>) {
+    fn queue(&mut self, run: DryRun<T>, view: &View<T>) {
+        self.early.push_back((view.last(), view.spots(), run));
+    }
+
+    fn ask(&mut self, mut run: DryRun<T>, spots: &Spots, view: &View<T>, out: &mut Outgoing<T>) {
         // This comes first, since it widens the footprints that waivers go by.
         entangle(view.targets, run.steps.iter_mut().map(Arc::make_mut));
         for step in run.steps.iter_mut().map(Arc::make_mut) {
             step.expect.truncate(run.own_expects);
             step.expect.extend(view.waived_for(step));
         }
-        let blind = view.spots().known_us();
+        let blind = spots.known_us();
         run.reveals = if blind.is_empty() { BTreeMap::new() } else { run.find_reveals(view) };
         let steps = run.steps.iter().zip(0..).map(|(it, id)| (Packed::new(it), Role::Judged(id)));
         let trial = Trial {

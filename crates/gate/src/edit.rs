@@ -39,7 +39,8 @@ impl<T: Clone> Gate<T> {
             }
         };
         if edit.file.mode == Some(GateMode::DryRun) {
-            self.dry_runs.start(candidate.asker, step, true, candidate.asked, view, &mut self.out);
+            self.dry_runs.start(candidate.asker, step, true, candidate.asked, view);
+            self.dry_runs.advance(view, &mut self.out);
             return None;
         }
         (edit.network, edit.waived) = (network.into(), view.waived_for(&step));

@@ -105,7 +105,7 @@ impl<T: Clone> Gate<T> {
             sort_by_seq(&mut changes);
         }
         let (asker, step) = unzip(changes);
-        self.dry_runs.start(asker, step, atomic, Moment::of(view), view, &mut self.out);
+        self.dry_runs.start(asker, step, atomic, Moment::of(view), view);
     }
 
     /// Edits all come here, gated or not, so that the network never changes under a round.

@@ -243,3 +243,18 @@ fn unnumbered_changes_are_recorded_once_and_in_order_however_often_the_leader_ch
         assert_eq!(recorded, Vec::from_iter(sent), "seed {seed}");
     }
 }
+
+#[test]
+fn a_dry_run_is_judged_with_the_reports_that_have_made_its_switches_known() {
+    let mut world = ring_world();
+    // It is a loop only until switch 1 delivers the prefix itself.
+    world.log_is_stalled = true;
+    world.submit(route(1, 1, "10.0.3.0/24", "host"));
+    world.tick();
+    world.submit_step(GateMode::DryRun, vec![route(2, 0, "10.0.3.0/24", "left")]);
+    (0..20).for_each(|_| world.tick());
+    world.log_is_stalled = false;
+    world.run_until("all is answered", World::is_answered);
+    let verdict = unrecorded(&world.sent[1].1).unwrap();
+    assert_eq!((verdict.result, verdict.position), (Outcome::Safe, Some(Position(1))));
+}

@@ -53,9 +53,9 @@ impl Auditor {
             let copy = fetcher.copy(assignment, at).await;
             let answer = copy.map(|mut copy| copy.handle_question(id, at, &question));
             let answer = answer.unwrap_or(FromReplica::Respond { id, response: None });
-            _ = orders
-                .upgrade()
-                .map(|orders| orders.send(Order::Audited(Audited(answer, dropped))));
+            if let Some(orders) = orders.upgrade() {
+                _ = orders.send(Order::Audited(Audited(answer, dropped)));
+            }
         };
         spawn_in_background(format!("audit-{}", assignment.shard.0), STACK_BYTES, audit)
     }
