@@ -31,6 +31,9 @@ pub struct Notice {
     /// another cause.
     #[serde(skip_serializing_if = "is_default")]
     pub audit: bool,
+    /// The loop lasts while its cycle changes, and the clocks leave open whether the one shown existed.
+    #[serde(skip_serializing_if = "is_default")]
+    pub unsure_cycle: bool,
     /// Withdrawn without proof, because a switch that it rests on never caught up.
     #[serde(skip_serializing_if = "is_default")]
     pub expired: bool,

@@ -126,7 +126,7 @@ pub(crate) fn is_by_stale_switch(own: &Past, time_us: u64, review: &Review) -> b
     own.step.changes.iter().any(|change| is_stale(change.switch))
 }
 
-fn touched_by(past: &Past) -> impl Iterator<Item = Doubt> {
+pub(crate) fn touched_by(past: &Past) -> impl Iterator<Item = Doubt> {
     past.step.changes.iter().flat_map(|change| {
         let ports = change.ops.iter().any(|op| matches!(op, Op::SetPort { .. }));
         past.reach.iter().map(move |&headers| Doubt { switch: change.switch, headers, ports })

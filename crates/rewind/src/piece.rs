@@ -170,7 +170,8 @@ fn carry_out(
             if stirs.is_some() && stirs == replay.engine().0.stirs_for([]) {
                 job.rivalries.retain(|it| !it.below.is_empty());
             }
-            job.known.extend(own.iter().flat_map(|it| &it.judgement.violations).cloned());
+            let sure = own.iter().filter(|it| it.swap.is_none());
+            job.known.extend(sure.flat_map(|it| &it.judgement.violations).cloned());
             found.extend(own);
             pause_if(should_pause())?;
         }

@@ -18,7 +18,7 @@ pub(crate) fn judge(
     scope: &Scope,
     known: Option<&Judgement>,
     budget: &mut Budget,
-) -> Option<Found> {
+) -> Vec<Found> {
     let (index, order, review) = (replay.next, replay.order, replay.review);
     replay.next += 1;
     let (engine, steps) = replay.engine();
@@ -36,7 +36,7 @@ pub(crate) fn judge(
     let mut is_crowded = order == Order::Time && judgement.doubt == Some(Reason::TooComplex);
     if open.is_empty() {
         let nothing = Found::new(own.position, Judgement::default());
-        return is_crowded.then_some(Found { is_crowded, ..nothing });
+        return Vec::from_iter(is_crowded.then_some(Found { is_crowded, ..nothing }));
     }
     if order == Order::Time {
         // No report can settle what rests on an unmodelled rule.
@@ -52,7 +52,7 @@ pub(crate) fn judge(
         engine.apply(&own.undo);
         engine.weigh(&own.step, scope, doubts, open, effort)
     };
-    let (mut firm, mut reason) = (Vec::new(), Reason::Stale);
+    let (mut firm, mut reason, mut found) = (Vec::new(), Reason::Stale, Vec::new());
     if !is_by_stale_switch(own, time_us, review) {
         for choice in doubts.choices() {
             firm.extend(weigh(&choice, &open));
@@ -73,6 +73,7 @@ pub(crate) fn judge(
                     }
                 });
                 is_crowded |= window.is_crowded;
+                found = window.take_unsure(judgement.unexpected);
             } else if weigh(&doubts.stale, &open).len() < open.len() {
                 reason = Reason::Stale;
             }
@@ -80,7 +81,8 @@ pub(crate) fn judge(
     }
     let doubt = (!open.is_empty()).then_some(reason);
     judgement.merge(Judgement { violations: firm, suspected: open, doubt, ..Judgement::default() });
-    Some(Found { is_crowded, ..Found::new(own.position, judgement) })
+    found.push(Found { is_crowded, ..Found::new(own.position, judgement) });
+    found
 }
 
 /// Applies a step, and looks for the kinds that haven't been reported of it. Where a fault is plain

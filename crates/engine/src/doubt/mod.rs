@@ -21,7 +21,9 @@ mod spread;
 mod unmodelled;
 mod weigh;
 
-use hopcheck_model::{Header, Judgement, Key, Kind, Match, Row, Scope, Step, SwitchId, Violation};
+use hopcheck_model::{
+    Header, Judgement, Key, Kind, Match, Name, Row, Scope, Step, SwitchId, Violation,
+};
 
 use crate::Engine;
 use crate::judge::{Comparison, Known};
@@ -97,6 +99,18 @@ impl Engine {
             })
         };
         audit.faults.into_iter().map(|fault| fault.witness).filter_map(firm_witness).collect()
+    }
+
+    /// Each switch and port that is a step of a cycle for the header. A rewrite's step has no port.
+    pub fn cycle_steps(&mut self, header: &Header) -> Vec<(SwitchId, Option<Name>)> {
+        self.with_firm(header, &[], |walker, _, firm| {
+            let steps = firm.causes(walker, Kind::Loop).keys().filter_map(|it| match it {
+                Finding::On(switch, port) => Some((*switch, Some(port.clone()))),
+                Finding::Inside(switch) => Some((*switch, None)),
+                _ => None,
+            });
+            steps.collect()
+        })
     }
 
     /// Looks at one header, between steps.

@@ -23,7 +23,8 @@ pub(super) fn resolve(report: &hopcheck_api::Progress, network: &Network) -> Opt
 }
 
 pub(super) fn progress(switch: SwitchId, time_us: i64, seq: u64, sign_off: bool) -> Progress {
-    let time_us = time_us.clamp(0, limits::COUNTER as i64) as _;
+    // A sign-off with no time is the gateway's own, for the end of an input.
+    let time_us = time_us.clamp(sign_off.into(), limits::COUNTER as i64) as _;
     Progress { switch, time_us, last_seq: Seq(seq.min(limits::COUNTER)), sign_off }
 }
 
@@ -120,7 +121,7 @@ impl Core {
         }
         for (switch, last_seq) in std::mem::take(&mut call.timed) {
             if call.sources.insert(switch) {
-                self.marks.insert(Progress { switch, time_us: 0, last_seq, sign_off: true });
+                self.marks.insert(Progress::end_of_input(switch, last_seq));
                 self.has_new_marks = true;
             }
         }

@@ -81,6 +81,9 @@ impl Display for Plain<'_, Notice> {
             Notice { expected: true, .. } => write!(f, "late    {change} was unsafe, as expected"),
             _ => write!(f, "LATE    {change} was unsafe, found at position {position}"),
         }?;
+        if self.0.unsure_cycle {
+            f.write_str("; the loop's cycle kept changing, and may never have been this one")?;
+        }
         violations.iter().try_for_each(|witness| write!(f, "\n  {}", Plain(witness)))
     }
 }

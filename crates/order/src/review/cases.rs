@@ -89,7 +89,7 @@ pub(super) struct Draft {
 
 #[derive(Debug)]
 pub(super) enum Content {
-    Late { violations: Vec<Violation>, expected: bool, audit: bool },
+    Late { violations: Vec<Violation>, expected: bool, audit: bool, unsure_cycle: bool },
     Withdrawn { kinds: Vec<Kind>, expired: bool },
     Unchecked { others: usize },
 }
@@ -189,6 +189,7 @@ impl Cases {
             violations,
             expected: !judgement.unexpected,
             audit: false,
+            unsure_cycle: found.swap.as_ref().is_some_and(|it| it.has_unsure_cycle),
         })
     }
 

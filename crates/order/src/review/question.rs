@@ -111,6 +111,8 @@ pub struct Found {
 /// The cut of the steps up to `last` in time order, less those `without` and their switches' later ones.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Swap {
+    /// The finding lasts, but the cycle shown passes, and another order may never have it. These sort last.
+    pub has_unsure_cycle: bool,
     pub last: Position,
     pub without: Vec<Position>,
 }

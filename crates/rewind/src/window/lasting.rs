@@ -23,7 +23,7 @@ impl Window<'_> {
     }
 
     /// A firm witness of the same topic whose finding is new on `cut` and may have lasted. Otherwise
-    /// `Stale`, if there is one that rests on a stale switch.
+    /// `Stale`, if there is one that rests on a stale switch. One with an unsure cycle goes to [`Self::unsure`].
     pub(super) fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
         let own = self.steps[self.own];
         let near_us = if own.stamp.timing == Timing::Untimed { 0 } else { self.review.near_us };
@@ -44,7 +44,7 @@ impl Window<'_> {
         }
         let (mut movers, mut may_have_lasted) =
             (self.movers(cut, witness, Among::ItsHeader), false);
-        let was_crowded = self.is_crowded;
+        let (was_crowded, mut unsure) = (self.is_crowded, None);
         for among in [Among::ItsEntry, Among::ItsHeader, Among::AllHeaders] {
             if among == Among::AllHeaders {
                 if may_have_lasted && !self.review.searches(own.position) {
@@ -59,10 +59,19 @@ impl Window<'_> {
             if may_have_lasted && !stale.is_empty() {
                 found = search(&stale);
             }
-            if let Some(firm) = found {
-                self.is_crowded = was_crowded;
-                return Ok(firm);
+            match found {
+                Some((firm, true)) => {
+                    self.is_crowded = was_crowded;
+                    return Ok(firm);
+                }
+                Some((witness, false)) => unsure = unsure.or(Some(witness)),
+                None => {}
             }
+        }
+        if let Some(witness) = unsure {
+            self.is_crowded = was_crowded;
+            self.unsure.push((witness, cut.clone()));
+            return Err(Reason::Clock);
         }
         if may_have_lasted {
             // It is looked at again when the stale switches have caught up.
@@ -100,7 +109,8 @@ impl Window<'_> {
         has_them.then_some(())
     }
 
-    /// Looks for a way, depth first and in the clocks' order first.
+    /// Looks for a way, depth first and in the clocks' order first. Says whether the witness's
+    /// cycle, if it has one, is as sure as its finding.
     fn search(
         &mut self,
         start: &Cut,
@@ -108,7 +118,7 @@ impl Window<'_> {
         movers: &[usize],
         until_us: u64,
         doubts: &[Doubt],
-    ) -> Option<Violation> {
+    ) -> Option<(Violation, bool)> {
         let (steps, own) = (self.steps.clone(), (&self.steps[self.own].step, self.scope));
         // From one entry a walk is cheap, but only the clocks' order is worth trying.
         let is_cheap = sought.1 == Among::ItsEntry;
@@ -119,10 +129,17 @@ impl Window<'_> {
         let versions = steps.iter().flat_map(|past| [&past.step, &past.undo]);
         let (mut new, standing) = self.engine.new_findings(own, sought, doubts, versions);
         let mut cheap_moves = 0..movers.len();
-        let (mut open, mut seen) = (vec![(start.clone(), standing)], HashSet::default());
-        while let Some((cut, mut standing)) = open.pop() {
+        let (mut open, mut seen) = (vec![(0, start.clone(), standing)], HashSet::default());
+        let (mut way, mut unsure) = (Vec::new(), None);
+        while let Some((depth, cut, mut standing)) = open.pop() {
+            way.truncate(depth);
+            way.push(cut.clone());
             if cut != *start {
-                if is_cheap { cheap_moves.next().map(drop) } else { self.take_walks(1) }?;
+                let may_move =
+                    if is_cheap { cheap_moves.next().map(drop) } else { self.take_walks(1) };
+                if may_move.is_none() {
+                    return unsure;
+                }
                 self.go_to(&cut);
                 self.engine.keep_standing(&mut new, &mut standing);
             }
@@ -132,20 +149,24 @@ impl Window<'_> {
             let lacking = || movers.iter().copied().filter(|&index| !cut[index]);
             if lacking().all(|index| steps[index].stamp.at_us > until_us) {
                 self.go_before(start);
-                match self.engine.witness_of(own, &mut new, &standing) {
-                    None => continue,
-                    firm => return firm,
+                let Some(witness) = self.engine.witness_of(own, &mut new, &standing) else {
+                    continue;
+                };
+                match self.with_real_cycle(witness.clone(), &way, doubts) {
+                    Some(sure) => return Some((sure, true)),
+                    None => unsure = unsure.or(Some((witness, false))),
                 }
+                continue;
             }
             for index in lacking().rev() {
                 let next = self.with(cut.clone(), index);
                 let is_one_move = lacking().all(|other| other == index || !next[other]);
                 if is_one_move && seen.insert((next.clone(), standing.clone())) {
-                    open.push((next, standing.clone()));
+                    open.push((depth + 1, next, standing.clone()));
                 }
             }
         }
         self.is_crowded |= !new.is_whole();
-        None
+        unsure
     }
 }

@@ -1,10 +1,11 @@
 //! Moves the engine among the cuts that the clocks allow around one step.
 
+mod cycles;
 mod lasting;
 mod rivals;
 
 use hopcheck_engine::{Detour, Engine};
-use hopcheck_model::{Edit, Network, Scope, Step};
+use hopcheck_model::{Edit, Network, Scope, Step, Violation};
 use hopcheck_order::review::{Review, Swap};
 
 use crate::budget::Budget;
@@ -38,6 +39,8 @@ pub(crate) struct Window<'a> {
     budget: &'a mut Budget,
     /// The budget didn't cover every cut, or every way on from one.
     pub is_crowded: bool,
+    /// Witnesses whose findings may have lasted and whose cycles are unsure, each with its cut.
+    unsure: Vec<(Violation, Cut)>,
 }
 
 impl<'a> Window<'a> {
@@ -89,6 +92,7 @@ impl<'a> Window<'a> {
             detour,
             budget,
             is_crowded: false,
+            unsure: Vec::new(),
         }
     }
 
@@ -140,7 +144,11 @@ impl<'a> Window<'a> {
     fn name(&self, cut: &Cut) -> Swap {
         let last = last_of(cut);
         let without = (0..last).filter(|&index| !cut[index]).map(|it| self.steps[it].position);
-        Swap { last: self.steps[last].position, without: without.collect() }
+        Swap {
+            has_unsure_cycle: false,
+            last: self.steps[last].position,
+            without: without.collect(),
+        }
     }
 
     /// Goes to just before the step on this cut. The caller applies it next.

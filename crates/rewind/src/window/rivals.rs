@@ -114,6 +114,7 @@ impl Window<'_> {
                 Err(_) => {}
             }
         }
+        trial.found.extend(self.take_unsure(unexpected));
         trial.known.extend(judgement.violations.iter().cloned());
         judgement.doubt = (!judgement.suspected.is_empty()).then_some(Reason::Stale);
         if !judgement.is_safe() {

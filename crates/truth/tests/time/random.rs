@@ -112,7 +112,10 @@ pub struct Counts {
     pub withdrawn: usize,
     pub phantoms: Vec<u64>,
     /// Late findings that no true state had, but that stood in an order which gives the same reports.
+    /// Those with an unsure cycle aren't counted.
     within_clock_error: usize,
+    /// Late findings that say that their cycle is unsure.
+    unsure_cycles: usize,
     /// In the order that the clocks give.
     pub missed: Vec<u64>,
     /// In true order. Whether a finding is new can turn on which of two close changes came first.
@@ -173,6 +176,7 @@ pub fn run_traces(
         counts.late += log.notices.iter().filter(|it| it.0.late).count();
         counts.withdrawn += log.notices.iter().filter(|it| !it.0.withdrawn.is_empty()).count();
         counts.within_clock_error += excused;
+        counts.unsure_cycles += log.notices.iter().filter(|it| it.0.unsure_cycle).count();
         counts.phantoms.extend(tally.phantoms.iter().map(|_| seed));
         counts.missed.extend(std::iter::repeat_n(seed, missed));
         counts.truly_missed.extend(tally.missed.iter().map(|_| seed));
@@ -247,10 +251,10 @@ fn nor_in_crowds_of_broad_changes_on_a_small_network() {
 }
 
 #[test]
-fn a_late_finding_may_be_real_only_up_to_the_clock_error() {
+fn a_passing_cycle_that_another_order_lacks_is_shown_only_as_unsure() {
     let counts = run([7320346, 7322151, 23002701, 23009179], 700, 1000);
     assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
-    assert!(counts.within_clock_error > 0);
+    assert!(counts.within_clock_error == 0 && counts.unsure_cycles > 0);
 }
 
 /// Two changes 0.5 ms apart, the first at `a` and the second at `b`, whose clocks swap them.

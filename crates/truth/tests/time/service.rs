@@ -415,18 +415,22 @@ impl Trace {
         alarms
     }
 
-    /// Takes from the phantoms the late findings that are real up to the clock error, and counts them.
+    /// Takes from the phantoms the late findings that are real up to the clock error, and counts those
+    /// that don't say so.
     pub fn excuse_late_findings(&self, log: &Log, tally: &mut Tally, clock_error_us: u64) -> usize {
-        let (alarms, count) = (self.alarms(log), tally.phantoms.len());
+        let (alarms, mut count) = (self.alarms(log), 0);
         tally.phantoms.retain(|&alarm| {
             let witness = alarms[alarm].witness;
             let has_it = |it: &&Notice| it.violations.iter().any(|it| std::ptr::eq(it, witness));
             log.notices.iter().map(|it| &it.0).find(has_it).is_none_or(|notice| {
                 let changes = self.changes.iter().map(|it| &it.0);
-                !may_have_stood(self.oracle(), changes, (notice, witness), clock_error_us)
+                let is_excused =
+                    may_have_stood(self.oracle(), changes, (notice, witness), clock_error_us);
+                count += usize::from(is_excused && !notice.unsure_cycle);
+                !is_excused
             })
         });
-        count - tally.phantoms.len()
+        count
     }
 
     pub fn tally(&self, log: &Log, clock_error_us: u64) -> Tally {

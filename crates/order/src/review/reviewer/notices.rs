@@ -29,7 +29,7 @@ impl Reviewer {
                 (notice.withdrawn, notice.expired) = (kinds, expired)
             }
             Content::Unchecked { others } => (notice.unchecked, notice.others) = (true, others),
-            Content::Late { mut violations, expected, audit } => {
+            Content::Late { mut violations, expected, audit, unsure_cycle } => {
                 let mut seqs = self.timeline.cut(through, last);
                 for step in without.iter().filter_map(|&it| self.timeline.get(it)) {
                     if let Some((switch, _)) = step.change {
@@ -48,7 +48,7 @@ impl Reviewer {
                     witness
                         .fill_seqs(|switch| notice.seqs.get(switch).copied().unwrap_or_default());
                 }
-                notice = Notice { late: true, violations, expected, audit, ..notice };
+                notice = Notice { late: true, violations, expected, audit, unsure_cycle, ..notice };
             }
         }
         self.actions.push_back(Action::Publish(notice));

@@ -268,7 +268,12 @@ impl Reviewer {
                     let violations =
                         self.cases.alarms.raise(position, &judgement.violations, false);
                     if !violations.is_empty() {
-                        let content = Content::Late { violations, expected: false, audit: true };
+                        let content = Content::Late {
+                            violations,
+                            expected: false,
+                            audit: true,
+                            unsure_cycle: false,
+                        };
                         self.drafts.push_back(Draft {
                             position,
                             cut: (at, (u64::MAX, at)),
