@@ -51,8 +51,8 @@ pub struct Args {
     #[arg(long, value_enum, conflicts_with_all = ["server", "kill", "pause"], value_name = "NODE")]
     cut_off: Option<Victim>,
     /// Send the wave through the gate. An unsafe change must be turned down, and is then sent again
-    /// with `expect`
-    #[arg(long, conflicts_with = "timed")]
+    /// with `expect`. With --timed, only the order and the changes that are decided again are checked
+    #[arg(long)]
     if_safe: bool,
     /// With --if-safe, gate the changes of only one switch in this many
     #[arg(long, default_value = "1", value_name = "COUNT", requires = "if_safe")]

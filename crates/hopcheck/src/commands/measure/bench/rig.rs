@@ -196,7 +196,10 @@ impl<'a> Rig<'a> {
 
         let network = self.workload.network();
         checked.add_order(network, &events, &answers);
-        if scenario.timing.is_some() {
+        if scenario.timing.is_none() {
+            checked.add_labels(network, &events, &answers);
+        // A gated change is installed when it is recorded, so the trace's times are no true order.
+        } else if !args.if_safe {
             let reviewed_after = self.await_reviews()?;
             let notices =
                 self.notices(answers.iter().filter_map(|answer| answer.position).min())?;
@@ -211,8 +214,6 @@ impl<'a> Rig<'a> {
                 (args.wave.clock_error_us, report.outage.is_some() || trouble_s.is_some()),
                 trouble_s.map(|span| span.end),
             );
-        } else {
-            checked.add_labels(network, &events, &answers);
         }
         publish_check(printer, &checked)?;
         self.rechecker.take_if(|_| recheck == 0 && scenario.timing.is_none());
