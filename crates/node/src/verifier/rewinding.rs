@@ -17,7 +17,9 @@ const LONGEST: Duration = Duration::from_millis(700);
 /// A replica is alone if it has had steps to judge in this time, and its partner has had none.
 const RECENT: Duration = Duration::from_millis(100);
 
-/// A rewind looks this often at how long it has had to wait for a core. Most are over sooner.
+/// A rewind that needs no more of a core than this never rests, since its findings are due in a second.
+const SHORT: Duration = Duration::from_millis(300);
+/// A longer one looks this often at how long it has had to wait for a core.
 const STINT: Duration = Duration::from_millis(20);
 /// It rests for up to so many times as long as it has worked.
 const MOST_REST: u32 = 3;
@@ -28,6 +30,8 @@ pub struct Pacer {
     /// When it was last sent steps to judge, and steps that a partner judges.
     judged: Option<Instant>,
     shared: Option<Instant>,
+    /// How much of a core the rewind under way has had.
+    worked: Duration,
 }
 
 impl Pacer {
@@ -46,7 +50,7 @@ impl Pacer {
 
     /// Goes on with a rewind for a while, and moves the orders that come meanwhile to `waiting`.
     pub fn rewind(
-        &self,
+        &mut self,
         replica: &mut Replica,
         orders: &mut mpsc::UnboundedReceiver<Order>,
         waiting: &mut VecDeque<Order>,
@@ -54,7 +58,10 @@ impl Pacer {
         let (start, mut slice, mut has_urgent) = (Instant::now(), Slice::default(), false);
         let (is_alone, mut stint) = (self.is_alone(), Stint::begin());
         let response = replica.go_on_rewinding(is_alone, || {
-            let mut rest = if is_alone { Duration::ZERO } else { stint.rest() };
+            let mut rest = stint.rest(&mut self.worked);
+            if is_alone || self.worked < SHORT {
+                rest = Duration::ZERO;
+            }
             loop {
                 while let Ok(order) = orders.try_recv() {
                     has_urgent |= is_urgent(&order, is_alone);
@@ -74,6 +81,9 @@ impl Pacer {
             let is_overdue = elapsed >= LONGEST && !waiting.is_empty();
             slice.is_over(elapsed) && (has_urgent || is_overdue)
         });
+        if response.is_some() {
+            self.worked = Duration::ZERO;
+        }
         // More have come while it returned to the present.
         waiting.extend(std::iter::from_fn(|| orders.try_recv().ok()));
         response
@@ -93,13 +103,14 @@ impl Stint {
         Self { began: Instant::now(), used }
     }
 
-    /// How long to rest now.
-    fn rest(&mut self) -> Duration {
+    /// How long to rest now. It adds the work since the last look to `total`.
+    fn rest(&mut self, total: &mut Duration) -> Duration {
         if self.began.elapsed() < STINT {
             return Duration::ZERO;
         }
         let old = std::mem::replace(self, Self::begin());
         let worked = self.used.saturating_sub(old.used);
+        *total += worked;
         let waited = (self.began - old.began).saturating_sub(worked);
         waited.saturating_sub(worked / 8).min(worked) * MOST_REST
     }
