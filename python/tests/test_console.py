@@ -182,6 +182,7 @@ def test_every_unsafe_verdict_of_a_past_wave_is_listed_and_found(
     page = blank_page
     page.open(cluster)
     eventually(lambda: page.count("#feed .badge", "unsafe") == 603)
+    page.shows("#feed li", "late findings aren't listed")
     page.choose("#history [name=result]", 2)
     page.type("history", switch="spine1", prefix="10.1.2.9", **{"from": "1h ago\n"})
     for listed in [200, 400, 600]:
@@ -206,10 +207,9 @@ def test_unsafe_rows_outlast_safe_ones_and_a_hidden_tab(page: Page, client: Clie
     hide = "Object.defineProperty(document, 'hidden', {value: %s, configurable: true})"
     page.run(hide % "true")
     client.submit(flapping(3, 2))
-    client.submit(idle("tor2", 1, 21_000))
+    client.submit(idle("tor2", 1, 2000))
     page.run(hide % "false")
     page.shows("#feed li", "spine1 seq 3: black hole")
-    page.shows("#feed li", "late findings aren't listed")
     assert page.count("#feed .badge", "unsafe") == 2
 
 

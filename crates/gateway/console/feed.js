@@ -7,7 +7,7 @@ import { verdictRow } from "./verdicts.js";
 
 const [SAFE_KEPT, OTHERS_KEPT, PAGE] = [100, 3000, 1000];
 /** How far back the list starts, and how far behind it may fall without skipping. */
-const [RECENT_POSITIONS, MOST_BEHIND] = [1000, 20_000];
+const [RECENT_POSITIONS, MOST_BEHIND] = [1000, 200_000];
 /** Of more new verdicts than this, the safe ones are sampled. */
 const ALL_SHOWN = 20;
 

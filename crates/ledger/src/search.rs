@@ -7,11 +7,11 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Change, Name, Op, Outcome, Position, Prefix, SwitchId, Verdict};
+use hopcheck_model::{Change, Masked, Name, Op, Outcome, Position, Prefix, SwitchId, Verdict};
 
 use crate::pages::{Span, Stream, encoded_records};
 use crate::part::Part;
-use crate::terms::{self, Term, prefix_of};
+use crate::terms::{self, Term, dst_of};
 use crate::{Error, Ledger, Record};
 
 /// One search decodes no more records than this, which takes about half a second.
@@ -53,8 +53,8 @@ impl Default for Query {
 
 impl Query {
     pub fn picks_op(&self, op: &Op) -> bool {
-        let meets = |wanted: Prefix, it| wanted == it || (!self.exact && wanted.overlaps(it));
-        self.prefix.is_none_or(|wanted| prefix_of(op).is_some_and(|it| meets(wanted, it)))
+        let meets = |wanted: Masked, it| wanted == it || (!self.exact && wanted.overlaps(it));
+        self.prefix.is_none_or(|wanted| dst_of(op).is_some_and(|it| meets(wanted.into(), it)))
     }
 
     pub fn picks(&self, change: &Change) -> bool {

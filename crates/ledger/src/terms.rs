@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use hopcheck_model::{Name, Op, Outcome, Position, Prefix, SwitchId};
+use hopcheck_model::{Masked, Name, Op, Outcome, Position, Prefix, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -33,11 +33,11 @@ impl Term {
 }
 
 /// The destinations that an operation names: a route's prefix, or the `dst` of a match.
-pub(crate) fn prefix_of(op: &Op) -> Option<Prefix> {
+pub(crate) fn dst_of(op: &Op) -> Option<Masked> {
     match op {
-        Op::SetFilter(filter) => Some(filter.matching.dst?.enclosing()),
-        Op::SetUnmodelled(rule) => Some(rule.matching.dst?.enclosing()),
-        op => Some(op.route()?.1),
+        Op::SetFilter(filter) => filter.matching.dst,
+        Op::SetUnmodelled(rule) => rule.matching.dst,
+        op => Some(op.route()?.1.into()),
     }
 }
 
@@ -91,7 +91,11 @@ impl Indexer {
     pub fn add(&mut self, position: Position, record: Record) {
         for change in &record.step.changes {
             self.switches.add(change.switch, position);
-            change.ops.iter().filter_map(prefix_of).for_each(|it| self.prefixes.add(it, position));
+            change
+                .ops
+                .iter()
+                .filter_map(dst_of)
+                .for_each(|it| self.prefixes.add(it.enclosing(), position));
         }
         record.sender.into_iter().for_each(|it| self.senders.add(it, position));
         record.unix_us.into_iter().for_each(|it| self.times.add(it >> TIME_SHIFT, position));
