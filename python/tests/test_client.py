@@ -9,7 +9,7 @@ from datetime import timedelta
 import pytest
 from conftest import PATIENCE_S, ROOT, Cluster, eventually, free_ports, route
 
-from hopcheck import Change, Client, Incomplete, Op, Rejected, Unreachable, Verdict
+from hopcheck import Change, Client, Incomplete, NoPlan, Op, Rejected, Unreachable, Verdict
 
 LOOP = route("spine1", 1, 2, "t1")
 
@@ -190,3 +190,15 @@ def test_an_audit_and_a_trace_admit_a_blind_switch(client: Client) -> None:
     with pytest.raises(Incomplete, match="aren't known: spine1"):
         client.audit(allow_unmodelled=True)
     assert "spine1" in client.trace("tor1", "10.1.2.1").blind_spots[0]
+
+
+def test_a_plan_orders_a_drain_or_says_why_it_cannot(client: Client) -> None:
+    withdraw: Change = {"switch": "spine1", "ops": [{"op": "delete_route", "dst": "10.1.2.0/24"}]}
+    steer: Change = {"switch": "tor1", "ops": route("tor1", 1, 2, "up2")["ops"]}
+    rounds = client.plan([withdraw, steer])
+    assert [[it["switch"] for it in changes] for changes in rounds] == [["tor1"], ["spine1"]]
+    with pytest.raises(NoPlan, match="unsafe_end") as raised:
+        client.plan([withdraw])
+    assert raised.value.verdicts[0].violations[0].kind == "black_hole"
+    assert all(it.recorded for changes in rounds for it in client.submit(changes, if_safe=True))
+    assert client.plan([]) == []

@@ -105,7 +105,13 @@ def test_what_the_gate_turned_down_is_found_once_and_after_a_restart(tmp_path: P
 
 
 def test_a_filter_is_found_by_the_destinations_that_it_matches(client: Client) -> None:
-    even: Op = {"op": "set_filter", "id": "even", "priority": 1, "action": "permit", "match": {"dst": "10.0.0.0/255.0.1.0"}}
+    even: Op = {
+        "op": "set_filter",
+        "id": "even",
+        "priority": 1,
+        "action": "permit",
+        "match": {"dst": "10.0.0.0/255.0.1.0"},
+    }
     client.submit([{"switch": "tor1", "seq": 1, "ops": [even]}])
     assert [names(client, prefix=f"10.1.{n}.0/24") for n in (1, 2)] == [[], ["tor1 1"]]
     assert names(client, prefix="10.0.0.0/8", exact=True) == []

@@ -58,6 +58,7 @@ def test_every_described_call_answers_as_described(cluster: Cluster) -> None:
     waiver = check(
         "post", "/v1/waivers", {"expect": {"kind": "loop"}, "reason": "x", "seconds": 999}
     )
+    check("post", "/v1/plan", {"switch": "tor1", "ops": []})
     check("get", "/v1/waivers")
     check("post", "/v1/trust", {"switches": ["tor2"], "reason": "x", "seconds": 999})
     check("delete", f"/v1/waivers?id={waiver['id']}")

@@ -2,7 +2,7 @@
 
 from hopcheck._changes import Action, Change, Expect, Match, Op
 from hopcheck._client import Client
-from hopcheck._errors import Error, Incomplete, Rejected, Unreachable
+from hopcheck._errors import Error, Incomplete, NoPlan, Rejected, Unreachable
 from hopcheck._verdicts import Cut, Found, Hop, Notice, Path, Trace, Verdict, Violation
 
 __all__ = [
@@ -16,6 +16,7 @@ __all__ = [
     "Hop",
     "Incomplete",
     "Match",
+    "NoPlan",
     "Notice",
     "Op",
     "Path",

@@ -10,7 +10,7 @@ from typing import Any, Literal, Self
 from urllib.parse import urlencode
 
 from hopcheck._changes import Change, Expect, Op
-from hopcheck._errors import Incomplete, Unreachable
+from hopcheck._errors import Incomplete, NoPlan, Unreachable
 from hopcheck._gateways import Gateways, Interrupted
 from hopcheck._verdicts import Cut, Found, Json, Notice, Trace, Verdict, Violation
 
@@ -114,6 +114,18 @@ class Client:
         return Verdict.from_json(
             self._lines("POST", path, _body([{"edits": list(edits)}]), math.inf)[0]
         )
+
+    def plan(self, changes: Iterable[Change], *, effort: int | None = None) -> list[list[Change]]:
+        """Orders changes into rounds so that every step is safe, or raises `NoPlan`.
+
+        Install a round in any order, and finish it before the next. The changes come back with
+        `seq` and `after` to that effect. Nothing is recorded.
+        """
+        lines = self._lines("POST", _path("plan", effort=effort), _body(changes), math.inf)
+        if lines[0]["plan"] != "found":
+            raise NoPlan(lines)
+        ordered = iter(lines[0]["changes"])
+        return [[next(ordered) for _ in numbers] for numbers in lines[0]["rounds"]]
 
     def progress(self, seqs: Mapping[str, int], time_us: int) -> None:
         """Says that each of these switches had installed nothing past its `seq` by `time_us`.

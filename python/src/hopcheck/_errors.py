@@ -1,5 +1,7 @@
 from collections.abc import Sequence
 
+from hopcheck._verdicts import Json, Verdict
+
 
 class Error(Exception):
     """A failure that sending the call again would not mend."""
@@ -11,6 +13,17 @@ class Rejected(Error):
 
 class Unreachable(Error):
     """No gateway has answered in time."""
+
+
+class NoPlan(Error):
+    """No safe order was found. `reason` is `unsafe_end`, `none_exists`, `gave_up` or `unknown`."""
+
+    def __init__(self, lines: Sequence[Json]) -> None:
+        self.reason: str = lines[0]["plan"]
+        stops = [stop for line in lines for stop in line.get("blocked", [line])]
+        self.verdicts = [Verdict.from_json(stop["verdict"]) for stop in stops]
+        self.raw = list(lines)
+        super().__init__("\n".join([f"no plan: {self.reason}", *map(str, self.verdicts)]))
 
 
 class Incomplete(Error):

@@ -5,7 +5,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use hopcheck_api::{Destination, DiffRequest, FaultsRequest, Grant, IntentsRequest};
-use hopcheck_api::{HistoryRequest, TraceRequest, WaiversRequest};
+use hopcheck_api::{HistoryRequest, PlanRequest, TraceRequest, WaiversRequest};
 use hopcheck_model::At;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -130,6 +130,21 @@ pub(super) async fn diff(
     let (from, to) = (gateway.locate(from).await?, gateway.locate(to).await?);
     let request = DiffRequest { from, to, proposed: read(body).await?, within };
     Ok(lines(gateway.patiently(gateway.questions.diff(request)).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Effort {
+    effort: Option<u64>,
+}
+
+pub(super) async fn plan(
+    State(gateway): Shared,
+    Query(Effort { effort }): Query<Effort>,
+    body: Result<Bytes, BytesRejection>,
+) -> Answer {
+    let request = PlanRequest { changes: read(body).await?, effort };
+    Ok(lines(gateway.patiently(gateway.questions.plan(request)).await?))
 }
 
 #[derive(Default, Deserialize)]

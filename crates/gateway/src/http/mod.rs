@@ -43,6 +43,7 @@ pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
         .route("/v1/faults", get(inquiries::faults))
         .route("/v1/trace", get(inquiries::trace))
         .route("/v1/trust", post(inquiries::trust))
+        .route("/v1/plan", post(inquiries::plan))
         .route("/v1/diff", post(inquiries::diff))
         .route("/v1/intents", get(inquiries::intents).put(inquiries::set_intents))
         .route(
