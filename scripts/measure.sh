@@ -36,6 +36,12 @@ T8    regions-trickle  bench five-regions --rate 100 --seconds 30 --broad 0
 T9    engine           bench peer --job engine --seconds 10
 T10   draws            draws --count 20
 T10   draws-engine     draws --count 20 --engine --respell --parallel 8 --limit-gib 12
+T10   campus           bench campus --seconds 14
+T10   isp              bench isp --seconds 14
+T10   gpu-rails        bench gpu-rails --seconds 14
+T10   dragonfly        bench dragonfly --seconds 14
+T10   anycast          bench anycast --seconds 14
+T10   firewalled       bench firewalled --seconds 14
 T11   rack             bench larkspur --incident rack
 T11   spine            bench larkspur --incident spine
 T11   pod              bench larkspur --incident pod

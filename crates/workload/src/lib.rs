@@ -52,22 +52,28 @@ pub struct Spec {
 }
 
 impl Spec {
+    fn draw(&self) -> Option<Draw> {
+        Draw::of(self.shape, self.seed)
+    }
+
+    /// Whether it is of the family, or built like one. Those have no storms and no intents.
+    pub fn is_drawn(&self) -> bool {
+        self.draw().is_some()
+    }
+
     /// Whether it is a draw that has no VRF to leak.
     pub fn has_one_vrf(&self) -> bool {
-        self.shape == Shape::Family && Draw::new(self.seed).routes.vrfs == 1
+        self.draw().is_some_and(|draw| draw.routes.vrfs == 1)
     }
 
     /// Whether some verdicts are rightly `unknown`, which a gate turns down.
     pub fn has_unmodelled_rules(&self) -> bool {
-        self.shape == Shape::Family && Draw::new(self.seed).state.unmodelled > 0
+        self.draw().is_some_and(|draw| draw.state.unmodelled > 0)
     }
 
     /// The share of changes that plant a narrow fault, unless another is asked for.
     pub fn usual_faults(&self) -> f64 {
-        match self.shape {
-            Shape::Family => Draw::new(self.seed).changes.faults,
-            _ => Scenario::wave(1.0).faults,
-        }
+        self.draw().map_or(Scenario::wave(1.0).faults, |draw| draw.changes.faults)
     }
 }
 
@@ -85,20 +91,22 @@ impl Workload {
     /// A draw of the family whose access lists are split, merged, reordered and shadowed, otherwise
     /// on each switch. It forwards every packet as [`Workload::new`]'s does, and has the same wave.
     pub fn respelled(spec: Spec) -> Workload {
-        assert_eq!(spec.shape, Shape::Family, "only a draw can be respelled");
+        assert!(spec.is_drawn(), "only a draw can be respelled");
         Workload::spelled(spec, true)
     }
 
-    fn spelled(Spec { shape, scale, seed }: Spec, respelled: bool) -> Workload {
+    fn spelled(spec: Spec, respelled: bool) -> Workload {
+        let Spec { shape, scale, seed } = spec;
         assert!(SCALES.contains(&scale), "no workload has the scale {scale}");
         let mut rng = rng_for(&[seed, u64::MAX]);
-        let (tables, source) = match shapes::build(shape, scale, seed).map(Arc::new) {
-            Some(fabric) => {
+        let (tables, source) = match spec.draw() {
+            None => {
+                let fabric = Arc::new(shapes::build(shape, scale, seed));
                 let (mix, preset) = wave::Mix::start(fabric.clone(), scale, &mut rng);
                 (Tables::Fixed(fabric, Arc::new(preset)), Source::Fixed(Box::new(mix)))
             }
-            None => {
-                let drawn = Drawn::new(seed, scale, respelled);
+            Some(draw) => {
+                let drawn = Drawn::new(draw, seed, scale, respelled);
                 let (drawn, mix) = family::Mix::start(drawn, scale, &mut rng);
                 (Tables::Drawn(drawn), Source::Drawn(Box::new(mix)))
             }
@@ -111,7 +119,7 @@ impl Workload {
         self.tables.network()
     }
 
-    /// What the seed drew, in one line. Only the family has that.
+    /// What the seed drew, in one line. A fixed shape has nothing.
     pub fn describe(&self) -> Option<String> {
         match &self.tables {
             Tables::Fixed(..) => None,
@@ -162,7 +170,7 @@ impl Workload {
         Wave::clone(&self.wave)
     }
 
-    /// Intents that leave the wave's labels as they are. The family has none.
+    /// Intents that leave the wave's labels as they are. A draw has none.
     pub fn intents(&self, count: usize) -> Vec<Intent> {
         match &self.tables {
             Tables::Fixed(fabric, _) => intents::intents(fabric, count),

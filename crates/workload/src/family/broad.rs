@@ -5,7 +5,7 @@ use super::addresses;
 use super::base::narrowed;
 use super::draw::Table;
 use super::flood::Flood;
-use super::graph::{EDGE_PORTS, Role};
+use super::graph::{Role, edge_port};
 use super::lists::{OPEN_PORT, priority};
 use crate::fabric::{Hops, Rng};
 use crate::label::{BLACK_HOLE, EVERY_KIND, Kinds, LOOP};
@@ -103,13 +103,14 @@ impl Drawn {
     /// Members of trunks, or else edge ports, that no rule relies on alone.
     fn flap_spare_ports(&self, switch: usize, rng: &mut Rng) -> Option<[Planned; 2]> {
         let node = &self.graph.nodes[switch];
+        let edges: Vec<_> = (4..=self.draw.habits.edge_ports).map(edge_port).collect();
         let mut spare: Vec<_> = node.trunks.iter().flat_map(|trunk| trunk.iter().skip(1)).collect();
         // Each end spares its own first member, and those must be one link.
         spare.retain(|port| self.is_spare_at_far_end(switch, port));
         // A member that comes up is a new step of any loop over its trunk.
         let open = if spare.is_empty() { &[] } else { LOOP };
         if spare.is_empty() && !node.transit {
-            spare.extend(&EDGE_PORTS[3..]);
+            spare.extend(edges.iter().map(Name::as_str));
         }
         let count = rng.random_range(1..=self.draw.changes.most_ops.min(8));
         let chosen: Vec<_> = spare.choose_multiple(rng, count).copied().collect();

@@ -7,7 +7,7 @@ use super::Drawn;
 use super::addresses::{Block, REGULAR};
 use super::base::narrowed;
 use super::draw::Table;
-use super::graph::Role;
+use super::graph::{FROM_FIREWALL, edge_port};
 use super::lists::priority;
 use super::specifics::Extent;
 use crate::fabric::{Hops, Rng};
@@ -192,14 +192,22 @@ impl Draft<'_> {
         let priority = priority::WAVE + rng.random_range(0..1000);
         let deny = rule::filter(id.clone(), priority, matching, Action::Deny);
         let edges = || Some(drawn.graph.ports(switch, &[]));
-        let own = drawn.owned[switch].choose(rng).filter(|_| node.role == Role::Relay);
+        let habits = &drawn.draw.habits;
+        let entries = match () {
+            () if habits.firewalls => Some([FROM_FIREWALL].into_iter().collect()),
+            () if habits.per_port_lists => {
+                Some([edge_port(rng.random_range(1..=habits.edge_ports))].into_iter().collect())
+            }
+            () => edges(),
+        };
+        let own = drawn.owned[switch].choose(rng);
         let filter = match (rng.random_range(0..10), own) {
             (0..3, Some(&own)) => {
                 let matching = drawn.own_traffic(&drawn.plan.blocks[own], rng);
                 Filter { stage: Stage::Out, ports: edges(), matching, ..deny }
             }
-            (0..6, _) if !node.transit => Filter { ports: edges(), ..deny },
-            (6, _) if !node.transit => Filter { ports: edges(), action: Action::Permit, ..deny },
+            (0..6, _) if !node.transit => Filter { ports: entries, ..deny },
+            (6, _) if !node.transit => Filter { ports: entries, action: Action::Permit, ..deny },
             (0..9, _) if drawn.draw.filters.are_on_the_way() => {
                 Filter { matching: drawn.guard.within(matching, rng), ..deny }
             }

@@ -14,6 +14,8 @@ pub enum Topology {
     Torus,
     Rings,
     Campus,
+    Pops,
+    Rails,
 }
 
 #[derive(Clone, Debug)]
@@ -120,6 +122,24 @@ pub struct Changes {
     pub expect: bool,
 }
 
+/// What only particular operators do. No seed draws any of it.
+#[derive(Clone, Debug)]
+pub struct Habits {
+    pub edge_ports: usize,
+    /// Whether each edge port has a list of its own.
+    pub per_port_lists: bool,
+    /// Whether packets from edge ports first go round a cable, at whose end the list is.
+    pub firewalls: bool,
+    /// The share of routes for prefixes that several switches announce.
+    pub anycast: f64,
+}
+
+impl Default for Habits {
+    fn default() -> Habits {
+        Habits { edge_ports: 4, per_port_lists: false, firewalls: false, anycast: 0.0 }
+    }
+}
+
 /// One network of the family, and its wave.
 #[derive(Clone, Debug)]
 pub struct Draw {
@@ -128,6 +148,7 @@ pub struct Draw {
     pub filters: Filters,
     pub state: State,
     pub changes: Changes,
+    pub habits: Habits,
 }
 
 struct Dice {
@@ -218,7 +239,7 @@ impl Draw {
             faults: dice.one_of(&[0.001, 0.001, 0.003, 0.01, 0.05, 0.2]),
             expect: dice.odds(0.4),
         };
-        Draw { wiring, routes, filters, state, changes }
+        Draw { wiring, routes, filters, state, changes, habits: Habits::default() }
     }
 }
 
@@ -248,7 +269,7 @@ fn either(holds: bool, yes: &'static str, no: &'static str) -> &'static str {
 
 impl Display for Draw {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Draw { wiring, routes, filters, state, changes } = self;
+        let Draw { wiring, routes, filters, state, changes, .. } = self;
         write!(
             f,
             "{}, {} links missing, {} parallel, {}; ",

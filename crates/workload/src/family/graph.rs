@@ -10,14 +10,19 @@ use rand::Rng as _;
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use smallvec::SmallVec;
+use std::ops::Range;
 
-pub const EDGE_PORTS: [&str; 4] = ["h1", "h2", "h3", "h4"];
+/// The ends of the cable that stands for a firewall.
+pub const TO_FIREWALL: &str = "fw1";
+pub const FROM_FIREWALL: &str = "fw2";
 const UNREACHED: u8 = u8::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// The only sort that paths lead through.
     Relay,
+    /// Has hosts of its own, and carries no other traffic.
+    Server,
     /// The default routes end here.
     Border,
     Drained,
@@ -33,19 +38,31 @@ pub struct Node {
     pub trunks: Vec<PortSet>,
 }
 
-/// Where paths lead: a switch, or [`Graph::outside`].
+impl Node {
+    pub fn is_site(&self) -> bool {
+        !self.transit && matches!(self.role, Role::Relay | Role::Server)
+    }
+}
+
+/// They count from 1, and there are at least four.
+pub fn edge_port(number: usize) -> Name {
+    format!("h{number}").into()
+}
+
+/// Where paths lead: a switch, [`Graph::outside`], or the nearest of some other set.
 pub type Root = usize;
 
 pub struct Graph {
     pub network: Network,
     pub nodes: Vec<Node>,
     pub borders: Vec<usize>,
-    /// The relays that have hosts.
+    /// The relays and servers that have hosts.
     pub sites: Vec<usize>,
     pub relays: Vec<usize>,
     /// By root, then by switch.
     distances: Vec<Vec<u8>>,
     ecmp: usize,
+    edge_ports: PortSet,
 }
 
 /// Stands in for a random number where many are needed, in any order.
@@ -62,10 +79,16 @@ impl Graph {
         let borders: Vec<_> = (inner..inner + draw.wiring.borders).collect();
         for &border in &borders {
             cabling.transit.push(false);
-            let peers = cabling.core.clone().into_iter().chain(inner..border);
-            peers.for_each(|peer| cabling.link(border, peer));
+            let (core, first) = (&cabling.core, 2 * (border - inner) % cabling.core.len());
+            let peers: Vec<_> = if cabling.borders_apart {
+                core[first..first + 2].into()
+            } else {
+                core.iter().copied().chain(inner..border).collect()
+            };
+            peers.into_iter().for_each(|peer| cabling.link(border, peer));
         }
-        let (network, mut nodes) = plug_in(&cabling, draw, rng);
+        let edge_ports = (1..=draw.habits.edge_ports).map(edge_port).collect();
+        let (network, mut nodes) = plug_in(&cabling, &edge_ports, draw, rng);
         borders.iter().for_each(|&border| nodes[border].role = Role::Border);
         take_out(&mut nodes, Role::Dead, draw.state.dead, rng);
         take_out(&mut nodes, Role::Drained, draw.state.drained, rng);
@@ -74,8 +97,17 @@ impl Graph {
         let mut distances: Vec<_> = roots.map(|root| search(&nodes, &[root])).collect();
         distances.push(search(&nodes, &borders));
         let relays: Vec<_> = (0..inner).filter(|&it| nodes[it].role == Role::Relay).collect();
-        let sites = relays.iter().copied().filter(|&it| !nodes[it].transit).collect();
-        Graph { network, nodes, borders, sites, relays, distances, ecmp: draw.routes.ecmp }
+        let sites = (0..inner).filter(|&it| nodes[it].is_site()).collect();
+        Graph {
+            network,
+            nodes,
+            borders,
+            sites,
+            relays,
+            distances,
+            ecmp: draw.routes.ecmp,
+            edge_ports,
+        }
     }
 
     /// The nearest border.
@@ -83,7 +115,14 @@ impl Graph {
         self.nodes.len()
     }
 
-    /// The switches at which paths to the root end.
+    /// For each set of sites, a root that is the nearest of them.
+    pub fn add_roots(&mut self, sets: &[Vec<usize>]) -> Range<Root> {
+        let first = self.distances.len();
+        self.distances.par_extend(sets.par_iter().map(|sites| search(&self.nodes, sites)));
+        first..self.distances.len()
+    }
+
+    /// The switches at which paths to a switch, or to the outside, end.
     pub fn ends<'a>(&'a self, root: &'a Root) -> &'a [usize] {
         if *root == self.outside() { &self.borders } else { std::slice::from_ref(root) }
     }
@@ -105,7 +144,7 @@ impl Graph {
 
     /// The same, and quicker where one switch is asked about many roots.
     pub fn hops_in_turn(&self, switch: usize, root: Root) -> Hops {
-        if root == self.outside() {
+        if root >= self.outside() {
             return self.hops(switch, root);
         }
         self.hops_by(switch, root, |peer| self.distances[peer][root])
@@ -142,7 +181,7 @@ impl Graph {
     pub fn ports(&self, switch: usize, trunks: &[Port]) -> PortSet {
         let all = &self.nodes[switch].trunks;
         match trunks {
-            [] => EDGE_PORTS.into_iter().collect(),
+            [] => self.edge_ports.clone(),
             [only] => all[usize::from(*only)].clone(),
             _ => trunks.iter().flat_map(|&trunk| all[usize::from(trunk)].iter()).collect(),
         }
@@ -191,16 +230,25 @@ fn drop_links(cabling: &mut Cabling, share: f64, rng: &mut Rng) {
     cabling.links.retain(|&(a, b)| is_spared(a, b) || !rng.random_bool(share));
 }
 
-fn plug_in(cabling: &Cabling, draw: &Draw, rng: &mut Rng) -> (Network, Vec<Node>) {
+fn plug_in(
+    cabling: &Cabling,
+    edge_ports: &PortSet,
+    draw: &Draw,
+    rng: &mut Rng,
+) -> (Network, Vec<Node>) {
     let sound = "a generated network names nothing twice";
     let (mut network, mut nodes) = (Network::default(), Vec::new());
     for (switch, &transit) in cabling.transit.iter().enumerate() {
         let (name, u_turns) = (format!("s{switch}").into(), draw.wiring.u_turns);
         network.apply(&Edit::AddSwitch { id: id(switch), name, transit, u_turns }).expect(sound);
-        for port in EDGE_PORTS.into_iter().filter(|_| !transit) {
+        for port in edge_ports.iter().filter(|_| !transit) {
             network.add_edge_port(id(switch), port).expect(sound);
         }
-        nodes.push(Node { transit, role: Role::Relay, peers: Vec::new(), trunks: Vec::new() });
+        if draw.habits.firewalls && !transit {
+            network.add_link((id(switch), TO_FIREWALL), (id(switch), FROM_FIREWALL)).expect(sound);
+        }
+        let role = if cabling.has_servers && !transit { Role::Server } else { Role::Relay };
+        nodes.push(Node { transit, role, peers: Vec::new(), trunks: Vec::new() });
     }
     let mut used = vec![0; nodes.len()];
     for &(a, b) in &cabling.links {

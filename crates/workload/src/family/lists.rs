@@ -7,11 +7,11 @@
 use super::Drawn;
 use super::addresses::{self, Block, REGULAR};
 use super::draw::Lists;
-use super::graph::Role;
+use super::graph::{FROM_FIREWALL, TO_FIREWALL, edge_port};
 use super::respell::{Entry, respell, split};
 use crate::fabric::{Rng, rng_for};
 use crate::rule::{self, TCP, UDP};
-use hopcheck_model::{Action, Filter, Interval, Masked, Match, Op, PortSet, Prefix, Stage};
+use hopcheck_model::{Action, Filter, Interval, Masked, Match, Name, Op, PortSet, Prefix, Stage};
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
 
@@ -89,7 +89,7 @@ impl Guard {
 
 /// A list's place on a switch.
 struct Binding {
-    name: &'static str,
+    name: Name,
     stage: Stage,
     ports: Option<PortSet>,
     top: i64,
@@ -181,14 +181,40 @@ impl Drawn {
         list
     }
 
+    /// The list of one of a dozen roles, for the one address that the port's user has.
+    fn port_list(&self, switch: usize, entries: usize, rng: &mut Rng) -> Vec<Entry> {
+        let home = self.owned[switch].choose(rng).map(|&it| &self.plan.blocks[it]);
+        let home = home.unwrap_or_else(|| self.any_block(rng));
+        let src = Some(home.specific(rng.random_range(REGULAR)).into());
+        let role = &mut rng_for(&[self.seed, 0x401e, rng.random_range(0..12)]);
+        let mut list = self.list(entries.saturating_sub(3), true, role);
+        list.push(Entry { matching: Match::ANY, permits: true });
+        list.iter_mut().for_each(|entry| entry.matching.src = src);
+        let dhcp = Match { proto: UDP, dport: Interval::only(67), ..Match::ANY };
+        list.extend(
+            [(dhcp, true), (Match::ANY, false)]
+                .map(|(matching, permits)| Entry { matching, permits }),
+        );
+        list
+    }
+
     /// The switch's access lists.
     pub fn list_ops(&self, switch: usize, ops: &mut Vec<Op>) {
         let (filters, node) = (&self.draw.filters, &self.graph.nodes[switch]);
         let edges = || Some(self.graph.ports(switch, &[]));
+        if self.draw.habits.firewalls && !node.transit {
+            let action = Action::Ports([TO_FIREWALL].into_iter().collect());
+            let divert = rule::filter("divert", priority::LIST, Match::ANY, action);
+            ops.push(rule::set(Filter { ports: edges(), ..divert }));
+        }
         let mut bind = |binding, list: Vec<Entry>| self.write(switch, binding, list, ops);
         if filters.are_on_the_way() && !node.transit {
-            let binding =
-                Binding { name: "guard", stage: Stage::Out, ports: edges(), top: priority::LIST };
+            let binding = Binding {
+                name: "guard".into(),
+                stage: Stage::Out,
+                ports: edges(),
+                top: priority::LIST,
+            };
             bind(binding, self.guard.entries(filters.default_deny));
         }
         if !self.has_list(switch) {
@@ -201,18 +227,30 @@ impl Drawn {
             entries = rng.random_range(entries.div_ceil(2)..=entries * 3 / 2);
         }
         let is_free = filters.bound && !node.transit;
-        if is_own && is_free && node.role == Role::Relay && !self.owned[switch].is_empty() {
+        if is_own && is_free && !self.owned[switch].is_empty() {
             let deny = |_| {
                 let block = &self.plan.blocks[*self.owned[switch].choose(rng).expect("not empty")];
                 Entry { matching: self.own_traffic(block, rng), permits: false }
             };
             let top = priority::OWN_BLOCKS;
-            let binding = Binding { name: "hosts", stage: Stage::Out, ports: edges(), top };
+            let binding = Binding { name: "hosts".into(), stage: Stage::Out, ports: edges(), top };
             bind(binding, (0..entries / 4).map(deny).collect());
             entries -= entries / 4;
         }
+        let habits = &self.draw.habits;
+        if is_free && habits.per_port_lists {
+            for port in (1..=habits.edge_ports).map(edge_port) {
+                let list = self.port_list(switch, entries / habits.edge_ports, rng);
+                let ports = Some([&port].into_iter().collect());
+                bind(Binding { name: port, stage: Stage::In, ports, top: priority::LIST }, list);
+            }
+            return;
+        }
         let (stage, ports) = match (filters.bound, node.transit) {
             (false, _) => (Stage::In, None),
+            (true, false) if habits.firewalls => {
+                (Stage::In, Some([FROM_FIREWALL].into_iter().collect()))
+            }
             (true, false) => (Stage::In, edges()),
             (true, true) if rng.random_bool(0.3) => {
                 (Stage::Out, Some(self.graph.link_ports(switch)))
@@ -220,7 +258,7 @@ impl Drawn {
             (true, true) => (Stage::In, Some(self.graph.link_ports(switch))),
         };
         bind(
-            Binding { name: "acl", stage, ports, top: priority::LIST },
+            Binding { name: "acl".into(), stage, ports, top: priority::LIST },
             self.list(entries, is_free, rng),
         );
     }

@@ -12,6 +12,7 @@ mod draw;
 mod flood;
 mod graph;
 mod lists;
+mod operators;
 mod respell;
 mod routes;
 mod scripts;
@@ -66,8 +67,7 @@ pub struct Drawn {
 }
 
 impl Drawn {
-    pub fn new(seed: u64, scale: f64, respelled: bool) -> Drawn {
-        let draw = Draw::new(seed);
+    pub fn new(draw: Draw, seed: u64, scale: f64, respelled: bool) -> Drawn {
         let rng = |part| rng_for(&[seed, 0xfa, part]);
         let switches = (SWITCHES * scale.sqrt()).max(24.0);
         let rules = RULES * (switches / SWITCHES).powi(2);
@@ -87,7 +87,9 @@ impl Drawn {
         let policies = policies(&graph, steering, &mut rng(2));
         let routes = rules - steering - (list_entries + forwarding_entries) as f64 * holders;
 
-        let plan = Plan::new(&graph, &draw.routes, scale, routes, &mut rng(3));
+        let anycast = draw.habits.anycast * routes;
+        let mut plan = Plan::new(&graph, &draw.routes, scale, routes - anycast, &mut rng(3));
+        plan.add_anycast(&mut graph, anycast, &mut rng(8));
         for vrf in 0..=plan.spaces[plan.spaces.len() - 1].vrf.0 {
             let name = if vrf == 0 { "default".into() } else { format!("tenant{vrf}") };
             graph.network.add_vrf(&name).expect("each has a name of its own");
@@ -148,7 +150,7 @@ impl Drawn {
     }
 
     pub fn is_in_service(&self, switch: usize) -> bool {
-        matches!(self.graph.nodes[switch].role, Role::Relay | Role::Border)
+        matches!(self.graph.nodes[switch].role, Role::Relay | Role::Server | Role::Border)
     }
 
     pub fn is_border(&self, switch: usize) -> bool {

@@ -29,7 +29,7 @@ pub struct Plan {
     pub spaces: Vec<Space>,
     /// The first has the default routes.
     pub announced: Vec<Announced>,
-    /// Those of `announced` that make up the full tables.
+    /// Those of `announced` that lie outside the blocks: full tables, and anycast.
     pub public: Vec<usize>,
     pub blocks: Vec<Block>,
     pub blend: Blend,
@@ -94,6 +94,28 @@ impl Plan {
             }
         }
         count as f64 * each
+    }
+
+    /// Prefixes that every switch has, each by way of the nearest of a few sites. Where the borders lie
+    /// apart they are those sites, and many prefixes share a set of them.
+    pub fn add_anycast(&mut self, graph: &mut Graph, rules: f64, rng: &mut Rng) {
+        let count = (rules / graph.nodes.len() as f64).ceil() as usize;
+        let is_peering = graph.borders.len() > 8;
+        let (sites, sets) =
+            if is_peering { (&graph.borders, count.div_ceil(8)) } else { (&graph.sites, count) };
+        let some = |_| {
+            let size = rng.random_range(2..=12);
+            sites.choose_multiple(rng, size).copied().collect()
+        };
+        let sets: Vec<_> = (0..sets).map(some).collect();
+        let floods =
+            graph.add_roots(&sets).map(|root| self.announce(Flood::everywhere(root), false));
+        let (floods, main): (Vec<_>, _) = (floods.collect(), self.spaces[0]);
+        for (number, &flood) in floods.iter().cycle().take(count).enumerate() {
+            let address = addresses::outside_address(main.family, 2000 + number as u16);
+            self.announced[flood].prefixes.push((main.vrf, address));
+        }
+        self.public.extend(floods);
     }
 
     /// Two floods for each site: under its area's aggregate if there are any, and under the default.

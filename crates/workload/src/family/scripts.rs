@@ -5,7 +5,7 @@
 
 use super::Drawn;
 use super::addresses::Block;
-use super::graph::{EDGE_PORTS, Role};
+use super::graph::{Role, edge_port};
 use super::lists::priority;
 use super::specifics::{self, Rules};
 use crate::fabric::{Hops, Rng};
@@ -90,7 +90,7 @@ impl Drawn {
             }
             let closed = match hops.ports[..] {
                 [.., last] => graph.ports(site, &[last]),
-                [] => EDGE_PORTS[1..2].iter().collect(),
+                [] => [edge_port(2)].into_iter().collect(),
             };
             let id = format!("oops-{}-{dst}", vrf.0);
             let deny = rule::filter(id, priority::FAULT, block.matching(dst), Action::Deny);

@@ -16,6 +16,10 @@ pub struct Cabling {
     pub links: BTreeSet<(usize, usize)>,
     /// Where the borders are plugged in.
     pub core: Vec<usize>,
+    /// Whether each border has a pair of those to itself, and no link to the other borders.
+    pub borders_apart: bool,
+    /// Whether the switches with hosts are servers, which no path leads through.
+    pub has_servers: bool,
 }
 
 impl Cabling {
@@ -58,6 +62,8 @@ pub fn cable(topology: Topology, switches: usize, rng: &mut Rng) -> Cabling {
         Topology::Torus => torus(switches, rng).flat(rng),
         Topology::Rings => rings(switches, rng),
         Topology::Campus => campus(switches, rng),
+        Topology::Pops => pops(switches, rng),
+        Topology::Rails => rails(switches),
     }
 }
 
@@ -194,5 +200,53 @@ fn campus(switches: usize, rng: &mut Rng) -> Cabling {
         }
     }
     cabling.core = core.collect();
+    cabling
+}
+
+/// Points of presence at random places, each with a core router in each of two planes. A plane links a
+/// point to the nearest that came before it, and to its three nearest of all.
+fn pops(switches: usize, rng: &mut Rng) -> Cabling {
+    let mut cabling = Cabling::default();
+    let count = side(80, switches, 2.0, 3);
+    let places: Vec<[i64; 2]> =
+        (0..count).map(|_| [4000, 1500].map(|it| rng.random_range(0..it))).collect();
+    cabling.add(2 * count, true);
+    for (pop, [x, y]) in places.iter().enumerate() {
+        let mut others: Vec<_> = (0..count).filter(|&it| it != pop).collect();
+        others.sort_by_key(|&it| (places[it][0] - x).pow(2) + (places[it][1] - y).pow(2));
+        for &other in others.iter().take(3).chain(others.iter().find(|&&it| it < pop)) {
+            (0..2).for_each(|plane| cabling.link(2 * pop + plane, 2 * other + plane));
+        }
+        cabling.link(2 * pop, 2 * pop + 1);
+    }
+    while cabling.transit.len() < switches {
+        // The first points are the large cities.
+        let pop = rng.random_range(0..count).min(rng.random_range(0..count));
+        let pair = cabling.add(2, true);
+        cabling.link_all(2 * pop..2 * pop + 2, pair.clone());
+        let edges = cabling.add(rng.random_range(2..=side(30, switches, 3.0, 3)), false);
+        cabling.link_all(pair, edges);
+    }
+    (cabling.core, cabling.borders_apart) = ((0..2 * count).collect(), true);
+    cabling
+}
+
+/// Units of servers with one leaf for each rail. A rail's leaves share its spines, and the spines of
+/// all rails meet in a small core.
+fn rails(switches: usize) -> Cabling {
+    let mut cabling = Cabling::default();
+    let (rails, width) = (side(8, switches, 4.0, 2), side(32, switches, 2.0, 2));
+    let core = cabling.add(side(16, switches, 2.0, 2), true);
+    let spines = cabling.add(rails * width, true);
+    cabling.link_all(core.clone(), spines.clone());
+    while cabling.transit.len() < switches {
+        let leaves = cabling.add(rails, true);
+        let servers = cabling.add(side(32, switches, 2.0, 4), false);
+        cabling.link_all(leaves.clone(), servers);
+        for (leaf, first) in leaves.zip(spines.clone().step_by(width)) {
+            cabling.link_all(leaf..leaf + 1, first..first + width);
+        }
+    }
+    (cabling.core, cabling.has_servers) = (core.collect(), true);
     cabling
 }

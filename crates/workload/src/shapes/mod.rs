@@ -33,26 +33,37 @@ pub enum Shape {
     Overlay,
     /// A network and wave whose topology, routes, filters, state and changes the seed draws
     Family,
+    /// A campus with an ACL and a source guard on each of 48 ports of every access switch
+    Campus,
+    /// A carrier's backbone, with full tables in the core and peering in sixteen cities
+    Isp,
+    /// A rail-optimised GPU fabric, whose servers route and whose flows are pinned by filters
+    GpuRails,
+    /// A dragonfly whose routes take detours
+    Dragonfly,
+    /// A fabric with thousands of service addresses, each announced by several racks
+    Anycast,
+    /// A fabric whose racks send all their hosts' packets through a firewall
+    Firewalled,
 }
 
-/// `None` for the family, which has no fixed shape.
-pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Option<Fabric> {
+pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Fabric {
     let size = Size(scale);
     let larkspur =
         clos::Plan { regions: 1, aggregates: true, mix: Mix::DualStack, tenant_hosts: 0 };
     let plan = match shape {
-        Shape::Mesh => return Some(mesh::mesh(size, seed)),
-        Shape::Wan => return Some(mesh::wan(size, seed)),
-        Shape::Peer => return Some(peer::build(size, seed)),
-        Shape::Family => return None,
+        Shape::Mesh => return mesh::mesh(size, seed),
+        Shape::Wan => return mesh::wan(size, seed),
+        Shape::Peer => return peer::build(size, seed),
         Shape::Larkspur => larkspur,
         Shape::Overlay => clos::Plan { tenant_hosts: size.count(100_000, 200), ..larkspur },
         Shape::NoAggregates => clos::Plan { aggregates: false, ..larkspur },
         Shape::Ipv6Only => clos::Plan { mix: Mix::Ipv6Only, ..larkspur },
         Shape::ManyVrfs => clos::Plan { mix: Mix::Vrfs(size.side(1000, 5)), ..larkspur },
         Shape::FiveRegions => clos::Plan { regions: 5, ..larkspur },
+        _ => unreachable!("{shape:?} is drawn"),
     };
-    Some(clos::build(plan, size, seed))
+    clos::build(plan, size, seed)
 }
 
 /// The share of the full number of rules. Most rules are a rack's prefix on a switch, so the number

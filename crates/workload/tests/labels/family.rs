@@ -1,13 +1,19 @@
-//! Draws of the family.
+//! Draws of the family, and the shapes that are built like them.
 
 use super::{assert_labels, loaded, seeds, shuffled};
+use clap::ValueEnum;
 use hopcheck_model::{Header, Op};
 use hopcheck_workload::{Scenario, Shape, Spec, Timing, Workload};
 use rayon::prelude::*;
 
+/// The larger counts take in each operator's shape too.
 fn each_draw(count: u64, test: impl Fn(Spec) + Sync) {
-    let spec = |seed| Spec { shape: Shape::Family, scale: 0.0, seed };
-    (1..=count * seeds()).into_par_iter().map(spec).for_each(&test);
+    let of = |shape, count| (1..=count * seeds()).map(move |seed| Spec { shape, scale: 0.0, seed });
+    let others = Shape::value_variants().iter().filter(|&&it| it != Shape::Family && count > 6);
+    let mut all: Vec<_> =
+        of(Shape::Family, count).chain(others.flat_map(|&it| of(it, 1))).collect();
+    all.retain(Spec::is_drawn);
+    all.into_par_iter().for_each(&test);
 }
 
 /// Slow enough that scripts end, and their addresses are used again.
@@ -17,7 +23,7 @@ fn dense() -> Scenario {
 
 #[test]
 fn labels_hold_in_any_order() {
-    each_draw(12, |spec| {
+    each_draw(8, |spec| {
         let workload = Workload::new(spec);
         let mut events = workload.wave().run(&dense());
         // Shuffled, a broad fault would stand for most of the wave, and void its labels.

@@ -17,7 +17,7 @@ pub struct WorkloadOptions {
     /// Also declare this many intents
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     pub intents: usize,
-    /// With the family, split, merge, reorder and shadow the ACLs' entries. Forwarding stays the same
+    /// With a drawn shape, split, merge, reorder and shadow the ACLs' entries. Forwarding stays the same
     #[arg(long)]
     pub respell: bool,
 }
@@ -28,11 +28,14 @@ impl WorkloadOptions {
     }
 
     pub fn make(&self, wave: &WaveOptions) -> anyhow::Result<Workload> {
-        let is_draw = self.shape == Shape::Family;
-        anyhow::ensure!(is_draw || !self.respell, "--respell needs the shape `family`");
+        let is_draw = self.spec().is_drawn();
+        anyhow::ensure!(
+            is_draw || !self.respell,
+            "--respell needs a shape that is drawn, such as `family`"
+        );
         anyhow::ensure!(
             !is_draw || self.intents == 0,
-            "the family has no intents; leave out --intents"
+            "this shape has no intents; leave out --intents"
         );
         let make = if self.respell { Workload::respelled } else { Workload::new };
         let workload = make(self.spec());
@@ -84,8 +87,8 @@ const MOST_CHANGES: f64 = 100e6;
 impl WaveOptions {
     pub fn scenario(&self, spec: Spec, default_seconds: f64) -> anyhow::Result<Scenario> {
         anyhow::ensure!(
-            spec.shape != Shape::Family || self.storm.is_empty(),
-            "the family has no storms; leave out --storm"
+            !spec.is_drawn() || self.storm.is_empty(),
+            "this shape has no storms; leave out --storm"
         );
         let wave = Scenario::wave(
             self.seconds.or(self.incident.map(|_| Incident::SECONDS)).unwrap_or(default_seconds),

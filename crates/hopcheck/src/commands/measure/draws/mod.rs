@@ -16,11 +16,14 @@ use std::time::Duration;
 
 /// Benchmark fresh draws of the family, and list the worst and the median
 ///
-/// Each draw is a `hopcheck bench family` in a process of its own, which is ended at a limit on time
+/// Each draw is a `hopcheck bench` in a process of its own, which is ended at a limit on time
 /// or memory. On a cluster, one draw in five is timed and one is gated. Exit status: 2 if any answer
 /// is wrong or a run failed, 3 if any is missing or unknown or a limit was reached, and 0 otherwise.
 #[derive(clap::Args)]
 pub struct Args {
+    /// The shape to draw
+    #[arg(value_enum, default_value = "family")]
+    shape: Shape,
     /// How many draws
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..))]
     count: u16,
@@ -106,10 +109,8 @@ impl Args {
         let mut owed = 0;
         let mode = |number: u64| {
             let seed = u64::from(first) + number;
-            let (spec, sorts) = (
-                Spec { shape: Shape::Family, scale: self.scale, seed },
-                Incident::value_variants(),
-            );
+            let (spec, sorts) =
+                (Spec { shape: self.shape, scale: self.scale, seed }, Incident::value_variants());
             let incident = self.incidents.then(|| match sorts[number as usize % sorts.len()] {
                 Incident::Leak if spec.has_one_vrf() => Incident::Nat,
                 sort => sort,
@@ -130,7 +131,7 @@ impl Args {
 
     fn measure(&self, draw: Draw) -> anyhow::Result<Figures> {
         let Args { scale, seconds, limit_s, .. } = self;
-        let Draw { seed, mode, incident } = draw;
+        let (Draw { seed, mode, incident }, shape) = (draw, name_of(&self.shape));
         let mut mode_flags = match mode {
             Mode::Engine => format!("--job engine --judge-s {}", limit_s / 2.0),
             Mode::Plain => String::new(),
@@ -144,7 +145,7 @@ impl Args {
         };
         let run = |more: &str| {
             let own = format!(
-                "family --seed {seed} --scale {scale} --seconds {seconds} {mode_flags} {more}"
+                "{shape} --seed {seed} --scale {scale} --seconds {seconds} {mode_flags} {more}"
             );
             let flags = own.split_whitespace().chain(self.flags.iter().map(String::as_str));
             anyhow::Ok(Figures::read(draw, &bounded::bench(flags, limits)?))
