@@ -31,6 +31,7 @@ def check:
 def recheck:
   "from scratch: \(total(.count)) over all headers (\(total(.unsafe)) unsafe, \(total(.safe_broad)) safe broad,"
     + " \(total(.unsafe_broad)) unsafe broad), \(total(.given_up_narrow + .given_up_broad)) given up,"
+    + " \(total(.probed)) probed,\(if any(.cut_short) then " CUT SHORT," else "" end)"
     + " \(total(.wrong)) wrong";
 
 def draws:

@@ -40,6 +40,12 @@ pub struct Args {
     /// a core
     #[arg(long, default_value_t = 8, value_name = "S")]
     recheck_broad_s: u32,
+    /// Stop deciding again after this much more time, which some draws would otherwise pass by far
+    #[arg(long, default_value_t = 300.0, value_name = "S", value_parser = super::options::positive)]
+    recheck_limit_s: f64,
+    /// Or once that has taken this much memory
+    #[arg(long, default_value_t = 24.0, value_name = "GIB", value_parser = super::options::positive)]
+    recheck_limit_gib: f64,
     /// Kill a node a third of the way into the wave
     #[arg(long, value_enum, conflicts_with_all = ["server", "pause"], value_name = "NODE")]
     kill: Option<Victim>,

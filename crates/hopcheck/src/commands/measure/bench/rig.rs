@@ -50,6 +50,8 @@ pub struct Rig<'a> {
     wave: Wave,
     /// Gone once a wave has passed it by.
     rechecker: Option<Rechecker<'a>>,
+    /// Whether the from-scratch checker was left running.
+    has_runaway: bool,
 }
 
 impl<'a> Rig<'a> {
@@ -90,6 +92,7 @@ impl<'a> Rig<'a> {
             target,
             wave: workload.wave(),
             rechecker,
+            has_runaway: false,
         };
         if args.answers.is_none() {
             publish(printer, "load", &rig.load(&server)?)?;
@@ -158,6 +161,10 @@ impl<'a> Rig<'a> {
         printer: &mut Printer,
     ) -> anyhow::Result<(WaveReport, Checked)> {
         let args = self.args;
+        ensure!(
+            !self.has_runaway,
+            "the from-scratch checker passed its limit and would spoil further waves; lower --recheck"
+        );
         let events = {
             let _spinner = progress::spinner("making the wave");
             self.wave.run(scenario)
@@ -221,6 +228,7 @@ impl<'a> Rig<'a> {
             let rechecked = rechecker.run(&events, &answers, recheck);
             checked.wrong.count += rechecked.wrong.count;
             publish_recheck(printer, &rechecked)?;
+            self.has_runaway = rechecked.cut_short;
         }
         Ok((report, checked))
     }

@@ -12,7 +12,7 @@ use std::fmt::{self, Display, Formatter};
 
 const ENDLESS: f64 = f64::INFINITY;
 /// In the order in which they are shown.
-const NAMES: [&str; 13] = [
+const NAMES: [&str; 14] = [
     "p99_ms",
     "longest_ms",
     "incident_p99_ms",
@@ -24,6 +24,7 @@ const NAMES: [&str; 13] = [
     "missing",
     "wrong",
     "rechecked",
+    "probed",
     "respelled_cores_ratio",
     "respelled_load_ratio",
 ];
@@ -68,6 +69,7 @@ impl Figures {
             ("missing", number(&check["unanswered"])),
             ("wrong", count(&check["wrong"]) + count(&recheck["wrong"])),
             ("rechecked", count(&recheck["count"])),
+            ("probed", count(&recheck["probed"])),
         ]);
         if count(&report["incident"]["count"]) > 0.0 {
             numbers.insert("incident_p99_ms", number(&report["incident"]["p99_ms"]));
@@ -141,7 +143,7 @@ impl Summary {
             let mut seen: Vec<_> =
                 all.iter().filter_map(|it| Some((*it.numbers.get(name)?, it.draw.seed))).collect();
             seen.sort_by(|a, b| a.0.total_cmp(&b.0));
-            if name == "rechecked" {
+            if matches!(name, "rechecked" | "probed") {
                 seen.reverse();
             }
             let &(worst, worst_seed) = seen.last()?;

@@ -48,7 +48,8 @@ pub struct Args {
     /// How many to run at a time. More than one spoils a cluster's figures
     #[arg(long, default_value_t = 1, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     parallel: u16,
-    /// End a run that takes longer. The engine stops judging after half of it
+    /// End a run that takes longer. The engine stops judging after half of it, and the from-scratch
+    /// checker after a fifth
     #[arg(long, default_value_t = 300.0, value_name = "S", value_parser = positive)]
     limit_s: f64,
     /// End a run whose processes take more memory
@@ -139,6 +140,8 @@ impl Args {
             Mode::Gated => "--if-safe".into(),
         };
         mode_flags.extend(incident.map(|it| format!(" --incident {}", name_of(&it))));
+        let (time, memory) = (limit_s / 5.0, self.limit_gib / 3.0);
+        mode_flags += &format!(" --recheck-limit-s {time} --recheck-limit-gib {memory}");
         let limits = Limits {
             time: Duration::from_secs_f64(*limit_s),
             memory_bytes: (self.limit_gib * f64::from(1 << 30)) as u64,

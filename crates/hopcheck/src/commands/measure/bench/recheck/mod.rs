@@ -3,19 +3,26 @@
 //! A verdict counts only if it was decided over all headers. One that would take too long is
 //! reported as given up, and another is drawn in its place.
 
+mod decide;
+
 use super::Args;
 use super::check::Wrong;
+use super::rig::POLL;
+use super::usage::resident_bytes;
 use crate::commands::measure::drive::{Answer, labels};
 use crate::output::progress;
+use decide::{Budget, Case, decide_all};
 use foldhash::HashSet;
-use hopcheck_model::{Kind, Outcome, Seq, Step, Violation};
+use hopcheck_model::{Outcome, Seq, Step, Violation};
 use hopcheck_oracle::Oracle;
 use hopcheck_workload::{Event, Label, Workload};
-use rand::seq::{IteratorRandom, SliceRandom};
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use rayon::prelude::*;
 use serde::Serialize;
 use std::fmt::{self, Display, Formatter};
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 /// Cases are drawn from a few stretches of this many positions. Each holds on to the pages of
@@ -30,10 +37,6 @@ const SHARES: [(Sort, usize); 5] = [
     (Sort::Unsafe, 10),
     (Sort::Safe, 110),
 ];
-/// Limits the blocks of addresses in which one verdict has the whole network worked out, times the
-/// number of switches.
-const MOST_SWITCH_BLOCKS: usize = 48_000;
-
 /// The verdicts that were decided again over all headers, and those that were given up.
 #[derive(Default, Serialize)]
 pub struct Rechecked {
@@ -46,6 +49,10 @@ pub struct Rechecked {
     pub open: usize,
     pub given_up_narrow: usize,
     pub given_up_broad: usize,
+    /// Those with an open label whose witnesses were walked, and for which one packet was tried.
+    pub probed: usize,
+    /// Whether it reached its limit on time or memory.
+    pub cut_short: bool,
     pub seconds: f64,
     #[serde(flatten)]
     pub wrong: Wrong,
@@ -53,7 +60,7 @@ pub struct Rechecked {
 
 /// Of the narrow sorts, the later are decided first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Sort {
+pub enum Sort {
     Safe,
     /// Narrow, with a label that leaves kinds open.
     Open,
@@ -62,29 +69,16 @@ enum Sort {
     UnsafeBroad,
 }
 
-/// A change and its answer. One that is `unknown` has no sort.
-type Judged<'a> = (&'a Event, &'a Answer, Option<Sort>);
-
-/// A verdict to decide again, with the tables just before its change.
-struct Case<'a> {
-    before: Oracle,
-    event: &'a Event,
-    answer: &'a Answer,
-    sort: Option<Sort>,
-}
-
-enum Decision {
-    Agrees,
-    /// It agrees as far as it got.
-    GivenUp,
-    Wrong(String),
-}
+/// A change, its answer, and whether its label is open. One that is `unknown` has no sort.
+type Judged<'a> = (&'a Event, &'a Answer, Option<Sort>, bool);
 
 pub struct Rechecker<'a> {
     workload: &'a Workload,
     intents: usize,
     /// The time for broad verdicts, for each one that is asked for.
     broad_time: Duration,
+    most_time: Duration,
+    most_bytes: u64,
     /// Loaded when it is first needed, so that it takes nothing from a measurement.
     oracle: Option<Oracle>,
     cut: Vec<Seq>,
@@ -95,7 +89,17 @@ impl<'a> Rechecker<'a> {
         let cut = vec![Seq(0); workload.network().switch_slots()];
         let broad_time =
             Duration::from_secs(args.recheck_broad_s.into()).div_f64(args.recheck.max(1) as f64);
-        Rechecker { workload, intents: args.workload.intents, broad_time, oracle: None, cut }
+        Rechecker {
+            workload,
+            intents: args.workload.intents,
+            broad_time,
+            most_time: Duration::from_secs_f64(
+                args.recheck_limit_s + f64::from(args.recheck_broad_s),
+            ),
+            most_bytes: (args.recheck_limit_gib * f64::from(1 << 30)) as u64,
+            oracle: None,
+            cut,
+        }
     }
 
     /// The state that the next wave to be rechecked starts from.
@@ -129,7 +133,7 @@ impl<'a> Rechecker<'a> {
                 (_, Outcome::Safe) => Some(Sort::Safe),
                 (_, Outcome::Unsafe) => Some(Sort::Unsafe),
             };
-            (event, answer, sort)
+            (event, answer, sort, !label.is_settled())
         };
         let labelled = events.iter().zip(answers).zip(labels(events, answers));
         let mut order: Vec<_> = labelled.map(sorted).collect();
@@ -141,48 +145,36 @@ impl<'a> Rechecker<'a> {
             order.truncate(gap.unwrap_or(order.len()));
         }
         let mut tally = Rechecked::default();
-        for &(event, answer, _) in &order {
+        for &(event, answer, ..) in &order {
             self.cut[event.change.switch.index()] = event.change.seq;
             if !self.has_seqs_of_cut(answer) {
                 tally.wrong.add(network, event, answer, "a hop's seq is not the cut's");
             }
         }
-        let (mut broad, mut narrow): (Vec<_>, Vec<_>) =
-            self.cases(&order, count).into_iter().partition(|case| case.event.broad);
-        let bar = progress::bar("deciding again from scratch", count as u64);
-        let decide = |cases: &[Case], tally: &mut Rechecked| {
-            let decisions: Vec<_> = cases.par_iter().with_max_len(1).map(Case::decide).collect();
-            for (case, decision) in cases.iter().zip(decisions) {
-                tally.add(case, matches!(decision, Decision::GivenUp));
-                if let Decision::Wrong(why) = decision {
-                    tally.wrong.add(network, case.event, case.answer, why);
-                }
-            }
-            bar.set_position(tally.count as u64);
-        };
-
-        // Each broad one uses all cores. The first few are safe ones, whatever the time.
-        broad.shuffle(&mut rand::rng());
-        let mut first = 2;
-        broad.sort_by_cached_key(|case| {
-            let is_first = case.answer.result == Outcome::Safe && first > 0;
-            first -= usize::from(is_first);
-            !is_first
-        });
-        let until = Instant::now() + self.broad_time.mul_f64(count as f64);
-        for cases in broad.chunks(2) {
-            let is_wanted = tally.safe_broad == 0 && tally.given_up_broad < 6;
-            if (Instant::now() < until || is_wanted) && tally.count + cases.len() <= count {
-                decide(cases, &mut tally);
-            }
-        }
-        narrow.shuffle(&mut rand::rng());
-        narrow.sort_by_key(|case| case.sort);
-        while tally.count < count && !narrow.is_empty() {
-            let cases = narrow.split_off(narrow.len().saturating_sub(count - tally.count));
-            decide(&cases, &mut tally);
-        }
+        let cases = self.cases(&order, count);
+        let budget = Budget { count, broad_time: self.broad_time.mul_f64(count as f64) };
+        let tally = self.within_limits(cases, budget, tally);
         Rechecked { seconds: start.elapsed().as_secs_f64(), ..tally }
+    }
+
+    /// The checker can't be interrupted, so past a limit it is left running until the process ends.
+    fn within_limits(&self, cases: Vec<Case>, budget: Budget, tally: Rechecked) -> Rechecked {
+        let bar = progress::bar("deciding again from scratch", budget.count as u64);
+        let (start, most_bytes) = (Instant::now(), resident_bytes() + self.most_bytes);
+        let (tally, (alive, ended)) = (Arc::new(Mutex::new(tally)), mpsc::channel::<()>());
+        let shared = tally.clone();
+        std::thread::spawn(move || {
+            decide_all(cases, budget, &shared);
+            drop(alive);
+        });
+        while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
+            let mut tally = tally.lock();
+            bar.set_position(tally.count as u64);
+            if start.elapsed() > self.most_time || resident_bytes() > most_bytes {
+                return Rechecked { cut_short: true, ..std::mem::take(&mut tally) };
+            }
+        }
+        std::mem::take(&mut tally.lock())
     }
 
     fn has_seqs_of_cut(&self, answer: &Answer) -> bool {
@@ -192,7 +184,7 @@ impl<'a> Rechecker<'a> {
     }
 
     /// Applies the whole wave, and keeps the tables before each change that is drawn.
-    fn cases<'w>(&mut self, order: &[Judged<'w>], count: usize) -> Vec<Case<'w>> {
+    fn cases(&mut self, order: &[Judged], count: usize) -> Vec<Case> {
         let (stretches, drawn) = draw(order, count);
         let (oracle, mut cases) = (self.before_wave(), Vec::new());
         for (number, stretch) in order.chunks(STRETCH).enumerate() {
@@ -200,8 +192,14 @@ impl<'a> Rechecker<'a> {
                 oracle.load_all(stretch.par_iter().map(|it| it.0.change.clone()).collect());
                 continue;
             }
-            for (place, &(event, answer, sort)) in (number * STRETCH..).zip(stretch) {
-                let case = || Case { before: oracle.clone(), event, answer, sort };
+            for (place, &(event, answer, sort, is_open)) in (number * STRETCH..).zip(stretch) {
+                let case = || Case {
+                    before: oracle.clone(),
+                    event: event.clone(),
+                    answer: answer.clone(),
+                    sort,
+                    is_open,
+                };
                 cases.extend(drawn.contains(&place).then(case));
                 oracle.load(event.change.switch, &event.change.ops);
             }
@@ -223,32 +221,6 @@ fn draw(order: &[Judged], count: usize) -> (Vec<usize>, HashSet<usize>) {
         drawn.extend(of_sort.choose_multiple(rng, (count * percent).div_ceil(100)));
     }
     (stretches, drawn)
-}
-
-impl Case<'_> {
-    /// A true witness settles its kind, so only the other kinds are looked for.
-    fn decide(&self) -> Decision {
-        let (oracle, step) = (&self.before, &Step::from(self.event.change.clone()));
-        let verdict = self.answer.verdict.as_deref();
-        let witnesses = verdict.map_or(&[][..], |verdict| &verdict.violations);
-        if let Err(error) = oracle.confirm(step, witnesses) {
-            return Decision::Wrong(format!("a witness is false ({error})"));
-        }
-        // Where a stale switch bears on a kind, it may be only suspected.
-        let suspected = verdict.map_or(&[][..], |verdict| &verdict.suspected);
-        if let Err(error) = oracle.confirm(step, suspected) {
-            return Decision::Wrong(format!("a suspected witness is false ({error})"));
-        }
-        let said: Vec<Kind> = witnesses.iter().chain(suspected).map(|it| it.kind).collect();
-        let most_blocks = MOST_SWITCH_BLOCKS / oracle.network().switch_slots().max(1);
-        match oracle.other_kinds(step, &said, most_blocks.max(8)) {
-            Ok(kinds) | Err(kinds) if !kinds.is_empty() => {
-                Decision::Wrong(format!("from scratch, these kinds are new too: {kinds:?}"))
-            }
-            Ok(_) => Decision::Agrees,
-            Err(_) => Decision::GivenUp,
-        }
-    }
 }
 
 impl Rechecked {
@@ -280,6 +252,12 @@ impl Display for Rechecked {
         let (narrow, broad) = (self.given_up_narrow, self.given_up_broad);
         if narrow + broad > 0 {
             write!(f, "; {broad} more broad ones and {narrow} narrow were given up as too slow")?;
+        }
+        if self.probed > 0 {
+            write!(f, "; {} with an open label were tried with one packet", self.probed)?;
+        }
+        if self.cut_short {
+            write!(f, "; CUT SHORT at its limit on time or memory")?;
         }
         write!(f, "; {}", self.wrong)
     }
