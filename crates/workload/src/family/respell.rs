@@ -76,3 +76,37 @@ fn halves(masked: Masked) -> Option<[Masked; 2]> {
     let half = |bits| Prefix::new(whole.family(), bits, whole.length() + 1).into();
     Some([half(whole.bits()), half(whole.last())])
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fabric::rng_for;
+    use hopcheck_model::{Family, Header, VrfId};
+
+    /// So few addresses and ports that entries overlap, and that every header can be tried.
+    #[test]
+    fn every_header_ends_as_before() {
+        let (rng, mut changed) = (&mut rng_for(&[1]), 0);
+        for _ in 0..200 {
+            let mut list = Vec::new();
+            for _ in 0..12 {
+                let dst = Prefix::new(Family::V4, rng.random(), rng.random_range(0..3));
+                let first = rng.random_range(0..8);
+                let dport = Interval::new(first, rng.random_range(first..8));
+                let matching = Match { dst: Some(dst.into()), dport, ..Match::ANY };
+                let entry = Entry { matching, permits: rng.random() };
+                list.extend(split(&entry, rng).map_or(vec![entry], Vec::from));
+            }
+            let written = respell(&list, rng);
+            changed += usize::from(written != list);
+            for (dst, dport) in (0..32).flat_map(|dst| (0..9).map(move |dport| (dst, dport))) {
+                let header = Header { dport, ..Header::to(VrfId(0), Family::V4, dst << 123) };
+                let end = |list: &[Entry]| {
+                    list.iter().find(|it| it.matching.holds(&header)).map(|it| it.permits)
+                };
+                assert_eq!(end(&list), end(&written));
+            }
+        }
+        assert_eq!(changed, 200);
+    }
+}

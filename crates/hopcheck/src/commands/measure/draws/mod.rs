@@ -20,6 +20,7 @@ use std::time::Duration;
 /// or memory. On a cluster, one draw in five is timed and one is gated. Exit status: 2 if any answer
 /// is wrong or a run failed, 3 if any is missing or unknown or a limit was reached, and 0 otherwise.
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 pub struct Args {
     /// The shape to draw
     #[arg(value_enum, default_value = "family")]
