@@ -34,10 +34,10 @@ pub struct Notice {
     /// The loop lasts while its cycle changes, and the clocks leave open whether the one shown existed.
     #[serde(skip_serializing_if = "is_default")]
     pub unsure_cycle: bool,
-    /// Withdrawn without proof, because a switch that it rests on never caught up.
+    /// Withdrawn without proof, because a switch that it rests on never caught up, or it is unchecked.
     #[serde(skip_serializing_if = "is_default")]
     pub expired: bool,
-    /// The change was so close to so many others that some of their orders weren't judged. It may
+    /// The change's past couldn't be judged in full, as when it was close to too many others. It may
     /// have caused a violation that no line reports.
     #[serde(skip_serializing_if = "is_default")]
     pub unchecked: bool,

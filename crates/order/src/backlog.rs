@@ -20,8 +20,10 @@ const LONGEST_TICK_US: u64 = 25_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
-    /// Whether reports are being read.
+    /// Reports aren't being read.
     pub is_deaf: bool,
+    /// So many changes wait that more would soon be refused.
+    pub is_too_large: bool,
     steady_us: u64,
     /// The time for which they have been. All the times below are on this clock.
     listened_us: u64,
@@ -51,7 +53,7 @@ impl Backlog {
 
     /// Whether the watermark is being held back.
     pub fn is_awaited(&self) -> bool {
-        self.since_us.is_some_and(|since_us| self.listened_us < since_us + LONGEST_US)
+        !self.is_too_large && self.since_us.is_some_and(|it| self.listened_us < it + LONGEST_US)
     }
 
     /// How far toward `target_us` the watermark may go. `behind` has the index and the reported time of

@@ -64,15 +64,15 @@ impl Display for Plain<'_, Notice> {
         let kinds = withdrawn.iter().map(Kind::to_string).collect::<Vec<_>>().join(" or ");
         match self.0 {
             Notice { expired: true, .. } => {
-                write!(
-                    f,
-                    "expired {change}: no proof of the suspected {kinds}; a switch is still stale"
-                )
+                write!(f, "expired {change}: no proof either way of the suspected {kinds}")
             }
             Notice { unchecked: true, others, .. } => {
                 let others =
                     if *others > 0 { format!(" and {others} more") } else { String::new() };
-                write!(f, "unsure  {change}{others}: too many close changes to judge every order")
+                write!(
+                    f,
+                    "unsure  {change}{others}: the past couldn't be judged in full, and may hide a fault"
+                )
             }
             Notice { late: false, .. } => write!(f, "cleared {change} caused no {kinds} after all"),
             Notice { audit: true, .. } => {

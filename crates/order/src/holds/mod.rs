@@ -105,6 +105,10 @@ impl<T> Holds<T> {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }

@@ -171,9 +171,6 @@ impl Cases {
     ) -> Option<Content> {
         let Found { position, judgement, .. } = found;
         let violations = self.alarms.raise(*position, &judgement.violations, true);
-        if found.is_crowded {
-            self.alarms.uphold(*position);
-        }
         let is_open = |witness| !self.alarms.stands(*position, &topic(witness));
         if judgement.doubt == Some(Reason::Stale) && judgement.suspected.iter().any(is_open) {
             let fresh = fresh();
@@ -196,7 +193,10 @@ impl Cases {
     /// Ends a suspicion, and returns the withdrawal of whatever was shown and never confirmed.
     pub fn close(&mut self, position: Position, expired: bool) -> Option<Content> {
         let shown = self.suspicions.remove(&position)?.shown;
-        if expired {
+        if expired && shown.is_empty() {
+            // No verdict told of it, so it would otherwise end in silence.
+            return Some(Content::Unchecked { others: 0 });
+        } else if expired {
             self.alarms.uphold(position);
         }
         self.alarms.drop_questioned(position);

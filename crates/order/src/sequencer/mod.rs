@@ -338,6 +338,7 @@ impl<T> Sequencer<T> {
         if self.reserved.has_timed {
             return None;
         }
+        self.sources.backlog.is_too_large = self.holds.len() > crate::MAX_HELD / 2;
         self.sources.advance();
         while self.stamper.awaits_recall(self.timed.peek()?.0.at_us) {
             self.parked.extend(self.timed.pop());
@@ -345,7 +346,7 @@ impl<T> Sequencer<T> {
         let Reverse(turn) = self.timed.peek()?;
         let steady_us = self.sources.steady_us();
         let count = if self.burst.0 == steady_us { self.burst.1 } else { 0 };
-        let is_full = self.sources.backlog.is_deaf && self.timed.len() > MOST_AT_ONCE;
+        let is_full = self.sources.backlog.is_deaf && self.holds.len() > MOST_AT_ONCE;
         if !self.sources.is_due(turn.at_us) || count >= MOST_AT_ONCE || is_full {
             return None;
         }

@@ -120,7 +120,8 @@ impl<T> Sequencer<T> {
 
     /// Whether the service has been late, and is still sorting what came meanwhile.
     pub fn has_backlog(&self) -> bool {
-        self.sources.backlog.is_awaited() || self.timed.len() > super::MOST_AT_ONCE
+        self.sources.backlog.is_awaited()
+            || self.timed.peek().is_some_and(|it| self.sources.is_due(it.0.at_us))
     }
 
     /// Whether steps get a stamp.

@@ -163,6 +163,23 @@ fn without_a_second_replica_only_suspicions_are_reviewed() {
 }
 
 #[test]
+fn a_late_report_that_no_rewind_gets_to_is_called_unchecked_and_let_go() {
+    let changes = [
+        ("b", "a", 100.0, 900.0),
+        ("a", "out", 120.0, 121.0),
+        ("idle", "deny", 1000.0, 1001.0),
+        ("idle", "deny", 33_000.0, 33_001.0),
+    ];
+    let trace = Trace { short_handed_us: 0..u64::MAX, is_busy: true, ..trace(&[], &changes) };
+    let log = trace.run(Settings::new(1000, 50, 1));
+    assert!(
+        log.notices
+            .iter()
+            .any(|(it, at_us)| it.unchecked && it.switch == "b" && *at_us > 31_000_000)
+    );
+}
+
+#[test]
 fn a_late_report_can_make_another_change_the_cause() {
     let trace = trace(
         &[("a", "out")],
@@ -237,6 +254,23 @@ fn a_suspicion_on_a_switch_that_never_catches_up_expires() {
     assert_eq!(
         told(&trace, &trace.run(Settings::new(1000, 50, 1))),
         "safe+unchecked stale expired:b1 audit:a1:loop"
+    );
+}
+
+#[test]
+fn one_that_only_a_rewind_had_leaves_its_change_unchecked() {
+    // The order of the reports hides the black hole, and `out`, which wants the header, stays stale.
+    let changes = [
+        ("out", "deliver", 50.0, 3500.0),
+        ("b", "discard", 100.0, 900.0),
+        ("a", "out", 120.0, 121.0),
+    ];
+    let trace = trace(&[], &changes);
+    let log = trace.run(Settings::new(1000, 50, 1));
+    assert!(
+        log.notices.iter().any(|(it, _)| it.switch == "b" && it.unchecked),
+        "{}",
+        told(&trace, &log)
     );
 }
 

@@ -46,7 +46,7 @@ pub struct Trace {
     pub away_us: Range<u64>,
     /// These switches report no progress, and send each change as a request of its own.
     pub without_progress: Vec<SwitchId>,
-    /// No search is taken to be cheap, as in a wave.
+    /// As in a wave, no search is taken to be cheap, and every step to have very many after it.
     pub is_busy: bool,
     /// At this time every switch signs off, and the trace goes on until its edits and outage are over.
     pub sign_off_us: Option<u64>,
@@ -131,7 +131,7 @@ impl<'a> Service<'a> {
         sequencer.resume(log.roster.clone(), last, now_us);
         let mut reviewer = Reviewer::new(settings, seqs, log.memory.clone());
         if trace.is_busy {
-            reviewer.cheap_steps = 0;
+            (reviewer.cheap_steps, reviewer.most_unreviewed) = (0, 0);
         }
         let fed = log.memory.floor.map_or(0, |floor| floor.0 as usize - 1);
         let inherited = (1..).map(Position).zip(&log.steps).skip(fed);

@@ -21,6 +21,7 @@ const REMEMBER_EVERY_US: u64 = 500_000;
 const MARGIN_US: u64 = 1_000_000;
 const TICK_US: u64 = 1000;
 const CHEAP_STEPS: usize = 2000;
+const MOST_UNREVIEWED: u64 = 1_000_000;
 
 /// What the leader is to do. It puts those that go in the log there in this order.
 #[derive(Debug)]
@@ -44,6 +45,8 @@ pub struct Reviewer {
     /// A search for a firm witness takes back all that its step touches. Over fewer steps than this,
     /// every look at a suspicion has one. Further back, it has one only now and then.
     pub cheap_steps: usize,
+    /// However old a step is, it keeps its claim to a rewind until so many have followed it.
+    pub most_unreviewed: u64,
     timeline: Timeline,
     /// False until the steps of earlier leaders are in `timeline` and `cases`.
     recalled: bool,
@@ -82,6 +85,7 @@ impl Reviewer {
         Self {
             settings,
             cheap_steps: CHEAP_STEPS,
+            most_unreviewed: MOST_UNREVIEWED,
             timeline: Timeline::new(seqs),
             recalled: memory.floor.is_none(),
             cases: Cases::default(),
@@ -296,6 +300,7 @@ impl Reviewer {
             return;
         }
         sequencer.forget_removed(network);
+        self.shed(sequencer);
         self.next_memory_us = sequencer.steady_us() + REMEMBER_EVERY_US;
         let drafts =
             self.drafts.iter().map(|draft| (draft.origin.min(draft.position), draft.cut.1.0));

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Footprint, Network, Position, SwitchId};
 
 use super::{MARGIN_US, Reviewer};
-use crate::review::cases::{Content, Draft, Suspicion};
+use crate::review::cases::{Cases, Content, Draft, Suspicion};
 use crate::review::pace::REWIND_EVERY_US;
 use crate::review::{Found, Review, Task};
 use crate::settings::{look_ahead_us, settled_us};
@@ -16,6 +16,11 @@ use crate::{Sequencer, Stamp};
 
 /// A limit on the depth of rewinds lapses after this long.
 const LONGEST_LIMIT_US: u64 = 60_000_000;
+/// A step that has waited for its rewind this much longer than the rewind window is given up as unchecked,
+/// if the log has gone far on. Otherwise rewinds that can't keep up would keep more and more of the past.
+const LONGEST_WAIT_US: u64 = 30_000_000;
+/// No rewind starts while this many notices wait to be published.
+const MOST_DRAFTS: usize = 10_000;
 /// Audits get one part in this many of the time.
 const AUDIT_SHARE: u64 = 20;
 /// A rewind names this many unchecked changes, and counts the rest, so that findings don't queue.
@@ -47,7 +52,11 @@ impl Reviewer {
         let is_taken = self.passes.iter().any(|pass| pass.lane == lane);
         let must_rest =
             lane == Lane::Main && !self.pace.allows_rewind(began_us, sequencer.has_backlog());
-        if is_taken || must_rest || began_us < self.next_pass_us[lane as usize] {
+        if is_taken
+            || must_rest
+            || self.drafts.len() >= MOST_DRAFTS
+            || began_us < self.next_pass_us[lane as usize]
+        {
             return;
         }
         let audit = (lane == Lane::Main).then(|| self.plan_audit(sequencer)).flatten();
@@ -78,6 +87,21 @@ impl Reviewer {
                 let at_us = self.timeline.get(position).expect("it is past the first").at_us;
                 self.cases.question(position, at_us, topics, by);
             }
+        }
+    }
+
+    /// Gives up the steps that rewinds have fallen too far behind.
+    pub(super) fn shed<T>(&mut self, sequencer: &Sequencer<T>) {
+        let old_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + LONGEST_WAIT_US);
+        let far = Position(sequencer.position().0.saturating_sub(self.most_unreviewed));
+        let Cases { late, fresh, .. } = &mut self.cases;
+        let mut shed =
+            Vec::from_iter(late.extract_if(..far, |_, it| it.as_of_us() < old_us).map(|it| it.0));
+        while let Some((position, _)) = fresh.pop_front_if(|it| it.0 < far && it.1.at_us < old_us) {
+            shed.push(position);
+        }
+        if let Some(&first) = shed.iter().min() {
+            self.draft_unchecked(&shed, sequencer.position(), first);
         }
     }
 
@@ -239,7 +263,9 @@ impl Reviewer {
                         content,
                     }));
                 }
-                self.draft_unchecked(&found, through, origin);
+                let crowded =
+                    Vec::from_iter(found.iter().filter(|it| it.is_crowded).map(|it| it.position));
+                self.draft_unchecked(&crowded, through, origin);
                 for &position in again {
                     let suspicion = self.cases.suspicions.get_mut(&position);
                     let suspicion = suspicion.expect("only its own pass closes it");
@@ -250,8 +276,10 @@ impl Reviewer {
                     }
                     let is_open = !suspicion.awaited.is_empty();
                     if !is_open || suspicion.is_last_look {
-                        let (cut, withdrawal) =
-                            ((through, (u64::MAX, position)), self.cases.close(position, is_open));
+                        let (cut, withdrawal) = (
+                            (through, (u64::MAX, position)),
+                            self.cases.close(position, is_open || crowded.contains(&position)),
+                        );
                         self.drafts.extend(withdrawal.map(|content| Draft {
                             position,
                             cut,
@@ -288,10 +316,9 @@ impl Reviewer {
         }
     }
 
-    fn draft_unchecked(&mut self, found: &[Found], through: Position, origin: Position) {
-        let crowded: Vec<_> = found.iter().filter(|it| it.is_crowded).collect();
+    fn draft_unchecked(&mut self, crowded: &[Position], through: Position, origin: Position) {
         self.crowded += crowded.len() as u64;
-        for (count, &&Found { position, .. }) in (1..=MOST_UNCHECKED).zip(&crowded) {
+        for (count, &position) in (1..=MOST_UNCHECKED).zip(crowded) {
             let others = if count == MOST_UNCHECKED { crowded.len() - count } else { 0 };
             let (cut, content) = ((through, (u64::MAX, position)), Content::Unchecked { others });
             self.drafts.push_back(Draft { position, cut, without: Vec::new(), origin, content });

@@ -1,0 +1,39 @@
+# Silent switches, and alarms without progress reports
+
+## Silence
+
+A source that had been silent for the rewind window was dropped, and its tables were believed again. With an agent killed and its router changed, the gate
+recorded a real loop as `safe`. That timeout also hid three faults, each of which would have become a switch that is stale for good, or one trusted wrongly:
+
+- A sign-off that a leader died with was never sent again. Gateways now repeat their last sign-offs to each new leader, and the roster drops those that it has seen.
+- The end of a submitted file signed off a switch that had an agent. It now ends only a source that has sent no progress reports.
+- The set of sources was logged after the changes, and not at all until a new leader had read the window back. It is now logged first, in pages of 128 switches.
+
+An administrator has two words. *Retire* is an event: it signs the switch off and forgets its refused reports, and any later report makes it a source again.
+*Vouch* is a state with an end, which covers whatever happens meanwhile. One command with an optional end was the other option, but a switch that is
+trusted without end while it sends reports is the fault that this was to mend.
+
+## No progress reports
+
+Two timed changes, sent in reverse as two requests, got a final `unsafe` for a state that never existed.
+
+- **Hold every such change for `--max-wait-ms`.** Both would be `safe`, but each safe change would wait too.
+- **Hold only alarms,** and judge one again if an earlier change comes later still. This was chosen.
+
+Which alarms wait was first guessed on the leader: a loop by its hops, and any other kind if any switch reported no progress. But in a generated wave 12 switches
+of 1,892 never report, so every black hole waited. Now the shards are asked, with those switches doubted like stale ones, and only an alarm that isn't firm then waits.
+
+## Held changes
+
+With two log nodes paused for 40 s, 80,000 changes tied by `after` came as one backlog for each gateway. The search for cycles was long in both directions, for each of them.
+
+- **Search later, in batches,** is linear, but a refusal must come before the `seq` is sent again, and `check` would have to know when to search.
+- **Keep a topological order,** and search only between the ends of a wait that contradicts it. This was turned down [once](black-box-check.md), since mending the order can move every
+  change. With a search from both ends in turn only the smaller side moves, which bounds the total by the 1.5th power of the waits. 60,000 changes in five orders of arrival, random
+  among them, take about two seconds in all in a test build.
+
+## Cycles that only another order has
+
+A loop's finding can last while its cycle changes, and the first cycle may turn on the order of two close changes. Reporting only cycles that last, or that every order has, was
+tried on the four seeds known to show it. It had no phantom, but missed a real loop in seed 23002701: the order in question may be the true one. So such a witness is
+used only if no cut has a better one, and the finding then says `unsure_cycle`. Three of the four seeds still show a cycle that never was, and each says so.
