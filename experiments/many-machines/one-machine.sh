@@ -11,7 +11,7 @@ here=$(dirname "$0") dir=$(mktemp -d) port=${PORT:-24000} lead=${LEAD:-25}
 "$hopcheck" up --dir "$dir/cluster" --network "$dir/network.json" --port "$port" > "$dir/up" 2>&1 &
 up=$!
 trap 'kill $up; wait $up; rm -r "$dir"' EXIT
-until grep -q ^ready "$dir/up"; do sleep 0.2; done
+until grep -q ^ready "$dir/up"; do kill -0 $up; sleep 0.2; done
 server=127.0.0.1:$port,127.0.0.1:$((port + 1))
 "$player" "$server" - larkspur "$scale" load
 ticks() {
