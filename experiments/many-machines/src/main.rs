@@ -8,6 +8,8 @@
 //! ```
 //!
 //! Each switch has a connection, or with `POOLED=1` each thread has one for all its switches.
+//! `BROAD` is a share of the changes, or from 1 up a number a second. With `KEEP=FILE` the waves are
+//! kept there, for later runs with the same arguments, and a start of 0 only makes them.
 //! It prints a line of JSON for each second, with histograms that can be added up over machines.
 
 use std::collections::BTreeMap;
@@ -22,9 +24,9 @@ use hopcheck_client::replay::{Replay, Trace};
 use hopcheck_client::{Client, Event, SessionOptions, Target};
 use hopcheck_model::input::Input;
 use hopcheck_model::json::Json;
-use hopcheck_model::{Outcome, Verdict};
-use hopcheck_workload::{Kinds, Scenario, Shape, Spec, Workload};
-use serde::Serialize;
+use hopcheck_model::{Kind, Outcome, Verdict};
+use hopcheck_workload::{Scenario, Shape, Spec, Workload};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
 #[global_allocator]
@@ -32,9 +34,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PATIENCE_US: i64 = 8_000_000;
 
+/// One thread's lines.
+type Share = (Vec<Bytes>, Vec<Label>);
+
+#[derive(Serialize, Deserialize)]
 struct Label {
     at_us: u64,
-    kinds: Kinds,
+    kinds: Vec<Kind>,
     is_broad: bool,
 }
 
@@ -87,30 +93,23 @@ fn main() -> anyhow::Result<()> {
     };
     let (index, count, threads): (usize, usize, usize) =
         (index.parse()?, count.parse()?, threads.parse()?);
-    let mut shares: Vec<(Vec<Bytes>, Vec<Label>)> =
-        (0..threads).map(|_| Default::default()).collect();
-    let (mut wave, mut offset_us) = (workload.wave(), 0);
-    for stage in stages {
-        let (rate, seconds) = stage.split_once(':').context("a stage is RATE:SECONDS")?;
-        for _ in 0..seconds.parse()? {
-            let second =
-                Scenario { rate: rate.parse()?, broad: broad.parse()?, ..Scenario::wave(1.0) };
-            for mut event in wave.run(&second) {
-                let switch = event.change.switch.index();
-                if switch % count == index {
-                    let (lines, labels) = &mut shares[switch / count % threads];
-                    event.change.at_us = event.change.at_us.map(|at_us| at_us + offset_us);
-                    let line = Json(workload.network(), &event.change).to_string();
-                    lines.push(line.into_bytes().into_boxed_slice().into());
-                    let at_us = event.change.at_us.unwrap_or_default();
-                    labels.push(Label { at_us, kinds: event.kinds, is_broad: event.broad });
-                }
-            }
-            offset_us += 1_000_000;
+    let keep = std::env::var_os("KEEP");
+    let shares: Vec<Share> = match keep.as_ref().and_then(|file| std::fs::read(file).ok()) {
+        Some(kept) => postcard::from_bytes(&kept)?,
+        None => {
+            let shares = make(&workload, [index, count, threads], broad.parse()?, stages)?;
+            keep.map(|file| std::fs::write(file, postcard::to_stdvec(&shares).unwrap()))
+                .transpose()?;
+            shares
         }
+    };
+    if start_s == "0" {
+        return Ok(());
     }
+    let length_us =
+        shares.iter().filter_map(|it| it.1.last()).map(|it| it.at_us).max().unwrap_or(0);
     let start_us = start_s.parse::<i64>()? * 1_000_000;
-    let end_us = start_us + offset_us as i64 + PATIENCE_US;
+    let end_us = start_us + length_us as i64 + PATIENCE_US;
     std::thread::scope(|scope| {
         let play = |(thread, (lines, labels))| {
             let target = &target;
@@ -120,6 +119,41 @@ fn main() -> anyhow::Result<()> {
         let playing: Vec<_> = shares.into_iter().enumerate().map(play).collect();
         playing.into_iter().try_for_each(|it| it.join().unwrap())
     })
+}
+
+fn make(
+    workload: &Workload,
+    [index, count, threads]: [usize; 3],
+    broad: f64,
+    stages: &[String],
+) -> anyhow::Result<Vec<Share>> {
+    let mut shares: Vec<Share> = (0..threads).map(|_| Default::default()).collect();
+    let (mut wave, mut offset_us) = (workload.wave(), 0);
+    for stage in stages {
+        let (rate, seconds) = stage.split_once(':').context("a stage is RATE:SECONDS")?;
+        let rate: f64 = rate.parse()?;
+        let broad = if broad < 1.0 { broad } else { broad / rate };
+        for _ in 0..seconds.parse()? {
+            let second = Scenario { rate: rate as _, broad, ..Scenario::wave(1.0) };
+            for mut event in wave.run(&second) {
+                let switch = event.change.switch.index();
+                if switch % count == index {
+                    let (lines, labels) = &mut shares[switch / count % threads];
+                    event.change.at_us = event.change.at_us.map(|at_us| at_us + offset_us);
+                    let line = Json(workload.network(), &event.change).to_string();
+                    lines.push(line.into_bytes().into_boxed_slice().into());
+                    let at_us = event.change.at_us.unwrap_or_default();
+                    labels.push(Label {
+                        at_us,
+                        kinds: event.kinds.to_vec(),
+                        is_broad: event.broad,
+                    });
+                }
+            }
+            offset_us += 1_000_000;
+        }
+    }
+    Ok(shares)
 }
 
 fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
