@@ -7,6 +7,7 @@ mod datagram;
 mod heading;
 mod key;
 mod numbered;
+mod pieces;
 mod verdict;
 
 use std::time::{Duration, SystemTime};
@@ -17,6 +18,7 @@ pub use generated::*;
 pub use heading::Heading;
 pub use key::Key;
 pub use numbered::Numbered;
+pub use pieces::MOST_REPLY_BYTES;
 
 mod generated {
     tonic::include_proto!("hopcheck.v1");

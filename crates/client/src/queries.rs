@@ -31,11 +31,11 @@ impl Client {
     ) -> Result<Vec<String>, Error> {
         let attempt = async |route: Route| {
             let mut responses = call(route.stub).await?.into_inner();
-            let mut lines = Vec::new();
+            let mut whole = JsonLines::default();
             while let Some(response) = responses.message().await? {
-                lines.extend(response.lines);
+                whole.join(response);
             }
-            Ok(lines)
+            Ok(whole.lines)
         };
         self.gateways.persist(Some(PATIENCE), attempt).await
     }

@@ -18,7 +18,10 @@ impl Client {
         let attempt = async |mut route: Route| {
             let mut responses = route.stub.tables(request.clone()).await?.into_inner();
             loop {
-                let response = responses.message().await?.ok_or_else(Failure::ended_early)?;
+                let mut response = TablesResponse { continues: true, ..Default::default() };
+                while response.continues {
+                    response.join(responses.message().await?.ok_or_else(Failure::ended_early)?);
+                }
                 request.position = response.position.or(request.position);
                 let is_last = response.complete;
                 take(response).map_err(Error::from)?;

@@ -2,10 +2,12 @@
 
 use hopcheck_api::{
     ChangesRequest, ChangesResponse, EditRequest, InverseRequest, InverseResponse, JsonLines,
+    MOST_REPLY_BYTES,
 };
 use hopcheck_messages::{EditFile, GateMode, Reply, Request};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Seq, Verdict};
+use prost::Message;
 use tonic::Status;
 
 use crate::questions::{Lines, Questions, json};
@@ -52,7 +54,9 @@ impl Questions {
                     changes.map(|all| all.iter().map(|it| json(&Json(network, it))).collect());
                 Some(ChangesResponse {
                     last_seq: last.0,
-                    changes: lines.map(|lines| JsonLines { lines }),
+                    changes: lines
+                        .map(|lines| JsonLines { lines, continues: false })
+                        .filter(|it| it.encoded_len() <= MOST_REPLY_BYTES),
                 })
             })
         });

@@ -30,16 +30,7 @@ fn peer<T>(request: &Request<T>) -> Peer {
 }
 
 fn lines(lines: Lines) -> Answer<JsonLines> {
-    let (mut messages, mut bytes) = (Vec::<JsonLines>::new(), BATCH_BYTES);
-    for line in lines? {
-        if bytes >= BATCH_BYTES {
-            bytes = 0;
-            messages.push(JsonLines::default());
-        }
-        bytes += line.len();
-        messages.last_mut().expect("one was just made").lines.push(line);
-    }
-    Ok(Response::new(stream::iter(messages).map(Ok).boxed()))
+    Ok(Response::new(stream::iter(JsonLines::pack(lines?)).map(Ok).boxed()))
 }
 
 impl Peer {
@@ -259,7 +250,9 @@ impl Hopcheck for Service {
     }
 
     async fn tables(&self, request: Request<TablesRequest>) -> Answer<TablesResponse> {
-        Ok(Response::new(self.0.questions.tables(request.into_inner())))
+        let split = |it: TablesResponse| stream::iter(it.split()).map(Ok);
+        let whole = self.0.questions.tables(request.into_inner());
+        Ok(Response::new(whole.map_ok(split).try_flatten().boxed()))
     }
 
     async fn pulse(&self, _: Request<PulseRequest>) -> Answer<PulseResponse> {
