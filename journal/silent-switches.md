@@ -32,6 +32,8 @@ With two log nodes paused for 40 s, 80,000 changes tied by `after` came as one b
   change. With a search from both ends in turn only the smaller side moves, which bounds the total by the 1.5th power of the waits. 60,000 changes in five orders of arrival, random
   among them, take about two seconds in all in a test build.
 
+On a loopback cluster, with 2,000 such changes a second for 55 s, the old build had answered 9,631 of 110,000 by 40 s after the pause. Now all are answered, and waits are under 100 ms again 1.1 s after it.
+
 ## Cycles that only another order has
 
 A loop's finding can last while its cycle changes, and the first cycle may turn on the order of two close changes. Reporting only cycles that last, or that every order has, was

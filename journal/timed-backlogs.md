@@ -33,6 +33,9 @@ Two details came from working through the timed wave's own stalls. A rule of "wa
 end each second. So the crowd has to move at a rate that single stalls can't reach. And a crowd crosses the deadline over 30 ms or so, a few
 percent in each round, so sources that were only just passed count toward it.
 
+A third came from a busy host, where the wave's p99 was 243 ms against the old build's 117. A crowd was always a little late there, and each switch that really
+stalled then held the watermark for the full 200 ms. Now one that has been silent half as long again as the rest of the crowd is passed.
+
 ## What is left to rewinds
 
 A crowd that was really silent still comes back late. Rewinds then wait for the flood to end, take a quarter of the time while verdicts are behind, and

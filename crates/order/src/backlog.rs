@@ -13,10 +13,19 @@ const MOVING_SHARE: usize = 200;
 const LEAST_MOVING: usize = 16;
 /// Long enough for clients to leave a gateway that has stopped.
 const QUIET_US: u64 = 200_000;
+/// The crowd's silence is remembered for this long, for the last of the crowd to be read.
+const STRAGGLE_US: u64 = 15_000;
 /// A crowd that stays behind for this long has slow clocks or slow links, and goes stale after all.
 const LONGEST_US: u64 = 90_000_000;
 /// A leader wakes more often than this, so it wasn't listening for the rest of a longer gap.
 const LONGEST_TICK_US: u64 = 25_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Source {
+    advanced_us: u64,
+    /// It counts as catching up until then.
+    moving_until_us: u64,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Backlog {
@@ -31,8 +40,9 @@ pub(crate) struct Backlog {
     since_us: Option<u64>,
     /// The time that it is behind.
     target_us: u64,
-    /// For each source, until when it counts as moving.
-    moving_until_us: Vec<u64>,
+    /// For how long all but a few of the crowd had been silent at most, and when that was.
+    silence: (u64, u64),
+    sources: Vec<Source>,
 }
 
 impl Backlog {
@@ -45,9 +55,10 @@ impl Backlog {
 
     /// A source has reported more than `before_us`.
     pub fn handle_advance(&mut self, index: usize, before_us: u64) {
+        self.sources.resize(self.sources.len().max(index + 1), Source::default());
+        self.sources[index].advanced_us = self.listened_us;
         if self.since_us.is_some() && before_us < self.target_us {
-            self.moving_until_us.resize(self.moving_until_us.len().max(index + 1), 0);
-            self.moving_until_us[index] = self.listened_us + QUIET_US;
+            self.sources[index].moving_until_us = self.listened_us + QUIET_US;
         }
     }
 
@@ -67,20 +78,26 @@ impl Backlog {
         }
         self.target_us = target_us;
         let since_us = *self.since_us.get_or_insert(self.listened_us);
-        if self.listened_us < since_us + QUIET_US {
-            return behind.iter().map(|it| it.1).min().unwrap_or(target_us);
-        }
-        let moving = self.moving_until_us.iter().filter(|&&it| it > self.listened_us).count();
-        if moving < (sources / MOVING_SHARE).max(LEAST_MOVING) {
+        let moving = self.sources.iter().filter(|it| it.moving_until_us > self.listened_us).count();
+        if self.listened_us >= since_us + QUIET_US
+            && moving < (sources / MOVING_SHARE).max(LEAST_MOVING)
+        {
             self.since_us = None;
         }
         if !self.is_awaited() {
             return target_us;
         }
-        // A few that have really stalled don't keep the rest of the backlog from being judged.
-        let is_moving = |index: usize| self.moving_until_us.get(index) > Some(&self.listened_us);
-        let waits_for_all = behind.iter().filter(|it| !is_moving(it.0)).count() >= few;
-        let awaited = behind.iter().filter(|it| waits_for_all || is_moving(it.0));
+        // A few that have been silent for much longer than the rest have really stalled.
+        let silence_us = |index: usize| {
+            self.listened_us - self.sources.get(index).map_or(0, |it| it.advanced_us)
+        };
+        let mut all: Vec<u64> = behind.iter().map(|it| silence_us(it.0)).collect();
+        let usual_us = *all.select_nth_unstable(behind.len() - few).1;
+        if usual_us >= self.silence.0 || self.silence.1 + STRAGGLE_US <= self.listened_us {
+            self.silence = (usual_us, self.listened_us);
+        }
+        let longest_us = self.silence.0 * 3 / 2 + STRAGGLE_US;
+        let awaited = behind.iter().filter(|it| silence_us(it.0) <= longest_us);
         awaited.map(|it| it.1).min().unwrap_or(target_us)
     }
 }

@@ -96,3 +96,14 @@ fn switches_that_stall_one_by_one_do_not_prolong_the_wait_for_a_backlog() {
     let slow = prompt.filter(|&ms| outcome.waits_ms[ms].is_none_or(|it| it > 60));
     assert!(slow.count() <= 3);
 }
+
+#[test]
+fn nor_the_wait_for_a_gateway_that_is_always_a_little_late() {
+    let is_stalled = |switch: usize, ms: u64| (0..3000).contains(&(ms as i64 - switch as i64 * 50));
+    let outcome = run(0..0, |switch, ms| {
+        !is_stalled(switch, ms) && (switch % 2 == 0 || (ms + switch as u64 / 2) % 80 < 8)
+    });
+    let prompt = (1000..2800).filter(|&ms| ms * 7 % SWITCHES >= 120);
+    let longest_ms = prompt.map(|ms| outcome.waits_ms[ms].unwrap()).max().unwrap();
+    assert!(longest_ms <= 150, "{longest_ms}");
+}
