@@ -1,12 +1,13 @@
 //! A router's routes, interfaces and policy as they are now, and their lowering to the model.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
 use hopcheck_feeds::linux::{self, IpLink, IpNextHop, IpRoute, Links};
-use hopcheck_feeds::{Device, Peer, Surroundings};
+use hopcheck_feeds::{Device, Directory, Peer, Surroundings};
 use hopcheck_model::{Family, Name, Network, Op, Port, Prefix, SwitchId, Tables};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType, RouteVia};
 
@@ -16,6 +17,7 @@ use crate::netlink::{self, ip};
 const DEAD: u32 = 1;
 const ON_LINK: u32 = 4;
 const LINK_DOWN: u32 = 16;
+const KERNEL: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Hop {
@@ -30,8 +32,11 @@ pub struct Route {
     pub table: u32,
     pub metric: u32,
     pub kind: RouteType,
-    /// It selects by source or TOS.
-    pub is_selective: bool,
+    pub protocol: u8,
+    pub from: Option<Prefix>,
+    pub tos: u8,
+    /// IPv6's choice among routes of one metric, in the word that `ip` has for it.
+    pub preference: Option<String>,
     pub hops: Vec<Hop>,
     pub next_hop_id: Option<u32>,
 }
@@ -43,7 +48,10 @@ impl Route {
             table: header.table.into(),
             metric: 0,
             kind: header.kind,
-            is_selective: header.tos != 0 || header.source_prefix_length != 0,
+            protocol: header.protocol.into(),
+            from: None,
+            tos: header.tos,
+            preference: None,
             hops: vec![hop(0, header.flags.bits(), &message.attributes)],
             next_hop_id: None,
         };
@@ -51,6 +59,15 @@ impl Route {
             match attribute {
                 RouteAttribute::Table(table) => route.table = *table,
                 RouteAttribute::Priority(metric) => route.metric = *metric,
+                RouteAttribute::Source(address) => {
+                    let length = header.source_prefix_length;
+                    route.from = ip(address)
+                        .map(Family::split)
+                        .map(|(family, bits)| Prefix::new(family, bits, length));
+                }
+                RouteAttribute::Preference(it) => {
+                    route.preference = Some(format!("{it:?}").to_lowercase())
+                }
                 RouteAttribute::NhId(id) => route.next_hop_id = Some(*id),
                 RouteAttribute::MultiPath(hops) => {
                     route.hops = hops
@@ -67,23 +84,26 @@ impl Route {
     fn describe(&self, dst: Prefix, names: &BTreeMap<u32, Name>) -> IpRoute {
         let next_hop = |hop: &Hop| IpNextHop {
             dev: names.get(&hop.interface).cloned(),
-            gateway: hop.gateway.map(|it| it.to_string()).unwrap_or_default(),
-            flags: [(DEAD, "dead"), (ON_LINK, "onlink"), (LINK_DOWN, "linkdown")]
-                .iter()
-                .filter(|it| hop.flags & it.0 != 0)
-                .map(|it| it.1.into())
-                .collect(),
-            encap: hop.encapsulates.then(Default::default),
-            ..IpNextHop::default()
+            gateway: hop.gateway,
+            is_dead: hop.flags & DEAD != 0,
+            is_on_link: hop.flags & ON_LINK != 0,
+            lacks_carrier: hop.flags & LINK_DOWN != 0,
+            oddity: hop.encapsulates.then(|| "it encapsulates by a lightweight tunnel".into()),
         };
         IpRoute {
-            kind: Some(format!("{:?}", self.kind).to_lowercase()),
-            dst: dst.to_string(),
-            from: self.is_selective.then(String::new),
-            table: Some(self.table.to_string()),
+            kind: format!("{:?}", self.kind).to_lowercase(),
+            from: self.from,
+            tos: (self.tos != 0).then(|| self.tos.to_string()),
+            table: self.table.to_string(),
+            protocol: if self.protocol == KERNEL {
+                "kernel".into()
+            } else {
+                self.protocol.to_string()
+            },
             metric: self.metric.into(),
-            nexthops: self.hops.iter().map(next_hop).collect(),
-            ..IpRoute::default()
+            preference: self.preference.clone(),
+            hops: self.hops.iter().map(next_hop).collect(),
+            ..IpRoute::to(dst)
         }
     }
 }
@@ -115,6 +135,8 @@ pub struct Router {
     names: BTreeMap<u32, Name>,
     /// Everything but its routes.
     device: Device,
+    /// Whether, when all was last lowered, one route could alter the filters or another prefix's route.
+    is_interdependent: Cell<bool>,
 }
 
 impl Router {
@@ -220,47 +242,69 @@ impl Router {
         self.names = links.iter().map(|link| (link.ifindex, link.ifname.clone())).collect();
         self.links = Links(links.into_iter().map(|link| (link.ifname.clone(), link)).collect());
         let mut device = Device::default();
-        self.links.describe(&mut device)?;
-        linux::add_rules(&mut device, &output("ip", &["-j", "-4", "rule"])?, Family::V4)?;
-        linux::add_rules(&mut device, &output("ip", &["-j", "-6", "rule"])?, Family::V6)?;
+        self.links.describe(&mut device);
+        linux::add_rules(
+            &mut device,
+            &self.links,
+            &output("ip", &["-j", "-4", "rule"])?,
+            Family::V4,
+        )?;
+        linux::add_rules(
+            &mut device,
+            &self.links,
+            &output("ip", &["-j", "-6", "rule"])?,
+            Family::V6,
+        )?;
+        linux::add_netconf(&mut device, &output("ip", &["-j", "netconf"])?)?;
         linux::add_ruleset(&mut device, &output("nft", &["-j", "list", "ruleset"])?)?;
         self.device = device;
         Ok(())
     }
 
-    /// The tables if there were no routes but those for these prefixes.
-    pub fn tables<'a>(
+    /// Whether [`Self::route_tables`] shows all that comes of these events.
+    pub fn can_lower_apart(&self, events: &[RouteEvent]) -> bool {
+        let is_plain =
+            |it: &RouteEvent| it.route.describe(it.dst, &self.names).is_plain(&self.links);
+        !self.is_interdependent.get() && events.iter().all(is_plain)
+    }
+
+    pub fn tables(&self, network: &Network, switch: SwitchId) -> Tables {
+        let lowered = self.lower(self.routes.keys(), network, switch, Device::tables);
+        self.is_interdependent.set(lowered.is_interdependent);
+        lowered.tables
+    }
+
+    /// The model's routes, if the router had none but those for these prefixes.
+    pub fn route_tables(
+        &self,
+        prefixes: &BTreeSet<Prefix>,
+        network: &Network,
+        switch: SwitchId,
+    ) -> Tables {
+        self.lower(prefixes, network, switch, Device::route_tables)
+    }
+
+    fn lower<'a, T>(
         &self,
         prefixes: impl IntoIterator<Item = &'a Prefix>,
         network: &Network,
         switch: SwitchId,
-    ) -> anyhow::Result<Tables> {
+        lower: fn(&Device, &Surroundings) -> T,
+    ) -> T {
         let mut device = self.device.clone();
         for name in self.held_down.iter().filter_map(|&index| self.port(index)) {
             device.interface(name).is_down = true;
         }
         for &dst in prefixes {
             for route in self.routes.get(&dst).into_iter().flatten() {
-                linux::add_route(
-                    &mut device,
-                    &self.links,
-                    &route.describe(dst, &self.names),
-                    dst.family(),
-                )?;
+                linux::add_route(&mut device, &self.links, &route.describe(dst, &self.names));
             }
         }
-        if self.has_kernel_routes {
-            Family::ALL.into_iter().for_each(|it| linux::add_ways_out_of_vrfs(&mut device, it));
-        }
+        device.vrfs_fall_through.extend(Family::ALL.into_iter().filter(|_| self.has_kernel_routes));
         device.add_own_addresses();
         let linked = network.switch(switch).ports.iter().filter(|(_, port)| **port != Port::Edge);
         let peers = linked.map(|(name, _)| (name.clone(), Peer::default())).collect();
-        Ok(device.tables(&Surroundings {
-            network,
-            peers,
-            addresses: &BTreeSet::new(),
-            may_lack_links: false,
-        }))
+        lower(&device, &Surroundings { network, switch, peers, directory: &Directory::default() })
     }
 }
 

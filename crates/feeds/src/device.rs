@@ -2,27 +2,34 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::Arc;
 
-use anyhow::Context;
-use hopcheck_model::{Family, Filter, Match, Name, Prefix};
+use hopcheck_model::{Action, Family, Hook, Match, Name, Prefix, Unmodelled};
+
+use crate::policy::{Case, Policy};
 
 pub const DEFAULT_VRF: Name = Name::new_static("default");
+/// Where the default VRF's own addresses are.
+pub const LOCAL_TABLE: Table = Table::Other(Name::new_static("local"));
 const DEAD: &str = " (dead)";
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct Device {
     pub name: Name,
     pub interfaces: BTreeMap<Name, Interface>,
     pub routes: Vec<Route>,
-    /// They name no VRF.
-    pub filters: Vec<Filter>,
-    pub gaps: Vec<Gap>,
-    /// From LLDP: an own physical port, and the system and port at its other end.
-    pub neighbours: Vec<(Name, Name, Name)>,
-    /// Where its VXLAN tunnels begin and end.
-    pub tunnel_addresses: BTreeSet<IpAddr>,
-    /// The Linux VRFs in which a lookup that finds nothing doesn't go on to the main table.
-    pub closed_vrfs: BTreeSet<(Name, Family)>,
+    /// Which tables a packet is looked up in, if the dumps say.
+    pub(crate) route_rules: BTreeMap<Family, Vec<RouteRule>>,
+    /// Shared, since the agent copies a device for each event.
+    pub(crate) policy: Arc<Policy>,
+    /// Those that belong to no route or policy. They name no VRF.
+    pub unmodelled: Vec<Unmodelled>,
+    pub neighbours: Vec<Neighbour>,
+    pub tunnels: Vec<Tunnel>,
+    /// The families in which a lookup that finds nothing in a VRF goes on to the main table.
+    pub vrfs_fall_through: BTreeSet<Family>,
+    /// Whether the dumps list its interfaces, beyond naming some in routes.
+    pub lists_interfaces: bool,
     /// An OpenFlow switch originates nothing, and never sends a packet back where it came from.
     pub is_openflow: bool,
 }
@@ -35,11 +42,29 @@ pub struct Interface {
     pub vrf: Option<Name>,
     /// For a subinterface, the interface that carries it.
     pub parent: Option<Name>,
+    pub vlan: Option<u16>,
     /// The bond or bridge that it is a member of. It then routes nothing itself.
     pub master: Option<Name>,
+    /// `None` if the dumps don't say.
+    pub is_bridge: Option<bool>,
     pub addresses: Vec<Address>,
+    /// What else LLDP may call it: other names, and its MAC address.
+    pub aliases: Vec<Name>,
     /// The cabling shows that it leads to a neighbour with no dump.
     pub leads_outside: bool,
+    /// It stands for the way from this interface to one of several neighbours on its segment.
+    pub part_of: Option<Name>,
+    /// The families in which it takes only packets for the device itself.
+    pub does_not_forward: BTreeSet<Family>,
+    pub reverse_path: Option<ReversePath>,
+}
+
+/// An IPv4 packet is dropped unless its source has a route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReversePath {
+    /// By the port that it arrived on.
+    Strict,
+    Loose,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,6 +76,8 @@ pub enum InterfaceKind {
     Loopback,
     Vrf,
     Vxlan,
+    /// GRE, IP in IP, WireGuard and the like.
+    OtherTunnel,
 }
 
 impl InterfaceKind {
@@ -60,6 +87,7 @@ impl InterfaceKind {
             "lo" | "Loopback" => InterfaceKind::Loopback,
             "Management" | "mgmt" => InterfaceKind::Management,
             "Vxlan" => InterfaceKind::Vxlan,
+            "Tunnel" => InterfaceKind::OtherTunnel,
             _ => InterfaceKind::Port,
         }
     }
@@ -73,17 +101,45 @@ pub struct Address {
 }
 
 impl Address {
-    pub fn parse(text: &str) -> anyhow::Result<Address> {
-        let subnet = text.parse()?;
-        Ok(Address { ip: text.split('/').next().unwrap_or_default().parse()?, subnet })
+    pub fn parse(text: &str) -> Option<Address> {
+        Some(Address { ip: text.split('/').next()?.parse().ok()?, subnet: text.parse().ok()? })
     }
+}
+
+/// What LLDP has heard on a physical port.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Neighbour {
+    pub port: Name,
+    pub system: Name,
+    /// The other end's id: a name, an alias, a number or a MAC address.
+    pub port_id: Name,
+    /// Free text, which is often the other end's name.
+    pub description: Name,
+}
+
+/// Where VXLAN packets of one network identifier begin and end. What the dumps don't say is `None`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tunnel {
+    pub interface: Name,
+    pub address: Option<IpAddr>,
+    pub udp_port: Option<u16>,
+    pub vni: Option<u32>,
+    /// The one that its packets are routed in.
+    pub vrf: Option<Name>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Table {
+    /// The default VRF's is Linux's `main`.
+    Vrf(Name),
+    Other(Name),
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Route {
-    pub vrf: Name,
+    pub table: Table,
     pub dst: Prefix,
-    /// Of the routes for one prefix, the lowest forwards.
+    /// Of a table's routes for one prefix, the lowest forwards, and then the first listed.
     pub metric: i64,
     pub target: Target,
 }
@@ -93,15 +149,24 @@ pub enum Target {
     Deliver,
     Discard,
     Deny,
-    /// The subnet of this interface.
+    /// The lookup ends with no route.
+    Missing,
+    /// The lookup goes on to the next table.
+    Throw,
+    /// The destination itself is on this interface.
     Connected(Name),
     Forward(Vec<NextHop>),
     /// VXLAN, to any of these addresses in the default VRF.
-    Tunnel(Vec<IpAddr>),
+    Tunnel {
+        ends: Vec<IpAddr>,
+        from: Box<Tunnel>,
+    },
     /// The routes of another VRF decide.
     Lookup(Name),
     /// It does this, which the model can't express.
     Unmodelled(String),
+    /// It takes only the packets that meet one of these, such as those from one source prefix.
+    Selective(Vec<Match>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -110,17 +175,48 @@ pub struct NextHop {
     pub gateway: Option<IpAddr>,
 }
 
-/// Headers to which a device does something that the model can't express.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Gap {
-    pub id: Name,
-    pub matching: Match,
-    pub why: String,
+/// One of Linux's `ip rule`s.
+#[derive(Clone, Debug)]
+pub(crate) struct RouteRule {
+    pub priority: u64,
+    /// `None` is every packet.
+    pub selects: Option<Vec<Case>>,
+    pub is_inverted: bool,
+    pub action: RuleAction,
 }
 
-impl Gap {
-    pub fn new(id: impl Into<Name>, matching: Match, why: impl ToString) -> Gap {
-        Gap { id: id.into(), matching, why: why.to_string() }
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum RuleAction {
+    /// A route that is shorter than `shortest` counts as none.
+    Lookup {
+        table: Table,
+        shortest: u8,
+    },
+    /// In the table of the packet's VRF, if it is this one or, with `None`, any but the default.
+    OwnVrf(Option<Name>),
+    Goto(u64),
+    End(Action),
+    Unmodelled(String),
+}
+
+impl Route {
+    pub fn new(vrf: Name, dst: Prefix, target: Target) -> Route {
+        Route { table: Table::Vrf(vrf), dst, metric: 0, target }
+    }
+}
+
+impl Target {
+    pub fn unmodelled(why: impl Into<String>) -> Target {
+        Target::Unmodelled(why.into())
+    }
+
+    /// The interfaces that it names.
+    pub fn interfaces(&self) -> Vec<&Name> {
+        match self {
+            Target::Connected(name) => vec![name],
+            Target::Forward(hops) => hops.iter().map(|hop| &hop.interface).collect(),
+            _ => Vec::new(),
+        }
     }
 }
 
@@ -151,38 +247,63 @@ impl Device {
         self.interfaces.iter().filter(|(_, interface)| interface.is_port())
     }
 
+    pub fn kind_of(&self, interface: &str) -> InterfaceKind {
+        self.interfaces.get(interface).map_or(InterfaceKind::Port, |it| it.kind)
+    }
+
+    /// The members of a bond or bridge.
+    pub fn members(&self, master: &Name) -> impl Iterator<Item = &Name> {
+        let all = self.interfaces.iter();
+        all.filter(move |(_, it)| it.master.as_ref() == Some(master)).map(|(name, _)| name)
+    }
+
+    pub fn addresses(&self) -> impl Iterator<Item = IpAddr> {
+        self.interfaces.values().flat_map(|it| &it.addresses).map(|it| it.ip)
+    }
+
     /// Adds a route, and the interfaces that only it names.
     pub fn add_route(&mut self, route: Route) {
-        let names: Vec<&Name> = match &route.target {
-            Target::Connected(name) => vec![name],
-            Target::Forward(hops) => hops.iter().map(|hop| &hop.interface).collect(),
-            _ => Vec::new(),
-        };
-        for name in names.into_iter().filter(|name| !name.ends_with(DEAD)) {
+        for name in route.target.interfaces().into_iter().filter(|name| !is_dead(name)) {
             if !self.interfaces.contains_key(name) {
-                self.interface(name).vrf = Some(route.vrf.clone());
+                let vrf = if let Table::Vrf(vrf) = &route.table { Some(vrf.clone()) } else { None };
+                self.interface(name).vrf = vrf;
             }
         }
         self.routes.push(route);
     }
 
-    /// For formats whose routes leave out the device's own addresses.
+    /// Declares that packets may do anything at this hook.
+    pub fn add_unmodelled(
+        &mut self,
+        id: impl Into<Name>,
+        matching: Match,
+        hook: Option<Hook>,
+        why: impl Into<String>,
+    ) {
+        self.unmodelled.push(Unmodelled { id: id.into(), matching, hook, why: why.into() });
+    }
+
+    /// For dumps whose routes may leave out the device's own addresses.
     pub fn add_own_addresses(&mut self) {
         for interface in self.interfaces.values().filter(|interface| !interface.is_down) {
+            let vrf = interface.vrf.clone().filter(|it| *it != DEFAULT_VRF);
             for address in &interface.addresses {
-                let (vrf, dst) = (interface.vrf(), host(address.ip));
-                self.routes.push(Route { vrf, dst, metric: i64::MIN, target: Target::Deliver });
+                let (table, dst) = (vrf.clone().map_or(LOCAL_TABLE, Table::Vrf), host(address.ip));
+                self.routes.push(Route { table, dst, metric: i64::MIN, target: Target::Deliver });
             }
         }
     }
 
     pub fn vrfs(&self) -> BTreeSet<Name> {
-        let looked_up = self.routes.iter().filter_map(|route| match &route.target {
-            Target::Lookup(vrf) => Some(vrf.clone()),
-            _ => None,
-        });
-        let own = self.routes.iter().map(|route| route.vrf.clone());
-        own.chain(looked_up).chain(self.interfaces.values().map(Interface::vrf)).collect()
+        let mut vrfs = BTreeSet::from([&DEFAULT_VRF].map(Name::clone));
+        for route in &self.routes {
+            let looked_up = if let Target::Lookup(vrf) = &route.target { Some(vrf) } else { None };
+            let own = if let Table::Vrf(vrf) = &route.table { Some(vrf) } else { None };
+            vrfs.extend(own.into_iter().chain(looked_up).cloned());
+        }
+        vrfs.extend(self.interfaces.values().map(Interface::vrf));
+        vrfs.extend(self.tunnels.iter().filter_map(|it| it.vrf.clone()));
+        vrfs
     }
 }
 
@@ -192,16 +313,24 @@ pub fn dead_port(port: &str) -> Name {
     format!("{port}{DEAD}").into()
 }
 
+pub fn is_dead(port: &str) -> bool {
+    port.ends_with(DEAD)
+}
+
 pub fn host(ip: IpAddr) -> Prefix {
     let (family, bits) = Family::split(ip);
     Prefix::host(family, bits)
 }
 
-pub fn prefix(text: &str) -> anyhow::Result<Prefix> {
-    text.parse().with_context(|| format!("in the destination {text:?}"))
+pub fn is_host(prefix: Prefix) -> bool {
+    prefix.length() == prefix.family().width()
+}
+
+pub fn is_link_local(ip: IpAddr) -> bool {
+    matches!(ip, IpAddr::V6(it) if it.is_unicast_link_local())
 }
 
 /// A next hop's address. Formats write "none" as nothing, or as all zeros.
 pub fn gateway(text: &str) -> Option<IpAddr> {
-    text.parse().ok().filter(|ip: &IpAddr| !ip.is_unspecified())
+    text.trim().parse().ok().filter(|ip: &IpAddr| !ip.is_unspecified())
 }

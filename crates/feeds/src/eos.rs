@@ -1,23 +1,33 @@
 //! Arista EOS: `show ip route vrf all | json` and `show interfaces | json`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use hopcheck_model::Name;
+use anyhow::Context;
+use hopcheck_model::{Family, Name, Prefix};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 
-use crate::device::{Address, Device, InterfaceKind, NextHop, Route, Target, gateway, prefix};
+use crate::device::{Address, DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, Tunnel};
+use crate::device::{dead_port, gateway};
 use crate::files::{self, Dumps};
 
-#[derive(Deserialize)]
-struct Routes {
-    vrfs: BTreeMap<Name, Vrf>,
-}
+/// These say how a route was chosen, or what would take its place.
+const HARMLESS_IN_ROUTE: [&str; 6] =
+    ["directlyConnected", "kernelProgrammed", "metric", "preference", "backupVias", "tag"];
+const HARMLESS_IN_VIA: [&str; 5] =
+    ["routerMac", "localInterface", "interfaceDescription", "vrf", "weight"];
 
+/// Without `vrf all`, the IPv6 command prints the default VRF's object alone.
 #[derive(Deserialize)]
-struct Vrf {
-    routes: BTreeMap<String, EosRoute>,
+#[serde(rename_all = "camelCase")]
+struct Routes<'a> {
+    vrfs: Option<BTreeMap<Name, Routes<'a>>>,
+    #[serde(borrow)]
+    routes: Option<BTreeMap<String, &'a RawValue>>,
+    #[serde(default)]
+    routing_disabled: bool,
 }
 
 #[derive(Deserialize)]
@@ -25,9 +35,13 @@ struct Vrf {
 struct EosRoute {
     route_type: String,
     route_action: String,
+    #[serde(default)]
+    route_leaked: bool,
     hardware_programmed: Option<bool>,
     #[serde(default)]
     vias: Vec<Via>,
+    #[serde(flatten)]
+    others: BTreeMap<String, IgnoredAny>,
 }
 
 #[derive(Default, Deserialize)]
@@ -36,6 +50,7 @@ struct Via {
     interface: Option<Name>,
     nexthop_addr: String,
     vtep_addr: Option<IpAddr>,
+    vni: Option<u32>,
     /// Labels, tunnel descriptors and whatever else a later release adds.
     #[serde(flatten)]
     others: BTreeMap<String, IgnoredAny>,
@@ -46,15 +61,21 @@ struct Interfaces {
     interfaces: BTreeMap<Name, EosInterface>,
 }
 
+/// Its other fields are counters and the settings of the link layer.
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
 struct EosInterface {
     line_protocol_status: String,
     forwarding_model: String,
+    physical_address: String,
     interface_address: Vec<Addresses>,
     interface_address_ip6: Addresses6,
     interface_membership: String,
     src_ip_addr: String,
+    src_ip_addr_v6: String,
+    v_arp_vtep_addr: String,
+    udp_port: Option<u16>,
+    vrf_to_vni_map: BTreeMap<Name, u32>,
 }
 
 #[derive(Default, Deserialize)]
@@ -63,12 +84,14 @@ struct Addresses {
     primary_ip: Ip,
     virtual_ip: Ip,
     secondary_ips_ordered_list: Vec<Ip>,
+    virtual_secondary_ips_ordered_list: Vec<Ip>,
     unnumbered_intf: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
 struct Addresses6 {
+    link_local_ip6: Ip,
     global_unicast_ip6s: Vec<Ip>,
 }
 
@@ -78,84 +101,169 @@ struct Ip {
     address: String,
     mask_len: u8,
     /// For IPv6, in place of the length.
-    subnet: Option<String>,
+    subnet: Option<Prefix>,
+    dadfailed: bool,
 }
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.each(&["interfaces.json"], |text| {
-        files::json::<Interfaces>(text)?
-            .interfaces
-            .into_iter()
-            .try_for_each(|(name, it)| add_interface(device, &name, it))
-    })?;
-    dumps.require(&["routes.json", "routes6.json"], |text| {
-        for (vrf, table) in files::json::<Routes>(text)?.vrfs {
-            for (dst, route) in table.routes {
-                let target = target(route);
-                // Only routes tell which VRF an interface is in.
-                if let Target::Connected(name) = &target {
-                    device.interface(name).vrf.get_or_insert(vrf.clone());
-                }
-                device.add_route(Route { vrf: vrf.clone(), dst: prefix(&dst)?, metric: 0, target });
-            }
-        }
+        let interfaces = files::json::<Interfaces>(text)?.interfaces;
+        interfaces.into_iter().for_each(|(name, it)| add_interface(device, &name, it));
         Ok(())
     })?;
+    let (mut disabled, mut users, mut any) = (BTreeSet::new(), BTreeMap::new(), false);
+    for (name, family) in [("routes.json", Family::V4), ("routes6.json", Family::V6)] {
+        any |= dumps.each(&[name], |text| {
+            let mut dump: Routes = serde_json::from_str(text)?;
+            for (vrf, table) in dump.vrfs.take().unwrap_or_else(|| [(DEFAULT_VRF, dump)].into()) {
+                let routes = table.routes.context("it is not `show ip route vrf all | json`")?;
+                let family =
+                    routes.keys().find_map(|it| it.parse().ok()).map_or(family, Prefix::family);
+                disabled.extend(table.routing_disabled.then(|| (vrf.clone(), family)));
+                routes
+                    .into_iter()
+                    .for_each(|(dst, route)| add_route(device, &vrf, &dst, route, &mut users));
+            }
+            Ok(())
+        })?;
+    }
+    anyhow::ensure!(any, "it has no routes.json or routes6.json");
+    // Only routes tell which VRF an interface is in: its own subnet's, or else those of all that use it.
+    for (name, vrfs) in users {
+        let best =
+            Vec::from_iter(vrfs.iter().filter(|it| Some(it.0) == vrfs.last().map(|it| it.0)));
+        if let ([(_, vrf)], Some(interface)) = (&best[..], device.interfaces.get_mut(&name)) {
+            interface.vrf = Some(vrf.clone());
+        }
+    }
+    for interface in device.interfaces.values_mut() {
+        let vrf = interface.vrf();
+        interface.does_not_forward.extend(disabled.iter().filter(|it| it.0 == vrf).map(|it| it.1));
+    }
     device.add_own_addresses();
     Ok(())
 }
 
-fn add_interface(device: &mut Device, name: &str, dump: EosInterface) -> anyhow::Result<()> {
-    device.tunnel_addresses.extend(gateway(&dump.src_ip_addr));
+/// `users` has the VRFs whose own routes use each interface, and whether by a connected route.
+fn add_route(
+    device: &mut Device,
+    vrf: &Name,
+    dst: &str,
+    route: &RawValue,
+    users: &mut BTreeMap<Name, BTreeSet<(bool, Name)>>,
+) {
+    let Ok(dst) = dst.parse() else { return files::add_unread(device, "routes", dst) };
+    let route = files::json::<EosRoute>(route.get()).ok();
+    let target =
+        route.as_ref().map_or(Target::unmodelled("it can't be read"), |it| target(device, it));
+    for route in route.iter().filter(|it| !it.route_leaked) {
+        for interface in route
+            .vias
+            .iter()
+            .filter(|it| !it.others.contains_key("vrf"))
+            .filter_map(|it| it.interface.clone())
+        {
+            users
+                .entry(interface)
+                .or_default()
+                .insert((route.route_type == "connected", vrf.clone()));
+        }
+    }
+    device.add_route(Route::new(vrf.clone(), dst, target));
+}
+
+fn add_interface(device: &mut Device, name: &str, dump: EosInterface) {
+    device.lists_interfaces = true;
+    let ends = [&dump.src_ip_addr, &dump.src_ip_addr_v6, &dump.v_arp_vtep_addr].into_iter();
+    for address in ends
+        .filter_map(|it| gateway(it))
+        .filter(|_| InterfaceKind::by_name(name) == InterfaceKind::Vxlan)
+    {
+        let any = Tunnel {
+            interface: name.into(),
+            address: Some(address),
+            udp_port: dump.udp_port,
+            ..Tunnel::default()
+        };
+        let mapped = dump.vrf_to_vni_map.iter().map(|(vrf, &vni)| Tunnel {
+            vni: Some(vni),
+            vrf: Some(vrf.clone()),
+            ..any.clone()
+        });
+        device.tunnels.extend(mapped.chain(dump.vrf_to_vni_map.is_empty().then(|| any.clone())));
+    }
     let interface = device.interface(name);
-    interface.is_down = dump.line_protocol_status != "up";
+    interface.is_down = !matches!(dump.line_protocol_status.as_str(), "up" | "");
     interface.parent = name.split_once('.').map(|(parent, _)| parent.into());
+    interface.aliases.push(dump.physical_address.into());
     let bridge = (dump.forwarding_model == "bridged").then_some("the bridge");
     interface.master =
         dump.interface_membership.strip_prefix("Member of ").or(bridge).map(Name::new);
     let numbered = dump.interface_address.into_iter().filter(|it| it.unnumbered_intf.is_none());
     let ips = numbered.flat_map(|it| {
-        [it.primary_ip, it.virtual_ip].into_iter().chain(it.secondary_ips_ordered_list)
+        let secondary =
+            it.secondary_ips_ordered_list.into_iter().chain(it.virtual_secondary_ips_ordered_list);
+        [it.primary_ip, it.virtual_ip].into_iter().chain(secondary)
     });
+    let Addresses6 { link_local_ip6, global_unicast_ip6s } = dump.interface_address_ip6;
     for ip in ips
-        .chain(dump.interface_address_ip6.global_unicast_ip6s)
-        .filter(|ip| gateway(&ip.address).is_some())
+        .chain([link_local_ip6])
+        .chain(global_unicast_ip6s)
+        .filter(|ip| gateway(&ip.address).is_some() && !ip.dadfailed)
     {
-        let length =
-            ip.subnet.as_deref().map(prefix).transpose()?.map_or(ip.mask_len, |it| it.length());
-        interface.addresses.push(Address::parse(&format!("{}/{length}", ip.address))?);
+        let length = ip.subnet.map_or(ip.mask_len, |it| it.length());
+        interface.addresses.extend(Address::parse(&format!("{}/{length}", ip.address)));
     }
-    Ok(())
 }
 
 /// `directlyConnected` is no guide: it is also true of aggregates and unnumbered neighbours.
-fn target(route: EosRoute) -> Target {
-    const HARMLESS: [&str; 5] =
-        ["routerMac", "vni", "localInterface", "interfaceDescription", "vrf"];
-    let mut keys = route.vias.iter().flat_map(|via| via.others.keys());
-    if let Some(key) = keys.find(|key| !HARMLESS.contains(&key.as_str())) {
-        return Target::Unmodelled(format!("its next hop has {key:?}"));
+fn target(device: &Device, route: &EosRoute) -> Target {
+    let in_vias = route
+        .vias
+        .iter()
+        .flat_map(|via| via.others.keys())
+        .filter(|key| !HARMLESS_IN_VIA.contains(&key.as_str()));
+    if let Some(key) = route
+        .others
+        .keys()
+        .filter(|key| !HARMLESS_IN_ROUTE.contains(&key.as_str()))
+        .chain(in_vias)
+        .next()
+    {
+        return Target::Unmodelled(format!("it has {key:?}"));
     }
     let is_management = |via: &Via| {
         via.interface.as_deref().map(InterfaceKind::by_name) == Some(InterfaceKind::Management)
     };
     if route.hardware_programmed == Some(false) && !route.vias.iter().any(is_management) {
-        return Target::Unmodelled("it isn't programmed in hardware".into());
+        return Target::unmodelled("it isn't programmed in hardware");
     }
-    let ends: Option<Vec<IpAddr>> = route.vias.iter().map(|via| via.vtep_addr).collect();
     let hop = |via: &Via| {
-        Some(NextHop { interface: via.interface.clone()?, gateway: gateway(&via.nexthop_addr) })
+        let interface = via.interface.clone().filter(|_| via.vtep_addr.is_none())?;
+        let interface = if interface == "Null0" { dead_port(&interface) } else { interface };
+        Some(NextHop { interface, gateway: gateway(&via.nexthop_addr) })
     };
     let hops: Option<Vec<NextHop>> = route.vias.iter().map(hop).collect();
+    let ends: Option<Vec<IpAddr>> = route.vias.iter().map(|via| via.vtep_addr).collect();
     match (route.route_action.as_str(), hops, ends) {
         ("drop", ..) => Target::Discard,
         ("forward", Some(hops), _) => match &hops[..] {
-            [hop] if hop.interface == "Null0" => Target::Discard,
+            [] => Target::unmodelled("it has no next hop"),
+            [hop] if hop.interface == dead_port("Null0") => Target::Discard,
             [hop] if route.route_type == "connected" => Target::Connected(hop.interface.clone()),
             _ => Target::Forward(hops),
         },
-        ("forward", _, Some(ends)) => Target::Tunnel(ends),
-        ("forward", ..) => Target::Unmodelled("it mixes tunnels and interfaces".into()),
+        ("forward", _, Some(ends)) => {
+            let vni = route.vias[0]
+                .vni
+                .filter(|_| route.vias.iter().all(|it| it.vni == route.vias[0].vni));
+            let own = device
+                .tunnels
+                .iter()
+                .find(|it| it.address.map(|it| it.is_ipv4()) == Some(ends[0].is_ipv4()));
+            Target::Tunnel { ends, from: Tunnel { vni, ..own.cloned().unwrap_or_default() }.into() }
+        }
+        ("forward", ..) => Target::unmodelled("it mixes tunnels and interfaces"),
         (action, ..) => Target::Unmodelled(format!("its action is {action:?}")),
     }
 }

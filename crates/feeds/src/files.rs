@@ -5,8 +5,11 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use hopcheck_model::Match;
 use hopcheck_model::input::Input;
 use serde::de::DeserializeOwned;
+
+use crate::device::Device;
 
 const ESCAPE: u8 = 0x1b;
 
@@ -31,12 +34,15 @@ pub fn name(path: &Path) -> &str {
     path.file_name().and_then(|name| name.to_str()).unwrap_or_default().trim_end_matches(".gz")
 }
 
+/// The dumps whose commands print nothing when there is nothing to list.
+const MAY_BE_EMPTY: [&str; 4] = ["lldp.txt", "lldp.json", "groups.txt", "routes6.txt"];
+
 /// Hands a file's text to `read`, and names the file in any error.
 pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> anyhow::Result<T> {
     let bytes = Input::open(path)?.read_all()?;
     // Read as an empty table, it would make a switch that filters or forwards nothing.
     anyhow::ensure!(
-        !bytes.trim_ascii().is_empty(),
+        !bytes.trim_ascii().is_empty() || MAY_BE_EMPTY.iter().any(|it| name(path).ends_with(it)),
         "{} is empty; run its command again, or delete it if there is nothing to list",
         path.display()
     );
@@ -50,6 +56,12 @@ pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> any
     // Read as one long line, such a table would pass for its first route.
     let lines = |text: String| if text.contains('\n') { text } else { text.replace('\r', "\n") };
     text.and_then(|text| read(&lines(text))).with_context(|| path.display().to_string())
+}
+
+/// Declares a part of a dump that can't be read. Nothing says which packets it is for.
+pub fn add_unread(device: &mut Device, dump: &str, part: &str) {
+    let part: String = part.trim().chars().take(100).collect();
+    device.add_unmodelled(format!("{dump}: {part}"), Match::ANY, None, "it can't be read");
 }
 
 pub fn json<T: DeserializeOwned>(text: &str) -> anyhow::Result<T> {

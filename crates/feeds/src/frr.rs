@@ -4,29 +4,85 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::Name;
+use hopcheck_model::{Match, Name, Prefix};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, gateway, prefix};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Table, Target};
+use crate::device::{dead_port, gateway};
 use crate::files::{self, Dumps};
-use crate::linux;
+use crate::linux::{self, Links};
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
+/// These say how a route was chosen, and how zebra keeps it.
+const HARMLESS_IN_ENTRY: [&str; 27] = [
+    "prefixLen",
+    "destSelected",
+    "metric",
+    "instance",
+    "tag",
+    "uptime",
+    "flags",
+    "status",
+    "offloaded",
+    "trapped",
+    "internalStatus",
+    "internalFlags",
+    "internalNextHopNum",
+    "internalNextHopActiveNum",
+    "internalNextHopFibInstalledNum",
+    "ecmpCount",
+    "fibInstalledCount",
+    "nexthopGroupId",
+    "installedNexthopGroupId",
+    "receivedNexthopGroupId",
+    "nexthopGroupFlags",
+    "nexthopGroupValid",
+    "backupNexthops",
+    "asPath",
+    "communities",
+    "largeCommunities",
+    "selectionReason",
+];
+const HARMLESS_IN_HOP: [&str; 14] = [
+    "flags",
+    "afi",
+    "active",
+    "duplicate",
+    "resolver",
+    "directlyConnected",
+    "weight",
+    "source",
+    "rmapSource",
+    "vrf",
+    "reject",
+    "blackhole",
+    "backupIndex",
+    "srteColor",
+];
+/// MPLS's implicit null, which pushes no label.
+const NO_LABEL: u32 = 3;
+/// A route at this distance is never installed.
+const UNUSABLE: u32 = 255;
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
 struct Entry {
     prefix: String,
     protocol: String,
-    #[serde(default)]
+    distance: u32,
     selected: bool,
-    #[serde(default)]
     installed: bool,
+    queued: bool,
+    failed: bool,
+    kernel_removed: bool,
     vrf_name: Option<Name>,
-    #[serde(default)]
     vrf_id: i64,
-    #[serde(default)]
+    table: Option<u32>,
     nexthops: Vec<FrrHop>,
+    #[serde(flatten)]
+    others: BTreeMap<String, IgnoredAny>,
 }
 
 #[derive(Default, Deserialize)]
@@ -41,55 +97,107 @@ struct FrrHop {
     #[serde(rename = "admin-prohibited", alias = "adminProhibited")]
     prohibited: bool,
     on_link: bool,
-    labels: Option<IgnoredAny>,
-    seg6: Option<IgnoredAny>,
-    seg6local: Option<IgnoredAny>,
+    link_down: bool,
+    labels: Vec<u32>,
+    #[serde(flatten)]
+    others: BTreeMap<String, Value>,
 }
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
-    linux::read_interfaces(device, dumps)?;
+    let links = linux::read_interfaces(device, dumps)?;
     let names = ["routes.json", "routes6.json", "frr-route4.json", "frr-route6.json"];
-    dumps.require(&names, |text| add_routes(device, text))?;
+    dumps.require(&names, |text| add_routes(device, &links, text))?;
     device.add_own_addresses();
-    linux::read_policy(device, dumps)
+    linux::read_policy(device, &links, dumps)
 }
 
-pub fn add_routes(device: &mut Device, text: &str) -> anyhow::Result<()> {
+/// With `vrf all`, old releases print one document for each VRF, and new ones nest them.
+fn entries(text: &str, unread: &mut Vec<String>) -> anyhow::Result<Vec<Entry>> {
     let mut entries = Vec::new();
-    // With `vrf all`, old releases print one document for each VRF, and new ones nest them.
     for document in
         serde_json::Deserializer::from_str(text).into_iter::<BTreeMap<String, &RawValue>>()
     {
-        for value in document?.into_values() {
-            match value.get().starts_with('{') {
-                true => entries.extend(
-                    files::json::<BTreeMap<String, Vec<Entry>>>(value.get())?
-                        .into_values()
-                        .flatten(),
-                ),
-                false => entries.extend(files::json::<Vec<Entry>>(value.get())?),
+        for (key, value) in document? {
+            match value.get().as_bytes()[0] {
+                b'{' => entries.extend(self::entries(value.get(), unread)?),
+                _ => match files::json::<Vec<Entry>>(value.get()) {
+                    Ok(own) => entries.extend(own),
+                    Err(_) => unread.push(key),
+                },
             }
         }
     }
+    Ok(entries)
+}
+
+pub fn add_routes(device: &mut Device, links: &Links, text: &str) -> anyhow::Result<()> {
+    let mut unread = Vec::new();
+    let entries = entries(text, &mut unread)?;
+    anyhow::ensure!(
+        !entries.is_empty() || unread.is_empty(),
+        "it is not FRR's `show ip route json`"
+    );
     // Old releases name a VRF only by the index of its device.
     let hops = entries.iter().flat_map(|entry| {
         entry.nexthops.iter().filter(|hop| entry.vrf_id != 0 && hop.interface_index == entry.vrf_id)
     });
-    let vrfs: BTreeMap<i64, Name> =
-        hops.filter_map(|hop| Some((hop.interface_index, hop.interface_name.clone()?))).collect();
-    vrfs.values().for_each(|vrf| device.interface(vrf).kind = InterfaceKind::Vrf);
+    let devices = links.0.values().filter(|it| device.kind_of(&it.ifname) == InterfaceKind::Vrf);
+    let mut vrfs =
+        BTreeMap::from_iter(devices.map(|it| (i64::from(it.ifindex), it.ifname.clone())));
+    vrfs.extend(hops.filter_map(|hop| Some((hop.interface_index, hop.interface_name.clone()?))));
+    vrfs.insert(0, DEFAULT_VRF);
+    vrfs.extend(
+        entries
+            .iter()
+            .filter_map(|it| Some((it.vrf_id, it.vrf_name.clone()?)))
+            .filter(|it| it.0 != 0),
+    );
+    for vrf in vrfs.values().filter(|it| **it != DEFAULT_VRF) {
+        let interface = device.interface(vrf);
+        (interface.kind, interface.vrf) = (InterfaceKind::Vrf, Some(vrf.clone()));
+    }
     let says_installed = entries.iter().any(|entry| entry.installed);
-    for entry in
-        entries.iter().filter(|entry| entry.selected && (entry.installed || !says_installed))
-    {
-        let vrf = entry.vrf_name.clone().or_else(|| vrfs.get(&entry.vrf_id).cloned()).unwrap_or(
-            match entry.vrf_id {
-                0 => DEFAULT_VRF,
-                id => format!("vrf{id}").into(),
-            },
-        );
-        let target = target(device, entry);
-        device.add_route(Route { vrf, dst: prefix(&entry.prefix)?, metric: 0, target });
+    let mut routes = Vec::new();
+    for entry in entries.iter().filter(|entry| entry.selected) {
+        let is_the_kernels = matches!(entry.protocol.as_str(), "kernel" | "connected" | "local");
+        let is_installed = entry.installed || !says_installed || is_the_kernels;
+        let vrf = entry.vrf_name.clone().or_else(|| vrfs.get(&entry.vrf_id).cloned());
+        let table =
+            match (vrf.unwrap_or_else(|| format!("vrf{}", entry.vrf_id).into()), entry.table) {
+                (vrf, Some(table @ 1..)) if vrf == DEFAULT_VRF => links.table(&table.to_string()),
+                (vrf, _) => Table::Vrf(vrf),
+            };
+        let (dst, from) = entry
+            .prefix
+            .split_once(" from ")
+            .map_or((&*entry.prefix, None), |(dst, from)| (dst, Some(from)));
+        let Ok(dst) = dst.parse::<Prefix>() else {
+            unread.push(entry.prefix.clone());
+            continue;
+        };
+        let target = match from {
+            Some(from) => Target::Selective(vec![Match { src: from.parse().ok(), ..Match::ANY }]),
+            None if !is_installed && entry.distance == UNUSABLE => continue,
+            None if !is_installed || entry.queued || entry.failed || entry.kernel_removed => {
+                Target::unmodelled("FRR has chosen it, but the kernel may hold another")
+            }
+            None => target(device, entry),
+        };
+        // Where nothing else does, an interface's own subnet shows its VRF. A leaked route doesn't.
+        routes.push((entry.protocol != "connected", Route { table, dst, metric: 0, target }));
+    }
+    routes.sort_by_key(|it| it.0);
+    routes.into_iter().for_each(|(_, route)| device.add_route(route));
+    for key in unread {
+        match key.parse::<Prefix>() {
+            Ok(dst) => device.add_unmodelled(
+                format!("route {dst}"),
+                Match { dst: Some(dst.into()), ..Match::ANY },
+                None,
+                "it can't be read",
+            ),
+            Err(_) => files::add_unread(device, "routes", &key),
+        }
     }
     Ok(())
 }
@@ -98,24 +206,53 @@ fn target(device: &Device, entry: &Entry) -> Target {
     // A recursive next hop is followed by those that it resolves to.
     let used = |hop: &&FrrHop| hop.fib && (!hop.recursive || hop.unreachable);
     let hops: Vec<&FrrHop> = entry.nexthops.iter().filter(used).collect();
-    if let Some(hop) = hops.iter().find(|hop| hop.unreachable) {
-        return if hop.prohibited { Target::Deny } else { Target::Discard };
-    }
-    if hops.iter().any(|hop| hop.labels.is_some() || hop.seg6.is_some() || hop.seg6local.is_some())
-    {
-        return Target::Unmodelled("it uses MPLS or segment routing".into());
-    }
-    let next_hop = |hop: &&FrrHop| {
-        Some(NextHop { interface: hop.interface_name.clone()?, gateway: gateway(&hop.ip) })
-    };
-    match (entry.protocol.as_str(), hops.iter().map(next_hop).collect::<Option<Vec<_>>>()) {
-        (_, None) => Target::Unmodelled("one of its next hops has no interface".into()),
-        ("local", _) => Target::Deliver,
-        ("connected", Some(hops)) if hops.len() == 1 => {
-            Target::Connected(hops[0].interface.clone())
+    match hops.iter().find(|hop| hop.unreachable) {
+        Some(_) if !hops.iter().all(|hop| hop.unreachable) => {
+            return Target::unmodelled("it mixes a null route with next hops");
         }
-        (_, Some(next)) => {
-            linux::forward_or_tunnel(device, next, hops.iter().all(|hop| hop.on_link))
+        Some(hop) => return if hop.prohibited { Target::Deny } else { Target::Discard },
+        None if hops.is_empty() => {
+            return Target::unmodelled("none of its next hops is marked `fib`");
+        }
+        None => {}
+    }
+    // An action of "unspec" is what a next hop without segment routing may show.
+    let is_odd = |(key, value): &(&String, &Value)| {
+        !HARMLESS_IN_HOP.contains(&key.as_str()) && value["action"] != "unspec"
+    };
+    let odd_in_hop = hops.iter().flat_map(|hop| &hop.others).find(is_odd).map(|it| it.0);
+    if let Some(key) =
+        odd_in_hop.or(entry.others.keys().find(|it| !HARMLESS_IN_ENTRY.contains(&it.as_str())))
+    {
+        return Target::Unmodelled(format!("it has {key:?}"));
+    }
+    if hops.iter().flat_map(|hop| &hop.labels).any(|&label| label != NO_LABEL) {
+        return Target::unmodelled("it pushes a label");
+    }
+    let some_work = hops.iter().any(|hop| !hop.link_down);
+    let next_hop = |hop: &&FrrHop| {
+        let interface = hop.interface_name.clone().filter(|it| it != "unknown")?;
+        Some(match some_work && hop.link_down {
+            true => NextHop { interface: dead_port(&interface), gateway: None },
+            false => NextHop { interface, gateway: gateway(&hop.ip) },
+        })
+    };
+    let Some(next) = hops.iter().map(next_hop).collect::<Option<Vec<_>>>() else {
+        return Target::unmodelled("one of its next hops has no interface");
+    };
+    let kind = |name: &Name| {
+        device.interfaces.get(name).map_or(InterfaceKind::by_name(name), |it| it.kind)
+    };
+    match (entry.protocol.as_str(), &next[..]) {
+        ("local", _) => Target::Deliver,
+        ("connected", [only]) => Target::Connected(only.interface.clone()),
+        (_, [NextHop { interface, gateway: None }])
+            if kind(interface) == InterfaceKind::Port && !hops[0].on_link =>
+        {
+            Target::Connected(interface.clone())
+        }
+        (protocol, _) => {
+            linux::tunnel_or_forward(device, next, protocol, hops.iter().all(|hop| hop.on_link))
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use hopcheck_model::{Change, Edit, Name, Network, Seq, SwitchId, Tables};
@@ -10,7 +11,7 @@ use rayon::prelude::*;
 use crate::cabling::{self, End};
 use crate::device::{DEFAULT_VRF, Device};
 use crate::files::{self, Dumps};
-use crate::lower::{Peer, Surroundings};
+use crate::lower::{Directory, Lowered, Peer, Surroundings};
 use crate::{eos, frr, linux, ovs, sonic};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +42,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         links.extend(cabling::links(dir, &mut devices, &mut notes)?);
         dumps.push(devices);
     }
+    dumps.iter_mut().for_each(|devices| cabling::add_parts(devices, &links));
     let network = build_network(&dumps, &links)?;
     let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();
     let alone = dumps.iter().take(1).filter(|it| it.len() > 1).flat_map(Devices::keys);
@@ -136,12 +138,19 @@ fn note_files(format: Format, devices: &Devices, dumps: &[Dumps], notes: &mut BT
         );
     }
     note_some("files were passed over", unused, notes);
-    if matches!(format, Format::Linux | Format::Frr) {
-        let lacking =
-            devices.keys().zip(dumps).filter(|(_, it)| !it.used.borrow().contains("nft.json"));
+    let kernel = matches!(format, Format::Linux | Format::Frr);
+    for (applies, names, meaning) in [
+        (kernel, &["nft.json"][..], "they filter nothing"),
+        (kernel, &["rule4.json", "rules.txt"], "they have the standard `ip rule`s"),
+        (kernel, &["netconf.json"], "they forward, and check no reverse path"),
+        (format == Format::Sonic, &[sonic::CONFIG_DB], "they have none of its ACLs"),
+    ] {
+        let lacks =
+            |dumps: &Dumps| applies && !names.iter().any(|it| dumps.used.borrow().contains(*it));
+        let lacking = devices.keys().zip(dumps).filter(|(_, it)| lacks(it));
         note_some(
-            "switches have no nft.json, so they filter nothing",
-            lacking.map(|(name, _)| name),
+            &format!("switches have no {}, so {meaning}", names[0]),
+            lacking.map(|it| it.0),
             notes,
         );
     }
@@ -214,38 +223,49 @@ fn lower(
     network: &Network,
     notes: &mut BTreeSet<String>,
 ) -> BTreeMap<SwitchId, Tables> {
+    let owned = BTreeMap::from_iter(
+        devices.values().map(|it| (&it.name, Arc::new(BTreeSet::from_iter(it.addresses())))),
+    );
     let mut peers: BTreeMap<&Name, BTreeMap<Name, Peer>> = BTreeMap::new();
     for (own, other) in links.iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
-        let interface = devices.get(&other.0).and_then(|device| device.interfaces.get(&other.1));
+        let named = |name: &Name| devices.get(&other.0)?.interfaces.get(name);
+        let interface = named(&other.1).and_then(|it| it.part_of.as_ref().map_or(Some(it), named));
         let addresses = interface.iter().flat_map(|it| &it.addresses).map(|it| it.ip).collect();
-        peers
-            .entry(&own.0)
-            .or_default()
-            .insert(own.1.clone(), Peer { vrf: interface.map(|it| it.vrf()), addresses });
+        let all_addresses = owned.get(&other.0).cloned().unwrap_or_default();
+        let peer = Peer { vrf: interface.map(|it| it.vrf()), addresses, all_addresses };
+        peers.entry(&own.0).or_default().insert(own.1.clone(), peer);
     }
-    let ports = devices
-        .values()
-        .flat_map(Device::ports)
-        .filter(|(_, it)| it.kind == crate::InterfaceKind::Port);
-    let addresses = ports.flat_map(|(_, it)| &it.addresses).map(|it| it.ip).collect();
+    let directory = &Directory::of(devices.values());
     let lower = |device: &Device| {
-        let around = Surroundings {
-            network,
-            peers: peers.get(&device.name).cloned().unwrap_or_default(),
-            addresses: &addresses,
-            may_lack_links: devices.len() > 1,
-        };
-        (network.id_for_switch(&device.name), device.tables(&around))
+        let (switch, peers) = (
+            network.id_for_switch(&device.name),
+            peers.get(&device.name).cloned().unwrap_or_default(),
+        );
+        (switch, device.tables(&Surroundings { network, switch, peers, directory }))
     };
-    let all: BTreeMap<SwitchId, Tables> =
+    let all: BTreeMap<SwitchId, Lowered> =
         devices.par_iter().map(|(_, device)| lower(device)).collect();
+    let following =
+        all.iter().filter(|it| it.1.filters_follow_routes && !it.1.tables.filters.is_empty());
+    note_some(
+        "switches' filters were worked out from their routes, so import again when those change",
+        following.map(|(&switch, _)| network.switch_name(switch)),
+        notes,
+    );
+    let all = BTreeMap::from_iter(all.into_iter().map(|(switch, it)| (switch, it.tables)));
     for (switch, tables) in &all {
         let name = network.switch_name(*switch);
+        // One real rule may have become several, which are numbered.
+        let rule = |id: &str| {
+            id.trim_end_matches(|c: char| id.ends_with(')') && (c == ')' || c.is_ascii_digit()))
+                .trim_end_matches(" (")
+                .to_owned()
+        };
         notes.extend(
             tables
                 .unmodelled
                 .values()
-                .map(|it| format!("{name}: {} is unmodelled: {}", it.id, it.why)),
+                .map(|it| format!("{name}: {} is unmodelled: {}", rule(&it.id), it.why)),
         );
     }
     all

@@ -17,6 +17,6 @@ mod ovs;
 mod policy;
 mod sonic;
 
-pub use device::{Address, Device, Gap, Interface, InterfaceKind, NextHop, Route, Target};
+pub use device::{Device, Interface};
 pub use import::{Format, Import, import};
-pub use lower::{Peer, Surroundings};
+pub use lower::{Directory, Lowered, Peer, Surroundings};

@@ -203,7 +203,8 @@ impl Observer {
     fn change_routes(&mut self, at: Instant, events: Vec<RouteEvent>) -> anyhow::Result<()> {
         let is_told = self.knows_routes() && !events.is_empty();
         let prefixes: BTreeSet<Prefix> = events.iter().map(|it| it.dst).collect();
-        let before = if is_told { self.lower(&prefixes)? } else { Tables::default() };
+        let before =
+            (is_told && self.router.can_lower_apart(&events)).then(|| self.lower(&prefixes));
         for event in events {
             if self.source != Source::Kernel {
                 self.router.apply_zebras(event);
@@ -211,9 +212,15 @@ impl Observer {
                 self.unclear.get_or_insert(at);
             }
         }
-        if is_told {
-            let ops = before.ops_to_reach(&self.lower(&prefixes)?);
-            self.tell(at, ops);
+        match before.map(|before| (before, self.lower(&prefixes))) {
+            // The filters make way for an unmodelled route.
+            Some((before, after))
+                if before.unmodelled == after.unmodelled || self.tables.filters.is_empty() =>
+            {
+                self.tell(at, before.ops_to_reach(&after))
+            }
+            _ if is_told => self.tell_everything(at)?,
+            _ => {}
         }
         Ok(())
     }
@@ -222,9 +229,9 @@ impl Observer {
         matches!(self.source, Source::Kernel | Source::Zebra)
     }
 
-    fn lower<'a>(&self, prefixes: impl IntoIterator<Item = &'a Prefix>) -> anyhow::Result<Tables> {
-        let Some((network, switch, _)) = &self.listener else { return Ok(Tables::default()) };
-        self.router.tables(prefixes, network, *switch)
+    fn lower(&self, prefixes: &BTreeSet<Prefix>) -> Tables {
+        let Some((network, switch, _)) = &self.listener else { return Tables::default() };
+        self.router.route_tables(prefixes, network, *switch)
     }
 
     fn tell_everything(&mut self, at: Instant) -> anyhow::Result<()> {
@@ -232,7 +239,7 @@ impl Observer {
         else {
             return Ok(());
         };
-        let mut tables = self.lower(self.router.routes.keys())?;
+        let mut tables = self.router.tables(network, *switch);
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
         tables.local = self.tables.local.clone();
         self.router.local_prefixes(network, *switch).iter().for_each(|op| tables.apply(op));

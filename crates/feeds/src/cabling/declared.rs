@@ -9,7 +9,14 @@ use serde::Deserialize;
 use super::End;
 use crate::files;
 
-type Reader = fn(&str) -> anyhow::Result<Vec<[End; 2]>>;
+#[derive(Default)]
+pub struct Declared {
+    pub cables: Vec<[End; 2]>,
+    /// The names of the ports that face the management network, on whichever switch has one.
+    pub management: Option<Vec<Name>>,
+}
+
+type Reader = fn(&str) -> anyhow::Result<Declared>;
 
 fn reader(path: &Path) -> Option<Reader> {
     match files::name(path) {
@@ -24,24 +31,32 @@ pub fn is_cabling_file(path: &Path) -> bool {
     reader(path).is_some()
 }
 
-pub fn read(dir: &Path) -> anyhow::Result<Vec<[End; 2]>> {
-    let mut cables = Vec::new();
+pub fn read(dir: &Path) -> anyhow::Result<Declared> {
+    let mut all = Declared::default();
     for path in files::list(dir)? {
-        cables.extend(reader(&path).map_or(Ok(Vec::new()), |reader| files::read(&path, reader))?);
+        let Some(own) = reader(&path).map(|reader| files::read(&path, reader)).transpose()? else {
+            continue;
+        };
+        all.cables.extend(own.cables);
+        all.management = all.management.or(own.management);
     }
-    Ok(cables)
+    Ok(all)
 }
 
-fn own(text: &str) -> anyhow::Result<Vec<[End; 2]>> {
+fn own(text: &str) -> anyhow::Result<Declared> {
     #[derive(Deserialize)]
     struct Cabling {
+        #[serde(default)]
         links: Vec<[Name; 4]>,
+        management: Option<Vec<Name>>,
     }
-    let links = files::json::<Cabling>(text)?.links.into_iter();
-    Ok(links.map(|[a, a_port, b, b_port]| [(a, a_port), (b, b_port)]).collect())
+    let Cabling { links, management } = files::json(text)?;
+    anyhow::ensure!(text.contains("\"links\"") || management.is_some(), "it has no \"links\"");
+    let cables = links.into_iter().map(|[a, a_port, b, b_port]| [(a, a_port), (b, b_port)]);
+    Ok(Declared { cables: cables.collect(), management })
 }
 
-fn batfish(text: &str) -> anyhow::Result<Vec<[End; 2]>> {
+fn batfish(text: &str) -> anyhow::Result<Declared> {
     #[derive(Deserialize)]
     struct Layer1 {
         edges: Vec<Edge>,
@@ -58,12 +73,12 @@ fn batfish(text: &str) -> anyhow::Result<Vec<[End; 2]>> {
         interface_name: Name,
     }
     let edges = files::json::<Layer1>(text)?.edges.into_iter();
-    Ok(edges
-        .map(|edge| [edge.node1, edge.node2].map(|it| (it.hostname, it.interface_name)))
-        .collect())
+    let cables =
+        edges.map(|edge| [edge.node1, edge.node2].map(|it| (it.hostname, it.interface_name)));
+    Ok(Declared { cables: cables.collect(), management: None })
 }
 
-fn containerlab(text: &str) -> anyhow::Result<Vec<[End; 2]>> {
+fn containerlab(text: &str) -> anyhow::Result<Declared> {
     #[derive(Deserialize)]
     struct Lab {
         topology: Topology,
@@ -92,5 +107,9 @@ fn containerlab(text: &str) -> anyhow::Result<Vec<[End; 2]>> {
         }
     };
     let links = serde_yaml_ng::from_str::<Lab>(text)?.topology.links.into_iter();
-    links.filter_map(|link| link.endpoints).map(|[a, b]| Ok([end(a)?, end(b)?])).collect()
+    let cables = links.filter_map(|link| link.endpoints).map(|[a, b]| Ok([end(a)?, end(b)?]));
+    let cables: Vec<[End; 2]> = cables.collect::<anyhow::Result<_>>()?;
+    // It keeps `eth0` for management, unless a node has no such network and a link takes the name.
+    let is_free = cables.iter().flatten().all(|(_, port)| port != "eth0");
+    Ok(Declared { cables, management: is_free.then(|| vec!["eth0".into()]) })
 }

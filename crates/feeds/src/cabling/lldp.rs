@@ -3,86 +3,105 @@
 use anyhow::Context;
 use serde_json::Value;
 
-use crate::device::Device;
+use crate::device::{Device, Neighbour};
 use crate::files::{self, Dumps};
 
 pub fn read_lldp(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.each(&["lldp.json"], |text| {
-        let dump: Value = files::json(text)?;
-        match dump["lldpNeighbors"].as_object() {
-            Some(ports) => ports.iter().for_each(|(port, heard)| eos_port(device, port, heard)),
-            None => lldpd_json(
+        // A device with no neighbours may print nothing.
+        let Some(dump) =
+            (!text.trim().is_empty()).then(|| files::json::<Value>(text)).transpose()?
+        else {
+            return Ok(());
+        };
+        match &dump["lldpNeighbors"] {
+            Value::Object(ports) => {
+                ports.iter().for_each(|(port, heard)| eos_port(device, port, heard))
+            }
+            // Without `detail`.
+            Value::Array(all) => all.iter().for_each(|it| {
+                add(
+                    device,
+                    ["port", "neighborDevice", "neighborPort", ""].map(|key| it[key].as_str()),
+                )
+            }),
+            _ => lldpd_json(
                 device,
                 dump.get("lldp").context("it is neither lldpd's JSON nor EOS's")?,
-            )?,
+            ),
         }
         Ok(())
     })?;
-    dumps
-        .each(&["lldp.txt"], |text| {
-            lldpd_text(device, text);
-            Ok(())
-        })
-        .map(drop)
+    dumps.each(&["lldp.txt"], |text| lldpd_text(device, text)).map(drop)
 }
 
-/// The port id is a name only if its type says so. Otherwise the description usually is.
-fn add(
-    device: &mut Device,
-    port: &str,
-    system: Option<&str>,
-    name: Option<&str>,
-    description: Option<&str>,
-) {
-    if let Some((system, peer_port)) = system.zip(name.or(description)) {
-        device.neighbours.push((port.into(), system.into(), peer_port.into()));
-    }
+/// The own port, the neighbour's name, and its port's id and description.
+fn add(device: &mut Device, heard: [Option<&str>; 4]) {
+    let [port, system, port_id, description] =
+        heard.map(|it| it.unwrap_or_default().trim_matches('"').into());
+    device.neighbours.push(Neighbour { port, system, port_id, description });
 }
 
-fn items(list: &Value) -> impl Iterator<Item = &Value> {
-    list.as_array().into_iter().flatten()
+/// `-f json` leaves out the brackets of a list that has one item.
+fn items(list: &Value) -> &[Value] {
+    list.as_array()
+        .map_or(if list.is_null() { &[] } else { std::slice::from_ref(list) }, Vec::as_slice)
 }
 
 fn eos_port(device: &mut Device, port: &str, heard: &Value) {
     for neighbour in items(&heard["lldpNeighborInfo"]) {
         let info = &neighbour["neighborInterfaceInfo"];
-        let id = info["interfaceId"].as_str().map(|id| id.trim_matches('"'));
-        let name =
-            id.filter(|id| id.parse::<u64>().is_err() && info["interfaceIdType"] != "macAddress");
         add(
             device,
-            port,
-            neighbour["systemName"].as_str(),
-            name,
-            info["interfaceDescription"].as_str(),
+            [
+                Some(port),
+                neighbour["systemName"].as_str(),
+                info["interfaceId"].as_str(),
+                info["interfaceDescription"].as_str(),
+            ],
         );
     }
 }
 
-fn lldpd_json(device: &mut Device, lldp: &Value) -> anyhow::Result<()> {
-    anyhow::ensure!(lldp.is_array(), "save it with `lldpctl -f json0`, not `-f json`");
-    for heard in items(lldp).flat_map(|it| items(&it["interface"])) {
-        let (port, id) = (&heard["port"][0], &heard["port"][0]["id"][0]);
-        let name = id["value"].as_str().filter(|_| id["type"] == "ifname");
-        let own = heard["name"].as_str().context("an interface has no name")?;
-        add(
-            device,
-            own,
-            heard["chassis"][0]["name"][0]["value"].as_str(),
-            name,
-            port["descr"][0]["value"].as_str(),
-        );
-    }
-    Ok(())
+/// `-f json0` gives a name as a field, and `-f json` as the key of the object that has it.
+fn named(list: &Value) -> Vec<(Option<&str>, &Value)> {
+    let own = |item| -> Vec<(Option<&str>, &Value)> {
+        match (text(item, "name"), item as &Value) {
+            (None, Value::Object(keyed)) if !keyed.contains_key("id") => {
+                keyed.iter().map(|(name, it)| (Some(name.as_str()), it)).collect()
+            }
+            (name, _) => vec![(name, item)],
+        }
+    };
+    items(list).iter().flat_map(own).collect()
 }
 
-fn lldpd_text(device: &mut Device, text: &str) {
-    for block in text.split("Interface:").skip(1) {
+fn text<'a>(object: &'a Value, key: &str) -> Option<&'a str> {
+    let value = items(&object[key]).first()?;
+    value.get("value").unwrap_or(value).as_str()
+}
+
+fn lldpd_json(device: &mut Device, lldp: &Value) {
+    for (own, heard) in items(lldp).iter().flat_map(|it| named(&it["interface"])) {
+        let system = named(&heard["chassis"]).first().and_then(|it| it.0);
+        let port = items(&heard["port"]).first().unwrap_or(&Value::Null);
+        add(device, [own, system, text(port, "id"), text(port, "descr")]);
+    }
+}
+
+fn lldpd_text(device: &mut Device, text: &str) -> anyhow::Result<()> {
+    let is_lldpd =
+        text.trim().is_empty() || text.contains("LLDP neighbors") || text.contains("Interface:");
+    anyhow::ensure!(is_lldpd, "it is not what `lldpctl` prints; run that again");
+    for block in format!("\n{text}").split("\nInterface:").skip(1) {
         let field = |label: &str| {
             block.lines().find_map(|line| line.trim().strip_prefix(label)).map(str::trim)
         };
-        let port = block.split(',').next().unwrap_or_default().trim();
-        let name = field("PortID:").and_then(|id| id.strip_prefix("ifname "));
-        add(device, port, field("SysName:"), name, field("PortDescr:"));
+        let id = field("PortID:").and_then(|id| id.split_once(' ')).map(|(_, id)| id.trim());
+        add(
+            device,
+            [block.split(',').next().map(str::trim), field("SysName:"), id, field("PortDescr:")],
+        );
     }
+    Ok(())
 }

@@ -1,20 +1,23 @@
-//! Finds the links between devices: from cables, and then from the subnets that they share.
+//! Finds the links between devices: from cables, and then from their addresses and next hops.
 //!
 //! Cabling names physical ports, whereas routes name bonds, subinterfaces and VLANs. A link joins
 //! the interfaces that route.
 
 mod declared;
 mod lldp;
+mod management;
+mod segments;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use hopcheck_model::{Name, Prefix};
+use hopcheck_model::Name;
 
 pub use declared::is_cabling_file;
 pub use lldp::read_lldp;
+pub use segments::add_parts;
 
-use crate::device::{Device, InterfaceKind};
+use crate::device::{Device, InterfaceKind, Neighbour};
 use crate::import::Devices;
 
 /// A device and one of its interfaces.
@@ -34,6 +37,18 @@ impl Links {
             self.links.insert(ends);
         }
     }
+
+    /// An interface that leads to several others, as a bond to two switches does, is on no one link.
+    fn add_unrivalled(&mut self, pairs: BTreeSet<[End; 2]>) {
+        let mut others = BTreeMap::<&End, BTreeSet<&End>>::new();
+        for (own, other) in pairs.iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
+            others.entry(own).or_default().insert(other);
+        }
+        pairs
+            .iter()
+            .filter(|ends| ends.iter().all(|it| others[it].len() == 1))
+            .for_each(|it| self.add(it.clone()));
+    }
 }
 
 pub fn links(
@@ -41,62 +56,137 @@ pub fn links(
     devices: &mut Devices,
     notes: &mut BTreeSet<String>,
 ) -> anyhow::Result<BTreeSet<[End; 2]>> {
-    let mut cables = declared::read(dir)?;
+    let declared = declared::read(dir)?;
+    management::mark(devices, declared.management.as_deref(), notes);
+    let mut heard = Vec::new();
     for device in devices.values() {
-        let heard = device.neighbours.iter().cloned();
-        cables.extend(
-            heard.map(|(port, peer, peer_port)| [(device.name.clone(), port), (peer, peer_port)]),
-        );
-    }
-    let by_system: BTreeMap<String, Name> =
-        devices.keys().map(|name| (name.to_lowercase(), name.clone())).collect();
-    let (mut links, mut adjacent) = (Links::default(), BTreeSet::new());
-    for cable in cables {
-        let found = cable.clone().map(|end| find(devices, &by_system, &end));
-        let [Some(a), Some(b)] = found.clone() else {
-            if let Some((switch, port)) = found.iter().flatten().next() {
-                let other = &cable[usize::from(found[0].is_some())].0;
-                notes.insert(format!("{other} has no dump, so {switch}'s {port} is an edge port"));
-                lead_outside(devices.get_mut(switch).expect("it was found"), port);
-            }
-            continue;
-        };
-        let is_management = |end: &End| {
-            devices[&end.0]
-                .interfaces
-                .get(&end.1)
-                .is_some_and(|it| it.kind == InterfaceKind::Management)
-        };
-        if a.0 == b.0 || is_management(&a) || is_management(&b) {
-            continue;
-        }
-        for (switch, port) in [&a, &b] {
-            if !devices[switch].interfaces.contains_key(port) {
-                notes.insert(format!("a cable ends at {switch}'s {port}, which its dumps lack"));
-            }
-        }
-        adjacent.extend([(a.0.clone(), b.0.clone()), (b.0.clone(), a.0.clone())]);
-        let [a, b] = [a, b].map(|(name, port)| {
-            let master =
-                devices.get_mut(&name).expect("it was found").interface(&port).master.clone();
-            (name, master.unwrap_or(port))
-        });
-        let tags = |(name, port): &End| subinterfaces(&devices[name], port);
-        let their_tags = tags(&b);
-        for (tag, port) in tags(&a) {
-            their_tags.get(&tag).into_iter().for_each(|other| {
-                links.add([(a.0.clone(), port.clone()), (b.0.clone(), other.clone())])
+        for neighbour in &device.neighbours {
+            let far = far_port(devices, neighbour).unwrap_or_else(|| {
+                notes.insert(format!(
+                    "{}'s {} hears {}'s {:?}, which its dumps lack",
+                    device.name, neighbour.port, neighbour.system, neighbour.port_id
+                ));
+                Name::default()
             });
-        }
-        if [&a, &b]
-            .iter()
-            .all(|(name, port)| devices[name].interfaces.get(port).is_some_and(|it| it.is_port()))
-        {
-            links.add([a, b]);
+            heard.push([
+                (device.name.clone(), neighbour.port.clone()),
+                (neighbour.system.clone(), far),
+            ]);
         }
     }
-    join_subnets(devices, &adjacent, &mut links);
+    let (mut links, mut adjacent) = (Links::default(), BTreeSet::new());
+    for cables in [declared.cables, heard] {
+        let mut pairs = BTreeSet::new();
+        for cable in cables {
+            let Some([a, b]) = plug(devices, &cable, notes) else { continue };
+            adjacent.extend([(a.0.clone(), b.0.clone()), (b.0.clone(), a.0.clone())]);
+            pairs.extend(routed_over(devices, [a, b]));
+        }
+        links.add_unrivalled(pairs);
+    }
+    segments::join(devices, &adjacent, &mut links);
+    management::mark_unlinked(devices, &links.used, declared.management.is_some(), notes);
     Ok(links.links)
+}
+
+/// Other sources change the case of host names, and add or drop a domain.
+fn find_device<'a>(devices: &'a Devices, system: &str) -> Option<&'a Device> {
+    let only = |is_it: &dyn Fn(&str) -> bool| {
+        let mut all = devices.values().filter(|it| is_it(&it.name));
+        all.next().filter(|_| all.next().is_none())
+    };
+    let short = |name: &str| name.split('.').next().unwrap_or_default().to_lowercase();
+    let but_for_a_domain =
+        |name: &str| !(name.contains('.') && system.contains('.')) && short(name) == short(system);
+    devices
+        .get(system)
+        .or_else(|| only(&|name| name.eq_ignore_ascii_case(system)))
+        .or_else(|| only(&but_for_a_domain))
+}
+
+/// By its name in any case, an alias or its MAC address. containerlab calls `Ethernet1` `eth1`.
+fn find_port<'a>(device: &'a Device, port: &str) -> Option<&'a Name> {
+    let by_name = |port: &str| device.interfaces.keys().find(|it| it.eq_ignore_ascii_case(port));
+    let bare = |text: &str| text.replace([':', '.', '-'], "").to_lowercase();
+    let is_alias = |it: &Name| it == port || bare(it).len() == 12 && bare(it) == bare(port);
+    // A bond, a VLAN or a bridge shares its address with what it is made of.
+    let mut aliased = device.interfaces.iter().filter(|(name, it)| {
+        !port.is_empty()
+            && it.aliases.iter().any(is_alias)
+            && it.parent.is_none()
+            && device.members(name).next().is_none()
+    });
+    let by_alias = || aliased.next().filter(|_| aliased.next().is_none()).map(|it| it.0);
+    let spelled_out =
+        || by_name(&format!("Ethernet{}", port.strip_prefix("eth")?.replace('_', "/")));
+    by_name(port).or_else(by_alias).or_else(spelled_out)
+}
+
+/// `None` if the neighbour's dumps list its interfaces, and none is the one that was heard.
+fn far_port(
+    devices: &Devices,
+    Neighbour { system, port_id, description, .. }: &Neighbour,
+) -> Option<Name> {
+    let Some(device) = find_device(devices, system) else { return Some(port_id.clone()) };
+    let known = find_port(device, port_id).or_else(|| find_port(device, description));
+    let is_a_name = port_id.starts_with(char::is_alphabetic) && !port_id.contains(':');
+    known.cloned().or((!device.lists_interfaces && is_a_name).then(|| port_id.clone()))
+}
+
+/// The two physical ports of a cable, if it is one between two devices' data ports.
+fn plug(devices: &mut Devices, cable: &[End; 2], notes: &mut BTreeSet<String>) -> Option<[End; 2]> {
+    let find = |(system, port): &End| {
+        let device = find_device(devices, system)?;
+        Some((device.name.clone(), find_port(device, port).unwrap_or(port).clone()))
+    };
+    let found = [&cable[0], &cable[1]].map(find);
+    let [Some(a), Some(b)] = found.clone() else {
+        let (switch, port) = found.iter().flatten().next()?;
+        let other =
+            Some(cable[usize::from(found[0].is_some())].0.as_str()).filter(|it| !it.is_empty());
+        notes.insert(format!(
+            "{} has no dump, so {switch}'s {port} is an edge port",
+            other.unwrap_or("a neighbour")
+        ));
+        lead_outside(devices.get_mut(switch).expect("it was found"), port);
+        return None;
+    };
+    let is_unfit = |(switch, port): &End| {
+        port.is_empty() || devices[switch].kind_of(port) == InterfaceKind::Management
+    };
+    (a.0 != b.0 && !is_unfit(&a) && !is_unfit(&b)).then_some(())?;
+    for (switch, port) in [&a, &b] {
+        if !devices[switch].interfaces.contains_key(port) {
+            notes.insert(format!("a cable ends at {switch}'s {port}, which its dumps lack"));
+            devices.get_mut(switch).expect("it was found").interface(port);
+        }
+    }
+    Some([a, b])
+}
+
+/// The pairs of routed interfaces that a cable joins.
+fn routed_over(devices: &Devices, cable: [End; 2]) -> Vec<[End; 2]> {
+    let [a, b] = cable.map(|(name, port)| {
+        let master = devices[&name].interfaces[&port].master.clone();
+        (name, master.unwrap_or(port))
+    });
+    // A bridge leads to its other members too, so only addresses show who is on it.
+    let is_routed = |(name, port): &End| {
+        let device = &devices[name];
+        let is_shared =
+            |it: &crate::Interface| it.is_bridge == Some(true) && device.members(port).count() > 1;
+        device.interfaces.get(port).is_some_and(|it| it.is_port() && !is_shared(it))
+    };
+    let tags = |end: &End| {
+        if is_routed(end) { subinterfaces(&devices[&end.0], &end.1) } else { BTreeMap::new() }
+    };
+    let theirs = tags(&b);
+    let pair = |(tag, port): (u16, Name)| {
+        Some([(a.0.clone(), port), (b.0.clone(), theirs.get(&tag)?.clone())])
+    };
+    let mut pairs = Vec::from_iter(tags(&a).into_iter().filter_map(pair));
+    pairs.extend((is_routed(&a) && is_routed(&b)).then(|| [a.clone(), b.clone()]));
+    pairs
 }
 
 /// Marks the interfaces that route over this physical port.
@@ -108,62 +198,12 @@ fn lead_outside(device: &mut Device, port: &Name) {
     }
 }
 
-/// Other sources change the case of host names, add a domain, and call `Ethernet1` `eth1`.
-fn find(
-    devices: &Devices,
-    by_system: &BTreeMap<String, Name>,
-    (system, port): &End,
-) -> Option<End> {
-    let lower = system.to_lowercase();
-    let name = by_system.get(&lower).or_else(|| by_system.get(lower.split('.').next()?))?;
-    let device = devices.get(system).unwrap_or(&devices[name]);
-    let spelled_out =
-        port.strip_prefix("eth").map(|number| format!("Ethernet{}", number.replace('_', "/")));
-    let known = [Some(port.as_str()), spelled_out.as_deref()].into_iter().flatten();
-    let known = known
-        .flat_map(|port| device.interfaces.keys().find(|it| it.eq_ignore_ascii_case(port)))
-        .next();
-    Some((device.name.clone(), known.unwrap_or(port).clone()))
-}
-
-/// By what follows the dot in their names, which is the VLAN by convention.
-fn subinterfaces(device: &Device, parent: &Name) -> BTreeMap<String, Name> {
+/// By VLAN. Where the dump doesn't give it, it follows the dot in the name.
+fn subinterfaces(device: &Device, parent: &Name) -> BTreeMap<u16, Name> {
     let children = device.ports().filter(|(_, it)| it.parent.as_ref() == Some(parent));
     children
-        .filter_map(|(name, _)| Some((name.rsplit_once('.')?.1.to_owned(), name.clone())))
+        .filter_map(|(name, it)| {
+            Some((it.vlan.or_else(|| name.rsplit_once('.')?.1.parse().ok())?, name.clone()))
+        })
         .collect()
-}
-
-/// Two interfaces that alone share a subnet are linked. Where several pairs reuse one
-/// point-to-point subnet, cables tell which go together.
-fn join_subnets(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: &mut Links) {
-    let mut subnets: BTreeMap<Prefix, Vec<(End, std::net::IpAddr)>> = BTreeMap::new();
-    for device in devices.values() {
-        for (name, port) in device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port) {
-            for address in &port.addresses {
-                subnets
-                    .entry(address.subnet)
-                    .or_default()
-                    .push(((device.name.clone(), name.clone()), address.ip));
-            }
-        }
-    }
-    for (subnet, members) in subnets {
-        let is_link_local = subnet.family().address(subnet.bits()).to_string() == "fe80::";
-        let is_point_to_point = subnet.length() + 2 >= subnet.family().width();
-        for (index, (a, a_ip)) in members
-            .iter()
-            .enumerate()
-            .filter(|_| !is_link_local && (members.len() == 2 || is_point_to_point))
-        {
-            for (b, b_ip) in &members[index + 1..] {
-                if a.0 != b.0
-                    && a_ip != b_ip
-                    && (members.len() == 2 || adjacent.contains(&(a.0.clone(), b.0.clone())))
-                {
-                    links.add([a.clone(), b.clone()]);
-                }
-            }
-        }
-    }
 }

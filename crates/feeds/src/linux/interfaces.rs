@@ -1,49 +1,48 @@
-//! Interfaces, from `ip -j -d addr`, its text, or the text of FRR's `show interface`.
+//! Interfaces, as `ip -j -d addr` has them.
+//!
+//! The fields that aren't read here are counters, sizes and the settings of the link layer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Context;
-use hopcheck_model::Name;
+use hopcheck_model::{Hook, Match, Name, Stage};
 use serde::Deserialize;
+use serde_json::Value;
 
-use crate::device::{Address, Device, InterfaceKind, gateway};
+use crate::device::{Address, DEFAULT_VRF, Device, InterfaceKind, Table, Tunnel, gateway, host};
 
-/// An interface as iproute2's JSON has it.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default)]
 pub struct IpLink {
     pub ifindex: u32,
     pub ifname: Name,
-    pub flags: Vec<String>,
-    /// The interface that carries it.
-    pub link: Option<Name>,
-    pub master: Option<Name>,
-    pub linkinfo: LinkInfo,
-    pub addr_info: Vec<AddrInfo>,
+    /// `None` if the dump doesn't show them.
+    pub(super) flags: Option<Vec<String>>,
+    /// The interface that carries it, or the other end of a veth pair.
+    pub(super) link: Option<Name>,
+    pub(super) master: Option<Name>,
+    pub(super) address: Option<Name>,
+    pub(super) altnames: Vec<Name>,
+    pub(super) xdp: Option<Value>,
+    pub(super) linkinfo: LinkInfo,
+    pub(super) addr_info: Vec<AddrInfo>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default)]
-pub struct LinkInfo {
+pub(super) struct LinkInfo {
     pub info_kind: String,
-    pub info_data: InfoData,
+    /// Its keys depend on the kind: a VRF's `table`, a VLAN's `id`, and a VXLAN's `id`, `local` and `port`.
+    pub info_data: BTreeMap<String, Value>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default)]
-pub struct InfoData {
-    /// Of a VRF.
-    pub table: Option<u32>,
-    /// Of a VXLAN device.
-    #[serde(alias = "local6")]
+pub(super) struct AddrInfo {
     pub local: String,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
-#[serde(default)]
-pub struct AddrInfo {
-    pub local: String,
+    /// The other end's, on a point-to-point link.
+    pub address: Option<String>,
     pub prefixlen: u8,
+    pub dadfailed: bool,
 }
 
 /// A device's interfaces, by name.
@@ -55,6 +54,7 @@ impl Links {
     pub(super) fn merge(&mut self, mut link: IpLink) {
         if let Some(known) = self.0.remove(&link.ifname) {
             link.addr_info.extend(known.addr_info);
+            link.xdp = link.xdp.or(known.xdp);
             if link.linkinfo == LinkInfo::default() {
                 link.linkinfo = known.linkinfo;
             }
@@ -62,107 +62,126 @@ impl Links {
         self.0.insert(link.ifname.clone(), link);
     }
 
-    /// The VRF that has this table, given by its number or, as Cumulus does, by the VRF's name.
-    pub fn vrf_of_table(&self, table: &str) -> Option<Name> {
+    /// The table of this number or name. Cumulus names a VRF's table after the VRF.
+    pub(crate) fn table(&self, table: &str) -> Table {
         let has_it = |link: &&IpLink| {
-            link.ifname == table
-                || link.linkinfo.info_data.table.is_some_and(|it| table.parse() == Ok(it))
+            link.ifname == table || link.number("table").is_some_and(|it| table.parse() == Ok(it))
         };
-        self.0.values().filter(|link| link.is_vrf()).find(has_it).map(|link| link.ifname.clone())
+        match table {
+            "main" | "254" => Table::Vrf(DEFAULT_VRF),
+            "255" => Table::Other("local".into()),
+            "253" => Table::Other("default".into()),
+            _ => match self.0.values().filter(|link| link.is_vrf()).find(has_it) {
+                Some(vrf) => Table::Vrf(vrf.ifname.clone()),
+                None => Table::Other(table.into()),
+            },
+        }
     }
 
-    pub fn describe(&self, device: &mut Device) -> anyhow::Result<()> {
-        for link in self.0.values().filter(|link| !link.ifname.is_empty()) {
-            let has = |flag: &str| link.flags.iter().any(|it| it == flag);
-            let is_in_vrf =
-                link.master.as_ref().and_then(|it| self.0.get(it)).is_some_and(IpLink::is_vrf);
-            let kind = match link.linkinfo.info_kind.as_str() {
+    pub(super) fn is_vrf(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(IpLink::is_vrf)
+    }
+
+    pub fn describe(&self, device: &mut Device) {
+        let links = || self.0.values().filter(|link| !link.ifname.is_empty());
+        let has_details = links().any(|it| !it.linkinfo.info_kind.is_empty() && !it.is_vrf());
+        // Cumulus names its front ports so, and keeps `eth0` for management.
+        let is_cumulus = links().any(|it| it.ifname.starts_with("swp"));
+        for link in links() {
+            let has = |flag: &str| link.flags.iter().flatten().any(|it| it == flag);
+            let is_in_vrf = link.master.as_ref().is_some_and(|it| self.is_vrf(it));
+            let info_kind = link.linkinfo.info_kind.as_str();
+            device.lists_interfaces = true;
+            let interface = device.interface(&link.ifname);
+            interface.kind = match info_kind {
                 "vrf" => InterfaceKind::Vrf,
                 "vxlan" => InterfaceKind::Vxlan,
                 "dummy" => InterfaceKind::Loopback,
-                _ if has("LOOPBACK") => InterfaceKind::Loopback,
-                _ if link.master.as_deref() == Some("mgmt") => InterfaceKind::Management,
+                "gre" | "gretap" | "erspan" | "ip6gre" | "ip6gretap" | "ip6erspan" | "ipip"
+                | "sit" | "ip6tnl" | "vti" | "vti6" | "xfrm" | "geneve" | "bareudp" | "gtp"
+                | "wireguard" => InterfaceKind::OtherTunnel,
+                _ if has("LOOPBACK") || link.ifname == "lo" => InterfaceKind::Loopback,
+                _ if link.master.as_deref() == Some("mgmt")
+                    || is_cumulus && link.ifname == "eth0" =>
+                {
+                    InterfaceKind::Management
+                }
                 _ => InterfaceKind::Port,
             };
-            device.tunnel_addresses.extend(
-                gateway(&link.linkinfo.info_data.local).filter(|_| kind == InterfaceKind::Vxlan),
-            );
-            let interface = device.interface(&link.ifname);
-            interface.kind = kind;
-            interface.is_down = !has("UP") || !(has("LOWER_UP") || has("RUNNING"));
-            interface.vrf = if link.is_vrf() {
-                Some(link.ifname.clone())
-            } else {
-                link.master.clone().filter(|_| is_in_vrf)
+            let has_carrier = (has("LOWER_UP") || has("RUNNING")) && !has("NO-CARRIER");
+            interface.is_down = link.flags.is_some() && !(has("UP") && has_carrier);
+            interface.vrf = match link.is_vrf() {
+                true => Some(link.ifname.clone()),
+                false => link.master.clone().filter(|_| is_in_vrf),
             };
             interface.master = link.master.clone().filter(|_| !is_in_vrf);
-            interface.parent.clone_from(&link.link);
+            interface.parent = link
+                .link
+                .clone()
+                .filter(|it| info_kind != "veth" && *it != link.ifname && self.0.contains_key(it));
+            interface.vlan = link.number("id").filter(|_| info_kind == "vlan").map(|it| it as u16);
+            interface.is_bridge = has_details.then_some(info_kind == "bridge");
+            interface.aliases = link.altnames.iter().chain(&link.address).cloned().collect();
             interface.addresses.clear();
-            for address in link.addr_info.iter().filter(|it| !it.local.is_empty()) {
-                let address = Address::parse(&format!("{}/{}", address.local, address.prefixlen))?;
+            for info in link.addr_info.iter().filter(|it| !it.dadfailed) {
+                let subnet =
+                    format!("{}/{}", info.address.as_ref().unwrap_or(&info.local), info.prefixlen);
+                let Ok(ip) = info.local.parse() else { continue };
+                let address = Address { ip, subnet: subnet.parse().unwrap_or(host(ip)) };
                 if !interface.addresses.contains(&address) {
                     interface.addresses.push(address);
                 }
             }
         }
-        Ok(())
+        for link in links().filter(|it| it.xdp.is_some()) {
+            let ports = device.ports().filter(|it| self.lower(it.0).contains(&link.ifname));
+            let ports = Some(ports.map(|it| it.0).collect());
+            let hook = Some(Hook::Filter { stage: Stage::In, priority: i64::MAX, ports });
+            device.add_unmodelled(
+                format!("XDP on {}", link.ifname),
+                Match::ANY,
+                hook,
+                "it is a program",
+            );
+        }
+        let tunnels =
+            links().filter(|it| it.linkinfo.info_kind == "vxlan").map(|it| self.tunnel(it, device));
+        device.tunnels = tunnels.collect();
     }
 
-    /// One file may have both tools' text.
-    pub(super) fn read_text(&mut self, text: &str) -> anyhow::Result<()> {
-        let mut name = Name::default();
-        for (line, number) in text.lines().zip(1..) {
-            let words: Vec<&str> = line.split_whitespace().collect();
-            let after = |word: &str| words.iter().skip_while(|it| **it != word).nth(1).copied();
-            let flags =
-                |list: &str| list.trim_matches(['<', '>']).split(',').map(str::to_owned).collect();
-            let (mut vrf, mut parent) = (None, None);
-            match words[..] {
-                ["Interface", own, "is", ..] => name = own.into(),
-                [index, own, list, ..] if index.ends_with(':') && list.starts_with('<') => {
-                    let mut names = own.trim_end_matches(':').split('@').map(Name::new);
-                    (name, parent) = (names.next().unwrap_or_default(), names.next());
-                }
-                _ => {}
-            }
-            let link = self
-                .0
-                .entry(name.clone())
-                .or_insert_with(|| IpLink { ifname: name.clone(), ..IpLink::default() });
-            match words[..] {
-                ["flags:", list] => link.flags = flags(list),
-                [index, _, list, ..] if index.ends_with(':') && list.starts_with('<') => {
-                    (link.flags, link.link, link.master) =
-                        (flags(list), parent, after("master").map(Name::new));
-                }
-                ["vrf:", own] if !matches!(own, "default" | "Default-IP-Routing-Table") => {
-                    (link.master, vrf) =
-                        (Some(own.into()).filter(|it| *it != name), Some(Name::new(own)));
-                }
-                ["vrf", "table", table] => {
-                    link.linkinfo = LinkInfo::of("vrf", table.parse().ok(), "")
-                }
-                ["vxlan", "id", ..] => {
-                    link.linkinfo = LinkInfo::of("vxlan", None, after("local").unwrap_or_default())
-                }
-                ["inet" | "inet6", address, ..] => {
-                    let Address { ip, subnet } =
-                        Address::parse(address).with_context(|| format!("line {number}"))?;
-                    link.addr_info
-                        .push(AddrInfo { local: ip.to_string(), prefixlen: subnet.length() });
-                }
-                _ => {}
-            }
-            if let Some(vrf) = vrf {
-                let link = self
-                    .0
-                    .entry(vrf.clone())
-                    .or_insert_with(|| IpLink { ifname: vrf, ..IpLink::default() });
-                link.linkinfo.info_kind = "vrf".into();
+    /// An interface, and all beneath it.
+    fn lower(&self, name: &Name) -> BTreeSet<Name> {
+        let (mut all, mut open) = (BTreeSet::new(), vec![name]);
+        while let Some(name) = open.pop() {
+            if all.insert(name.clone()) {
+                open.extend(self.0.get(name).and_then(|it| it.link.as_ref()));
+                open.extend(
+                    self.0
+                        .values()
+                        .filter(|it| it.master.as_ref() == Some(name))
+                        .map(|it| &it.ifname),
+                );
             }
         }
-        anyhow::ensure!(!name.is_empty(), "it lists no interface; run its command again");
-        Ok(())
+        all
+    }
+
+    fn tunnel(&self, link: &IpLink, device: &Device) -> Tunnel {
+        let text = |key: &str| link.linkinfo.info_data.get(key).and_then(Value::as_str);
+        let routed = device
+            .interfaces
+            .get(&link.ifname)
+            .and_then(|it| it.master.as_ref())
+            .unwrap_or(&link.ifname);
+        // On a bridge with VLANs, the dump doesn't show which of them has the tunnel.
+        let has_vlans = device.interfaces.values().any(|it| it.parent.as_ref() == Some(routed));
+        Tunnel {
+            interface: link.ifname.clone(),
+            address: text("local").or(text("local6")).and_then(gateway),
+            udp_port: link.number("port").map(|it| it as u16),
+            vni: link.number("id").filter(|&it| it != 0).map(|it| it as u32),
+            vrf: device.interfaces.get(routed).filter(|_| !has_vlans).map(|it| it.vrf()),
+        }
     }
 }
 
@@ -170,10 +189,8 @@ impl IpLink {
     fn is_vrf(&self) -> bool {
         self.linkinfo.info_kind == "vrf"
     }
-}
 
-impl LinkInfo {
-    pub fn of(kind: &str, table: Option<u32>, local: &str) -> LinkInfo {
-        LinkInfo { info_kind: kind.into(), info_data: InfoData { table, local: local.into() } }
+    fn number(&self, key: &str) -> Option<u64> {
+        self.linkinfo.info_data.get(key)?.as_u64()
     }
 }

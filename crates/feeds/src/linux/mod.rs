@@ -1,44 +1,48 @@
 //! Linux: iproute2's JSON or text, and nftables's JSON.
 
+mod interface_text;
 mod interfaces;
+mod netconf;
 mod nft;
-mod nft_match;
-mod route_text;
+mod route_dump;
 mod routes;
 mod rules;
 
 use hopcheck_model::Family;
 
-pub use self::interfaces::{AddrInfo, IpLink, LinkInfo, Links};
+pub use self::interfaces::{IpLink, Links};
+pub use self::netconf::add_netconf;
 pub use self::nft::add_ruleset;
-pub use self::routes::{IpEncap, IpNextHop, IpRoute, IpVia, add_route, add_ways_out_of_vrfs};
+pub(crate) use self::routes::tunnel_or_forward;
+pub use self::routes::{IpNextHop, IpRoute, add_route};
 pub use self::rules::add_rules;
-use crate::device::{Device, InterfaceKind, NextHop, Target};
+use crate::device::Device;
 use crate::files::{self, Dumps};
 
 pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let links = read_interfaces(device, dumps)?;
+    let mut objects = route_dump::NextHopObjects::default();
+    dumps.each(&["nexthop.json"], |text| objects.read(text))?;
     let mut any = false;
-    let mut add = |routes: Vec<IpRoute>, family| {
-        routes.iter().try_for_each(|it| add_route(device, &links, it, family))
-    };
-    for (names, family) in
-        [(["route4.json", "route.json"], Family::V4), (["route6.json", "route-6.json"], Family::V6)]
-    {
-        any |= dumps.each(&names, |text| add(files::json(text)?, family))?;
-    }
-    for (name, family) in [("routes.txt", Family::V4), ("routes6.txt", Family::V6)] {
-        any |= dumps.each(&[name], |text| add(route_text::parse(text)?, family))?;
+    for (names, family) in [
+        (["route4.json", "route.json", "routes.txt"], Family::V4),
+        (["route6.json", "route-6.json", "routes6.txt"], Family::V6),
+    ] {
+        any |= dumps.each(&names, |text| {
+            for route in route_dump::parse(text, family, &objects)? {
+                match route {
+                    Ok(route) => add_route(device, &links, &route),
+                    Err(line) => files::add_unread(device, "routes", &line),
+                }
+            }
+            Ok(())
+        })?;
     }
     anyhow::ensure!(any, "it has no route4.json, route6.json or routes.txt");
-    for family in Family::ALL {
-        if device.routes.iter().any(|route| route.dst.family() == family) {
-            add_ways_out_of_vrfs(device, family);
-        }
-    }
+    device.vrfs_fall_through = device.routes.iter().map(|route| route.dst.family()).collect();
     // A dump of the main table alone lacks them.
     device.add_own_addresses();
-    read_policy(device, dumps)
+    read_policy(device, &links, dumps)
 }
 
 pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Result<Links> {
@@ -47,35 +51,14 @@ pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Res
         files::json::<Vec<IpLink>>(text)?.into_iter().for_each(|link| links.merge(link));
         Ok(())
     })?;
-    dumps.each(&["interfaces.txt"], |text| links.read_text(text))?;
-    links.describe(device)?;
+    dumps.each(&["interfaces.txt"], |text| interface_text::read(&mut links, text))?;
+    links.describe(device);
     Ok(links)
 }
 
-pub(crate) fn read_policy(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
-    dumps.each(&["rule4.json"], |text| add_rules(device, text, Family::V4))?;
-    dumps.each(&["rule6.json"], |text| add_rules(device, text, Family::V6))?;
+pub(crate) fn read_policy(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
+    dumps.each(&["rule4.json", "rules.txt"], |text| add_rules(device, links, text, Family::V4))?;
+    dumps.each(&["rule6.json", "rules6.txt"], |text| add_rules(device, links, text, Family::V6))?;
+    dumps.each(&["netconf.json"], |text| add_netconf(device, text))?;
     dumps.each(&["nft.json"], |text| add_ruleset(device, text)).map(drop)
-}
-
-/// An EVPN route names the far tunnel end as an on-link gateway, on a VXLAN device, a bridge that
-/// has one, or a VLAN of such a bridge.
-pub(crate) fn forward_or_tunnel(device: &Device, hops: Vec<NextHop>, are_on_link: bool) -> Target {
-    let has_tunnel = |hop: &NextHop| {
-        let parent = device.interfaces.get(&hop.interface).and_then(|it| it.parent.as_ref());
-        let mut tunnels =
-            device.interfaces.iter().filter(|(_, it)| it.kind == InterfaceKind::Vxlan);
-        tunnels.any(|(name, it)| {
-            *name == hop.interface
-                || it.master.is_some()
-                    && [Some(&hop.interface), parent].contains(&it.master.as_ref())
-        })
-    };
-    let ends = hops.iter().map(|hop| {
-        hop.gateway.filter(|_| are_on_link && has_tunnel(hop)).map(|it| it.to_canonical())
-    });
-    match ends.collect::<Option<Vec<_>>>() {
-        Some(ends) if !ends.is_empty() => Target::Tunnel(ends),
-        _ => Target::Forward(hops),
-    }
 }

@@ -1,122 +1,138 @@
 //! What the kernel's routes do.
 
-use hopcheck_model::{Family, Match, Name, Prefix};
-use serde::Deserialize;
+use std::net::IpAddr;
 
-use super::{Links, forward_or_tunnel};
-use crate::device::{DEFAULT_VRF, Device, Gap, InterfaceKind, NextHop, Route, Target};
-use crate::device::{dead_port, gateway, prefix};
+use hopcheck_model::{Family, Interval, Match, Name, Prefix};
 
-/// A VRF's last resort, which only stops the lookup from going on to the main table.
+use super::Links;
+use crate::device::{Address, Device, InterfaceKind, NextHop, Route, Table, Target, Tunnel};
+use crate::device::{dead_port, host, is_host};
+use crate::policy::ranges;
+
+/// That of a VRF's last resort, which only stops the lookup from going on to the main table.
 const UNREACHABLE_DEFAULT_METRIC: i64 = 4_278_198_272;
-/// The local table is consulted first, and the table `default` last.
-const TABLE_WEIGHT: i64 = 1 << 33;
 
-/// A route as iproute2's JSON has it.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
-#[serde(default)]
+/// A route, in the words that `ip` has for it.
+#[derive(Clone, Debug, PartialEq)]
 pub struct IpRoute {
-    #[serde(rename = "type")]
-    pub kind: Option<String>,
-    pub dst: String,
-    pub from: Option<String>,
+    pub kind: String,
+    pub dst: Prefix,
+    pub from: Option<Prefix>,
     pub tos: Option<String>,
-    pub table: Option<String>,
+    pub table: String,
+    pub protocol: String,
     pub metric: i64,
     /// Only IPv6 routes have one.
-    pub pref: Option<String>,
-    #[serde(flatten)]
-    pub own: IpNextHop,
-    pub nexthops: Vec<IpNextHop>,
+    pub preference: Option<String>,
+    pub source: Option<IpAddr>,
+    pub next_hop_id: Option<u64>,
+    pub hops: Vec<IpNextHop>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct IpNextHop {
     pub dev: Option<Name>,
-    pub gateway: String,
-    /// A gateway of the other family.
-    pub via: IpVia,
-    pub flags: Vec<String>,
-    pub encap: Option<IpEncap>,
+    pub gateway: Option<IpAddr>,
+    pub is_dead: bool,
+    pub is_on_link: bool,
+    pub lacks_carrier: bool,
+    /// Something of it that the model can't express.
+    pub oddity: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
-#[serde(default)]
-pub struct IpVia {
-    pub host: String,
+impl IpRoute {
+    /// Whether it is in a VRF's own table, takes every packet of its prefix, and isn't the router's own.
+    pub fn is_plain(&self, links: &Links) -> bool {
+        let is_in_a_vrf = matches!(links.table(&self.table), Table::Vrf(_));
+        is_in_a_vrf
+            && self.from.is_none()
+            && self.tos.is_none()
+            && !matches!(self.kind.as_str(), "local" | "anycast" | "throw")
+    }
+
+    /// With no next hop yet.
+    pub fn to(dst: Prefix) -> IpRoute {
+        let [kind, table, protocol] = ["unicast", "main", "boot"].map(String::from);
+        let (from, tos, preference, source, next_hop_id, hops) = Default::default();
+        IpRoute {
+            kind,
+            dst,
+            from,
+            tos,
+            table,
+            protocol,
+            metric: 0,
+            preference,
+            source,
+            next_hop_id,
+            hops,
+        }
+    }
 }
 
-/// A lightweight tunnel. Releases spell it in several ways, and none is translated.
-pub type IpEncap = serde_json::Value;
-
-/// `family` is that of a default route, unless the route itself shows that it is IPv6.
-pub fn add_route(
-    device: &mut Device,
-    links: &Links,
-    route: &IpRoute,
-    family: Family,
-) -> anyhow::Result<()> {
-    let dst = match route.dst.as_str() {
-        "default" => Prefix::all(if route.pref.is_some() { Family::V6 } else { family }),
-        dst => prefix(dst)?,
-    };
-    let table = route.table.as_deref().unwrap_or("main");
-    if route.kind.as_deref() == Some("unreachable")
-        && matches!(route.metric, UNREACHABLE_DEFAULT_METRIC | 0xffff_ffff | -1)
+pub fn add_route(device: &mut Device, links: &Links, route: &IpRoute) {
+    let Some(mut target) = target(device, route) else { return };
+    // The kernel's route for an address shows the address, if nothing else does.
+    if let (Target::Connected(name), Some(ip), "kernel", false) =
+        (&target, route.source, route.protocol.as_str(), device.lists_interfaces)
     {
-        let closed = links.vrf_of_table(table).filter(|_| dst.length() == 0);
-        device.closed_vrfs.extend(closed.map(|vrf| (vrf, dst.family())));
-        return Ok(());
+        device.interface(name).addresses.push(Address { ip, subnet: route.dst });
     }
-    let Some(target) = target(device, route) else { return Ok(()) };
-    let (vrf, weight) = match table {
-        "main" | "254" => (DEFAULT_VRF, 0),
-        "local" | "255" => (DEFAULT_VRF, -TABLE_WEIGHT),
-        "default" | "253" => (DEFAULT_VRF, TABLE_WEIGHT),
-        table => {
-            let Some(vrf) = links.vrf_of_table(table) else {
-                let why = "it is in no VRF's table; if it is, dump the links with `ip -d`";
-                let matching = Match { dst: Some(dst.into()), ..Match::ANY };
-                device.gaps.push(Gap::new(format!("route {dst} in table {table}"), matching, why));
-                return Ok(());
-            };
-            (vrf, 0)
-        }
-    };
     if route.from.is_some() || route.tos.is_some() {
-        let matching = Match { dst: Some(dst.into()), ..Match::ANY };
-        device.gaps.push(Gap::new(
-            format!("selective route {vrf} {dst}"),
-            matching,
-            "it selects by source or TOS",
-        ));
-        return Ok(());
+        let dscps = route.tos.as_deref().map_or(vec![Interval::ANY_DSCP], dscps_of_tos);
+        let matching = |dscp| Match { src: route.from.map(Into::into), dscp, ..Match::ANY };
+        target = Target::Selective(dscps.into_iter().map(matching).collect());
     }
-    let weight = if target == Target::Deliver { -TABLE_WEIGHT } else { weight };
-    device.add_route(Route { vrf, dst, metric: route.metric + weight, target });
-    Ok(())
+    // Of IPv6 routes with one metric, the kernel takes the most preferred.
+    let rank =
+        ["high", "medium", "low"].iter().position(|it| route.preference.as_deref() == Some(it));
+    let metric = route.metric.saturating_mul(3) + rank.unwrap_or(1) as i64;
+    let route = Route { table: links.table(&route.table), dst: route.dst, metric, target };
+    let mut earlier = device.routes.iter_mut().rev().take_while(|it| it.dst == route.dst);
+    match earlier.find(|it| are_rivals(it, &route)) {
+        Some(rival) => {
+            rival.target = Target::unmodelled(
+                "it has a rival of the same metric, and their gateways' state decides",
+            )
+        }
+        None => device.add_route(route),
+    }
 }
 
-/// A lookup that finds nothing in a VRF goes on to the main table, unless the VRF has a route to
-/// stop it. Call this once the device has all of the kernel's routes for `0.0.0.0/0` or `::/0`.
-pub fn add_ways_out_of_vrfs(device: &mut Device, family: Family) {
-    for (vrf, _) in device.interfaces.iter().filter(|(_, it)| it.kind == InterfaceKind::Vrf) {
-        if !device.closed_vrfs.contains(&(vrf.clone(), family)) {
-            let (dst, target) = (Prefix::all(family), Target::Lookup(DEFAULT_VRF));
-            device.routes.push(Route { vrf: vrf.clone(), dst, metric: i64::MAX, target });
+/// The first listed forwards, except in IPv6 and among IPv4's default routes. There the kernel
+/// prefers a gateway that it has heard from.
+fn are_rivals(a: &Route, b: &Route) -> bool {
+    let gateways = [a, b].into_iter().filter(|it| matches!(it.target, Target::Forward(_))).count();
+    let is_selective = [a, b].iter().any(|it| matches!(it.target, Target::Selective(_)));
+    let may_choose = match a.dst.family() {
+        Family::V4 => a.dst.length() == 0 && gateways == 2,
+        Family::V6 => {
+            !is_selective && ![a, b].iter().all(|it| matches!(it.target, Target::Connected(_)))
         }
-    }
+    };
+    may_choose && (&a.table, a.metric) == (&b.table, b.metric) && a.target != b.target
+}
+
+/// Those that may match. Some kernels compare only the lower three bits of a DSCP.
+pub(super) fn dscps_of_tos(tos: &str) -> Vec<Interval> {
+    let Some(dscp) = ranges::dscp(tos).or(ranges::number(tos).map(|it| it >> 2)) else {
+        return vec![Interval::ANY_DSCP];
+    };
+    (0..8).map(|high| Interval::only(high << 3 | dscp as u16 & 7)).collect()
 }
 
 /// `None` for what doesn't act on a forwarded packet.
 fn target(device: &Device, route: &IpRoute) -> Option<Target> {
     // The type comes first: an IPv6 null route also has the device `lo`.
-    Some(match route.kind.as_deref().unwrap_or("unicast") {
+    Some(match route.kind.as_str() {
         "broadcast" | "multicast" | "unspec" => return None,
+        // Old kernels list an entry like this in each IPv6 table.
+        "unreachable" if matches!(route.metric, 0xffff_ffff | -1) => return None,
+        "unreachable" if route.metric == UNREACHABLE_DEFAULT_METRIC => Target::Missing,
         "local" | "anycast" => Target::Deliver,
         "blackhole" | "unreachable" => Target::Discard,
         "prohibit" => Target::Deny,
+        "throw" => Target::Throw,
         "unicast" => unicast(device, route)?,
         kind => Target::Unmodelled(format!("its type is {kind}")),
     })
@@ -125,29 +141,85 @@ fn target(device: &Device, route: &IpRoute) -> Option<Target> {
 /// A next hop with no carrier is `linkdown`. The kernel goes on using it unless it is also `dead`,
 /// and passes over a route whose next hops all are.
 fn unicast(device: &Device, route: &IpRoute) -> Option<Target> {
-    let all =
-        if route.nexthops.is_empty() { std::slice::from_ref(&route.own) } else { &route.nexthops };
-    let has = |hop: &IpNextHop, flag: &str| hop.flags.iter().any(|it| it == flag);
-    let used: Vec<&IpNextHop> = all.iter().filter(|hop| !has(hop, "dead")).collect();
-    if used.iter().any(|hop| hop.encap.is_some()) {
-        return Some(Target::Unmodelled("it encapsulates by a lightweight tunnel".into()));
+    let used: Vec<&IpNextHop> = route.hops.iter().filter(|hop| !hop.is_dead).collect();
+    if let Some(why) = used.iter().find_map(|hop| hop.oddity.clone()) {
+        return Some(Target::Unmodelled(why));
     }
-    let some_work = used.iter().any(|hop| !has(hop, "linkdown"));
+    let some_work = used.iter().any(|hop| !hop.lacks_carrier);
     let next_hop = |hop: &&IpNextHop| {
         let interface = hop.dev.clone()?;
-        Some(if some_work && has(hop, "linkdown") {
-            NextHop { interface: dead_port(&interface), gateway: None }
-        } else {
-            NextHop { interface, gateway: gateway(&hop.gateway).or(gateway(&hop.via.host)) }
+        Some(match some_work && hop.lacks_carrier {
+            true => NextHop { interface: dead_port(&interface), gateway: None },
+            false => NextHop { interface, gateway: hop.gateway },
         })
     };
     let Some(hops) = used.iter().map(next_hop).collect::<Option<Vec<_>>>() else {
-        let why = "it names no device; set net.ipv4.nexthop_compat_mode to 1";
-        return Some(Target::Unmodelled(why.into()));
+        return Some(Target::unmodelled("it names no device; dump `ip -j nexthop` too"));
     };
-    match &hops[..] {
-        [] => None,
-        [NextHop { interface, gateway: None }] => Some(Target::Connected(interface.clone())),
-        _ => Some(forward_or_tunnel(device, hops, used.iter().all(|hop| has(hop, "onlink")))),
+    let kind = |name: &Name| {
+        device.interfaces.get(name).map_or(InterfaceKind::by_name(name), |it| it.kind)
+    };
+    let is_own = route.protocol == "kernel" && route.source.is_none_or(|it| host(it) == route.dst);
+    Some(match &hops[..] {
+        [] => return None,
+        [only] if kind(&only.interface) == InterfaceKind::Loopback => {
+            match (only.interface.as_str(), route.dst.family()) {
+                _ if is_own && is_host(route.dst) => Target::Deliver,
+                ("lo", Family::V4) => {
+                    Target::unmodelled("it sends packets round `lo`, where they loop")
+                }
+                // A dummy device drops what it is sent, and IPv6 takes a route by `lo` for a null route.
+                _ => Target::Discard,
+            }
+        }
+        // Through its own VRF's device, only a subnet of that device is delivered.
+        [NextHop { interface, gateway: None }]
+            if kind(interface) != InterfaceKind::Vrf || route.protocol == "kernel" =>
+        {
+            Target::Connected(interface.clone())
+        }
+        _ => {
+            tunnel_or_forward(device, hops, &route.protocol, used.iter().all(|hop| hop.is_on_link))
+        }
+    })
+}
+
+/// FRR gives an EVPN route the far tunnel end as an on-link gateway, on a VXLAN device, a bridge
+/// that has one, or a VLAN of such a bridge. Other overlays' gateways only pick a MAC address.
+pub(crate) fn tunnel_or_forward(
+    device: &Device,
+    hops: Vec<NextHop>,
+    protocol: &str,
+    are_on_link: bool,
+) -> Target {
+    let tunnels_of = |hop: &NextHop| {
+        let parent = device.interfaces.get(&hop.interface).and_then(|it| it.parent.as_ref());
+        let is_beneath = |tunnel: &&Tunnel| {
+            let master = device.interfaces.get(&tunnel.interface).and_then(|it| it.master.as_ref());
+            tunnel.interface == hop.interface
+                || master.is_some() && [Some(&hop.interface), parent].contains(&master)
+        };
+        Vec::from_iter(device.tunnels.iter().filter(is_beneath))
+    };
+    let tunnels = Vec::from_iter(hops.iter().map(tunnels_of));
+    let Some(first) = tunnels.iter().flatten().next().filter(|_| are_on_link) else {
+        return Target::Forward(hops);
+    };
+    let ends = hops.iter().map(|hop| Some(hop.gateway?.to_canonical()));
+    let ends = ends
+        .collect::<Option<Vec<_>>>()
+        .filter(|_| matches!(protocol, "bgp" | "zebra" | "186" | "11"));
+    let are_alike = tunnels.iter().all(|own| !own.is_empty())
+        && tunnels
+            .iter()
+            .flatten()
+            .all(|it| (it.address, it.udp_port) == (first.address, first.udp_port));
+    match ends.filter(|_| are_alike) {
+        Some(ends) => {
+            let vni = first.vni.filter(|_| tunnels.iter().flatten().all(|it| it.vni == first.vni));
+            let from = Tunnel { interface: hops[0].interface.clone(), vni, ..(*first).clone() };
+            Target::Tunnel { ends, from: from.into() }
+        }
+        None => Target::unmodelled("it enters a VXLAN tunnel whose far end isn't in the dumps"),
     }
 }

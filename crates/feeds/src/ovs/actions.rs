@@ -1,111 +1,267 @@
-//! What a flow's actions, and the groups that they name, do to a packet.
+//! What a flow's actions, and the groups that they name, do to a packet. See `ovs-actions(7)`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr};
 
-use anyhow::Context;
-use hopcheck_model::{Action, Name};
+use hopcheck_model::{Action, Family, Fields, Name, PortSet};
 
+use super::flow::register;
+use super::switch::Switch;
+use super::{MISSED, TOUCHED};
 use crate::device::dead_port;
-use crate::policy::Then;
+use crate::policy::ranges::number;
+use crate::policy::{Case, Rule, Step, Value};
 
-/// A switch's ports and groups.
+const DEEPEST_GROUP: usize = 32;
+/// These act on the frame, on its queue, or on later packets.
+const HARMLESS: [&str; 23] = [
+    "drop",
+    "dec_ttl",
+    "mod_nw_ttl",
+    "mod_nw_ecn",
+    "mod_dl_src",
+    "mod_dl_dst",
+    "mod_vlan_vid",
+    "mod_vlan_pcp",
+    "set_vlan_vid",
+    "set_vlan_pcp",
+    "push_vlan",
+    "pop_vlan",
+    "strip_vlan",
+    "set_queue",
+    "pop_queue",
+    "note",
+    "sample",
+    "learn",
+    "fin_timeout",
+    "clear_actions",
+    "ct_clear",
+    "set_nw_ttl",
+    "set_nw_ecn",
+];
+/// Flows that match on these are in doubt anyway.
+const FRAME_FIELDS: [&str; 12] = [
+    "eth_src",
+    "eth_dst",
+    "vlan_vid",
+    "vlan_pcp",
+    "vlan_tci",
+    "nw_ttl",
+    "nw_ecn",
+    "NXM_OF_ETH_SRC",
+    "NXM_OF_ETH_DST",
+    "NXM_OF_VLAN_TCI",
+    "OXM_OF_VLAN_VID",
+    "NXM_NX_IP_TTL",
+];
+
 #[derive(Default)]
-pub struct Outputs {
-    /// By number.
-    pub names: BTreeMap<String, Name>,
-    pub down: BTreeSet<Name>,
-    groups: BTreeMap<String, Result<Vec<Name>, String>>,
+pub struct Actions {
+    pub steps: Vec<Step>,
+    /// The one action that they come to, if they only send the packet on or drop it.
+    pub plain: Option<Action>,
+    /// Whether they choose one of several ports.
+    pub selects: bool,
 }
 
-impl Outputs {
-    pub fn port(&self, number_or_name: &str) -> Name {
-        self.names.get(number_or_name).cloned().unwrap_or(number_or_name.trim_matches('"').into())
-    }
+/// The ports that a group sends by, and whether it picks one of them.
+type Sent = (Vec<Name>, bool);
 
-    pub fn read_groups(&mut self, text: &str) -> anyhow::Result<()> {
-        for line in text.lines().filter_map(|line| line.trim().strip_prefix("group_id=")) {
-            let mut parts = line.split(",bucket=");
-            let (id, head) =
-                parts.next().and_then(|it| it.split_once(',')).context("a group has no type")?;
-            let ports = self.group(head.split(',').any(|it| it == "type=ff"), parts);
-            self.groups.insert(id.into(), ports);
-        }
-        Ok(())
-    }
+/// Splits at the commas that are outside parentheses and quotes.
+pub fn split(text: &str) -> impl Iterator<Item = &str> {
+    let (mut depth, mut is_quoted) = (0, false);
+    let parts = text.split(move |c| {
+        is_quoted ^= c == '"';
+        depth += i32::from(c == '(') - i32::from(c == ')');
+        (c == ',' || c == ' ') && depth == 0 && !is_quoted
+    });
+    parts.filter(|it| !it.is_empty())
+}
 
-    fn group<'a>(
-        &self,
-        is_failover: bool,
-        buckets: impl Iterator<Item = &'a str>,
-    ) -> Result<Vec<Name>, String> {
-        let mut ports = Vec::new();
-        for bucket in buckets {
-            let (head, actions) = bucket.split_once("actions=").unwrap_or((bucket, ""));
-            if head.contains("watch_group:") {
-                return Err("a bucket of its group watches another group".into());
-            }
-            let watched = head
-                .split(',')
-                .find_map(|it| it.strip_prefix("watch_port:"))
-                .map(|it| self.port(it));
-            if watched.as_ref().is_some_and(|it| self.down.contains(it)) {
-                continue;
-            }
-            let Then::Act(Action::Ports(own)) = self.interpret(actions) else {
-                return Err(format!("a bucket of its group does {actions:?}"));
-            };
-            ports.extend(
-                own.iter().map(
-                    |it| {
-                        if self.down.contains(it) { dead_port(it) } else { Name::new(it) }
-                    },
-                ),
-            );
-            if is_failover {
-                break;
-            }
-        }
-        Ok(ports)
-    }
+fn verb(action: &str) -> (&str, &str) {
+    action.split_once([':', '(']).unwrap_or((action, ""))
+}
 
-    pub fn interpret(&self, actions: &str) -> Then {
-        let (mut ports, mut onward) = (None::<Vec<Name>>, Vec::new());
-        for action in
-            actions.replace("resubmit(,", "goto_table:").split(',').filter(|it| !it.is_empty())
-        {
-            let changes_frame = ["->eth_src", "->eth_dst", "->vlan_vid", "->vlan_pcp"]
-                .iter()
-                .any(|it| action.ends_with(it));
-            match action.split_once(':').unwrap_or((action, "")) {
-                ("output", port) if !port.contains(['[', '(']) => {
-                    ports.get_or_insert_default().push(self.port(port))
+fn is_harmless(action: &str) -> bool {
+    let written = action.rsplit_once("->").map(|it| it.1.split('[').next().unwrap_or_default());
+    match verb(action).0 {
+        "set_field" | "load" | "move" => written.is_some_and(|it| FRAME_FIELDS.contains(&it)),
+        verb => HARMLESS.contains(&verb),
+    }
+}
+
+pub fn read(id: &Name, text: &str, switch: &mut Switch) -> Actions {
+    let all = Vec::from_iter(split(text).filter(|it| !is_harmless(it)));
+    let mut actions =
+        Actions { plain: all.is_empty().then_some(Action::Deny), ..Actions::default() };
+    let touch = || Step::assign(TOUCHED, 1);
+    for (index, action) in all.iter().enumerate() {
+        let mut send = |sent: Action| {
+            actions.plain = (all.len() == 1).then(|| sent.clone());
+            vec![Step::Output(sent), touch()]
+        };
+        let unmodelled = |why: String| vec![Step::unmodelled(why)];
+        let steps = match verb(action) {
+            ("output" | "enqueue", port) if !port.contains(['[', '(', '=']) => {
+                let port = if action.starts_with("enqueue") {
+                    port.split(':').next().unwrap_or(port)
+                } else {
+                    port
+                };
+                send(Action::Ports([switch.output(port, false)].into_iter().collect()))
+            }
+            ("LOCAL", _) => send(Action::Deliver),
+            ("group", group) => match sent_by(group, switch, false, 0) {
+                Ok((ports, selects)) => {
+                    let ports = PortSet::from_iter(ports);
+                    let plain = send(Action::Ports(ports.clone()));
+                    actions.selects = selects && ports.len() > 1;
+                    if actions.selects { with_lost_share(id, &ports, plain) } else { plain }
                 }
-                ("group", id) => match self.groups.get(id) {
-                    Some(Ok(own)) => ports.get_or_insert_default().extend(own.iter().cloned()),
-                    Some(Err(why)) => return Then::Unmodelled(why.clone()),
-                    None => return Then::Unmodelled(format!("its group {id} isn't in the dump")),
-                },
-                ("goto_table", table)
-                    if let Ok(table) = table.trim_end_matches(')').parse::<u8>() =>
-                {
-                    onward.push(Then::Goto(table.into()))
+                Err(why) => unmodelled(why),
+            },
+            ("goto_table", table) => vec![Step::Goto(switch.table(table))],
+            ("resubmit", arguments)
+                if let Some(table) = arguments
+                    .strip_prefix(',')
+                    .and_then(|it| it.strip_suffix(')'))
+                    .filter(|it| !it.contains(',')) =>
+            {
+                let call = Step::Call(switch.table(table));
+                if index + 1 == all.len() {
+                    vec![call]
+                } else {
+                    vec![touch(), call, Step::assign(MISSED, 0)]
                 }
-                ("LOCAL", _) => onward.push(Then::Act(Action::Deliver)),
-                (
-                    "drop" | "dec_ttl" | "mod_dl_src" | "mod_dl_dst" | "mod_vlan_vid" | "push_vlan"
-                    | "pop_vlan" | "strip_vlan" | "set_queue",
-                    _,
-                ) => {}
-                ("set_field", _) if changes_frame => {}
-                _ => return Then::Unmodelled(format!("it has the action {action:?}")),
             }
+            ("exit", _) => vec![Step::Emit(Action::Deny)],
+            _ => write(action).map_or_else(
+                || unmodelled(format!("it has the action {action:?}")),
+                |step| vec![step],
+            ),
+        };
+        actions.steps.extend(steps);
+    }
+    actions.steps.push(Step::Return);
+    actions
+}
+
+/// OpenFlow skips output to the port that a packet came in on, so that bucket's share is lost.
+fn with_lost_share(id: &Name, ports: &PortSet, otherwise: Vec<Step>) -> Vec<Step> {
+    let arriving_by = |arrival: &str| {
+        let ports = ports.iter().map(|it| if it == arrival { dead_port(it) } else { it.into() });
+        let steps =
+            [Step::Output(Action::Ports(ports.collect())), Step::assign(TOUCHED, 1), Step::Break];
+        Rule::new(id.clone(), Case::arriving([arrival.into()]), steps)
+    };
+    vec![Step::Block(
+        ports.iter().map(arriving_by).chain([Rule::always(id.clone(), otherwise)]).collect(),
+    )]
+}
+
+fn sent_by(id: &str, switch: &Switch, is_shared: bool, depth: usize) -> Result<Sent, String> {
+    let group = switch
+        .groups
+        .get(id)
+        .filter(|_| depth < DEEPEST_GROUP)
+        .ok_or_else(|| format!("its group {id} isn't in the dump"))?;
+    let (mut live, is_select) = (Vec::new(), group.kind == "select");
+    for bucket in &group.buckets {
+        let is_watched = is_select || group.kind == "ff";
+        if !is_watched || bucket.is_live.ok_or("a bucket of its group watches another group")? {
+            live.push(bucket);
         }
-        onward.extend(ports.map(|ports| Then::Act(Action::Ports(ports.into_iter().collect()))));
-        match onward.pop() {
-            _ if !onward.is_empty() => {
-                Then::Unmodelled("it sends copies of a packet to several places".into())
-            }
-            then => then.unwrap_or(Then::Act(Action::Deny)),
+        if group.kind == "ff" && !live.is_empty() {
+            break;
         }
     }
+    match group.kind.as_str() {
+        "select" if !live.is_empty() && !live.iter().any(|it| it.has_weight) => {
+            return Err("no live bucket of its group has a weight".into());
+        }
+        "select" => live.retain(|it| it.has_weight),
+        "all" | "indirect" | "ff" => {}
+        other => return Err(format!("its group's type is {other:?}")),
+    }
+    let (mut ports, mut selects, is_shared) = (Vec::new(), is_select, is_shared || is_select);
+    for bucket in live {
+        let actions =
+            Vec::from_iter(split(&bucket.actions).filter(|it| !is_harmless(it)).map(verb));
+        match actions[..] {
+            [] => ports.extend(is_shared.then(|| dead_port("a bucket that drops"))),
+            [("output", port)] if !port.contains(['[', '(']) => {
+                ports.push(switch.output(port, is_shared))
+            }
+            [("group", inner)] => {
+                let (inner, picks) = sent_by(inner, switch, is_shared, depth + 1)?;
+                ports.extend((inner.is_empty() && is_shared).then(|| dead_port("an empty group")));
+                ports.extend(inner);
+                selects |= picks;
+            }
+            _ => return Err(format!("a bucket of its group does {:?}", bucket.actions)),
+        }
+    }
+    Ok((ports, selects))
+}
+
+/// An action that writes a constant into a register or a field of the header.
+fn write(action: &str) -> Option<Step> {
+    let (value, field) = match verb(action) {
+        ("set_field" | "load", rest) => rest.split_once("->")?,
+        ("write_metadata", value) => (value, "metadata"),
+        (verb, value) => (value, verb.strip_prefix("mod_")?),
+    };
+    let (field, bits) = field
+        .split_once('[')
+        .map_or((field, ""), |(field, bits)| (field, bits.trim_end_matches(']')));
+    let name = field.to_lowercase();
+    let name = ["nxm_nx_", "nxm_of_", "oxm_of_pkt_", "oxm_of_"]
+        .iter()
+        .find_map(|it| name.strip_prefix(it))
+        .unwrap_or(&name);
+    let name =
+        if field.starts_with("OXM_OF_PKT_REG") { format!("x{name}") } else { name.to_owned() };
+    if let Some((variable, shift, mut mask)) = register(&name).filter(|_| !name.starts_with("ct_"))
+    {
+        let (value, own_mask) =
+            value.split_once('/').map_or((value, None), |(value, mask)| (value, Some(mask)));
+        let mut value = number(value)?;
+        mask &= own_mask.map_or(Some(u128::MAX), number)?;
+        if !bits.is_empty() {
+            let (first, last) = bits.split_once("..").unwrap_or((bits, bits));
+            let (first, last): (u32, u32) = (first.parse().ok()?, last.parse().ok()?);
+            mask &= u128::MAX.checked_shl(first)? & u128::MAX >> 127u32.checked_sub(last)?;
+            value <<= first;
+        }
+        return Some(Step::Assign {
+            variable,
+            mask: mask << shift,
+            value: Value::Constant(value << shift),
+        });
+    }
+    bits.is_empty().then_some(())?;
+    let v4 = || Some(IpAddr::from(Ipv4Addr::from(u32::try_from(number(value)?).ok()?)));
+    let (address, port) = (value.parse().ok(), number(value).and_then(|it| u16::try_from(it).ok()));
+    let none = Fields::default();
+    let set = match name.as_str() {
+        "nw_src" | "ip_src" => Fields { src: Some(address.or_else(v4)?), ..none },
+        "nw_dst" | "ip_dst" => Fields { dst: Some(address.or_else(v4)?), ..none },
+        "ipv6_src" => Fields { src: Some(address?), ..none },
+        "ipv6_dst" => Fields { dst: Some(address?), ..none },
+        "tp_src" | "tcp_src" | "udp_src" | "sctp_src" => Fields { sport: Some(port?), ..none },
+        "tp_dst" | "tcp_dst" | "udp_dst" | "sctp_dst" => Fields { dport: Some(port?), ..none },
+        "nw_tos" | "ip_tos" => Fields { dscp: Some((port? >> 2) as u8 & 63), ..none },
+        "ip_dscp" => Fields { dscp: Some(port? as u8 & 63), ..none },
+        _ => return None,
+    };
+    // The `mod_` actions need no match on what they write, and pass over a packet that lacks it.
+    let having = match set.src.or(set.dst) {
+        Some(address) => vec![Family::split(address).0.into()],
+        None if set.dscp.is_some() => vec![Case::default()],
+        None => [6, 17, 132].map(Case::protocol).into(),
+    };
+    Some(Step::Block(vec![Rule {
+        id: Name::default(),
+        cases: having,
+        steps: vec![Step::Set(set), Step::assign(TOUCHED, 1)],
+    }]))
 }

@@ -1,108 +1,146 @@
-//! One line of `dump-flows`.
+//! One line of `dump-flows`. See `ovs-fields(7)`.
 
-use anyhow::{Context, ensure};
-use hopcheck_model::{Family, Interval, Match};
+use hopcheck_model::{Action, Family, Match, Name};
 
-use super::actions::Outputs;
-use crate::policy::{Condition, Rule, Then, both};
+use super::actions::{self, Actions};
+use super::switch::Switch;
+use crate::policy::ranges::{Number, number};
+use crate::policy::{Case, Rule, Test, both};
 
-pub const TABLES: usize = 256;
 const DEFAULT_PRIORITY: u16 = 32768;
+/// These count a flow's use, or say when it ends.
+const NO_MATCH: [&str; 16] = [
+    "cookie",
+    "duration",
+    "n_packets",
+    "n_bytes",
+    "n_offload_packets",
+    "n_offload_bytes",
+    "importance",
+    "idle_timeout",
+    "hard_timeout",
+    "idle_age",
+    "hard_age",
+    "send_flow_rem",
+    "check_overlap",
+    "reset_counts",
+    "no_packet_counts",
+    "no_byte_counts",
+];
 
 pub struct Flow {
     pub table: usize,
     pub priority: u16,
     pub rule: Rule,
+    /// As in [`Actions`].
+    pub plain: Option<Action>,
+    pub selects: bool,
 }
 
-pub fn parse(text: &str, outputs: &Outputs) -> anyhow::Result<Vec<Flow>> {
-    let lines = text
-        .lines()
-        .zip(1..)
-        .filter(|(line, _)| !line.trim().is_empty() && !line.contains("_FLOW reply"));
-    lines
-        .map(|(line, number)| parse_line(line, outputs).with_context(|| format!("line {number}")))
-        .collect()
+/// Each flow, or the line of one that can't be read.
+pub fn parse(text: &str, switch: &mut Switch) -> anyhow::Result<Vec<Result<Flow, String>>> {
+    let lines =
+        text.lines().filter(|line| !line.trim().is_empty() && !line.contains("_FLOW reply"));
+    let flows =
+        Vec::from_iter(lines.map(|line| parse_line(line, switch).ok_or_else(|| line.to_owned())));
+    if let Some(Err(first)) = flows.first().filter(|_| flows.iter().all(Result::is_err)) {
+        anyhow::bail!("{:?} is not a flow; run `dump-flows` again", first.trim());
+    }
+    Ok(flows)
 }
 
-fn parse_line(line: &str, outputs: &Outputs) -> anyhow::Result<Flow> {
-    let (head, actions) =
-        line.split_once("actions=").context("it is not a flow: it has no actions")?;
-    let (mut table, mut priority, mut problem) = (0, DEFAULT_PRIORITY, None);
-    let (mut conditions, mut words) = (vec![Condition::default()], Vec::new());
-    for word in head.split([',', ' ']).filter(|word| !word.is_empty()) {
+fn parse_line(line: &str, switch: &mut Switch) -> Option<Flow> {
+    let (head, actions) = line.split_once("actions=")?;
+    let (mut table, mut priority) = ("0", DEFAULT_PRIORITY);
+    let (mut cases, mut words) = (vec![Case::default()], Vec::new());
+    for word in actions::split(head.trim()) {
         match word.split_once('=').unwrap_or((word, "")) {
-            ("table", number) => table = number.parse::<u8>()?.into(),
-            ("priority", number) => priority = number.parse()?,
-            ("cookie" | "duration" | "n_packets" | "n_bytes" | "importance", _) => {}
-            ("idle_timeout" | "hard_timeout" | "idle_age" | "hard_age", _) => {}
-            (
-                "send_flow_rem" | "check_overlap" | "reset_counts" | "no_packet_counts"
-                | "no_byte_counts",
-                _,
-            ) => {}
+            ("table", name) => table = name,
+            ("priority", number) => priority = number.parse().ok()?,
+            (field, _) if NO_MATCH.contains(&field) => {}
             (field, value) => {
                 words.push(word);
-                match select(field, value, outputs).with_context(|| format!("in {word:?}"))? {
-                    Some(more) => conditions = both(&conditions, &more),
-                    None => problem = Some(format!("it matches on {field}")),
-                }
+                let unknown = || vec![Case::maybe(format!("it matches on {field}"))];
+                cases = both(&cases, &select(field, value, switch).unwrap_or_else(unknown));
             }
         }
     }
-    let then = problem.map_or_else(|| outputs.interpret(actions.trim()), Then::Unmodelled);
-    let id = format!("table {table} priority {priority} {}", words.join(",")).trim_end().to_owned();
-    Ok(Flow { table, priority, rule: Rule { id, conditions, then } })
+    let id =
+        Name::from(format!("table {table} priority {priority} {}", words.join(",")).trim_end());
+    let Actions { steps, plain, selects } = actions::read(&id, actions.trim(), switch);
+    Some(Flow {
+        table: switch.table(table),
+        priority,
+        rule: Rule { id, cases, steps },
+        plain,
+        selects,
+    })
+}
+
+/// The variable that holds a register, its lowest bit there, and its mask. Each wider register is
+/// made of narrower ones, the first highest.
+pub fn register(name: &str) -> Option<(Name, u32, u128)> {
+    let part = |prefix: &str, width: u32| {
+        let (index, count) = (name.strip_prefix(prefix)?.parse::<u32>().ok()?, 128 / width);
+        Some((
+            format!("xxreg{}", index / count).into(),
+            width * (count - 1 - index % count),
+            u128::MAX >> (128 - width),
+        ))
+    };
+    // Only `ct` and `conjunction` would write some of these, and both are unmodelled.
+    let is_whole =
+        matches!(name, "metadata" | "pkt_mark" | "conj_id" | "ct_zone" | "ct_mark" | "ct_label");
+    is_whole
+        .then(|| (name.into(), 0, u128::MAX))
+        .or_else(|| part("reg", 32).or(part("xreg", 64)).or(part("xxreg", 128)))
 }
 
 /// `None` for a field that the model lacks.
-fn select(field: &str, value: &str, outputs: &Outputs) -> anyhow::Result<Option<Vec<Condition>>> {
-    let numeric = |any, set: fn(Interval) -> Match| {
-        anyhow::Ok(masked(value, any)?.into_iter().map(|it| set(it).into()).collect())
+fn select(field: &str, value: &str, switch: &Switch) -> Option<Vec<Case>> {
+    let masked = || {
+        let (value, mask) =
+            value.split_once('/').map_or((value, Some(u128::MAX)), |it| (it.0, number(it.1)));
+        Some((number(value)? & mask?, mask?))
     };
-    let protocol = |family, number| {
-        let proto = Interval::only(number);
-        vec![Match { proto, ..Condition::family(family).matching }.into()]
-    };
+    let numeric =
+        |field: Number| masked().map(|(value, mask)| field.cases(mask, &[(value, value)]));
     let family = if field.ends_with('6') { Family::V6 } else { Family::V4 };
-    Ok(Some(match field {
-        "ip" | "ipv6" => vec![Condition::family(family)],
-        "icmp" => protocol(family, 1),
-        "icmp6" => protocol(family, 58),
-        "tcp" | "tcp6" => protocol(family, 6),
-        "udp" | "udp6" => protocol(family, 17),
-        "sctp" | "sctp6" => protocol(family, 132),
-        // Only IP is modelled, and its two types are printed by name.
-        "arp" | "rarp" | "mpls" | "mplsm" | "dl_type" => Vec::new(),
-        "nw_src" | "ipv6_src" => vec![Match { src: Some(value.parse()?), ..Match::ANY }.into()],
-        "nw_dst" | "ipv6_dst" => vec![Match { dst: Some(value.parse()?), ..Match::ANY }.into()],
-        "nw_proto" => numeric(Interval::ANY_PROTO, |proto| Match { proto, ..Match::ANY })?,
-        "tp_src" => numeric(Interval::ANY_PORT, |sport| Match { sport, ..Match::ANY })?,
-        "tp_dst" => numeric(Interval::ANY_PORT, |dport| Match { dport, ..Match::ANY })?,
-        "nw_tos" => vec![
-            Match { dscp: Interval::only((value.parse::<u8>()? >> 2).into()), ..Match::ANY }.into(),
-        ],
-        "in_port" => {
-            vec![Condition { arrivals: Some([outputs.port(value)].into()), ..Condition::default() }]
+    let protocol = |number| both(&[family.into()], &[Case::protocol(number)]);
+    Some(match field {
+        "ip" | "ipv6" => vec![family.into()],
+        "icmp" => protocol(1),
+        "icmp6" => protocol(58),
+        "tcp" | "tcp6" => protocol(6),
+        "udp" | "udp6" => protocol(17),
+        "sctp" | "sctp6" => protocol(132),
+        // Only IP is modelled.
+        "arp" | "rarp" | "mpls" | "mplsm" => Vec::new(),
+        "dl_type" | "eth_type" => match number(value)? {
+            0x0800 => vec![Family::V4.into()],
+            0x86dd => vec![Family::V6.into()],
+            _ => Vec::new(),
+        },
+        "eth" => vec![Case::default()],
+        "nw_src" | "ip_src" | "ipv6_src" => {
+            vec![Match { src: Some(value.parse().ok()?), ..Match::ANY }.into()]
         }
-        _ => return Ok(None),
-    }))
-}
-
-/// The runs of numbers that a value, perhaps with a mask, stands for.
-fn masked(text: &str, any: Interval) -> anyhow::Result<Vec<Interval>> {
-    let number = |text: &str| {
-        text.strip_prefix("0x").map_or_else(|| text.parse(), |hex| u16::from_str_radix(hex, 16))
-    };
-    let (value, mask) = text.split_once('/').unwrap_or((text, "0xffff"));
-    let (value, mask) = (number(value)?, number(mask)?);
-    ensure!(any.holds(value), "it is out of range");
-    if mask == u16::MAX {
-        return Ok(vec![Interval::only(value)]);
-    }
-    let values: Vec<u16> = (any.first..=any.last).filter(|it| it & mask == value & mask).collect();
-    Ok(values
-        .chunk_by(|a, b| a + 1 == *b)
-        .map(|run| Interval::new(run[0], run[run.len() - 1]))
-        .collect())
+        "nw_dst" | "ip_dst" | "ipv6_dst" => {
+            vec![Match { dst: Some(value.parse().ok()?), ..Match::ANY }.into()]
+        }
+        "nw_proto" | "ip_proto" => numeric(Number::Proto)?,
+        "tp_src" | "tcp_src" | "udp_src" | "sctp_src" => numeric(Number::Sport)?,
+        "tp_dst" | "tcp_dst" | "udp_dst" | "sctp_dst" => numeric(Number::Dport)?,
+        "ip_dscp" => numeric(Number::Dscp)?,
+        "nw_tos" => number(value).map(|it| Number::Dscp.cases(63, &[(it >> 2, it >> 2)]))?,
+        "in_port" | "in_port_oxm" => vec![Case::arriving([switch.port(value)])],
+        // Before a `ct` action, a packet has none of the flags.
+        "ct_state" if value.starts_with(['+', '-']) => {
+            Vec::from_iter((!value.contains('+')).then(Case::default))
+        }
+        _ => {
+            let ((variable, shift, width), (value, mask)) = (register(field)?, masked()?);
+            vec![Test::equals(variable, (mask & width) << shift, value << shift).into()]
+        }
+    })
 }

@@ -1,99 +1,142 @@
 //! Open vSwitch: the text of `ovs-ofctl dump-flows`, `dump-groups` and `dump-ports-desc`.
+//!
+//! Each table is a chain. The last that is a plain longest-prefix match also becomes the routes, and
+//! packets that come to it unchanged are left to those.
 
 mod actions;
 mod flow;
+mod switch;
 
 use std::collections::BTreeMap;
 
 use anyhow::Context;
-use hopcheck_model::{Action, Match, Name, Prefix, Stage};
+use hopcheck_model::{Action, Match, Name, Prefix};
 
-use self::actions::Outputs;
 use self::flow::Flow;
-use crate::device::{DEFAULT_VRF, Device, NextHop, Route, Target};
+use self::switch::Switch;
+use crate::device::{DEFAULT_VRF, Device, NextHop, Route, Target, is_dead};
 use crate::files::{self, Dumps};
-use crate::policy::{self, Condition, Rule, Then};
+use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test};
 
-/// What follows a port's number and name.
-const PORT_LINE: &str = "): addr:";
+/// Not zero once a packet has been changed or sent, or has actions still to come.
+const TOUCHED: Name = Name::new_static("touched");
+/// Not zero if the last table that a packet came to had no flow for it.
+const MISSED: Name = Name::new_static("missed");
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     device.is_openflow = true;
     let find = |ending: &str| dumps.paths.iter().find(|path| files::name(path).ends_with(ending));
-    let mut outputs = Outputs::default();
+    let mut switch = Switch::default();
     dumps.read(find("ports.txt").context("it has no ports.txt")?, |text| {
-        read_ports(device, &mut outputs, text);
-        anyhow::ensure!(text.contains(PORT_LINE), "it lists no port; run its command again");
-        Ok(())
+        switch.read_ports(device, text)
     })?;
-    find("groups.txt").map_or(Ok(()), |path| dumps.read(path, |text| outputs.read_groups(text)))?;
+    find("groups.txt").map_or(Ok(()), |path| dumps.read(path, |text| switch.read_groups(text)))?;
     let path = find("flows.txt").or(find("flows-names.txt")).context("it has no flows.txt")?;
-    let mut flows = dumps.read(path, |text| flow::parse(text, &outputs))?;
-    flows.sort_by_key(|flow| std::cmp::Reverse(flow.priority));
     let mut tables: BTreeMap<usize, Vec<Flow>> = BTreeMap::new();
-    flows.into_iter().for_each(|flow| tables.entry(flow.table).or_default().push(flow));
-    install(device, tables);
-    Ok(())
-}
-
-fn read_ports(device: &mut Device, outputs: &mut Outputs, text: &str) {
-    let mut current: Option<Name> = None;
-    for line in text.lines().map(str::trim) {
-        if let Some((port, _)) = line.split_once(PORT_LINE)
-            && let Some((number, name)) = port.split_once('(')
-        {
-            current = (number != "LOCAL").then(|| name.into());
-            outputs.names.extend(current.clone().map(|name| (number.to_owned(), name)));
-        }
-        if let Some(name) = &current {
-            let is_down = line.contains("PORT_DOWN") || line.contains("LINK_DOWN");
-            device.interface(name).is_down |= is_down;
-            outputs.down.extend(is_down.then(|| name.clone()));
+    for flow in dumps.read(path, |text| flow::parse(text, &mut switch))? {
+        match flow {
+            Ok(flow) => tables.entry(flow.table).or_default().push(flow),
+            Err(line) => files::add_unread(device, "flows", &line),
         }
     }
-}
-
-/// The last table that is a plain longest-prefix match becomes the routes, and the rest filters.
-fn install(device: &mut Device, mut tables: BTreeMap<usize, Vec<Flow>>) {
+    anyhow::ensure!(
+        tables.contains_key(&0) || !switch.has_named_tables(),
+        "its first table can't be told by name; dump the flows with `--no-names`"
+    );
+    tables
+        .values_mut()
+        .for_each(|flows| flows.sort_by_key(|flow| std::cmp::Reverse(flow.priority)));
     let routing =
         tables.iter().rev().find_map(|(&number, flows)| Some((number, as_routes(flows)?)));
-    let mut chains: Vec<Vec<Rule>> = vec![Vec::new(); flow::TABLES];
-    for (number, chain) in chains.iter_mut().enumerate() {
-        let flows = tables.remove(&number).unwrap_or_default();
-        let is_routing = routing.as_ref().is_some_and(|(routing, _)| *routing == number);
-        chain.extend(flows.into_iter().filter(|_| !is_routing).map(|flow| flow.rule));
-        // A packet that no flow matches is dropped, though nobody said so.
-        let then = Then::Act(if is_routing { Action::Permit } else { Action::Discard });
-        chain.push(Rule {
-            id: format!("table {number}"),
-            conditions: vec![Condition::default()],
-            then,
-        });
+    let mut chains = Vec::new();
+    for number in 0..switch.table_count() {
+        let (id, flows) =
+            (Name::from(format!("table {number}")), tables.remove(&number).unwrap_or_default());
+        let routes = routing
+            .as_ref()
+            .filter(|it| it.0 == number)
+            .map(|it| left_to_routes(&id, &flows, &it.1));
+        let flows = policy::by_priority(
+            flows.into_iter().map(|it| (it.priority.into(), it.rule)).collect(),
+        );
+        chains.push(
+            routes
+                .into_iter()
+                .chain(flows)
+                .chain([Rule::always(id, [Step::assign(MISSED, 1)])])
+                .collect(),
+        );
     }
     device.routes = routing.map(|(_, routes)| routes).unwrap_or_default();
-    policy::install(device, Stage::In, policy::flatten(&chains, 0));
+    let arriving = vec![
+        Rule::new(
+            "the port receives nothing",
+            Case::arriving(switch.deaf.iter().cloned()),
+            [Step::End(Action::Discard)],
+        ),
+        Rule::always(
+            "table 0",
+            [
+                Step::Call(0),
+                Step::Block(vec![
+                    // A packet that no flow matches is dropped, though nobody said so.
+                    Rule::new("", Test::equals(MISSED, 1, 1), [Step::Emit(Action::Discard)]),
+                    Rule::always("", [Step::Emit(Action::Deny)]),
+                ]),
+            ],
+        ),
+    ];
+    device.policy = Policy { chains, orders: vec![Hooks { arriving, ..Hooks::default() }] }.into();
+    Ok(())
 }
 
 /// `flows` come highest priority first.
 fn as_routes(flows: &[Flow]) -> Option<Vec<Route>> {
-    let (mut routes, mut shortest) = (Vec::new(), [u8::MAX; 2]);
-    for Flow { rule, .. } in flows {
-        let [Condition { matching, arrivals: None, .. }] = &rule.conditions[..] else {
-            return None;
-        };
+    let (mut routes, mut lowest) = (Vec::new(), BTreeMap::<Prefix, u16>::new());
+    for Flow { rule, priority, plain, .. } in flows {
+        let [case] = &rule.cases[..] else { return None };
         let dst: Prefix =
-            matching.dst?.as_prefix().filter(|_| Match { dst: None, ..*matching } == Match::ANY)?;
-        let shortest = &mut shortest[dst.family() as usize];
-        (dst.length() <= *shortest).then(|| *shortest = dst.length())?;
-        let target = match &rule.then {
-            Then::Act(Action::Ports(ports)) => Target::Forward(
+            case.condition.matching.dst?.as_prefix().filter(|&it| *case == it.into())?;
+        let target = match plain.as_ref()? {
+            Action::Ports(ports) => Target::Forward(
                 ports.iter().map(|it| NextHop { interface: it.into(), gateway: None }).collect(),
             ),
-            Then::Act(Action::Deliver) => Target::Deliver,
-            Then::Act(Action::Deny) => Target::Deny,
-            _ => return None,
+            Action::Deliver => Target::Deliver,
+            _ => Target::Deny,
         };
-        routes.push(Route { vrf: DEFAULT_VRF, dst, metric: 0, target });
+        lowest.entry(dst).or_insert(*priority);
+        routes.push(Route::new(DEFAULT_VRF, dst, target));
     }
-    Some(routes)
+    let wins_over_shorter = |(dst, priority): (&Prefix, &u16)| {
+        let mut around = (0..dst.length())
+            .filter_map(|it| lowest.get(&Prefix::new(dst.family(), dst.bits(), it)));
+        around.all(|other| other < priority)
+    };
+    lowest.iter().all(wins_over_shorter).then_some(routes)
+}
+
+/// A route leaves out the port that a packet came in on, whereas a select group loses that share.
+fn left_to_routes(id: &Name, flows: &[Flow], routes: &[Route]) -> Rule {
+    let permit = || [Step::End(Action::Permit)];
+    let selecting =
+        Vec::from_iter(flows.iter().zip(routes).filter(|it| it.0.selects).map(|it| it.1.dst));
+    let mut rules = Vec::new();
+    for (flow, route) in
+        flows.iter().zip(routes).filter(|it| selecting.iter().any(|dst| dst.covers(it.1.dst)))
+    {
+        let packets = [Case::from(Match { dst: Some(route.dst.into()), ..Match::ANY })];
+        let ports = route
+            .target
+            .interfaces()
+            .into_iter()
+            .filter(|it| flow.selects && !is_dead(it))
+            .cloned();
+        let cases = policy::both(&packets, &[Case::arriving(ports)]);
+        rules.extend([
+            Rule { cases, ..flow.rule.clone() },
+            Rule::new(id.clone(), route.dst, permit()),
+        ]);
+    }
+    rules.push(Rule::always(id.clone(), permit()));
+    Rule::new(id.clone(), Test::equals(TOUCHED, 1, 0), [Step::Block(rules)])
 }

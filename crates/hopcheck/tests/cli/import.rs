@@ -118,7 +118,7 @@ fn the_other_captures_import_and_evpn_traffic_crosses_the_fabric() {
     for (format, name, switches, links) in [
         ("eos", "eos-clos", 8, 14),
         ("eos", "eos-containerlab", 3, 2),
-        ("linux", "cumulus-clos", 10, 21),
+        ("linux", "cumulus-clos", 10, 20),
         ("frr", "cumulus-frr", 3, 2),
     ] {
         let (out, summary) = import(format, &[&real.join(name)]);

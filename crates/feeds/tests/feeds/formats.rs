@@ -38,6 +38,7 @@ fn tables(import: &Import, switch: &str) -> Vec<String> {
 
 const ADDRESSES: &str = "\
 1: lo: <LOOPBACK,UP,LOWER_UP> mtu 65536
+    inet 10.9.9.1/32 scope global lo
 2: a: <UP,LOWER_UP> mtu 1500
     inet 10.0.0.1/29 scope global a
 3: b: <UP,LOWER_UP> mtu 1500 master red state UP
@@ -54,17 +55,17 @@ fn kernel_routes_go_by_type_metric_and_table() {
 blackhole default metric 30\r
 10.0.0.0/29 dev a proto kernel scope link\r
 10.5.0.0/16 proto bgp\r
-\tnexthop via inet6 fe80::1 dev a weight 1\r
+\tnexthop via inet6 fe80::2 dev a weight 1\r
 \tnexthop via 10.0.0.3 dev c weight 1 dead\r
 unreachable default table red metric 4278198272\r
 10.6.0.0/16 dev red\r
-10.7.0.0/16 via 10.9.9.2 dev br table 10 onlink\r
+10.7.0.0/16 via 10.9.9.2 dev br table 10 proto bgp onlink\r
 10.8.0.0/16 encap mpls 100 via 10.0.0.2 dev a\r
 10.4.0.0/16 dev a table 77\r
 fe80::/64 dev a metric 256 pref medium\r
 prohibit default dev lo metric 1024 pref medium\r
 ";
-    let peer = "2: x: <UP,LOWER_UP> mtu 1500\n    inet 10.0.0.2/29\n";
+    let peer = "2: x: <UP,LOWER_UP> mtu 1500\n    inet 10.0.0.2/29\n    inet6 fe80::2/64\n";
     let files = [
         ("r/routes.txt", routes),
         ("r/interfaces.txt", ADDRESSES),
@@ -119,7 +120,11 @@ fd01::/64 via fe80::2 dev b proto bgp metric 20 pref medium
 fd01::/64 via fe80::3 dev c proto bgp metric 30 pref medium
 fd02::/64 via fe80::1 dev a proto ra metric 20 pref medium
 fd02::/64 via fe80::2 dev b proto ra metric 20 pref medium";
-    let wanted = ["default fd01::/64 {ports:[a,b]}", "default fd02::/64 {ports:[a]}"];
+    let wanted = [
+        "default fd01::/64 {ports:[a,b]}",
+        "default fd02::/64 deliver",
+        "unmodelled {vrf:default,dst:fd02::/64}",
+    ];
     assert_eq!(tables(&read(Format::Linux, &[("r/routes.txt", routes)]), "r"), wanted);
 }
 
@@ -167,7 +172,9 @@ fn misnamed_and_missing_dumps_are_named() {
     let wanted = [
         "these files were passed over: nftables.json",
         "these switches have no link, so their cabling may be missing: r, s",
+        "these switches have no netconf.json, so they forward, and check no reverse path: r, s",
         "these switches have no nft.json, so they filter nothing: s",
+        "these switches have no rule4.json, so they have the standard `ip rule`s: r, s",
     ];
     assert_eq!(Vec::from_iter(read(Format::Linux, &files).notes), wanted);
 }
@@ -235,10 +242,6 @@ fn nftables_chains_are_flattened_in_order() {
     let wanted = [
         "In a {proto:17,sport:[65001,65535],dport:53} deny",
         "In a {proto:17,dport:53} permit",
-        "In a {dst:0.0.0.0/0,src:192.0.2.1/32} deny",
-        "In a {dst:0.0.0.0/0,src:192.0.2.2/31} deny",
-        "In a {proto:17,sport:[65001,65535]} deny",
-        "In a {} permit",
         "In a,b {dst:0.0.0.0/0,src:192.0.2.1/32} deny",
         "In a,b {dst:0.0.0.0/0,src:192.0.2.2/31} deny",
         "In a,b {proto:17,sport:[65001,65535]} deny",
@@ -255,10 +258,13 @@ fn nftables_leaving_ports_make_out_filters_and_the_unknown_is_declared() {
         ),
         (
             "main",
-            json!([is("==", "tcp", "dport", json!(80)), is("==", "tcp", "flags", json!("syn")), {"drop": null}]),
+            json!([is("==", "tcp", "dport", json!(80)), is("==", "tcp", "window", json!(0)), {"drop": null}]),
         ),
     ];
-    assert_eq!(nft(&rules), ["Out b {proto:1} deny", "unmodelled {proto:6,dport:80}"]);
+    assert_eq!(
+        nft(&rules),
+        ["Out b {proto:1} deny", "unmodelled {proto:6,dport:80}", "unmodelled {proto:6,dport:80}"]
+    );
 }
 
 #[test]
@@ -266,7 +272,7 @@ fn an_nftables_verdict_does_not_hide_an_unknown_statement() {
     let port = |number: u16| is("==", "tcp", "dport", json!(number));
     let xt = |name: &str| json!({"xt": {"type": "match", "name": name}});
     let rules = [
-        ("main", json!([xt("conntrack"), port(1), {"accept": null}])),
+        ("main", json!([xt("conntrack"), port(1), {"drop": null}])),
         (
             "main",
             json!([port(2), {"mangle": {}}, is("==", "ip", "dscp", json!(1)), {"accept": null}]),
@@ -300,7 +306,7 @@ fn a_dormant_nftables_table_filters_nothing() {
     let rules = [("main", json!([{"drop": null}]))];
     assert_eq!(nft_with_flags(json!("owner"), &rules), ["In a,b {} deny"]);
     assert_eq!(nft_with_flags(json!("dormant"), &rules), [""; 0]);
-    assert_eq!(nft_with_flags(json!("t"), &rules), ["In a,b {} deny", "unmodelled {}"]);
+    assert_eq!(nft_with_flags(json!("t"), &rules), ["unmodelled {}"]);
 }
 
 #[test]
@@ -321,16 +327,17 @@ fn sonic_keys_and_parallel_lists() {
     let database = json!({
         "INTF_TABLE:Ethernet4:10.0.0.0/31": {},
         "ROUTE_TABLE:Vrf1:2001:db8::5/64": {"blackhole": "true"},
-        "ROUTE_TABLE:10.1.0.0/16": {"nexthop": "10.0.0.1", "ifname": ""},
+        "ROUTE_TABLE:10.1.0.0/16": {"nexthop": "10.0.0.1,10.0.0.3", "ifname": ",Ethernet4"},
         "ROUTE_TABLE:10.2.0.9": {"value": {"nexthop_group": "g"}},
         "NEXTHOP_GROUP_TABLE:g": {"nexthop": "", "ifname": "Ethernet8,Ethernet4"},
-        "ACL_RULE_TABLE:t:r": {}});
+        "SOME_NEW_TABLE:t:r": {}});
     let wanted = [
         "default 10.0.0.0/32 deliver",
-        "default 10.1.0.0/16 {ports:[Ethernet4]}",
+        "default 10.1.0.0/16 deliver",
         "default 10.2.0.9/32 {ports:[Ethernet4,Ethernet8]}",
         "Vrf1 2001:db8::/64 discard",
         "unmodelled {}",
+        "unmodelled {vrf:default,dst:10.1.0.0/16}",
     ];
     assert_eq!(tables(&read(Format::Sonic, &[("r.json", &database.to_string())]), "r"), wanted);
 }
@@ -349,6 +356,8 @@ fn openflow_groups_know_which_buckets_are_live() {
         "default 10.0.0.0/8 {ports:[a (dead),b]}",
         "default 10.1.0.0/16 {ports:[b]}",
         "In * {dst:0.0.0.0/0,proto:17,dport:[16,31]} deny",
+        "In * {dst:10.1.0.0/16} permit",
+        "In b {dst:10.0.0.0/8} ports [a (dead),b (dead)]",
         "In * {dst:0.0.0.0/0} permit",
         "In * {} discard",
         "unmodelled {dst:0.0.0.0/0,proto:6}",

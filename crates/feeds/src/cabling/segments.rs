@@ -1,0 +1,125 @@
+//! The links that addresses show, where no cable does.
+//!
+//! Two interfaces that alone share a subnet, and use no other gateway there, are the ends of a link.
+//! On a segment with more on it, each interface stays an edge port. It also gets a port for each
+//! neighbour that a next hop joins it to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use hopcheck_model::{Name, Prefix};
+
+use super::{End, Links};
+use crate::device::{Interface, InterfaceKind, Target, host, is_host, is_link_local};
+use crate::import::Devices;
+
+/// In the name of the port by which an interface reaches one neighbour.
+const TO: &str = " (to ";
+
+pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: &mut Links) {
+    let (mut subnets, mut owners) = (
+        BTreeMap::<Prefix, BTreeMap<End, IpAddr>>::new(),
+        BTreeMap::<IpAddr, BTreeSet<End>>::new(),
+    );
+    let mut gateways = BTreeMap::<End, BTreeSet<IpAddr>>::new();
+    for device in devices.values() {
+        for (name, port) in device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port) {
+            let end = (device.name.clone(), name.clone());
+            for address in &port.addresses {
+                owners.entry(address.ip).or_default().insert(end.clone());
+                if !is_link_local(address.ip) && !is_host(address.subnet) {
+                    subnets
+                        .entry(address.subnet)
+                        .or_default()
+                        .entry(end.clone())
+                        .or_insert(address.ip);
+                } else if is_host(address.subnet) && address.subnet != host(address.ip) {
+                    gateways
+                        .entry(end.clone())
+                        .or_default()
+                        .insert(address.subnet.family().address(address.subnet.bits()));
+                }
+            }
+        }
+        let hops = device
+            .routes
+            .iter()
+            .flat_map(|it| if let Target::Forward(hops) = &it.target { &hops[..] } else { &[] });
+        for hop in hops.filter(|it| {
+            device
+                .interfaces
+                .get(&it.interface)
+                .is_some_and(|it| it.is_port() && it.kind == InterfaceKind::Port)
+        }) {
+            gateways
+                .entry((device.name.clone(), hop.interface.clone()))
+                .or_default()
+                .extend(hop.gateway);
+        }
+    }
+    let interface = |end: &End| &devices[&end.0].interfaces[&end.1];
+    let (mut pairs, mut crowded) = (BTreeSet::new(), BTreeSet::new());
+    for (subnet, members) in &subnets {
+        let is_point_to_point = subnet.length() + 2 >= subnet.family().width();
+        let members = Vec::from_iter(members);
+        crowded.extend(
+            members.iter().filter(|_| members.len() > 2 && !is_point_to_point).map(|it| it.0),
+        );
+        // Where several pairs reuse one point-to-point subnet, cables tell which go together.
+        for (index, (a, a_ip)) in
+            members.iter().enumerate().filter(|_| members.len() == 2 || is_point_to_point)
+        {
+            for (b, b_ip) in &members[index + 1..] {
+                let belong = members.len() == 2 || adjacent.contains(&(a.0.clone(), b.0.clone()));
+                pairs.extend((a.0 != b.0 && a_ip != b_ip && belong).then_some([*a, *b]));
+            }
+        }
+    }
+    for (end, gateway) in
+        gateways.iter().flat_map(|(end, all)| all.iter().map(move |it| (end, *it)))
+    {
+        let is_on_its_subnet = |other: &End| match is_link_local(gateway) {
+            // Any router may be `fe80::1`, but an address that is made from a MAC address is one port's.
+            true => matches!(gateway, IpAddr::V6(it) if it.segments()[4] != 0),
+            false => [(end, other), (other, end)].iter().all(|(a, b)| {
+                interface(a).addresses.iter().any(|a| {
+                    !is_link_local(a.ip)
+                        && interface(b).addresses.iter().any(|b| a.subnet.covers(host(b.ip)))
+                })
+            }),
+        };
+        match &Vec::from_iter(owners.get(&gateway).into_iter().flatten().filter(|it| it.0 != end.0))
+            [..]
+        {
+            [] => crowded.extend((gateway != crate::lower::UNNUMBERED).then_some(end)),
+            [only] if is_on_its_subnet(only) => _ = pairs.insert([end.min(only), end.max(only)]),
+            _ => {}
+        }
+    }
+    pairs.retain(|ends| !ends.iter().any(|it| links.used.contains(it)));
+    let mut counts = BTreeMap::<&End, usize>::new();
+    pairs.iter().flatten().for_each(|it| *counts.entry(it).or_default() += 1);
+    for [a, b] in pairs {
+        let is_shared = [a, b].iter().any(|it| crowded.contains(it) || counts[it] > 1);
+        let port = |own: &End, other: &End| match is_shared {
+            true => (own.0.clone(), format!("{}{TO}{} {})", own.1, other.0, other.1).into()),
+            false => own.clone(),
+        };
+        links.add([port(a, b), port(b, a)]);
+    }
+}
+
+/// Gives the devices the ports that stand for their neighbours on shared segments.
+pub fn add_parts(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
+    for (switch, port) in links.iter().flatten() {
+        let (Some(device), Some((whole, _))) = (devices.get_mut(switch), port.split_once(TO))
+        else {
+            continue;
+        };
+        let Interface { is_down, vrf, .. } = device.interface(whole).clone();
+        device.interfaces.insert(
+            port.clone(),
+            Interface { is_down, vrf, part_of: Some(whole.into()), ..Interface::default() },
+        );
+    }
+}

@@ -1,0 +1,42 @@
+//! The kernel's switches for forwarding and for reverse-path checks, from `ip -j netconf`.
+
+use std::collections::BTreeMap;
+
+use hopcheck_model::{Family, Name};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::device::{Device, ReversePath};
+use crate::files;
+
+/// Its other settings are for multicast and neighbours, or show in the routes' flags.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Settings {
+    family: String,
+    interface: Name,
+    forwarding: Option<bool>,
+    rp_filter: Value,
+}
+
+/// Call it once the device has its interfaces.
+pub fn add_netconf(device: &mut Device, text: &str) -> anyhow::Result<()> {
+    let all: Vec<Settings> = files::json(text)?;
+    let all =
+        BTreeMap::from_iter(all.iter().map(|it| ((it.family.as_str(), it.interface.as_str()), it)));
+    anyhow::ensure!(all.contains_key(&("inet", "all")), "it is not `ip -j netconf`");
+    for (name, interface) in &mut device.interfaces {
+        let is_off = |key| all.get(&key).is_some_and(|it| it.forwarding == Some(false));
+        // IPv4 goes by the arrival port's switch, and IPv6 by the one for all.
+        interface.does_not_forward.extend(is_off(("inet", name)).then_some(Family::V4));
+        interface.does_not_forward.extend(is_off(("inet6", "all")).then_some(Family::V6));
+        let mode = |name| match &all.get(&("inet", name))?.rp_filter {
+            Value::Null => None,
+            mode if mode == "off" => None,
+            mode if mode == "strict" => Some(ReversePath::Strict),
+            _ => Some(ReversePath::Loose),
+        };
+        interface.reverse_path = mode("all").max(mode(name));
+    }
+    Ok(())
+}

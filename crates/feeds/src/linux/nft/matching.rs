@@ -1,0 +1,258 @@
+//! The packets that one comparison in an nftables rule selects.
+
+use hopcheck_model::{Family, Masked, Match, Name, Prefix};
+use serde_json::Value;
+
+use super::values::{self, Type};
+use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, Ruleset, UNTRACKED};
+use crate::device::{Device, LOCAL_TABLE, Route, Target, host};
+use crate::lower::is_forwarded;
+use crate::policy::ranges::{self, Number, holds};
+use crate::policy::{Case, OWN, Test, both};
+
+/// What the left side of a comparison reads.
+enum Field {
+    Address {
+        is_source: bool,
+        family: Family,
+    },
+    Number(Number),
+    Family,
+    State,
+    Variable(Name),
+    /// What it is in the first packet of a flow.
+    Constant(u128),
+}
+
+pub(super) struct Comparison<'v> {
+    pub left: &'v Value,
+    pub op: &'v str,
+    pub members: &'v [&'v Value],
+    pub is_set: bool,
+}
+
+/// A name that ends in `*` stands for all that begin so.
+pub(super) fn fits(pattern: &str, name: &str) -> bool {
+    match (pattern.strip_suffix("\\*"), pattern.strip_suffix('*')) {
+        (Some(start), _) => name.strip_suffix('*') == Some(start),
+        (None, Some(start)) => name.starts_with(start),
+        (None, None) => pattern == name,
+    }
+}
+
+/// The packets that have what an expression reads. For any other, its rule doesn't match.
+pub(super) fn implied(left: &Value) -> Vec<Case> {
+    if let Some(parts) = left["concat"].as_array().or(left["&"].as_array()) {
+        return parts.iter().fold(vec![Case::default()], |all, part| both(&all, &implied(part)));
+    }
+    if left["ct"]["key"].as_str().is_some_and(|key| key != "state") {
+        return vec![Test::equals(CT_STATE, u128::MAX, NEW).into()];
+    }
+    let protocol =
+        left["payload"]["protocol"].as_str().filter(|_| left["payload"].get("tunnel").is_none());
+    let protocol = protocol.or(left.get("tcp option").map(|_| "tcp")).unwrap_or_default();
+    match (values::family(protocol), ranges::protocol(protocol)) {
+        (Some(family), _) => vec![family.into()],
+        (None, Some(number)) => vec![Case::protocol(number as u16)],
+        // Its frames are not IP.
+        _ if protocol == "arp" => Vec::new(),
+        _ if left.get("exthdr").is_some() => vec![Family::V6.into()],
+        _ => vec![Case::default()],
+    }
+}
+
+fn field(left: &Value) -> Option<(Field, Type)> {
+    let (payload, text) =
+        (&left["payload"], |value: &Value| value.as_str().unwrap_or_default().to_owned());
+    let protocol = text(&payload["protocol"]);
+    let has_ports = matches!(protocol.as_str(), "th" | "tcp" | "udp" | "udplite" | "sctp" | "dccp");
+    let (kind, object) = left.as_object()?.iter().next()?;
+    let name = text(object.get("field").unwrap_or(&object["key"]));
+    Some(match (kind.as_str(), name.as_str(), values::family(&protocol)) {
+        _ if payload.get("tunnel").is_some() => return None,
+        ("payload", "saddr" | "daddr", Some(family)) => {
+            (Field::Address { is_source: name == "saddr", family }, Type::Address)
+        }
+        ("payload", "protocol" | "nexthdr", Some(_)) | ("meta", "l4proto", _) => {
+            (Field::Number(Number::Proto), Type::Protocol)
+        }
+        ("payload", "dscp", Some(_)) => (Field::Number(Number::Dscp), Type::Dscp),
+        ("payload", "sport", _) if has_ports => (Field::Number(Number::Sport), Type::Number),
+        ("payload", "dport", _) if has_ports => (Field::Number(Number::Dport), Type::Number),
+        ("payload", "flags", _) if protocol == "tcp" => (Field::Constant(2), Type::TcpFlags),
+        ("payload", "type", _) if protocol == "ether" => (Field::Family, Type::Ether),
+        ("meta", "protocol", _) => (Field::Family, Type::Ether),
+        ("meta", "nfproto", _) => (Field::Family, Type::Family),
+        ("meta", "mark", _) => (Field::Variable(MARK), Type::Number),
+        ("meta", "pkttype", _) => (Field::Constant(0), Type::Cast),
+        ("ct", "state", _) => (Field::State, Type::State),
+        ("ct", "status", _) => (Field::Variable(CT_STATUS), Type::Status),
+        ("ct", "mark", _) => (Field::Variable(CT_MARK), Type::Number),
+        ("ct", "direction", _) => (Field::Constant(0), Type::Direction),
+        _ => return None,
+    })
+}
+
+impl Ruleset<'_> {
+    /// Less the conditions that the left side implies.
+    pub(super) fn compare(&self, comparison: &Comparison, hook: Hook) -> Vec<Case> {
+        let cases = match comparison.left["meta"]["key"].as_str() {
+            Some(key @ ("iif" | "iifname" | "oif" | "oifname")) => {
+                by_interface(self.device, key, comparison, hook)
+            }
+            _ if comparison.left.get("fib").is_some() => by_address_type(self.device, comparison),
+            _ => by_number(comparison),
+        };
+        cases.unwrap_or_else(|| {
+            vec![Case::maybe(format!(
+                "it matches on {}",
+                comparison.left.to_string().replace('"', "")
+            ))]
+        })
+    }
+}
+
+fn by_number(&Comparison { left, op, members, is_set }: &Comparison) -> Option<Vec<Case>> {
+    let (field, kind) = field(left.get("&").map_or(left, |it| &it[0]))?;
+    let (tested, ranges) = kind.compared(op, members, is_set)?;
+    let mask = tested & left.get("&").map_or(Some(u128::MAX), |it| kind.number(&it[1]))?;
+    let passes = |value: u128| holds(&ranges, value & mask);
+    Some(match field {
+        Field::Number(number) => number.cases(mask, &ranges),
+        Field::Constant(value) => Vec::from_iter(passes(value).then(Case::default)),
+        Field::Family => Family::ALL
+            .into_iter()
+            .filter(|&it| passes(kind.of_family(it)))
+            .map(Case::from)
+            .collect(),
+        Field::Variable(variable) => vec![Test { variable, mask, ranges }.into()],
+        Field::State => {
+            let states = [0, NEW, UNTRACKED].into_iter().filter(|&it| passes(it.max(1)));
+            let ranges = Vec::from_iter(states.map(|it| (it, it)));
+            Vec::from_iter(
+                (!ranges.is_empty())
+                    .then(|| Test { variable: CT_STATE, mask: u128::MAX, ranges }.into()),
+            )
+        }
+        Field::Address { is_source, family } => {
+            let all: Vec<Masked> = match (left.get("&"), op, members) {
+                (None, ..) => ranges
+                    .iter()
+                    .flat_map(|&it| ranges::prefixes(family, it))
+                    .map(Masked::from)
+                    .collect(),
+                (_, "==", [only]) => {
+                    let bits = kind.number(only)?;
+                    Vec::from_iter((bits & mask == bits).then(|| Masked::new(family, bits, mask)))
+                }
+                (_, "!=", [only]) => {
+                    let bits = kind.number(only).filter(|&it| it & mask == it)?;
+                    let differing = (0..128).map(|it| 1 << it).filter(|bit| mask & bit != 0);
+                    differing.map(|bit| Masked::new(family, !bits, bit)).collect()
+                }
+                _ => return None,
+            };
+            all.into_iter().map(|it| address(is_source, it)).collect()
+        }
+    })
+}
+
+fn address(is_source: bool, masked: Masked) -> Case {
+    let (dst, src) = if is_source { (None, Some(masked)) } else { (Some(masked), None) };
+    Match { dst, src, ..Match::ANY }.into()
+}
+
+fn is_negated(op: &str) -> Option<bool> {
+    matches!(op, "==" | "in" | "!=").then_some(op == "!=")
+}
+
+fn by_interface(
+    device: &Device,
+    key: &str,
+    comparison: &Comparison,
+    hook: Hook,
+) -> Option<Vec<Case>> {
+    let (is_negated, is_arrival) = (is_negated(comparison.op)?, key.starts_with('i'));
+    // A number is that of a device which is gone.
+    let patterns = Vec::from_iter(comparison.members.iter().filter_map(|it| it.as_str()));
+    let passes = |name: &str| patterns.iter().any(|it| fits(it, name)) != is_negated;
+    let is_bridged = matches!(
+        hook,
+        Hook::BridgePrerouting | Hook::BridgeInput | Hook::BridgeOutput | Hook::BridgePostrouting
+    );
+    match (is_arrival, hook) {
+        // Kernels differ in whether they still know it.
+        (true, _) if hook > Hook::Forward => return None,
+        (false, _) if hook < Hook::Forward => {
+            return Some(Vec::from_iter(is_negated.then(Case::default)));
+        }
+        _ => {}
+    }
+    let (mut sure, mut unsure) = (Vec::new(), Vec::new());
+    for (name, interface) in &device.interfaces {
+        let names: Vec<&Name> = match hook {
+            _ if is_bridged => device.members(interface.parent.as_ref().unwrap_or(name)).collect(),
+            Hook::Ingress | Hook::InetIngress | Hook::Egress => {
+                [name].into_iter().chain(device.members(name)).chain(&interface.parent).collect()
+            }
+            // In a VRF, some hooks see the VRF's own device, and some are passed twice.
+            _ => [name]
+                .into_iter()
+                .chain(interface.vrf.as_ref().filter(|it| device.interfaces.contains_key(*it)))
+                .collect(),
+        };
+        match names.iter().filter(|it| passes(it)).count() {
+            0 => {}
+            count if count == names.len() => sure.push(name.clone()),
+            _ => unsure.push(name.clone()),
+        }
+    }
+    sure.extend((is_arrival && is_negated).then_some(OWN));
+    let case = |ports| if is_arrival { Case::arriving(ports) } else { Case::leaving(ports) };
+    let doubt = Some("it names a device above or beneath the routed port".into());
+    Some(both(&[case(sure), Case { doubt, ..case(unsure) }], &[Case::default()]))
+}
+
+/// `fib daddr type local` asks whether the packet is for the router itself.
+fn by_address_type(device: &Device, comparison: &Comparison) -> Option<Vec<Case>> {
+    let fib = &comparison.left["fib"];
+    let is_source = match super::one_or_many(&fib["flags"]) {
+        [only] if fib["result"] == "type" && device.vrfs().len() == 1 => only == "saddr",
+        _ => return None,
+    };
+    let is_local = |it: &&Value| {
+        it.as_str()
+            .filter(|it| matches!(*it, "local" | "broadcast" | "multicast"))
+            .map(|it| it == "local")
+    };
+    let names_local =
+        comparison.members.iter().map(is_local).collect::<Option<Vec<bool>>>()?.contains(&true);
+    // IPv4 asks only the table `local`, and IPv6 makes a whole lookup.
+    let is_odd = |it: &Route| {
+        (it.table == LOCAL_TABLE) != (it.target == Target::Deliver) && is_forwarded(it.dst)
+    };
+    let has_rules = device
+        .route_rules
+        .get(&Family::V6)
+        .is_some_and(|it| it.len() != 2 || !it.iter().all(|it| it.is_for_all()));
+    (!has_rules && !device.routes.iter().any(is_odd)).then_some(())?;
+    let routes = device.routes.iter().filter(|it| it.table == LOCAL_TABLE);
+    let local = Vec::from_iter(
+        routes.map(|it| it.dst).chain(device.addresses().map(host)).filter(|_| names_local),
+    );
+    let mut cases = Vec::new();
+    for family in Family::ALL {
+        let mut own = Vec::from_iter(
+            local.iter().filter(|it| it.family() == family).map(|it| (it.bits(), it.last())),
+        );
+        own.sort_unstable();
+        own.dedup();
+        let own = if is_negated(comparison.op)? { ranges::complement(own, u128::MAX) } else { own };
+        cases.extend(
+            own.into_iter()
+                .flat_map(|it| ranges::prefixes(family, it))
+                .map(|it: Prefix| address(is_source, it.into())),
+        );
+    }
+    Some(cases)
+}

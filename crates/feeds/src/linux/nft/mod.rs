@@ -1,0 +1,294 @@
+//! The chains that `nft -j list ruleset` puts in a forwarded packet's way.
+//!
+//! Rules are read as they act on the first packet of a flow. Chains on the `input` and `output`
+//! hooks guard the router's own services, and have no say in forwarding.
+
+mod matching;
+mod statements;
+mod values;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Context;
+use hopcheck_model::{Action, Family, Name};
+use serde_json::Value;
+
+use crate::device::Device;
+use crate::files;
+use crate::policy::{Case, Hooks, Policy, Rule, Step, Test, both};
+
+pub const MARK: Name = Name::new_static("mark");
+const CT_MARK: Name = Name::new_static("ct mark");
+/// The bits of `ct state`, but with none for `invalid`, which is how a packet starts.
+const CT_STATE: Name = Name::new_static("ct state");
+const CT_STATUS: Name = Name::new_static("ct status");
+const NEW: u128 = 8;
+const UNTRACKED: u128 = 64;
+/// The bits of `ct status` that say that a NAT rule has acted.
+const SNAT: u128 = 0x10;
+const DNAT: u128 = 0x20;
+const CONNTRACK_PRIORITY: i64 = -200;
+
+/// Where a chain acts on routed packets, in the order in which they come there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Hook {
+    BridgePrerouting,
+    BridgeInput,
+    Ingress,
+    InetIngress,
+    Prerouting,
+    Forward,
+    Postrouting,
+    BridgeOutput,
+    BridgePostrouting,
+    Egress,
+}
+
+/// A chain's or set's family, table and name.
+type Key<'a> = [&'a str; 3];
+
+fn key<'a>(object: &'a Value, name: &'a Value) -> Key<'a> {
+    [&object["family"], &object["table"], name].map(|it| it.as_str().unwrap_or_default())
+}
+
+fn one_or_many(value: &Value) -> &[Value] {
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
+}
+
+/// What a rule is read against.
+struct Ruleset<'a> {
+    device: &'a Device,
+    objects: &'a [Value],
+    rules: BTreeMap<Key<'a>, Vec<&'a Value>>,
+    /// Maps too.
+    sets: BTreeMap<Key<'a>, &'a Value>,
+    /// The sets that packets add to.
+    dynamic: BTreeSet<Key<'a>>,
+    /// A chain is read once for each hook that it is called from, since ports have other names there.
+    numbers: BTreeMap<(Key<'a>, Hook), usize>,
+    unread: Vec<(Key<'a>, Hook)>,
+}
+
+/// Call it once the device has its interfaces.
+pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
+    let dump: Value = files::json(text)?;
+    let objects = dump["nftables"].as_array().context("it is not `nft -j list ruleset`")?;
+    let (rules, sets, dynamic, numbers, unread) = Default::default();
+    let mut ruleset = Ruleset { device, objects, rules, sets, dynamic, numbers, unread };
+    for rule in ruleset.all("rule") {
+        ruleset.rules.entry(key(rule, &rule["chain"])).or_default().push(rule);
+        let updates = one_or_many(&rule["expr"])
+            .iter()
+            .filter_map(|it| it["set"]["set"].as_str().or(it["map"]["map"].as_str()));
+        let [family, table, _] = key(rule, &rule["chain"]);
+        ruleset.dynamic.extend(updates.map(|name| [family, table, name.trim_start_matches('@')]));
+    }
+    ruleset.sets =
+        ruleset.all("set").chain(ruleset.all("map")).map(|it| (key(it, &it["name"]), it)).collect();
+    let bases = Vec::from_iter(ruleset.all("chain").filter_map(|chain| ruleset.base_chain(chain)));
+    let mut chains = Vec::new();
+    while let Some(&(chain, hook)) = ruleset.unread.get(chains.len()) {
+        let rules = ruleset.rules.get(&chain).cloned().unwrap_or_default();
+        chains.push(rules.into_iter().filter_map(|rule| ruleset.rule(rule, hook)).collect());
+    }
+    let mut policy = Policy { chains, orders: vec![in_order(&bases, false)] };
+    // Chains of one priority run in the reverse of the order that they were added in, which isn't listed.
+    if order_matters(&bases, &policy.chains) {
+        policy.orders.push(in_order(&bases, true));
+    }
+    device.policy = policy.into();
+    Ok(())
+}
+
+struct Base {
+    hook: Hook,
+    /// NAT chains all run at one priority of the hook, in the order of their own.
+    priority: (i64, i64),
+    family: Option<Family>,
+    rule: Rule,
+}
+
+fn in_order(bases: &[Base], reverses_ties: bool) -> Hooks {
+    let track = Rule::new("", Test::equals(CT_STATE, u128::MAX, 0), [Step::assign(CT_STATE, NEW)]);
+    let conntrack = Base {
+        hook: Hook::Prerouting,
+        priority: (CONNTRACK_PRIORITY, i64::MIN),
+        family: None,
+        rule: track.clone(),
+    };
+    let mut bases = Vec::from_iter(bases.iter().chain([&conntrack]));
+    if reverses_ties {
+        bases.reverse();
+    }
+    bases.sort_by_key(|it| {
+        (it.hook, it.priority.0, (it.priority.1 == i64::MIN) == reverses_ties, it.priority.1)
+    });
+    let mut hooks = Hooks { originating: vec![track], ..Hooks::default() };
+    for Base { hook, rule, .. } in bases {
+        match hook.cmp(&Hook::Forward) {
+            std::cmp::Ordering::Less => hooks.arriving.push(rule.clone()),
+            std::cmp::Ordering::Equal => hooks.forwarding.push(rule.clone()),
+            std::cmp::Ordering::Greater => hooks.leaving.push(rule.clone()),
+        }
+    }
+    hooks
+}
+
+/// Chains that only accept and drop come to the same in any order.
+fn order_matters(bases: &[Base], chains: &[Vec<Rule>]) -> bool {
+    let writes = |base: &Base| {
+        let (mut open, mut seen, mut writes) = (vec![&base.rule], BTreeSet::new(), false);
+        while let Some(rule) = open.pop() {
+            rule.visit(&mut |rule| {
+                for step in &rule.steps {
+                    match step {
+                        Step::Call(chain) | Step::Goto(chain) if seen.insert(*chain) => {
+                            open.extend(&chains[*chain])
+                        }
+                        Step::Set(_)
+                        | Step::Assign { .. }
+                        | Step::Masquerade(_)
+                        | Step::Scramble(_) => writes = true,
+                        Step::Unmodelled(_) | Step::End(Action::Deliver) => writes = true,
+                        _ => {}
+                    }
+                }
+            });
+        }
+        writes
+    };
+    let tie = |a: &Base, b: &Base| {
+        let is_nat = |it: &Base| it.priority.1 != i64::MIN;
+        let is_level =
+            a.priority.0 == b.priority.0 && (!is_nat(a) || !is_nat(b) || a.priority == b.priority);
+        a.hook == b.hook
+            && is_level
+            && a.family.zip(b.family).is_none_or(|(a, b)| a == b)
+            && (writes(a) || writes(b))
+    };
+    let ties_with_conntrack =
+        |it: &Base| (it.hook, it.priority.0) == (Hook::Prerouting, CONNTRACK_PRIORITY);
+    bases
+        .iter()
+        .enumerate()
+        .any(|(index, a)| ties_with_conntrack(a) || bases[..index].iter().any(|b| tie(a, b)))
+}
+
+impl<'a> Ruleset<'a> {
+    fn all(&self, kind: &'static str) -> impl Iterator<Item = &'a Value> + use<'a> {
+        self.objects.iter().filter_map(move |object| object.get(kind))
+    }
+
+    fn chain(&mut self, chain: Key<'a>, hook: Hook) -> usize {
+        *self.numbers.entry((chain, hook)).or_insert_with(|| {
+            self.unread.push((chain, hook));
+            self.unread.len() - 1
+        })
+    }
+
+    /// `None` if no routed packet comes to it.
+    fn base_chain(&mut self, chain: &'a Value) -> Option<Base> {
+        let own @ [family, table, name] = key(chain, &chain["name"]);
+        let hook = match (family, chain["hook"].as_str()?) {
+            ("arp", _) | ("bridge", "forward") => return None,
+            ("bridge", "prerouting") => Hook::BridgePrerouting,
+            ("bridge", "input") => Hook::BridgeInput,
+            ("bridge", "output") => Hook::BridgeOutput,
+            ("bridge", _) => Hook::BridgePostrouting,
+            (_, "input" | "output") => return None,
+            ("netdev", "ingress") => Hook::Ingress,
+            (_, "ingress") => Hook::InetIngress,
+            (_, "prerouting") => Hook::Prerouting,
+            (_, "forward") => Hook::Forward,
+            (_, "postrouting") => Hook::Postrouting,
+            _ => Hook::Egress,
+        };
+        let family = values::family(family);
+        let mut cases = vec![family.map_or(Case::default(), Case::from)];
+        let table_flags = self
+            .all("table")
+            .find(|it| it["family"] == chain["family"] && it["name"] == table)
+            .and_then(|it| it.get("flags"));
+        for flag in table_flags.map_or(&[][..], one_or_many) {
+            match flag.as_str() {
+                Some("dormant") => return None,
+                Some("owner" | "persist") => {}
+                // nft 1.0.6 prints some other string in place of a lone flag.
+                _ => {
+                    cases = both(
+                        &cases,
+                        &[Case::maybe(
+                            "its table's flags can't be read, so it may be dormant; use a later nft",
+                        )],
+                    )
+                }
+            }
+        }
+        cases = both(&cases, &self.seen_by(chain, hook));
+        let mut priority = (chain["prio"].as_i64().unwrap_or_default(), i64::MIN);
+        if chain["type"] == "nat" {
+            let (at, done) = if hook == Hook::Prerouting { (-100, DNAT) } else { (100, SNAT) };
+            let tests =
+                vec![Test::equals(CT_STATE, u128::MAX, NEW), Test::equals(CT_STATUS, done, 0)];
+            (priority, cases) =
+                ((at, priority.0), both(&cases, &[Case { tests, ..Case::default() }]));
+        }
+        let id = Name::from(format!("nft {table} {name} policy"));
+        let mut steps = vec![Step::Call(self.chain(own, hook))];
+        steps.extend((chain["policy"] == "drop").then_some(Step::End(Action::Deny)));
+        let steps = vec![Step::Stage(vec![Rule::always(id.clone(), steps)])];
+        Some(Base { hook, priority, family, rule: Rule { id, cases, steps } })
+    }
+
+    /// The packets that come to a chain which is bound to some devices.
+    fn seen_by(&self, chain: &Value, hook: Hook) -> Vec<Case> {
+        let interfaces = &self.device.interfaces;
+        // Whether an interface's packets are the chain's: all, perhaps some, or none.
+        let sees = |name: &Name| -> Option<Option<&str>> {
+            let parent = interfaces[name].parent.as_ref();
+            if !matches!(hook, Hook::Ingress | Hook::InetIngress | Hook::Egress) {
+                let is_bridge = |name: &Name| match interfaces.get(name)?.is_bridge {
+                    None => self.device.members(name).next().map(|_| {
+                        Some("the dump doesn't say which devices are bridges; use `ip -d`")
+                    }),
+                    Some(is_bridge) => is_bridge.then_some(None),
+                };
+                return is_bridge(name)
+                    .or_else(|| is_bridge(parent?).map(|_| Some("it sees the frames of a VLAN")));
+            }
+            let Some(devices) = chain.get("dev") else {
+                return Some(Some("this nft doesn't list the chain's device; use a later one"));
+            };
+            let is_named = |name: &Name| {
+                one_or_many(devices)
+                    .iter()
+                    .any(|it| it.as_str().is_some_and(|it| matching::fits(it, name)))
+            };
+            let mut beneath = [name]
+                .into_iter()
+                .chain(parent)
+                .flat_map(|it| self.device.members(it))
+                .chain(parent);
+            match is_named(name) {
+                true => Some(None),
+                false => beneath.any(is_named).then_some(Some(
+                    "it is on a member of a bond or bridge, or on the parent of a VLAN",
+                )),
+            }
+        };
+        if matches!(hook, Hook::Prerouting | Hook::Forward | Hook::Postrouting) {
+            return vec![Case::default()];
+        }
+        let mut by_doubt = BTreeMap::<_, Vec<Name>>::new();
+        interfaces.keys().for_each(|name| {
+            sees(name)
+                .into_iter()
+                .for_each(|doubt| by_doubt.entry(doubt).or_default().push(name.clone()))
+        });
+        let case = |(doubt, ports): (Option<&str>, Vec<Name>)| Case {
+            doubt: doubt.map(Name::new),
+            ..if hook < Hook::Forward { Case::arriving(ports) } else { Case::leaving(ports) }
+        };
+        by_doubt.into_iter().map(case).collect()
+    }
+}

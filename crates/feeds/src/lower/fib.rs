@@ -1,0 +1,299 @@
+//! A device's routing tables, and the one FIB that they make for each VRF and family.
+//!
+//! The kernel asks one table after another, and the first with any match decides. The tables that it
+//! asks for every packet are merged here. `lookup` has those that it asks for only some.
+
+use std::collections::btree_map::Entry::Vacant;
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{Action, Family, Match, Name, Prefix, Rewrite};
+
+use super::next_hops::NextHops;
+use super::{Surroundings, is_forwarded};
+use crate::device::{
+    DEFAULT_VRF, Device, InterfaceKind, LOCAL_TABLE, Route, RouteRule, RuleAction,
+};
+use crate::device::{Table, Target, is_host};
+
+pub(super) const SELECTIVE: &str = "it selects by source or TOS";
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Entry {
+    pub effect: Effect,
+    pub exits: Exits,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Effect {
+    Act(Action),
+    Unmodelled(String),
+    /// The lookup ends with no route.
+    Missing,
+    /// The lookup goes on to the next table.
+    Throw,
+}
+
+/// The interfaces that a route sends packets out of.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Exits {
+    None,
+    /// They are for the device itself.
+    Local,
+    By(Vec<Name>),
+    Any,
+}
+
+impl Entry {
+    pub const THROW: Entry = Entry { effect: Effect::Throw, exits: Exits::None };
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Fib {
+    pub routes: BTreeMap<Prefix, Entry>,
+    /// Each route that takes only some of its prefix's packets: those, unless they have a route longer than this.
+    pub selective: Vec<(Prefix, Match, u8)>,
+}
+
+impl Fib {
+    fn of_all(family: Family, effect: Effect, exits: Exits) -> Fib {
+        Fib {
+            routes: [(Prefix::all(family), Entry { effect, exits })].into(),
+            selective: Vec::new(),
+        }
+    }
+
+    /// Finds the longest route that holds a prefix.
+    fn matcher<'a>(&'a self) -> impl Fn(Prefix) -> Option<&'a Entry> {
+        let lengths = BTreeSet::from_iter(self.routes.keys().map(|it| it.length()));
+        move |dst| {
+            let mut around = lengths.range(..=dst.length()).rev();
+            around
+                .find_map(|&length| self.routes.get(&Prefix::new(dst.family(), dst.bits(), length)))
+        }
+    }
+
+    fn doubt_differences(&mut self, other: &Fib) {
+        let why = "it depends on whether an `ip rule` was ever added, which no dump shows";
+        let unknown = Entry { effect: Effect::Unmodelled(why.into()), exits: Exits::Any };
+        let (own, others) = (self.matcher(), other.matcher());
+        let entry = |&dst: &Prefix| {
+            (dst, own(dst).filter(|&it| Some(it) == others(dst)).unwrap_or(&unknown).clone())
+        };
+        let routes = self.routes.keys().chain(other.routes.keys()).map(entry).collect();
+        drop(own);
+        self.routes = routes;
+        self.selective.extend(&other.selective);
+        self.selective.sort_unstable();
+        self.selective.dedup();
+    }
+
+    /// What asking this table first, and then `rest`, comes to.
+    fn before(self, mut rest: Fib) -> Fib {
+        let thrown = Vec::from_iter(
+            self.routes.iter().filter(|it| it.1.effect == Effect::Throw).map(|it| *it.0),
+        );
+        let caught = thrown.first().map(|_| {
+            let longest = rest.matcher();
+            let missing = Entry { effect: Effect::Missing, exits: Exits::None };
+            let entry = |dst| longest(dst).cloned().unwrap_or(missing.clone());
+            Vec::from_iter(thrown.iter().map(|&dst| (dst, entry(dst))))
+        });
+        let longest = self.matcher();
+        rest.routes.retain(|&dst, _| longest(dst).is_none_or(|it| it.effect == Effect::Throw));
+        drop(longest);
+        // A longer route of a later table doesn't win over a selective one.
+        let is_pierced = |dst: Prefix| {
+            rest.routes
+                .range(dst..)
+                .map(|it| *it.0)
+                .find(|&it| it != dst)
+                .is_some_and(|it| dst.covers(it))
+        };
+        let own = self.selective.iter().map(|&(dst, matching, length)| {
+            (dst, matching, if is_pierced(dst) { 128 } else { length })
+        });
+        let selective = own.chain(rest.selective.iter().copied()).collect();
+        let mut routes = self.routes;
+        routes.extend(caught.into_iter().flatten());
+        rest.routes.append(&mut routes);
+        Fib { routes: rest.routes, selective }
+    }
+}
+
+pub(super) struct Fibs<'a> {
+    device: &'a Device,
+    around: &'a Surroundings<'a>,
+    /// The lowest metric first.
+    tables: BTreeMap<(&'a Table, Family), Vec<&'a Route>>,
+    standard_rules: Vec<RouteRule>,
+    merged: BTreeMap<(Name, Family), Fib>,
+}
+
+impl<'a> Fibs<'a> {
+    pub fn new(device: &'a Device, around: &'a Surroundings) -> Fibs<'a> {
+        let mut tables: BTreeMap<_, Vec<&Route>> = BTreeMap::new();
+        for route in device.routes.iter().filter(|it| is_forwarded(it.dst)) {
+            tables.entry((&route.table, route.dst.family())).or_default().push(route);
+        }
+        tables.values_mut().for_each(|routes| routes.sort_by_key(|route| route.metric));
+        let (standard_rules, merged) = (standard_rules(), BTreeMap::new());
+        let mut fibs = Fibs { device, around, tables, standard_rules, merged };
+        for (vrf, family) in device.vrfs().iter().flat_map(|vrf| Family::ALL.map(|it| (vrf, it))) {
+            let for_all = fibs.rules(family).iter().filter(|it| it.is_for_all());
+            let tables = for_all.filter_map(|rule| fibs.consulted(rule, vrf, family));
+            let mut merged = tables.rfold(Fib::default(), |rest, it| it.before(rest));
+            if let Some(other) = fibs.without_rules(family).filter(|_| *vrf == DEFAULT_VRF) {
+                merged.doubt_differences(&other);
+            }
+            fibs.merged.insert((vrf.clone(), family), merged);
+        }
+        fibs
+    }
+
+    pub fn merged(&self) -> &BTreeMap<(Name, Family), Fib> {
+        &self.merged
+    }
+
+    pub fn rules(&self, family: Family) -> &[RouteRule] {
+        let standard = &self.standard_rules[..if family == Family::V4 { 4 } else { 3 }];
+        self.device.route_rules.get(&family).map_or(standard, Vec::as_slice)
+    }
+
+    /// Whether a route can hide, or stand in for, one for another prefix.
+    pub fn is_layered(&self) -> bool {
+        let is_plain = |route: &&Route| match (&route.table, &route.target) {
+            (_, Target::Throw | Target::Selective(_)) => false,
+            (Table::Vrf(_), target) => *target != Target::Deliver || is_host(route.dst),
+            (table, _) => *table == LOCAL_TABLE && is_host(route.dst),
+        };
+        let suppresses =
+            |it: &RouteRule| matches!(it.action, RuleAction::Lookup { shortest: 1.., .. });
+        !self.tables.values().flatten().all(is_plain)
+            || self.device.route_rules.values().flatten().any(suppresses)
+            || Family::ALL.into_iter().any(|it| self.lacks_a_standard_rule(it))
+    }
+
+    /// What a rule does with the packets of a VRF that it selects. `None` if it asks no table.
+    pub fn consulted(&self, rule: &RouteRule, vrf: &Name, family: Family) -> Option<Fib> {
+        let is_own_vrf = |it: &RouteRule| matches!(&it.action, RuleAction::OwnVrf(only) if only.as_ref().is_none_or(|it| it == vrf) && *vrf != DEFAULT_VRF);
+        let mut earlier = self.rules(family).iter().take_while(|it| !std::ptr::eq(*it, rule));
+        let has_missed = earlier.any(|it| is_own_vrf(it) && it.is_for_all());
+        Some(match &rule.action {
+            RuleAction::OwnVrf(_) if is_own_vrf(rule) => {
+                self.table(&Table::Vrf(vrf.clone()), 0, vrf, family)
+            }
+            RuleAction::Lookup { .. } if has_missed && rule.is_for_all() => {
+                let falls_through = self.device.vrfs_fall_through.contains(&family);
+                (falls_through && self.device.kind_of(vrf) == InterfaceKind::Vrf).then_some(())?;
+                let lookup = Rewrite::lookup(self.around.vrf(&DEFAULT_VRF).ok()?);
+                Fib::of_all(family, Effect::Act(lookup.into()), Exits::Any)
+            }
+            RuleAction::Lookup { table, shortest } => self.table(table, *shortest, vrf, family),
+            RuleAction::End(action) => {
+                Fib::of_all(family, Effect::Act(action.clone()), Exits::None)
+            }
+            RuleAction::Unmodelled(why) => {
+                Fib::of_all(family, Effect::Unmodelled(why.clone()), Exits::Any)
+            }
+            RuleAction::OwnVrf(_) | RuleAction::Goto(_) => return None,
+        })
+    }
+
+    fn table(&self, table: &Table, shortest: u8, vrf: &Name, family: Family) -> Fib {
+        let (mut fib, mut neighbours) = (Fib::default(), Vec::new());
+        let next_hops = NextHops::new(self.device, self.around, vrf);
+        let routes = self.tables.get(&(table, family)).into_iter().flatten();
+        for route in routes {
+            // IPv4 reports a null route as an error, and only a result is suppressed.
+            let is_error = family == Family::V4
+                && matches!(route.target, Target::Discard | Target::Deny | Target::Missing);
+            if route.dst.length() < shortest && !is_error {
+                fib.routes.entry(route.dst).or_insert(Entry::THROW);
+            } else if let Target::Selective(matches) = &route.target {
+                let own = |it: &Match| {
+                    (route.dst, Match { dst: Some(route.dst.into()), ..*it }, route.dst.length())
+                };
+                fib.selective.extend(matches.iter().map(own));
+            } else if let Vacant(vacant) = fib.routes.entry(route.dst) {
+                vacant.insert(next_hops.entry(route));
+                neighbours
+                    .extend(next_hops.neighbours(route).into_iter().map(|it| (route.dst, it)));
+            }
+        }
+        // With a source-specific route beside it, some kernels pass over a plain IPv6 route.
+        for (dst, matching, _) in &mut fib.selective {
+            if family == Family::V6 && dst.length() > 0 && fib.routes.contains_key(dst) {
+                matching.src = None;
+            }
+        }
+        let longest = fib.matcher();
+        neighbours.retain(|(subnet, (dst, _))| {
+            longest(*dst).is_some_and(|it| std::ptr::eq(it, &fib.routes[subnet]))
+        });
+        drop(longest);
+        fib.routes.extend(neighbours.into_iter().map(|it| it.1));
+        fib
+    }
+
+    fn lacks_a_standard_rule(&self, family: Family) -> bool {
+        let asked =
+            self.rules(family).iter().filter(|it| matches!(it.action, RuleAction::Lookup { .. }));
+        asked.count() < if family == Family::V4 { 3 } else { 2 }
+    }
+
+    /// Until a rule is first added, the kernel doesn't read the rules, even to miss a deleted one. It asks
+    /// the standard tables, with IPv4's `local` and `main` as one. `None` if that is past, or comes to the same.
+    fn without_rules(&self, family: Family) -> Option<Fib> {
+        let is_standard = |it: &RouteRule| {
+            let is_its = |own: &RouteRule| (own.priority, &own.action) == (it.priority, &it.action);
+            it.is_for_all() && self.standard_rules[1..].iter().any(is_its)
+        };
+        self.device
+            .route_rules
+            .get(&family)
+            .is_none_or(|all| all.iter().all(is_standard))
+            .then_some(())?;
+        let local_table = LOCAL_TABLE;
+        let mut local = self.tables.get(&(&local_table, family)).into_iter().flatten();
+        let is_odd =
+            family == Family::V4 && local.any(|it| !is_host(it.dst) || it.target == Target::Throw);
+        (is_odd || self.lacks_a_standard_rule(family)).then_some(())?;
+        let [mut local, mut main, last] =
+            standard_tables().map(|it| self.table(&it, 0, &DEFAULT_VRF, family));
+        if family == Family::V6 {
+            return Some(local.before(main.before(Fib::default())));
+        }
+        main.routes.append(&mut local.routes);
+        main.selective.append(&mut local.selective);
+        Some(main.before(last.before(Fib::default())))
+    }
+}
+
+impl RouteRule {
+    pub(crate) fn is_for_all(&self) -> bool {
+        self.selects.is_none() && !self.is_inverted && !matches!(self.action, RuleAction::Goto(_))
+    }
+}
+
+fn standard_tables() -> [Table; 3] {
+    [LOCAL_TABLE, Table::Vrf(DEFAULT_VRF), Table::Other("default".into())]
+}
+
+/// For a device whose dumps show none. A VRF's own table comes first, and IPv6 never asks `default`.
+fn standard_rules() -> Vec<RouteRule> {
+    let lookups = standard_tables().map(|table| RuleAction::Lookup { table, shortest: 0 });
+    let rule =
+        |(action, priority)| RouteRule { priority, selects: None, is_inverted: false, action };
+    [RuleAction::OwnVrf(None)]
+        .into_iter()
+        .chain(lookups)
+        .zip([0, 0, 32766, 32767])
+        .map(rule)
+        .collect()
+}
+
+/// Whether there are VRFs, and no rule names this table.
+pub(super) fn may_be_a_vrf(rules: &[RouteRule], table: &Table) -> bool {
+    let names_it = |it: &RouteRule| matches!(&it.action, RuleAction::Lookup { table: own, .. } if own == table);
+    rules.iter().any(|it| it.action == RuleAction::OwnVrf(None)) && !rules.iter().any(names_it)
+}

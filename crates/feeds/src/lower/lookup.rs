@@ -1,0 +1,243 @@
+//! The route lookup, as rules that tell packets apart only as far as the filters need.
+//!
+//! Most packets are left to the model's routes. A filter names the action itself only where policy
+//! routing takes a packet to another table than every packet is looked up in.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{Family, Match, Name, Prefix, VrfId};
+
+use super::Surroundings;
+use super::fib::{Effect, Entry, Exits, Fib, Fibs, SELECTIVE};
+use crate::device::{Device, ReversePath, RouteRule, RuleAction, is_host};
+use crate::policy::{Case, Rule, Step, both};
+
+/// The variable that holds a packet's place in [`Lookup::choices`].
+pub(super) const CHOICE: Name = Name::new_static("route");
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Choice {
+    /// `None` if it is that of the model's route.
+    pub effect: Option<Effect>,
+    /// Those of the ports that it may leave by. There are none if it isn't forwarded.
+    pub classes: BTreeSet<usize>,
+}
+
+pub(super) struct Lookup {
+    /// The first is where packets begin.
+    pub chains: Vec<Vec<Rule>>,
+    pub choices: Vec<Choice>,
+    /// The interfaces that the policy treats alike have one class.
+    class_of: BTreeMap<Name, usize>,
+    all_classes: BTreeSet<usize>,
+}
+
+impl Lookup {
+    pub fn new(fibs: &Fibs, around: &Surroundings, class_of: BTreeMap<Name, usize>) -> Lookup {
+        let all_classes = class_of.values().copied().chain([0]).collect();
+        let mut lookup =
+            Lookup { chains: vec![Vec::new()], choices: Vec::new(), class_of, all_classes };
+        let unrouted = lookup.choose(&Entry { effect: Effect::Missing, exits: Exits::None }, false);
+        for ((name, family), merged) in fibs.merged() {
+            let Some(vrf) = vrf_to_match(around, name) else { continue };
+            let rules = fibs.rules(*family);
+            let selective =
+                rules.iter().rposition(|it| !it.is_for_all()).map_or(0, |last| last + 1);
+            let mut chain = lookup.rules(
+                fibs,
+                (name, *family),
+                &rules[..selective],
+                &mut BTreeMap::new(),
+                false,
+            );
+            chain.extend(lookup.table(merged, "route", false, Some(unrouted)));
+            let packets = Match { vrf, dst: Some(Prefix::all(*family).into()), ..Match::ANY };
+            lookup.chains[0].push(Rule::new("route", packets, [Step::Block(chain)]));
+        }
+        lookup.chains[0].push(Rule::always("", steps(Some(unrouted))));
+        lookup
+    }
+
+    /// `jumps` has the chain that begins at each priority that a `goto` names.
+    fn rules(
+        &mut self,
+        fibs: &Fibs,
+        (vrf, family): (&Name, Family),
+        rules: &[RouteRule],
+        jumps: &mut BTreeMap<u64, usize>,
+        has_jumped: bool,
+    ) -> Vec<Rule> {
+        let mut chain = Vec::new();
+        for rule in rules {
+            let id = format!("ip rule {}", rule.priority);
+            let step = match (&rule.action, fibs.consulted(rule, vrf, family)) {
+                (&RuleAction::Goto(priority), _) => {
+                    if !jumps.contains_key(&priority) {
+                        let all = fibs.rules(family);
+                        let rest = &all[all.partition_point(|it| it.priority < priority)..];
+                        let mut own = self.rules(fibs, (vrf, family), rest, jumps, true);
+                        let missing = self
+                            .choose(&Entry { effect: Effect::Missing, exits: Exits::None }, true);
+                        own.push(Rule::always(&id, steps(Some(missing))));
+                        jumps.insert(priority, self.chains.len());
+                        self.chains.push(own);
+                    }
+                    Step::Goto(jumps[&priority])
+                }
+                (_, Some(fib)) => {
+                    Step::Block(self.table(&fib, &id, has_jumped || !rule.is_for_all(), None))
+                }
+                (_, None) => continue,
+            };
+            let selecting = |steps| Rule {
+                id: (&id).into(),
+                cases: rule.selects.clone().unwrap_or(vec![Case::default()]),
+                steps,
+            };
+            chain.push(match rule.is_inverted {
+                true => Rule::always(
+                    &id,
+                    [Step::Block(vec![selecting(vec![Step::Break]), Rule::always(&id, [step])])],
+                ),
+                false => selecting(vec![step]),
+            });
+        }
+        chain
+    }
+
+    /// `otherwise` is the choice for a packet that the table has no route for. With none, it goes on.
+    fn table(
+        &mut self,
+        fib: &Fib,
+        id: &str,
+        is_pinned: bool,
+        otherwise: Option<usize>,
+    ) -> Vec<Rule> {
+        // Otherwise the model's routes declare them, and no filter depends on which route is taken.
+        let selective = fib.selective.iter().filter(|_| is_pinned || self.all_classes.len() > 1);
+        let mut rules =
+            Vec::from_iter(selective.map(|it| {
+                Rule::new(format!("{id} {}", it.0), it.1, [Step::unmodelled(SELECTIVE)])
+            }));
+        let choice = |(&dst, entry): (&Prefix, &Entry)| {
+            (
+                dst,
+                (entry.effect != Effect::Throw)
+                    .then(|| self.choose(entry, is_pinned))
+                    .or(otherwise),
+            )
+        };
+        let routes = longest_first(fib.routes.iter().map(choice), otherwise);
+        rules.extend(
+            routes
+                .into_iter()
+                .map(|(dst, choice)| Rule::new(format!("{id} {dst}"), dst, steps(choice))),
+        );
+        rules
+    }
+
+    fn choose(&mut self, entry: &Entry, is_pinned: bool) -> usize {
+        let classes = match &entry.exits {
+            Exits::Local => BTreeSet::new(),
+            // It may be the router's own, or pass the filters by, so they mustn't hide it.
+            _ if matches!(entry.effect, Effect::Unmodelled(_)) => BTreeSet::new(),
+            // Such packets are dropped either way, and this keeps the filters free of the routes.
+            _ if self.all_classes.len() == 1 && !is_pinned => self.all_classes.clone(),
+            Exits::None => BTreeSet::new(),
+            Exits::By(ports) => {
+                ports.iter().filter_map(|it| self.class_of.get(it).copied()).collect()
+            }
+            Exits::Any => self.all_classes.clone(),
+        };
+        let choice = Choice { effect: is_pinned.then(|| entry.effect.clone()), classes };
+        self.choices.iter().position(|it| *it == choice).unwrap_or_else(|| {
+            self.choices.push(choice);
+            self.choices.len() - 1
+        })
+    }
+}
+
+fn steps(choice: Option<usize>) -> Vec<Step> {
+    choice.map_or(vec![Step::Break], |it| vec![Step::assign(CHOICE, it as u128), Step::Accept])
+}
+
+/// `None` if the network lacks the VRF. If it has no other, a match needn't name it.
+fn vrf_to_match(around: &Surroundings, name: &str) -> Option<Option<VrfId>> {
+    around.network.vrf_id(name).map(|vrf| (around.network.vrfs().count() > 1).then_some(vrf))
+}
+
+/// Of prefixes in their order, those that differ from the one around them. Each comes before that one.
+fn longest_first<T: PartialEq + Clone>(
+    routes: impl Iterator<Item = (Prefix, T)>,
+    outside: T,
+) -> Vec<(Prefix, T)> {
+    let (mut kept, mut around): (Vec<(Prefix, T)>, Vec<usize>) = Default::default();
+    for (dst, value) in routes {
+        while around.pop_if(|it| !kept[*it].0.covers(dst)).is_some() {}
+        if value != *around.last().map_or(&outside, |&it| &kept[it].1) {
+            around.push(kept.len());
+            kept.push((dst, value));
+        }
+    }
+    kept.reverse();
+    kept
+}
+
+/// Drops the IPv4 packets whose source has no route, or none by the port that they arrived on.
+pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec<Rule> {
+    const ID: &str = "rp_filter";
+    let mut all = Vec::new();
+    for ((name, _), fib) in fibs.merged().iter().filter(|it| it.0.1 == Family::V4) {
+        let checked = device.ports().filter(|(_, it)| it.vrf() == *name);
+        let checked =
+            BTreeMap::from_iter(checked.filter_map(|(port, it)| Some((port, it.reverse_path?))));
+        if checked.is_empty() || vrf_to_match(around, name).is_none() {
+            continue;
+        }
+        // `None` if it can't be told.
+        let passing = |entry: &Entry| match &entry.exits {
+            Exits::By(ports) => {
+                let passes = |(port, mode): &(&&Name, &ReversePath)| {
+                    **mode == ReversePath::Loose || ports.contains(port)
+                };
+                Some(BTreeSet::from_iter(checked.iter().filter(passes).map(|it| (*it.0).clone())))
+            }
+            Exits::Any | Exits::Local => None,
+            Exits::None => Some(BTreeSet::new()),
+        };
+        let deny = || [Step::End(hopcheck_model::Action::Deny)];
+        // No packet from an own address is forwarded, with this check or without, and the model leaves that out.
+        let routes = fib
+            .routes
+            .iter()
+            .filter(|it| it.1.exits != Exits::Local || !is_host(*it.0))
+            .map(|(&src, it)| (src, passing(it)));
+        let mut rules = Vec::new();
+        if !fibs.rules(Family::V4).iter().all(RouteRule::is_for_all) || !fib.selective.is_empty() {
+            let why = "policy routing decides where the source's route leads";
+            rules
+                .extend([Rule::new(ID, Case::maybe(why), deny()), Rule::always(ID, [Step::Break])]);
+        }
+        for (src, ports) in longest_first(routes, Some(BTreeSet::new())) {
+            let from = [Case::from(Match { src: Some(src.into()), ..Match::ANY })];
+            let passed =
+                ports.map_or(Case::maybe("the source's route isn't known"), Case::arriving);
+            let is_for_all =
+                passed.condition.arrivals.as_ref().is_some_and(|it| it.len() == checked.len());
+            rules.push(Rule {
+                id: ID.into(),
+                cases: both(&from, &[passed]),
+                steps: vec![Step::Break],
+            });
+            rules.extend((!is_for_all).then(|| Rule {
+                id: ID.into(),
+                cases: from.into(),
+                steps: deny().into(),
+            }));
+        }
+        rules.push(Rule::always(ID, deny()));
+        let cases = both(&[Family::V4.into()], &[Case::arriving(checked.into_keys().cloned())]);
+        all.push(Rule { id: ID.into(), cases, steps: vec![Step::Block(rules)] });
+    }
+    all
+}

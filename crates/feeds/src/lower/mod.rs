@@ -1,0 +1,208 @@
+//! Turns a device into the model's tables.
+//!
+//! `next_hops` gives each route its action, and `fib` merges the tables that every packet is looked
+//! up in. Those are the model's routes. `filters` has all the rest: it follows packets through the
+//! device's policy, and through `lookup`, its policy routing.
+
+mod fib;
+mod filters;
+mod lookup;
+mod next_hops;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use hopcheck_model::{Action, Family, Hook, Match, Name, Network, Op, Prefix, Rewrite, Tables};
+use hopcheck_model::{SwitchId, Unmodelled, VrfId};
+
+use self::fib::{Effect, Fibs};
+pub(crate) use self::next_hops::UNNUMBERED;
+use crate::device::{
+    DEFAULT_VRF, Device, InterfaceKind, Table, Target, Tunnel, host, is_link_local,
+};
+
+/// The other end of a link.
+#[derive(Clone, Debug, Default)]
+pub struct Peer {
+    /// `None` if it isn't known. It is then taken to be that of this end.
+    pub vrf: Option<Name>,
+    pub addresses: Vec<IpAddr>,
+    /// Those of all its device's interfaces.
+    pub all_addresses: Arc<BTreeSet<IpAddr>>,
+}
+
+/// What the dumps of a whole network say of its addresses.
+#[derive(Default)]
+pub struct Directory {
+    /// Each with the tunnels that end there.
+    addresses: BTreeMap<IpAddr, Vec<Tunnel>>,
+    /// Those that are on a VXLAN interface, and so inside a tunnel.
+    overlay: BTreeSet<IpAddr>,
+    /// Whether there are several devices, whose dumps may not show all their links.
+    may_lack_links: bool,
+    lacks_link_local_addresses: bool,
+}
+
+/// What lowering must know beyond the device itself.
+pub struct Surroundings<'a> {
+    pub network: &'a Network,
+    pub switch: SwitchId,
+    /// By the device's linked ports. Every other port faces hosts or another network.
+    pub peers: BTreeMap<Name, Peer>,
+    pub directory: &'a Directory,
+}
+
+pub struct Lowered {
+    pub tables: Tables,
+    /// Whether one route can alter the filters, or what becomes of a route for another prefix. If
+    /// not, [`Device::route_tables`] can lower each prefix by itself.
+    pub is_interdependent: bool,
+    /// Whether the filters hold only while the routes lead out of the same ports.
+    pub filters_follow_routes: bool,
+}
+
+impl Directory {
+    pub fn of<'a>(devices: impl ExactSizeIterator<Item = &'a Device>) -> Directory {
+        let mut all = Directory { may_lack_links: devices.len() > 1, ..Directory::default() };
+        for device in devices {
+            for interface in
+                device.interfaces.values().filter(|it| it.kind != InterfaceKind::Management)
+            {
+                for address in &interface.addresses {
+                    all.addresses.entry(address.ip).or_default();
+                    all.overlay
+                        .extend((interface.kind == InterfaceKind::Vxlan).then_some(address.ip));
+                }
+            }
+            for tunnel in &device.tunnels {
+                let ends = tunnel.address.map(|it| all.addresses.entry(it).or_default());
+                ends.into_iter().for_each(|it| it.push(tunnel.clone()));
+            }
+            all.lacks_link_local_addresses |= !device.addresses().any(is_link_local);
+        }
+        all
+    }
+}
+
+impl Surroundings<'_> {
+    fn vrf(&self, name: &str) -> Result<VrfId, String> {
+        self.network.vrf_id(name).ok_or_else(|| format!("the network has no VRF {name:?}"))
+    }
+}
+
+impl Device {
+    pub fn tables(&self, around: &Surroundings) -> Lowered {
+        let fibs = Fibs::new(self, around);
+        let mut tables = self.routes_of(&fibs, around);
+        let has_unmodelled_routes = !tables.unmodelled.is_empty();
+        let filters_follow_routes = filters::install(self, around, &fibs, &mut tables);
+        self.unmodelled.iter().for_each(|rule| add_unmodelled(&mut tables, rule.clone()));
+        let down = self.ports().filter(|(_, it)| it.is_down);
+        tables.down = down.map(|(name, _)| name.clone()).collect();
+        let is_interdependent = filters_follow_routes
+            || fibs.is_layered()
+            || has_unmodelled_routes && !tables.filters.is_empty();
+        Lowered { tables, is_interdependent, filters_follow_routes }
+    }
+
+    /// Just the routes, with the unmodelled rules that stand for some.
+    pub fn route_tables(&self, around: &Surroundings) -> Tables {
+        self.routes_of(&Fibs::new(self, around), around)
+    }
+
+    fn routes_of(&self, fibs: &Fibs, around: &Surroundings) -> Tables {
+        let mut tables = Tables::default();
+        for ((name, _), fib) in fibs.merged() {
+            let vrf = around.vrf(name);
+            let mut declare = |id: String, matching: Match, length, why: &str| {
+                let matching = Match { vrf: vrf.clone().ok(), ..matching };
+                let hook = Some(Hook::Route { length: if vrf.is_ok() { length } else { 128 } });
+                add_unmodelled(
+                    &mut tables,
+                    Unmodelled { id: id.into(), matching, hook, why: why.into() },
+                );
+            };
+            for (dst, matching, length) in &fib.selective {
+                declare(
+                    format!("selective route {name} {dst}"),
+                    *matching,
+                    *length,
+                    fib::SELECTIVE,
+                );
+            }
+            let mut routes = Vec::new();
+            for (&dst, entry) in &fib.routes {
+                let action = match (&vrf, &entry.effect) {
+                    (_, Effect::Missing) if dst.length() == 0 => continue,
+                    (_, Effect::Throw) => continue,
+                    (Err(why), _) | (_, Effect::Unmodelled(why)) => {
+                        let matching = Match { dst: Some(dst.into()), ..Match::ANY };
+                        declare(format!("route {name} {dst}"), matching, dst.length(), why);
+                        // It still takes its packets away from shorter routes.
+                        Action::Deliver
+                    }
+                    (_, Effect::Missing) => Action::Discard,
+                    (_, Effect::Act(action)) => action.clone(),
+                };
+                routes.extend(vrf.iter().map(|&vrf| ((vrf, dst), action.clone())));
+            }
+            tables.routes.extend(routes);
+        }
+        for address in self.tunnels.iter().filter_map(|it| it.address) {
+            let Ok(key) = around.vrf(&DEFAULT_VRF).map(|vrf| (vrf, host(address))) else {
+                continue;
+            };
+            // An address that isn't up on the device ends no tunnel.
+            if tables.routes.get(&key).map_or(!self.lists_interfaces, |it| *it == Action::Deliver) {
+                tables.routes.insert(key, Rewrite::decap().into());
+            }
+        }
+        self.declare_stray_tables(&mut tables);
+        tables
+    }
+
+    /// Without the rules, or the interfaces' details, nothing says which packets use such a table.
+    fn declare_stray_tables(&self, tables: &mut Tables) {
+        let masters =
+            self.interfaces.values().filter_map(|it| self.interfaces.get(it.master.as_ref()?));
+        let may_hide_vrfs = !self.lists_interfaces || { masters }.any(|it| it.is_bridge.is_none());
+        for route in
+            self.routes.iter().filter(|it| is_forwarded(it.dst) && it.target != Target::Throw)
+        {
+            let Table::Other(table) = &route.table else { continue };
+            let why = match self.route_rules.get(&route.dst.family()) {
+                _ if matches!(table.as_str(), "local" | "default") => continue,
+                None => "no VRF has its table; dump `ip rule`, and the interfaces with `ip -d`",
+                Some(rules) if may_hide_vrfs && fib::may_be_a_vrf(rules, &route.table) => {
+                    "its table may be a VRF's; dump the interfaces with `ip -d`"
+                }
+                Some(_) => continue,
+            };
+            let id = format!("route {} in table {table}", route.dst).into();
+            let matching = Match { dst: Some(route.dst.into()), ..Match::ANY };
+            let hook = Some(Hook::Route { length: 128 });
+            add_unmodelled(tables, Unmodelled { id, matching, hook, why: why.into() });
+        }
+    }
+}
+
+/// Gives the rule an id of its own, if another has this one.
+fn add_unmodelled(tables: &mut Tables, rule: Unmodelled) {
+    let later = (2..).map(|count| Name::from(format!("{} ({count})", rule.id)));
+    let mut ids = [rule.id.clone()].into_iter().chain(later);
+    let id = ids.find(|id| !tables.unmodelled.contains_key(id)).expect("there is no last number");
+    tables.apply(&Op::SetUnmodelled(Arc::new(Unmodelled { id, ..rule })));
+}
+
+/// Routers don't forward loopback and link-local destinations, and multicast has tables of its own.
+pub(crate) fn is_forwarded(dst: Prefix) -> bool {
+    let never = [
+        (Family::V4, 127 << 120, 8),
+        (Family::V4, 224 << 120, 4),
+        (Family::V6, 1, 128),
+        (Family::V6, 0xfe80 << 112, 10),
+        (Family::V6, 0xff << 120, 8),
+    ];
+    !never.iter().any(|&(family, bits, length)| Prefix::new(family, bits, length).covers(dst))
+}

@@ -1,0 +1,251 @@
+//! What one route does, in the model's terms. A next hop is followed only to a device that has its address.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr};
+
+use hopcheck_model::{Action, Family, Header, Name, PortSet, Prefix, Rewrite};
+
+use super::fib::{Effect, Entry, Exits};
+use super::{Peer, Surroundings};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, Tunnel};
+use crate::device::{dead_port, host, is_host, is_link_local};
+
+/// FRR gives this address to every unnumbered BGP neighbour, so it tells nothing of who that is.
+pub(crate) const UNNUMBERED: IpAddr = IpAddr::V4(Ipv4Addr::new(169, 254, 0, 1));
+
+/// Lowers a device's routes for the packets of one VRF.
+pub(super) struct NextHops<'a> {
+    device: &'a Device,
+    around: &'a Surroundings<'a>,
+    vrf: &'a Name,
+    /// Whether the VRF has ports that carry traffic, beside any management port.
+    has_data_ports: bool,
+    /// The ports that stand for neighbours on a shared segment, each after its interface.
+    parts: BTreeSet<(&'a Name, &'a Name)>,
+}
+
+impl Peer {
+    /// True too if its dumps show no address of that sort.
+    fn may_have(&self, address: IpAddr) -> bool {
+        let is_alike = |it: &IpAddr| {
+            (it.is_ipv4(), is_link_local(*it)) == (address.is_ipv4(), is_link_local(address))
+        };
+        let is_known = self.all_addresses.iter().any(|it| is_alike(it) && !it.is_loopback());
+        self.all_addresses.contains(&address) || !is_known
+    }
+}
+
+impl<'a> NextHops<'a> {
+    pub fn new(device: &'a Device, around: &'a Surroundings, vrf: &'a Name) -> Self {
+        let has_data_ports =
+            device.ports().any(|(_, it)| it.kind == InterfaceKind::Port && it.vrf() == *vrf);
+        let parts =
+            device.interfaces.iter().filter_map(|(name, it)| Some((it.part_of.as_ref()?, name)));
+        NextHops { device, around, vrf, has_data_ports, parts: parts.collect() }
+    }
+
+    pub fn entry(&self, route: &Route) -> Entry {
+        let named = || Exits::By(route.target.interfaces().into_iter().cloned().collect());
+        let (effect, exits) = match &route.target {
+            Target::Deliver => (Ok(Action::Deliver), Exits::Local),
+            Target::Discard => (Ok(Action::Discard), Exits::None),
+            Target::Deny => (Ok(Action::Deny), Exits::None),
+            Target::Missing => return Entry { effect: Effect::Missing, exits: Exits::None },
+            Target::Throw | Target::Selective(_) => return Entry::THROW,
+            Target::Unmodelled(why) => (Err(why.clone()), Exits::Any),
+            Target::Lookup(vrf) => (self.lookup(vrf), Exits::Any),
+            Target::Tunnel { ends, from } => {
+                (self.tunnel(ends, from), Exits::By([from.interface.clone()].into()))
+            }
+            Target::Forward(hops) if self.leaves_the_data_plane(hops) => {
+                return Entry { effect: Effect::Missing, exits: named() };
+            }
+            target => match (target, &target.interfaces()[..]) {
+                (_, [only])
+                    if self.device.kind_of(only) == InterfaceKind::Vrf && *only != self.vrf =>
+                {
+                    (self.lookup(only), Exits::Any)
+                }
+                (Target::Connected(own), _) if self.is_inside(own) => {
+                    (Ok(Action::Deliver), Exits::Local)
+                }
+                (Target::Connected(port), _) => (self.connected(route.dst, port), named()),
+                (Target::Forward(hops), _) => (self.through(hops), named()),
+                _ => unreachable!("every other target has its arm above"),
+            },
+        };
+        Entry { effect: effect.map_or_else(Effect::Unmodelled, Effect::Act), exits }
+    }
+
+    /// The neighbours' addresses that a connected route covers, each with the way to it.
+    pub fn neighbours(&self, route: &Route) -> Vec<(Prefix, Entry)> {
+        let Target::Connected(interface) = &route.target else { return Vec::new() };
+        let mut all = Vec::new();
+        for (port, peer) in self.links_of(interface) {
+            let effect = self.forward([port.clone()]).map_or_else(Effect::Unmodelled, Effect::Act);
+            let entry = Entry { effect, exits: Exits::By([interface.clone()].into()) };
+            let covered =
+                peer.addresses.iter().map(|&it| host(it)).filter(|&it| route.dst.covers(it));
+            all.extend(covered.map(|dst| (dst, entry.clone())));
+        }
+        all
+    }
+
+    fn is_inside(&self, interface: &str) -> bool {
+        matches!(self.device.kind_of(interface), InterfaceKind::Loopback | InterfaceKind::Vrf)
+    }
+
+    fn is_management(&self, hop: &NextHop) -> bool {
+        self.has_data_ports && self.device.kind_of(&hop.interface) == InterfaceKind::Management
+    }
+
+    /// A route by the management port carries the switch's own sessions, and none of the network's traffic.
+    fn leaves_the_data_plane(&self, hops: &[NextHop]) -> bool {
+        !hops.is_empty() && hops.iter().all(|hop| self.is_management(hop))
+    }
+
+    fn links_of<'s>(&'s self, interface: &'s Name) -> impl Iterator<Item = (&'s Name, &'s Peer)> {
+        let parts = self.parts.iter().filter(move |it| it.0 == interface).map(|it| it.1);
+        [interface]
+            .into_iter()
+            .chain(parts)
+            .filter_map(|port| Some((port, self.around.peers.get(port)?)))
+    }
+
+    fn lookup(&self, vrf: &str) -> Result<Action, String> {
+        Ok(Rewrite::lookup(self.around.vrf(vrf)?).into())
+    }
+
+    fn connected(&self, dst: Prefix, port: &Name) -> Result<Action, String> {
+        let hop = NextHop { interface: port.clone(), gateway: None };
+        let Some(peer) = self.around.peers.get(port) else {
+            return self.forward([self.port(&hop)?]);
+        };
+        let subnets = self.device.interfaces.get(port).map_or(&[][..], |it| &it.addresses);
+        let is_its_subnet = subnets.iter().any(|it| it.subnet.covers(dst))
+            || self.device.addresses().next().is_none();
+        match is_its_subnet {
+            // Sent over a link, a subnet's unused addresses would bounce between its two ends.
+            true if dst.length() + 1 < dst.family().width() => Ok(Action::Deliver),
+            false if !is_host(dst) || !peer.may_have(dst.family().address(dst.bits())) => {
+                Err(format!("it has no gateway, and the neighbour on {port} may not answer for it"))
+            }
+            _ => self.forward([port.clone()]),
+        }
+    }
+
+    fn through(&self, hops: &[NextHop]) -> Result<Action, String> {
+        let port = |hop| {
+            if self.is_management(hop) { Ok(dead_port(&hop.interface)) } else { self.port(hop) }
+        };
+        self.forward(hops.iter().map(port).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    /// The model's port for a next hop.
+    fn port(&self, NextHop { interface, gateway }: &NextHop) -> Result<Name, String> {
+        let own = self.device.interfaces.get(interface);
+        match self.device.kind_of(interface) {
+            InterfaceKind::Port if own.is_none_or(|it| it.master.is_none()) => {}
+            InterfaceKind::Management => return Ok(interface.clone()),
+            InterfaceKind::Vxlan | InterfaceKind::OtherTunnel => {
+                return Err(format!(
+                    "it enters the tunnel {interface}, whose far end isn't in the dumps"
+                ));
+            }
+            _ => return Err(format!("it leaves by {interface}, which is no routed port")),
+        }
+        let Some(gateway) = *gateway else { return Ok(interface.clone()) };
+        let has_it = |(port, peer): &(&Name, &Peer)| match *port == interface {
+            true => gateway == UNNUMBERED || peer.may_have(gateway),
+            false => peer.addresses.contains(&gateway),
+        };
+        if let Some((port, _)) = self.links_of(interface).find(has_it) {
+            return Ok(port.clone());
+        }
+        if self.around.peers.contains_key(interface) {
+            return Err(format!(
+                "the neighbour on {interface} doesn't have its next hop's address, {gateway}"
+            ));
+        }
+        let directory = self.around.directory;
+        let is_unnumbered = gateway == UNNUMBERED || is_link_local(gateway);
+        let may_be_inside = gateway == UNNUMBERED
+            || is_link_local(gateway) && directory.lacks_link_local_addresses
+            || directory.addresses.contains_key(&gateway);
+        if !directory.may_lack_links
+            || !may_be_inside
+            || is_unnumbered && own.is_some_and(|it| it.leads_outside)
+        {
+            Ok(interface.clone())
+        } else if is_unnumbered {
+            Err(format!(
+                "its next hop on {interface} is unnumbered, and no cabling says where that leads"
+            ))
+        } else {
+            Err(format!("its next hop on {interface} is in the network, but no link leads there"))
+        }
+    }
+
+    /// A packet takes the VRF of the interface that it arrives on, so the sender changes it.
+    fn forward(&self, ports: impl IntoIterator<Item = Name>) -> Result<Action, String> {
+        let ports: PortSet = ports.into_iter().collect();
+        let arrives_in = |port: &str| {
+            let own = || self.device.interfaces.get(port).map_or(self.vrf.clone(), |it| it.vrf());
+            Some(self.around.peers.get(port)?.vrf.clone().unwrap_or_else(own))
+        };
+        let vrfs: BTreeSet<Name> = ports.iter().filter_map(arrives_in).collect();
+        let action = Action::Ports(ports);
+        match vrfs.first() {
+            _ if vrfs.len() > 1 => Err("its next hops are in different VRFs".into()),
+            Some(other) if other != self.vrf => {
+                Ok(Rewrite { then: Some(action), ..Rewrite::lookup(self.around.vrf(other)?) }
+                    .into())
+            }
+            _ => Ok(action),
+        }
+    }
+
+    fn tunnel(&self, ends: &[IpAddr], from: &Tunnel) -> Result<Action, String> {
+        fn agree<T: PartialEq>(a: Option<T>, b: Option<T>) -> bool {
+            a.zip(b).is_none_or(|(a, b)| a == b)
+        }
+        let (directory, underlay) = (self.around.directory, self.around.vrf(&DEFAULT_VRF)?);
+        let (mut outers, mut vrfs) = (BTreeSet::new(), BTreeSet::new());
+        for &end in ends {
+            if directory.overlay.contains(&end) {
+                return Err(format!(
+                    "its next hop {end} is inside the tunnel, whose far end isn't in the dumps"
+                ));
+            }
+            if let Some(far) = directory.addresses.get(&end) {
+                let fitting = far
+                    .iter()
+                    .filter(|it| agree(it.vni, from.vni) && agree(it.udp_port, from.udp_port));
+                let fitting = Vec::from_iter(fitting);
+                if fitting.is_empty() {
+                    return Err(format!(
+                        "the dumps show no tunnel at {end} with its VNI and UDP port"
+                    ));
+                }
+                let is_named = |it: &&Tunnel| from.vni.is_some() && it.vni == from.vni;
+                let vrf = |it: &Tunnel| {
+                    it.vrf.clone().filter(|_| is_named(&it)).unwrap_or(self.vrf.clone())
+                };
+                vrfs.extend(fitting.into_iter().map(vrf));
+            }
+            let (family, dst) = Family::split(end);
+            let src =
+                from.address.map(Family::split).filter(|it| it.0 == family).map_or(0, |it| it.1);
+            let outer = Header { src, ..Header::to(underlay, family, dst).vxlan() };
+            outers.insert(Header { dport: from.udp_port.unwrap_or(outer.dport), ..outer });
+        }
+        let mut rewrite = Rewrite::encap(outers);
+        match vrfs.first() {
+            _ if ends.is_empty() => return Err("it names no tunnel end".into()),
+            _ if vrfs.len() > 1 => return Err("its tunnels end in different VRFs".into()),
+            Some(other) if other != self.vrf => rewrite.set.vrf = Some(self.around.vrf(other)?),
+            _ => {}
+        }
+        Ok(rewrite.into())
+    }
+}

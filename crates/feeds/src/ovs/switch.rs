@@ -1,0 +1,129 @@
+//! A switch's ports, groups and tables, by the numbers or names that flows have for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::Name;
+
+use crate::device::{Device, dead_port};
+
+/// What follows a port's number and name.
+const PORT_LINE: &str = "): addr:";
+const NUMBERED_TABLES: usize = 256;
+
+#[derive(Default)]
+pub struct Switch {
+    /// By number.
+    names: BTreeMap<String, Name>,
+    down: BTreeSet<Name>,
+    /// They are up, and drop what is sent to them.
+    mute: BTreeSet<Name>,
+    /// They drop what arrives.
+    pub deaf: BTreeSet<Name>,
+    pub groups: BTreeMap<String, Group>,
+    table_names: Vec<String>,
+}
+
+pub struct Group {
+    pub kind: String,
+    pub buckets: Vec<Bucket>,
+}
+
+pub struct Bucket {
+    pub has_weight: bool,
+    /// `None` if it watches another group.
+    pub is_live: Option<bool>,
+    pub actions: String,
+}
+
+impl Switch {
+    pub fn read_ports(&mut self, device: &mut Device, text: &str) -> anyhow::Result<()> {
+        let mut current: Option<Name> = None;
+        for line in text.lines().map(str::trim) {
+            if let Some((port, _)) = line.split_once(PORT_LINE)
+                && let Some((number, name)) = port.split_once('(')
+            {
+                current = (number != "LOCAL").then(|| name.into());
+                self.names.extend(current.clone().map(|name| (number.to_owned(), name)));
+                // Whatever its name, it is a port.
+                device.interfaces.extend(current.clone().map(|name| (name, Default::default())));
+            } else if let Some(name) = &current {
+                let has = |flags: &[&str]| {
+                    line.split_whitespace().any(|it| flags.contains(&it)).then(|| name.clone())
+                };
+                self.down.extend(has(&["PORT_DOWN", "LINK_DOWN"]));
+                self.mute.extend(has(&["NO_FWD", "STP_BLOCK", "BLOCKED"]));
+                self.deaf.extend(has(&["NO_RECV", "STP_BLOCK", "BLOCKED"]));
+                device.interface(name).is_down = self.down.contains(name);
+            }
+        }
+        device.lists_interfaces = true;
+        anyhow::ensure!(text.contains(PORT_LINE), "it lists no port; run its command again");
+        Ok(())
+    }
+
+    pub fn read_groups(&mut self, text: &str) -> anyhow::Result<()> {
+        for line in text.lines().filter_map(|line| line.trim().strip_prefix("group_id=")) {
+            let mut parts = line.split(",bucket=");
+            let mut head = parts.next().unwrap_or_default().split(',');
+            let id = head.next().unwrap_or_default().to_owned();
+            let kind = head.find_map(|it| it.strip_prefix("type=")).unwrap_or_default().to_owned();
+            let buckets = parts.map(|it| self.bucket(it)).collect();
+            self.groups.insert(id, Group { kind, buckets });
+        }
+        let is_whole = |line: &str| {
+            line.trim().is_empty()
+                || line.contains("group_id=")
+                || line.contains("GROUP_DESC reply")
+        };
+        anyhow::ensure!(
+            !self.groups.is_empty() || text.lines().all(is_whole),
+            "it lists no group; run its command again"
+        );
+        Ok(())
+    }
+
+    fn bucket(&self, text: &str) -> Bucket {
+        let (head, actions) = text.split_once("actions=").unwrap_or((text, ""));
+        let property = |name: &str| head.split(',').find_map(|it| it.strip_prefix(name));
+        let is_live =
+            |port: Name| self.names.values().any(|it| *it == port) && !self.down.contains(&port);
+        Bucket {
+            has_weight: property("weight:") != Some("0"),
+            is_live: property("watch_group:")
+                .is_none()
+                .then(|| property("watch_port:").is_none_or(|it| is_live(self.port(it)))),
+            actions: actions.into(),
+        }
+    }
+
+    pub fn port(&self, number_or_name: &str) -> Name {
+        self.names.get(number_or_name).cloned().unwrap_or(number_or_name.trim_matches('"').into())
+    }
+
+    /// Where a packet that is sent to a port goes. A port that is down still draws its share of a group's.
+    pub fn output(&self, number_or_name: &str, is_shared: bool) -> Name {
+        let port = self.port(number_or_name);
+        if self.mute.contains(&port) || is_shared && self.down.contains(&port) {
+            dead_port(&port)
+        } else {
+            port
+        }
+    }
+
+    /// With `--names`, a table that has a name is shown by that alone.
+    pub fn table(&mut self, number_or_name: &str) -> usize {
+        number_or_name.parse::<u8>().map(Into::into).unwrap_or_else(|_| {
+            let known = self.table_names.iter().position(|it| it == number_or_name);
+            self.table_names.extend(known.is_none().then(|| number_or_name.to_owned()));
+            NUMBERED_TABLES + known.unwrap_or(self.table_names.len() - 1)
+        })
+    }
+
+    pub fn table_count(&self) -> usize {
+        NUMBERED_TABLES + self.table_names.len()
+    }
+
+    pub fn has_named_tables(&self) -> bool {
+        !self.table_names.is_empty()
+    }
+}

@@ -1,0 +1,145 @@
+//! First-match lists, some of whose entries are in doubt.
+
+use hopcheck_model::{Action, Name};
+
+use super::walk::MOST_ENTRIES;
+use super::{Condition, TooMany};
+
+/// How many entries are looked at, to show that another is needless.
+const FURTHEST: usize = 512;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry<T> {
+    pub id: Name,
+    pub condition: Condition,
+    /// With one, it is one thing that may happen, and the entries after it may act instead.
+    pub doubt: Option<Doubt>,
+    pub then: T,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Doubt {
+    pub rule: Name,
+    pub why: Name,
+}
+
+/// What becomes of packets. `None` may be anything, and is always in doubt.
+pub type Outcomes = Vec<Entry<Option<Action>>>;
+
+impl<T> Entry<T> {
+    pub fn new(id: impl Into<Name>, condition: Condition, then: T) -> Self {
+        Entry { id: id.into(), condition, doubt: None, then }
+    }
+}
+
+/// These packets may go anywhere, and the model lets them pass.
+pub fn unknown(rule: &Name, condition: &Condition, why: impl Into<Name>) -> Outcomes {
+    let doubt = Some(Doubt { rule: rule.clone(), why: why.into() });
+    let entry = |then| Entry::new(rule.clone(), condition.clone(), then);
+    vec![Entry { doubt, ..entry(None) }, entry(Some(Action::Permit))]
+}
+
+/// Replaces each entry by a list that covers its packets, and that inherits its doubt.
+pub fn expand<A, B>(
+    list: Vec<Entry<A>>,
+    mut replace: impl FnMut(&Entry<A>) -> Result<Vec<Entry<B>>, TooMany>,
+) -> Result<Vec<Entry<B>>, TooMany> {
+    let mut all = Vec::new();
+    for entry in list {
+        all.extend(replace(&entry)?.into_iter().map(|it| Entry {
+            id: if it.id.is_empty() { entry.id.clone() } else { it.id },
+            doubt: entry.doubt.clone().or(it.doubt),
+            ..it
+        }));
+        (all.len() <= MOST_ENTRIES).then_some(()).ok_or(TooMany)?;
+    }
+    Ok(all)
+}
+
+/// The part of a list that bears on some packets.
+pub fn within(list: &Outcomes, packets: &Condition) -> Outcomes {
+    let mut own = Vec::new();
+    for entry in list {
+        let Some(condition) = entry.condition.and(packets) else { continue };
+        own.push(Entry { condition, ..entry.clone() });
+        if entry.doubt.is_none() && entry.condition.covers(packets) {
+            break;
+        }
+    }
+    own
+}
+
+pub fn are_alike(a: &Outcomes, b: &Outcomes) -> bool {
+    let is_alike = |(a, b): (&Entry<_>, &Entry<_>)| {
+        (&a.condition, a.doubt.is_some(), &a.then) == (&b.condition, b.doubt.is_some(), &b.then)
+    };
+    a.len() == b.len() && a.iter().zip(b).all(is_alike)
+}
+
+/// Either list may be the true one. Both cover the same packets.
+pub fn either(a: Outcomes, b: &Outcomes, why: &str) -> Result<Outcomes, TooMany> {
+    if are_alike(&a, b) {
+        return Ok(a);
+    }
+    let merged = expand(a, |own| {
+        let mut others = if own.doubt.is_some() { Vec::new() } else { within(b, &own.condition) };
+        // Where the other agrees, it spares these packets its later doubts.
+        let mut all = Vec::new();
+        for other in others.drain(..) {
+            let sure = other
+                .doubt
+                .is_none()
+                .then(|| Entry { condition: other.condition.clone(), ..own.clone() });
+            if other.then != own.then {
+                let rule = if own.then == Some(Action::Permit) { &other.id } else { &own.id };
+                let doubt =
+                    other.doubt.clone().or(Some(Doubt { rule: rule.clone(), why: why.into() }));
+                all.push(Entry { doubt, ..other });
+            }
+            all.extend(sure);
+        }
+        all.extend(own.doubt.is_some().then(|| own.clone()));
+        Ok(all)
+    });
+    merged.map(|list| without_needless(list, false))
+}
+
+/// Leaves out what earlier entries hide, and the permits and doubts with which all later ones agree.
+/// If it `ends_in_permit`, the result need no longer cover the packets that are permitted.
+pub fn without_needless(list: Outcomes, ends_in_permit: bool) -> Outcomes {
+    let mut visible = Outcomes::new();
+    for entry in list {
+        let hides = |it: &Entry<Option<Action>>| {
+            let is_the_same_doubt = entry.doubt.is_some() && it.then.is_none();
+            (it.doubt.is_none() || is_the_same_doubt) && it.condition.covers(&entry.condition)
+        };
+        let is_hidden = visible.iter().rev().take(FURTHEST).any(hides);
+        visible.extend((!is_hidden).then_some(entry));
+    }
+    let mut kept = Outcomes::new();
+    for entry in visible.into_iter().rev() {
+        let may_go =
+            entry.then == Some(Action::Permit) || entry.doubt.is_some() && entry.then.is_some();
+        if !may_go || !all_agree(&entry, &kept, ends_in_permit) {
+            kept.push(entry);
+        }
+    }
+    kept.reverse();
+    kept
+}
+
+/// `later` has the nearest last.
+fn all_agree(entry: &Entry<Option<Action>>, later: &Outcomes, ends_in_permit: bool) -> bool {
+    for other in
+        later.iter().rev().take(FURTHEST).filter(|it| it.condition.overlaps(&entry.condition))
+    {
+        match (&entry.doubt, &other.doubt) {
+            (None, Some(_)) => return false,
+            (_, Some(_)) => {}
+            _ if other.then != entry.then => return false,
+            _ if other.condition.covers(&entry.condition) => return true,
+            _ => {}
+        }
+    }
+    later.len() <= FURTHEST && ends_in_permit && entry.then == Some(Action::Permit)
+}

@@ -1,0 +1,198 @@
+//! SONiC: its APPL_DB and CONFIG_DB as JSON, or FRR's routes. What each table does is from `orchagent`.
+
+mod acl;
+mod database;
+mod other_tables;
+mod routes;
+
+use std::collections::BTreeMap;
+
+use hopcheck_model::{Action, Name};
+use serde_json::Value;
+
+use self::database::{Database, Row};
+use crate::device::{Address, Device, InterfaceKind, Neighbour, Tunnel, gateway};
+use crate::files::{self, Dumps};
+use crate::frr;
+use crate::linux::Links;
+use crate::policy::{Case, Policy, Rule, Step, both};
+
+/// Stands in [`Dumps::used`] for a CONFIG_DB, whatever its file is called.
+pub const CONFIG_DB: &str = "CONFIG_DB";
+
+pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
+    let (mut applied, mut configured, mut ribs) =
+        (Database::default(), Database::default(), Vec::new());
+    for path in dumps
+        .paths
+        .iter()
+        .filter(|path| files::name(path).ends_with(".json") && files::name(path) != "lldp.json")
+    {
+        // FRR's old releases print several documents.
+        let dump =
+            dumps.read(path, |text| Ok(files::json::<BTreeMap<String, Value>>(text).ok()))?;
+        if !dump.is_some_and(|dump| database::add(&mut applied, &mut configured, &dump)) {
+            ribs.push(path);
+        }
+    }
+    anyhow::ensure!(
+        !applied.0.is_empty() || !ribs.is_empty(),
+        "it has no JSON dump of APPL_DB or of routes"
+    );
+    dumps.used.borrow_mut().extend((!configured.0.is_empty()).then(|| CONFIG_DB.into()));
+    add_interfaces(device, &applied, &configured);
+    add_tunnels(device, &applied);
+    // APPL_DB is nearer to the hardware than FRR is, but a file that is neither is still an error.
+    let mut unused = Device::default();
+    let from_frr = if applied.0.contains_key("ROUTE_TABLE") { &mut unused } else { &mut *device };
+    ribs.into_iter().try_for_each(|path| {
+        dumps.read(path, |text| frr::add_routes(from_frr, &Links::default(), text))
+    })?;
+    routes::add(device, &applied);
+    device.interfaces.entry("eth0".into()).and_modify(|it| it.kind = InterfaceKind::Management);
+    device.add_own_addresses();
+    let mut orders = acl::orders(device, &applied, &configured);
+    for (port, _) in applied.rows("INTF_TABLE").filter(|it| it.1.get("loopback_action") == "drop") {
+        let cases = both(&[Case::arriving([port.into()])], &[Case::leaving([port.into()])]);
+        let rule = Rule {
+            id: format!("loopback_action {port}").into(),
+            cases,
+            steps: vec![Step::End(Action::Deny)],
+        };
+        orders.iter_mut().for_each(|hooks| hooks.forwarding.push(rule.clone()));
+    }
+    device.policy = Policy { chains: Vec::new(), orders }.into();
+    other_tables::add(device, &applied, &configured);
+    Ok(())
+}
+
+/// CONFIG_DB says what is meant, so it counts only where APPL_DB has no such table.
+fn rows<'a>(
+    applied: (&'a Database, &[&str]),
+    configured: (&'a Database, &[&str]),
+) -> Vec<(&'a str, &'a Row)> {
+    let [applied, configured] = [applied, configured]
+        .map(|(database, tables)| Vec::from_iter(tables.iter().flat_map(|it| database.rows(it))));
+    if applied.is_empty() { configured } else { applied }
+}
+
+fn add_interfaces(device: &mut Device, applied: &Database, configured: &Database) {
+    let is_down = |row: &Row| [row.get("admin_status"), row.get("oper_status")].contains(&"down");
+    for (name, row) in rows(
+        (applied, &["PORT_TABLE", "LAG_TABLE", "VLAN_TABLE"]),
+        (configured, &["PORT", "PORTCHANNEL"]),
+    ) {
+        if !matches!(name, "PortConfigDone" | "PortInitDone") {
+            device.lists_interfaces = true;
+            let interface = device.interface(name);
+            interface.is_down = is_down(row);
+            interface.is_bridge = Some(name.starts_with("Vlan"));
+            interface
+                .aliases
+                .extend(Some(row.get("alias")).filter(|it| !it.is_empty()).map(Name::new));
+        }
+    }
+    let members = rows(
+        (applied, &["LAG_MEMBER_TABLE", "VLAN_MEMBER_TABLE"]),
+        (configured, &["PORTCHANNEL_MEMBER", "VLAN_MEMBER"]),
+    );
+    let mut has_live_member = BTreeMap::<&str, bool>::new();
+    for (master, port, row) in members
+        .into_iter()
+        .filter_map(|(key, row)| key.split_once([':', '|']).map(|it| (it.0, it.1, row)))
+    {
+        device.interface(port).master = Some(master.into());
+        *has_live_member.entry(master).or_default() |= row.get("status") != "disabled";
+    }
+    has_live_member
+        .into_iter()
+        .for_each(|(master, is_live)| device.interface(master).is_down |= !is_live);
+    let tables = [
+        "INTERFACE",
+        "PORTCHANNEL_INTERFACE",
+        "VLAN_INTERFACE",
+        "VLAN_SUB_INTERFACE",
+        "LOOPBACK_INTERFACE",
+    ];
+    for (key, row) in rows((applied, &["INTF_TABLE"]), (configured, &tables)) {
+        let (name, address) = key.split_once([':', '|']).unwrap_or((key, ""));
+        let interface = device.interface(name);
+        interface.addresses.extend(Address::parse(address));
+        if address.is_empty() {
+            interface.vrf = [row.get("vrf_name"), row.get("vnet_name")]
+                .into_iter()
+                .find(|it| !it.is_empty())
+                .map(Name::new);
+            interface.is_down |= is_down(row);
+            interface.vlan = row.get("vlan").parse().ok();
+        }
+        interface.parent = name.split_once('.').map(|(parent, _)| spelled_out(parent));
+    }
+    let down =
+        Vec::from_iter(device.interfaces.iter().filter(|it| it.1.is_down).map(|it| it.0.clone()));
+    device
+        .interfaces
+        .values_mut()
+        .for_each(|it| it.is_down |= it.parent.as_ref().is_some_and(|it| down.contains(it)));
+    for (port, row) in applied.rows("LLDP_ENTRY_TABLE") {
+        let [system, port_id, description] = ["sys_name", "port_id", "port_desc"]
+            .map(|it| row.get(&format!("lldp_rem_{it}")).into());
+        device.neighbours.push(Neighbour { port: port.into(), system, port_id, description });
+    }
+}
+
+/// A subinterface may shorten its parent's name.
+fn spelled_out(parent: &str) -> Name {
+    let long = |(short, long): (&str, &str)| {
+        let number =
+            parent.strip_prefix(short).filter(|it| it.starts_with(|c: char| c.is_ascii_digit()))?;
+        Some(format!("{long}{number}").into())
+    };
+    [("Eth", "Ethernet"), ("Po", "PortChannel")].into_iter().find_map(long).unwrap_or(parent.into())
+}
+
+fn add_tunnels(device: &mut Device, applied: &Database) {
+    let udp_port =
+        applied.row("SWITCH_TABLE", "switch").and_then(|it| it.get("vxlan_port").parse().ok());
+    let vnis = applied
+        .rows("VRF_TABLE")
+        .filter_map(|(vrf, row)| Some((vrf, row.get("vni").parse().ok().filter(|&it| it != 0)?)));
+    let vnis: Vec<(&str, u32)> = vnis.collect();
+    for (name, row) in applied.rows("VXLAN_TUNNEL_TABLE") {
+        let any = Tunnel {
+            interface: name.into(),
+            address: gateway(row.get("src_ip")),
+            udp_port,
+            ..Tunnel::default()
+        };
+        let mapped = vnis.iter().map(|&(vrf, vni)| Tunnel {
+            vni: Some(vni),
+            vrf: Some(vrf.into()),
+            ..any.clone()
+        });
+        device.tunnels.extend(mapped.chain(vnis.is_empty().then(|| any.clone())));
+    }
+}
+
+/// The routed ports whose packets all pass one of these physical ports, and those that only some do.
+fn ports_above(device: &Device, named: &[&str]) -> [Vec<Name>; 2] {
+    fn share(device: &Device, name: &Name, named: &[&str], depth: usize) -> [bool; 2] {
+        let parent = device.interfaces.get(name).and_then(|it| it.parent.as_ref());
+        let beneath = device.members(name).chain(parent).filter(|_| depth < 4);
+        let beneath = Vec::from_iter(beneath.map(|it| share(device, it, named, depth + 1)));
+        let is_named = named.contains(&name.as_str());
+        [
+            is_named || !beneath.is_empty() && beneath.iter().all(|it| it[0]),
+            is_named || beneath.iter().any(|it| it[1]),
+        ]
+    }
+    let with = |wanted| {
+        device
+            .ports()
+            .map(|it| it.0)
+            .filter(|it| share(device, it, named, 0) == wanted)
+            .cloned()
+            .collect()
+    };
+    [with([true, true]), with([false, true])]
+}

@@ -1,0 +1,93 @@
+//! Imports dumps, and follows packets through the result with the from-scratch checker.
+
+mod cabling;
+mod formats;
+mod kernel;
+mod nftables;
+mod openflow;
+mod packets;
+mod reports;
+mod vendors;
+
+use std::path::Path;
+
+use hopcheck_feeds::{Format, Import, import};
+use hopcheck_model::{NamedHeader, Trace};
+use hopcheck_oracle::Oracle;
+use serde_json::{Value, json};
+
+struct Model {
+    import: Import,
+    oracle: Oracle,
+}
+
+fn folder(files: &[(impl AsRef<str>, impl AsRef<str>)]) -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    for (name, text) in files {
+        let path = dir.path().join(name.as_ref());
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, text.as_ref()).unwrap();
+    }
+    dir
+}
+
+impl Model {
+    fn of_folder(format: Format, dir: &Path) -> anyhow::Result<Model> {
+        let import = import(format, &[dir])?;
+        let mut oracle = Oracle::new(import.network.clone().into());
+        import.base.iter().for_each(|(&switch, tables)| oracle.load(switch, &tables.to_ops()));
+        Ok(Model { import, oracle })
+    }
+
+    fn try_new(format: Format, files: &[(&str, &str)]) -> anyhow::Result<Model> {
+        Model::of_folder(format, folder(files).path())
+    }
+
+    fn new(format: Format, files: &[(&str, &str)]) -> Model {
+        Model::try_new(format, files).unwrap()
+    }
+
+    /// `packet` has `from`, perhaps `port`, and some fields of a header.
+    fn trace(&self, packet: &Value) -> Trace {
+        let src = if packet["dst"].as_str().unwrap().contains(':') { "::" } else { "0.0.0.0" };
+        let mut fields =
+            json!({"vrf": "default", "src": src, "proto": 0, "sport": 0, "dport": 0, "dscp": 0});
+        fields.as_object_mut().unwrap().extend(packet.as_object().unwrap().clone());
+        let network = &self.import.network;
+        let header =
+            serde_json::from_value::<NamedHeader>(fields).unwrap().resolve(network).unwrap();
+        let switch = network.switch_id(packet["from"].as_str().unwrap()).unwrap();
+        self.oracle.trace(&header, (switch, packet["port"].as_str().map(Into::into)), 1000).0
+    }
+
+    /// Each packet is written as `SWITCH[:PORT] DST [FIELD=VALUE]...`. It is `unknown`, or has ends like
+    /// `delivered SWITCH[:PORT]`, in order.
+    #[track_caller]
+    fn expect(&self, packets: &[(&str, &str)]) {
+        for (text, wanted) in packets {
+            let words = Vec::from_iter(text.split(' '));
+            let mut start = words[0].split(':');
+            let mut packet = json!({"from": start.next(), "port": start.next(), "dst": words[1]});
+            for (field, value) in words[2..].iter().map(|it| it.split_once('=').unwrap()) {
+                packet[field] = value.parse::<u16>().map_or(value.into(), Into::into);
+            }
+            let trace = self.trace(&packet);
+            let ends = trace.paths.iter().map(|path| {
+                let (last, end) = (path.hops.last().unwrap(), json!(path.end));
+                let port = last.out.as_ref().map_or(String::new(), |it| format!(":{it}"));
+                format!("{} {}{port}", end.as_str().unwrap(), last.switch)
+            });
+            let ends = Vec::from_iter(std::collections::BTreeSet::from_iter(ends)).join(", ");
+            let found = if trace.unmodelled.is_empty() { &ends } else { "unknown" };
+            assert_eq!(found, *wanted, "{text}: {trace:#?}");
+        }
+    }
+
+    fn links(&self) -> Vec<String> {
+        let network = &self.import.network;
+        let link = |ends: [(_, &hopcheck_model::Name); 2]| {
+            ends.map(|(switch, port)| format!("{}:{port}", network.switch_name(switch))).join(" ")
+        };
+        network.links().map(link).collect()
+    }
+}

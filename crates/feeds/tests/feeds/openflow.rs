@@ -1,0 +1,53 @@
+//! What OpenFlow's tables and groups do. `packets` tries many more against Open vSwitch itself.
+
+use hopcheck_feeds::Format;
+
+use crate::Model;
+
+fn switch(flows: &str, groups: &str) -> Model {
+    let ports = " 1(a): addr:0\n 2(b): addr:0\n 3(c): addr:0\n 4(d): addr:0\n config: NO_FWD\n";
+    Model::new(
+        Format::Ovs,
+        &[("s.ports.txt", ports), ("s.flows.txt", flows), ("s.groups.txt", groups)],
+    )
+}
+
+#[test]
+fn a_table_miss_casts_doubt_only_on_the_packets_that_miss() {
+    let flows =
+        " priority=5,ip,nw_dst=10.0.0.0/8 actions=output:2\n priority=0 actions=CONTROLLER:65535";
+    switch(flows, "").expect(&[("s:a 10.0.0.1", "delivered s:b"), ("s:a 11.0.0.1", "unknown")]);
+}
+
+#[test]
+fn registers_and_written_fields_steer_later_tables() {
+    let flows = " in_port=1 actions=load:0x1->NXM_NX_REG1[3],resubmit(,1)
+ ip,in_port=2 actions=mod_nw_dst:10.0.0.1,resubmit(,1),output:1
+ in_port=3 actions=goto_table:1
+ table=1, priority=9,xreg0=0x8/0x8 actions=output:2
+ table=1, priority=5,ip,nw_dst=10.0.0.1 actions=output:3
+ table=1, priority=1,tcp actions=output:4";
+    switch(flows, "").expect(&[
+        ("s:a 11.0.0.1", "delivered s:b"),
+        ("s:b 11.0.0.1", "delivered s:a, delivered s:c"),
+        ("s:c 11.0.0.1", "discard s"),
+        ("s:c 11.0.0.1 proto=6", "unlinked_port s:d (dead)"),
+    ]);
+}
+
+#[test]
+fn of_overlapping_flows_with_one_priority_either_may_act() {
+    let flows = " tcp actions=output:2\n ip,nw_dst=10.0.0.0/8 actions=output:3";
+    switch(flows, "")
+        .expect(&[("s:a 10.0.0.1 proto=6", "unknown"), ("s:a 10.0.0.1", "delivered s:c")]);
+}
+
+#[test]
+fn a_select_group_goes_by_weight_and_loses_what_it_would_send_back() {
+    let groups = " group_id=1,type=select,bucket=weight:0,actions=output:1,bucket=actions=output:2,bucket=actions=group:2
+ group_id=2,type=indirect,bucket=actions=output:3";
+    switch(" ip actions=group:1", groups).expect(&[
+        ("s:a 10.0.0.1", "delivered s:b, delivered s:c"),
+        ("s:b 10.0.0.1", "delivered s:c, unlinked_port s:b (dead)"),
+    ]);
+}
