@@ -31,6 +31,8 @@ by source are all cases of that.
 
 A table of all distances takes 36 MB and about a second. The mix of long and widespread prefixes is fitted to the budget of rules by
 trying 200 of each sort. Seeds 1 to 11 came to between 44.9 and 46.2 million rules, made in 2 to 7 s on 8 threads of a busy machine.
+Seed 33 came to 60 million, because tenants' blocks were counted as if they lay under aggregates. A draw that would need more blocks than
+the address plan holds falls short: seed 35 has 41 million.
 
 ## ACLs that differ on transit switches
 
@@ -42,7 +44,8 @@ as faults: on one address, for a broad fault's moment, or in `--incident bad-acl
 
 ## Labels that were wrong
 
-The first 18 draws passed against the from-scratch checker. Wider runs found three mistakes:
+The first 12 draws passed against the from-scratch checker. Wider runs found three mistakes. After them, 160 draws and 120 of the
+operators' shapes passed at the least size, in shuffled orders.
 
 | seed | mistake | now |
 |---|---|---|
@@ -73,4 +76,5 @@ The engine of 8139b30 on one core, at scale 0.01 (600 switches), seeds 1 to 8, o
 
 - Links have no weights, so paths differ only by hop count and by the cut of ECMP.
 - A switch that dies in an incident keeps reporting, and no routes are recomputed around it. Its prefixes are withdrawn.
-- `unknown` for an unmodelled rule is taken on trust, and so is a result where it should have been `unknown`.
+- `unknown` for an unmodelled rule is only tested against the changed routes' prefixes. A result where it should have been
+  `unknown` passes.

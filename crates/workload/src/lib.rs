@@ -33,7 +33,7 @@ pub use wave::{Event, Scenario, Storm, Timing, Wave};
 
 use fabric::rng_for;
 use family::{Draw, Drawn};
-use hopcheck_model::{Change, Intent, Network, Prefix, VrfId};
+use hopcheck_model::{Change, Intent, Match, Network, Prefix, VrfId};
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -181,6 +181,14 @@ impl Workload {
     /// The prefixes that the addresses are laid out in.
     pub fn blocks(&self) -> impl Iterator<Item = (VrfId, Prefix)> {
         self.tables.blocks().into_iter()
+    }
+
+    /// What the base's unmodelled rules match.
+    pub fn unmodelled_matches(&self) -> Vec<Match> {
+        match &self.tables {
+            Tables::Fixed(..) => Vec::new(),
+            Tables::Drawn(drawn) => drawn.unmodelled_matches(),
+        }
     }
 
     /// Whether the incident can happen on this network. A leak needs two VRFs of one family.

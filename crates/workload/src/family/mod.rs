@@ -28,7 +28,7 @@ use crate::label::{EVERY_KIND, Kinds, LOOP};
 use addresses::{Block, STANDING};
 use flood::Flood;
 use graph::{Graph, Role};
-use hopcheck_model::{Network, Op, Prefix, VrfId};
+use hopcheck_model::{Match, Network, Op, Prefix, VrfId};
 use lists::{Guard, MOST_ENTRIES};
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
@@ -143,6 +143,12 @@ impl Drawn {
 
     pub fn blocks(&self) -> impl Iterator<Item = (VrfId, Prefix)> {
         self.plan.blocks.iter().map(|block| (block.space.vrf, block.prefix))
+    }
+
+    pub fn unmodelled_matches(&self) -> Vec<Match> {
+        let matching =
+            |op: &Op| if let Op::SetUnmodelled(it) = op { Some(it.matching) } else { None };
+        self.preset.values().flatten().filter_map(matching).collect()
     }
 
     pub fn spaces(&self) -> &[Space] {

@@ -177,12 +177,17 @@ impl Plan {
         rng: &mut Rng,
     ) {
         let per_aggregate = 1 << AGGREGATE_BITS;
+        // Half of the blocks are dealt among the other spaces, and tenants have no aggregates.
+        let tenants = self.spaces.iter().filter(|space| space.vrf != VrfId(0)).count();
+        let alone = 0.5 * tenants as f64 / (self.spaces.len() - 1).max(1) as f64;
         let cost = |site: &Site| {
+            let carriers = |flood: usize| self.announced[flood].flood.carriers(graph);
             let aggregate = site.area.map_or(0, |_| graph.nodes.len() / per_aggregate);
-            self.announced[site.in_area].flood.carriers(graph) + aggregate
+            let in_area = (carriers(site.in_area) + aggregate) as f64;
+            in_area + alone * (carriers(site.alone) as f64 - in_area)
         };
         let sample: Vec<_> = sites.choose_multiple(rng, SAMPLES).map(cost).collect();
-        let each = sample.iter().sum::<usize>() as f64 / sample.len() as f64;
+        let each = sample.iter().sum::<f64>() / sample.len() as f64;
         let count = ((rules / each) as usize).clamp(12, MOST_BLOCKS * 3 / 4);
         // By space: the next block's number, and the area of the last.
         let mut next = vec![(0usize, None); self.spaces.len()];

@@ -5,8 +5,8 @@ use crate::commands::measure::drive::{Answer, labels};
 use crate::commands::measure::waits::{Wait, Waits};
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::json::Json;
-use hopcheck_model::{Network, Outcome};
-use hopcheck_workload::{Cabling, Event};
+use hopcheck_model::{Match, Network, Op, Outcome};
+use hopcheck_workload::{Cabling, Event, Workload};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
@@ -124,6 +124,26 @@ impl Checked {
         }
     }
 
+    /// `unmodelled` counts as an answer, so it is wrong for a change whose packets no such rule matches.
+    pub fn add_unmodelled(&mut self, workload: &Workload, events: &[Event], answers: &[Answer]) {
+        let mut matches = workload.unmodelled_matches();
+        for op in events.iter().flat_map(|event| &event.change.ops) {
+            if let Op::SetUnmodelled(rule) = op {
+                matches.push(rule.matching);
+            }
+        }
+        let may_meet = |op: &Op| {
+            let own = op.route().map_or(Match::ANY, |(vrf, dst)| Match::route(vrf, dst));
+            matches.iter().any(|it| it.overlaps(&own))
+        };
+        for (event, answer) in events.iter().zip(answers) {
+            let is_excused = answer.result == Outcome::Unknown && answer.is_decided();
+            if is_excused && !event.change.ops.iter().any(may_meet) {
+                self.wrong.add(workload.network(), event, answer, "no unmodelled rule bears on it");
+            }
+        }
+    }
+
     /// They should all be safe.
     pub fn add_dry_runs(&mut self, runs: Vec<(Outcome, Wait)>) -> Waits {
         let wrong =
@@ -159,11 +179,11 @@ impl Display for Checked {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hopcheck_model::Position;
-    use hopcheck_workload::{Scenario, Shape, Spec, Workload};
+    use hopcheck_model::{Position, Verdict};
+    use hopcheck_workload::{Scenario, Shape, Spec};
 
     #[test]
-    fn a_missed_fault_a_false_alarm_and_a_reused_position_are_each_wrong() {
+    fn a_missed_fault_a_false_alarm_a_reused_position_and_a_false_excuse_are_each_wrong() {
         let workload = Workload::new(Spec { shape: Shape::Larkspur, scale: 0.0, seed: 1 });
         let (network, events) = (workload.network(), workload.wave().run(&Scenario::wave(0.2)));
         let safe = |at| Answer {
@@ -185,5 +205,15 @@ mod tests {
         assert_eq!(wrong(&answers), faults + 1);
         answers[2].position = answers[1].position;
         assert_eq!(wrong(&answers), faults + 2);
+
+        let verdict = Verdict {
+            result: Outcome::Unknown,
+            reason: Some("unmodelled".into()),
+            ..Verdict::default()
+        };
+        answers[0] = verdict.into();
+        let mut checked = Checked::default();
+        checked.add_unmodelled(&workload, &events, &answers);
+        assert_eq!(checked.wrong.count, 1);
     }
 }

@@ -112,6 +112,7 @@ pub fn run(args: &Args, workload: &Workload, printer: &mut Printer) -> anyhow::R
 
     let mut checked = Checked::default();
     checked.add_cablings(&cablings, &edited);
+    checked.add_unmodelled(workload, &events, &answers);
     checked.add_order(network, &events, &answers);
     checked.add_labels(network, &events, &answers);
     publish_check(printer, &checked)?;

@@ -202,6 +202,7 @@ impl<'a> Rig<'a> {
         publish(printer, "wave", &report)?;
 
         let network = self.workload.network();
+        checked.add_unmodelled(self.workload, &events, &answers);
         checked.add_order(network, &events, &answers);
         if scenario.timing.is_none() {
             checked.add_labels(network, &events, &answers);
