@@ -13,6 +13,8 @@ const MOVING_SHARE: usize = 200;
 const LEAST_MOVING: usize = 16;
 /// Long enough for clients to leave a gateway that has stopped.
 const QUIET_US: u64 = 200_000;
+/// After a long outage they need longer to connect again: a quarter of its length more, up to this.
+const MOST_EXTRA_US: u64 = 2_000_000;
 /// The crowd's silence is remembered for this long, for the last of the crowd to be read.
 const STRAGGLE_US: u64 = 15_000;
 /// A crowd that stays behind for this long has slow clocks or slow links, and goes stale after all.
@@ -38,6 +40,8 @@ pub(crate) struct Backlog {
     listened_us: u64,
     /// Since when a crowd has been behind.
     since_us: Option<u64>,
+    /// It is given up then, unless it is catching up.
+    until_us: u64,
     /// The time that it is behind.
     target_us: u64,
     /// For how long all but a few of the crowd had been silent at most, and when that was.
@@ -67,9 +71,14 @@ impl Backlog {
         !self.is_too_large && self.since_us.is_some_and(|it| self.listened_us < it + LONGEST_US)
     }
 
-    /// How far toward `target_us` the watermark may go. `behind` has the index and the reported time of
+    /// How far toward `target_us` the watermark may go from `from_us`. `behind` has the index and the reported time of
     /// each source that was keeping up, and that would be left behind.
-    pub fn limit_us(&mut self, target_us: u64, behind: &[(usize, u64)], sources: usize) -> u64 {
+    pub fn limit_us(
+        &mut self,
+        (from_us, target_us): (u64, u64),
+        behind: &[(usize, u64)],
+        sources: usize,
+    ) -> u64 {
         let crowd = (sources / CROWD_SHARE).max(LEAST_CROWD);
         let few = crowd / 3;
         if behind.len() < if self.since_us.is_some() { few } else { crowd } {
@@ -77,11 +86,16 @@ impl Backlog {
             return target_us;
         }
         self.target_us = target_us;
-        let since_us = *self.since_us.get_or_insert(self.listened_us);
+        // A new leader's watermark starts at 0, which says nothing of an outage.
+        let extra_us =
+            if from_us == 0 { 0 } else { ((target_us - from_us) / 4).min(MOST_EXTRA_US) };
         let moving = self.sources.iter().filter(|it| it.moving_until_us > self.listened_us).count();
-        if self.listened_us >= since_us + QUIET_US
-            && moving < (sources / MOVING_SHARE).max(LEAST_MOVING)
-        {
+        if self.since_us.is_none() {
+            (self.since_us, self.until_us) =
+                (Some(self.listened_us), self.listened_us + QUIET_US + extra_us);
+        } else if moving >= (sources / MOVING_SHARE).max(LEAST_MOVING) {
+            self.until_us = self.until_us.max(self.listened_us + extra_us);
+        } else if self.until_us <= self.listened_us {
             self.since_us = None;
         }
         if !self.is_awaited() {

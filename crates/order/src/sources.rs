@@ -241,7 +241,11 @@ impl Sources {
             is_news = true;
         }
         if is_news && self.watermark_us < self.target_us {
-            let limit_us = self.backlog.limit_us(self.target_us, &self.left_behind(), self.count);
+            let limit_us = self.backlog.limit_us(
+                (self.watermark_us, self.target_us),
+                &self.left_behind(),
+                self.count,
+            );
             self.watermark_us = self.watermark_us.max(limit_us);
         }
     }

@@ -107,3 +107,11 @@ fn nor_the_wait_for_a_gateway_that_is_always_a_little_late() {
     let longest_ms = prompt.map(|ms| outcome.waits_ms[ms].unwrap()).max().unwrap();
     assert!(longest_ms <= 150, "{longest_ms}");
 }
+
+#[test]
+fn a_long_outage_gives_clients_longer_to_connect_again() {
+    // A few are back at once, and the rest half a second later.
+    let outcome =
+        run(0..0, |switch, ms| !(1000..if switch < 10 { 4000 } else { 4500 }).contains(&ms));
+    assert!(outcome.late <= 10, "{} changes are late", outcome.late);
+}
