@@ -27,6 +27,11 @@ With real processes behind relays (the ignored test `longest_waits`, 12 cuts eac
 That other run had a load of 36 to 38, and kept no logs. A node [waits longer](election-timers.md) while its own timers are late, which
 would explain it, but that wasn't shown.
 
+On four machines in three sites 30 ms apart, with TLS, three log nodes, 381 switches and 2,000 changes a second, the leader was
+paused seven times. The longest waits were 454-553 ms, and the median wait 105 ms. An earlier try there showed 3.3-3.6 s, the whole
+pause, with three log nodes and with five. Its script took every former leader for the leader, by a log line that they seldom write, and so
+most likely paused a majority. Five weren't tried there again.
+
 ## A restart with one gone
 
 [A restarted node](old-disk.md) can't trust its disk, so it must hear another member of every majority that it was in.

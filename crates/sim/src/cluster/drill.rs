@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use super::record::Key;
 use super::{GATEWAYS, Run, VERIFIERS, workload};
+use crate::logs::log_nodes;
 use crate::world::World;
 
 const WARM_UP_MS: u64 = 3000;
@@ -36,7 +37,11 @@ use Drill::*;
 /// answer is checked as in any other run.
 pub fn run(drill: Drill, seed: u64) -> Result<u64, String> {
     let mut world = World::new(seed);
-    let log_nodes = if matches!(drill, RestartWithOneGone | PowerCutWithOneGone) { 5 } else { 3 };
+    let log_nodes = match drill {
+        RestartWithOneGone | PowerCutWithOneGone => 5,
+        LeaderLostAcrossSites => log_nodes(seed),
+        _ => 3,
+    };
     let run = Run { has_gate: false, is_timed: false, ..Run::new(&world, None, log_nodes) };
     run.logs.config.lock().replicas = 2;
     if drill == LeaderCutOff {
@@ -47,8 +52,9 @@ pub fn run(drill: Drill, seed: u64) -> Result<u64, String> {
     if drill == LeaderLostAcrossSites {
         let sites =
             [logs.iter().map(String::as_str).collect(), VERIFIERS.to_vec(), GATEWAYS.to_vec()];
-        let sites =
-            sites.into_iter().flat_map(|names| names.into_iter().map(String::from).zip(0..));
+        let sites = sites
+            .into_iter()
+            .flat_map(|names| names.into_iter().map(String::from).zip((0..3).cycle()));
         world.network.set_sites(sites.collect(), SITE_DELAY_MS);
     }
     run.start_all(&mut world);
