@@ -215,11 +215,15 @@ fn draw(order: &[Judged], count: usize) -> (Vec<usize>, HashSet<usize>) {
     let all = 0..order.len().div_ceil(STRETCH);
     let stretches = all.choose_multiple(rng, count.div_ceil(CASES_PER_STRETCH));
     let mut drawn = HashSet::default();
+    let places = || stretches.iter().flat_map(|n| n * STRETCH..order.len().min((n + 1) * STRETCH));
     for (sort, percent) in SHARES {
-        let places = stretches.iter().flat_map(|n| n * STRETCH..order.len().min((n + 1) * STRETCH));
-        let of_sort = places.filter(|&at| order[at].2 == Some(sort));
+        let of_sort = places().filter(|&at| order[at].2 == Some(sort));
         drawn.extend(of_sort.choose_multiple(rng, (count * percent).div_ceil(100)));
     }
+    // Within an incident, no label is settled.
+    let rest = places().filter(|&at| order[at].2 == Some(Sort::Open) && !drawn.contains(&at));
+    let more = rest.choose_multiple(rng, (count * 6 / 5).saturating_sub(drawn.len()));
+    drawn.extend(more);
     (stretches, drawn)
 }
 
