@@ -52,6 +52,8 @@ pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> any
         "{} has a terminal's colour codes; save it without them, as by `ip -color=never`",
         path.display()
     );
+    let has_nul = bytes.contains(&0) || bytes.windows(6).any(|it| it == br"\u0000");
+    anyhow::ensure!(!has_nul, "{} has a NUL character, which no name can hold", path.display());
     let text = String::from_utf8(bytes).context("it is not UTF-8; save it as that");
     // Read as one long line, such a table would pass for its first route.
     let lines = |text: String| if text.contains('\n') { text } else { text.replace('\r', "\n") };

@@ -12,6 +12,7 @@ use hopcheck_model::{Name, Prefix};
 use super::{End, Links};
 use crate::device::{Interface, InterfaceKind, Target, host, is_host, is_link_local};
 use crate::import::Devices;
+use crate::lower::UNNUMBERED;
 
 /// In the name of the port by which an interface reaches one neighbour.
 const TO: &str = " (to ";
@@ -58,6 +59,7 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
         }
     }
     let interface = |end: &End| &devices[&end.0].interfaces[&end.1];
+    let lists_link_local = devices.values().all(|it| it.addresses().any(is_link_local));
     let (mut pairs, mut crowded) = (BTreeSet::new(), BTreeSet::new());
     for (subnet, members) in &subnets {
         let is_point_to_point = subnet.length() + 2 >= subnet.family().width();
@@ -91,7 +93,9 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
         match &Vec::from_iter(owners.get(&gateway).into_iter().flatten().filter(|it| it.0 != end.0))
             [..]
         {
-            [] => crowded.extend((gateway != crate::lower::UNNUMBERED).then_some(end)),
+            // A router that has no dump, unless the dumps can't show who has such an address.
+            [] if is_link_local(gateway) => crowded.extend(lists_link_local.then_some(end)),
+            [] => crowded.extend((gateway != UNNUMBERED).then_some(end)),
             [only] if is_on_its_subnet(only) => _ = pairs.insert([end.min(only), end.max(only)]),
             _ => {}
         }

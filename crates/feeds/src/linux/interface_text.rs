@@ -42,7 +42,12 @@ pub(super) fn read(links: &mut Links, text: &str) -> anyhow::Result<()> {
         let all: Vec<&str> = line.split_whitespace().collect();
         let mut words = &all[..];
         match words {
-            ["Interface", own, "is", ..] => (name, lists_neighbours) = ((*own).into(), false),
+            ["Interface", own, "is", state, ..] => {
+                (name, lists_neighbours) = ((*own).into(), false);
+                // One that is only configured has no line of flags.
+                links.named(&name).flags =
+                    (*state == "down").then(Vec::new).or(links.named(&name).flags.take());
+            }
             [index, own, rest @ ..]
                 if index.strip_suffix(':').is_some_and(|it| it.parse::<u32>().is_ok()) =>
             {

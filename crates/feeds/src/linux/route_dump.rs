@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::net::IpAddr;
 
 use hopcheck_model::{Family, Prefix};
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
@@ -132,10 +133,11 @@ fn add_line<'a>(line: &'a str, dumped: &mut Vec<(&'a str, Fields)>) {
         if dumped.is_empty() {
             dumped.push((line, Fields::default()));
         }
-        let hop = serde_json::Map::from_iter(Fields::of_words(part).0);
-        dumped.last_mut().into_iter().for_each(|it| {
-            it.1.0.push(("nexthops".into(), Value::Array(vec![Value::Object(hop.clone())])))
-        });
+        let (mut hop, (_, route)) =
+            (Fields::of_words(part).0, dumped.last_mut().expect("there is one"));
+        // Older releases print the route's preference after its last next hop.
+        route.0.extend(hop.extract_if(.., |it| it.0 == "pref"));
+        route.0.push(("nexthops".into(), Value::Array(vec![hop.into_iter().collect()])));
     }
 }
 
@@ -197,9 +199,9 @@ fn text(value: &Value) -> String {
 fn route(fields: &Fields, family: Family, objects: &NextHopObjects) -> Option<IpRoute> {
     let get = |wanted: &str| fields.own().find(|it| it.0 == wanted).map(|it| text(it.1));
     let address = |key| get(key).and_then(|it| it.parse::<Prefix>().ok());
-    let shown = get("pref")
-        .map(|_| Family::V6)
-        .or(["gateway", "from", "prefsrc"].into_iter().find_map(address).map(Prefix::family));
+    let in_hops = || fields.own().find_map(|(_, hops)| hops[0]["gateway"].as_str()?.parse().ok());
+    let named = ["gateway", "from", "prefsrc"].into_iter().find_map(address).or_else(in_hops);
+    let shown = get("pref").map(|_| Family::V6).or(named.map(Prefix::family));
     let dst = if get("dst")? == "default" {
         Prefix::all(shown.unwrap_or(family))
     } else {
@@ -251,8 +253,10 @@ fn next_hop<'a>(fields: impl Iterator<Item = (&'a str, &'a Value)>) -> IpNextHop
     for (key, value) in fields {
         match key {
             "dev" => hop.dev = Some(text(value).into()),
-            "gateway" => hop.gateway = gateway(&text(value)),
-            "via" => hop.gateway = gateway(&text(&value["host"])),
+            "gateway" | "via" => match text(value.get("host").unwrap_or(value)) {
+                address if address.parse::<IpAddr>().is_ok() => hop.gateway = gateway(&address),
+                other => hop.oddity = Some(format!("its gateway {other:?} is no address")),
+            },
             "encap" => hop.oddity = Some("it encapsulates by a lightweight tunnel".into()),
             "flags" => {
                 value.as_array().into_iter().flatten().for_each(|it| flag(&mut hop, &text(it)))

@@ -109,7 +109,7 @@ pub fn read(id: &Name, text: &str, switch: &mut Switch) -> Actions {
                 };
                 send(Action::Ports([switch.output(port, false)].into_iter().collect()))
             }
-            ("LOCAL", _) => send(Action::Deliver),
+            ("LOCAL", _) => send(switch.local()),
             ("group", group) => match sent_by(group, switch, false, 0) {
                 Ok((ports, selects)) => {
                     let ports = PortSet::from_iter(ports);

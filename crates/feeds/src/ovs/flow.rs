@@ -55,7 +55,7 @@ fn parse_line(line: &str, switch: &mut Switch) -> Option<Flow> {
     let (mut cases, mut words) = (vec![Case::default()], Vec::new());
     for word in actions::split(head.trim()) {
         match word.split_once('=').unwrap_or((word, "")) {
-            ("table", name) => table = name,
+            ("table" | "table_id", name) => table = name,
             ("priority", number) => priority = number.parse().ok()?,
             (field, _) if NO_MATCH.contains(&field) => {}
             (field, value) => {

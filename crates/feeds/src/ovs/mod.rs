@@ -102,6 +102,7 @@ fn as_routes(flows: &[Flow]) -> Option<Vec<Route>> {
                 ports.iter().map(|it| NextHop { interface: it.into(), gateway: None }).collect(),
             ),
             Action::Deliver => Target::Deliver,
+            Action::Discard => Target::Discard,
             _ => Target::Deny,
         };
         lowest.entry(dst).or_insert(*priority);

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::Name;
+use hopcheck_model::{Action, Name};
 
 use crate::device::{Device, dead_port};
 
 /// What follows a port's number and name.
 const PORT_LINE: &str = "): addr:";
+/// The port to the switch's own host.
+const LOCAL: Name = Name::new_static("LOCAL");
 const NUMBERED_TABLES: usize = 256;
 
 #[derive(Default)]
@@ -15,6 +17,8 @@ pub struct Switch {
     /// By number.
     names: BTreeMap<String, Name>,
     down: BTreeSet<Name>,
+    /// Fit for a group's bucket. One that BFD has failed is up, and not live. OpenFlow 1.0 shows none.
+    live: BTreeSet<Name>,
     /// They are up, and drop what is sent to them.
     mute: BTreeSet<Name>,
     /// They drop what arrives.
@@ -42,20 +46,28 @@ impl Switch {
             if let Some((port, _)) = line.split_once(PORT_LINE)
                 && let Some((number, name)) = port.split_once('(')
             {
-                current = (number != "LOCAL").then(|| name.into());
-                self.names.extend(current.clone().map(|name| (number.to_owned(), name)));
-                // Whatever its name, it is a port.
-                device.interfaces.extend(current.clone().map(|name| (name, Default::default())));
+                // Names are cut to 15 bytes, so two may look alike.
+                let name: Name = match device.interfaces.contains_key(name) {
+                    _ if number == LOCAL => LOCAL,
+                    true => format!("{name} ({number})").into(),
+                    false => name.into(),
+                };
+                self.names.insert(number.into(), name.clone());
+                device
+                    .interfaces
+                    .extend((name != LOCAL).then(|| (name.clone(), Default::default())));
+                current = Some(name);
             } else if let Some(name) = &current {
                 let has = |flags: &[&str]| {
                     line.split_whitespace().any(|it| flags.contains(&it)).then(|| name.clone())
                 };
                 self.down.extend(has(&["PORT_DOWN", "LINK_DOWN"]));
+                self.live.extend(has(&["LIVE"]));
                 self.mute.extend(has(&["NO_FWD", "STP_BLOCK", "BLOCKED"]));
                 self.deaf.extend(has(&["NO_RECV", "STP_BLOCK", "BLOCKED"]));
-                device.interface(name).is_down = self.down.contains(name);
             }
         }
+        device.interfaces.iter_mut().for_each(|(name, it)| it.is_down = self.down.contains(name));
         device.lists_interfaces = true;
         anyhow::ensure!(text.contains(PORT_LINE), "it lists no port; run its command again");
         Ok(())
@@ -85,8 +97,10 @@ impl Switch {
     fn bucket(&self, text: &str) -> Bucket {
         let (head, actions) = text.split_once("actions=").unwrap_or((text, ""));
         let property = |name: &str| head.split(',').find_map(|it| it.strip_prefix(name));
-        let is_live =
-            |port: Name| self.names.values().any(|it| *it == port) && !self.down.contains(&port);
+        let is_live = |port: Name| match self.live.is_empty() {
+            true => self.names.values().any(|it| *it == port) && !self.down.contains(&port),
+            false => self.live.contains(&port),
+        };
         Bucket {
             has_weight: property("weight:") != Some("0"),
             is_live: property("watch_group:")
@@ -108,6 +122,11 @@ impl Switch {
         } else {
             port
         }
+    }
+
+    /// What becomes of a packet for the switch's own host.
+    pub fn local(&self) -> Action {
+        if self.down.contains(&LOCAL) { Action::Discard } else { Action::Deliver }
     }
 
     /// With `--names`, a table that has a name is shown by that alone.

@@ -67,11 +67,13 @@ pub fn add(
             }
             _ => {
                 let rows = value.as_object().into_iter().flatten().filter(|it| it.1.is_object());
-                configured
-                    .0
-                    .entry(table.into())
-                    .or_default()
-                    .extend(rows.map(|(key, row)| (key.clone(), Row::new(row))));
+                for (key, row) in rows {
+                    configured
+                        .0
+                        .entry(table.into())
+                        .or_default()
+                        .insert(key.clone(), Row::new(row));
+                }
             }
         }
     }

@@ -1,5 +1,7 @@
 //! APPL_DB's routes, and the groups that they name.
 
+use std::net::IpAddr;
+
 use hopcheck_model::{Name, Prefix};
 
 use super::database::{Database, Row};
@@ -111,6 +113,9 @@ fn target(
             || interfaces.iter().any(|it| matches!(*it, "" | "unknown"))
         {
             return Err("it names no interface for a next hop".into());
+        }
+        if addresses.iter().any(|it| !it.is_empty() && it.parse::<IpAddr>().is_err()) {
+            return Err("one of its next hops is no address".into());
         }
         let hop = |(index, name): (usize, &&str)| NextHop {
             interface: (*name).into(),

@@ -1,6 +1,6 @@
 //! Each format's traps, on small dumps. The tables are compared as lines of text.
 
-use hopcheck_feeds::{Format, Import, import};
+use hopcheck_feeds::{Format, Import};
 use hopcheck_model::json::Json;
 use serde_json::{Value, json};
 
@@ -9,13 +9,7 @@ fn read(format: Format, files: &[(&str, &str)]) -> Import {
 }
 
 fn try_read(format: Format, files: &[(&str, &str)]) -> anyhow::Result<Import> {
-    let dir = tempfile::tempdir().unwrap();
-    for (name, text) in files {
-        let path = dir.path().join(name);
-        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
-        std::fs::write(path, text).unwrap();
-    }
-    import(format, &[dir.path()])
+    crate::Model::try_new(format, files).map(|it| it.import)
 }
 
 /// A switch's routes, its filters from the highest priority down, and its unmodelled rules.
@@ -154,6 +148,10 @@ fn so_is_text_that_has_nothing_of_its_format_or_is_coloured() {
     let coloured = "2: a: <UP>\n    \x1b[35minet 10.0.0.1/29\x1b[0m";
     fails(Format::Linux, &[routes, ("r/interfaces.txt", coloured)], "colour codes");
     fails(Format::Ovs, &[("s.ports.txt", failed)], "lists no port");
+    fails(Format::Linux, &[routes, ("r/lldp.txt", failed)], "not what `lldpctl` prints");
+    fails(Format::Linux, &[("r/route4.json", r#"[{"dst": "default", "dev": "a\u0000"}]"#)], "NUL");
+    let stray = r#"{"nftables": [{"rule": {"family": "ip", "table": "t", "chain": "c"}}]}"#;
+    fails(Format::Linux, &[routes, ("r/nft.json", stray)], "in no chain");
 }
 
 #[test]

@@ -154,3 +154,16 @@ fn a_tunnel_is_followed_only_to_an_end_that_the_dumps_show() {
     assert_eq!(trace.paths[0].hops[1].headers[0].dport, 8472);
     with(4789).expect(&[("a 10.1.0.1", "unknown")]);
 }
+
+#[test]
+fn a_default_route_with_several_next_hops_shows_its_family_in_any_release() {
+    for ending in ["", " pref medium"] {
+        let routes = format!(
+            "default metric 5\n\tnexthop via fe80::2 dev dmz weight 1\n\tnexthop via fe80::3 dev lan weight 1{ending}"
+        );
+        router(&routes, &[]).expect(&[
+            ("r 2001:db8::1", "delivered r:dmz, delivered r:lan"),
+            ("r 192.0.2.1", "delivered r:wan"),
+        ]);
+    }
+}

@@ -5,7 +5,8 @@ use hopcheck_feeds::Format;
 use crate::Model;
 
 fn switch(flows: &str, groups: &str) -> Model {
-    let ports = " 1(a): addr:0\n 2(b): addr:0\n 3(c): addr:0\n 4(d): addr:0\n config: NO_FWD\n";
+    let ports = " 1(a): addr:0\n state: LIVE\n 2(b): addr:0\n state: 0\n 3(c): addr:0\n state: LIVE
+ 4(d): addr:0\n config: NO_FWD\n LOCAL(s): addr:0\n config: PORT_DOWN";
     Model::new(
         Format::Ovs,
         &[("s.ports.txt", ports), ("s.flows.txt", flows), ("s.groups.txt", groups)],
@@ -50,4 +51,11 @@ fn a_select_group_goes_by_weight_and_loses_what_it_would_send_back() {
         ("s:a 10.0.0.1", "delivered s:b, delivered s:c"),
         ("s:b 10.0.0.1", "delivered s:c, unlinked_port s:b (dead)"),
     ]);
+}
+
+#[test]
+fn a_port_that_is_up_may_not_be_live_and_the_local_one_may_be_down() {
+    let groups = " group_id=1,type=ff,bucket=watch_port:2,actions=output:2,bucket=watch_port:3,actions=output:3";
+    switch(" ip actions=group:1\n ipv6 actions=LOCAL", groups)
+        .expect(&[("s:a 10.0.0.1", "delivered s:c"), ("s:a fd00::1", "discard s")]);
 }

@@ -174,7 +174,8 @@ fn by_interface(
 ) -> Option<Vec<Case>> {
     let (is_negated, is_arrival) = (is_negated(comparison.op)?, key.starts_with('i'));
     // A number is that of a device which is gone.
-    let patterns = Vec::from_iter(comparison.members.iter().filter_map(|it| it.as_str()));
+    let present = comparison.members.iter().filter(|it| !it.is_number());
+    let patterns: Vec<&str> = present.map(|it| it.as_str()).collect::<Option<_>>()?;
     let passes = |name: &str| patterns.iter().any(|it| fits(it, name)) != is_negated;
     let is_bridged = matches!(
         hook,

@@ -75,8 +75,13 @@ pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
     let objects = dump["nftables"].as_array().context("it is not `nft -j list ruleset`")?;
     let (rules, sets, dynamic, numbers, unread) = Default::default();
     let mut ruleset = Ruleset { device, objects, rules, sets, dynamic, numbers, unread };
+    ruleset.rules = ruleset.all("chain").map(|it| (key(it, &it["name"]), Vec::new())).collect();
     for rule in ruleset.all("rule") {
-        ruleset.rules.entry(key(rule, &rule["chain"])).or_default().push(rule);
+        ruleset
+            .rules
+            .get_mut(&key(rule, &rule["chain"]))
+            .context("a rule is in no chain")?
+            .push(rule);
         let updates = one_or_many(&rule["expr"])
             .iter()
             .filter_map(|it| it["set"]["set"].as_str().or(it["map"]["map"].as_str()));
@@ -88,7 +93,10 @@ pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
     let bases = Vec::from_iter(ruleset.all("chain").filter_map(|chain| ruleset.base_chain(chain)));
     let mut chains = Vec::new();
     while let Some(&(chain, hook)) = ruleset.unread.get(chains.len()) {
-        let rules = ruleset.rules.get(&chain).cloned().unwrap_or_default();
+        let rules = ruleset.rules.get(&chain).cloned();
+        let rules = rules.with_context(|| {
+            format!("it lacks the chain {:?}; list the whole ruleset", chain[2])
+        })?;
         chains.push(rules.into_iter().filter_map(|rule| ruleset.rule(rule, hook)).collect());
     }
     let mut policy = Policy { chains, orders: vec![in_order(&bases, false)] };
