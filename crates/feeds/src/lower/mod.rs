@@ -2,8 +2,10 @@
 //!
 //! `next_hops` gives each route its action, and `fib` merges the tables that every packet is looked
 //! up in. Those are the model's routes. `filters` has all the rest: it follows packets through the
-//! device's policy, and through `lookup`, its policy routing.
+//! device's policy, through `lookup`, its policy routing, and on to their `departures`. `emit` writes them down.
 
+mod departures;
+mod emit;
 mod fib;
 mod filters;
 mod lookup;

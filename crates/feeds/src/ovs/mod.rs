@@ -7,10 +7,10 @@ mod actions;
 mod flow;
 mod switch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
-use hopcheck_model::{Action, Match, Name, Prefix};
+use hopcheck_model::{Action, Name, Prefix};
 
 use self::flow::Flow;
 use self::switch::Switch;
@@ -109,9 +109,7 @@ fn as_routes(flows: &[Flow]) -> Option<Vec<Route>> {
         routes.push(Route::new(DEFAULT_VRF, dst, target));
     }
     let wins_over_shorter = |(dst, priority): (&Prefix, &u16)| {
-        let mut around = (0..dst.length())
-            .filter_map(|it| lowest.get(&Prefix::new(dst.family(), dst.bits(), it)));
-        around.all(|other| other < priority)
+        shorter(*dst).filter_map(|it| lowest.get(&it)).all(|other| other < priority)
     };
     lowest.iter().all(wins_over_shorter).then_some(routes)
 }
@@ -120,24 +118,20 @@ fn as_routes(flows: &[Flow]) -> Option<Vec<Route>> {
 fn left_to_routes(id: &Name, flows: &[Flow], routes: &[Route]) -> Rule {
     let permit = || [Step::End(Action::Permit)];
     let selecting =
-        Vec::from_iter(flows.iter().zip(routes).filter(|it| it.0.selects).map(|it| it.1.dst));
+        BTreeSet::from_iter(flows.iter().zip(routes).filter(|it| it.0.selects).map(|it| it.1.dst));
     let mut rules = Vec::new();
-    for (flow, route) in
-        flows.iter().zip(routes).filter(|it| selecting.iter().any(|dst| dst.covers(it.1.dst)))
-    {
-        let packets = [Case::from(Match { dst: Some(route.dst.into()), ..Match::ANY })];
-        let ports = route
-            .target
-            .interfaces()
-            .into_iter()
-            .filter(|it| flow.selects && !is_dead(it))
-            .cloned();
-        let cases = policy::both(&packets, &[Case::arriving(ports)]);
-        rules.extend([
-            Rule { cases, ..flow.rule.clone() },
-            Rule::new(id.clone(), route.dst, permit()),
-        ]);
+    for (flow, Route { dst, target, .. }) in flows.iter().zip(routes) {
+        let ports = target.interfaces().into_iter().filter(|it| flow.selects && !is_dead(it));
+        let cases = policy::both(&[(*dst).into()], &[Case::arriving(ports.cloned())]);
+        rules.extend((!cases.is_empty()).then(|| Rule { cases, ..flow.rule.clone() }));
+        let is_inside = shorter(*dst).any(|it| selecting.contains(&it));
+        rules.extend(is_inside.then(|| Rule::new(id.clone(), *dst, permit())));
     }
     rules.push(Rule::always(id.clone(), permit()));
     Rule::new(id.clone(), Test::equals(TOUCHED, 1, 0), [Step::Block(rules)])
+}
+
+/// The prefixes around one.
+fn shorter(dst: Prefix) -> impl Iterator<Item = Prefix> {
+    (0..dst.length()).map(move |length| Prefix::new(dst.family(), dst.bits(), length))
 }

@@ -29,7 +29,7 @@ pub fn orders(device: &Device, applied: &Database, configured: &Database) -> Vec
     let of = |is_egress| tables.iter().filter(move |it| it.0.0 == is_egress).map(|it| it.1.clone());
     let hooks = |stages: &dyn Fn(bool) -> Vec<Rule>| Hooks {
         arriving: stages(false),
-        forwarding: stages(true),
+        leaving: stages(true),
         ..Hooks::default()
     };
     let mut orders = vec![hooks(&|is_egress| of(is_egress).map(stage).collect())];

@@ -156,3 +156,33 @@ fn doubt_reaches_only_the_packets_whose_fate_it_can_change() {
         ("r:lan 10.3.0.7", "delivered r:dmz"),
     ]);
 }
+
+#[test]
+fn rules_for_a_tunnels_packets_are_declared_since_no_filter_sees_them() {
+    let with = |hook: &str, rule: Value| {
+        let chain = json!({"family": "ip", "table": "t", "name": "c", "hook": hook, "prio": 0});
+        let rule =
+            json!({"family": "ip", "table": "t", "chain": "c", "expr": [rule, {"drop": null}]});
+        let ruleset = json!({"nftables": [{"chain": chain}, {"rule": rule}]}).to_string();
+        let interfaces =
+            format!("{INTERFACES}5: vx: <UP,LOWER_UP>\n vxlan id 1 local 10.2.0.1 dstport 4789");
+        let routes = format!("{ROUTES}10.7.0.0/16 via 192.0.2.7 dev vx proto bgp onlink");
+        Model::new(
+            Format::Linux,
+            &[
+                ("r/interfaces.txt", &interfaces),
+                ("r/routes.txt", &routes),
+                ("r/nft.json", &ruleset),
+            ],
+        )
+    };
+    let dport = |number: u16| is("==", field("udp", "dport"), json!(number));
+    with("postrouting", dport(4789))
+        .expect(&[("r:lan 10.7.0.1", "unknown"), ("r:lan 10.3.0.7", "delivered r:dmz")]);
+    let inner = with("forward", dport(53));
+    inner.expect(&[
+        ("r:lan 10.7.0.1", "delivered r:wan"),
+        ("r:lan 10.3.0.7 proto=17 dport=53", "denied r"),
+    ]);
+    assert_eq!(inner.import.base.values().next().unwrap().unmodelled.len(), 1);
+}

@@ -1,8 +1,8 @@
 //! Captures of real networks, imported and held against the packets that really crossed them.
 
-use crate::harness::{Run, shared};
+use crate::harness::{Run, change, shared};
 use hopcheck_needs::needs;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -169,4 +169,28 @@ fn import_and_gen_replace_only_their_own_files() {
         assert_eq!(std::fs::read_to_string(&network).unwrap(), edited);
         assert!(dir.path().join("out/base.jsonl").exists());
     }
+}
+
+#[test]
+fn a_table_miss_leaves_known_the_changes_that_no_missing_packet_meets() {
+    let dir = tempfile::tempdir().unwrap();
+    let flows =
+        " priority=9,ip,nw_dst=10.1.0.0/16 actions=output:2\n priority=0 actions=CONTROLLER:65535";
+    std::fs::create_dir(dir.path().join("dumps")).unwrap();
+    for (name, text) in [("ports", " 1(a): addr:0\n 2(b): addr:0"), ("flows", flows)] {
+        std::fs::write(dir.path().join(format!("dumps/s.{name}.txt")), text).unwrap();
+    }
+    Run::new(dir.path(), &["import", "ovs", "dumps", "--out", "."], "").exits(0);
+    let result = |dst: &str, action: Value| {
+        let filter = json!({"op": "set_filter", "id": "new", "priority": 1, "match": {"dst": dst}, "action": action});
+        let run = Run::new(
+            dir.path(),
+            &[&["check"], &FILES[..], &["-"]].concat(),
+            &change("s", 1, &[filter]),
+        );
+        run.json()[0]["result"].clone()
+    };
+    assert_eq!(result("10.1.1.0/24", json!({"ports": ["a", "b"]})), "safe");
+    assert_eq!(result("10.1.1.0/24", json!("discard")), "unsafe");
+    assert_eq!(result("10.2.1.0/24", json!({"ports": ["a", "b"]})), "unknown");
 }

@@ -1,0 +1,90 @@
+//! Writes first-match lists into a switch's tables.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use hopcheck_model::{
+    Action, Filter, Hook, Interval, Match, Name, Op, PortSet, Stage, Tables, Unmodelled,
+};
+
+use super::{Surroundings, add_unmodelled};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind};
+use crate::policy::list::{self, Entry, Outcomes};
+use crate::policy::{Case, Condition, OWN};
+
+/// The first entry gets the highest priority, and one in doubt becomes an unmodelled rule.
+pub(super) fn filters(device: &Device, stage: Stage, list: Outcomes, tables: &mut Tables) {
+    let ports = Vec::from_iter(
+        device.ports().map(|(name, it)| (name, it.part_of.as_ref().unwrap_or(name))),
+    );
+    let own = |named: Arc<BTreeSet<Name>>| {
+        PortSet::from_iter(ports.iter().filter(|it| named.contains(it.1)).map(|it| it.0))
+    };
+    let mut uses = HashMap::<String, u32>::new();
+    for (Entry { id, condition, doubt, then }, priority) in
+        list.into_iter().zip((i64::MIN..=0).rev())
+    {
+        let (matching, ports) = (condition.matching, condition.arrivals.map(own));
+        if ports.as_ref().is_some_and(PortSet::is_empty) {
+            continue;
+        }
+        let rule = doubt.as_ref().map_or(&id, |it| &it.rule);
+        let suffix = if stage == Stage::Out { ", leaving" } else { "" };
+        let id = format!("{}{suffix}", if rule.is_empty() { "accepted" } else { rule });
+        let id = match *uses.entry(id.clone()).and_modify(|count| *count += 1).or_insert(1) {
+            1 => id.into(),
+            count => format!("{id} ({count})").into(),
+        };
+        if let (None, Some(action)) = (&doubt, then) {
+            let filter = Filter { id, stage, priority, ports, matching, action };
+            tables.apply(&Op::SetFilter(filter.into()));
+            continue;
+        }
+        let (hook, why) =
+            (Some(Hook::Filter { stage, priority, ports }), doubt.map(|it| it.why.into()));
+        add_unmodelled(tables, Unmodelled { id, matching, hook, why: why.unwrap_or_default() });
+    }
+}
+
+/// No `in` filter sees a packet that has just come out of a tunnel, or the one that takes it into
+/// one. The real rules do, the first as it arrives by the tunnel's interface and the second as the device's own.
+pub(super) fn doubts_of_tunnels(
+    device: &Device,
+    around: &Surroundings,
+    arriving: &Outcomes,
+    tables: &mut Tables,
+) {
+    let is_vxlan = |name: &Name| device.kind_of(name) == InterfaceKind::Vxlan;
+    let mut unseen = Vec::new();
+    for (name, interface) in &device.interfaces {
+        let mut carriers = [name].into_iter().chain(&interface.parent);
+        if is_vxlan(name) || carriers.any(|it| device.members(it).any(is_vxlan)) {
+            unseen.push((name.clone(), interface.vrf(), Match::ANY));
+        }
+    }
+    for tunnel in &device.tunnels {
+        let (proto, dport) =
+            (Interval::only(17), tunnel.udp_port.map_or(Interval::ANY_PORT, Interval::only));
+        unseen.push((OWN, DEFAULT_VRF, Match { proto, dport, ..Match::ANY }));
+    }
+    let mut met = BTreeSet::new();
+    for (arrival, vrf, matching) in unseen {
+        let Ok(vrf) = around.vrf(&vrf) else { continue };
+        let packets = Condition {
+            matching: Match { vrf: Some(vrf), ..matching },
+            ..Case::arriving([arrival]).condition
+        };
+        let acting = list::within(arriving, &packets)
+            .into_iter()
+            .filter(|it| it.doubt.is_some() || it.then != Some(Action::Permit));
+        met.extend(
+            acting.map(|it| (it.doubt.map_or(it.id, |doubt| doubt.rule), it.condition.matching)),
+        );
+    }
+    for ((id, matching), number) in met.into_iter().zip(1..) {
+        let (id, hook) =
+            (format!("{id}, at a tunnel ({number})").into(), Some(Hook::Route { length: 128 }));
+        let why = "it acts on packets that go into a tunnel, or come out of one".into();
+        add_unmodelled(tables, Unmodelled { id, matching, hook, why });
+    }
+}
