@@ -11,6 +11,8 @@ use crate::policy::{Case, Policy};
 pub const DEFAULT_VRF: Name = Name::new_static("default");
 /// Where the default VRF's own addresses are.
 pub const LOCAL_TABLE: Table = Table::Other(Name::new_static("local"));
+/// In the name of the port by which an interface reaches one neighbour on a shared segment.
+pub const TO: &str = " (to ";
 const DEAD: &str = " (dead)";
 
 #[derive(Clone, Debug, Default)]

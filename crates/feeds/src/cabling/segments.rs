@@ -10,12 +10,9 @@ use std::net::IpAddr;
 use hopcheck_model::{Name, Prefix};
 
 use super::{End, Links};
-use crate::device::{Interface, InterfaceKind, Target, host, is_host, is_link_local};
+use crate::device::{Interface, InterfaceKind, TO, Target, host, is_host, is_link_local};
 use crate::import::Devices;
 use crate::lower::UNNUMBERED;
-
-/// In the name of the port by which an interface reaches one neighbour.
-const TO: &str = " (to ";
 
 pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: &mut Links) {
     let (mut subnets, mut owners) = (

@@ -8,7 +8,7 @@ use hopcheck_model::{Action, Family, Header, Name, PortSet, Prefix, Rewrite};
 use super::fib::{Effect, Entry, Exits};
 use super::{Peer, Surroundings};
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, Tunnel};
-use crate::device::{dead_port, host, is_host, is_link_local};
+use crate::device::{TO, dead_port, host, is_host, is_link_local};
 
 /// FRR gives this address to every unnumbered BGP neighbour, so it tells nothing of who that is.
 pub(crate) const UNNUMBERED: IpAddr = IpAddr::V4(Ipv4Addr::new(169, 254, 0, 1));
@@ -165,6 +165,23 @@ impl<'a> NextHops<'a> {
         if self.around.peers.contains_key(interface) {
             return Err(format!(
                 "the neighbour on {interface} doesn't have its next hop's address, {gateway}"
+            ));
+        }
+        // The agent has the network's ports, but not the neighbours' addresses.
+        let is_strange = |port: &Name| {
+            port.split_once(TO).is_some_and(|it| it.0 == interface)
+                && !self.device.interfaces.contains_key(port)
+        };
+        if self
+            .around
+            .peers
+            .range(interface.clone()..)
+            .map(|it| it.0)
+            .take_while(|it| it.starts_with(interface.as_str()))
+            .any(is_strange)
+        {
+            return Err(format!(
+                "{interface} is on a shared segment, and who has {gateway} isn't known here"
             ));
         }
         let directory = self.around.directory;
