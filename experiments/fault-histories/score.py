@@ -53,7 +53,7 @@ while wave.poll() is None:
         continue
     if seen and latest > seen[-1][1]:
         # The time since the log was where the last fault cleared.
-        lags.append(time.time() - max(at for at, position in seen if position <= tracked))
+        lags.append(time.time() - max((at for at, position in seen if position <= tracked), default=seen[0][0]))
     seen.append((time.time(), latest))
 time.sleep(10)
 poll()

@@ -19,7 +19,7 @@ const LEAST_BLIND_MS: u64 = 5000;
 /// It is an alert of its own if verdicts wait this much longer than they should to be looked at.
 const BACKLOG_MS: u64 = 60_000;
 /// An alarm's end waits this long for the tracker to name the change that mended it.
-const NAMING_MS: u64 = 15_000;
+const NAMING_MS: u64 = 3000;
 /// Alertmanager may take an end for a future one, if its clock is behind. So ends are repeated too.
 const ENDS_REPEATED_MS: u64 = 900_000;
 const MOST_ENDS: usize = 10_000;

@@ -17,6 +17,10 @@ use crate::sieve::{Sieve, scope_of};
 
 /// Looks at probes, times the network's switches, after which a replay stops being thorough.
 const THOROUGH_WORK: usize = 600_000;
+/// And after which it only applies steps, and looks again at its end: some seconds.
+const MOST_WORK: usize = 20_000_000;
+/// A fault is young for this many steps. Most that clear do so soon, so their probes come first.
+const YOUNG_STEPS: u64 = 500_000;
 /// Seeing whether a step is near this many probes costs about one look.
 const SCANS_PER_LOOK: usize = 64;
 
@@ -30,6 +34,8 @@ pub(super) struct Replay<'a> {
     sieve: Sieve,
     /// Probes that are kept although they have no fault, since they will.
     pub awaited: BTreeSet<Header>,
+    /// The probes of young faults.
+    young: BTreeSet<Header>,
     /// Probes that steps have touched since they were looked at.
     stale: BTreeSet<Header>,
     /// Faults that gained or lost a probe, or whose probes were looked at again.
@@ -55,6 +61,10 @@ impl<'a> Replay<'a> {
         let targets = ledger.head().targets;
         let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
         let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
+        let is_young =
+            |at: &Moment| at.switch.is_some() && at.position.0 + YOUNG_STEPS > position.0;
+        let young = register.open.values().filter(|it| is_young(&it.tracked.opened));
+        let young = young.flat_map(|it| it.probes.iter().copied()).collect();
         let (awaited, stale, touched, shrunk, work, looks) = Default::default();
         Ok(Self {
             engine,
@@ -62,6 +72,7 @@ impl<'a> Replay<'a> {
             seen,
             sieve,
             awaited,
+            young,
             stale,
             touched,
             shrunk,
@@ -105,7 +116,7 @@ impl<'a> Replay<'a> {
         {
             return;
         }
-        if self.looks > self.most_looks {
+        if self.looks > self.most_looks || self.work > MOST_WORK {
             if self.stale.len() < self.seen.len() {
                 self.stale.extend(self.seen.keys());
             }
@@ -114,6 +125,7 @@ impl<'a> Replay<'a> {
         }
         self.looks += self.seen.len() / SCANS_PER_LOOK;
         let earlier = before(Position(placed.position.0 - 1), now_ms);
+        self.young.extend(joining);
         for &header in joining {
             if self.stale.contains(&header) || !self.seen.contains_key(&header) {
                 self.look(header, &earlier, None);
@@ -132,6 +144,7 @@ impl<'a> Replay<'a> {
             let is_near =
                 changed.as_ref().is_none_or(|it| hops.any(|hop| it.contains(&hop.switch)));
             let is_due = is_near
+                && (self.young.contains(&header) || self.awaited.contains(&header))
                 || self.work < THOROUGH_WORK
                 || self.awaited.contains(&header) && !judgement.is_safe();
             let set = if is_due { &mut due } else { &mut self.stale };
