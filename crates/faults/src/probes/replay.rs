@@ -20,9 +20,9 @@ const THOROUGH_WORK: usize = 600_000;
 /// And after which it only applies steps, and looks again at its end: some seconds.
 const MOST_WORK: usize = 20_000_000;
 /// A fault is young for this many steps. Most that clear do so soon, so their probes come first.
-const YOUNG_STEPS: u64 = 500_000;
+const YOUNG_STEPS: u64 = 50_000;
 /// Seeing whether a step is near this many probes costs about one look.
-const SCANS_PER_LOOK: usize = 64;
+const SCANS_PER_LOOK: usize = 1024;
 
 /// What each probe was last seen to have. `None` if it has yet to be looked at.
 pub(super) type Seen = BTreeMap<Header, Option<Vec<Fault>>>;
@@ -34,8 +34,8 @@ pub(super) struct Replay<'a> {
     sieve: Sieve,
     /// Probes that are kept although they have no fault, since they will.
     pub awaited: BTreeSet<Header>,
-    /// The probes of young faults.
-    young: BTreeSet<Header>,
+    /// The probes of young faults, and since when.
+    young: BTreeMap<Header, Position>,
     /// Probes that steps have touched since they were looked at.
     stale: BTreeSet<Header>,
     /// Faults that gained or lost a probe, or whose probes were looked at again.
@@ -61,10 +61,10 @@ impl<'a> Replay<'a> {
         let targets = ledger.head().targets;
         let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
         let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
-        let is_young =
-            |at: &Moment| at.switch.is_some() && at.position.0 + YOUNG_STEPS > position.0;
-        let young = register.open.values().filter(|it| is_young(&it.tracked.opened));
-        let young = young.flat_map(|it| it.probes.iter().copied()).collect();
+        let dated = register.open.values().filter(|it| it.tracked.opened.switch.is_some());
+        let young =
+            dated.flat_map(|it| it.probes.iter().map(|&own| (own, it.tracked.opened.position)));
+        let young = young.collect();
         let (awaited, stale, touched, shrunk, work, looks) = Default::default();
         Ok(Self {
             engine,
@@ -123,9 +123,11 @@ impl<'a> Replay<'a> {
             self.engine.apply(&self.sieve.trimmed(&placed.step));
             return self.take_alarm(judgement, joining);
         }
+        let is_thorough = self.work < THOROUGH_WORK;
+        self.young.retain(|_, since| since.0 + YOUNG_STEPS > placed.position.0);
+        self.young.extend(joining.iter().map(|&header| (header, placed.position)));
         self.looks += self.seen.len() / SCANS_PER_LOOK;
         let earlier = before(Position(placed.position.0 - 1), now_ms);
-        self.young.extend(joining);
         for &header in joining {
             if self.stale.contains(&header) || !self.seen.contains_key(&header) {
                 self.look(header, &earlier, None);
@@ -141,12 +143,12 @@ impl<'a> Replay<'a> {
         for (&header, faults) in self.seen.iter().filter(|(header, _)| meets(&footprint, header)) {
             // A step off its witnesses' paths seldom ends a fault, and is seen when the replay ends.
             let mut hops = faults.iter().flatten().flat_map(|fault| fault.witness.hops());
-            let is_near =
-                changed.as_ref().is_none_or(|it| hops.any(|hop| it.contains(&hop.switch)));
-            let is_due = is_near
-                && (self.young.contains(&header) || self.awaited.contains(&header))
-                || self.work < THOROUGH_WORK
-                || self.awaited.contains(&header) && !judgement.is_safe();
+            let is_awaited = self.awaited.contains(&header);
+            let mut is_near =
+                || changed.as_ref().is_none_or(|it| hops.any(|hop| it.contains(&hop.switch)));
+            let is_due = is_thorough
+                || is_awaited && !judgement.is_safe()
+                || (is_awaited || self.young.contains_key(&header)) && is_near();
             let set = if is_due { &mut due } else { &mut self.stale };
             set.insert(header);
         }
