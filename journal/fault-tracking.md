@@ -1,5 +1,7 @@
 # Following faults from opening to clearing
 
+The survey that this page arrives at has since been removed: see [paging](paging.md).
+
 ## The problem
 
 An operator wants each root cause to open once, with the change to blame, and to clear once, with the change that mended

@@ -206,6 +206,41 @@ fn what_happens_while_an_agent_reads_the_tables_is_reported_too() {
     assert_eq!(gap["switch"], "spine1", "routes and links alone leave no gap");
 }
 
+#[needs("root", "/usr/lib/frr/zebra", "nft")]
+#[test]
+fn a_router_that_stops_forwarding_or_loses_a_standard_rule_is_not_taken_to_deliver() {
+    let lab = converged();
+    let h2 = json!({"dst": "10.1.2.65"});
+    let until_delivered = |is_delivered: bool| {
+        eventually(&format!("the packets and the trace agree on {is_delivered}"), || {
+            let flags = ["--from", "leaf1", "--port", "host", "--dst", "10.1.2.65"];
+            let trace = lab.cluster.run("trace", &flags, "");
+            let paths = trace.json().first()?["paths"].as_array()?.clone();
+            let count = paths.iter().filter(|it| it["end"] == "delivered").count();
+            // An `unknown` for a stale switch would be no sign that the change was read.
+            let is_unmodelled = trace.stdout.contains("leaf2: ");
+            let agrees = match is_delivered {
+                true => count == paths.len() && trace.code == 0,
+                false => count == 0 || is_unmodelled,
+            };
+            (agrees && arrivals(&lab, &h2) == usize::from(is_delivered) * FLOWS).then_some(())
+        });
+    };
+    for (harm, repair) in [
+        ("echo 0 > /proc/sys/net/ipv4/ip_forward", "echo 1 > /proc/sys/net/ipv4/ip_forward"),
+        ("ip rule del pref 32766", "ip rule add pref 32766 table main"),
+        (
+            "ip route add blackhole default table default; ip rule add pref 9 table default",
+            "ip rule del pref 9",
+        ),
+    ] {
+        until_delivered(true);
+        lab.sh("leaf2", harm);
+        until_delivered(false);
+        lab.sh("leaf2", repair);
+    }
+}
+
 #[test]
 #[ignore = "a measurement: the time from a route's installation to its verdict"]
 fn time_to_verdict() {
