@@ -228,7 +228,11 @@ fn a_router_that_stops_forwarding_or_loses_a_standard_rule_is_not_taken_to_deliv
     };
     for (harm, repair) in [
         ("echo 0 > /proc/sys/net/ipv4/ip_forward", "echo 1 > /proc/sys/net/ipv4/ip_forward"),
-        ("ip rule del pref 32766", "ip rule add pref 32766 table main"),
+        // Until some rule has been added, the kernel's local table is the main one too.
+        (
+            "ip rule add pref 5 table 99; ip rule del pref 5; ip rule del pref 32766",
+            "ip rule add pref 32766 table main",
+        ),
         (
             "ip route add blackhole default table default; ip rule add pref 9 table default",
             "ip rule del pref 9",
