@@ -23,6 +23,9 @@ pub struct Register {
     pub(crate) base: Base,
     /// Every step through here has been followed.
     pub through: Position,
+    /// When that was the latest step.
+    #[serde(skip)]
+    pub(crate) through_ms: u64,
     /// Where it last agreed with an audit.
     pub audited: Option<Position>,
     pub(crate) open: BTreeMap<Name, Record>,

@@ -98,6 +98,7 @@ impl Tracker {
             self.probes.follow(ledger, &mut self.register, to, self.limits.looks, now_ms)?;
             self.register.through = to;
         }
+        self.register.through_ms = now_ms;
         let (network, cut) = (network_of(ledger)?, ledger.cut(to)?);
         let seq_of =
             |name: &Name| network.past_switch_id(name).and_then(|it| cut.get(it.index()).copied());

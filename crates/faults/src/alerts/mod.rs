@@ -1,6 +1,8 @@
 //! Decides which alerts fire, and keeps what the webhook has been told.
 
 mod alert;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -31,6 +33,8 @@ pub struct Situation<'a> {
     /// Those in force.
     pub waivers: &'a [Waiver],
     pub blind_spots: &'a [BlindSpot],
+    /// The last position that has a verdict.
+    pub stored: Position,
     pub after_ms: u64,
     pub now_ms: u64,
 }
@@ -171,14 +175,16 @@ impl Outbox {
     /// The root causes that no alarm answers for, as those of the base. One is resolved only once
     /// an audit has confirmed that it cleared.
     fn of_causes(&self, situation: &Situation) -> Vec<Alert> {
-        let Situation { register, alarms, waivers, after_ms, now_ms, .. } = *situation;
+        let Situation { register, alarms, waivers, stored, after_ms, now_ms, .. } = *situation;
+        // A tracker that is behind may not know yet that a fault has cleared.
+        let known_ms = if register.through >= stored { now_ms } else { register.through_ms };
         let alarmed: BTreeSet<&str> = alarms.alerts().filter_map(Alert::fault).collect();
         let begins = |Record { tracked, is_reported, .. }: &Record| {
             let position = tracked.opened.position;
             let is_theirs = alarms.awaits(position)
                 || *is_reported && alarms.answers_for(position)
                 || alarmed.contains(tracked.id.as_str());
-            tracked.opened.unix_ms.saturating_add(after_ms) <= now_ms && !is_theirs
+            tracked.opened.unix_ms.saturating_add(after_ms) <= known_ms && !is_theirs
         };
         let open = register.open.values().filter(|it| self.has_alert_of(it) || begins(it));
         let unsure = register

@@ -111,10 +111,10 @@ impl Sender {
         }
         let (waivers, now_ms) = faults::in_force(serving).await?;
         let (register, alarms, waivers) = (&*register, &*alarms, &waivers[..]);
-        let blind_spots = &self.blind_spots[..];
+        let (blind_spots, stored) = (&self.blind_spots[..], serving.node.ledger.head().stored);
         self.outbox.update(
             &webhook,
-            &Situation { register, alarms, waivers, blind_spots, after_ms, now_ms },
+            &Situation { register, alarms, waivers, blind_spots, stored, after_ms, now_ms },
         );
         tracking.is_awaited.store(self.outbox.awaits_an_audit(register), Ordering::Relaxed);
         self.store(serving).await?;
