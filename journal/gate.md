@@ -173,6 +173,8 @@ waited a second first. The gate now waits only for what can clear by itself.
 Of 7,973 narrow ones, 2,366 pass at once, 83 after a wait, and 5,524 are `blind_spot`. So are 61 of 62 broad ones. An earlier run on a cluster had 50 of 90. It is the rule that is wide, not
 its test: a route over all uplinks has hundreds of switches on its paths, and one switch in 120 is stale.
 
+That led to [waiting past the moment of asking](gate-and-stalls.md).
+
 ## Dry runs
 
 100,370 lines of the wave, with 100 broad and 154 unsafe, took 1.35, 1.12 and 1.00 s on full-size `larkspur`, at a load average of 120. A fourth run was compared with the labels, and all matched.

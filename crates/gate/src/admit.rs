@@ -10,6 +10,7 @@ use hopcheck_order::{Obstacle, Refusal, Wait};
 use crate::candidate::Candidate;
 use crate::numbering::number;
 use crate::round::must_settle;
+use crate::walks::is_worth_it;
 use crate::{Action, Asker, Gate, View};
 
 /// Held lines don't count toward a gateway's window, so the gate bounds them.
@@ -20,7 +21,10 @@ impl<T: Clone> Gate<T> {
     /// An edit goes alone.
     pub(crate) fn choose(&mut self, most: usize, view: &View<T>) -> Vec<Candidate<T>> {
         let (mut chosen, mut assumed, aside) = (Vec::new(), self.line.seqs(), self.seqs_aside());
-        self.queue.wake(view, |it| assumed.get(&it.0) >= Some(&it.1) || aside.contains(&it));
+        let mut spots = None;
+        self.queue.wake(view, self.walks.room(view.now_us), |it| {
+            assumed.get(&it.0) >= Some(&it.1) || aside.contains(&it)
+        });
         while chosen.len() < most
             && self.rounds.is_settled(view)
             && let Some(candidate) = self.queue.ready.pop_front()
@@ -35,7 +39,7 @@ impl<T: Clone> Gate<T> {
                 self.queue.ready.push_front(candidate);
                 break;
             }
-            let Some(candidate) = self.refresh(candidate, &assumed, view) else { continue };
+            let Some(mut candidate) = self.refresh(candidate, &assumed, view) else { continue };
             let contested =
                 candidate.seqs().find(|it| aside.contains(it) || self.queue.is_blinded(*it));
             match view.sequencer.can_place_after(&assumed, candidate.changes()) {
@@ -46,6 +50,13 @@ impl<T: Clone> Gate<T> {
                     self.rounds.settle(view.last().next());
                 }
                 Ok(()) => {
+                    let spots = spots.get_or_insert_with(|| view.spots());
+                    candidate.is_walked = spots.has_stall(candidate.asked, view.now_us);
+                    let is_worth_it = || is_worth_it(&candidate.step, view.network);
+                    if candidate.is_walked && !(is_worth_it() && self.walks.take(view.now_us)) {
+                        self.queue.wait_for_blind(candidate, None);
+                        continue;
+                    }
                     assumed.extend(candidate.seqs());
                     chosen.push(candidate);
                     if is_edit {

@@ -25,6 +25,8 @@ pub struct Candidate<T> {
     pub is_thorough: bool,
     /// If it is slow, it leaves the line. Only once, so that it can't starve.
     pub may_be_left: bool,
+    /// It joined the line while a stalled switch stood in its way.
+    pub is_walked: bool,
 }
 
 impl<T> Candidate<T> {

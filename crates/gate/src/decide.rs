@@ -115,7 +115,7 @@ impl<T: Clone> Gate<T> {
             || spots.under_alarm(&judgement, asked, |it| revealed.contains(&it), view.network);
         match met.or_else(under_alarm) {
             Some(switch) if !is_copy && spots.is_awaited(switch, asked, view.now_us) => {
-                return self.queue.wait_for_blind(candidate, switch);
+                return self.queue.wait_for_blind(candidate, Some(switch));
             }
             Some(switch) if !is_copy && !spots.is_blind(switch, asked) => {
                 return self.queue.put_back(vec![candidate]);

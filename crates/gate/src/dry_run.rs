@@ -96,7 +96,7 @@ impl<T> DryRuns<T> {
             step.expect.truncate(run.own_expects);
             step.expect.extend(view.waived_for(step));
         }
-        let blind = spots.known_us();
+        let blind = spots.known_us(run.asked.time_us);
         run.reveals = if blind.is_empty() { BTreeMap::new() } else { run.find_reveals(view) };
         let steps = run.steps.iter().zip(0..).map(|(it, id)| (Packed::new(it), Role::Judged(id)));
         let trial = Trial {

@@ -33,6 +33,12 @@ impl Footprints {
     }
 }
 
+/// Whether the range may be much of a network. It is only a guess at cost.
+pub fn is_vast(range: KeyRange) -> bool {
+    const LONGEST_PREFIX: u32 = 8;
+    (range.first.dst ^ range.last.dst).leading_zeros() <= LONGEST_PREFIX
+}
+
 pub fn ranges(footprint: &Footprint) -> impl Iterator<Item = KeyRange> {
     let (all, routes) = match footprint {
         Footprint::Everything => (Some(KeyRange::ALL), &[][..]),

@@ -19,6 +19,7 @@ use crate::queue::Queue;
 use crate::reservation::Reservation;
 use crate::round::Rounds;
 use crate::slow::Overtaking;
+use crate::walks::Walks;
 use crate::{Action, Answered, Asker, Blobs, EditId, Moment, Pace, Trial, TrialId, View, cycles};
 
 pub struct Gate<T> {
@@ -29,6 +30,7 @@ pub struct Gate<T> {
     /// Set while a slow candidate is judged beside the line.
     pub(crate) overtaking: Option<Overtaking<T>>,
     pub(crate) reservation: Reservation,
+    pub(crate) walks: Walks,
     pub(crate) dry_runs: DryRuns<T>,
     pub(crate) memory: Memory,
     /// Steps through here that have yet to be placed are the line's own.
@@ -73,6 +75,7 @@ impl<T: Clone> Gate<T> {
             explanations: Vec::new(),
             overtaking: None,
             reservation: Reservation::default(),
+            walks: Walks::default(),
             dry_runs: DryRuns::new(),
             memory: Memory::new(blobs, position),
             own_through: position,
@@ -155,6 +158,9 @@ impl<T: Clone> Gate<T> {
         self.finish_rounds(view);
         // After a step is placed the view is out of date, and after a line has ended reports go first.
         if !self.decide(view) {
+            if !self.line.entries.iter().any(|it| it.candidate.is_walked) {
+                self.walks.note_done(view.now_us);
+            }
             self.finish_explanations(view);
             self.refuse_cycles(view);
             self.dry_runs.advance(view, &mut self.out);
@@ -221,6 +227,7 @@ impl<T: Clone> Gate<T> {
             turn: None,
             is_thorough: false,
             may_be_left: true,
+            is_walked: false,
         };
         self.queue.push(candidate);
     }

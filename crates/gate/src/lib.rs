@@ -34,6 +34,7 @@ mod round;
 mod slow;
 mod spots;
 mod trial;
+mod walks;
 
 pub use blind::{BlindSpots, Repeat};
 pub use blobs::{Blob, Blobs};

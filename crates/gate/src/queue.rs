@@ -7,6 +7,7 @@ use hopcheck_order::{Sequencer, Wait};
 
 use crate::candidate::Candidate;
 use crate::numbering::Turns;
+use crate::walks::is_worth_it;
 use crate::{View, cycles};
 
 /// How often those that wait for a blind switch are looked at.
@@ -14,6 +15,8 @@ const BLIND_CHECK_US: u64 = 10_000;
 /// The pause between searches for cycles, and what each held change adds to it.
 const CYCLE_SEARCH_US: u64 = 50_000;
 const CYCLE_SEARCH_EACH_US: u64 = 100;
+
+const FOLLOWERS: u64 = crate::round::LINE_STEPS as u64;
 
 pub struct Queue<T> {
     /// For a round, in order of arrival.
@@ -26,8 +29,9 @@ pub struct Queue<T> {
     /// For another attempt at the same `seq`, as a client makes that tries again at each deadline.
     /// They are readied one at a time, so they hold up nobody else.
     rivals: BTreeMap<(SwitchId, Seq), VecDeque<Candidate<T>>>,
-    /// For a blind switch to be known again. `blinded_seqs` has all their `seq`s.
-    blinded: BTreeMap<SwitchId, Vec<Candidate<T>>>,
+    /// For a blind switch to be known again, or with none, for every stall to end or a turn to be
+    /// walked. `blinded_seqs` has all their `seq`s.
+    blinded: BTreeMap<Option<SwitchId>, Vec<Candidate<T>>>,
     blinded_seqs: BTreeSet<(SwitchId, Seq)>,
     next_blind_check_us: u64,
     /// For earlier unnumbered steps of their switches.
@@ -68,10 +72,16 @@ impl<T> Queue<T> {
         candidates.into_iter().rev().for_each(|candidate| self.ready.push_front(candidate));
     }
 
-    /// Readies those whose wait may be over. `is_judged` tells the `seq`s that a candidate outside
+    /// Readies those whose wait may be over, and up to `walks` that wait to be walked. `is_judged`
+    /// tells the `seq`s that a candidate outside
     /// the queue has.
-    pub fn wake(&mut self, view: &View<T>, is_judged: impl Fn((SwitchId, Seq)) -> bool) {
-        self.unblind(view);
+    pub fn wake(
+        &mut self,
+        view: &View<T>,
+        walks: usize,
+        is_judged: impl Fn((SwitchId, Seq)) -> bool,
+    ) {
+        self.unblind(view, walks);
         self.unpark(view.sequencer);
         self.ready.extend(self.turns.take_due());
         // One attempt for each `seq` that is free again, and all for one that is used up.
@@ -114,14 +124,18 @@ impl<T> Queue<T> {
         taken
     }
 
-    /// All that wait for a switch are looked at again, since the first of them may take the others
-    /// along into one round.
+    /// A line's worth of those behind them are looked at again too, since the first may take the
+    /// others along.
     pub fn unpark(&mut self, sequencer: &Sequencer<T>) {
-        let is_over = |&switch: &SwitchId, by_seq: &mut BTreeMap<Seq, _>| {
-            by_seq.first_key_value().is_some_and(|(seq, _)| *seq <= sequencer.placed_seq(switch))
-        };
-        let woken = self.parked.extract_if(.., is_over).flat_map(|(_, it)| it.into_values());
-        let woken: Vec<_> = woken.flatten().collect();
+        let mut woken = Vec::new();
+        self.parked.retain(|&switch, by_seq| {
+            let placed = sequencer.placed_seq(switch);
+            if by_seq.first_key_value().is_some_and(|(seq, _)| *seq <= placed) {
+                let near = by_seq.extract_if(..Seq(placed.0 + FOLLOWERS), |_, _| true);
+                woken.extend(near.flat_map(|(_, candidates)| candidates));
+            }
+            !by_seq.is_empty()
+        });
         self.parked_count -= woken.len();
         self.put_back(woken);
     }
@@ -158,7 +172,7 @@ impl<T> Queue<T> {
         alike
     }
 
-    pub fn wait_for_blind(&mut self, candidate: Candidate<T>, switch: SwitchId) {
+    pub fn wait_for_blind(&mut self, candidate: Candidate<T>, switch: Option<SwitchId>) {
         self.blinded_seqs.extend(candidate.seqs());
         self.blinded.entry(switch).or_default().push(candidate);
     }
@@ -168,14 +182,22 @@ impl<T> Queue<T> {
         self.blinded_seqs.contains(&seq)
     }
 
-    fn unblind(&mut self, view: &View<T>) {
+    fn unblind(&mut self, view: &View<T>, mut walks: usize) {
         if self.blinded.is_empty() || view.now_us < self.next_blind_check_us {
             return;
         }
         self.next_blind_check_us = view.now_us + BLIND_CHECK_US;
         let (spots, mut woken) = (view.spots(), Vec::new());
         self.blinded.retain(|&switch, all| {
-            let is_over = |it: &mut Candidate<T>| !spots.is_awaited(switch, it.asked, view.now_us);
+            let is_over = |it: &mut Candidate<T>| match switch {
+                Some(switch) => !spots.is_awaited(switch, it.asked, view.now_us),
+                None if !spots.has_stall(it.asked, view.now_us) => true,
+                None => {
+                    let has_turn = walks > 0 && is_worth_it(&it.step, view.network);
+                    walks -= usize::from(has_turn);
+                    has_turn
+                }
+            };
             woken.extend(all.extract_if(.., is_over));
             !all.is_empty()
         });

@@ -13,7 +13,7 @@ const APART_US: u64 = 1_000;
 /// Small, so that a shard's replicas share a burst.
 const ROUND_STEPS: usize = 256;
 /// A candidate that drops out makes shards take back the rest of the line, and apply it again.
-const LINE_STEPS: usize = 768;
+pub const LINE_STEPS: usize = 768;
 /// Past these, steps cost more to send along with each round than to wait for.
 const MOST_UNCOMMITTED: u64 = 4096;
 const LARGE_OPS: usize = 4096;
@@ -136,9 +136,10 @@ impl<T: Clone> Gate<T> {
     }
 
     fn ask_round(&mut self, view: &View<T>) {
+        let asked_us = self.line.counted_on().map(|it| it.candidate.asked.time_us).max();
         let mut trial = Trial {
             steps: self.rounds.uncommitted(view),
-            blind: view.spots().known_us(),
+            blind: view.spots().known_us(asked_us.unwrap_or(0)),
             wants_reaches: view.targets.is_empty(),
             ..Trial::default()
         };

@@ -11,19 +11,16 @@
 use hopcheck_model::{Judgement, Key, KeyRange, Kind, Network, Scope, Violation};
 
 use crate::candidate::Candidate;
+use crate::footprints::is_vast;
 use crate::line::LineEntry;
 use crate::{Gate, View};
 
 /// One slow step is out at a time. With more waiting than this, the line gets through them sooner.
 const MOST_YIELDING: usize = 32;
 
-/// A range with a prefix no longer than this is taken for much of a network. It is only a guess at cost.
-const VAST_LENGTH: u32 = 8;
-
 /// Whether a wide entry waits while a slow step is out. A busy prefix can have classes enough to be
 /// wide, but holding its changes would soon hold every busy switch.
 pub fn must_yield<T>(entry: &LineEntry<T>) -> bool {
-    let is_vast = |it: KeyRange| (it.first.dst ^ it.last.dst).leading_zeros() <= VAST_LENGTH;
     entry.is_wide && (entry.is_suspect || entry.ranges().any(is_vast))
 }
 
@@ -151,6 +148,7 @@ mod tests {
             turn: None,
             is_thorough: false,
             may_be_left: false,
+            is_walked: false,
         }
     }
 

@@ -50,6 +50,13 @@ pub(crate) struct Spot {
 pub struct Spots(pub(crate) BTreeMap<SwitchId, Spot>);
 
 impl Spot {
+    fn is_awaited(&self, asked: Moment, now_us: u64) -> bool {
+        let patience_us = (self.known_us + STALL_US).saturating_sub(asked.time_us).max(BRIEF_US);
+        self.known_us < asked.time_us
+            && matches!(self.cause, BlindCause::Held | BlindCause::Stale)
+            && now_us < asked.wall_us + patience_us
+    }
+
     fn why(&self) -> String {
         match (self.cause, self.seq) {
             (BlindCause::Refused, Some(seq)) => {
@@ -76,12 +83,12 @@ impl Spots {
     /// Whether the switch stands in the way of a question, and may soon cease to. A refused report,
     /// or a restore, takes somebody to mend it.
     pub fn is_awaited(&self, switch: SwitchId, asked: Moment, now_us: u64) -> bool {
-        let Some(spot) = self.0.get(&switch).filter(|_| self.is_blind(switch, asked)) else {
-            return false;
-        };
-        let patience_us = (spot.known_us + STALL_US).saturating_sub(asked.time_us).max(BRIEF_US);
-        matches!(spot.cause, BlindCause::Held | BlindCause::Stale)
-            && now_us < asked.wall_us + patience_us
+        self.0.get(&switch).is_some_and(|spot| spot.is_awaited(asked, now_us))
+    }
+
+    /// Whether some switch is awaited because it has stalled.
+    pub(crate) fn has_stall(&self, asked: Moment, now_us: u64) -> bool {
+        self.0.values().any(|it| it.cause == BlindCause::Stale && it.is_awaited(asked, now_us))
     }
 
     pub fn status(&self, switch: SwitchId, network: &Network) -> Option<BlindSpot> {
@@ -93,9 +100,10 @@ impl Spots {
         self.0.keys().filter_map(|&switch| self.status(switch, network)).collect()
     }
 
-    /// Each switch with its `known_us`, for a trial.
-    pub(crate) fn known_us(&self) -> std::sync::Arc<[(SwitchId, u64)]> {
-        self.0.iter().map(|(&switch, spot)| (switch, spot.known_us)).collect()
+    /// For a trial of steps that were asked about up to this time, each switch with its `known_us`.
+    pub(crate) fn known_us(&self, asked_us: u64) -> std::sync::Arc<[(SwitchId, u64)]> {
+        let all = self.0.iter().map(|(&switch, spot)| (switch, spot.known_us));
+        all.filter(|&(_, known_us)| known_us < asked_us).collect()
     }
 
     /// A blind switch that an alarm rests on: each of its witnesses goes through one.

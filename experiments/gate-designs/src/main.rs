@@ -65,6 +65,7 @@ fn main() {
     machine.apply(0, Entry::Start(Arc::new(workload.network().clone())).encode()).unwrap();
     let settings = Settings {
         term: 1,
+        generation: 0,
         replicas: 2,
         shards: Some(15),
         verifiers: Vec::new(),

@@ -258,3 +258,16 @@ fn a_dry_run_is_judged_with_the_reports_that_have_made_its_switches_known() {
     let verdict = unrecorded(&world.sent[1].1).unwrap();
     assert_eq!((verdict.result, verdict.position), (Outcome::Safe, Some(Position(1))));
 }
+
+#[test]
+fn a_burst_passes_during_a_stall_that_is_not_on_its_paths() {
+    let mut world = ring_world();
+    let stalled = (3, world.leader.now_us());
+    run_with_stall(&mut world, 50, stalled);
+    // Each lies within one that the switch has just begun to deliver itself.
+    world.submit(route(1, 1, "10.200.0.0/24", "host"));
+    (2..62).for_each(|seq| world.submit_if_safe(route(1, seq, &format!("10.200.0.{seq}"), "host")));
+    run_with_stall(&mut world, 500, stalled);
+    assert!(world.is_answered());
+    assert_eq!((world.leader.committed().0, world.leader.status().blind_spots.len()), (61, 1));
+}
