@@ -267,3 +267,33 @@ impl BlindSpots {
         clashes.into_iter().for_each(|(switch, it)| self.note(switch, now_us).clashes = it);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hopcheck_model::{Position, json};
+
+    use super::*;
+
+    #[test]
+    fn the_blind_spots_of_an_earlier_release_are_kept() {
+        let network =
+            br#"{"switches": [{"name": "a"}, {"name": "b"}, {"name": "c"}], "links": []}"#;
+        let network = json::parse_network(network).unwrap();
+        // Switch 0 needs seq 3, and switch 2 has had a report with seq 4 and digest 9 refused.
+        let old = [("gate.blind", &[1, 0, 3, 0][..]), ("gate.clashes", &[1, 2, 1, 9, 4, 0])];
+        let mut blobs: Blobs = old.map(|(name, bytes)| (name.into(), bytes.into())).into();
+        let sequencer = Sequencer::<()>::without_clock([], Position(0));
+        for now_us in [7, 8] {
+            let mut blind = BlindSpots::new(&blobs, 0, &sequencer, &network, now_us);
+            let spots = blind.spots(&sequencer, &network).0.into_iter();
+            assert_eq!(
+                Vec::from_iter(spots.map(|(it, spot)| (it.0, spot.cause, spot.seq, spot.since_us))),
+                [
+                    (0, BlindCause::Refused, Some(Seq(3)), 7),
+                    (2, BlindCause::Clash, Some(Seq(4)), 7)
+                ]
+            );
+            blobs.extend(blind.poll_blob(true, now_us).map(|(name, it)| (name, it.unwrap())));
+        }
+    }
+}

@@ -177,3 +177,25 @@ fn read_pages<V: DeserializeOwned>(blobs: &Blobs, name: &str, count: u64) -> Vec
     pages.sort_unstable_by_key(|(number, _)| *number);
     pages.into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_attempts_of_an_earlier_release_are_kept_but_not_an_edit_that_the_log_lost() {
+        // Edits 5 and 6 at positions 2 and 3, and page 0 of those turned down, with attempt 9.
+        let old = [("gate.edits", &[2, 5, 2, 6, 3][..]), ("gate.turned-down.0", &[0, 1, 9])];
+        let mut blobs: Blobs = old.map(|(name, bytes)| (name.into(), bytes.into())).into();
+        for position in [2, 3] {
+            let mut memory = Memory::new(&blobs, Position(position));
+            let positions = [5, 6].map(|attempt| memory.recorded(attempt).map(|it| it.0));
+            assert_eq!(positions, [Some(Position(2)), None]);
+            assert!(memory.was_turned_down(9));
+            for (name, value) in memory.take_blobs() {
+                blobs.remove(&name);
+                blobs.extend(value.map(|value| (name, value)));
+            }
+        }
+    }
+}
