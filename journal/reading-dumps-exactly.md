@@ -47,7 +47,7 @@ The reading of manuals was wrong, or silent, on these. Each came from the random
 - Deleting a standard `ip rule` does nothing until some rule has been added. The same history decides whether IPv4's `local` and `main` are one table.
 - IPv6's `fib daddr type` makes a whole lookup.
 - A filter that denies must not hide an unmodelled route, which may be local or leave by another port.
-- nft 1.0.6 drops `meta protocol ip` from its listing of a rule that ends in `reject with tcp reset`. Doubting every such reject would cost
+- nft 1.0.6 drops `meta protocol ip` from its listing of a rule that ends in `reject with tcp reset`, or that it contradicts. Doubting every such reject would cost
   most firewalls their answers, so it is a stated limit, and the test draws no such rule.
 
 The test also leaves out packets that come back to a router with nftables, since they are no longer a flow's first, and lets routers

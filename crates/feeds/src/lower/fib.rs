@@ -112,7 +112,11 @@ impl Fib {
         let own = self.selective.iter().map(|&(dst, matching, length)| {
             (dst, matching, if is_pierced(dst) { 128 } else { length })
         });
-        let selective = own.chain(rest.selective.iter().copied()).collect();
+        // Nor does a route that throws packets to it.
+        let later = rest.selective.iter().map(|&(dst, matching, length)| {
+            (dst, matching, if thrown.iter().any(|&it| dst.covers(it)) { 128 } else { length })
+        });
+        let selective = own.chain(later).collect();
         let mut routes = self.routes;
         routes.extend(caught.into_iter().flatten());
         rest.routes.append(&mut routes);
@@ -221,10 +225,10 @@ impl<'a> Fibs<'a> {
             }
         }
         // With a source-specific route beside it, some kernels pass over a plain IPv6 route.
-        for (dst, matching, _) in &mut fib.selective {
-            if family == Family::V6 && dst.length() > 0 && fib.routes.contains_key(dst) {
-                matching.src = None;
-            }
+        for (dst, ..) in fib.selective.iter().filter(|it| family == Family::V6 && it.0.length() > 0)
+        {
+            let unknown = Entry { effect: Effect::Unmodelled(SELECTIVE.into()), exits: Exits::Any };
+            fib.routes.entry(*dst).and_modify(|it| *it = unknown);
         }
         let longest = fib.matcher();
         neighbours.retain(|(subnet, (dst, _))| {

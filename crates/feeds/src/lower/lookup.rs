@@ -9,7 +9,7 @@ use hopcheck_model::{Family, Match, Name, Prefix, VrfId};
 
 use super::Surroundings;
 use super::fib::{Effect, Entry, Exits, Fib, Fibs, SELECTIVE};
-use crate::device::{Device, ReversePath, RouteRule, RuleAction, is_host};
+use crate::device::{Device, ReversePath, RouteRule, RuleAction, host};
 use crate::policy::{Case, Rule, Step, both};
 
 /// The variable that holds a packet's place in [`Lookup::choices`].
@@ -114,7 +114,10 @@ impl Lookup {
         otherwise: Option<usize>,
     ) -> Vec<Rule> {
         // Otherwise the model's routes declare them, and no filter depends on which route is taken.
-        let selective = fib.selective.iter().filter(|_| is_pinned || self.all_classes.len() > 1);
+        let selective = fib
+            .selective
+            .iter()
+            .filter(|_| is_pinned || otherwise.is_none() || self.all_classes.len() > 1);
         let mut rules =
             Vec::from_iter(selective.map(|it| {
                 Rule::new(format!("{id} {}", it.0), it.1, [Step::unmodelled(SELECTIVE)])
@@ -186,7 +189,7 @@ fn longest_first<T: PartialEq + Clone>(
 /// Drops the IPv4 packets whose source has no route, or none by the port that they arrived on.
 pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surroundings) -> Vec<Rule> {
     const ID: &str = "rp_filter";
-    let mut all = Vec::new();
+    let (mut all, own) = (Vec::new(), BTreeSet::from_iter(device.addresses().map(host)));
     for ((name, _), fib) in fibs.merged().iter().filter(|it| it.0.1 == Family::V4) {
         let checked = device.ports().filter(|(_, it)| it.vrf() == *name);
         let checked =
@@ -207,11 +210,8 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
         };
         let deny = || [Step::End(hopcheck_model::Action::Deny)];
         // No packet from an own address is forwarded, with this check or without, and the model leaves that out.
-        let routes = fib
-            .routes
-            .iter()
-            .filter(|it| it.1.exits != Exits::Local || !is_host(*it.0))
-            .map(|(&src, it)| (src, passing(it)));
+        let routes =
+            fib.routes.iter().filter(|it| !own.contains(it.0)).map(|(&src, it)| (src, passing(it)));
         let mut rules = Vec::new();
         if !fibs.rules(Family::V4).iter().all(RouteRule::is_for_all) || !fib.selective.is_empty() {
             let why = "policy routing decides where the source's route leads";

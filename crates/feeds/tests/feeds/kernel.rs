@@ -167,3 +167,19 @@ fn a_default_route_with_several_next_hops_shows_its_family_in_any_release() {
         ]);
     }
 }
+
+#[test]
+fn a_later_rule_does_not_hide_a_route_that_selects_by_source() {
+    let rules = "0:\tfrom all lookup local\n5:\tfrom all lookup main suppress_prefixlength 0\n6:\tfrom fd00::/8 blackhole";
+    router("fd01::/16 from fd00::/16 via fe80::2 dev dmz pref medium", &[("r/rules6.txt", rules)])
+        .expect(&[
+            ("r:lan fd01::1 src=fd00::1", "unknown"),
+            ("r:lan fd01::1 src=fd02::1", "discard r"),
+        ]);
+}
+
+#[test]
+fn nor_does_a_longer_route_that_throws_packets_to_one_that_selects_by_tos() {
+    router("throw 10.8.0.9\n10.8.0.0/24 tos 0x10 via 10.3.0.9 dev dmz table default", &[])
+        .expect(&[("r 10.8.0.9 dscp=4", "unknown"), ("r 10.8.0.9", "discard r")]);
+}

@@ -12,6 +12,9 @@ use super::{key, one_or_many};
 use crate::device::{LOCAL_TABLE, RouteRule, RuleAction};
 use crate::policy::{self, Case, Field, Rule, Step, Test, both};
 
+/// Not zero once a tracked packet's address or port has been set, behind the back of its connection.
+const UNTOLD: Name = Name::new_static("untold");
+
 /// Where a rule stands.
 #[derive(Clone, Copy)]
 struct Place<'a, 'r> {
@@ -224,7 +227,10 @@ impl<'a> Ruleset<'a> {
                     [&[Field::Src], &[Field::Sport]],
                 ),
             };
-            let mut steps = vec![Step::Set(set)];
+            let why = "it translates a connection whose packet another rule has rewritten";
+            let stale =
+                Rule::new(place.id.clone(), Test::equals(UNTOLD, 1, 1), [Step::unmodelled(why)]);
+            let mut steps = vec![Step::Block(vec![stale]), Step::Set(set)];
             steps
                 .extend((ip.is_none() && !address.is_null()).then_some(Step::Scramble(unknown[0])));
             steps.extend(
@@ -255,11 +261,11 @@ impl<'a> Ruleset<'a> {
                     && it.action == RuleAction::Lookup { table: LOCAL_TABLE, shortest: 0 }
             })
         };
-        match self.all("chain").any(is_later)
-            || !self.device.route_rules.values().all(asks_local_first)
-        {
+        let checks_sources = self.device.interfaces.values().any(|it| it.reverse_path.is_some());
+        let is_local = self.device.route_rules.values().all(asks_local_first);
+        match self.all("chain").any(is_later) || checks_sources || !is_local {
             true => {
-                Step::unmodelled("it redirects packets that a later chain or an `ip rule` may take")
+                Step::unmodelled("it redirects packets that a later chain or the lookup may drop")
             }
             false => Step::End(Action::Deliver),
         }
@@ -400,5 +406,8 @@ fn mangle(id: &Name, key: &Value, value: &Value) -> Statement {
             );
         }
     };
-    Statement::Do(having, vec![if set == none { Step::Scramble(written) } else { Step::Set(set) }])
+    let write = if set == none { Step::Scramble(written) } else { Step::Set(set) };
+    let untold = (field != "dscp")
+        .then(|| Step::Block(vec![Rule::new(id.clone(), tracked, [Step::assign(UNTOLD, 1)])]));
+    Statement::Do(having, [write].into_iter().chain(untold).collect())
 }

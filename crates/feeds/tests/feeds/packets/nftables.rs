@@ -90,8 +90,13 @@ pub fn ruleset(draw: &mut Draw) -> Vec<String> {
                     (0..1 + draw.below(2)).map(|_| condition(draw, knows_departure)),
                 );
                 let (conditions, action) = (conditions.join(" "), action(draw, chain));
-                // nft 1.0.6 leaves a family's condition out of its listing of such a rule.
-                if !action.contains("reset") || !conditions.contains("meta") {
+                // nft 1.0.6 leaves the family's condition out of its listing of these.
+                let may_contradict = action.contains("reject")
+                    || format!("{conditions} {action}").replace("protocol ip", "").contains("ip")
+                    || !table.starts_with("inet");
+                let is_mislisted = action.contains("reset") && conditions.contains("meta")
+                    || conditions.contains("meta protocol") && may_contradict;
+                if !is_mislisted {
                     lines.push(format!("add rule {table} {chain} {conditions} {action}"));
                 }
             }
