@@ -196,6 +196,8 @@ pub(crate) enum RuleAction {
     },
     /// In the table of the packet's VRF, if it is this one or, with `None`, any but the default.
     OwnVrf(Option<Name>),
+    /// The lookup ends with no route, if the packet is in any VRF but the default.
+    CloseVrfs,
     Goto(u64),
     End(Action),
     Unmodelled(String),

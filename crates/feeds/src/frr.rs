@@ -16,7 +16,7 @@ use crate::files::{self, Dumps};
 use crate::linux::{self, Links};
 
 /// These say how a route was chosen, and how zebra keeps it.
-const HARMLESS_IN_ENTRY: [&str; 27] = [
+const HARMLESS_IN_ENTRY: [&str; 30] = [
     "prefixLen",
     "destSelected",
     "metric",
@@ -44,6 +44,9 @@ const HARMLESS_IN_ENTRY: [&str; 27] = [
     "communities",
     "largeCommunities",
     "selectionReason",
+    "ospfPathType",
+    "ospfAreaId",
+    "ospfTag",
 ];
 const HARMLESS_IN_HOP: [&str; 14] = [
     "flags",

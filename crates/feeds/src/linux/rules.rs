@@ -113,6 +113,16 @@ fn read(rule: &Fields, links: &Links, device: &Device, family: Family) -> Option
     let shortest = rule.number("suppress_prefixlen").map_or(0, |it| it.min(128) as u8 + 1);
     let action = match (rule.text("action").as_deref(), rule.text("table")) {
         _ if rule.has("nop") || rule.has("unresolved") => return None,
+        // `l3mdev` also selects the packets that are in a VRF.
+        (Some("blackhole" | "unreachable"), _) if rule.has("l3mdev") && !is_inverted => {
+            RuleAction::CloseVrfs
+        }
+        (action, _)
+            if rule.has("l3mdev") && (is_inverted || action.is_some() || rule.has("goto")) =>
+        {
+            let action = RuleAction::Unmodelled("its use of l3mdev isn't translated".into());
+            return Some(RouteRule { priority, selects: None, is_inverted: false, action });
+        }
         _ if rule.has("goto") => {
             RuleAction::Goto(rule.number("goto").filter(|&it| it > priority.into())? as u64)
         }
@@ -128,11 +138,8 @@ fn read(rule: &Fields, links: &Links, device: &Device, family: Family) -> Option
         (_, Some(table)) => RuleAction::Lookup { table: links.table(&table), shortest },
         _ => RuleAction::Unmodelled("it has no action".into()),
     };
-    let is_for_none = if is_inverted {
-        selects.is_none() && !rule.has("l3mdev")
-    } else {
-        selects.as_ref().is_some_and(Vec::is_empty)
-    };
+    let is_for_none =
+        if is_inverted { selects.is_none() } else { selects.as_ref().is_some_and(Vec::is_empty) };
     (!is_for_none).then_some(RouteRule { priority, selects, is_inverted, action })
 }
 

@@ -199,7 +199,10 @@ impl<'a> Fibs<'a> {
             RuleAction::Unmodelled(why) => {
                 Fib::of_all(family, Effect::Unmodelled(why.clone()), Exits::Any)
             }
-            RuleAction::OwnVrf(_) | RuleAction::Goto(_) => return None,
+            RuleAction::CloseVrfs if *vrf != DEFAULT_VRF => {
+                Fib::of_all(family, Effect::Missing, Exits::None)
+            }
+            RuleAction::OwnVrf(_) | RuleAction::CloseVrfs | RuleAction::Goto(_) => return None,
         })
     }
 

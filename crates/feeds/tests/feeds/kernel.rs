@@ -183,3 +183,32 @@ fn nor_does_a_longer_route_that_throws_packets_to_one_that_selects_by_tos() {
     router("throw 10.8.0.9\n10.8.0.0/24 tos 0x10 via 10.3.0.9 dev dmz table default", &[])
         .expect(&[("r 10.8.0.9 dscp=4", "unknown"), ("r 10.8.0.9", "discard r")]);
 }
+
+#[test]
+fn an_l3mdev_rule_is_only_for_packets_in_a_vrf() {
+    let interfaces =
+        format!("{INTERFACES}5: red: <UP,LOWER_UP>\n vrf table 10\n6: t: <UP,LOWER_UP> master red");
+    let routes = format!("{ROUTES}10.8.0.0/16 dev t table 10");
+    let with = |more: &str| {
+        let rules = format!(
+            "1000:\tfrom all lookup [l3mdev-table]\n{more}32765:\tfrom all lookup local\n32766:\tfrom all lookup main"
+        );
+        Model::new(
+            Format::Linux,
+            &[
+                ("r/interfaces.txt", &interfaces),
+                ("r/routes.txt", &routes),
+                ("r/rules.txt", &rules),
+            ],
+        )
+    };
+    with("").expect(&[
+        ("r:t 192.0.2.1 vrf=red", "delivered r:wan"),
+        ("r:lan 10.8.0.1", "delivered r:wan"),
+    ]);
+    with("2000:\tfrom all lookup [l3mdev-table] unreachable\n").expect(&[
+        ("r:t 192.0.2.1 vrf=red", "no_route r"),
+        ("r:t 10.8.0.1 vrf=red", "delivered r:t"),
+        ("r:lan 192.0.2.1", "delivered r:wan"),
+    ]);
+}
