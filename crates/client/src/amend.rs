@@ -1,6 +1,6 @@
 //! Editing the network, and reading and taking back a switch's changes.
 
-use hopcheck_api::{Change, ChangesRequest, EditRequest, InverseRequest, InverseResponse};
+use hopcheck_api::{Change, ChangesRequest, EditRequest, JsonLines, InverseRequest, InverseResponse};
 use hopcheck_model::{Seq, Verdict};
 
 use crate::error::Failure;
@@ -17,9 +17,12 @@ impl Client {
     ) -> Result<Verdict, Error> {
         let mut request = EditRequest { lines, dry_run, if_safe, attempt: rand::random() };
         let attempt = async |mut route: Route| {
-            let response = route.stub.edit(request.clone()).await?.into_inner().message().await?;
-            let line =
-                response.and_then(|mut it| it.lines.pop()).ok_or_else(Failure::ended_early)?;
+            let mut responses = route.stub.edit(request.clone()).await?.into_inner();
+            let mut whole = JsonLines { continues: true, ..JsonLines::default() };
+            while whole.continues {
+                whole.join(responses.message().await?.ok_or_else(Failure::ended_early)?);
+            }
+            let line = whole.lines.pop().ok_or_else(Failure::ended_early)?;
             let verdict: Verdict = serde_json::from_str(&line).map_err(Error::from)?;
             if verdict.is_spent_attempt() {
                 request.attempt = rand::random();
