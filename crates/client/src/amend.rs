@@ -1,6 +1,8 @@
 //! Editing the network, and reading and taking back a switch's changes.
 
-use hopcheck_api::{Change, ChangesRequest, EditRequest, JsonLines, InverseRequest, InverseResponse};
+use hopcheck_api::{
+    Change, ChangesRequest, EditRequest, InverseRequest, InverseResponse, JsonLines,
+};
 use hopcheck_model::{Seq, Verdict};
 
 use crate::error::Failure;
