@@ -1,6 +1,10 @@
 //! A stream of postcard messages in each direction, each behind its length.
+//!
+//! With TLS, as between machines, large messages are compressed. Changes repeat their ports' names, and every one
+//! crosses the leader's link six times or more.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
@@ -14,6 +18,10 @@ use crate::{ConfigError, TlsError};
 /// The largest message that a link carries.
 pub const MAX_FRAME_BYTES: usize = 1 << 30;
 const LENGTH_BYTES: usize = 4;
+/// The bit of a length which says that the message is in LZ4, behind its own length.
+const COMPRESSED: usize = 1 << 31;
+/// A smaller message gains little, and a larger one would hold its thread up.
+const WORTH_COMPRESSING: RangeInclusive<usize> = 1 << 10..=1 << 20;
 const READ_BYTES: usize = 64 << 10;
 /// A queue's writer stops gathering messages once it has this much to write.
 const GATHER_BYTES: usize = 256 << 10;
@@ -66,7 +74,7 @@ impl Link {
         Self {
             peer: peer.into(),
             service: service.into(),
-            sender: LinkSender { writer: Box::new(writer), buffer: Vec::new() },
+            sender: LinkSender { writer: Box::new(writer), buffer: Vec::new(), compresses: false },
             receiver: LinkReceiver {
                 reader: Box::new(reader),
                 buffer: BytesMut::new(),
@@ -80,6 +88,12 @@ impl Link {
     /// thread's wake-up for each message.
     pub fn move_here(&mut self) -> io::Result<()> {
         self.socket.as_ref().map_or(Ok(()), Socket::move_here)
+    }
+
+    /// Has the link compress what it sends. Any link can receive that.
+    pub fn compressing(mut self) -> Self {
+        self.sender.compresses = true;
+        self
     }
 
     pub fn split(self) -> (LinkSender, LinkReceiver) {
@@ -115,6 +129,7 @@ impl From<Bytes> for Frame {
 pub struct LinkSender {
     writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
     buffer: Vec<u8>,
+    compresses: bool,
 }
 
 impl LinkSender {
@@ -122,7 +137,14 @@ impl LinkSender {
         let start = self.buffer.len();
         self.buffer.extend([0; LENGTH_BYTES]);
         postcard::to_io(message, &mut self.buffer).expect("messages are plain data");
-        let length = length_prefix(self.buffer.len() - start - LENGTH_BYTES);
+        let message = &self.buffer[start + LENGTH_BYTES..];
+        let mut length = length_prefix(message.len());
+        if self.compresses && WORTH_COMPRESSING.contains(&message.len()) {
+            let compressed = lz4_flex::compress_prepend_size(message);
+            length = ((compressed.len() | COMPRESSED) as u32).to_le_bytes();
+            self.buffer.truncate(start + LENGTH_BYTES);
+            self.buffer.extend_from_slice(&compressed);
+        }
         self.buffer[start..start + LENGTH_BYTES].copy_from_slice(&length);
     }
 
@@ -167,7 +189,7 @@ impl LinkSender {
 
 /// A length that doesn't fit is sent as the largest that does, which the receiver refuses.
 fn length_prefix(length: usize) -> [u8; LENGTH_BYTES] {
-    u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes()
+    (length.min(COMPRESSED - 1) as u32).to_le_bytes()
 }
 
 /// The receiving half of a link. Its methods can be cancelled, as in `select!`, and lose nothing.
@@ -204,7 +226,8 @@ impl LinkReceiver {
 
     fn take_frame(&mut self) -> Result<Option<Frame>, LinkError> {
         let Some(prefix) = self.buffer.first_chunk() else { return Ok(None) };
-        let length = u32::from_le_bytes(*prefix) as usize;
+        let prefix = u32::from_le_bytes(*prefix) as usize;
+        let length = prefix & !COMPRESSED;
         if length > self.limit {
             return Err(LinkError::TooLarge(length));
         }
@@ -218,6 +241,15 @@ impl LinkReceiver {
         if length > KEEP_BYTES {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
-        Ok(Some(frame))
+        if prefix & COMPRESSED == 0 { Ok(Some(frame)) } else { self.decompress(&frame.0).map(Some) }
+    }
+
+    fn decompress(&self, compressed: &[u8]) -> Result<Frame, LinkError> {
+        let garbled = |_| LinkError::Malformed(postcard::Error::DeserializeBadEncoding);
+        let (length, block) = lz4_flex::block::uncompressed_size(compressed).map_err(garbled)?;
+        if length > self.limit.min(*WORTH_COMPRESSING.end()) {
+            return Err(LinkError::TooLarge(length));
+        }
+        Ok(Frame(lz4_flex::decompress(block, length).map_err(garbled)?.into()))
     }
 }

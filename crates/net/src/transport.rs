@@ -108,7 +108,7 @@ impl Transport {
                 }
                 self.trust(holder, &socket).map_err(LinkError::Refused)?;
                 let (reader, writer) = tokio::io::split(stream);
-                Link::over(reader, writer, "", "")
+                Link::over(reader, writer, "", "").compressing()
             }
         };
         let greeting = Greeting {
@@ -184,7 +184,7 @@ impl Transport {
                 let stream = TlsAcceptor::from(credential.server_config()).accept(stream).await?;
                 let holder = peer_identity(stream.get_ref().1)?;
                 let (reader, writer) = tokio::io::split(stream);
-                (Link::over(reader, writer, "", ""), Some(holder))
+                (Link::over(reader, writer, "", "").compressing(), Some(holder))
             }
         };
         link.receiver.limit = GREETING_BYTES;

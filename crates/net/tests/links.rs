@@ -183,3 +183,18 @@ async fn a_revoked_node_loses_its_links_and_gets_no_more() {
     let again = admin.connect(&node, "feed").await.err().unwrap().to_string();
     assert!(again.contains("`log1` has been revoked"), "{again}");
 }
+
+#[tokio::test]
+async fn a_compressing_link_sends_fewer_bytes_and_the_same_messages() {
+    let messages = ["short".to_owned(), "ethernet1/".repeat(20_000), String::new()];
+    // The pipe holds far less than the messages, and nothing reads it until all are sent.
+    let (writer, reader) = tokio::io::duplex(4096);
+    let mut sender = Link::over(tokio::io::empty(), writer, "", "").compressing().sender;
+    messages.iter().for_each(|message| sender.feed(message));
+    assert!(sender.unflushed_bytes() < 4096);
+    sender.flush().await.unwrap();
+    let mut receiver = Link::over(reader, tokio::io::sink(), "", "").receiver;
+    for message in messages {
+        assert_eq!(receiver.recv::<String>().await.unwrap(), message);
+    }
+}

@@ -78,7 +78,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         .with_context(|| format!("can't use {}", folder.display()))?;
     let ledger = machine.ledger();
     let log = open(machine).await?;
-    let (hub, _running) = Hub::start()?;
+    let (hub, _running) = Hub::start(&config)?;
     let office = Sender::default();
     let revocations = transport.revocations().clone();
     let node = Arc::new(LogNode {

@@ -13,7 +13,7 @@ use super::shard::{Replica, Shard};
 use crate::message::Usage;
 
 /// On machines that are busier than this, building only adds to the work.
-const FULL_MACHINES: f32 = 0.75;
+const FULL_MACHINES: f32 = 0.87;
 /// A replica that is less busy than this says little about its verifier's speed.
 const TELLING_LOAD: f32 = 0.05;
 /// A shard's peak wears off to a third in this long, so that a lull doesn't make it look idle.
