@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use hopcheck_ledger::{Error, Ledger, Placed, Placement};
-use hopcheck_model::{Change, Judgement, KeyRange, Network, Position, Scope, Targets};
+use hopcheck_model::{Change, Judgement, KeyRange, Network, Position, Scope, Target, Targets};
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
@@ -167,10 +167,14 @@ pub fn supply(
 }
 
 fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> Result<Feed, Error> {
-    let (mut through, mut steps) = (after, Vec::new());
-    for placed in ledger.steps(after).take(FEED_STEPS) {
-        let placed = placed?;
-        through = placed.position;
+    let is_wanted = |vrf, dst| {
+        scope.touches(vrf, dst)
+            || !targets.is_empty() && targets.touches(Target { vrf: Some(vrf), dst })
+    };
+    let (sifted, through) =
+        ledger.sift_steps(after, Position(after.0 + FEED_STEPS as u64), is_wanted)?;
+    let mut steps = Vec::new();
+    for placed in sifted {
         if placed.step.footprint().touches(scope) || targets.is_written_by(&placed.step) {
             postcard::to_io(&placed, &mut steps).expect("a step is plain data");
         }
@@ -193,22 +197,21 @@ pub fn feeds(
     range: KeyRange,
     bounds: &[Position],
 ) -> Result<Vec<(Position, Bytes)>, Error> {
-    let (scope, mut feeds, mut steps) = (Scope::from(range), Vec::new(), Vec::new());
-    let mut ends = bounds[1..].iter().copied().peekable();
-    for placed in ledger.steps(bounds[0]).take((bounds[bounds.len() - 1].0 - bounds[0].0) as usize)
-    {
-        let placed = match placed {
-            Err(Error::NotRetained { .. }) => break,
-            placed => placed?,
-        };
-        if placed.step.footprint().touches(&scope) {
-            postcard::to_io(&placed, &mut steps).expect("a step is plain data");
+    let (scope, through) = (Scope::from(range), bounds[bounds.len() - 1]);
+    let sifted = match ledger.sift_steps(bounds[0], through, |vrf, dst| scope.touches(vrf, dst)) {
+        Ok((sifted, reached)) if reached == through => sifted,
+        Ok(_) | Err(Error::NotRetained { .. }) => return Ok(Vec::new()),
+        Err(error) => return Err(error),
+    };
+    let mut own = sifted.iter().filter(|it| it.step.footprint().touches(&scope)).peekable();
+    let feed = |&end: &Position| {
+        let mut steps = Vec::new();
+        while let Some(placed) = own.next_if(|placed| placed.position <= end) {
+            postcard::to_io(placed, &mut steps).expect("a step is plain data");
         }
-        if let Some(end) = ends.next_if_eq(&placed.position) {
-            feeds.push((end, std::mem::take(&mut steps).into()));
-        }
-    }
-    Ok(feeds)
+        (end, steps.into())
+    };
+    Ok(bounds[1..].iter().map(feed).collect())
 }
 
 /// For [`Output::LookUp`](crate::Output::LookUp).

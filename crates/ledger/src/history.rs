@@ -5,10 +5,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Judgement, Notice, Position, Step};
+use hopcheck_model::{Judgement, Notice, Outline, Position, Prefix, Step, VrfId};
 use hopcheck_order::Stamp;
 
-use crate::pages::{Stream, records};
+use crate::pages::{Stream, encoded_records, records};
 use crate::state::State;
 use crate::{Error, Ledger, Placed};
 
@@ -61,6 +61,38 @@ impl Ledger {
     /// the latest step it goes on with any that come later.
     pub fn steps(&self, after: Position) -> Steps {
         Steps { ledger: self.clone(), after, page: Vec::new().into_iter() }
+    }
+
+    /// The steps in `(after, through]`, as far as there are any, and how far that is. One that has an
+    /// [`Outline`] is left out, and isn't decoded, unless `is_wanted` accepts one of its routes.
+    pub fn sift_steps(
+        &self,
+        mut after: Position,
+        through: Position,
+        is_wanted: impl Fn(VrfId, Prefix) -> bool,
+    ) -> Result<(Vec<Placed>, Position), Error> {
+        let mut steps = Vec::new();
+        while let Some((page, range)) =
+            self.next_page(after, |state| state.head.position.min(through))?
+        {
+            for record in encoded_records(&page) {
+                let (position, record) = record?;
+                if !range.contains(&position) {
+                    continue;
+                }
+                after = position;
+                let is_foreign =
+                    |it: Outline| !it.routes.iter().any(|&(vrf, dst)| is_wanted(vrf, dst));
+                if !Outline::read(record).is_some_and(|(outline, _)| is_foreign(outline)) {
+                    let (step, stamp) = postcard::from_bytes(record).map_err(Error::bad_entry)?;
+                    steps.push(Placed { position, step, stamp });
+                }
+            }
+            if after < *range.start() {
+                break;
+            }
+        }
+        Ok((steps, after))
     }
 
     /// The steps after a position, as far as their verdicts are stored. It goes on like `steps`.
@@ -121,15 +153,24 @@ impl Ledger {
         after: Position,
         through: fn(&State) -> Position,
     ) -> Result<Vec<Placed>, Error> {
+        let page = self.next_page(after, through)?;
+        page.map_or(Ok(Vec::new()), |(page, range)| steps_in(&page, &range))
+    }
+
+    fn next_page(
+        &self,
+        after: Position,
+        through: impl Fn(&State) -> Position,
+    ) -> Result<Option<(Bytes, RangeInclusive<Position>)>, Error> {
         let state = self.state();
         if after >= through(&state) {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         state.require_step(after.next())?;
         let range = after.next()..=through(&state);
         let mut pages = state.pages(Stream::Steps, range.clone(), 1);
         drop(state);
-        pages.next().map_or(Ok(Vec::new()), |page| steps_in(&page?, &range))
+        Ok(pages.next().transpose()?.map(|page| (page, range)))
     }
 }
 

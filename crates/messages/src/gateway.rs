@@ -57,6 +57,8 @@ pub enum ToGateway {
     Answers(Vec<(Ticket, Answer)>),
     /// `held` are this link's tickets that wait for a `seq` or an `after`.
     Barrier { ticket: Ticket, held: Vec<Ticket> },
+    /// The leader is busy, so gather changes for this many microseconds, unless they fill a message.
+    Spacing(u64),
     /// Whether a base is loaded. It follows the first network, and comes again when that changes.
     HasBase(bool),
 }

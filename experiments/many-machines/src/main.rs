@@ -178,7 +178,11 @@ fn play(
         ensure!(now_us < span_us.start, "ready {} ms late", (now_us - span_us.start) / 1000);
         Ok(Duration::from_micros((span_us.end - now_us) as u64))
     };
-    runtime()?.block_on(async {
+    // The busiest switch has a tenth of all changes, which is too much for one thread.
+    let mut pooled = tokio::runtime::Builder::new_multi_thread();
+    let runtime =
+        if home.is_some() { pooled.worker_threads(2).enable_all().build()? } else { runtime()? };
+    runtime.block_on(async {
         let client = Client::new(target);
         if let Some(home) = home {
             let now_us = client.clock_offset_us().await?.0 + hopcheck_api::unix_us();

@@ -170,6 +170,7 @@ impl Leader {
     pub fn handle_gateway_connected(&mut self, link: LinkId, name: Name) {
         self.gateways.insert(link, name);
         self.outbox.tell_gateway(link, ToGateway::Network(self.announced.clone()));
+        self.outbox.tell_gateway(link, ToGateway::Spacing(self.fleet.pace.spacing_us()));
         self.outbox.tell_gateway(link, ToGateway::HasBase(self.has_committed_base()));
     }
 
@@ -226,7 +227,7 @@ impl Leader {
             self.propose_batch();
         }
         self.window.shed(self.committed());
-        self.outbox.pace_answers(self.now_us, self.fleet.pace.answer_spacing_us());
+        self.outbox.pace(self.now_us, self.fleet.pace.spacing_us(), self.gateways.keys());
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -52,6 +52,7 @@ pub struct Outbox {
     /// Answers are gathered until then, and whether that time has yet to come.
     due_us: u64,
     is_gathering: bool,
+    spacing_us: u64,
 }
 
 impl Outbox {
@@ -77,8 +78,18 @@ impl Outbox {
         self.push(Output::Verifier(link, ToVerifier::Replica(shard, message)));
     }
 
-    /// Call this after each round. Answers go out at most once in `spacing_us`.
-    pub fn pace_answers(&mut self, now_us: u64, spacing_us: u64) {
+    /// Call this after each round. Answers go out at most once in `spacing_us`, and the gateways are
+    /// told to send their changes likewise.
+    pub fn pace<'a>(
+        &mut self,
+        now_us: u64,
+        spacing_us: u64,
+        gateways: impl Iterator<Item = &'a LinkId>,
+    ) {
+        if std::mem::replace(&mut self.spacing_us, spacing_us) != spacing_us {
+            gateways
+                .for_each(|&link| self.push(Output::Gateway(link, ToGateway::Spacing(spacing_us))));
+        }
         self.is_gathering = now_us < self.due_us;
         if !self.is_gathering && !self.answers.is_empty() {
             self.due_us = now_us + spacing_us;

@@ -72,7 +72,8 @@ fn slower_verifiers_get_fewer_of_the_steps() {
         let is_slow = slow.iter().any(|replica| replica.verifier == *name);
         verifier.load_per_step = if is_slow { 0.009 } else { 0.003 };
     }
-    loads_after(&mut world, &mut ring, 1..60);
+    // Verifiers that share no shard are told apart only by how each cut turns out.
+    (0..5).for_each(|_| _ = loads_after(&mut world, &mut ring, 1..60));
     let loads = loads_after(&mut world, &mut ring, 1..60);
     let [slow, quick] = [0, 1].map(|index| loads[index].iter().sum::<f32>());
     assert!(slow < 1.6 * quick && quick < 1.6 * slow, "three times as much at first: {loads:?}");

@@ -30,6 +30,7 @@ impl Core {
             ToGateway::Network(network) => self.handle_network(network),
             ToGateway::HasBase(has_base) => self.has_base = has_base,
             ToGateway::Barrier { ticket, held } => self.handle_barrier(ticket, held, now_us),
+            ToGateway::Spacing(spacing_us) => self.spacing_us = spacing_us,
             ToGateway::Answers(answers) => {
                 for (ticket, answer) in answers {
                     match answer {

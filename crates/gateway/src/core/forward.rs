@@ -62,14 +62,17 @@ impl Core {
     /// Whether [`Self::poll_to_leader`] should be called.
     pub fn has_work(&self, now_us: u64) -> bool {
         let marks_are_due = self.has_new_marks && self.marks_due_us <= now_us;
-        self.is_linked && (marks_are_due || !self.turns.is_empty() || !self.to_leader.is_empty())
+        let turns_are_due = !self.turns.is_empty() && self.turns_due_us <= now_us;
+        self.is_linked && (marks_are_due || turns_are_due || !self.to_leader.is_empty())
     }
 
     /// When to call [`Self::handle_time`] and [`Self::has_work`] next.
     pub fn next_wake_us(&self, now_us: u64) -> Option<u64> {
         let marks = (self.has_new_marks && self.marks_due_us > now_us).then_some(self.marks_due_us);
         let deadline = self.deadlines.first().map(|(due_us, _)| *due_us);
-        [marks, deadline].into_iter().flatten().min()
+        let turns =
+            Some(self.turns_due_us).filter(|&due_us| !self.turns.is_empty() && due_us > now_us);
+        [marks, deadline, turns].into_iter().flatten().min()
     }
 
     /// The next message for the leader. It may answer malformed lines on the way.
@@ -101,6 +104,9 @@ impl Core {
                 barriers.push(ToLeader::Barrier(self.barriers.push((id, ask))));
             }
             self.schedule(id);
+        }
+        if self.turns.is_empty() {
+            self.turns_due_us = now_us + self.spacing_us;
         }
         if !records.is_empty() {
             self.to_leader.push_back(ToLeader::Submit(records.into_iter().collect()));

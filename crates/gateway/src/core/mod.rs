@@ -66,6 +66,9 @@ pub struct Core {
     marks: Marks,
     has_new_marks: bool,
     marks_due_us: u64,
+    /// How long the leader wants changes to be gathered for, and until when they now are.
+    spacing_us: u64,
+    turns_due_us: u64,
     load: Load,
     /// The verdicts that have been made and not yet taken.
     unread: usize,

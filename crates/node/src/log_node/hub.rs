@@ -57,7 +57,8 @@ impl Hub {
 
     pub fn serve<T>(&self, link: impl Future<Output = T> + Send + 'static) {
         let relay = self.relays.iter().min_by_key(|relay| relay.links());
-        let thread = relay.filter(|_| self.leader.links() >= self.leaders_links).unwrap_or(&self.leader);
+        let thread =
+            relay.filter(|_| self.leader.links() >= self.leaders_links).unwrap_or(&self.leader);
         let counted = thread.links.clone();
         thread.runtime.spawn(async move {
             link.await;

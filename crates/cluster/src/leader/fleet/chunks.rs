@@ -91,14 +91,15 @@ impl Chunks {
     }
 
     /// The shard owes nothing through `answered`, and the ledger has every step through `committed`.
-    pub fn trim(&mut self, answered: Position, committed: Position) {
-        while self.bytes > KEPT_BYTES
+    /// It may keep `times` as much as usual.
+    pub fn trim(&mut self, answered: Position, committed: Position, times: usize) {
+        while self.bytes > times * KEPT_BYTES
             && let Some(chunk) = self.sealed.get_mut(self.shed).filter(|it| it.through <= committed)
         {
             self.bytes -= std::mem::take(&mut chunk.steps).len();
             self.shed += 1;
         }
-        while (self.shed > 0 || self.sealed.len() > KEPT_CHUNKS)
+        while (self.shed > 0 || self.sealed.len() > times * KEPT_CHUNKS)
             && let Some(chunk) = self.sealed.pop_front_if(|chunk| chunk.through <= answered)
         {
             self.bytes -= chunk.steps.len();

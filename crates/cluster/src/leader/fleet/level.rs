@@ -12,9 +12,9 @@ use std::ops::Range;
 use hopcheck_model::Key;
 
 /// A shard with this many times the average weight costs as much as one with the average work.
-const HEAVY: f32 = 2.5;
-/// With less work than this share of a core for each shard, weights count for more.
-const LEAST_LOAD: f32 = 0.03;
+pub const HEAVY: f32 = 2.5;
+/// Replicas that are busy for no more than this share of the time are as good as any.
+pub const EASY_LOAD: f32 = 0.22;
 /// A plan may leave shards this many times as costly as the best one would.
 const NEAR: f32 = 1.1;
 
@@ -52,7 +52,8 @@ pub struct Leveller<'a> {
     usual_speed: f32,
     load_unit: f32,
     weight_unit: f32,
-    /// The lowest cost that `count` shards can stay under, but for single pieces.
+    /// The lowest cost that `count` shards can stay under, but for single pieces. Less than the
+    /// unit is worth no building, unless there are shards to add.
     best: f32,
 }
 
@@ -66,22 +67,18 @@ impl<'a> Leveller<'a> {
             shards,
             count,
             usual_speed,
-            load_unit: (work / usual_speed / count as f32).max(LEAST_LOAD),
+            load_unit: (work / usual_speed / count as f32).max(EASY_LOAD),
             weight_unit: HEAVY * weight.max(1.0) / count as f32,
             best: 0.0,
         };
-        leveller.best = leveller.lowest_cost(&vec![true; shards.len()]);
+        let least = if shards.len() < count { 0.0 } else { 1.0 };
+        leveller.best = leveller.lowest_cost(&vec![true; shards.len()]).max(least);
         leveller
     }
 
     /// How many times the best cost a shard has, if it can be cut.
     pub fn excess(&self, index: usize) -> f32 {
         if self.shards[index].pieces.len() > 1 { self.present_cost(index) / self.best } else { 1.0 }
-    }
-
-    /// Whether a shard's weight alone is more than a plan would give it.
-    pub fn is_heavy(&self, index: usize) -> bool {
-        self.shards[index].pieces.iter().map(|it| it.weight).sum::<f32>() > self.weight_unit
     }
 
     /// The shards to build. Together they cover whole present ones.

@@ -34,6 +34,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use hopcheck_model::{Footprint, Judgement, Name, Position};
 
+use self::cursor::Cursor;
 pub use self::lanes::Lane;
 use self::pace::Pace;
 use self::questions::Questions;
@@ -49,6 +50,8 @@ use crate::ShardId;
 use crate::map::{MappedShard, ShardMap};
 use crate::message::{Assignment, FromReplica, FromVerifier, Report, Response, ToVerifier};
 
+/// How many times one shard's usual feed is kept, in all, for replicas that are catching up.
+const SPARE_FEEDS: usize = 48;
 const IDLE_FEED_US: u64 = 15_000;
 const UPKEEP_US: u64 = 200_000;
 /// A verifier that has been silent this long is given no new work.
@@ -295,11 +298,7 @@ impl Fleet {
         let even_if_idle = self.now_us >= self.idle_feed_us;
         if even_if_idle {
             self.idle_feed_us = self.now_us + IDLE_FEED_US;
-            for shard in &mut self.shards {
-                let committed = self.marks.committed;
-                let answered = shard.first_owed().map_or(committed, |it| Position(it.0 - 1));
-                shard.chunks.trim(answered.min(committed), committed);
-            }
+            self.trim_feeds();
             self.check_judges(outbox);
             self.restart_stuck_questions();
         }
@@ -308,6 +307,22 @@ impl Fleet {
             shard.feed(self.marks, self.now_us, even_if_idle, outbox);
         }
         changed_map
+    }
+
+    /// A replica that is being built will need every step since it began. At a high rate it would take
+    /// long to get those from a log node, so such shards share an allowance of memory.
+    fn trim_feeds(&mut self) {
+        let is_building = |shard: &Shard| {
+            let is_behind = |it: &Cursor| it.answered < self.answered[0];
+            shard.replicas.iter().any(|it| it.cursor.as_ref().is_none_or(is_behind))
+        };
+        let building = self.shards.iter().filter(|shard| is_building(shard)).count();
+        let (committed, share) = (self.marks.committed, 1 + SPARE_FEEDS / building.max(4));
+        for shard in &mut self.shards {
+            let answered = shard.first_owed().map_or(committed, |it| Position(it.0 - 1));
+            let times = if is_building(shard) { share } else { 1 };
+            shard.chunks.trim(answered.min(committed), committed, times);
+        }
     }
 
     pub fn handle_feeds(&mut self, id: ShardId, read: Vec<(Position, Bytes)>) {

@@ -9,7 +9,7 @@ use hopcheck_model::Position;
 const RATE_A_SIZE: f32 = 120_000.0;
 const RATE_A_SIZE_IF_FULL: f32 = 40_000.0;
 const MOST_SIZES: usize = 3;
-const ANSWER_SPACING_US: u64 = 1_000;
+const SPACING_US: u64 = 3_000;
 
 pub struct Pace {
     routed: Position,
@@ -33,9 +33,9 @@ impl Pace {
         self.size = ((self.rate.min(rate) / unit) as usize).clamp(1, MOST_SIZES);
     }
 
-    /// How far apart a gateway's messages of answers are.
-    pub fn answer_spacing_us(&self) -> u64 {
-        (self.size as u64 - 1) * ANSWER_SPACING_US
+    /// How far apart the messages to and from a gateway are.
+    pub fn spacing_us(&self) -> u64 {
+        (self.size as u64 - 1) * SPACING_US
     }
 
     /// How many times their usual size batches and chunks may have.

@@ -7,16 +7,19 @@
 use hopcheck_model::{Key, KeyRange, Name};
 
 use super::Fleet;
-use super::level::{Leveller, Part, Piece, Present};
+use super::level::{EASY_LOAD, HEAVY, Leveller, Part, Piece, Present};
 use super::shard::{Duty, Replica, Shard};
 
 /// A shard lighter than this isn't worth the copy of the network and filters that each one keeps,
-/// unless it has this much work for each replica.
+/// unless the others have too much work.
 const LEAST_WEIGHT: u64 = 100_000;
-const EASY_LOAD: f32 = 0.22;
 /// Shards are cut anew if one costs this many times what it need.
 const UNEVEN: f32 = 1.2;
-/// That is left alone while its replicas are less busy than this, and it isn't heavy.
+/// Plans rest on samples, and machines' speeds wander. So right after one it takes this much more,
+/// which wears off in a minute. Otherwise a large cluster would never stop building.
+const SLACK: f32 = 0.25;
+const SLACK_US: u64 = 60_000_000;
+/// Less than this share of the time is no reason to build anything.
 const BUSY_LOAD: f32 = 0.3;
 /// And it must have lasted this long. A burst is over before new shards could help.
 const LASTING_US: u64 = 3_000_000;
@@ -36,11 +39,11 @@ pub fn weight(rules: u64, classes: u64) -> u64 {
     rules + 16 * classes
 }
 
-/// For how long the shards have been in need of a new cut.
+/// When the shards were last looked at, and for how long there have been too many.
 #[derive(Default)]
 pub struct Unrest {
     looked_us: u64,
-    uneven_us: u64,
+    slack: f32,
     surplus_us: u64,
 }
 
@@ -120,19 +123,28 @@ impl Fleet {
 
         let leveller = Leveller::new(&present, count, copies);
         let lacks_shards = self.shards.len() < self.wanted_shards(weight, 0.0);
-        let is_uneven = |(index, shard): (usize, &Shard)| {
-            let is_busy = shard.built().flat_map(|it| &it.usage).any(|it| it.load > BUSY_LOAD);
-            leveller.excess(index) > UNEVEN && (is_busy || lacks_shards || leveller.is_heavy(index))
-        };
         let has_free_cores = self.has_free_cores();
-        let is_uneven = has_free_cores && self.shards.iter().enumerate().any(is_uneven);
-        let Unrest { uneven_us, surplus_us, .. } = &mut self.unrest;
-        // Lulls count for half, so that a load which comes in waves is met too.
-        *uneven_us =
-            if is_uneven { *uneven_us + LOOK_US } else { uneven_us.saturating_sub(LOOK_US / 2) };
+        let slack = &mut self.unrest.slack;
+        *slack = (*slack - SLACK * LOOK_US as f32 / SLACK_US as f32).max(0.0);
+        let uneven = UNEVEN + *slack;
+        for (index, shard) in self.shards.iter_mut().enumerate() {
+            // The smoothed load outlasts a burst, and the last one reported doesn't.
+            let is_busy = shard.built().flat_map(|it| &it.usage).any(|it| it.load > BUSY_LOAD);
+            let is_heavy = shard.weight as f32 * count as f32 > HEAVY * weight as f32;
+            let is_uneven =
+                leveller.excess(index) > uneven && (is_busy || is_heavy || lacks_shards);
+            // Lulls count for half, so that a load which comes in waves is met too.
+            shard.uneven_us = match is_uneven && has_free_cores {
+                true => shard.uneven_us + LOOK_US,
+                false => shard.uneven_us.saturating_sub(LOOK_US / 2),
+            };
+        }
+        let surplus_us = &mut self.unrest.surplus_us;
         *surplus_us = if self.shards.len() > count { *surplus_us + LOOK_US } else { 0 };
-        if *uneven_us >= LASTING_US || *surplus_us >= SURPLUS_US && has_free_cores {
-            (*uneven_us, *surplus_us) = (0, 0);
+        let has_surplus = *surplus_us >= SURPLUS_US && has_free_cores;
+        if has_surplus || self.shards.iter().any(|shard| shard.uneven_us >= LASTING_US) {
+            (*surplus_us, self.unrest.slack) = (0, SLACK);
+            self.shards.iter_mut().for_each(|shard| shard.uneven_us = 0);
             self.build(leveller.plan());
         }
     }

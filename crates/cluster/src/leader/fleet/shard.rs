@@ -34,6 +34,8 @@ pub struct Shard {
     pub peak_work: f32,
     /// How many replicas it is to have for one prefix's work, beyond the usual.
     pub extra: usize,
+    /// For how long it has been costlier than it need be.
+    pub uneven_us: u64,
     pub chunks: Chunks,
     /// How many chunks have been dealt.
     pub deals: u64,
@@ -94,6 +96,7 @@ impl Shard {
             weight: 0,
             peak_work: 0.0,
             extra: 0,
+            uneven_us: 0,
             chunks: Chunks::after(routed),
             deals: 0,
             allowance: Allowance::default(),
