@@ -36,6 +36,20 @@ percent in each round, so sources that were only just passed count toward it.
 A third came from a busy host, where the wave's p99 was 243 ms against the old build's 117. A crowd was always a little late there, and each switch that really
 stalled then held the watermark for the full 200 ms. Now one that has been silent half as long again as the rest of the crowd is passed.
 
+## At full size
+
+On 32 cores, one run each. `mesh` had its cluster on 16 of them, and both gateways frozen for 3 s of a 20 s timed wave.
+
+| | 0.4.0 | now |
+|---|---|---|
+| Most late reports under review | 48,898, and 21,186 as the wave ended | 336 |
+| `unknown` verdicts | 57 | 4 |
+| Overdue late findings | 36 | 0 |
+| The verifiers' CPU time | 138 s | 101 s |
+
+An undisturbed timed wave on `larkspur` had a p99 of 60 ms with both, in the runs that had the machine to themselves. With every node starved of CPU for 8 s nothing
+collapsed, but the p99 was back under 100 ms for good only after 18 s, against the 4.6 s wanted. The cause wasn't traced.
+
 ## What is left to rewinds
 
 A crowd that was really silent still comes back late. Rewinds then wait for the flood to end, take a quarter of the time while verdicts are behind, and
@@ -49,4 +63,5 @@ Rewinds that fall further and further behind would keep the past without bound, 
 One NAT rule made every step of its shard touch every header, and one intent made no step idle. In a wave at scale 0.1, 19,000 changes were `unchecked`.
 A header that no rule rewrites never leaves its destination, so for it nothing has changed. The rewritten addresses are now one piece of a rewind, in which
 the old, wide reading holds, and the rest are judged as if there were no rewrites. Following each rewrite to its own targets would be finer, and
-would help overlays, which still take the wide reading. It wasn't built. The same wave now has none unchecked.
+would help overlays, which still take the wide reading. It wasn't built. A wave at that scale now has none unchecked. At full size the new rule still stops the wave for 16 s, most likely while its shard is built
+again with the target's tables. Loading those into the running replica would be quick, but its history lacks the earlier steps that wrote them, and doing a `clear` again would lose them.
