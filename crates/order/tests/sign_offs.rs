@@ -150,3 +150,22 @@ fn a_sign_off_that_a_leader_died_with_reaches_the_next_but_never_ends_a_later_se
         assert!(report(&mut sequencer, NOW_US, 3, false));
     }
 }
+
+#[test]
+fn a_switch_stays_stale_until_its_late_report_has_a_position() {
+    for sign_off in [false, true] {
+        // A new leader waits for another source first.
+        let mut sequencer = sequencer();
+        sequencer.resume(Roster::new([SWITCH, SwitchId(1)], []), None, NOW_US);
+        let change = Change::new(SWITCH, Seq(4), Vec::new());
+        let time_us = Some(NOW_US as i64 - 2_000_000);
+        sequencer.handle_change(Change { time_us, ..change }, (), NOW_US);
+        report(&mut sequencer, NOW_US, 4, sign_off);
+        assert!(is_stale_at(&mut sequencer, NOW_US + 20_000));
+        assert_eq!(sequencer.placed_seq(SWITCH), Seq(3));
+        let progress =
+            Progress { switch: SWITCH, time_us: NOW_US + 500_000, last_seq: Seq(4), sign_off };
+        sequencer.handle_progress(&[progress], NOW_US + 500_000);
+        assert!(!is_stale_at(&mut sequencer, NOW_US + 500_000));
+    }
+}

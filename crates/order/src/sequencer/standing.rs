@@ -84,18 +84,20 @@ impl<T> Sequencer<T> {
         Some(first_us.map_or(reported_us, |first_us| first_us.min(reported_us)))
     }
 
-    /// The sources that are too far behind to be waited for, each with its `known_until_us`.
+    /// The switches that are too far behind to be waited for, each with its `known_until_us`. One whose
+    /// late report has come is stale until that has a position, even if it has signed off.
     pub fn stale(&self) -> impl Iterator<Item = (SwitchId, u64)> {
-        let due_us =
-            self.sources.now_us().saturating_sub(self.settings.unwrap_or_default().patience_us());
-        let doubted = self.sources.iter().filter(|it| !self.is_vouched_for(it.0));
-        doubted.filter_map(move |(switch, reported_us)| {
-            let known_us = if self.holds.next_awaits_its_time(switch) {
-                reported_us
-            } else {
-                self.known_until_us(switch)?
-            };
-            (known_us < due_us).then_some((switch, known_us))
+        let patience_us = self.settings.unwrap_or_default().patience_us();
+        let due_us = self.sources.now_us().saturating_sub(patience_us);
+        // A prompt change is on its way for up to that long, and may then wait as long for the others.
+        let is_prompt = move |switch, known_us: u64| {
+            self.holds.next_awaits_its_time(switch)
+                && known_us + patience_us >= due_us
+                && !self.sources.is_due(known_us + 1)
+                && self.sources.sure_until_us(switch).is_none_or(|it| it >= due_us)
+        };
+        self.unsure(due_us).filter(move |&(switch, known_us)| {
+            !self.is_vouched_for(switch) && !is_prompt(switch, known_us)
         })
     }
 
