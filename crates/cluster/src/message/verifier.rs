@@ -52,8 +52,9 @@ pub struct Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToReplica {
     Feed(Feed),
-    /// The leader no longer has the next steps in memory. Get them from a log node, then follow.
-    Behind,
+    /// The leader no longer has the next steps in memory. Get them from a log node, at least
+    /// through this position, and then follow.
+    Behind(Position),
     /// To be answered on the state at exactly this position.
     Ask {
         id: u64,

@@ -382,7 +382,7 @@ impl Verifier {
                 self.gone_back += replica.through().0.saturating_sub(positions[0].0);
                 replica.go_back(&positions, send);
             }
-            ToReplica::Behind => {
+            ToReplica::Behind(_) => {
                 let need = Need::Steps(*assignment, replica.through(), Default::default());
                 let take = |supply| {
                     if let Supply::Feed(feed) = supply {

@@ -76,7 +76,7 @@ impl Fetcher {
         while replica.lack().is_some() || replica.through() < until {
             let node = sources.next()?;
             let outcome = match replica.lack().cloned() {
-                None => self.catch_up_from(&node, assignment, replica).await,
+                None => self.catch_up_from(&node, assignment, replica, until).await,
                 Some(lack) if !lack.from_the_start => {
                     self.mirror_from(&node, assignment, lack.targets, replica).await
                 }
@@ -159,17 +159,21 @@ impl Fetcher {
         Some(replica)
     }
 
+    /// It goes no further than it must, since a log node has to sift every shard's steps.
     pub async fn catch_up(
         &mut self,
         assignment: Assignment,
         replica: &mut Replica,
+        until: Position,
     ) -> Option<CaughtUp> {
-        // Each step is decoded to be sifted, so a follower sends all that it has, and the leader the rest.
         if let Some(follower) = self.followers_first(assignment).first() {
-            _ = self.catch_up_from(follower, assignment, replica).await;
+            _ = self.catch_up_from(follower, assignment, replica, until).await;
+        }
+        if replica.through() >= until {
+            return Some(CaughtUp::Yes);
         }
         for node in self.sources(self.leader_first()) {
-            match self.catch_up_from(&node, assignment, replica).await {
+            match self.catch_up_from(&node, assignment, replica, until).await {
                 Ok(caught_up) => return Some(caught_up),
                 Err(error) => self.pause_after(&node, error).await?,
             }
@@ -182,11 +186,12 @@ impl Fetcher {
         node: &Node,
         assignment: Assignment,
         replica: &mut Replica,
+        until: Position,
     ) -> anyhow::Result<CaughtUp> {
         let before = replica.through();
         let mut link =
             self.ask(node, Need::Steps(assignment, before, replica.mirrored().clone())).await?;
-        while replica.lack().is_none() {
+        while replica.lack().is_none() && replica.through() < until {
             // Verdicts wait for this, and another node can go on from where it stops.
             let next = self.directory.while_heard(node, self.next(&mut link)).await;
             match next.context(CUT_OFF)?? {

@@ -149,8 +149,10 @@ async fn run(
                 replica.go_back(&positions, |answer| upstream.send(answer));
                 meter.begun = None;
             }
-            Some(Order::Message(ToReplica::Behind)) => {
-                if fetcher.catch_up(assignment, &mut replica).await? == CaughtUp::TooFarBehind {
+            Some(Order::Message(ToReplica::Behind(until))) => {
+                if fetcher.catch_up(assignment, &mut replica, until).await?
+                    == CaughtUp::TooFarBehind
+                {
                     drop(replica);
                     replica = fetcher.build(assignment).await?;
                 }

@@ -64,7 +64,10 @@ impl Shard {
     pub fn feed(&mut self, marks: Marks, now_us: u64, even_if_idle: bool, outbox: &mut Outbox) {
         for replica in &mut self.replicas {
             if let Some(cursor) = replica.cursor.take_if(|it| it.sent < self.chunks.kept_after()) {
-                outbox.tell_replica(cursor.link, self.id, ToReplica::Behind);
+                // A little further than the feed now begins, since it may be trimmed meanwhile.
+                let kept = self.chunks.kept_after().0;
+                let until = Position(kept + marks.committed.0.saturating_sub(kept) / 8);
+                outbox.tell_replica(cursor.link, self.id, ToReplica::Behind(until));
             }
         }
         if self.allowance.is_left(now_us) {
