@@ -25,9 +25,10 @@ def headlines(output: str) -> list[str]:
 @pytest.mark.parametrize("name", ["README.md", "docs/tutorial.md"])
 def test_commands_print_what_is_shown(name: str, tmp_path: Path) -> None:
     port = free_ports()
-    page = (ROOT / name).read_text().replace("/tmp/hopcheck-tutorial", str(tmp_path))
+    page = (ROOT / name).read_text().replace("/tmp/hopcheck-tutorial", f"{tmp_path}/cluster")
     page = re.sub(r"\b700([01])\b", lambda found: str(port + int(found[1])), page)
-    env = {"PATH": f"{Path(HOPCHECK).resolve().parent}:{os.environ['PATH']}"}
+    (tmp_path / "hopcheck").symlink_to(Path(HOPCHECK).resolve())
+    env = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
     folder = ROOT
     assert commands(page)
     with ExitStack() as stack:
