@@ -175,7 +175,7 @@ Most costly first.
   and their own argument for a change of ports (both `absorb.rs`). They prove different things, so neither can go. But `Sketcher` has
   become the engine's scratch space: the open step, the fence and the pace are not about sketches.
 - **Veils are worked out twice**: from the sketches' labels, which is quick but knows no VRFs, and then from the filters in `Booth::veils`.
-- **Words with two meanings.** [The architecture page](../docs/architecture.md#words-with-two-meanings) lists two. Within the engine, `Harm`, `Ending`,
+- **Words with two meanings.** The architecture page listed two. Within the engine, `Harm`, `Ending`,
   `Spot` and `Reach` each name private types of two or more modules.
 - **`Leader` is a hub in all but lines.** It has over 20 fields and `impl` blocks in 19 files. The fleet is a type of its own, but the
   gate's rounds, queue and decisions are methods of `Leader`, and can reach all of it.
