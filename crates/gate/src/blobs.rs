@@ -14,21 +14,58 @@ pub type Blobs = BTreeMap<Name, Bytes>;
 pub type Blob = (Name, Option<Bytes>);
 
 const VERSION: u8 = 1;
-/// These are as 0.4.0 wrote them. Every other begins with the version of its format.
-const UNVERSIONED: [&str; 5] = ["turned-down", "verdicts", "edits", "blind", "clashes"];
+/// Release 0.4.0 stored these with no version, and each began with a number.
+const ONCE_BARE: [&str; 5] = ["turned-down", "verdicts", "edits", "blind", "clashes"];
+/// In those the version follows this mark: a padded zero, which postcard never writes.
+const MARK: [u8; 2] = [0x80, 0];
 
 pub fn read<T: DeserializeOwned>(blobs: &Blobs, name: &str) -> Option<T> {
-    let bytes = blobs.get(name)?.strip_prefix(version_of(name));
-    let bytes = bytes.unwrap_or_else(|| panic!("`{name}` was stored by a newer release"));
+    let stored = &blobs.get(name)?[..];
+    let bytes = stored.strip_prefix(mark_of(name)).map_or(stored, |versioned| {
+        let bytes = versioned.strip_prefix(&[VERSION]);
+        bytes.unwrap_or_else(|| panic!("`{name}` was stored by a newer release"))
+    });
     Some(postcard::from_bytes(bytes).expect("the ledger checks its files"))
 }
 
 pub fn write(name: &str, value: &impl Serialize) -> Blob {
-    let bytes = postcard::to_extend(value, version_of(name).to_vec()).expect("it is plain data");
+    let start = [mark_of(name), &[VERSION]].concat();
+    let bytes = postcard::to_extend(value, start).expect("it is plain data");
     (Name::new(name), Some(bytes.into()))
 }
 
-fn version_of(name: &str) -> &'static [u8] {
-    let is_old = name.split('.').any(|part| UNVERSIONED.contains(&part));
-    if is_old { &[] } else { &[VERSION] }
+fn mark_of(name: &str) -> &'static [u8] {
+    if name.split('.').any(|part| ONCE_BARE.contains(&part)) { &MARK } else { &[] }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_as(name: &str, bytes: &[u8]) -> Option<u64> {
+        read(&[(Name::new(name), Bytes::copy_from_slice(bytes))].into(), name)
+    }
+
+    #[test]
+    fn a_value_is_read_back_and_so_is_one_of_0_4_0() {
+        for number in [0, 1, 128, 1 << 14, u64::MAX] {
+            for name in ["gate.verdicts.0", "gate.recorded.0"] {
+                assert_eq!(read_as(name, &write(name, &number).1.unwrap()), Some(number));
+            }
+            let bare = postcard::to_stdvec(&number).unwrap();
+            assert_eq!(read_as("gate.verdicts.0", &bare), Some(number));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "newer release")]
+    fn a_later_format_is_refused() {
+        read_as("gate.recorded.0", &[VERSION + 1, 7]);
+    }
+
+    #[test]
+    #[should_panic(expected = "newer release")]
+    fn so_it_is_under_a_name_that_0_4_0_had() {
+        read_as("gate.verdicts.0", &[MARK[0], MARK[1], VERSION + 1, 7]);
+    }
 }
