@@ -5,12 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_compare::{Features, random_case};
 use hopcheck_engine::Audit;
 use hopcheck_faults::{Limits, Register, Tracker, stored};
-use hopcheck_model::{Op, Position, TrackedFault};
+use hopcheck_model::{Moment, Op, Position, TrackedFault};
 
 use crate::{play, store};
 
 /// A cause, and the positions at which it opened and cleared.
 type Life = (String, u64, Option<u64>);
+
+fn is_vague(moment: &Moment) -> bool {
+    moment.or_before || moment.unsure
+}
 
 fn true_lives(audits: &[Audit]) -> BTreeSet<Life> {
     let (mut open, mut lives) = (BTreeMap::<String, u64>::new(), BTreeSet::new());
@@ -50,8 +54,7 @@ fn check(seed: u64, only_narrow: bool, limits: Limits) -> usize {
         }
     }
     let life = |it: TrackedFault| {
-        let is_vague = it.cleared.iter().chain([&it.opened]).any(|at| at.or_before || at.unsure);
-        assert!(!is_vague, "seed {seed}: {it:?}");
+        assert!(!it.cleared.iter().chain([&it.opened]).any(is_vague), "seed {seed}: {it:?}");
         (it.fault.cause, it.opened.position.0, it.cleared.map(|at| at.position.0))
     };
     let faults = [tracker.register.open_faults(&[]), tracker.register.cleared_faults()].concat();
@@ -72,20 +75,74 @@ fn small_tables_have_the_history_of_an_audit_after_every_step() {
     check_many(Limits::default());
 }
 
-/// Large tables are never loaded whole, so a fault's history may be unsure. The list must not be.
-#[test]
-fn in_large_tables_the_open_faults_are_those_of_the_shards_audit() {
-    for seed in 0..100 {
-        let (entries, audits) = play(&random_case(seed, Features::default()));
-        let ((_dir, machine), limits) = (store(entries), Limits { whole: 0, ..Limits::default() });
-        let (ledger, mut tracker) = (machine.ledger(), Tracker::new(Register::default(), limits));
-        for (to, audit) in (0..).map(Position).zip(&audits).step_by(3) {
-            tracker.advance(&ledger, to, 0, &|| false).unwrap();
-            tracker.reconcile(&ledger, audit, 0).unwrap();
-            let open = tracker.register.open_faults(&[]).into_iter().map(|it| it.fault.cause);
-            let audited = audit.faults.iter().map(|it| it.cause.clone());
-            assert_eq!(BTreeSet::from_iter(open), BTreeSet::from_iter(audited), "seed {seed}");
+/// What a tracker of large tables made of the true lives.
+#[derive(Debug, Default)]
+struct Score {
+    /// The true openings and clearings after the base, and how many it put at the right step.
+    openings: [usize; 2],
+    clearings: [usize; 2],
+}
+
+/// The tracker follows probes, and gets the shards' audit only at every `AUDIT_GAP`th position.
+fn check_large(seed: u64, score: &mut Score) {
+    const AUDIT_GAP: usize = 3;
+    let (entries, audits) = play(&random_case(seed, Features::default()));
+    let ((_dir, machine), limits) = (store(entries), Limits { whole: 0, ..Limits::default() });
+    let (ledger, mut tracker) = (machine.ledger(), Tracker::new(Register::default(), limits));
+    let audits = &audits[..=(audits.len() - 1) / AUDIT_GAP * AUDIT_GAP];
+    let causes_at =
+        |at: u64| BTreeSet::from_iter(audits[at as usize].faults.iter().map(|it| it.cause.clone()));
+    let audited = || (0..audits.len() as u64).step_by(AUDIT_GAP);
+    for to in audited() {
+        tracker.advance(&ledger, Position(to), 0, &|| false).unwrap();
+        tracker.reconcile(&ledger, &audits[to as usize], 0).unwrap();
+        let open = tracker.register.open_faults(&[]).into_iter().map(|it| it.fault.cause);
+        assert_eq!(BTreeSet::from_iter(open), causes_at(to), "seed {seed}");
+    }
+    let faults = [tracker.register.open_faults(&[]), tracker.register.cleared_faults()].concat();
+    let lives = true_lives(audits);
+    for TrackedFault { fault, opened, cleared, .. } in &faults {
+        let (cause, from) = (&fault.cause, opened.position.0);
+        assert!(causes_at(from).contains(cause), "seed {seed}: {cause} didn't stand at {from}");
+        let is_true = |life: &Life| life.0 == *cause && life.1 == from;
+        assert!(is_vague(opened) || lives.iter().any(is_true), "seed {seed}: {cause} at {from}");
+        let Some(cleared) = cleared else { continue };
+        let to = cleared.position.0;
+        assert!(from <= to, "seed {seed}: {cause} cleared before it opened");
+        let is_true = |life: &Life| life.0 == *cause && life.2 == Some(to);
+        assert!(is_vague(cleared) || lives.iter().any(is_true), "seed {seed}: {cause} at {to}");
+    }
+    // Later steps and audits leave the history true to each earlier audit.
+    for at in audited() {
+        let stood = faults.iter().filter(|it| {
+            it.opened.position.0 <= at && it.cleared.as_ref().is_none_or(|it| it.position.0 > at)
+        });
+        let mut stood = Vec::from_iter(stood.map(|it| it.fault.cause.clone()));
+        stood.sort();
+        assert_eq!(stood, Vec::from_iter(causes_at(at)), "seed {seed}, position {at}");
+    }
+    for (cause, opened, cleared) in &lives {
+        let own = || faults.iter().filter(|it| it.fault.cause == *cause);
+        let names = |moment: &Moment, at: u64| !moment.or_before && moment.position.0 == at;
+        if *opened > 0 {
+            score.openings[0] += 1;
+            score.openings[1] += usize::from(own().any(|it| names(&it.opened, *opened)));
         }
+        if let Some(cleared) = *cleared {
+            score.clearings[0] += 1;
+            score.clearings[1] +=
+                usize::from(own().flat_map(|it| &it.cleared).any(|it| names(it, cleared)));
+        }
+    }
+}
+
+/// Large tables are never loaded whole, so a moment may be vague. It must say so if it is wrong.
+#[test]
+fn in_large_tables_the_history_agrees_with_every_audit_and_mostly_names_the_right_step() {
+    let mut score = Score::default();
+    (0..100).for_each(|seed| check_large(seed, &mut score));
+    for [all, right] in [score.openings, score.clearings] {
+        assert!(all > 100 && right > all * 9 / 10, "{score:?}");
     }
 }
 
@@ -130,11 +187,11 @@ fn expected_faults(seed: u64, looks: Option<usize>) -> BTreeMap<(String, Positio
 fn probes_keep_no_fault_expected_that_an_alarm_has_added_to() {
     let mut compared = 0;
     for seed in (0..200).chain([942, 1012]) {
-        let surveyed = expected_faults(seed, None);
+        let exact = expected_faults(seed, None);
         let probed = [40, usize::MAX].map(|looks| expected_faults(seed, Some(looks)));
         for (fault, _) in probed.into_iter().flatten().filter(|it| it.1) {
-            assert_ne!(surveyed.get(&fault), Some(&false), "seed {seed}: {fault:?}");
-            compared += usize::from(surveyed.contains_key(&fault));
+            assert_ne!(exact.get(&fault), Some(&false), "seed {seed}: {fault:?}");
+            compared += usize::from(exact.contains_key(&fault));
         }
     }
     assert!(compared > 10, "{compared}");
