@@ -19,7 +19,7 @@ use super::{Surroundings, emit};
 use crate::device::{Device, InterfaceKind, RouteRule, host, is_link_local};
 use crate::policy::list::{self, Entry, Outcomes, expand, unknown};
 use crate::policy::{
-    Case, Condition, Exit, Hooks, OWN, Packet, Rule, Step, TooMany, Value, Walk, both,
+    Case, Condition, Exit, Hooks, OWN, Packet, Rule, Step, TooMany, Value, Walk, Walked, both,
 };
 
 /// Returns whether the filters depend on more than the routes for the device's own addresses.
@@ -171,15 +171,15 @@ impl Filters<'_> {
         ]
     }
 
+    fn before_lookup(&self, flow: &Flow) -> Result<Walked, TooMany> {
+        self.walk(&self.device.policy.chains).run(&flow.before, &flow.packets, &Packet::default())
+    }
+
     fn all_on_arrival(&self, flows: &[Flow]) -> Result<Outcomes, TooMany> {
         let mut all = Vec::new();
         for flow in flows {
             let mut known: BTreeMap<Packet, Departures> = BTreeMap::new();
-            let walked = self.walk(&self.device.policy.chains).run(
-                &flow.before,
-                &flow.packets,
-                &Packet::default(),
-            )?;
+            let walked = self.before_lookup(flow)?;
             all.extend(expand(walked, |entry| {
                 let (Exit::Next, packet) = &entry.then else { return Ok(vec![ended(entry)]) };
                 if !known.contains_key(packet) {
@@ -204,11 +204,7 @@ impl Filters<'_> {
             self.device.addresses().filter(|it| !it.is_loopback() && !is_link_local(*it)),
         );
         for (number, flow) in flows.iter().enumerate().rev() {
-            let walked = self.walk(&self.device.policy.chains).run(
-                &flow.before,
-                &flow.packets,
-                &Packet::default(),
-            )?;
+            let walked = self.before_lookup(flow)?;
             let packets = BTreeSet::from_iter(
                 walked.iter().filter(|it| it.then.0 == Exit::Next).map(|it| &it.then.1),
             );

@@ -4,7 +4,7 @@ use hopcheck_model::{Action, Family, Match, Name};
 
 use super::actions::{self, Actions};
 use super::switch::Switch;
-use crate::policy::ranges::{Number, number};
+use crate::policy::ranges::{Number, masked_number, number};
 use crate::policy::{Case, Rule, Test, both};
 
 const DEFAULT_PRIORITY: u16 = 32768;
@@ -98,13 +98,6 @@ pub fn register(name: &str) -> Option<(Name, u32, u128)> {
 
 /// `None` for a field that the model lacks.
 fn select(field: &str, value: &str, switch: &Switch) -> Option<Vec<Case>> {
-    let masked = || {
-        let (value, mask) =
-            value.split_once('/').map_or((value, Some(u128::MAX)), |it| (it.0, number(it.1)));
-        Some((number(value)? & mask?, mask?))
-    };
-    let numeric =
-        |field: Number| masked().map(|(value, mask)| field.cases(mask, &[(value, value)]));
     let family = if field.ends_with('6') { Family::V6 } else { Family::V4 };
     let protocol = |number| both(&[family.into()], &[Case::protocol(number)]);
     Some(match field {
@@ -128,10 +121,10 @@ fn select(field: &str, value: &str, switch: &Switch) -> Option<Vec<Case>> {
         "nw_dst" | "ip_dst" | "ipv6_dst" => {
             vec![Match { dst: Some(value.parse().ok()?), ..Match::ANY }.into()]
         }
-        "nw_proto" | "ip_proto" => numeric(Number::Proto)?,
-        "tp_src" | "tcp_src" | "udp_src" | "sctp_src" => numeric(Number::Sport)?,
-        "tp_dst" | "tcp_dst" | "udp_dst" | "sctp_dst" => numeric(Number::Dport)?,
-        "ip_dscp" => numeric(Number::Dscp)?,
+        "nw_proto" | "ip_proto" => Number::Proto.equal_to(value)?,
+        "tp_src" | "tcp_src" | "udp_src" | "sctp_src" => Number::Sport.equal_to(value)?,
+        "tp_dst" | "tcp_dst" | "udp_dst" | "sctp_dst" => Number::Dport.equal_to(value)?,
+        "ip_dscp" => Number::Dscp.equal_to(value)?,
         "nw_tos" => number(value).map(|it| Number::Dscp.cases(63, &[(it >> 2, it >> 2)]))?,
         "in_port" | "in_port_oxm" => vec![Case::arriving([switch.port(value)])],
         // Before a `ct` action, a packet has none of the flags.
@@ -139,7 +132,8 @@ fn select(field: &str, value: &str, switch: &Switch) -> Option<Vec<Case>> {
             Vec::from_iter((!value.contains('+')).then(Case::default))
         }
         _ => {
-            let ((variable, shift, width), (value, mask)) = (register(field)?, masked()?);
+            let ((variable, shift, width), (value, mask)) =
+                (register(field)?, masked_number(value)?);
             vec![Test::equals(variable, (mask & width) << shift, value << shift).into()]
         }
     })

@@ -11,7 +11,7 @@ mod walk;
 use hopcheck_model::{Action, Family, Fields, Name, Prefix};
 
 pub use case::{Case, Condition, Test, both};
-pub use walk::{Exit, Packet, TooMany, Walk};
+pub use walk::{Exit, Packet, TooMany, Walk, Walked};
 
 /// The arrival port of the packets that a device sends itself.
 pub const OWN: Name = Name::new_static("");

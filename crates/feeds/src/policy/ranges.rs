@@ -42,6 +42,11 @@ impl Number {
         Match::ANY.intervals()[self as usize].last.into()
     }
 
+    /// The packets in which it is `VALUE` or `VALUE/MASK`.
+    pub fn equal_to(self, text: &str) -> Option<Vec<Case>> {
+        masked_number(text).map(|(value, mask)| self.cases(mask, &[(value, value)]))
+    }
+
     /// The packets in which its `mask` bits are in one of the ranges.
     pub fn cases(self, mask: u128, ranges: &[(u128, u128)]) -> Vec<Case> {
         let top = self.top();
@@ -70,6 +75,13 @@ pub fn holds(ranges: &[(u128, u128)], value: u128) -> bool {
 /// In decimal, or in hexadecimal after `0x`.
 pub fn number(text: &str) -> Option<u128> {
     text.strip_prefix("0x").map_or_else(|| text.parse(), |hex| u128::from_str_radix(hex, 16)).ok()
+}
+
+/// Reads `VALUE` or `VALUE/MASK` as the value's bits within the mask, and the mask.
+pub fn masked_number(text: &str) -> Option<(u128, u128)> {
+    let (value, mask) =
+        text.split_once('/').map_or((text, Some(u128::MAX)), |it| (it.0, number(it.1)));
+    Some((number(value)? & mask?, mask?))
 }
 
 /// By its number or its name in `/etc/protocols`.

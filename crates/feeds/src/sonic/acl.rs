@@ -7,7 +7,7 @@ use hopcheck_model::{Action, Family, Masked, Match, Name};
 use super::database::{Database, Row};
 use super::ports_above;
 use crate::device::Device;
-use crate::policy::ranges::{Number, holds, number};
+use crate::policy::ranges::{Number, holds, masked_number, number};
 use crate::policy::{self, Case, Hooks, Rule, Step, both};
 
 /// The first packet of a TCP flow has only this flag.
@@ -112,13 +112,6 @@ fn rule(
 
 /// `None` for a field that the model lacks.
 fn select(field: &str, value: &str, row: &Row) -> Option<Vec<Case>> {
-    let masked = || {
-        let (value, mask) =
-            value.split_once('/').map_or((value, Some(u128::MAX)), |it| (it.0, number(it.1)));
-        Some((number(value)? & mask?, mask?))
-    };
-    let numeric =
-        |field: Number| masked().map(|(value, mask)| field.cases(mask, &[(value, value)]));
     let range = |field: Number| {
         value.split_once('-').and_then(|(first, last)| {
             Some(field.cases(u128::MAX, &[(number(first)?, number(last)?)]))
@@ -136,14 +129,14 @@ fn select(field: &str, value: &str, row: &Row) -> Option<Vec<Case>> {
     Some(match field {
         "src_ip" | "src_ipv6" => vec![Match { src: address()?, ..Match::ANY }.into()],
         "dst_ip" | "dst_ipv6" => vec![Match { dst: address()?, ..Match::ANY }.into()],
-        "ip_protocol" | "next_header" => numeric(Number::Proto)?,
-        "l4_src_port" => numeric(Number::Sport)?,
-        "l4_dst_port" => numeric(Number::Dport)?,
+        "ip_protocol" | "next_header" => Number::Proto.equal_to(value)?,
+        "l4_src_port" => Number::Sport.equal_to(value)?,
+        "l4_dst_port" => Number::Dport.equal_to(value)?,
         "l4_src_port_range" => range(Number::Sport)?,
         "l4_dst_port_range" => range(Number::Dport)?,
-        "dscp" => numeric(Number::Dscp)?,
+        "dscp" => Number::Dscp.equal_to(value)?,
         "tcp_flags" => {
-            let (flags, mask) = masked()?;
+            let (flags, mask) = masked_number(value)?;
             let is_tcp = [row.get("ip_protocol"), row.get("next_header")].contains(&"6");
             is_tcp
                 .then(|| Vec::from_iter(holds(&[(flags, flags)], SYN & mask).then(Case::default)))?

@@ -110,12 +110,7 @@ async fn trust(
     let (office, named) = (serving.office, order.switches.clone());
     office.call(move |leader| leader.set_trust(order)).await??;
     let trusted = office.call(|leader| leader.status().trusted).await?;
-    // The leader's entries were proposed in an earlier round, so they are durable once this one is.
-    serving
-        .node
-        .log
-        .propose(office.term, hopcheck_ledger::Entry::Notices(Vec::new()).encode())
-        .await?;
+    serving.flush().await?;
     Ok(trusted.iter().filter(|it| named.contains(&it.switch)).map(line).collect())
 }
 

@@ -104,6 +104,14 @@ impl<S> Serving<'_, S> {
         Ok(crate::process::blocking(move || read(&ledger)).await.map_err(|_| Stop::Retry)??)
     }
 
+    /// Returns once what the leader logged in an earlier call is durable: it was proposed ahead of
+    /// this empty entry.
+    pub async fn flush(&self) -> Result<(), Stop> {
+        let empty = hopcheck_ledger::Entry::Notices(Vec::new());
+        self.node.log.propose(self.office.term, empty.encode()).await?;
+        Ok(())
+    }
+
     /// Has one replica of every shard answer, all at one position.
     pub async fn ask(&self, question: Question) -> Result<Responses, Stop> {
         if self.node.ledger.head().is_loading() {

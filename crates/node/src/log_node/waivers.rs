@@ -45,12 +45,7 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
     let (waivers, now_us) =
         office.call(|it: &mut Leader| (it.waivers().to_vec(), it.now_us())).await?;
     if concerned.is_some() {
-        // The leader's entry was proposed in an earlier round, so it is durable once this one is.
-        serving
-            .node
-            .log
-            .propose(office.term, hopcheck_ledger::Entry::Notices(Vec::new()).encode())
-            .await?;
+        serving.flush().await?;
     }
     let shown =
         waivers.iter().filter(|waiver| concerned.as_ref().is_none_or(|id| *id == waiver.id));
