@@ -283,6 +283,12 @@ fn an_nftables_verdict_does_not_hide_an_unknown_statement() {
         "unmodelled {proto:6,dport:2}",
     ];
     assert_eq!(nft(&rules), wanted);
+    // An `accept` matters only ahead of a rule that would drop the packet.
+    let rules = [
+        ("main", json!([xt("conntrack"), port(1), {"accept": null}])),
+        ("main", json!([port(1), {"drop": null}])),
+    ];
+    assert!(nft(&rules).contains(&"unmodelled {proto:6,dport:1}".to_owned()));
 }
 
 #[test]
@@ -326,6 +332,8 @@ fn sonic_keys_and_parallel_lists() {
         "INTF_TABLE:Ethernet4:10.0.0.0/31": {},
         "ROUTE_TABLE:Vrf1:2001:db8::5/64": {"blackhole": "true"},
         "ROUTE_TABLE:10.1.0.0/16": {"nexthop": "10.0.0.1,10.0.0.3", "ifname": ",Ethernet4"},
+        "ROUTE_TABLE:10.3.0.0/16": {"nexthop": "10.0.0.1", "ifname": ""},
+        "ROUTE_TABLE:10.4.0.0/16": {"nexthop": "10.0.0.1", "ifname": "Ethernet4"},
         "ROUTE_TABLE:10.2.0.9": {"value": {"nexthop_group": "g"}},
         "NEXTHOP_GROUP_TABLE:g": {"nexthop": "", "ifname": "Ethernet8,Ethernet4"},
         "SOME_NEW_TABLE:t:r": {}});
@@ -333,9 +341,12 @@ fn sonic_keys_and_parallel_lists() {
         "default 10.0.0.0/32 deliver",
         "default 10.1.0.0/16 deliver",
         "default 10.2.0.9/32 {ports:[Ethernet4,Ethernet8]}",
+        "default 10.3.0.0/16 deliver",
+        "default 10.4.0.0/16 {ports:[Ethernet4]}",
         "Vrf1 2001:db8::/64 discard",
         "unmodelled {}",
         "unmodelled {vrf:default,dst:10.1.0.0/16}",
+        "unmodelled {vrf:default,dst:10.3.0.0/16}",
     ];
     assert_eq!(tables(&read(Format::Sonic, &[("r.json", &database.to_string())]), "r"), wanted);
 }

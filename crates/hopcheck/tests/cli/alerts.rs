@@ -18,6 +18,12 @@ fn deliver(switch: &str, dst: &str) -> String {
     change(switch, 0, &[json!({"op": "set_route", "dst": dst, "action": "deliver"})])
 }
 
+fn waive_black_hole(cluster: &Cluster, dst: &str) {
+    let matching = json!({ "dst": dst }).to_string();
+    let flags = ["--kind", "black_hole", "--match", &matching, "--reason", "known", "--for", "1h"];
+    cluster.run("waive", &flags, "").exits(0);
+}
+
 /// Makes a fault that pages after all earlier ones would have, and returns the others that did.
 fn others_that_paged(cluster: &Cluster, pager: &mut Pager) -> Vec<String> {
     // An alarm may need a few rounds, and each of these takes at least one.
@@ -40,17 +46,7 @@ fn an_alert_fires_for_a_fault_that_lasts_and_is_resolved_by_the_next_leader() {
     meant["expect"] = json!([{"kind": "black_hole"}]);
     cluster.submit(&meant.to_string()).exits(0);
     cluster.submit(&null("spine1", 4, "10.1.2.3")).exits(1);
-    let waiver = [
-        "--kind",
-        "black_hole",
-        "--match",
-        r#"{"dst": "10.1.2.3"}"#,
-        "--reason",
-        "known",
-        "--for",
-        "1h",
-    ];
-    cluster.run("waive", &waiver, "").exits(0);
+    waive_black_hole(&cluster, "10.1.2.3");
     cluster.submit(&null("spine1", 5, "10.1.2.4")).exits(1);
     assert_eq!(lives(&cluster, &[]).len(), 3);
 
@@ -134,10 +130,7 @@ fn what_is_left_of_a_change_pages_when_its_witness_is_mended_or_waived() {
         let verdict = cluster.submit(&change("tor1", 1, &dsts.map(|dst| route(dst, &[])))).json();
         let shown = verdict[0]["violations"][0]["header"]["dst"].as_str().unwrap();
         if waives {
-            let matching = json!({ "dst": shown }).to_string();
-            let flags =
-                ["--kind", "black_hole", "--match", &matching, "--reason", "r", "--for", "1h"];
-            cluster.run("waive", &flags, "").exits(0);
+            waive_black_hole(&cluster, shown);
         } else {
             cluster.submit(&delete("tor1", 2, shown)).exits(0);
         }
@@ -151,17 +144,7 @@ fn what_is_left_of_a_change_pages_when_its_witness_is_mended_or_waived() {
 fn a_brief_finding_pages_no_one_even_beside_a_waived_fault_with_its_cause() {
     let cluster = Cluster::fabric(&[]);
     Pager::of(&cluster, "1h");
-    let flags = [
-        "--kind",
-        "black_hole",
-        "--match",
-        r#"{"dst": "10.1.2.1"}"#,
-        "--reason",
-        "r",
-        "--for",
-        "1h",
-    ];
-    cluster.run("waive", &flags, "").exits(0);
+    waive_black_hole(&cluster, "10.1.2.1");
     cluster.submit(&change("spine1", 1, &[route("10.1.2.1", &[])])).exits(0);
     cluster.submit(&change("spine1", 2, &[route("10.1.2.2", &[])])).exits(1);
     cluster.submit(&change("spine1", 3, &[route("10.1.2.2", &["t2"])])).exits(0);
@@ -200,17 +183,7 @@ fn a_prefix_that_is_lost_everywhere_pages_until_a_waiver_retires_it() {
     cluster.run("audit", &[], "").exits(0);
     let alert = pager.until("firing", "tor2 has lost a destination that was reachable");
     assert_eq!(alert["annotations"]["destinations"], "10.1.2.0/24");
-    let flags = [
-        "--kind",
-        "black_hole",
-        "--match",
-        r#"{"dst": "10.1.2.0/24"}"#,
-        "--reason",
-        "r",
-        "--for",
-        "1h",
-    ];
-    cluster.run("waive", &flags, "").exits(0);
+    waive_black_hole(&cluster, "10.1.2.0/24");
     assert_eq!(pager.until("resolved", "")["labels"], alert["labels"]);
 }
 

@@ -118,7 +118,9 @@ fn a_base_with_a_bad_line_loads_nothing_and_can_be_loaded_again() {
     assert_eq!(loaded.json()[0]["operations"], 60_009);
     // The report that was refused meanwhile is still missing.
     assert_eq!(cluster.run("audit", &[], "").exits(3).stdout, "");
-    assert_eq!(cluster.submit(&loop_at_spine(1)).exits(1).json()[0]["result"], "unsafe");
+    cluster.submit(&change("spine1", 1, &[])).exits(0);
+    cluster.run("audit", &[], "").exits(0);
+    assert_eq!(cluster.submit(&loop_at_spine(2)).exits(1).json()[0]["result"], "unsafe");
 }
 
 #[test]

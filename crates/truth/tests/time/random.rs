@@ -114,7 +114,7 @@ pub struct Counts {
     /// Late findings that no true state had, but that stood in an order which gives the same reports.
     /// Those with an unsure cycle aren't counted.
     within_clock_error: usize,
-    /// Late findings that say that their cycle is unsure.
+    /// Such findings that say that their cycle is unsure.
     unsure_cycles: usize,
     /// In the order that the clocks give.
     pub missed: Vec<u64>,
@@ -175,8 +175,8 @@ pub fn run_traces(
         counts.clock += unknown(Reason::Clock);
         counts.late += log.notices.iter().filter(|it| it.0.late).count();
         counts.withdrawn += log.notices.iter().filter(|it| !it.0.withdrawn.is_empty()).count();
-        counts.within_clock_error += excused;
-        counts.unsure_cycles += log.notices.iter().filter(|it| it.0.unsure_cycle).count();
+        counts.within_clock_error += excused[0];
+        counts.unsure_cycles += excused[1];
         counts.phantoms.extend(tally.phantoms.iter().map(|_| seed));
         counts.missed.extend(std::iter::repeat_n(seed, missed));
         counts.truly_missed.extend(tally.missed.iter().map(|_| seed));

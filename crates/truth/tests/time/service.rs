@@ -416,9 +416,14 @@ impl Trace {
     }
 
     /// Takes from the phantoms the late findings that are real up to the clock error, and counts those
-    /// that don't say so.
-    pub fn excuse_late_findings(&self, log: &Log, tally: &mut Tally, clock_error_us: u64) -> usize {
-        let (alarms, mut count) = (self.alarms(log), 0);
+    /// that don't say so and those that do.
+    pub fn excuse_late_findings(
+        &self,
+        log: &Log,
+        tally: &mut Tally,
+        clock_error_us: u64,
+    ) -> [usize; 2] {
+        let (alarms, mut counts) = (self.alarms(log), [0; 2]);
         tally.phantoms.retain(|&alarm| {
             let witness = alarms[alarm].witness;
             let has_it = |it: &&Notice| it.violations.iter().any(|it| std::ptr::eq(it, witness));
@@ -426,11 +431,11 @@ impl Trace {
                 let changes = self.changes.iter().map(|it| &it.0);
                 let is_excused =
                     may_have_stood(self.oracle(), changes, (notice, witness), clock_error_us);
-                count += usize::from(is_excused && !notice.unsure_cycle);
+                counts[usize::from(notice.unsure_cycle)] += usize::from(is_excused);
                 !is_excused
             })
         });
-        count
+        counts
     }
 
     pub fn tally(&self, log: &Log, clock_error_us: u64) -> Tally {

@@ -214,6 +214,7 @@ fn try_seed(seed: u64, tally: &mut Tally) {
             is_to_itself || crossings > 1 && (probe.port.is_none() || installed.contains("nft"))
         };
         if model.trace(&probe.packet()).paths.iter().any(is_unfit) {
+            tally.unsent += 1;
             continue;
         }
         match probe.port {

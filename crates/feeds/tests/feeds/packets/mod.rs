@@ -92,6 +92,8 @@ struct Tally {
     delivered: usize,
     dropped: usize,
     unknown: usize,
+    /// Those that weren't sent, since the model gives them a path that a probe can't test.
+    unsent: usize,
 }
 
 impl Tally {
@@ -139,12 +141,13 @@ impl Tally {
 
     /// Fails if the probes say little.
     fn report(&self, name: &str) {
-        let Tally { delivered, dropped, unknown } = *self;
+        let Tally { delivered, dropped, unknown, unsent } = *self;
         let all = delivered + dropped + unknown;
         let share = 100.0 * unknown as f64 / all as f64;
         println!(
-            "{name}: {all} probes, {delivered} delivered, {dropped} dropped, {unknown} unknown ({share:.1}%)"
+            "{name}: {all} probes, {delivered} delivered, {dropped} dropped, {unknown} unknown ({share:.1}%), {unsent} more unsent"
         );
         assert!(delivered > all / 10 && dropped > all / 10 && unknown < all / 3);
+        assert!(unsent < all / 10);
     }
 }
