@@ -18,4 +18,4 @@ pub use leader::{
     Responses, Settings, Tag, Weights, has_base,
 };
 pub use map::ShardId;
-pub use replica::{Lack, Replica};
+pub use replica::{Clock, Lack, Replica, Totals};

@@ -16,11 +16,13 @@
 //! | `intents` | the findings of declared intents |
 //! | `overlay` | which classes a step bears on by way of tunnels and other rewrites |
 //! | `audit` | what stands, by root cause |
+//! | `decision` | how a step was decided, for operators |
 //! | `hurry` | judging a step only if that is quick |
 //! | `meet`, `together`, `diff` | what the gate, plans and `diff` ask |
 
 mod audit;
 mod chart;
+mod decision;
 mod diff;
 mod doubt;
 mod engine;
@@ -39,6 +41,7 @@ mod together;
 mod walk;
 
 pub use audit::{Audit, Watch, Ways};
+pub use decision::{Decision, Method, Odometer};
 pub use diff::Diff;
 pub use doubt::{Among, Detour, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
 pub use engine::Engine;

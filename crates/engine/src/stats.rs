@@ -86,6 +86,12 @@ hits! {
     misfit_opens_the_fence,
     /// The same, with a `deliver` just before the home too.
     misfit_handed_over,
+    /// A sketch was made to judge a step.
+    sketches,
+    /// The exact core was given a class, or one header of it, to judge a step.
+    exact_classes,
+    /// A class was looked at for one intent.
+    intent_classes,
     /// A sketch of one class ruled out every kind.
     sketched_class,
     /// Some of the ports that a route kept already led to all that those that came or went do.

@@ -33,6 +33,9 @@ pub struct Status {
     pub unmodelled_switches: u64,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
+    /// Summed over the replicas that there are now, each since it was built.
+    #[serde(default)]
+    pub decided: Vec<Decided>,
     /// How many changes are held. `held` lists the first thousand.
     pub held_count: u64,
     pub held: Vec<HeldStatus>,
@@ -97,6 +100,39 @@ pub struct ShardStatus {
     pub rules: u64,
     pub classes: u64,
     pub replicas: Vec<ReplicaStatus>,
+    /// Of the last five to ten minutes, slowest first.
+    #[serde(default)]
+    pub slowest: Vec<SlowStep>,
+}
+
+/// The steps that one method decided.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Decided {
+    pub method: String,
+    pub steps: u64,
+    pub seconds: f64,
+}
+
+/// A step that one replica took long to judge, and the sizes that say why.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowStep {
+    /// Of its first change. An edit of the network or of the intents may have none.
+    pub switch: Option<Name>,
+    pub seq: Option<Seq>,
+    /// `None` for the gate and for dry runs, which judge a step before it has one.
+    pub position: Option<Position>,
+    pub took_us: u64,
+    pub age_s: u64,
+    pub method: String,
+    pub charts_drawn: u64,
+    pub sketches: u64,
+    /// Those that were looked at one by one.
+    pub classes: u64,
+}
+
+impl SlowStep {
+    /// For each shard.
+    pub const KEPT: usize = 5;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -129,6 +129,9 @@ pub struct Usage {
     /// Prefixes in key order that each stand for an equal share of the recent narrow steps. Empty
     /// until there have been enough.
     pub spread: Vec<KeyRange>,
+    /// Since it was built.
+    pub decided: Vec<super::Decided>,
+    pub slowest: Vec<super::SlowStep>,
 }
 
 /// Something that one replica of each shard is asked, all at the same position.

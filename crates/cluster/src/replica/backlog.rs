@@ -10,6 +10,8 @@ use hopcheck_engine::Engine;
 use hopcheck_ledger::Placed;
 use hopcheck_model::{Judgement, Position, Step};
 
+use super::Decisions;
+
 /// Room that a storm has needed is given back once the backlog is smaller than this.
 const KEPT_BYTES: usize = 256 << 10;
 
@@ -68,6 +70,7 @@ impl Backlog {
     pub fn judge(
         &mut self,
         engine: &mut Engine,
+        decisions: &mut Decisions,
         is_wanted: impl Fn(Position) -> bool,
     ) -> Vec<(Position, Judgement)> {
         let Some(&first) = self.left.iter().find(|&&left| is_wanted(left)) else {
@@ -86,7 +89,9 @@ impl Backlog {
         let again = |(applied, step): (&mut Applied, &Arc<Step>)| {
             if applied.is_left && is_wanted(applied.position) {
                 applied.is_left = false;
-                return Some((applied.position, engine.judge(step)));
+                let judge = |engine: &mut Engine| Some(engine.judge(step));
+                let judgement = decisions.watch(engine, (Some(applied.position), step), judge)?;
+                return Some((applied.position, judgement));
             }
             engine.apply(step);
             None

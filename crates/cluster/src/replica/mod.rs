@@ -6,6 +6,7 @@
 //! holds when replicas share the work too, since it can go back for the steps that it left.
 
 mod backlog;
+mod decisions;
 mod heat;
 mod mirror;
 mod rewinds;
@@ -19,6 +20,8 @@ use hopcheck_model::{Judgement, Key, Op, Position, Prefix, Step, Targets};
 use hopcheck_rewind::{History, Rewind};
 
 use self::backlog::Backlog;
+use self::decisions::Decisions;
+pub use self::decisions::{Clock, Totals};
 use self::heat::Heat;
 pub use self::mirror::Lack;
 use self::trial::Ahead;
@@ -50,6 +53,7 @@ pub struct Replica {
     /// While it mirrors more for a trial, what it mirrored before.
     lasting_mirrors: Option<Targets>,
     heat: Heat,
+    decisions: Decisions,
     /// Since the last [`Usage`].
     effort: u64,
     /// The cuts for that, and the weight at which they were worked out.
@@ -57,8 +61,9 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// `engine` holds the tables at `position`, through which all verdicts are stored.
-    pub fn new(engine: Engine, position: Position) -> Self {
+    /// `engine` holds the tables at `position`, through which all verdicts are stored. `clock`
+    /// only times steps, for operators.
+    pub fn new(engine: Engine, position: Position, clock: Clock) -> Self {
         Self {
             engine,
             ahead: Ahead::default(),
@@ -72,6 +77,7 @@ impl Replica {
             lack: None,
             lasting_mirrors: None,
             heat: Heat::default(),
+            decisions: Decisions::new(clock),
             effort: 0,
             cuts: (Vec::new(), 0),
         }
@@ -152,7 +158,7 @@ impl Replica {
                 Response::Review(self.history.review(&mut self.engine, review))
             }
             Question::AuditIntents => Response::Audit(self.engine.audit_intents()),
-            Question::Try(trial) => self.ahead.run(&mut self.engine, trial),
+            Question::Try(trial) => self.ahead.run(&mut self.engine, trial, &mut self.decisions),
             Question::Plan(script) => Response::Planned(script.run(&mut self.engine)),
             Question::Audit => Response::Audit(self.engine.audit()),
         });
@@ -180,7 +186,14 @@ impl Replica {
             effort: std::mem::take(&mut self.effort) as f32 / seconds,
             load,
             spread,
+            decided: self.decisions.totals().by_method(),
+            slowest: self.decisions.slowest(self.engine.network()),
         })
+    }
+
+    /// What has been decided since the last call.
+    pub fn take_decided(&mut self) -> Totals {
+        self.decisions.take_new()
     }
 
     /// If the step may be slow to judge, the answers so far first go to `send`.
@@ -214,7 +227,7 @@ impl Replica {
                 send(FromReplica::Judged(self.untold()));
             }
             let (history, engine) = (&mut self.history, &mut self.engine);
-            let judgement = match share {
+            let judge = |engine: &mut Engine| match share {
                 Share::All => Some(history.judge(engine, position, step, stamp)),
                 Share::Quick => history.judge_if_quick(engine, position, step, stamp),
                 Share::Nothing => {
@@ -222,6 +235,7 @@ impl Replica {
                     None
                 }
             };
+            let judgement = self.decisions.watch(engine, (Some(position), step), judge);
             if let Some(undo) = &undo {
                 self.backlog.push(position, encoded, undo, judgement.is_none());
             }
@@ -237,7 +251,7 @@ impl Replica {
         send: &mut impl FnMut(FromReplica),
     ) {
         self.ahead.take_back(&mut self.engine);
-        let judged = self.backlog.judge(&mut self.engine, is_wanted);
+        let judged = self.backlog.judge(&mut self.engine, &mut self.decisions, is_wanted);
         let Some(&(first, _)) = judged.first() else { return };
         self.exceptions.extend(judged.into_iter().filter(|(_, it)| is_exception(it)));
         self.exceptions.make_contiguous().sort_by_key(|(position, _)| *position);

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use hopcheck_engine::{Depth, Engine};
 use hopcheck_model::{Footprint, Judgement, Network, Step};
 
+use super::Decisions;
 use crate::message::{Packed, Response, Role, Trial, Tried};
 
 /// The steps that an engine has beyond its replica's position, in order.
@@ -32,7 +33,12 @@ impl Ahead {
         self.keep(0, engine);
     }
 
-    pub fn run(&mut self, engine: &mut Engine, trial: &Trial) -> Response {
+    pub fn run(
+        &mut self,
+        engine: &mut Engine,
+        trial: &Trial,
+        decisions: &mut Decisions,
+    ) -> Response {
         let (mut tried, mut doubted) = (Tried::default(), trial.intruded.clone());
         // How many of the steps that are applied are known to be the trial's.
         let mut count = 0;
@@ -82,15 +88,16 @@ impl Ahead {
                 Role::Rescreened(_) => Depth::AlarmWithin(&doubted),
                 _ => Depth::Alarm,
             };
-            let judgement = if is_wide {
-                let judgement = engine.judge_unless_slow(step, depth);
-                tried.left.extend(judgement.is_none().then_some(id));
-                judgement.unwrap_or_default()
-            } else {
+            let judgement = decisions.watch(engine, (None, step), |engine| {
+                if is_wide {
+                    return engine.judge_unless_slow(step, depth);
+                }
                 let (judgement, met) = engine.judge_and_meet(step, depth, &trial.blind_to(id));
                 tried.blinded.extend(met.map(|switch| (id, switch)));
-                judgement
-            };
+                Some(judgement)
+            });
+            tried.left.extend(judgement.is_none().then_some(id));
+            let judgement = judgement.unwrap_or_default();
             if judgement != Judgement::default() {
                 tried.exceptions.push((id, judgement));
             }

@@ -423,5 +423,5 @@ fn build(
     reads::supply(ledger, Need::Tables(assignment), take).ok()?;
     let (mut engine, position) = started?;
     engine.finish_load();
-    Some(Replica::new(engine, position))
+    Some(Replica::new(engine, position, Default::default))
 }

@@ -157,6 +157,7 @@ impl Search<'_> {
             return;
         }
         self.walker.sketcher.pace.spend(CLASS_VISITS);
+        self.walker.hits.intent_classes += 1;
         let attempt = |piece: &Class, steps| {
             self.is_settled(watched)
                 || self.attempt(piece, watched, &changed, steps)

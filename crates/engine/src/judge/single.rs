@@ -79,7 +79,8 @@ impl<'a> Judge<'a> {
         changes: &Changes,
         variant: Variant<'s>,
     ) -> Sketch<'s> {
-        let Walker { sketcher, fans, .. } = &mut *self.walker;
+        let Walker { sketcher, fans, hits, .. } = &mut *self.walker;
+        hits.sketches += 1;
         sketcher.tidy(&self.plane.settings);
         Sketch::new(sketcher, fans, class, &changes.rerouted, variant)
     }
@@ -110,6 +111,7 @@ impl<'a> Judge<'a> {
         for kind in kinds.when(!self.plane.delta.edited).members() {
             for part in &parts {
                 self.with_one_header(part, kind, |judge, one, kinds| {
+                    judge.walker.hits.exact_classes += 1;
                     judge.nearby(one, &changed_switches(one), kinds);
                     judge.walker.hits.glaring_fault += u64::from(judge.search.is_settled(kind));
                     if judge.search.is_over() { Break(()) } else { Continue(()) }
@@ -238,6 +240,7 @@ impl<'a> Judge<'a> {
         }
         self.walker.sketcher.stirred += 1;
         self.walker.sketcher.pace.allow_slow()?;
+        self.walker.hits.exact_classes += 1;
         let steps = self.walker.bdd.steps();
         let cuts = class.in_pieces(HALVING_FACTOR, |piece, steps| {
             self.walker.tidy(&self.plane.settings);

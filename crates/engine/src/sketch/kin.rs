@@ -214,6 +214,7 @@ impl Walker {
         let plane = head.plane;
         let (mut holes, mut may_refine): (Option<Vec<Dest>>, _) = (None, true);
         loop {
+            self.hits.sketches += 1;
             self.sketcher.tidy(&plane.settings);
             let variant = Variant {
                 detail: holes.as_deref().map_or(Detail::Rough, Detail::Without),

@@ -5,6 +5,7 @@ mod agent;
 mod alerts;
 mod blind;
 mod check;
+mod decisions;
 mod faults;
 mod fleet;
 mod gate;

@@ -242,7 +242,7 @@ impl Fetcher {
         if !intents.is_empty() {
             engine.apply(&Step { intents: Some(intents), ..Step::default() });
         }
-        Ok(Replica::new(engine, position))
+        Ok(Replica::new(engine, position, super::metrics::uptime))
     }
 
     /// Lets this verifier's replicas hold one copy of a network between them.

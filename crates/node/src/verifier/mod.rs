@@ -46,7 +46,7 @@ pub async fn run_verifier(config: Config, name: &str) -> anyhow::Result<()> {
     // Nobody dials a verifier. Holding its port keeps a second one of this name from starting.
     let _port = transport.listen(own).await?;
     let uplink = Uplink::open(transport.clone(), &config, VERIFIER_SERVICE);
-    let vitals = Arc::new(Vitals { directory: uplink.directory(), replicas: 0.into() });
+    let vitals = Arc::new(Vitals::new(uplink.directory()));
     let threads = own.threads.unwrap_or_else(|| default_threads(&config, own));
     let verifier = Verifier {
         report: Report {
@@ -135,6 +135,7 @@ impl Verifier {
                     self.fetcher.clone(),
                     builders.clone(),
                     self.copies.clone(),
+                    self.vitals.clone(),
                 )?;
                 self.leader.iter().for_each(|leader| worker.send(Order::Follow(leader.clone())));
                 self.workers.insert(assignment.shard, worker);

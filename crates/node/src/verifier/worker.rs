@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::audits::{Audited, Auditor};
 use super::fetch::{CaughtUp, Fetcher};
+use super::metrics::Vitals;
 use super::rewinding::Pacer;
 use super::upstream::Upstream;
 use crate::process::{in_background, spawn_thread};
@@ -40,12 +41,14 @@ impl Worker {
         fetcher: Fetcher,
         builders: Option<Arc<Semaphore>>,
         copies: Arc<Semaphore>,
+        vitals: Arc<Vitals>,
     ) -> std::io::Result<Self> {
         let (orders, queued) = mpsc::unbounded_channel();
         let dropped = Arc::<AtomicBool>::default();
         let fetcher = fetcher.until(dropped.clone());
         let auditor = Auditor::new(copies, orders.downgrade());
-        let task = async move { _ = run(assignment, fetcher, builders, auditor, queued).await };
+        let task =
+            async move { _ = run(assignment, fetcher, builders, auditor, &vitals, queued).await };
         spawn_thread(format!("shard-{}", assignment.shard.0), STACK_BYTES, task)?;
         Ok(Self { assignment, orders, dropped })
     }
@@ -72,6 +75,7 @@ async fn run(
     mut fetcher: Fetcher,
     builders: Option<Arc<Semaphore>>,
     mut auditor: Auditor,
+    vitals: &Vitals,
     mut orders: mpsc::UnboundedReceiver<Order>,
 ) -> Option<()> {
     let mut upstream = Upstream::new(assignment.shard);
@@ -163,6 +167,7 @@ async fn run(
             None => usage_due.as_mut().reset(Instant::now() + USAGE),
         }
         meter.end();
+        vitals.count(&replica.take_decided());
         if must_follow {
             upstream.send(replica.usage(0.0, f32::INFINITY));
             upstream.send(replica.follow());

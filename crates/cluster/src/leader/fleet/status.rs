@@ -1,10 +1,13 @@
 //! The fleet's part of `hopcheck status`.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
 use hopcheck_model::{Key, Network};
 
 use super::Fleet;
 use super::shard::{Duty, Replica, Shard};
-use crate::message::{NodeStatus, ReplicaStatus, ShardStatus, Status};
+use crate::message::{Decided, NodeStatus, ReplicaStatus, ShardStatus, SlowStep, Status, Usage};
 
 impl Fleet {
     /// Whether every shard has a replica that has caught up.
@@ -33,6 +36,7 @@ impl Fleet {
             status.unmodelled_switches = status.unmodelled_switches.max(usage.unmodelled_switches);
         }
         status.shards = self.shards.iter().map(|it| self.shard_status(it, network)).collect();
+        status.decided = decided(self.shards.iter().flat_map(usages));
         for (name, verifier) in &self.verifiers {
             let replicas = self.shards.iter().flat_map(|shard| &shard.replicas);
             let mut own = replicas.filter(|replica| replica.verifier == *name);
@@ -75,8 +79,35 @@ impl Fleet {
             rules: shard.usage().map_or(0, |usage| usage.rules),
             classes: shard.usage().map_or(0, |usage| usage.classes),
             replicas: shard.replicas.iter().map(replica_status).collect(),
+            slowest: slowest(shard),
         }
     }
+}
+
+fn usages(shard: &Shard) -> impl Iterator<Item = &Usage> {
+    shard.replicas.iter().filter_map(|replica| replica.usage.as_ref())
+}
+
+fn decided<'a>(usages: impl Iterator<Item = &'a Usage>) -> Vec<Decided> {
+    let mut sums: Vec<Decided> = Vec::new();
+    for more in usages.flat_map(|usage| &usage.decided) {
+        match sums.iter_mut().find(|sum| sum.method == more.method) {
+            Some(sum) => {
+                (sum.steps, sum.seconds) = (sum.steps + more.steps, sum.seconds + more.seconds)
+            }
+            None => sums.push(more.clone()),
+        }
+    }
+    sums
+}
+
+/// A step that several replicas have judged is listed once.
+fn slowest(shard: &Shard) -> Vec<SlowStep> {
+    let mut steps = Vec::from_iter(usages(shard).flat_map(|usage| &usage.slowest));
+    steps.sort_by_key(|step| Reverse(step.took_us));
+    let mut listed = BTreeSet::new();
+    steps.retain(|&step| listed.insert((step.position, &step.switch, step.seq)));
+    steps.into_iter().take(SlowStep::KEPT).cloned().collect()
 }
 
 fn describe(key: Key, network: &Network) -> String {

@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod agent;
 mod amend;
+mod decisions;
 mod load;
 mod read;
 mod replay;

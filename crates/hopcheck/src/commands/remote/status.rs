@@ -16,7 +16,7 @@ use std::fmt::{self, Display};
 /// Longer lists are cut short for people. `--json` has more.
 const LISTED: usize = 5;
 
-/// Show a cluster's nodes, shards, lag, stale switches and held changes
+/// Show a cluster's nodes, shards, lag, slowest changes, stale switches and held changes
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -66,6 +66,7 @@ impl Display for Overview<'_> {
         });
         let columns = ["shard", "destinations", "state", "rules", "classes", "replicas"];
         writeln!(f, "\n{}", table(columns, shards))?;
+        super::decisions::write(f, self.0)?;
         self.switches(f)
     }
 }
@@ -173,6 +174,9 @@ fn replica(replica: &ReplicaStatus) -> String {
     }
 }
 
-fn table<const N: usize>(columns: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+pub(super) fn table<const N: usize>(
+    columns: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> String {
     Table::new().load_preset(presets::NOTHING).set_header(columns).add_rows(rows).trim_fmt()
 }
