@@ -1,6 +1,6 @@
 //! Compares the engine with the from-scratch checker.
 //!
-//! A seed makes a [`Case`]: a small network, a base and some steps. [`compare`] runs it through the
+//! A seed makes a [`Case`]: a network, a base and some steps. [`compare`] runs it through the
 //! checker and through the engine in several set-ups, and [`shrink`] cuts a failing case down.
 
 mod case;

@@ -22,16 +22,16 @@ struct Args {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    const BATCH: u64 = 5000;
     let args = Args::parse();
+    let batch = if args.features.large { 40 } else { 5000 };
     // A panic of the engine is reported with its shrunk case, not for each try on the way there.
     std::panic::set_hook(Box::new(|panic| {
         static FIRST: std::sync::Once = std::sync::Once::new();
         FIRST.call_once(|| eprintln!("{panic}"));
     }));
     let (mut tally, end) = (Tally::default(), args.from + args.seeds);
-    for first in (args.from..end).step_by(BATCH as usize) {
-        let last = end.min(first + BATCH);
+    for first in (args.from..end).step_by(batch as usize) {
+        let last = end.min(first + batch);
         match compare_seeds(first..last, args.features) {
             Ok(more) => tally = tally.merge(more),
             Err(failure) => {

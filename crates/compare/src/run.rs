@@ -46,17 +46,8 @@ const CHECKER: &str = "the checker itself";
 impl Run {
     fn all_turns(&mut self, case: &Case) -> Result<(), String> {
         let mut oracle = case.oracle();
-        let plain = Settings { shortcuts: false, ..Settings::default() };
-        // In a larger network a host's few routes make a leaf, and a rack's prefix a trunk.
-        let (tiny, is_large) = (Settings::tiny(), case.network.switch_slots() > 10);
-        let small = if is_large { Settings { most_leaf_rules: 6, ..tiny } } else { tiny };
         self.place.set_up = "loading";
-        let mut set_ups = [
-            Shards::new("no shortcuts", case, plain, &[]),
-            Shards::new("default settings", case, Settings::default(), &[]),
-            Shards::new("tiny settings", case, small, &[]),
-            Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
-        ];
+        let mut set_ups = set_ups(case);
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             self.place.turn = number;
             if *way != Way::Apply {
@@ -150,6 +141,25 @@ impl Run {
         }
         Ok(())
     }
+}
+
+fn set_ups(case: &Case) -> Vec<Shards> {
+    let (default, switches) = (Settings::default(), case.network.switch_slots());
+    if switches >= 200 {
+        return vec![
+            Shards::new("default settings", case, default, &[]),
+            Shards::new("default settings, in shards", case, default, &case.cuts),
+        ];
+    }
+    // Past ten switches a host's few routes make a leaf, and a rack's prefix a trunk.
+    let tiny = Settings::tiny();
+    let small = if switches > 10 { Settings { most_leaf_rules: 6, ..tiny } } else { tiny };
+    vec![
+        Shards::new("no shortcuts", case, Settings { shortcuts: false, ..default }, &[]),
+        Shards::new("default settings", case, default, &[]),
+        Shards::new("tiny settings", case, small, &[]),
+        Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
+    ]
 }
 
 type Topics = BTreeSet<(Kind, Option<Name>)>;

@@ -2,15 +2,17 @@
 
 use crate::{Case, Way};
 use hopcheck_model::{Action, Change, Edit, Op};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// Makes the `n`th simplification of one kind. `None` if there are no more than `n`.
 type Simplify = fn(&mut Case, usize) -> Option<()>;
 
-const SIMPLIFICATIONS: [Simplify; 11] = [
+const SIMPLIFICATIONS: [Simplify; 12] = [
     |case, n| (n + 1 < case.turns.len()).then(|| case.turns.truncate(n + 1)),
     |case, n| remove([&mut case.turns], n),
     |case, n| move_first_turn_to_the_base(case).filter(|()| n == 0),
+    remove_routes_inside_a_prefix,
     |case, n| remove([&mut case.base], n),
     |case, n| remove(changes(case).map(|change| &mut change.ops), n),
     |case, n| remove(changes(case).map(|change| &mut change.expect), n),
@@ -63,6 +65,16 @@ fn move_first_turn_to_the_base(case: &mut Case) -> Option<()> {
     let changes = case.turns.remove(0).step.changes.into_iter();
     case.base
         .extend(changes.map(|change| Change::new(change.switch, Default::default(), change.ops)));
+    Some(())
+}
+
+/// Shorter prefixes come first, so that a large base loses most of its routes in a few tries.
+fn remove_routes_inside_a_prefix(case: &mut Case, n: usize) -> Option<()> {
+    let routes = case.base.iter().flat_map(|line| &line.ops).filter_map(Op::route);
+    let routes: BTreeSet<_> = routes.map(|(vrf, dst)| (dst.length(), vrf, dst)).collect();
+    let (_, vrf, around) = routes.into_iter().nth(n)?;
+    let is_inside = |op: &Op| op.route().is_some_and(|it| it.0 == vrf && around.covers(it.1));
+    case.base.iter_mut().for_each(|line| line.ops.retain(|op| !is_inside(op)));
     Some(())
 }
 

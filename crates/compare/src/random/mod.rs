@@ -7,6 +7,7 @@
 mod blind;
 mod intents;
 mod kept;
+mod large;
 mod marks;
 mod rewrites;
 mod routed;
@@ -54,6 +55,9 @@ pub struct Features {
     /// Mark the DSCP at edge ports, and let few filters read it
     #[arg(long)]
     pub marks: bool,
+    /// Use 200 to 500 switches and hundreds of prefixes, and the engine's settings in service
+    #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants"])]
+    pub large: bool,
 }
 
 const PROBES: usize = 4;
@@ -79,6 +83,8 @@ struct Draw {
     has_few_u_turns: bool,
     /// The address that is handed back and forth.
     handed_over: Option<Destination>,
+    /// If there are any, half of the changes are made on these.
+    favoured: Vec<SwitchId>,
     network: Network,
     destinations: Vec<Destination>,
     /// Matches that recur, as they do when one ACL is rolled out.
@@ -101,6 +107,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         tenants: Default::default(),
         has_few_u_turns: features.few_u_turns,
         handed_over: None,
+        favoured: Vec::new(),
         is_well_kept: seed % 3 == 2 || features.probing && seed % 3 == 1,
         rng,
         network: Network::default(),
@@ -113,7 +120,11 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         intending && !features.no_intents && !features.tiers,
         editing && !features.no_edits && !features.tiers && !features.tenants,
     );
-    if features.tiers {
+    if features.large {
+        (draw.chaos, draw.has_tiers) = (draw.chaos.min(0.3), draw.chance(0.5));
+        draw.rewriting &= features.only_rewrites;
+        draw.large();
+    } else if features.tiers {
         (draw.chaos, draw.rewriting, draw.is_well_kept) = (0.0, false, true);
         draw.tiers();
         draw.handed_over = features.handovers.then(|| draw.spare_address());
@@ -132,7 +143,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     let (network, base) = (draw.network.clone().into(), base.collect());
     let intents = if intending { draw.intents() } else { Vec::new() };
     let mut turns: Vec<Turn> = Vec::new();
-    for _ in 0..30 {
+    for _ in 0..if features.large { 60 } else { 30 } {
         turns.extend((0..if features.probing { PROBES } else { 0 }).map(|_| draw.probe()));
         turns.push(draw.turn(intending, editing));
     }
@@ -174,7 +185,13 @@ impl Draw {
     }
 
     fn switch(&mut self) -> SwitchId {
-        self.one_of(&self.switches())
+        let is_favoured = !self.favoured.is_empty() && self.chance(0.5);
+        let is_in_play = |it: &SwitchId| self.favoured.contains(it);
+        let mut switches = self.switches();
+        if is_favoured && switches.iter().any(is_in_play) {
+            switches.retain(is_in_play);
+        }
+        self.one_of(&switches)
     }
 
     fn vrf(&mut self) -> VrfId {

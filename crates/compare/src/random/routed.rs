@@ -3,7 +3,7 @@
 use super::{Destination, Draw};
 use hopcheck_model::{Action, Filter, Name, Op, Port, PortSet, SwitchId};
 use rand::prelude::*;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 impl Draw {
     fn neighbours(&self, switch: SwitchId) -> impl Iterator<Item = (&Name, SwitchId)> {
@@ -19,7 +19,8 @@ impl Draw {
         let exists = owner.index() < self.network.switch_slots();
         let mut queue = VecDeque::from_iter(exists.then_some((owner, 0)));
         while let Some((switch, distance)) = queue.pop_front() {
-            if *distances.entry(switch).or_insert(distance) == distance {
+            if let Entry::Vacant(entry) = distances.entry(switch) {
+                entry.insert(distance);
                 let next = self.neighbours(switch).filter(|(_, it)| !distances.contains_key(it));
                 queue.extend(next.map(|(_, peer)| (peer, distance + 1)));
             }

@@ -54,7 +54,13 @@ impl Draw {
     }
 
     /// Along the shortest paths to the nearest of the owners, which deliver or else discard.
-    fn route_to(&mut self, dst: Prefix, owners: &[SwitchId], at: &[SwitchId], delivers: bool) {
+    pub(super) fn route_to(
+        &mut self,
+        dst: Prefix,
+        owners: &[SwitchId],
+        at: &[SwitchId],
+        delivers: bool,
+    ) {
         self.destinations.push(Destination { vrf: VRF, prefix: dst, owner: owners[0] });
         let distances: Vec<_> = owners.iter().map(|&owner| self.distances(owner)).collect();
         let distance = |switch| distances.iter().map(|it| it[&switch]).min();
