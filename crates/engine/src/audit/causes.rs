@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{
-    End, Header, Kind, Local, Network, Path, Port, Row, Stage, SwitchId, Violation,
-};
+use hopcheck_model::{End, Header, Kind, Local, Network, Port, Row, Stage, SwitchId, Violation};
 
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Side};
@@ -39,14 +37,6 @@ impl Denier {
 }
 
 impl Cause {
-    pub fn kind(&self) -> Kind {
-        match self {
-            Cause::Cycle(_) => Kind::Loop,
-            Cause::Loss(..) | Cause::LeakedLoss(_) => Kind::BlackHole,
-            Cause::Deny(..) => Kind::Inconsistent,
-        }
-    }
-
     pub fn describe(&self, network: &Network) -> String {
         let name = |switch: &SwitchId| network.switch_name(*switch).as_str();
         match self {
@@ -250,11 +240,6 @@ impl<'a> Standing<'a> {
                 route.filter(|_| end == End::Discard && !ending.by_filter),
             ),
         }
-    }
-
-    /// A path of the header from any start.
-    pub fn path_to(&self, bdd: &Bdd, header: Header, end: End) -> Option<Path> {
-        Tracer::new(&self.analysis, bdd, header).path_to(&self.starts, |it, _| it.end == end)
     }
 
     /// `header` must be one for which the cause stands.

@@ -22,11 +22,6 @@ impl Deniers {
         deniers
     }
 
-    /// Takes up the open step's filters.
-    pub fn follow(&mut self, plane: &Plane) {
-        plane.delta.filters.iter().for_each(|it| self.note(it.switch, &it.filter, it.came));
-    }
-
     fn note(&mut self, switch: SwitchId, filter: &Filter, came: bool) {
         if filter.action == Action::Permit {
             return;

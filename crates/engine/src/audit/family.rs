@@ -11,19 +11,13 @@ use crate::walk::{Class, GuardId, Walker};
 impl<'a> Auditor<'a> {
     pub(super) fn family(&mut self, head: &Class<'a>) {
         let routes = &self.plane.routes;
-        if self.is_done() || !matches!(head.id, ClassId::Trunk(trunk) if routes.trunk(trunk).inner)
-        {
+        if !matches!(head.id, ClassId::Trunk(trunk) if routes.trunk(trunk).inner) {
             return self.single(head);
         }
         let (mut kin, mut own_sketches) = (Kin::default(), Vec::new());
         routes.visit_trunks_inside(head.dest, |id| {
-            // Another chart's region has sites of its own.
-            let is_elsewhere =
-                self.site.is_some() && self.walker.charts.is_head(routes.trunk(id).dest);
-            let is_kin = !is_elsewhere && !Kin::is_too_large(self.plane, id);
-            if !is_elsewhere {
-                if is_kin { &mut kin.trunks } else { &mut own_sketches }.push(id);
-            }
+            let is_kin = !Kin::is_too_large(self.plane, id);
+            if is_kin { &mut kin.trunks } else { &mut own_sketches }.push(id);
             kin.apart.extend((!is_kin && routes.trunk(id).inner).then_some(id));
             is_kin
         });
@@ -48,7 +42,6 @@ impl<'a> Auditor<'a> {
         );
         while let Some(takeover) =
             kin.common_takeover(&self.walker.digests, self.plane.settings.fewest_together)
-            && !self.is_done()
         {
             let (survey, group) = self.survey_kin(head, takeover.variant(), &mut kin);
             self.suspects_among(head, &survey, &Leads::default(), classes_of(&group));
@@ -81,7 +74,7 @@ impl<'a> Auditor<'a> {
                     .chain(&survey.inconsistent)
                     .any(has_many)
         };
-        let ask = |sketch: &mut Sketch| super::survey::survey(sketch, self.site.as_ref());
+        let ask = |sketch: &mut Sketch| sketch.survey();
         let question = Question { rerouted: &[], ask: &ask, is_doubtful: &is_doubtful };
         let excused = &self.excused(self.excuses, self.enough_addresses);
         self.walker.sketch_kin(head, Variant { surveys: true, excused, ..variant }, &question, kin)
@@ -105,11 +98,6 @@ impl<'a> Auditor<'a> {
         let mut cycles_seen = HashMap::<Vec<GuardId>, (Vec<Cause>, usize)>::default();
         let mut passed_over = Vec::new();
         for id in classes {
-            let seeks_cycles = || survey.cycles.is_some() && self.known_causes().is_none();
-            let has_leads = open.anywhere || !open.matches.is_empty() || !also.matches.is_empty();
-            if !(self.counts || has_leads || seeks_cycles()) {
-                return;
-            }
             let dest =
                 if id == head.id { head.dest } else { self.plane.routes.dest_and_rules(id).0 };
             let class = || if id == head.id { head.clone() } else { head.inside(id) };
@@ -125,7 +113,7 @@ impl<'a> Auditor<'a> {
                 continue;
             }
             self.walker.hits.audited_as_kin += 1;
-            if self.counts && self.plane.scope.holds(dest.first()) {
+            if self.plane.scope.holds(dest.first()) {
                 seen.into_iter().for_each(|(_, more)| *more += 1);
                 passed_over.push(dest);
             }
@@ -138,9 +126,6 @@ impl<'a> Auditor<'a> {
 
     /// Two of a survey's classes with the same answer here have the same cycles.
     fn cycle_guards(&mut self, survey: &Survey, class: &Class) -> Option<Vec<GuardId>> {
-        if self.known_causes().is_some() {
-            return Some(Vec::new());
-        }
         let cycles = survey.cycles.as_ref().filter(|cycles| !cycles.are_hidden)?;
         let mut sample = class.pick(&mut self.walker.bdd, Set::ALL).map(|_| Vec::new())?;
         for &(stage, door) in &cycles.doors {

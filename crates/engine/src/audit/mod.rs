@@ -2,20 +2,16 @@
 //!
 //! Sketches say which causes may stand in which classes, a family at a time. The exact core is run
 //! only to witness a cause that isn't known yet, or to name a few more of its addresses.
-//! A [`Watch`] keeps an audit true from step to step.
 
 mod causes;
 mod deniers;
 mod family;
 mod header;
-mod hold;
-mod quest;
 mod single;
 mod survey;
 mod tally;
-mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hopcheck_model::{Fault, Match, SwitchId, Violation};
 use serde::{Deserialize, Serialize};
@@ -27,8 +23,6 @@ use crate::store::Plane;
 use crate::walk::{Class, Walker};
 pub(crate) use causes::{Cause, Denier, Standing};
 use deniers::Deniers;
-pub(crate) use quest::{Quest, Site};
-pub use watch::{Watch, Ways};
 
 /// A fault lists at most this many of its prefixes.
 const MOST_ADDRESSES: usize = 32;
@@ -68,12 +62,6 @@ struct Auditor<'a> {
     excuses: bool,
     tally: tally::Tally,
     too_complex: Vec<String>,
-    /// Whether it names more addresses for a known cause, and counts its prefixes.
-    counts: bool,
-    /// If no other causes are sought.
-    only: Option<&'a BTreeSet<Cause>>,
-    /// What the charts have told of the classes at hand.
-    site: Option<Site>,
 }
 
 impl<'a> Auditor<'a> {
@@ -88,14 +76,7 @@ impl<'a> Auditor<'a> {
             excuses: false,
             tally: Default::default(),
             too_complex: Vec::new(),
-            counts: true,
-            only: None,
-            site: None,
         }
-    }
-
-    fn without_counts(self) -> Self {
-        Self { enough_addresses: 1, counts: false, ..self }
     }
 
     fn area(&mut self, area: &Area) {
@@ -131,10 +112,7 @@ impl<'a> Auditor<'a> {
     }
 
     fn addresses_of(&self, cause: &Cause) -> usize {
-        match self.only {
-            Some(only) if !only.contains(cause) => usize::MAX,
-            _ => self.witnesses.get(cause).map_or(0, |known| known.addresses.len()),
-        }
+        self.witnesses.get(cause).map_or(0, |known| known.addresses.len())
     }
 
     /// Records every cause that stands in the class.
@@ -158,7 +136,7 @@ impl<'a> Auditor<'a> {
         self.begin();
         self.walker.bdd.allow(steps);
         let standing = match sought {
-            Sought::Everything => self.standing(class),
+            Sought::Everything => Standing::new(self.walker, class),
             Sought::CyclesFrom(switches) => Standing::of_switches(self.walker, class, switches),
         };
         let causes = match sought {
@@ -181,8 +159,7 @@ impl<'a> Auditor<'a> {
         for (cause, set) in causes {
             let Some(header) = class.pick(bdd, set) else { continue };
             self.tally.own.insert(cause.clone());
-            let most = if self.counts { MOST_ADDRESSES } else { 1 };
-            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= most) {
+            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
                 continue;
             }
             let witness = self

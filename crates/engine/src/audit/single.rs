@@ -13,9 +13,7 @@ type Part = (Dest, Option<Match>);
 
 impl Auditor<'_> {
     pub(super) fn single(&mut self, class: &Class) {
-        if !self.is_done() {
-            self.counting(class, |auditor| auditor.by_sketches(class));
-        }
+        self.counting(class, |auditor| auditor.by_sketches(class));
     }
 
     fn by_sketches(&mut self, class: &Class) {
@@ -32,9 +30,7 @@ impl Auditor<'_> {
         let unwanted = delivered.is_some();
         let variant = Variant { unwanted, surveys: true, ..Variant::default() };
         let (mut survey, open) = self.best_survey(class, variant, self.enough_addresses);
-        if self.counts {
-            self.note_suspects(&survey, class);
-        }
+        self.note_suspects(&survey, class);
         self.probe_leads(class, &open, &mut Vec::new());
         let mut settled = Vec::new();
         let has_leads = open.anywhere || !open.matches.is_empty();
@@ -53,12 +49,7 @@ impl Auditor<'_> {
                 return self.exactly(class);
             }
         }
-        if survey.cycles.is_some() && self.site.is_some() && self.known_causes().is_none() {
-            self.probe(class);
-        }
-        if let Some(known) = self.known_causes().filter(|_| survey.cycles.is_some()) {
-            self.tally.own.extend(known.to_vec());
-        } else if let Some(cycles) = survey.cycles {
+        if let Some(cycles) = survey.cycles {
             self.look_for(class, Sought::CyclesFrom(&cycles.switches));
             if cycles.are_hidden {
                 self.hidden_cycles(class, &cycles.switches);
@@ -168,7 +159,7 @@ impl Auditor<'_> {
         let Some(header) = class.pick(&mut self.walker.bdd, Set::ALL) else { return };
         let (shown, only) =
             (class.addresses(&self.walker.bdd, Set::ALL, &header), class.only(&header));
-        let standing = self.standing(&only);
+        let standing = Standing::new(self.walker, &only);
         let causes = standing.causes(self.walker);
         self.record(&standing, causes, Some(&shown));
     }

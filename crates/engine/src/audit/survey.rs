@@ -7,8 +7,7 @@
 
 use hopcheck_model::{Match, SwitchId};
 
-use super::{Auditor, Cause, Denier, Deniers, Site};
-use crate::kinds::Kinds;
+use super::{Auditor, Cause, Denier, Deniers};
 use crate::sketch::{Leads, Sketch, Survey, Variant};
 use crate::walk::{Class, Walker};
 
@@ -50,7 +49,7 @@ impl Auditor<'_> {
         self.walker.tidy(&self.plane.settings);
         let Walker { sketcher, fans, .. } = &mut *self.walker;
         sketcher.tidy(&self.plane.settings);
-        survey(&mut Sketch::new(sketcher, fans, class, &[], variant), self.site.as_ref())
+        Sketch::new(sketcher, fans, class, &[], variant).survey()
     }
 
     /// If it `excuses` any, the deniers with `enough` addresses, sorted.
@@ -89,15 +88,4 @@ impl Auditor<'_> {
         }
         open
     }
-}
-
-/// Leaves out what the site rules out.
-pub(super) fn survey(sketch: &mut Sketch, site: Option<&Site>) -> Survey {
-    let mut survey = sketch.survey(site.and_then(|site| site.from.as_deref()));
-    if let Some(Site { kinds, .. }) = site {
-        survey.cycles.take_if(|_| !kinds.contains(Kinds::LOOP));
-        survey.causes.retain(|(cause, _)| kinds.has(cause.kind()));
-        survey.inconsistent.take_if(|_| !kinds.contains(Kinds::INCONSISTENT));
-    }
-    survey
 }

@@ -39,7 +39,6 @@
 //! | `harm`, `within`, `distances` | which defects a switch's packets, or those upstream of it, may meet |
 //! | `upstream` | the few switches from which packets may meet a fault |
 //! | `misfit`, `absorb`, `veils` | what can still be said of an address that doesn't fit |
-//! | `sites` | where root causes may stand that aren't known yet |
 
 mod absorb;
 mod booths;
@@ -56,7 +55,6 @@ mod paint;
 mod ported;
 mod ranks;
 mod sheet;
-mod sites;
 mod suspects;
 mod tolls;
 mod touch;

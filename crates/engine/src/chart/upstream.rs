@@ -54,18 +54,6 @@ pub(super) fn upstream_of(
     Some(upstream.found)
 }
 
-/// Likewise, and by the climbs of these defects.
-pub(super) fn upstream_through<'d>(
-    view: View,
-    chart: &Chart,
-    defects: impl Iterator<Item = &'d Defect> + Clone,
-    switches: impl Iterator<Item = SwitchId>,
-) -> Option<Vec<SwitchId>> {
-    let mut upstream = Upstream::new(view, chart);
-    upstream.add_through(defects, switches)?;
-    Some(upstream.found)
-}
-
 struct Upstream<'a> {
     view: View<'a>,
     chart: &'a Chart,

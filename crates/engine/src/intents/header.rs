@@ -1,6 +1,6 @@
 //! The intents that one header breaks, and from how many entries.
 
-use hopcheck_model::{Blast, Fault, Header, Must, Name, Row, Violation};
+use hopcheck_model::{Blast, Fault, Header, Must, Name, Row};
 
 use super::findings::{Case, Sought};
 use super::set::Watched;
@@ -20,18 +20,6 @@ pub(crate) fn faults_of(walker: &mut Walker, class: &Class, header: &Header) -> 
         Case { class, watched, only_new: false, rules: None }.finding(walker, ANY)
     });
     found.map(|(witness, _)| fault(witness)).collect()
-}
-
-/// Of one intent, which must be about the header, with what it demands.
-pub(crate) fn witness_of(
-    walker: &mut Walker,
-    class: &Class,
-    id: &Name,
-) -> Option<(Violation, Must)> {
-    let watched = around(class).find(|watched| watched.intent.id == *id)?;
-    let (witness, _) =
-        Case { class, watched, only_new: false, rules: None }.finding(walker, ANY)?;
-    Some((witness, watched.intent.must))
 }
 
 /// Counts those of the entries that have a finding of the intent, or for `spread`, the switches.

@@ -31,12 +31,12 @@ mod standing;
 
 use hopcheck_model::Step;
 
-pub(crate) use header::{blast, faults_of, witness_of};
+pub(crate) use header::{blast, faults_of};
 pub(crate) use listed::{Breach, Breaches};
 pub(crate) use moved::moved_classes;
 pub(crate) use search::{judge, surely_broken};
 pub(crate) use set::Intents;
-pub(crate) use standing::{audit, broken, fault};
+pub(crate) use standing::audit;
 
 use crate::store::{Plane, Side};
 use crate::walk::Fans;

@@ -34,14 +34,13 @@ pub(crate) struct Survey {
 }
 
 impl Sketch<'_> {
-    /// The sketch must be of a variant that `surveys`. It starts `from` some switches, or from all.
-    pub fn survey(&mut self, from: Option<&[SwitchId]>) -> Survey {
+    /// The sketch must be of a variant that `surveys`.
+    pub fn survey(&mut self) -> Survey {
         let (view, dest) = (self.views.after, self.class.dest);
-        let others = 0..if from.is_some() { 0 } else { view.network.switch_slots() as u32 };
-        let switches = || from.into_iter().flatten().copied().chain(others.clone().map(SwitchId));
+        let switches = || (0..view.network.switch_slots() as u32).map(SwitchId);
         // An entry's own denies make no fault, and joining them in would multiply the formulas.
         let entries = self.entry_outcomes(switches(), false);
-        self.is_whole = from.is_none();
+        self.is_whole = true;
         let mut looping = Outcome::default();
         for switch in switches() {
             if !view.network.has_switch(switch) || self.is_known_not_to_loop(switch) {
