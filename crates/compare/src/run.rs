@@ -50,10 +50,11 @@ impl Run {
         let mut set_ups = set_ups(case);
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             self.place.turn = number;
-            if *way != Way::Apply {
-                self.judge(&oracle, &mut set_ups, step, *way == Way::DryRun)?;
-            }
-            for shards in set_ups.iter_mut().filter(|_| *way == Way::Apply) {
+            // The last set-up judges every step, since those that set a scene can be the hardest.
+            let unjudged = if *way == Way::Apply { set_ups.len() - 1 } else { 0 };
+            let (applying, judging) = set_ups.split_at_mut(unjudged);
+            self.judge(&oracle, judging, step, *way == Way::DryRun)?;
+            for shards in applying {
                 self.place.set_up = shards.name;
                 shards.apply(step);
             }
