@@ -97,3 +97,10 @@ The random comparison found both of the last two, and two more. It finds more if
    1,000 are alike, and that would also spare dropping summaries when a rack's egress ACL changes.
 2. Count going back by measured time, and let a replica that only applies a step put its upkeep off.
 3. Keep policy routing that names no destination out of the zones. Now each zone makes a case of each such match.
+
+And for the released engine, from its profiles on these draws:
+
+- A switch with no U-turns that delivers is always a defect of its chart, though it is harmless where the route names two edge ports or more. That sends
+  nearly every change to the sketches, in about half of the draws: one shard of seed 16 needs 10 cores, against 0.3 with summaries.
+- Loading is stuck in two places. Outlining an ACL compares each entry with all earlier ones. Digests under filters that steer by source grow huge
+  diagrams. We bounded the second at 50 million steps, and three such draws still didn't load in 50 s, so that wasn't kept.
