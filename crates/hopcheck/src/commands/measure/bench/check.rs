@@ -113,11 +113,15 @@ impl Checked {
 
     pub fn add_labels(&mut self, network: &Network, events: &[Event], answers: &[Answer]) {
         // The cut that a gate turned a change down on isn't known, and may have lain in an upset.
-        let has_upsets = events.iter().any(|event| event.upset.is_some());
+        // It came before the position at which the change was recorded.
+        let upsets = events.iter().zip(answers).filter(|(event, _)| event.upset.is_some());
+        let first_upset = upsets.filter_map(|(_, answer)| answer.position).min();
         for ((event, answer), label) in events.iter().zip(answers).zip(labels(events, answers)) {
             self.open += usize::from(!label.is_settled());
             let wavered = answer.verdict.as_ref().is_some_and(|it| it.reason.is_some());
-            let is_right = answer.agrees_with(event, label) && (has_upsets || !wavered);
+            let is_upset =
+                first_upset.is_some_and(|first| answer.position.is_none_or(|it| it >= first));
+            let is_right = answer.agrees_with(event, label) && (is_upset || !wavered);
             if answer.result != Outcome::Unknown && !is_right {
                 self.wrong.add(network, event, answer, format_args!("its label is {label:?}"));
             }

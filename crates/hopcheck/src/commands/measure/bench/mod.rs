@@ -25,8 +25,9 @@ use trouble::{Trouble, TroubleOptions};
 ///
 /// It starts a cluster on this machine, loads the base, and replays the wave open loop, with a
 /// connection for each switch. A wait counts from when the change was due, and `unknown` counts as
-/// an endless one. Each answer is compared with the generator's, and some are decided again from
-/// scratch. Exit status: 2 if any answer is wrong, 3 if any is missing or unknown, and 0 otherwise.
+/// an endless one, unless an unmodelled rule is its reason. Each answer is compared with the
+/// generator's, and some are decided again from scratch. Exit status: 2 if any answer is wrong, 3 if
+/// any is missing or unknown, and 0 otherwise.
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct Args {

@@ -12,7 +12,7 @@ use std::fmt::{self, Display, Formatter};
 
 const ENDLESS: f64 = f64::INFINITY;
 /// In the order in which they are shown.
-const NAMES: [&str; 14] = [
+const NAMES: [&str; 15] = [
     "p99_ms",
     "longest_ms",
     "incident_p99_ms",
@@ -21,6 +21,7 @@ const NAMES: [&str; 14] = [
     "load_s",
     "memory_gib",
     "too_complex",
+    "unmodelled",
     "missing",
     "wrong",
     "rechecked",
@@ -66,6 +67,7 @@ impl Figures {
             ("load_s", number(&parts["load"]["load_s"])),
             ("memory_gib", bytes / f64::from(1 << 30)),
             ("too_complex", count(&check["unknown"]["too_complex"])),
+            ("unmodelled", count(&check["unknown"]["unmodelled"])),
             ("missing", number(&check["unanswered"])),
             ("wrong", count(&check["wrong"]) + count(&recheck["wrong"])),
             ("rechecked", count(&recheck["count"])),
