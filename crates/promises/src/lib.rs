@@ -7,6 +7,7 @@
 mod check;
 mod clients;
 mod faults;
+mod incident;
 mod record;
 mod tamper;
 mod world;
@@ -43,9 +44,10 @@ pub async fn record_local(
     hopcheck: &Path,
     dir: &Path,
     port: u16,
+    log_nodes: u8,
     load: Load,
 ) -> anyhow::Result<Record> {
-    let mut cluster = faults::Local::start(hopcheck, dir, port).await?;
+    let mut cluster = faults::Local::start(hopcheck, dir, port, log_nodes).await?;
     let stage = Stage::new(&Remote { server: cluster.server(), credential: None }, load)?;
     stage.load().await.context("can't load the base")?;
     stage.perform(faults::inflict(&mut cluster, &stage, load.length)).await?;

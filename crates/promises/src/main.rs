@@ -25,12 +25,16 @@ enum Command {
         /// The first of 50 free ports
         #[arg(long, default_value_t = 7700)]
         port: u16,
+        /// 3 or 5
+        #[arg(long, default_value_t = 3)]
+        log_nodes: u8,
         #[command(flatten)]
         run: Settings,
     },
     /// Load and check a running cluster, while something else hurts it
     ///
-    /// It must be new, with the network that `network` prints and a `clock_error_us` of 1000.
+    /// It must be new, with the network that `network` prints, a `clock_error_us` of 1000 and a
+    /// `rewind_s` of 600.
     Remote {
         #[arg(long, value_name = "ADDRESSES")]
         server: String,
@@ -80,11 +84,11 @@ async fn main() -> ExitCode {
 
 async fn run(command: Command) -> anyhow::Result<bool> {
     let record = match command {
-        Command::Run { hopcheck, port, run } => {
+        Command::Run { hopcheck, port, log_nodes, run } => {
             let beside = std::env::current_exe()?.with_file_name("hopcheck");
             let hopcheck = hopcheck.unwrap_or(beside);
             let load = run.begin()?;
-            run.keep(record_local(&hopcheck, &run.dir, port, load).await?)?
+            run.keep(record_local(&hopcheck, &run.dir, port, log_nodes, load).await?)?
         }
         Command::Remote { server, credential, run } => {
             let load = run.begin()?;

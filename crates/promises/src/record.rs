@@ -4,7 +4,7 @@
 //! a request here, it really came first. A request's id is its own index.
 
 use crate::world::Mix;
-use hopcheck_model::{Fault, Notice, Position, Verdict};
+use hopcheck_model::{Fault, Notice, Outcome, Position, Seq, Verdict};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
@@ -27,12 +27,20 @@ pub enum Event {
     Acked(Id, Position),
     /// The verdict of the request's line with this index.
     Answered(Id, usize, Box<Verdict>),
+    /// The verdict that a line got when its request was made again, under the same key.
+    Retried(Id, usize, Box<Verdict>),
     /// An entry of a watch.
     Saw(Id, Box<Verdict>),
     Noticed(Id, Box<Notice>),
     Audited(Id, Vec<Fault>),
     /// The end of any other request, with its lines of JSON.
     Replied(Id, Vec<String>),
+    /// The line about blind spots that the request's list is about to end with.
+    Incomplete(Id, String),
+    /// The cluster turned a question down.
+    Rejected(Id),
+    /// The cluster has been shown that it lacks this change of `far`, and trusts `far` no longer.
+    Blind(Seq, String),
     /// A question was given up in an outage.
     Unreachable(Id),
     /// When a timed change was really installed, in microseconds since 1970.
@@ -69,6 +77,10 @@ pub enum Way {
     /// The next `Withdrawal` ends it, before another is granted.
     BriefWaiver,
     Withdrawal,
+    /// Retires `far`, or vouches for it.
+    Trust,
+    /// Its line is a [`Search`], and the reply has all its pages.
+    Search,
     Audit,
     Faults,
     ClearedFaults,
@@ -88,6 +100,23 @@ pub enum Mode {
     Plain,
     Gated,
     DryRun,
+}
+
+/// A search of the history. Both bounds are inclusive.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Search {
+    pub switch: Option<String>,
+    pub prefix: Option<String>,
+    pub result: Option<Outcome>,
+    pub positions: Option<(Position, Position)>,
+    pub turned_down: bool,
+}
+
+impl Request {
+    /// Whether it leaves its `seq`s to the gate.
+    pub fn is_unnumbered(&self) -> bool {
+        matches!(self.way, Way::Changes { .. }) && !self.lines[0].contains("\"seq\"")
+    }
 }
 
 impl Way {
@@ -116,10 +145,16 @@ impl Record {
     }
 
     pub(crate) fn mix(&self) -> Mix {
-        match self.events.first() {
-            Some((_, Event::Loaded(mix))) => *mix,
-            _ => Mix::default(),
-        }
+        self.loaded().1
+    }
+
+    /// The event that says that the base is loaded, and its mix.
+    pub(crate) fn loaded(&self) -> (usize, Mix) {
+        let loaded = self.iter().find_map(|(index, event)| match event {
+            Event::Loaded(mix) => Some((index, *mix)),
+            _ => None,
+        });
+        loaded.unwrap_or_default()
     }
 
     pub(crate) fn requests(&self) -> impl DoubleEndedIterator<Item = (Id, &Request)> {

@@ -97,9 +97,53 @@ const LIES: &[(&str, Promise, Lie)] = &[
         alter(record, |it| it.client == "gate3", deny)
     }),
     ("a part of an atomic step is missing", Promise::Atomic, |record| {
-        let is_second =
-            |it: &Verdict| it.meta.as_ref().is_some_and(|it| it.json().ends_with(",1]"));
+        let is_second = |it: &Verdict| {
+            it.switch.as_deref() == Some("leaf6")
+                && it.meta.as_ref().is_some_and(|it| it.json().ends_with(",1]"))
+        };
         erase_from_history(record, is_second)
+    }),
+    ("a retry under a key gets another seq", Promise::Key, |record| {
+        record.events.iter_mut().find_map(|(_, event)| match event {
+            Event::Retried(_, _, it) => it.seq.as_mut().map(|seq| seq.0 += 1),
+            _ => None,
+        })
+    }),
+    ("a retry under a key is recorded again", Promise::Key, |record| {
+        let mut lines = history(record).filter(|it| it.switch.as_deref() == Some("leaf8"));
+        let meta = lines.next()?.meta.clone();
+        lines.for_each(|it| it.meta.clone_from(&meta));
+        Some(())
+    }),
+    ("the gate gives a seq that isn't the next", Promise::Key, |record| {
+        let last = history(record).filter(|it| it.switch.as_deref() == Some("leaf9")).last()?;
+        last.seq.as_mut().map(|seq| seq.0 += 1)
+    }),
+    ("a change is safe before there is a base", Promise::Base, |record| {
+        alter(record, |it| it.client == "early", |it| Some(it).map(make_safe))
+    }),
+    ("the gate passes a change through a blind spot", Promise::Blind, |record| {
+        verdicts(record, |it| it.client == "near").for_each(make_safe);
+        Some(())
+    }),
+    ("lists keep quiet about blind spots", Promise::Blind, |record| {
+        erase(record, |it| matches!(it, Event::Incomplete(..)))
+    }),
+    ("a day-old report passes as checked", Promise::Unchecked, |record| {
+        alter(record, |it| it.client == "tardy", |it| it.unchecked.then(|| it.unchecked = false))
+    }),
+    ("a timely report is called unchecked", Promise::Unchecked, |record| {
+        alter(record, |it| it.client == "ring", |it| Some(it).map(|it| it.unchecked = true))
+    }),
+    ("a search misses a change", Promise::Search, |record| {
+        let (id, _) = record.requests().rfind(|(_, it)| it.way == Way::Search)?;
+        reply_to(record, id).map(|lines| lines.retain(|it| !it.contains("\"spine0\"")))
+    }),
+    ("a search misses what the gate turned down", Promise::Search, |record| {
+        let (id, _) = record
+            .requests()
+            .find(|(_, it)| it.way == Way::Search && it.lines[0].contains("true"))?;
+        reply_to(record, id)?.pop().map(drop)
     }),
     ("a cut has a wrong seq", Promise::Cut, |record| {
         let (id, _) = record.requests().rfind(|(_, it)| matches!(it.way, Way::Cut(_)))?;
@@ -297,7 +341,10 @@ fn erase_from_history(record: &mut Record, chosen: fn(&Verdict) -> bool) -> Opti
 }
 
 fn erase_notices(record: &mut Record) -> Option<()> {
-    let notices = record.events.iter_mut().filter(|(_, it)| matches!(it, Event::Noticed(..)));
-    notices.for_each(|(_, event)| *event = nothing());
+    erase(record, |it| matches!(it, Event::Noticed(..)))
+}
+
+fn erase(record: &mut Record, chosen: fn(&Event) -> bool) -> Option<()> {
+    record.events.iter_mut().filter(|(_, it)| chosen(it)).for_each(|(_, event)| *event = nothing());
     Some(())
 }

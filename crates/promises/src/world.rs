@@ -1,17 +1,20 @@
 //! The network under test, and the changes that are made to it.
 //!
-//! It has two islands, which deny each other's VRFs. The **fabric** has 8 leaves, linked in pairs,
-//! under 4 spines, with IPv6, a leak and tunnels. The **ring** takes the timed changes, so that
-//! their true order is all that its faults depend on.
+//! It has three islands, which deny each other's traffic. The **fabric** has 10 leaves, linked in
+//! pairs, under 4 spines, with IPv6, a leak and tunnels. The **ring** takes the timed changes, so
+//! that their true order is all that its faults depend on. In the **branch**, all traffic of `near`
+//! goes through `far`, which is made a blind spot, and the clock of `tardy` is a day behind.
 
+use crate::incident::{Incident, UnderWay};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-pub const LEAVES: usize = 8;
+pub const LEAVES: usize = 10;
 pub const SPINES: usize = 4;
 pub const RING: usize = 6;
+const BRANCH: &str = "10.200.0.0/16";
 /// The cluster's default.
 pub const CLOCK_ERROR_US: u64 = 1000;
 
@@ -33,6 +36,9 @@ pub enum Switch {
     Leaf(usize),
     Spine(usize),
     Ring(usize),
+    Near,
+    Far,
+    Tardy,
 }
 
 impl Switch {
@@ -41,6 +47,9 @@ impl Switch {
             Switch::Leaf(n) => format!("leaf{n}"),
             Switch::Spine(n) => format!("spine{n}"),
             Switch::Ring(n) => format!("ring{n}"),
+            Switch::Near => "near".into(),
+            Switch::Far => "far".into(),
+            Switch::Tardy => "tardy".into(),
         }
     }
 
@@ -49,19 +58,28 @@ impl Switch {
     }
 
     fn all() -> impl Iterator<Item = Switch> {
-        Switch::fabric().chain((0..RING).map(Switch::Ring))
+        let branch = [Switch::Near, Switch::Far, Switch::Tardy];
+        Switch::fabric().chain((0..RING).map(Switch::Ring)).chain(branch)
     }
 
     /// The operations that give an empty switch its healthy tables.
     pub fn tables(self, mix: Mix) -> Vec<Value> {
         let denied = |vrf| ["0.0.0.0/0", "::/0"].map(|dst| route(vrf, dst, json!("deny")));
-        if let Switch::Ring(at) = self {
-            let routes =
-                (0..RING).map(|owner| ring_route(owner, if owner == at { "h" } else { "cw" }));
-            return routes.chain(["default", "blue", "red"].into_iter().flat_map(denied)).collect();
-        }
-        let routes = Destination::all(mix).map(|it| it.healthy(self));
-        routes.chain(denied("timed")).chain([uplinks(0..SPINES)]).collect()
+        let timed = match self {
+            Switch::Leaf(_) | Switch::Spine(_) => {
+                let routes = Destination::all(mix).map(|it| it.healthy(self));
+                return routes.chain(denied("timed")).chain([uplinks(0..SPINES)]).collect();
+            }
+            Switch::Ring(at) => (0..RING)
+                .map(|owner| ring_route(owner, if owner == at { "h" } else { "cw" }))
+                .chain([route("timed", BRANCH, json!("deny"))])
+                .collect(),
+            Switch::Near | Switch::Far | Switch::Tardy => {
+                let port = if self == Switch::Near { "a" } else { "h" };
+                vec![branch_route(port), route("timed", "10.96.0.0/12", json!("deny"))]
+            }
+        };
+        timed.into_iter().chain(["default", "blue", "red"].into_iter().flat_map(denied)).collect()
     }
 }
 
@@ -79,6 +97,7 @@ pub fn network_file() -> Value {
     }
     let ring = |n| Switch::Ring(n % RING).name();
     links.extend((0..RING).map(|n| json!([ring(n), "cw", ring(n + 1), "ccw"])));
+    links.extend(["a", "b"].map(|port| json!(["near", port, "far", port])));
     let switches: Vec<Value> = Switch::all().map(switch).collect();
     json!({"vrfs": ["default", "blue", "red", "timed"], "switches": switches, "links": links})
 }
@@ -109,6 +128,10 @@ fn uplinks(spines: impl IntoIterator<Item = usize>) -> Value {
 
 pub fn ring_route(owner: usize, port: &str) -> Value {
     route("timed", &format!("10.{}.0.0/16", 100 + owner), json!({"ports": [port]}))
+}
+
+pub fn branch_route(port: &str) -> Value {
+    route("timed", BRANCH, json!({"ports": [port]}))
 }
 
 #[derive(Clone, Copy)]
@@ -184,16 +207,25 @@ pub struct Author {
     mix: Mix,
     rng: ChaCha8Rng,
     repairs: Vec<Value>,
+    under_way: UnderWay,
+    /// The incident whose part it has played, and not yet taken back.
+    joined: Option<Incident>,
 }
 
 impl Author {
-    pub fn new(switch: Switch, mix: Mix, rng: &mut impl Rng) -> Author {
-        Author { switch, mix, rng: ChaCha8Rng::from_rng(rng), repairs: Vec::new() }
+    pub fn new(switch: Switch, mix: Mix, under_way: UnderWay, rng: &mut impl Rng) -> Author {
+        let rng = ChaCha8Rng::from_rng(rng);
+        Author { switch, mix, rng, repairs: Vec::new(), under_way, joined: None }
     }
 
     pub fn change(&mut self, seq: u64) -> Value {
         let count = if self.rng.random_ratio(1, 8) { self.rng.random_range(0..4) } else { 1 };
-        let ops: Vec<Value> = (0..count).map(|_| self.op()).collect();
+        let mut ops: Vec<Value> = (0..count).map(|_| self.op()).collect();
+        if self.joined != self.under_way.get() {
+            ops.extend(self.joined.into_iter().flat_map(|it| it.ops(self.switch, true)));
+            self.joined = self.under_way.get();
+            ops.extend(self.joined.into_iter().flat_map(|it| it.ops(self.switch, false)));
+        }
         let mut change = json!({"switch": self.switch.name(), "seq": seq, "ops": ops});
         if self.rng.random_ratio(1, 12) {
             let kind = ["loop", "black_hole", "inconsistent"].choose(&mut self.rng);

@@ -13,7 +13,7 @@ async fn every_promise_holds_under_every_fault_and_every_check_can_fail() {
     // A failure leaves the record and the nodes' logs behind.
     dir.disable_cleanup(true);
     let hopcheck = Path::new(env!("CARGO_BIN_EXE_hopcheck"));
-    let record = record_local(hopcheck, dir.path(), port, LOAD).await.unwrap();
+    let record = record_local(hopcheck, dir.path(), port, 3, LOAD).await.unwrap();
     record.write(&dir.path().join("record.jsonl")).unwrap();
     let report = check(&record);
     assert!(report.broken.is_empty(), "{report}see {}", dir.path().display());

@@ -1,9 +1,9 @@
 //! Each acknowledgement and answer, against the history.
 
-use super::history::History;
+use super::history::{History, UNNUMBERED};
 use super::{Findings, Promise, show};
 use crate::record::{Event, Id, Mode, Way};
-use hopcheck_model::{Change, Kind, Outcome, Position, Reason, Verdict, json};
+use hopcheck_model::{Change, Kind, Outcome, Position, Reason, Verdict};
 use std::collections::BTreeMap;
 
 /// What must be the same each time that a verdict is given.
@@ -52,8 +52,7 @@ impl Check<'_> {
 
     /// `None` for an edit, or a malformed line.
     fn change(&self) -> Option<Change> {
-        let line = &self.history.record.request(self.id).lines[self.index];
-        json::parse_change(&self.history.network, line.as_bytes()).ok()
+        self.history.change(self.id, self.index)
     }
 
     fn answer(&self, verdict: &Verdict) {
@@ -68,14 +67,19 @@ impl Check<'_> {
 
         if let Some(change) = self.change()
             && (verdict.switch.clone(), verdict.seq)
-                != (Some(self.history.name(&change)), Some(change.seq))
+                != (
+                    Some(self.history.name(&change)),
+                    Some(change.seq).filter(|&it| it != UNNUMBERED),
+                )
         {
             self.fail(Promise::NothingElse, format!("{} is another change's", show(verdict)));
         }
         if verdict.result == Outcome::Refused {
             self.refusal(verdict);
         } else if !verdict.is_final() {
-            if !matches!(way, Way::Changes { deadline: true, .. }) {
+            let gave_up = verdict.unknown_reason() == Some(Reason::Held)
+                && self.history.record.request(self.id).client == "blind";
+            if !gave_up && !matches!(way, Way::Changes { deadline: true, .. }) {
                 self.fail(Promise::Unknown, format!("{} with no deadline", show(verdict)));
             }
             verdict.position.map(|position| self.placed(position));
@@ -141,6 +145,7 @@ impl Check<'_> {
         let history = self.history;
         let is_due = match (self.change(), history.record.request(self.id).way) {
             (_, Way::Edit(_)) => false,
+            _ if self.event < history.record.loaded().0 => true,
             (None, _) => true,
             (Some(change), _) => match history.find(&change) {
                 Some((_, kept)) => kept.ops != change.ops,

@@ -11,6 +11,9 @@ use std::sync::Arc;
 /// The checker is kept after this many steps each, and taken on from there when it is needed.
 const STRIDE: usize = 16;
 
+/// Stands for a `seq` that was left out.
+pub const UNNUMBERED: Seq = Seq(1 << 40);
+
 pub type Seqs = BTreeMap<Name, Seq>;
 
 pub struct History<'a> {
@@ -20,6 +23,8 @@ pub struct History<'a> {
     pub notices: Vec<(usize, &'a Notice)>,
     /// Each change's entry, and its place in that step.
     pub changes: BTreeMap<(Name, Seq), (usize, usize)>,
+    /// The first entry of each request that was recorded.
+    pub requests: BTreeMap<Id, usize>,
     /// As at the start. No change names what an edit adds or removes.
     pub network: Arc<Network>,
     /// Each holds for the steps after its position.
@@ -37,13 +42,22 @@ pub struct Entry<'a> {
     pub verdicts: Vec<(usize, &'a Verdict)>,
 }
 
+fn parse_change(network: &Network, line: &str) -> anyhow::Result<Change> {
+    let line = match line.contains("\"seq\"") {
+        true => line.into(),
+        false => line.replacen('{', &format!("{{\"seq\":{UNNUMBERED},"), 1),
+    };
+    Ok(json::parse_change(network, line.as_bytes()).map_err(|it| it.error)?)
+}
+
 impl<'a> History<'a> {
     /// `None` if there is no history to speak of.
     pub fn read(record: &'a Record, findings: &Findings) -> Option<Self> {
         let network = json::parse_network(world::network_file().to_string().as_bytes());
         let network = Arc::new(network.expect("the network is well formed"));
-        let (entries, notices, changes, waivers, kept) = Default::default();
-        let mut history = History { record, entries, notices, changes, network, waivers, kept };
+        let (entries, notices, changes, requests, waivers, kept) = Default::default();
+        let mut history =
+            History { record, entries, notices, changes, requests, network, waivers, kept };
         let watch = record.requests().rfind(|(_, request)| request.way == Way::History);
         let Some((watch, _)) = watch else {
             findings.fail(Promise::OnlyTime, 0, "the history was never read");
@@ -92,7 +106,7 @@ impl<'a> History<'a> {
                 continue;
             }
             let (request, step) = match first.switch {
-                Some(_) => self.step_of_changes(lines, findings)?,
+                Some(_) => self.step_of_changes(lines, &seqs, findings)?,
                 None => {
                     let unasked = || (event, format!("nobody asked for {}", show(first)));
                     let id = unnumbered.next().ok_or_else(unasked)?;
@@ -107,6 +121,9 @@ impl<'a> History<'a> {
                 if self.changes.insert(key, (self.entries.len(), place)).is_some() {
                     findings.fail(Promise::Repeat, event, "the change has two positions");
                 }
+            }
+            if *self.requests.entry(request).or_insert(self.entries.len()) != self.entries.len() {
+                findings.fail(Promise::Key, event, format!("request {request} is recorded twice"));
             }
             self.advance(&mut oracle, &mut seqs, &step);
             self.entries.push(Entry { position, step, request, verdicts: lines.to_vec() });
@@ -135,6 +152,7 @@ impl<'a> History<'a> {
     fn step_of_changes(
         &self,
         lines: &[(usize, &Verdict)],
+        seqs: &Seqs,
         findings: &Findings,
     ) -> Result<(Id, Step), (usize, String)> {
         let (event, first) = lines[0];
@@ -145,11 +163,13 @@ impl<'a> History<'a> {
         if !matches!(request.way, Way::Changes { mode: Mode::Plain | Mode::Gated, .. }) {
             return Err((event, format!("request {id} was to record nothing")));
         }
-        let step = self.step_of(id, &self.network).map_err(|problem| (event, problem))?;
+        let mut step = self.step_of(id, &self.network).map_err(|problem| (event, problem))?;
+        self.number(&mut step, seqs);
         let sent = step.changes.iter().map(|it| (Some(self.name(it)), Some(it.seq), &it.meta));
         if !sent.eq(lines.iter().map(|(_, it)| (it.switch.clone(), it.seq, &it.meta))) {
             let problem = format!("the lines at this position aren't those of request {id}");
-            findings.fail(Promise::Atomic, event, problem);
+            let promise = if request.is_unnumbered() { Promise::Key } else { Promise::Atomic };
+            findings.fail(promise, event, problem);
         }
         Ok((id, step))
     }
@@ -157,23 +177,41 @@ impl<'a> History<'a> {
     /// All the lines of a request as one step, on this network.
     pub fn step_of(&self, id: Id, network: &Network) -> Result<Step, String> {
         let request = self.record.request(id);
-        let lines = request.lines.iter().map(String::as_bytes);
-        let step = match request.way {
-            Way::Edit(_) => {
-                json::parse_edit_line(network, request.lines[0].as_bytes()).map(|edit| edit.step)
-            }
-            Way::Intents => {
-                let intents: Result<_, _> =
-                    lines.map(|it| json::parse_intent(network, it)).collect();
-                intents.map(|intents| Step { intents: Some(intents), ..Step::default() })
-            }
-            _ => {
-                let parse = |line| json::parse_change(network, line).map_err(|it| it.error);
-                let changes: Result<_, _> = lines.map(parse).collect();
-                changes.map(|changes| Step { changes, ..Step::default() })
-            }
+        let lines = request.lines.iter();
+        let step = || -> anyhow::Result<Step> {
+            Ok(match request.way {
+                Way::Edit(_) => json::parse_edit_line(network, request.lines[0].as_bytes())?.step,
+                Way::Intents => {
+                    let intents = lines.map(|it| json::parse_intent(network, it.as_bytes()));
+                    Step { intents: Some(intents.collect::<Result<_, _>>()?), ..Step::default() }
+                }
+                _ => {
+                    let changes = lines.map(|line| parse_change(network, line));
+                    Step { changes: changes.collect::<Result<_, _>>()?, ..Step::default() }
+                }
+            })
         };
-        step.map_err(|error| format!("request {id} is malformed: {error}"))
+        step().map_err(|error| format!("request {id} is malformed: {error}"))
+    }
+
+    /// Gives each change that has no `seq` its switch's next.
+    pub fn number(&self, step: &mut Step, seqs: &Seqs) {
+        let mut seqs = seqs.clone();
+        for change in step.changes.iter_mut().filter(|it| it.seq == UNNUMBERED) {
+            let last = seqs.entry(self.name(change)).or_default();
+            *last = last.next();
+            change.seq = *last;
+        }
+    }
+
+    /// A line, with the `seq` that it was recorded under if it had none. `None` for an edit, or a
+    /// malformed line.
+    pub fn change(&self, id: Id, index: usize) -> Option<Change> {
+        let change = parse_change(&self.network, &self.record.request(id).lines[index]).ok()?;
+        match self.requests.get(&id).filter(|_| change.seq == UNNUMBERED) {
+            Some(&entry) => Some(self.entries[entry].step.changes[index].clone()),
+            None => Some(change),
+        }
     }
 
     pub fn name(&self, change: &Change) -> Name {

@@ -4,10 +4,13 @@
 //! ever told has to agree with it, and it has to agree with the from-scratch checker.
 
 mod answers;
+mod blind;
 mod history;
+mod keys;
 mod lives;
 mod order;
 mod reads;
+mod searches;
 mod time;
 mod verdicts;
 mod waivers;
@@ -34,9 +37,14 @@ pub enum Promise {
     Unknown,
     Gate,
     Atomic,
+    Key,
+    Base,
+    Blind,
+    Unchecked,
     Watch,
     Cut,
     Tables,
+    Search,
     Audit,
     Faults,
     Lives,
@@ -101,6 +109,11 @@ pub(crate) fn check_some(
         let any = |promises: &[Promise]| promises.iter().any(|&promise| wanted(promise));
         answers::check(&history, &findings);
         order::check(&history, &findings);
+        keys::check(&history, &findings);
+        blind::check(&history, &findings);
+        if wanted(Promise::Search) {
+            searches::check(&history, &findings);
+        }
         reads::check_watches(&history, &findings);
         if any(&[Cut, Tables, Audit, Promise::Faults]) {
             reads::check_questions(&history, &findings);

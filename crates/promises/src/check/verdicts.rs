@@ -15,7 +15,7 @@ type Said<'a> = Vec<(usize, &'a Verdict)>;
 pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) -> bool + Sync) {
     let mut recorded: Vec<Said> = history.entries.iter().map(|it| it.verdicts.clone()).collect();
     let mut trials: BTreeMap<Id, Vec<(usize, usize, &Verdict)>> = BTreeMap::new();
-    for (event, what) in history.record.iter() {
+    for (event, what) in history.record.iter().skip(history.record.loaded().0) {
         match what {
             // It has no cut. The check of answers demands its ground.
             Event::Answered(id, _, verdict)
@@ -73,10 +73,11 @@ fn check_trial(
         return findings.fail(Promise::Exact, event, format!("{} names no cut", show(first)));
     };
     let mut state = history.after(history.count_through(position));
-    let whole = match history.step_of(id, state.0.network()) {
+    let mut whole = match history.step_of(id, state.0.network()) {
         Ok(step) => step,
         Err(problem) => return findings.fail(Promise::Refusal, event, problem),
     };
+    history.number(&mut whole, &state.1);
     let way = history.record.request(id).way;
     let is_one_step = !matches!(way, Way::Changes { atomic: false, .. });
     let steps = match is_one_step {

@@ -2,7 +2,7 @@
 
 use super::Actor;
 use crate::record::{Event, Mode, Way};
-use crate::world::{Author, Switch};
+use crate::world::Switch;
 use hopcheck_client::{Error, Proposal};
 use hopcheck_model::{Outcome, Verdict};
 use rand::prelude::*;
@@ -15,7 +15,7 @@ impl Actor<'_> {
     /// Half of its changes race with those of the neighbouring leaf.
     pub(super) async fn gate(mut self, switch: Switch, is_hurried: bool) -> Result<(), Error> {
         let mut stream = self.open(Mode::Gated, is_hurried.then_some(DEADLINE_MS));
-        let (mut author, mut seq) = (Author::new(switch, self.stage.mix, &mut self.rng), 1);
+        let (mut author, mut seq) = (self.authors(&[switch]).remove(0).0, 1);
         while self.rest(0..20_u64.div_ceil(self.stage.haste as u64)).await {
             let change =
                 if self.rng.random_bool(0.5) { author.detour(seq) } else { author.change(seq) };
@@ -102,7 +102,7 @@ impl Actor<'_> {
         Ok(())
     }
 
-    async fn propose(
+    pub(super) async fn propose(
         &self,
         mode: Mode,
         atomic: bool,

@@ -1,11 +1,14 @@
 //! The clients, which share one thread and one record.
 
 mod admin;
+mod branch;
 mod gated;
+mod keyed;
 mod readers;
 mod streams;
 mod timed;
 
+use crate::incident::UnderWay;
 use crate::record::{Event, Id, Mode, Record, Request, Way};
 use crate::world::{self, Mix, Switch::Leaf, Switch::Spine};
 use crate::{Load, Remote};
@@ -43,6 +46,7 @@ pub struct Stage {
     promised: RefCell<BTreeMap<String, u64>>,
     /// Switches that are blind spots until their clients resync them.
     clashed: RefCell<BTreeSet<String>>,
+    incident: UnderWay,
 }
 
 #[derive(Clone)]
@@ -95,6 +99,7 @@ impl Stage {
             sessions: seed.into(),
             promised: RefCell::default(),
             clashed: RefCell::default(),
+            incident: UnderWay::default(),
         })
     }
 
@@ -119,6 +124,7 @@ impl Stage {
     }
 
     pub async fn load(&self) -> anyhow::Result<()> {
+        timeout(PATIENCE, self.actor("early", 0).ask_too_early()).await??;
         let base = Input::new("the base", std::io::Cursor::new(world::base(self.mix).join("\n")))?;
         let loaded = timeout(PATIENCE, self.client(0).load(base, drop)).await??;
         anyhow::ensure!(loaded.bad_lines == 0, "the cluster has another network");
@@ -152,6 +158,8 @@ impl Stage {
                 actor("disorderly").stream_out_of_order(&[Spine(1), Leaf(1)]).boxed_local(),
                 actor("repeater").repeat().boxed_local(),
                 actor("ring").report_in_time().boxed_local(),
+                actor("blind").blind_and_ask().boxed_local(),
+                actor("tardy").report_a_day_late().boxed_local(),
             ],
         };
         clients.extend([
@@ -160,6 +168,10 @@ impl Stage {
             actor("gate4").gate_eagerly(&[Leaf(4)]).boxed_local(),
             actor("gate5").gate(Leaf(5), true).boxed_local(),
             actor("atomic").gate_atomically([Leaf(6), Leaf(7)]).boxed_local(),
+            actor("keyed0").gate_under_keys([Leaf(8), Leaf(9)]).boxed_local(),
+            actor("keyed1").gate_under_keys([Leaf(8), Leaf(9)]).boxed_local(),
+            actor("bad day").cause_incidents().boxed_local(),
+            actor("searcher").search().boxed_local(),
             actor("dry").dry_run().boxed_local(),
             actor("admin").administer().boxed_local(),
             actor("follower").follow().boxed_local(),
@@ -281,6 +293,12 @@ impl Stream {
             self.next_verdict().await?;
         }
         Ok(())
+    }
+
+    /// Has its held lines answered `held`.
+    async fn give_up(mut self) -> Result<(), Error> {
+        self.session.finish(true);
+        self.until_unanswered(0).await
     }
 
     async fn close(mut self) -> Result<(), Error> {

@@ -2,11 +2,11 @@
 
 use super::Actor;
 use super::admin::insist;
-use crate::record::{Event, Id, Mode, Way};
-use crate::world::Switch::Leaf;
-use hopcheck_api::{AuditRequest, FaultsRequest, TablesRequest, TablesResponse};
+use crate::record::{Event, Id, Mode, Search, Way};
+use crate::world::{LEAVES, Switch, Switch::Leaf};
+use hopcheck_api::{AuditRequest, FaultsRequest, HistoryRequest, TablesRequest, TablesResponse};
 use hopcheck_client::{Error, Watched};
-use hopcheck_model::Position;
+use hopcheck_model::{Outcome, Position};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -36,6 +36,62 @@ impl Actor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Searches the history, by up to three conditions.
+    pub(super) async fn search(mut self) -> Result<(), Error> {
+        while self.rest(50..300).await {
+            let (until, rng) = (self.stage.recent_position(), &mut self.rng);
+            let from = Position(until.0.saturating_sub(rng.random_range(0..300)));
+            let prefix = format!(
+                "10.{}.0.0/{}",
+                rng.random_range(0..LEAVES),
+                [16, 22][rng.random_range(0..2)]
+            );
+            let search = Search {
+                switch: Switch::fabric().choose(rng).filter(|_| rng.random()).map(Switch::name),
+                prefix: rng.random_bool(0.5).then_some(prefix),
+                result: [None, Some(Outcome::Safe), Some(Outcome::Unsafe)][rng.random_range(0..3)],
+                positions: Some((from, until)),
+                turned_down: false,
+            };
+            let page = rng.random_range(5..100);
+            self.find(&search, page).await;
+        }
+        Ok(())
+    }
+
+    async fn find(&self, search: &Search, limit: u32) -> bool {
+        let (id, _) = self.begin(Way::Search, vec![json!(search)]);
+        let Search { switch, prefix, result, positions, turned_down } = search.clone();
+        let (from, until) =
+            positions.map(|(from, until)| (from.to_string(), until.to_string())).unzip();
+        let [switch, prefix, result, from, until] =
+            [switch, prefix, result.map(|it| it.to_string()), from, until]
+                .map(Option::unwrap_or_default);
+        let mut request = HistoryRequest {
+            switch,
+            prefix,
+            result,
+            from,
+            until,
+            turned_down,
+            limit,
+            ..HistoryRequest::default()
+        };
+        let pages = async {
+            let mut lines = Vec::new();
+            loop {
+                lines.extend(
+                    self.client.lines(async |mut stub| stub.history(request.clone()).await).await?,
+                );
+                let Some(last) = lines.pop_if(|line| line.starts_with(r#"{"next""#)) else {
+                    return Ok(Event::Replied(id, lines));
+                };
+                request.cursor = last.parse::<Value>()?["next"].as_str().unwrap_or_default().into();
+            }
+        };
+        self.end(id, pages.await)
     }
 
     pub(super) async fn audit(mut self) -> Result<(), Error> {
@@ -126,6 +182,12 @@ impl Actor<'_> {
         self.watch(Way::History, Position(0), Some(last)).await?;
         while !self.cut(last).await {}
         while !self.tables(last).await {}
+        for switch in [Leaf(2), Leaf(4)].map(|it| Some(it.name())) {
+            let search = Search { switch, turned_down: true, ..Search::default() };
+            while !self.find(&search, 0).await {}
+        }
+        let search = Search { positions: Some((Position(1), last)), ..Search::default() };
+        while !self.find(&search, 10_000).await {}
         while !self.audit_once().await {}
         while !self.list_faults(Way::Faults).await {}
         while !self.list_faults(Way::ClearedFaults).await {}
@@ -171,12 +233,12 @@ impl Actor<'_> {
         self.end(id, ended.map(|()| Event::Replied(id, lines)))
     }
 
-    async fn audit_once(&self) -> bool {
+    pub(super) async fn audit_once(&self) -> bool {
         let (id, _) = self.begin(Way::Audit, Vec::new());
         let lines = self.client.lines(async |mut stub| stub.audit(AuditRequest {}).await).await;
         let parse =
             |lines: Vec<String>| lines.iter().map(|it| Ok(serde_json::from_str(it)?)).collect();
-        let faults = lines.map(of_the_cut).and_then(parse);
+        let faults = lines.map(|lines| self.of_the_cut(id, lines)).and_then(parse);
         self.end(id, faults.map(|faults| Event::Audited(id, faults)))
     }
 
@@ -185,7 +247,7 @@ impl Actor<'_> {
         let (id, _) = self.begin(way, Vec::new());
         let request = FaultsRequest { cleared: way == Way::ClearedFaults, quick: false };
         let lines = self.client.lines(async |mut stub| stub.faults(request).await);
-        self.end(id, lines.await.map(|lines| Event::Replied(id, of_the_cut(lines))))
+        self.end(id, lines.await.map(|lines| Event::Replied(id, self.of_the_cut(id, lines))))
     }
 
     /// Only an outage excuses a question from being answered, and only then does this give `false`.
@@ -198,10 +260,11 @@ impl Actor<'_> {
         });
         is_settled
     }
-}
 
-/// Other clients have reports refused on purpose. A list must be that of its cut all the same.
-fn of_the_cut(mut lines: Vec<String>) -> Vec<String> {
-    lines.pop_if(|line| line.starts_with(r#"{"incomplete":true,"blind_spots""#));
-    lines
+    /// Other clients make blind spots on purpose. A list must be that of its cut all the same.
+    fn of_the_cut(&self, id: Id, mut lines: Vec<String>) -> Vec<String> {
+        let last = lines.pop_if(|line| line.starts_with(r#"{"incomplete":true,"blind_spots""#));
+        last.into_iter().for_each(|line| self.stage.note(Event::Incomplete(id, line)));
+        lines
+    }
 }

@@ -1,6 +1,7 @@
 //! Clients that report changes without waiting for each verdict.
 
-use super::{Actor, Stream};
+use super::{Actor, Stage, Stream};
+use crate::incident::Incident;
 use crate::record::{Event, Mode, Way};
 use crate::world::{Author, Mix, Switch};
 use hopcheck_client::Error;
@@ -103,6 +104,7 @@ impl Actor<'_> {
                     && !verdict.leaves_gap() =>
             {
                 let mut change = read(*id, *index)?;
+                change["seq"] = json!(verdict.seq);
                 // A time would make this client a source for the switch.
                 change.as_object_mut()?.remove("time_us");
                 if self.rng.random_ratio(1, 4) && change["switch"].as_str()?.starts_with("spine") {
@@ -115,11 +117,22 @@ impl Actor<'_> {
         })
     }
 
+    pub(super) async fn cause_incidents(mut self) -> Result<(), Error> {
+        while self.rest(1000..4000).await {
+            self.stage.incident.set(Some(Incident::draw(&mut self.rng)));
+            self.stage.note(Event::Hurt("an incident in the fabric".into(), String::new()));
+            self.rest(200..2500).await;
+            self.stage.incident.set(None);
+        }
+        Ok(())
+    }
+
     /// Each with its last `seq`.
     pub(super) fn authors(&mut self, switches: &[Switch]) -> Vec<(Author, u64)> {
+        let Stage { mix, incident, .. } = self.stage;
         switches
             .iter()
-            .map(|&switch| (Author::new(switch, self.stage.mix, &mut self.rng), 0))
+            .map(|&it| (Author::new(it, *mix, incident.clone(), &mut self.rng), 0))
             .collect()
     }
 

@@ -41,6 +41,8 @@ struct Migration {
     /// This many switches after the owner send it counterclockwise.
     turned: usize,
     broken: Option<usize>,
+    /// Its last change: the switch's place in the ring, and the `seq`.
+    last: Option<(usize, u64)>,
 }
 
 impl Migration {
@@ -126,10 +128,17 @@ impl Actor<'_> {
 fn install(sources: &mut [Source], migrations: &mut [Migration], true_us: i64, rng: &mut impl Rng) {
     let owner = rng.random_range(0..RING).min(rng.random_range(0..RING));
     let (place, op) = migrations[owner].step(owner, rng);
-    let source = &mut sources[(owner + place) % RING];
+    let at = (owner + place) % RING;
+    let source = &mut sources[at];
     source.seq += 1;
     let time_us = true_us + source.skew_us;
-    let change = json!({"switch": source.name, "seq": source.seq, "time_us": time_us, "ops": [op]});
+    let mut change =
+        json!({"switch": source.name, "seq": source.seq, "time_us": time_us, "ops": [op]});
+    if let Some((switch, seq)) = migrations[owner].last.replace((at, source.seq))
+        && rng.random_ratio(1, 8)
+    {
+        change["after"] = json!({Switch::Ring(switch).name(): seq});
+    }
     let arrival_us = true_us + rng.random_range(0..30_000);
     source.wire.push_back((arrival_us, Report::Change { change, true_us }));
     if rng.random_ratio(1, 100) {

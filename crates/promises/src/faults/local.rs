@@ -41,8 +41,14 @@ pub struct Local {
 }
 
 impl Local {
-    pub async fn start(hopcheck: &Path, dir: &Path, port: u16) -> anyhow::Result<Local> {
-        let folder = make_folder(hopcheck, dir, port).await.context("`hopcheck up` failed")?;
+    pub async fn start(
+        hopcheck: &Path,
+        dir: &Path,
+        port: u16,
+        log_nodes: u8,
+    ) -> anyhow::Result<Local> {
+        let folder =
+            make_folder(hopcheck, dir, port, log_nodes).await.context("`hopcheck up` failed")?;
         let nodes: Vec<Node> = serde_json::from_slice(&fs::read(folder.join("nodes.json"))?)?;
         let mut proxy = Proxy::new(nodes.iter().map(|node| node.name.clone()).collect());
         let path = folder.join("cluster.toml");
@@ -175,12 +181,18 @@ impl Local {
     }
 }
 
-async fn make_folder(hopcheck: &Path, dir: &Path, port: u16) -> anyhow::Result<PathBuf> {
+async fn make_folder(
+    hopcheck: &Path,
+    dir: &Path,
+    port: u16,
+    log_nodes: u8,
+) -> anyhow::Result<PathBuf> {
     let dir = dir.canonicalize()?;
     let (network, folder) = (dir.join("network.json"), dir.join("cluster"));
     fs::write(&network, crate::network_file().to_string())?;
     let mut command = Command::new(hopcheck);
     command.args(["up", "--verifiers", "4", "--port", &port.to_string()]);
+    command.args(["--log-nodes", &log_nodes.to_string()]);
     command.arg("--dir").arg(&folder).arg("--network").arg(network);
     let mut up = command.stdout(Stdio::piped()).spawn()?;
     let mut lines = BufReader::new(up.stdout.take().context("it has an output")?).lines();

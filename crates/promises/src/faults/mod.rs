@@ -47,7 +47,7 @@ enum Fault {
     /// The leader and one follower can't reach each other.
     SplitLink,
     EmptyDisk,
-    /// The only node that shares the latest changes with the leader forgets them, and the leader dies.
+    /// One of the bare majority that has the latest changes forgets them, and the leader dies.
     OldDisk,
     KillVerifiers,
     /// They start again wanting another number of shards.
@@ -150,14 +150,14 @@ impl Dealer<'_> {
         let mut others = self.with_role(Role::Log);
         others.retain(|&other| other != node);
         others.sort_by_key(|&other| other != self.leader);
-        let (ahead, behind) = (others[0], others[1]);
-        self.sever(behind, true, true);
+        let (ahead, behind) = (others[0], &others[others.len() / 2..]);
+        behind.iter().for_each(|&other| self.sever(other, true, true));
         self.wait(400..800).await;
         self.cluster.end(&[node], SIGKILL, self.stage).await?;
         self.cluster.swap_disk(node, true)?;
         self.mend_all_but(ahead).await?;
         self.wait(500..600).await;
-        Ok(vec![node, ahead, behind])
+        Ok([&[node, ahead], behind].concat())
     }
 
     async fn mend_all_but(&mut self, node: usize) -> anyhow::Result<()> {
@@ -232,7 +232,7 @@ impl Dealer<'_> {
                 let is_whole = |it: &&Value| it["up"] == true && it["caught_up"] == true;
                 let whole = nodes.filter(|it| it["role"] == "log").filter(is_whole).count();
                 let leader = self.cluster.nodes.iter().position(|it| status["leader"] == it.name);
-                if let (3, Some(leader)) = (whole, leader) {
+                if let Some(leader) = leader.filter(|_| whole == self.with_role(Role::Log).len()) {
                     self.leader = leader;
                     return true;
                 }
