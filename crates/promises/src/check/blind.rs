@@ -78,10 +78,12 @@ fn through_blind_spots(history: &History, findings: &Findings) {
                 names_far.extend(line.contains("\"far\"").then_some(*id));
                 continue;
             }
-            Event::Answered(_, _, verdict)
-                if request.client == "near" && verdict.position < Some(spell.mended_at) =>
-            {
-                verdict.result == Outcome::Unknown && verdict.recorded == Some(false)
+            Event::Answered(_, _, verdict) if request.client == "near" => {
+                let has_change = verdict.position >= Some(spell.mended_at);
+                if has_change && *id > spell.mended_by {
+                    continue;
+                }
+                has_change || verdict.result == Outcome::Unknown && verdict.recorded == Some(false)
             }
             _ if matches!(request.way, Way::Audit | Way::Faults) && index < spell.mended_by => {
                 names_far.contains(id)

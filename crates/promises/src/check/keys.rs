@@ -18,7 +18,13 @@ pub fn check(history: &History, findings: &Findings) {
                 let first = first.get(&(id, line));
                 if first.is_none_or(|first| outcome(first) != outcome(verdict)) {
                     let problem = format!("{} in place of {}", show(verdict), show(&first));
-                    findings.fail(Promise::Key, event, problem);
+                    let is_turned_down =
+                        first.is_some_and(|it| it.leaves_gap()) && verdict.leaves_gap();
+                    findings.fail(
+                        if is_turned_down { Promise::Retry } else { Promise::Key },
+                        event,
+                        problem,
+                    );
                 }
             }
             _ => {}
