@@ -76,7 +76,7 @@ impl Actor<'_> {
     pub(super) async fn blind_and_ask(mut self) -> Result<(), Error> {
         let (mut asker, mut near) = (self.stage.actor("near", 1), 1);
         let (mut stream, mut far) = (self.open(Mode::Plain, None), 0);
-        let mut causes = [Cause::Refused, Cause::Clash, Cause::Held, Cause::Silent];
+        let mut causes = [Cause::Refused, Cause::Clash, Cause::Held, Cause::Silent, Cause::Silent];
         causes.shuffle(&mut self.rng);
         let causes = [None].into_iter().chain(causes.map(Some).into_iter().cycle());
         for cause in causes {
