@@ -120,7 +120,7 @@ const LIES: &[(&str, Promise, Lie)] = &[
         last.seq.as_mut().map(|seq| seq.0 += 1)
     }),
     ("a change is safe before there is a base", Promise::Base, |record| {
-        alter(record, |it| it.client == "early", |it| Some(it).map(make_safe))
+        verdicts(record, |it| it.client == "early").next().map(make_safe)
     }),
     ("the gate passes a change through a blind spot", Promise::Blind, |record| {
         verdicts(record, |it| it.client == "near").for_each(make_safe);
@@ -133,7 +133,7 @@ const LIES: &[(&str, Promise, Lie)] = &[
         alter(record, |it| it.client == "tardy", |it| it.unchecked.then(|| it.unchecked = false))
     }),
     ("a timely report is called unchecked", Promise::Unchecked, |record| {
-        alter(record, |it| it.client == "ring", |it| Some(it).map(|it| it.unchecked = true))
+        verdicts(record, |it| it.client == "ring").next().map(|it| it.unchecked = true)
     }),
     ("a search misses a change", Promise::Search, |record| {
         let (id, _) = record.requests().rfind(|(_, it)| it.way == Way::Search)?;
