@@ -109,6 +109,12 @@ const LIES: &[(&str, Promise, Lie)] = &[
             _ => None,
         })
     }),
+    ("a turned-down change passes when it is retried", Promise::Key, |record| {
+        record.events.iter_mut().find_map(|(_, event)| match event {
+            Event::Retried(_, _, it) => it.leaves_gap().then(|| it.recorded = Some(true)),
+            _ => None,
+        })
+    }),
     ("a retry under a key is recorded again", Promise::Key, |record| {
         let mut lines = history(record).filter(|it| it.switch.as_deref() == Some("leaf8"));
         let meta = lines.next()?.meta.clone();

@@ -145,6 +145,8 @@ impl Check<'_> {
         let history = self.history;
         let is_due = match (self.change(), history.record.request(self.id).way) {
             (_, Way::Edit(_)) => false,
+            // A copy that was dropped in mid-flight may have been turned down.
+            _ if history.record.request(self.id).is_unnumbered() => verdict.is_spent_attempt(),
             _ if self.event < history.record.loaded().0 => true,
             (None, _) => true,
             (Some(change), _) => match history.find(&change) {

@@ -1,4 +1,5 @@
-//! A retry under a key gets the first verdict.
+//! A retry under a key gets the first verdict, if that recorded the change. If it turned the change
+//! down, so must the retry's, which is decided again from scratch like any other.
 
 use super::answers::gist;
 use super::history::History;
@@ -16,15 +17,14 @@ pub fn check(history: &History, findings: &Findings) {
             Event::Retried(id, line, verdict) => {
                 findings.count("retries under a key", 1);
                 let first = first.get(&(id, line));
-                if first.is_none_or(|first| outcome(first) != outcome(verdict)) {
+                if first.is_some_and(|first| outcome(first) == outcome(verdict)) {
+                    continue;
+                }
+                if first.is_some_and(|it| it.leaves_gap()) && verdict.recorded == Some(false) {
+                    findings.count("retries under a key that were turned down anew", 1);
+                } else {
                     let problem = format!("{} in place of {}", show(verdict), show(&first));
-                    let is_turned_down =
-                        first.is_some_and(|it| it.leaves_gap()) && verdict.leaves_gap();
-                    findings.fail(
-                        if is_turned_down { Promise::Retry } else { Promise::Key },
-                        event,
-                        problem,
-                    );
+                    findings.fail(Promise::Key, event, problem);
                 }
             }
             _ => {}

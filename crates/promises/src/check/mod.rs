@@ -38,7 +38,6 @@ pub enum Promise {
     Gate,
     Atomic,
     Key,
-    Retry,
     Base,
     Blind,
     Unchecked,
