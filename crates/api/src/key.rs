@@ -1,6 +1,6 @@
 //! A client's name for one gated submission.
 
-/// Sending the same lines again under the same key gets their first outcome, and records nothing twice.
+/// Sending the same lines again under the same key records nothing twice, and nothing that was turned down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Key(u64);
 
