@@ -303,8 +303,8 @@ machine's load average was 60 to 220.
 - It has only 700 rules. Checkpoints of large tables, retention, and the engine's shortcuts for large families are left to
   other tests.
 - Nothing counts whether charts are used or inert steps skipped. With the default thresholds, hardly any gated step is overtaken.
-- Waivers are withdrawn, but never expire. Reports are never older than the rewind window.
-- `blind_spot` is accepted whenever the gate says it, and nothing here shows that the gate should have said it.
+- Waivers and vouchers are withdrawn, but never expire. No silence outlasts the rewind window, no log is restored, and every source reports progress.
+- `blind_spot` is demanded only for one switch, and of the gate, dry runs, audits and `faults`. Elsewhere it is accepted whenever the gate says it.
 - An audit must have a line for each switch that loops or loses packets, but two causes at one switch may pass as one.
 - `Lives` sees a fault that is there on both sides of a step only for intents, and for black holes other than null routes.
 - Waits aren't checked, beyond two minutes.

@@ -12,7 +12,7 @@ use std::path::Path;
 
 #[derive(Clone, Default)]
 pub struct Record {
-    /// Each with the milliseconds since the start, which are for people.
+    /// Each with the milliseconds since the start. No check of order uses those.
     pub(crate) events: Vec<(u64, Event)>,
 }
 

@@ -9,25 +9,34 @@ use rayon::prelude::*;
 use serde_json::Value;
 use std::collections::BTreeMap;
 
+/// A search waits this long for verdicts to be stored.
+const STORING_MS: u64 = 2000;
+
 /// A line of a request.
 type Line = (Id, usize);
 
 pub fn check(history: &History, findings: &Findings) {
-    history.record.events.par_iter().enumerate().for_each(|(index, (_, event))| {
+    history.record.events.par_iter().enumerate().for_each(|(index, (ms, event))| {
         let Event::Replied(id, lines) = event else { return };
         let request = history.record.request(*id);
         if request.way == Way::Search {
             let search = serde_json::from_str(&request.lines[0]).expect("it is a search");
             findings.count("questions: Search", 1);
             findings.count("changes found by a search", lines.len());
-            if let Err(problem) = compare(history, &search, lines) {
+            let may_lack_verdicts = ms - history.record.events[*id].0 >= STORING_MS;
+            if let Err(problem) = compare(history, &search, lines, may_lack_verdicts) {
                 findings.fail(Promise::Search, index, format!("{problem}, for {search:?}"));
             }
         }
     });
 }
 
-fn compare(history: &History, search: &Search, lines: &[String]) -> Result<(), String> {
+fn compare(
+    history: &History,
+    search: &Search,
+    lines: &[String],
+    may_lack_verdicts: bool,
+) -> Result<(), String> {
     let mut due = if search.turned_down { turned_down(history) } else { recorded(history, search) };
     due.retain(|&line, verdict| is_picked(search, &sent(history, line), verdict));
     let (mut latest, mut found) = (Position(u64::MAX), BTreeMap::new());
@@ -57,8 +66,9 @@ fn compare(history: &History, search: &Search, lines: &[String]) -> Result<(), S
         return Err(format!("{} doesn't belong", show(extra)));
     }
     // A verdict that isn't stored in time shows as `deadline`, and so matches no result.
-    let agrees = |line, due: &Verdict| {
-        found.get(line).is_some_and(|it| !it.is_final() || gist(it) == gist(due))
+    let agrees = |line, due: &Verdict| match found.get(line) {
+        Some(it) => gist(it) == gist(due) || may_lack_verdicts && !it.is_final(),
+        None => may_lack_verdicts && search.result.is_some(),
     };
     match due.iter().find(|(line, verdict)| !agrees(line, verdict)) {
         Some((line, verdict)) => {
