@@ -14,7 +14,7 @@ type Said<'a> = Vec<(usize, &'a Verdict)>;
 
 pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) -> bool + Sync) {
     let mut recorded: Vec<Said> = history.entries.iter().map(|it| it.verdicts.clone()).collect();
-    let mut trials: BTreeMap<(Id, Option<usize>), Vec<(usize, usize, &Verdict)>> = BTreeMap::new();
+    let mut trials: BTreeMap<_, Vec<(usize, usize, &Verdict)>> = BTreeMap::new();
     for (event, what) in history.record.iter().skip(history.record.loaded().0) {
         match what {
             // It has no cut. The check of answers demands its ground.
