@@ -416,3 +416,36 @@ A checker who had written none of the product read d597e84, and ran its release 
 | The change to the tests | Stricter. The old trace and its assertion stay, and a new source and a new leader are added |
 
 The timed service of the tests calls `note_timing` itself. So the real leader's call, in `route_inherited`, has no test aimed at it, and only the script that kills the leader showed it to work.
+
+## For 0.5.0
+
+A checker who had written none of the product extended the check to the new promises, and ran release builds.
+
+| added | because nothing could fail |
+|---|---|
+| `Key`: two controllers share two leaves and give no `seq`. Submissions are dropped in mid-flight, sent through two gateways at once, and repeated much later | A retry that is recorded twice, or a wrong `seq` |
+| `Blind`: a third island, where all traffic of `near` goes through `far` | Any `blind_spot` was accepted, and none was demanded. An answer must now be unknown, or its cut must have the missing report. That needs no clock, and holds however long the gate waits |
+| `Base`, `Unchecked` and `Search` | A verdict with no base, a day-old report that passes as checked, and a search that misses a change |
+| Incidents, `after` on timed changes, and `--log-nodes 5` | Faults were small and brief, and quorums were of three |
+
+There are 45 lies, 11 of them new, and each was caught in a record of e39e366.
+
+| commit | where | runs | positions | result |
+|---|---|---|---|---|
+| 3f8f2e9 to 5fe69b9 | Loopback, 30 to 70 s | 18 | 843,477 | **`Blind` failed in 5**, and the retry of a turned-down change in all |
+| eeadf73 | Loopback, 70 s | 9 | 415,718 | **That retry failed in all**, and nothing else |
+| d61598c | Loopback, 60 s | 8 | 496,401 | Every promise held |
+| | Eleven machines, 150 and 170 s | 6 | 536,996 | **`Blind` failed in one**, and `Search` in two |
+| b3ca321 | Eleven machines, 120 s | 3 | 192,324 | Every promise held |
+| e39e366 | Loopback, 45 s | 3 | 104,301 | Every promise held |
+
+From d61598c on, the check of retries is the narrower one below. Each row has three log nodes and five. The second has only `full`, the fifth lacks `plain`, and the others have every mix.
+Three clusters shared ten servers, for 8 core-hours. They had power losses of single nodes, of all log nodes at once, and once of all ten; partitions, one of them one-way; leaders paused,
+killed and stopped; paused verifiers and gateways; and slow disks with lost and reordered packets.
+
+| seen | cause | what was done |
+|---|---|---|
+| `Blind`, seeds 5, 9, 12, 15 and 16: a dry run or a gated change passed through a silent switch, up to 580 positions before its missing report | The switch ceased to be stale when the report and a sign-off had come. The report could then still wait, as for a new leader's recall | Fixed in e4d20d2 |
+| `Blind`, seed 103 on machines: the same, 23 ms into the term after a power loss. The report was placed 1.2 s later | By reading, and not shown by a script: a source leaves the roster once its changes have come, and the roster is logged ahead of the steps. So its leaving can be durable while its report isn't | **Not fixed.** It should leave only behind its last step |
+| A keyed retry of a turned-down change got a later cut's verdict, or a refusal: 76 submissions in the first run | The first verdict is lost with the leader, and some that were `blind_spot` were judged anew with no failover. Nothing was recorded twice, or after being turned down | **The promise was narrowed**, in the manual and in the check. Such a retry must stay unrecorded, and its verdict must be exact on its own cut |
+| `Search`, seeds 101 and 103: a search by result lacked the last changes before all nodes lost power | Their verdicts weren't stored within the two seconds that a search waits, so they had no result to match. The manual says so, but the reply doesn't | **The check was loosened** for searches that took that long. Both records then pass it |
