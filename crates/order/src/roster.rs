@@ -130,6 +130,23 @@ impl Roster {
         (own.sends, own.stale_since_us) = (Sends::Nothing, None);
     }
 
+    /// Ends a source for good, whatever changes it has told of and never sent.
+    pub(crate) fn dismiss(&mut self, sign_off: Progress) {
+        self.handle_sign_off(sign_off, u64::MAX);
+        self.edit(sign_off.switch).is_leaving = false;
+    }
+
+    /// A source leaves once its last change has come, and that may then be lost with the leader. This
+    /// makes each such switch a source again, until its changes are in.
+    pub(crate) fn recall_leavers(&mut self, received: impl Fn(SwitchId) -> Seq) {
+        let is_early = |(switch, it): &(SwitchId, &Enrolment)| {
+            it.sends == Sends::Nothing && it.is_leaving && it.sign_off.1 > received(*switch)
+        };
+        for switch in Vec::from_iter(self.iter().filter(is_early).map(|it| it.0)) {
+            self.edit(switch).sends = Sends::TimedChanges;
+        }
+    }
+
     pub(crate) fn reports_progress(&self, switch: SwitchId) -> bool {
         self.get(switch).is_some_and(|it| it.sends == Sends::Progress)
     }

@@ -187,7 +187,7 @@ impl Sources {
         let early = self.sources.get(switch.index()).into_iter().flat_map(|it| it.early).flatten();
         let last_seq = early.map(|it| it.last_seq).fold(received, Seq::max);
         let sign_off = Progress { switch, time_us: self.now_us(), last_seq, sign_off: true };
-        self.roster.handle_sign_off(sign_off, u64::MAX);
+        self.roster.dismiss(sign_off);
         self.remove(switch);
     }
 

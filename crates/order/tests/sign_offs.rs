@@ -169,3 +169,25 @@ fn a_switch_stays_stale_until_its_late_report_has_a_position() {
         assert!(!is_stale_at(&mut sequencer, NOW_US + 500_000));
     }
 }
+
+#[test]
+fn a_switch_whose_last_report_was_lost_with_the_leader_is_a_source_again() {
+    for retired in [false, true] {
+        let mut old = sequencer();
+        report(&mut old, NOW_US - 900, 3, false);
+        let change = || Change::new(SWITCH, Seq(4), Vec::new());
+        old.handle_change(change(), (), NOW_US);
+        assert!(!report(&mut old, NOW_US, 4, true));
+        if retired {
+            let reason = String::new();
+            let trust = Trust { reason, by: None, since_us: NOW_US, until_us: None };
+            old.set_trust(SWITCH, Some(trust), NOW_US);
+        }
+        // The roster was logged, and the change wasn't.
+        let mut new = successor(&mut old, &mut Roster::default(), NOW_US);
+        assert_eq!(is_stale_at(&mut new, NOW_US + 20_000), !retired);
+        new.handle_change(change(), (), NOW_US + 30_000);
+        assert!(!is_stale_at(&mut new, NOW_US + 1_000_000));
+        assert_eq!((new.placed_seq(SWITCH), new.sources()), (Seq(4), vec![]));
+    }
+}

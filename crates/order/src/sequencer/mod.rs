@@ -108,7 +108,8 @@ impl<T> Sequencer<T> {
     }
 
     /// Takes over from an earlier leader: its sources, and the stamp of the last step in the log.
-    pub fn resume(&mut self, roster: Roster, last: Option<Stamp>, now_us: u64) {
+    pub fn resume(&mut self, mut roster: Roster, last: Option<Stamp>, now_us: u64) {
+        roster.recall_leavers(|switch| self.holds.received(switch));
         self.sources.resume(roster, now_us);
         for switch in self.sources() {
             self.sources.handle_received(switch, self.holds.received(switch));
