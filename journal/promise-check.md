@@ -446,6 +446,6 @@ killed and stopped; paused verifiers and gateways; and slow disks with lost and 
 | seen | cause | what was done |
 |---|---|---|
 | `Blind`, seeds 5, 9, 12, 15 and 16: a dry run or a gated change passed through a silent switch, up to 580 positions before its missing report | The switch ceased to be stale when the report and a sign-off had come. The report could then still wait, as for a new leader's recall | Fixed in e4d20d2 |
-| `Blind`, seed 103 on machines: the same, 23 ms into the term after a power loss. The report was placed 1.2 s later | By reading, and not shown by a script: a source leaves the roster once its changes have come, and the roster is logged ahead of the steps. So its leaving can be durable while its report isn't | **Not fixed.** It should leave only behind its last step |
+| `Blind`, seed 103 on machines: the same, 23 ms into the term after a power loss. The report was placed 1.2 s later | By reading, and not shown by a script: a source leaves the roster once its changes have come, and the roster is logged ahead of the steps. So its leaving can be durable while its report isn't | Fixed in dc7e9f2, with a test that failed first: a new leader makes such a switch a source again |
 | A keyed retry of a turned-down change got a later cut's verdict, or a refusal: 76 submissions in the first run | The first verdict is lost with the leader, and some that were `blind_spot` were judged anew with no failover. Nothing was recorded twice, or after being turned down | **The promise was narrowed**, in the manual and in the check. Such a retry must stay unrecorded, and its verdict must be exact on its own cut |
-| `Search`, seeds 101 and 103: a search by result lacked the last changes before all nodes lost power | Their verdicts weren't stored within the two seconds that a search waits, so they had no result to match. The manual says so, but the reply doesn't | **The check was loosened** for searches that took that long. Both records then pass it |
+| `Search`, seeds 101 and 103: a search by result lacked the last changes before all nodes lost power | Their verdicts weren't stored within the two seconds that a search waits, so they had no result to match. The manual says so, but the reply doesn't | A search by result now starts again until they are stored. The check excuses a missing verdict only in other searches, whose lines say so |

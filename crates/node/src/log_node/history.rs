@@ -40,10 +40,17 @@ struct Line<'a> {
     left_out: Option<usize>,
 }
 
-pub async fn await_verdicts(serving: &Serving<'_>, through: Position) {
+/// If they take longer, their lines say so. A search by result would just lack them, so it starts again.
+pub async fn await_verdicts(
+    serving: &Serving<'_>,
+    search: &Search,
+    latest: Position,
+) -> Result<(), Stop> {
+    let through = if let Some(At::Position(it)) = search.until { it.min(latest) } else { latest };
     let mut progress = serving.node.ledger.progress();
-    // If they take longer, their lines say so.
-    _ = tokio::time::timeout(STORING, progress.wait_for(|it| it.stored >= through)).await;
+    let stored = tokio::time::timeout(STORING, progress.wait_for(|it| it.stored >= through));
+    let may_miss = stored.await.is_err() && !search.results.is_empty() && !search.turned_down;
+    if may_miss { Err(Stop::Retry) } else { Ok(()) }
 }
 
 pub fn locate(ledger: &Ledger, unix_us: u64) -> Result<Vec<String>, Stop> {

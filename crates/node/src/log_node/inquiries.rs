@@ -73,7 +73,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         }
         Inquiry::History(search) => {
             if search.cursor.is_none() {
-                history::await_verdicts(serving, latest).await;
+                history::await_verdicts(serving, &search, latest).await?;
             }
             work(serving, move |it| history::page(it, &search, latest)).await?
         }

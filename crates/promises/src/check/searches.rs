@@ -65,10 +65,10 @@ fn compare(
     if let Some((_, extra)) = found.iter().find(|(line, _)| !due.contains_key(line)) {
         return Err(format!("{} doesn't belong", show(extra)));
     }
-    // A verdict that isn't stored in time shows as `deadline`, and so matches no result.
+    // A verdict that isn't stored in time shows as `deadline`.
     let agrees = |line, due: &Verdict| match found.get(line) {
         Some(it) => gist(it) == gist(due) || may_lack_verdicts && !it.is_final(),
-        None => may_lack_verdicts && search.result.is_some(),
+        None => false,
     };
     match due.iter().find(|(line, verdict)| !agrees(line, verdict)) {
         Some((line, verdict)) => {
