@@ -438,6 +438,7 @@ There are 45 lies, 11 of them new, and each was caught in a record of e39e366.
 | | Eleven machines, 150 and 170 s | 6 | 536,996 | **`Blind` failed in one**, and `Search` in two |
 | b3ca321 | Eleven machines, 120 s | 3 | 192,324 | Every promise held |
 | e39e366 | Loopback, 45 s | 3 | 104,301 | Every promise held |
+| dc7e9f2 | Eleven machines, 75 and 90 s, by a second checker | 3 | 95,981 | Every promise held. That is too few runs to prove the fix of `Blind` |
 
 From d61598c on, the check of retries is the narrower one below. Each row has three log nodes and five. The second has only `full`, the fifth lacks `plain`, and the others have every mix.
 Three clusters shared ten servers, for 8 core-hours. They had power losses of single nodes, of all log nodes at once, and once of all ten; partitions, one of them one-way; leaders paused,
