@@ -17,26 +17,18 @@ impl Deniers {
     pub fn new(plane: &Plane) -> Self {
         let mut deniers = Self(HashMap::default());
         for (switch, _) in plane.network().switches() {
-            plane.filters(switch).iter().for_each(|filter| deniers.note(switch, filter, true));
+            plane.filters(switch).iter().for_each(|filter| deniers.note(switch, filter));
         }
         deniers
     }
 
-    fn note(&mut self, switch: SwitchId, filter: &Filter, came: bool) {
+    fn note(&mut self, switch: SwitchId, filter: &Filter) {
         if filter.action == Action::Permit {
             return;
         }
         let own = (switch, (filter.action == Action::Deny).then_some(filter.stage));
         let hash = FixedState::default().hash_one(filter.matching);
-        let alike = self.0.entry(hash).or_default();
-        if came {
-            alike.push(own);
-        } else if let Some(place) = alike.iter().position(|&it| it == own) {
-            alike.swap_remove(place);
-        }
-        if alike.is_empty() {
-            self.0.remove(&hash);
-        }
+        self.0.entry(hash).or_default().push(own);
     }
 
     /// The causes that filters with this match can be, or `None` for one that steers packets.
