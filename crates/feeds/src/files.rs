@@ -35,7 +35,15 @@ pub fn name(path: &Path) -> &str {
 }
 
 /// The dumps whose commands print nothing when there is nothing to list.
-const MAY_BE_EMPTY: [&str; 4] = ["lldp.txt", "lldp.json", "groups.txt", "routes6.txt"];
+const MAY_BE_EMPTY: &[&str] = &[
+    "lldp.txt",
+    "lldp.json",
+    "groups.txt",
+    "routes6.txt",
+    "xfrm.txt",
+    "tables.txt",
+    "tables-legacy.txt",
+];
 
 /// Hands a file's text to `read`, and names the file in any error.
 pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> anyhow::Result<T> {

@@ -141,6 +141,8 @@ fn note_files(format: Format, devices: &Devices, dumps: &[Dumps], notes: &mut BT
     let kernel = matches!(format, Format::Linux | Format::Frr);
     for (applies, names, meaning) in [
         (kernel, &["nft.json"][..], "they filter nothing"),
+        (kernel, &["iptables-legacy.txt", "iptables.txt"], "they have no `iptables-legacy` rules"),
+        (kernel, &["xfrm.txt"], "they have no IPsec policies"),
         (kernel, &["rule4.json", "rules.txt"], "they have the standard `ip rule`s"),
         (kernel, &["netconf.json"], "they forward, and check no reverse path"),
         (format == Format::Sonic, &[sonic::CONFIG_DB], "they have none of its ACLs"),

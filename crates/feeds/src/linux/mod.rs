@@ -1,12 +1,15 @@
 //! Linux: iproute2's JSON or text, and nftables's JSON.
 
+mod firewall;
 mod interface_text;
 mod interfaces;
+mod iptables;
 mod netconf;
 mod nft;
 mod route_dump;
 mod routes;
 mod rules;
+mod xfrm;
 
 use hopcheck_model::Family;
 
@@ -60,5 +63,5 @@ pub(crate) fn read_policy(device: &mut Device, links: &Links, dumps: &Dumps) -> 
     dumps.each(&["rule4.json", "rules.txt"], |text| add_rules(device, links, text, Family::V4))?;
     dumps.each(&["rule6.json", "rules6.txt"], |text| add_rules(device, links, text, Family::V6))?;
     dumps.each(&["netconf.json"], |text| add_netconf(device, text))?;
-    dumps.each(&["nft.json"], |text| add_ruleset(device, text)).map(drop)
+    firewall::read(device, dumps)
 }

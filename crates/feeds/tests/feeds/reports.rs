@@ -14,6 +14,7 @@ fn every_reported_case_is_read_rightly() {
         std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_dir()),
     );
     assert!(cases.len() >= 11);
+    let mut wrong = Vec::new();
     for case in cases {
         let wanted: Value =
             serde_json::from_slice(&std::fs::read(case.join("expect.json")).unwrap()).unwrap();
@@ -45,7 +46,10 @@ fn every_reported_case_is_read_rightly() {
                 && ends.iter().all(|end| trace.paths.iter().any(|path| fits(path, end)));
             let is_right =
                 if trace.unmodelled.is_empty() { agrees } else { probe["or_unknown"] == true };
-            assert!(is_right, "{}: {probe}\n{trace:#?}", case.display());
+            wrong.extend(
+                (!is_right).then(|| format!("{}: {probe}\n{}", case.display(), json!(trace))),
+            );
         }
     }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }

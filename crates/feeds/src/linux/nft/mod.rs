@@ -21,12 +21,12 @@ pub const MARK: Name = Name::new_static("mark");
 const CT_MARK: Name = Name::new_static("ct mark");
 /// The bits of `ct state`, but with none for `invalid`, which is how a packet starts.
 const CT_STATE: Name = Name::new_static("ct state");
-const CT_STATUS: Name = Name::new_static("ct status");
+pub(super) const CT_STATUS: Name = Name::new_static("ct status");
 const NEW: u128 = 8;
 const UNTRACKED: u128 = 64;
 /// The bits of `ct status` that say that a NAT rule has acted.
-const SNAT: u128 = 0x10;
-const DNAT: u128 = 0x20;
+pub(super) const SNAT: u128 = 0x10;
+pub(super) const DNAT: u128 = 0x20;
 const CONNTRACK_PRIORITY: i64 = -200;
 
 /// Where a chain acts on routed packets, in the order in which they come there.
@@ -71,8 +71,18 @@ struct Ruleset<'a> {
 
 /// Call it once the device has its interfaces.
 pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
-    let dump: Value = files::json(text)?;
-    let objects = dump["nftables"].as_array().context("it is not `nft -j list ruleset`")?;
+    add_objects(device, &objects(text)?)
+}
+
+/// The tables, chains, rules and sets of a listing.
+pub(super) fn objects(text: &str) -> anyhow::Result<Vec<Value>> {
+    match files::json::<Value>(text)?.get_mut("nftables").map(Value::take) {
+        Some(Value::Array(objects)) => Ok(objects),
+        _ => anyhow::bail!("it is not `nft -j list ruleset`"),
+    }
+}
+
+pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
     let (rules, sets, dynamic, numbers, unread) = Default::default();
     let mut ruleset = Ruleset { device, objects, rules, sets, dynamic, numbers, unread };
     ruleset.rules = ruleset.all("chain").map(|it| (key(it, &it["name"]), Vec::new())).collect();

@@ -75,6 +75,13 @@ impl<'a> Ruleset<'a> {
         };
         match word.as_str() {
             "match" => self.comparison(body, place),
+            "any" => {
+                let cases = |it| match self.statement(it, place) {
+                    Statement::Select(cases) => cases,
+                    _ => vec![Case::maybe("one of its matches can't be read")],
+                };
+                Statement::Select(one_or_many(body).iter().flat_map(cases).collect())
+            }
             "accept" => always([Step::Accept]),
             "drop" => always([Step::End(Action::Deny)]),
             "return" => always([Step::Return]),
@@ -103,7 +110,7 @@ impl<'a> Ruleset<'a> {
                 _ => vec![Step::unmodelled("its map has no verdict")],
             }),
             "notrack" => always(untrack(place.id)),
-            "mangle" => mangle(place.id, &body["key"], &body["value"]),
+            "mangle" => mangle(place.id, body),
             "snat" | "dnat" => self.nat(word == "dnat", body, place),
             "masquerade" => {
                 always(masquerade(place.id, body.get("port").is_some() || is_random(body)))
@@ -356,7 +363,8 @@ fn assignment(target: &Name, value: &Value) -> Option<Vec<Step>> {
     Some([assignment(target, inner)?, vec![last]].concat())
 }
 
-fn mangle(id: &Name, key: &Value, value: &Value) -> Statement {
+fn mangle(id: &Name, body: &Value) -> Statement {
+    let (key, value) = (&body["key"], &body["value"]);
     // With no connection, reading from it ends the rule, and writing to it does nothing.
     let tracked = Case::from(Test::equals(CT_STATE, u128::MAX, NEW));
     let reads_ct = value.to_string().contains("\"ct\"");
@@ -371,7 +379,15 @@ fn mangle(id: &Name, key: &Value, value: &Value) -> Statement {
             }]
         };
         let when = if target == CT_MARK { tracked } else { Case::default() };
-        let write = Rule::new(id.clone(), when, assignment(&target, value).unwrap_or_else(unknown));
+        let steps = match body["bits"].as_u64().zip(variable(value)) {
+            Some((bits, source)) => vec![Step::Assign {
+                variable: target,
+                mask: bits.into(),
+                value: policy::Value::Of(source),
+            }],
+            None => assignment(&target, value).unwrap_or_else(unknown),
+        };
+        let write = Rule::new(id.clone(), when, steps);
         return Statement::Do(having, vec![Step::Block(vec![write])]);
     }
     let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();

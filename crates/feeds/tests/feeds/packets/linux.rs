@@ -9,7 +9,7 @@ use hopcheck_needs::needs;
 
 use super::namespace::{Hosts, Namespace, edge_port, look_at};
 use super::probe::{MAC, Probe, payload};
-use super::{Draw, Sightings, Tally, nftables, seeds};
+use super::{Draw, Sightings, Tally, iptables, nftables, seeds};
 use crate::{Model, folder};
 
 const ROUTERS: [&str; 2] = ["r1", "r2"];
@@ -145,6 +145,17 @@ fn configuration(draw: &mut Draw, router: usize) -> Vec<String> {
     lines
 }
 
+/// The same, with iptables and IPsec's policies beside it.
+fn with_other_filters(draw: &mut Draw, router: usize) -> Vec<String> {
+    let mut lines = configuration(draw, router);
+    if draw.chance(0.7) {
+        lines.retain(|it| !it.starts_with("nft"));
+    }
+    lines.extend(iptables::rules(draw));
+    lines.extend((0..draw.one_of(&[0, 2, 6])).map(|_| iptables::policy(draw)));
+    lines
+}
+
 fn dump(namespace: &Namespace, router: &str, as_text: bool) -> Vec<(String, String)> {
     let json = [
         ("route4.json", "ip -j -4 route show table all"),
@@ -159,12 +170,21 @@ fn dump(namespace: &Namespace, router: &str, as_text: bool) -> Vec<(String, Stri
         ("rules.txt", "ip -4 rule"),
         ("rules6.txt", "ip -6 rule"),
     ];
-    let both = [("nft.json", "nft -j list ruleset"), ("netconf.json", "ip -j netconf")];
+    let both = [
+        ("nft.json", "nft -j list ruleset"),
+        ("netconf.json", "ip -j netconf"),
+        ("iptables.txt", "iptables-nft-save"),
+        ("ip6tables.txt", "ip6tables-nft-save -c"),
+        ("iptables-legacy.txt", "iptables-legacy-save"),
+        ("ip6tables-legacy.txt", "ip6tables-legacy-save"),
+        ("xfrm.txt", if as_text { "ip -s xfrm policy" } else { "ip xfrm policy" }),
+        ("xfrm-default.txt", "ip xfrm policy getdefault"),
+    ];
     let commands = if as_text { &text[..] } else { &json }.iter().chain(&both);
     commands.map(|(name, command)| (format!("{router}/{name}"), namespace.sh(command))).collect()
 }
 
-fn try_seed(seed: u64, tally: &mut Tally) {
+fn try_seed(seed: u64, configuration: fn(&mut Draw, usize) -> Vec<String>, tally: &mut Tally) {
     let (draw, routers, outside) =
         (&mut Draw::new(seed), [Namespace::new(), Namespace::new()], Namespace::new());
     wire(&routers, &outside);
@@ -211,7 +231,11 @@ fn try_seed(seed: u64, tally: &mut Tally) {
             let is_to_itself = probe.port.is_none()
                 && path.hops.iter().all(|it| it.out.is_none())
                 && path.end == End::Delivered;
-            is_to_itself || crossings > 1 && (probe.port.is_none() || installed.contains("nft"))
+            is_to_itself
+                || crossings > 1
+                    && (probe.port.is_none()
+                        || installed.contains("nft")
+                        || installed.contains("tables"))
         };
         if model.trace(&probe.packet()).paths.iter().any(is_unfit) {
             tally.unsent += 1;
@@ -235,10 +259,18 @@ fn try_seed(seed: u64, tally: &mut Tally) {
     }
 }
 
-#[needs("root", "ip", "nft")]
+#[needs("root", "ip", "nft", "iptables-legacy")]
 #[test]
 fn the_kernel_sends_each_packet_where_the_model_does() {
     let mut tally = Tally::default();
-    seeds(8).for_each(|seed| try_seed(seed, &mut tally));
+    seeds(8).for_each(|seed| try_seed(seed, configuration, &mut tally));
     tally.report("Linux");
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_does_under_iptables_and_ipsec_policies() {
+    let mut tally = Tally::default();
+    seeds(8).for_each(|seed| try_seed(seed, with_other_filters, &mut tally));
+    tally.report("iptables and IPsec");
 }

@@ -1,0 +1,37 @@
+//! All that can stop a packet which has a route: nftables, iptables and IPsec's policies.
+
+use anyhow::Context;
+use hopcheck_model::Match;
+
+use super::{iptables, nft, xfrm};
+use crate::device::Device;
+use crate::files::Dumps;
+
+/// Call it once the device has its interfaces, routes and `ip rule`s.
+pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
+    let mut objects = Vec::new();
+    let has_nft_dump = dumps.each(&["nft.json"], |text| {
+        objects = nft::objects(text)?;
+        Ok(())
+    })?;
+    let mut saved = iptables::Saved::default();
+    for (name, family, is_legacy) in [
+        ("iptables.txt", "ip", false),
+        ("ip6tables.txt", "ip6", false),
+        ("iptables-legacy.txt", "ip", true),
+        ("ip6tables-legacy.txt", "ip6", true),
+    ] {
+        dumps.each(&[name], |text| saved.read(text, family, is_legacy))?;
+    }
+    for command in saved.merge(&mut objects, has_nft_dump) {
+        let why = "`iptables-save` says that it has rules which no dump shows";
+        device.add_unmodelled(command, Match::ANY, None, why);
+    }
+    if has_nft_dump || !objects.is_empty() {
+        nft::add_objects(device, &objects).context("nft.json, or a dump of iptables")?;
+    }
+    let mut policies = xfrm::Policies::default();
+    dumps.each(&["xfrm.txt", "xfrm-default.txt"], |text| policies.read(text))?;
+    policies.add_to(device);
+    Ok(())
+}

@@ -1,0 +1,199 @@
+//! IPsec policies, from `ip xfrm policy` and `ip xfrm policy getdefault`.
+//!
+//! A policy has no route or device of its own. The kernel asks for one after the route lookup: `fwd`
+//! for whether a packet may pass, and `out` for whether it must be encrypted. Which tunnels are up is
+//! not read, so such packets are denied, as with no tunnel, and in doubt.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use hopcheck_model::{Action, Match, Prefix};
+
+use super::nft::{CT_STATUS, DNAT, MARK, SNAT};
+use crate::device::{Device, Target};
+use crate::policy::ranges::{Number, masked_number, protocol};
+use crate::policy::{self, Case, Hooks, OWN, Rule, Step, Test, both};
+
+#[derive(Default)]
+pub struct Policies(Vec<Policy>);
+
+#[derive(Clone, Default)]
+struct Policy {
+    /// Its first line.
+    selector: String,
+    direction: String,
+    /// The lowest acts.
+    priority: i64,
+    cases: Vec<Case>,
+    blocks: bool,
+    templates: usize,
+    /// Those of its templates that let clear text pass.
+    optional: usize,
+}
+
+impl Policies {
+    pub fn read(&mut self, text: &str) -> anyhow::Result<()> {
+        let mut entries: Vec<Vec<&str>> = Vec::new();
+        for line in text.lines().filter(|it| !it.trim().is_empty()) {
+            match (Vec::from_iter(line.split_whitespace()).as_slice(), entries.last_mut()) {
+                (["Default", "policies:"] | ["in:" | "fwd:" | "out:", "accept"], _) => {}
+                (&[direction @ ("in:" | "fwd:" | "out:"), "block"], _) => self.0.push(Policy {
+                    selector: "default".into(),
+                    direction: direction.trim_end_matches(':').into(),
+                    priority: i64::MAX,
+                    cases: vec![Case::default()],
+                    blocks: true,
+                    ..Policy::default()
+                }),
+                (["src", ..], _) => entries.push(vec![line]),
+                (_, Some(lines)) => lines.push(line),
+                _ => bail!("it is not `ip xfrm policy`, which begins with `src`"),
+            }
+        }
+        for lines in entries {
+            let policy = Policy::read(&lines);
+            self.0.extend(policy.with_context(|| format!("the policy {:?}", lines[0].trim()))?);
+        }
+        Ok(())
+    }
+
+    /// Call it once the device has its routes and its other rules.
+    pub fn add_to(&self, device: &mut Device) {
+        if self.0.is_empty() {
+            return;
+        }
+        let nat =
+            |bit, is_set| Case::from(Test::equals(CT_STATUS, bit, if is_set { bit } else { 0 }));
+        // An incoming packet is matched as it was before NAT.
+        let incoming = |direction| {
+            [
+                self.rule(direction, vec![nat(DNAT, false)], |it| it),
+                self.rule(direction, vec![nat(DNAT, true)], |mut it| {
+                    let matching = &mut it.condition.matching;
+                    let any = matching.dst.map(|it| Prefix::all(it.family).into());
+                    (matching.dst, matching.dport) = (any, Match::ANY.dport);
+                    doubted(it, "it may select the destination that NAT has replaced")
+                }),
+            ]
+        };
+        let own = device.routes.iter().filter(|it| it.target == Target::Deliver);
+        let own = Vec::from_iter(own.map(|it| doubted(it.dst.into(), "a socket may have its own")));
+        let taken =
+            Rule { id: "".into(), cases: own, steps: vec![Step::Block(incoming("in").into())] };
+        let passing = incoming("fwd");
+        let forwarded = self.rule("out", vec![Case::default()], |it| it);
+        let sent = self.rule("out", vec![Case::arriving([OWN])], |it| it);
+        let translated = self.rule("out", vec![nat(SNAT, true)], |it| {
+            doubted(it, "it may select the source that NAT has written")
+        });
+        let orders = &mut Arc::make_mut(&mut device.policy).orders;
+        orders.extend(orders.is_empty().then(Hooks::default));
+        for hooks in orders {
+            hooks.arriving.push(taken.clone());
+            hooks.forwarding.splice(0..0, passing.iter().chain([&forwarded]).cloned());
+            hooks.leaving.insert(0, sent.clone());
+            hooks.leaving.push(translated.clone());
+        }
+    }
+
+    /// The lookup of some packets' policy, with each selector as `adapt` makes it.
+    fn rule(&self, direction: &str, cases: Vec<Case>, adapt: impl Fn(Case) -> Case) -> Rule {
+        let rule = |policy: &Policy| {
+            let id = format!("xfrm {direction} {}", policy.selector).into();
+            let cases = policy.cases.iter().cloned().map(&adapt).collect();
+            (-policy.priority, Rule { steps: policy.steps(&id), id, cases })
+        };
+        let own = self.0.iter().filter(|it| it.direction == direction);
+        let steps = vec![Step::Stage(policy::by_priority(own.map(rule).collect()))];
+        Rule { id: "".into(), cases, steps }
+    }
+}
+
+fn doubted(case: Case, why: &str) -> Case {
+    Case { doubt: case.doubt.clone().or(Some(why.into())), ..case }
+}
+
+impl Policy {
+    /// `None` for one that is a socket's or an xfrm device's, since no other packet meets it.
+    fn read(lines: &[&str]) -> anyhow::Result<Option<Policy>> {
+        let selector = Vec::from_iter(lines[0].split_whitespace());
+        let mut policy = Policy {
+            selector: selector.join(" "),
+            cases: selected(&selector)?,
+            ..Policy::default()
+        };
+        for line in &lines[1..] {
+            let words = Vec::from_iter(line.split_whitespace());
+            let after = |name| words.windows(2).find(|it| it[0] == name).map(|it| it[1]);
+            match words[..] {
+                ["socket", ..] => return Ok(None),
+                ["if_id", id] if masked_number(id).is_some_and(|it| it.0 != 0) => return Ok(None),
+                ["dir", direction @ ("in" | "fwd" | "out"), ..] => {
+                    policy.direction = direction.into();
+                    policy.blocks = after("action") == Some("block");
+                    let priority = after("priority").and_then(|it| it.parse::<u32>().ok());
+                    policy.priority = priority.context("it has no priority")?.into();
+                    if after("ptype") == Some("sub") {
+                        // These come first, and the main one then acts too.
+                        policy.priority -= 1 << 32;
+                        policy.narrow(Case::maybe("it is a sub-policy"));
+                    }
+                }
+                ["mark", mark, ..] => {
+                    let (value, mask) = masked_number(mark).context("its mark is no number")?;
+                    policy.narrow(Test::equals(MARK, mask, value).into());
+                }
+                ["tmpl", ..] => policy.templates += 1,
+                ["level", "use", ..] => policy.optional += 1,
+                ["security", "context", ..] | ["crypto", "offload", ..] => {
+                    policy.narrow(Case::maybe(format!("it has a {} {}", words[0], words[1])))
+                }
+                _ => {}
+            }
+        }
+        ensure!(!policy.direction.is_empty(), "it has no `dir`, so it is cut short");
+        Ok(Some(policy))
+    }
+
+    fn narrow(&mut self, case: Case) {
+        self.cases = both(&self.cases, &[case]);
+    }
+
+    fn steps(&self, id: &hopcheck_model::Name) -> Vec<Step> {
+        let deny = Step::End(Action::Deny);
+        let doubt = match self.direction.as_str() {
+            _ if self.blocks => return vec![deny],
+            "out" if self.templates > 0 => {
+                Rule::always(id.clone(), [Step::unmodelled("it sends packets by IPsec")])
+            }
+            _ if self.templates > self.optional => {
+                let why = "it takes only packets that came by IPsec";
+                Rule::new(id.clone(), Case::maybe(why), [Step::Accept])
+            }
+            _ => return vec![Step::Accept],
+        };
+        vec![Step::Block(vec![doubt]), deny]
+    }
+}
+
+fn selected(words: &[&str]) -> anyhow::Result<Vec<Case>> {
+    let mut cases = vec![Case::default()];
+    for pair in words.chunks(2) {
+        let prefix = || pair.get(1)?.parse::<Prefix>().ok();
+        let own = match *pair {
+            ["dst", _] => prefix().map(|it| vec![it.into()]),
+            ["src", _] => {
+                prefix().map(|it| vec![Match { src: Some(it.into()), ..Match::ANY }.into()])
+            }
+            ["uid", _] => continue,
+            ["proto", name] => protocol(name).map(|it| vec![Case::protocol(it as u16)]),
+            ["sport", port] => Number::Sport.equal_to(port),
+            ["dport", port] => Number::Dport.equal_to(port),
+            _ => None,
+        };
+        ensure!(own.is_some() || !matches!(pair[0], "src" | "dst"), "its {} is no prefix", pair[0]);
+        let own = own.unwrap_or_else(|| vec![Case::maybe(format!("it selects by {}", pair[0]))]);
+        cases = both(&cases, &own);
+    }
+    Ok(cases)
+}
