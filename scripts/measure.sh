@@ -8,7 +8,7 @@
 # A NAME may be a target, such as T11, for all of its rows. With no names it runs all but T8, which needs
 # five times the machine. Each run draws its own seed. HOPCHECK names the program, LIMIT_S ends a run
 # that takes longer, and FLAGS adds to or overrides every run's flags, as in FLAGS='--seed 7 --scale 0.1'.
-# DRAWS does that for `hopcheck draws`, as in DRAWS='--count 5 --scale 0.1'.
+# DRAWS does that for `hopcheck scoreboard`, as in DRAWS='--count 5 --scale 0.1'.
 set -euo pipefail
 
 runs='
@@ -34,8 +34,8 @@ T7    restart          bench larkspur --job restart --seconds 2
 T8    regions          bench five-regions --rate 100000 --seconds 30
 T8    regions-trickle  bench five-regions --rate 100 --seconds 30 --broad 0
 T9    engine           bench peer --job engine --seconds 10
-T10   draws            draws --count 20
-T10   draws-engine     draws --count 20 --engine --respell --parallel 8 --limit-gib 12
+T10   draws            scoreboard draws --cluster
+T10   draws-engine     scoreboard draws --respell --limit-gib 12
 T10   campus           bench campus --seconds 14
 T10   isp              bench isp --seconds 14
 T10   gpu-rails        bench gpu-rails --seconds 14
@@ -57,7 +57,7 @@ T11   unmodelled       bench larkspur --incident unmodelled
 T11   rack-kill        bench larkspur --incident rack --kill verifier
 T11   bad-acl-kill     bench larkspur --incident bad-acl --kill leader
 T11   nat-timed        bench larkspur --incident nat --timed
-T11   draws-bad-days   draws --count 24 --incidents
+T11   draws-bad-days   scoreboard draws+each --cluster --count 24
 T12   freeze-nodes     bench larkspur --trouble freeze --of nodes
 T12   freeze-long      bench larkspur --trouble freeze --of verifiers --trouble-s 60
 T12   freeze-gateways  bench larkspur --trouble freeze --of gateways --trouble-s 1 --timed
@@ -72,7 +72,7 @@ T12   starve-verifier  bench larkspur --trouble starve --of verifier
 T12   overload         bench larkspur --trouble overload
 T12   overload-timed   bench larkspur --trouble overload --timed
 T12   overload-gated   bench larkspur --trouble overload --if-safe
-T12   draws-freeze     draws --count 5 --seconds 25 -- --trouble freeze --of gateways
+T12   draws-freeze     scoreboard draws --cluster --count 5 --seconds 25 -- --trouble freeze --of gateways
 -     gate             bench larkspur --seconds 15 --if-safe
 -     dry-runs         bench larkspur --seconds 15 --dry-runs 300
 -     engineers        bench larkspur --seconds 30 --dry-runs 20 --engineers 20
@@ -104,7 +104,7 @@ mkdir -p "$out"
 worst=0
 for name in "${names[@]}"; do
   row=$(awk -v name="$name" '$2 == name { $1 = $2 = ""; print }' <<<"$runs")
-  if [[ $row == *" draws "* ]]; then
+  if [[ $row == *" scoreboard "* ]]; then
     read -ra flags <<<"${row%% -- *} ${DRAWS:-} --json -- $(sed -n 's/.* -- //p' <<<"$row")"
   else
     read -ra flags <<<"$row --seed $RANDOM --json"

@@ -1,4 +1,4 @@
-# One line from all that a run of `hopcheck bench --json` or `hopcheck draws --json` printed: jq -rsf scripts/summary.jq FILE
+# One line from all that a run of `hopcheck bench --json` or `hopcheck scoreboard --json` printed: jq -rsf scripts/summary.jq FILE
 
 def short: if . < 100 then . * 100 | round / 100 else round end;
 def ms: if . == null then "endless" else "\(short) ms" end;
@@ -34,13 +34,13 @@ def recheck:
     + " \(total(.probed)) probed,\(if any(.cut_short) then " CUT SHORT," else "" end)"
     + " \(total(.wrong)) wrong";
 
-def draws:
-  "\(.p99_within_100_ms) of \(.draws) draws within 100 ms, \(.untimed_within_10_ms) of \(.untimed) untimed within 10",
+def scoreboard:
+  "\(.p99_within_100_ms) of \(.rows) rows within 100 ms, \(.untimed_within_10_ms) of \(.untimed) untimed within 10",
   (to_entries[] | select(.value | type == "object") | .key as $name | .value
     | [.median, .worst | if . == null then "endless" else short end] as [$median, $worst]
-    | "\($name) median \($median), worst \($worst) (seed \(.worst_seed))");
+    | "\($name) median \($median), worst \($worst) (\(.worst_row))");
 
-if parts("summary") | length > 0 then [parts("summary")[] | draws] else [
+if parts("summary") | length > 0 then [parts("summary")[] | scoreboard] else [
   (parts("load")[] | "loaded in \(.load_s | short) s"),
   (parts("wave") | if length > 2
     then "p99 by rate: " + (map("\(.rate) \(.all.p99_ms | ms)") | .[-4:] | join(", "))

@@ -29,6 +29,15 @@ pub fn use_small_pages() {
     let _ = nix::sys::prctl::set_thp_disable(true);
 }
 
+/// Gives back to the system what this thread has freed, so that resident memory is what is in use.
+pub fn give_back_freed_memory() {
+    #[expect(unsafe_code, reason = "the allocator has no safe way to collect")]
+    // SAFETY: any thread may call it at any time, and it touches no block that is in use.
+    unsafe {
+        libmimalloc_sys::mi_collect(true);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     /// An upgrade of the allocator could renumber its options.

@@ -1,4 +1,4 @@
-//! `gen`, `bench` and `demo`.
+//! `gen`, `bench`, `scoreboard` and `demo`.
 
 use crate::harness::{Run, free_ports};
 use serde_json::Value;
@@ -89,22 +89,68 @@ fn bench_checks_a_draw_through_an_incident_and_a_freeze() {
 }
 
 #[test]
-fn draws_lists_each_run_and_ends_one_at_its_limit() {
+fn the_scoreboard_lists_each_run_and_ends_one_at_its_limit() {
     let dir = tempfile::tempdir().unwrap();
     let run = |args: &str| {
-        let args = format!("draws --json --engine --seed 5 --count 2 --seconds 1 {args}");
+        let args =
+            format!("scoreboard draws --json --seed 5 --count 2 --seconds 1 --parallel 1 {args}");
         Run::new(dir.path(), &args.split(' ').collect::<Vec<_>>(), "")
     };
     let lines =
         run("--scale 0 --respell -- --rate 100 --recheck 5 --incident rack").exits(0).json();
-    assert_eq!([&lines[0]["draw"]["seed"], &lines[1]["draw"]["seed"]], [5, 6]);
+    assert_eq!([&lines[0]["row"]["name"], &lines[1]["row"]["name"]], ["family:5", "family:6"]);
+    assert!(lines[0]["row"]["slowest"][0]["ops"].as_str().unwrap().starts_with("{\"op\""));
     let summary = part(&lines, "summary");
-    assert_eq!(summary["rechecked"]["worst"], 5.0);
+    assert_eq!(
+        [&summary["rechecked"]["worst"], &summary["reached_percent"]["worst"]],
+        [5.0, 100.0]
+    );
     for figure in ["p99_ms", "incident_p99_ms", "load_s", "respelled_cores_ratio"] {
         assert!(summary[figure]["worst"].is_number(), "{figure}");
     }
 
     let lines = run("--scale 1 --limit-gib 0.001").exits(3).json();
-    assert_eq!(lines[0]["draw"]["ended"], "the limit on memory");
+    assert_eq!(lines[0]["row"]["ended"], "the limit on memory");
     assert!(part(&lines, "summary")["p99_ms"]["median"].is_null());
+
+    let lines = run("--scale 0.3 --load-s 0.001").exits(3).json();
+    assert_eq!(lines[0]["row"]["ended"], "the limit on time, in the load");
+}
+
+#[test]
+fn bench_checks_a_folder_against_its_labels() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |args: &str| Run::new(dir.path(), &args.split(' ').collect::<Vec<_>>(), "");
+    let made = run(&format!("gen family --seed 6 {SMALL} --json --out draw")).exits(0).json();
+    let (folder, changes) = (dir.path().join("draw"), made[0]["changes"].as_u64().unwrap());
+    let answered = |lines: &[Value]| {
+        let check = part(lines, "check");
+        assert!(
+            check["unsafe"] != 0 && check["wrong"] == 0 && part(lines, "recheck")["wrong"] == 0
+        );
+        check["safe"].as_u64().unwrap() + check["unsafe"].as_u64().unwrap()
+    };
+    let bench = format!("bench {} --recheck 10 --patience-s 180", folder.display());
+    assert_eq!(answered(&with_cluster(&bench).exits(0).json()), changes);
+    let engine = "bench draw --job engine --json --recheck 10";
+    assert_eq!(answered(&run(engine).exits(0).json()), changes);
+    assert!(answered(&run(&format!("{engine} --seconds 0.5")).exits(0).json()) < changes);
+
+    let labels = folder.join("labels.jsonl");
+    let first = fs::read_to_string(&labels).unwrap().lines().next().unwrap().to_owned();
+    let mut lie: Value = serde_json::from_str(&first).unwrap();
+    (lie["kinds"], lie["result"]) = (["intent"].into(), "unsafe".into());
+    fs::write(&labels, lie.to_string()).unwrap();
+    let lines = run("scoreboard draw --json").exits(2).json();
+    assert_eq!(lines[0]["row"]["wrong"], 1.0);
+    fs::remove_file(labels).unwrap();
+    assert_eq!(part(&run(engine).exits(0).json(), "check")["open"], changes);
+
+    let refusal = |args: &str| run(args).exits(2).stderr;
+    assert!(refusal("bench draw --rate 5").contains("give only --seconds"));
+    assert!(refusal("bench drow").contains("no folder"));
+    let wave = fs::read_to_string(folder.join("wave.jsonl")).unwrap();
+    fs::write(folder.join("wave.jsonl"), format!("{0}\n{0}", wave.lines().next().unwrap()))
+        .unwrap();
+    assert!(refusal(engine).contains("line 2: this switch's next `seq` is 2"));
 }

@@ -47,6 +47,18 @@ pub enum Shape {
     Firewalled,
 }
 
+impl Shape {
+    /// Those that follow how particular operators build.
+    pub const OPERATORS: [Shape; 6] = [
+        Shape::Campus,
+        Shape::Isp,
+        Shape::GpuRails,
+        Shape::Dragonfly,
+        Shape::Anycast,
+        Shape::Firewalled,
+    ];
+}
+
 pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Fabric {
     let size = Size(scale);
     let larkspur =

@@ -71,7 +71,7 @@ impl Scenario {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Event {
     /// Has `at_us`, counted from the start of its scenario.
     pub change: Change,
@@ -88,6 +88,8 @@ pub struct Event {
     pub installed_us: u64,
     /// Whether its switch had stalled when it was installed.
     pub stalled: bool,
+    /// The generator's own name for this sort of change, if it has one.
+    pub tag: &'static str,
 }
 
 /// A change that has no time or `seq` yet.
@@ -103,6 +105,7 @@ pub(crate) struct Planned {
     pub storm: Option<Storm>,
     pub incident: bool,
     pub delay: Delay,
+    pub tag: &'static str,
 }
 
 impl Planned {
@@ -117,8 +120,9 @@ pub(crate) struct Numbering(Vec<Seq>);
 
 impl Numbering {
     pub fn number(&mut self, planned: Planned, at_us: u64) -> Event {
-        let Planned { switch, ops, expect, kinds, open, upset, broad, storm, incident, .. } =
-            planned;
+        let Planned {
+            switch, ops, expect, kinds, open, upset, broad, storm, incident, tag, ..
+        } = planned;
         self.0[switch] = self.0[switch].next();
         let change =
             Change { at_us: Some(at_us), expect, ..Change::new(id(switch), self.0[switch], ops) };
@@ -132,6 +136,7 @@ impl Numbering {
             incident,
             installed_us: at_us,
             stalled: false,
+            tag,
         }
     }
 }

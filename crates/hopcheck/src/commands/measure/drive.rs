@@ -37,9 +37,15 @@ pub async fn load(client: &Client, workload: &Workload) -> anyhow::Result<u64> {
     let making = std::thread::spawn(move || {
         bar.wrap_iter(texts.into_iter()).try_for_each(|text| writer.write_all(&text))
     });
-    let report = |bad: hopcheck_client::BadLine| eprintln!("line {}: {}", bad.line, bad.reason);
-    let loaded = client.load(Input::new("the base", reader)?, report).await?;
+    let rules = load_text(client, Input::new("the base", reader)?).await?;
     making.join().expect("a panic ends the process")?;
+    Ok(rules)
+}
+
+/// Returns the number of rules.
+pub async fn load_text(client: &Client, base: Input) -> anyhow::Result<u64> {
+    let report = |bad: hopcheck_client::BadLine| eprintln!("line {}: {}", bad.line, bad.reason);
+    let loaded = client.load(base, report).await?;
     ensure!(loaded.bad_lines == 0, "the cluster refused part of the base");
     Ok(loaded.operations)
 }

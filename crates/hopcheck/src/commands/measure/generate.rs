@@ -6,7 +6,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Outcome};
-use hopcheck_workload::{Event, Label, labels};
+use hopcheck_workload::{Event, Label, Shape, labels};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::io::Write;
@@ -34,6 +34,9 @@ const FILES: [&str; 9] = [
 /// under a tenth of that with --gzip.
 #[derive(clap::Args)]
 pub struct Args {
+    /// The shape of the network
+    #[arg(value_enum, default_value = "larkspur")]
+    shape: Shape,
     /// The folder to write to. An earlier run's files are replaced, unless they were edited
     #[arg(long)]
     out: PathBuf,
@@ -48,8 +51,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let scenario = self.wave.scenario(self.workload.spec(), 120.0)?;
-        let workload = self.workload.make(&self.wave)?;
+        let scenario = self.wave.scenario(self.workload.spec(self.shape), 120.0)?;
+        let workload = self.workload.make(self.shape, &self.wave)?;
         let mut out = Folder::claim(&self.out, &FILES)?;
         let network = workload.network();
         out.write("network.json", [json_lines([Json(network, network)])])?;
@@ -135,6 +138,12 @@ fn label(network: &Network, (event, label): &Labelled) -> impl Serialize {
     });
     if event.incident {
         json["incident"] = true.into();
+    }
+    if let Some(upset) = event.upset {
+        json["upset"] = upset.0.into();
+    }
+    if !event.tag.is_empty() {
+        json["tag"] = event.tag.into();
     }
     if !label.is_settled() {
         json["open"] = serde_json::json!(label.open);

@@ -1,13 +1,15 @@
-//! The commands that make workloads and run them: `gen`, `bench`, `draws` and `demo`.
+//! The commands that make workloads and run them: `gen`, `bench`, `scoreboard` and `demo`.
 
 mod bench;
 mod cabling;
 mod demo;
-mod draws;
 mod drive;
+mod files;
 mod generate;
 mod local;
 mod options;
+mod scoreboard;
+mod subject;
 mod waits;
 
 use crate::output::Printer;
@@ -17,7 +19,7 @@ pub enum Command {
     Demo(demo::Args),
     Gen(generate::Args),
     Bench(Box<bench::Args>),
-    Draws(draws::Args),
+    Scoreboard(scoreboard::Args),
 }
 
 impl Command {
@@ -25,7 +27,7 @@ impl Command {
         match self {
             Command::Demo(args) => args.run(printer),
             Command::Gen(args) => args.run(printer),
-            Command::Draws(args) => args.run(printer),
+            Command::Scoreboard(args) => args.run(printer),
             Command::Bench(args) => args.run(printer),
         }
     }

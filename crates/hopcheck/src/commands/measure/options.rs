@@ -5,9 +5,6 @@ use hopcheck_workload::{Incident, SCALES, Scenario, Shape, Spec, Storm, Timing, 
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Workload")]
 pub struct WorkloadOptions {
-    /// The shape of the network
-    #[arg(value_enum, default_value = "larkspur")]
-    pub shape: Shape,
     /// The size, as a share of the full number of rules, up to 2
     #[arg(long, default_value_t = 1.0, value_parser = scale)]
     pub scale: f64,
@@ -23,12 +20,12 @@ pub struct WorkloadOptions {
 }
 
 impl WorkloadOptions {
-    pub fn spec(&self) -> Spec {
-        Spec { shape: self.shape, scale: self.scale, seed: self.seed }
+    pub fn spec(&self, shape: Shape) -> Spec {
+        Spec { shape, scale: self.scale, seed: self.seed }
     }
 
-    pub fn make(&self, wave: &WaveOptions) -> anyhow::Result<Workload> {
-        let is_draw = self.spec().is_drawn();
+    pub fn make(&self, shape: Shape, wave: &WaveOptions) -> anyhow::Result<Workload> {
+        let is_draw = self.spec(shape).is_drawn();
         anyhow::ensure!(
             is_draw || !self.respell,
             "--respell needs a shape that is drawn, such as `family`"
@@ -38,7 +35,7 @@ impl WorkloadOptions {
             "this shape has no intents; leave out --intents"
         );
         let make = if self.respell { Workload::respelled } else { Workload::new };
-        let workload = make(self.spec());
+        let workload = make(self.spec(shape));
         anyhow::ensure!(
             wave.incident.is_none_or(|it| workload.can_have(it)),
             "this network has no second VRF to leak; choose another shape or seed"
@@ -85,6 +82,14 @@ pub struct WaveOptions {
 const MOST_CHANGES: f64 = 100e6;
 
 impl WaveOptions {
+    /// Whether any option but the length is given.
+    pub fn shapes_the_wave(&self) -> bool {
+        [self.rate, self.broad, self.faults, self.after].iter().any(Option::is_some)
+            || !self.storm.is_empty()
+            || self.incident.is_some()
+            || self.timed
+    }
+
     pub fn scenario(&self, spec: Spec, default_seconds: f64) -> anyhow::Result<Scenario> {
         anyhow::ensure!(
             !spec.is_drawn() || self.storm.is_empty(),

@@ -4,7 +4,7 @@
 use super::drive::Answer;
 use hopcheck_workload::Event;
 use rayon::slice::ParallelSliceMut;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
 
 /// In JSON, milliseconds, or null if it is endless.
@@ -50,6 +50,13 @@ impl Serialize for Wait {
     }
 }
 
+impl<'de> Deserialize<'de> for Wait {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Wait, D::Error> {
+        let ms = Option::<f64>::deserialize(deserializer)?;
+        Ok(ms.map_or(Wait::ENDLESS, |ms| Wait { ns: (ms * 1e6) as u64 }))
+    }
+}
+
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(&match self.ms() {
@@ -61,7 +68,7 @@ impl fmt::Display for Wait {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Waits {
     pub count: usize,
     pub p50_ms: Wait,

@@ -9,7 +9,7 @@ mod state;
 
 pub use checker::Checker;
 pub use history::History;
-pub use state::StateFiles;
+pub use state::{StateFiles, read_base};
 
 use crate::output::Printer;
 

@@ -2,11 +2,13 @@
 
 use super::timed::Timed;
 use crate::commands::measure::drive::{Answer, labels};
+use crate::commands::measure::files::unmodelled_match;
+use crate::commands::measure::subject::Subject;
 use crate::commands::measure::waits::{Wait, Waits};
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Match, Network, Op, Outcome};
-use hopcheck_workload::{Cabling, Event, Workload};
+use hopcheck_workload::{Cabling, Event};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
@@ -129,23 +131,28 @@ impl Checked {
     }
 
     /// `unmodelled` counts as an answer, so it is wrong for a change whose packets no such rule matches.
-    pub fn add_unmodelled(&mut self, workload: &Workload, events: &[Event], answers: &[Answer]) {
-        let mut matches = workload.unmodelled_matches();
-        for op in events.iter().flat_map(|event| &event.change.ops) {
-            if let Op::SetUnmodelled(rule) = op {
-                matches.push(rule.matching);
-            }
+    pub fn add_unmodelled(
+        &mut self,
+        subject: &Subject,
+        events: &[Event],
+        answers: &[Answer],
+    ) -> anyhow::Result<()> {
+        let is_excused = |answer: &Answer| answer.result == Outcome::Unknown && answer.is_decided();
+        if !answers.iter().any(is_excused) {
+            return Ok(());
         }
+        let mut matches = subject.unmodelled_matches()?;
+        matches.extend(events.iter().flat_map(|it| &it.change.ops).filter_map(unmodelled_match));
         let may_meet = |op: &Op| {
             let own = op.route().map_or(Match::ANY, |(vrf, dst)| Match::route(vrf, dst));
             matches.iter().any(|it| it.overlaps(&own))
         };
         for (event, answer) in events.iter().zip(answers) {
-            let is_excused = answer.result == Outcome::Unknown && answer.is_decided();
-            if is_excused && !event.change.ops.iter().any(may_meet) {
-                self.wrong.add(workload.network(), event, answer, "no unmodelled rule bears on it");
+            if is_excused(answer) && !event.change.ops.iter().any(may_meet) {
+                self.wrong.add(subject.network(), event, answer, "no unmodelled rule bears on it");
             }
         }
+        Ok(())
     }
 
     /// They should all be safe.
@@ -184,11 +191,12 @@ impl Display for Checked {
 mod tests {
     use super::*;
     use hopcheck_model::{Position, Verdict};
-    use hopcheck_workload::{Scenario, Shape, Spec};
+    use hopcheck_workload::{Scenario, Shape, Spec, Workload};
 
     #[test]
     fn a_missed_fault_a_false_alarm_a_reused_position_and_a_false_excuse_are_each_wrong() {
-        let workload = Workload::new(Spec { shape: Shape::Larkspur, scale: 0.0, seed: 1 });
+        let spec = Spec { shape: Shape::Larkspur, scale: 0.0, seed: 1 };
+        let workload = Workload::new(spec);
         let (network, events) = (workload.network(), workload.wave().run(&Scenario::wave(0.2)));
         let safe = |at| Answer {
             result: Outcome::Safe,
@@ -217,7 +225,8 @@ mod tests {
         };
         answers[0] = verdict.into();
         let mut checked = Checked::default();
-        checked.add_unmodelled(&workload, &events, &answers);
+        let subject = Subject::Generated { workload, spec, intents: 0 };
+        checked.add_unmodelled(&subject, &events, &answers).unwrap();
         assert_eq!(checked.wrong.count, 1);
     }
 }

@@ -20,18 +20,18 @@ const CHURN_RATE: f64 = 200_000.0;
 pub fn wave(rig: &mut Rig, printer: &mut Printer) -> anyhow::Result<()> {
     let wave = &rig.args.wave;
     let storms_s: f64 = wave.storm.iter().map(|storm| storm.seconds() + 3.0).sum();
-    let scenario = rig.args.scenario(if wave.storm.is_empty() { 120.0 } else { 1.0 + storms_s })?;
+    let scenario = rig.scenario(if wave.storm.is_empty() { 120.0 } else { 1.0 + storms_s })?;
     rig.run(&scenario, rig.args.recheck, printer).map(drop)
 }
 
 /// Unless a share is given, there are as many broad changes a second at any rate.
 fn at_rate(rig: &Rig, rate: f64, seconds: f64) -> anyhow::Result<Scenario> {
     let broad = rig.args.wave.broad.unwrap_or((BROAD_PER_S / rate).min(0.01));
-    Ok(Scenario { rate, broad, ..rig.args.scenario(seconds)? })
+    Ok(Scenario { rate, broad, ..rig.scenario(seconds)? })
 }
 
 pub fn sweep(rig: &mut Rig, printer: &mut Printer) -> anyhow::Result<()> {
-    let mut rate = rig.args.scenario(1.0)?.rate;
+    let mut rate = rig.scenario(1.0)?.rate;
     let mut held = Sustained::default();
     loop {
         let (report, checked) =
@@ -75,7 +75,7 @@ fn one_copy_bytes(rig: &Rig) -> anyhow::Result<u64> {
 
 /// A short wave comes first, so that there is a log to replay, and another shows that all is well.
 pub fn restart(rig: &mut Rig, printer: &mut Printer) -> anyhow::Result<()> {
-    let (scenario, recheck) = (rig.args.scenario(5.0)?, rig.args.recheck.div_ceil(2));
+    let (scenario, recheck) = (rig.scenario(5.0)?, rig.args.recheck.div_ceil(2));
     rig.run(&scenario, recheck, printer)?;
     let local = rig.local.as_mut().context("only a cluster of its own can be restarted")?;
     let start = Instant::now();

@@ -13,24 +13,32 @@ mod timed;
 mod trouble;
 mod usage;
 
+use super::files::Files;
 use super::local::LocalOptions;
 use super::options::{WaveOptions, WorkloadOptions};
+use super::subject::{Source, Subject};
 use crate::output::{Exit, Printer};
+pub use engine::Details;
+
 use background::{Harm, Victim};
-use hopcheck_workload::{Incident, Scenario};
+use hopcheck_workload::{Incident, Scenario, Workload};
 use rig::Rig;
+use std::sync::Arc;
 use trouble::{Trouble, TroubleOptions};
 
-/// Measure a cluster on a generated workload, and check every answer
+/// Measure a cluster on a generated workload or on files, and check every answer
 ///
 /// It starts a cluster on this machine, loads the base, and replays the wave open loop, with a
 /// connection for each switch. A wait counts from when the change was due, and `unknown` counts as
-/// an endless one, unless an unmodelled rule is its reason. Each answer is compared with the
-/// generator's, and some are decided again from scratch. Exit status: 2 if any answer is wrong, 3 if
+/// an endless one, unless an unmodelled rule is its reason. Each answer is compared with its
+/// label, and some are decided again from scratch. Exit status: 2 if any answer is wrong, 3 if
 /// any is missing or unknown, and 0 otherwise.
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct Args {
+    /// A shape, as `hopcheck gen --help` lists them, or a folder of files such as `gen` writes
+    #[arg(default_value = "larkspur", value_name = "SHAPE|FOLDER")]
+    source: Source,
     /// What to measure
     #[arg(long, value_enum, default_value = "wave")]
     job: Job,
@@ -76,6 +84,12 @@ pub struct Args {
     /// How long to wait for answers after the last change
     #[arg(long, default_value_t = 60, value_name = "S")]
     patience_s: u32,
+    /// With --job engine, give up a load that takes longer
+    #[arg(long, value_name = "S", value_parser = super::options::positive)]
+    load_s: Option<f64>,
+    /// With --job engine, stop loading or judging once the process takes more memory
+    #[arg(long, value_name = "GIB", value_parser = super::options::positive)]
+    engine_gib: Option<f64>,
     /// With --job engine, judge for no longer than this. The rest of the wave counts as missing
     #[arg(long, value_name = "S", value_parser = super::options::positive)]
     judge_s: Option<f64>,
@@ -115,10 +129,13 @@ enum Job {
 }
 
 impl Args {
-    fn scenario(&self, default_seconds: f64) -> anyhow::Result<Scenario> {
+    fn scenario(&self, subject: &Subject, default_seconds: f64) -> anyhow::Result<Scenario> {
         let mut wave = self.wave.clone();
         wave.seconds = wave.seconds.or(self.trouble.wave_s());
-        let mut scenario = wave.scenario(self.workload.spec(), default_seconds)?;
+        let mut scenario = match subject {
+            Subject::Generated { spec, .. } => wave.scenario(*spec, default_seconds)?,
+            Subject::Files(files) => files.scenario(wave.seconds),
+        };
         if let Some(span) = self.trouble.span_s() {
             anyhow::ensure!(
                 span.end < scenario.seconds,
@@ -129,6 +146,38 @@ impl Args {
             }
         }
         Ok(scenario)
+    }
+
+    fn subject(&self) -> anyhow::Result<Subject> {
+        let WorkloadOptions { scale, intents, respell, .. } = self.workload;
+        match &self.source {
+            &Source::Shape(shape) => {
+                let spec = self.workload.spec(shape);
+                anyhow::ensure!(
+                    !self.if_safe
+                        || !spec.has_unmodelled_rules()
+                            && self.wave.incident != Some(Incident::Unmodelled),
+                    "the gate turns down what depends on an unmodelled rule, so this wave can't be gated"
+                );
+                let workload = self.workload.make(shape, &self.wave)?;
+                Ok(Subject::Generated { workload, spec, intents })
+            }
+            Source::Folder(folder) => {
+                anyhow::ensure!(
+                    matches!(self.job, Job::Wave | Job::Engine),
+                    "a folder has one trace, so it needs --job wave or --job engine"
+                );
+                let remakes = scale != 1.0 || intents > 0 || respell || self.wave.shapes_the_wave();
+                anyhow::ensure!(
+                    !remakes
+                        && self.dry_runs == 0
+                        && self.trouble.trouble != Some(Trouble::Overload),
+                    "a folder is run as it is written, with no dry runs or overload; of the options \
+                     for the workload and the wave, give only --seconds"
+                );
+                Ok(Subject::Files(Arc::new(Files::read(folder)?)))
+            }
+        }
     }
 
     fn needs_firewall(&self) -> bool {
@@ -146,8 +195,6 @@ impl Args {
             self.job != Job::Restart || self.server.is_none(),
             "--job restart needs a cluster of its own; leave out --server"
         );
-        // Options that can't be met are refused before the long load.
-        self.scenario(1.0)?;
         anyhow::ensure!(
             self.server.is_none() || !self.trouble.hits_nodes() && !self.needs_firewall(),
             "that trouble needs a cluster of its own; leave out --server"
@@ -156,12 +203,6 @@ impl Args {
             self.wave.incident.is_none() || matches!(self.job, Job::Wave | Job::Engine),
             "--incident needs --job wave or --job engine"
         );
-        anyhow::ensure!(
-            !self.if_safe
-                || !self.workload.spec().has_unmodelled_rules()
-                    && self.wave.incident != Some(Incident::Unmodelled),
-            "the gate turns down what depends on an unmodelled rule, so this wave can't be gated"
-        );
         if self.needs_firewall() {
             firewall::isolate()?;
         }
@@ -169,18 +210,20 @@ impl Args {
         if self.job != Job::Engine {
             crate::allocator::keep_freed_memory();
         }
-        let workload = self.workload.make(&self.wave)?;
-        if let Some(draw) = workload.describe() {
+        let subject = self.subject()?;
+        // Options that can't be met are refused before the long load.
+        self.scenario(&subject, 1.0)?;
+        if let Some(draw) = subject.generated().and_then(Workload::describe) {
             publish(printer, "draw", &draw)?;
         }
         let job = match self.job {
-            Job::Engine => return engine::run(&self, &workload, printer),
+            Job::Engine => return engine::run(&self, &subject, printer),
             Job::Wave => jobs::wave,
             Job::Sweep => jobs::sweep,
             Job::Churn => jobs::churn,
             Job::Restart => jobs::restart,
         };
-        job(&mut Rig::start(&self, &workload, printer)?, printer)
+        job(&mut Rig::start(&self, &subject, printer)?, printer)
     }
 }
 

@@ -5,8 +5,9 @@ use super::trouble::Recovery;
 use super::usage::Usage;
 use crate::commands::measure::drive::Answer;
 use crate::commands::measure::options::name_of;
+use crate::commands::measure::subject::Origin;
 use crate::commands::measure::waits::{Wait, Waits};
-use hopcheck_workload::{Event, Incident, Scenario, Spec};
+use hopcheck_workload::{Event, Incident, Scenario};
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use std::ops::Range;
 #[derive(Serialize)]
 pub struct Loaded {
     #[serde(flatten)]
-    pub spec: Spec,
+    pub origin: Origin,
     pub switches: usize,
     pub rules: u64,
     pub classes: u64,
@@ -28,14 +29,13 @@ pub struct Loaded {
 
 impl Display for Loaded {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Loaded { spec: Spec { shape, scale, seed }, shards, load_s, redundant_s, .. } = self;
+        let Loaded { origin, shards, load_s, redundant_s, .. } = self;
         let [switches, rules, classes] =
             [self.switches as u64, self.rules, self.classes].map(HumanCount);
         write!(
             f,
-            "{} at scale {scale}, seed {seed}: {switches} switches, {rules} rules, {classes} classes, \
-             {shards} shards\nloaded in {load_s:.1} s, and on every replica in {redundant_s:.1} s",
-            name_of(shape)
+            "{origin}: {switches} switches, {rules} rules, {classes} classes, \
+             {shards} shards\nloaded in {load_s:.1} s, and on every replica in {redundant_s:.1} s"
         )
     }
 }

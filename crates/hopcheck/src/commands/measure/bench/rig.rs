@@ -10,6 +10,7 @@ use crate::commands::measure::cabling;
 use crate::commands::measure::drive::{self, Answer, Driver, Moment};
 use crate::commands::measure::generate::json_lines;
 use crate::commands::measure::local::{LocalCluster, Process};
+use crate::commands::measure::subject::{Subject, Waves};
 use crate::commands::measure::waits::Wait;
 use crate::output::{Printer, progress};
 use anyhow::ensure;
@@ -18,7 +19,7 @@ use hopcheck_client::{Client, Target, Watched};
 use hopcheck_cluster::message::Status;
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Notice, Outcome, Position};
-use hopcheck_workload::{Cabling, Scenario, Wave, Workload};
+use hopcheck_workload::{Cabling, Scenario};
 use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, Sender};
@@ -45,9 +46,9 @@ pub struct Rig<'a> {
     pub client: Client,
     pub runtime: Runtime,
     pub local: Option<LocalCluster>,
-    workload: &'a Workload,
+    subject: &'a Subject,
     target: Target,
-    wave: Wave,
+    waves: Waves,
     /// Gone once a wave has passed it by.
     rechecker: Option<Rechecker<'a>>,
     /// Whether the from-scratch checker was left running.
@@ -57,7 +58,7 @@ pub struct Rig<'a> {
 impl<'a> Rig<'a> {
     pub fn start(
         args: &'a Args,
-        workload: &'a Workload,
+        subject: &'a Subject,
         printer: &mut Printer,
     ) -> anyhow::Result<Self> {
         let mut options = args.cluster.clone();
@@ -70,7 +71,7 @@ impl<'a> Rig<'a> {
         let (local, server) = match &args.server {
             Some(server) => (None, server.clone()),
             None => {
-                let local = LocalCluster::start(workload.network(), &options)?;
+                let local = LocalCluster::start(subject.network(), &options)?;
                 let server = local.server.clone();
                 (Some(local), server)
             }
@@ -82,15 +83,15 @@ impl<'a> Rig<'a> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let client = runtime.block_on(async { Client::new(&target) });
-        let rechecker = Some(Rechecker::new(workload, args));
+        let rechecker = Some(Rechecker::new(subject, args));
         let rig = Rig {
             args,
             client,
             runtime,
             local,
-            workload,
+            subject,
             target,
-            wave: workload.wave(),
+            waves: subject.waves(),
             rechecker,
             has_runaway: false,
         };
@@ -101,31 +102,32 @@ impl<'a> Rig<'a> {
     }
 
     fn load(&self, server: &str) -> anyhow::Result<Loaded> {
-        let network = self.workload.network();
+        let network = self.subject.network();
         let theirs = json::parse_network(self.runtime.block_on(self.client.network())?.as_bytes())?;
         ensure!(
             theirs == *network,
-            "the cluster has another network; start it with the network.json that `hopcheck gen` \
-             writes for this shape, scale and seed"
+            "the cluster has another network; start it with the folder's network.json, or the \
+             one that `hopcheck gen` writes for this shape, scale and seed"
         );
         let start = Instant::now();
-        let rules = self.runtime.block_on(drive::load(&self.client, self.workload))?;
+        let rules = self.runtime.block_on(self.subject.load_cluster(&self.client))?;
         let load_s = start.elapsed().as_secs_f64();
         let status = self.until_redundant()?;
         let redundant_s = start.elapsed().as_secs_f64();
-        if self.args.workload.intents > 0 {
-            self.declare_intents(server)?;
-        }
-        let (spec, switches) = (self.args.workload.spec(), network.switch_slots());
+        self.declare_intents(server)?;
+        let (origin, switches) = (self.subject.origin(), network.switch_slots());
         let (classes, shards) = (status.classes, status.shards.len());
         let replicas = status.shards.iter().map(|shard| shard.replicas.len()).min().unwrap_or(1);
-        Ok(Loaded { spec, switches, rules, classes, shards, replicas, load_s, redundant_s })
+        Ok(Loaded { origin, switches, rules, classes, shards, replicas, load_s, redundant_s })
     }
 
     fn declare_intents(&self, server: &str) -> anyhow::Result<()> {
-        let intents = self.workload.intents(self.args.workload.intents);
+        let intents = self.subject.intents();
+        if intents.is_empty() {
+            return Ok(());
+        }
         let mut file = tempfile::NamedTempFile::new()?;
-        file.write_all(&json_lines(intents.iter().map(|it| Json(self.workload.network(), it))))?;
+        file.write_all(&json_lines(intents.iter().map(|it| Json(self.subject.network(), it))))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["intents", "--server", server]).arg(file.path()).stdout(Stdio::null());
         command.env_remove("HOPCHECK_CREDENTIAL");
@@ -135,6 +137,10 @@ impl<'a> Rig<'a> {
         // Some are broken from the start, which is no failure.
         ensure!(matches!(command.status()?.code(), Some(0 | 1)), "the intents weren't accepted");
         Ok(())
+    }
+
+    pub fn scenario(&self, default_seconds: f64) -> anyhow::Result<Scenario> {
+        self.args.scenario(self.subject, default_seconds)
     }
 
     pub fn until_redundant(&self) -> anyhow::Result<Status> {
@@ -165,12 +171,11 @@ impl<'a> Rig<'a> {
             !self.has_runaway,
             "the from-scratch checker passed its limit and would spoil further waves; lower --recheck"
         );
-        let events = {
+        let (events, cablings) = {
             let _spinner = progress::spinner("making the wave");
-            self.wave.run(scenario)
+            self.waves.run(scenario)
         };
         let span = Duration::from_secs_f64(scenario.seconds);
-        let cablings = self.wave.cablings(scenario);
         let (beside, begin) = self.prepare_background(span, &cablings)?;
         let (processes, mut meter) = (self.processes()?, None);
         let mut observe = |moment| {
@@ -182,8 +187,8 @@ impl<'a> Rig<'a> {
         };
         let answers = match &args.answers {
             Some(path) => observe(Moment::Start(Instant::now()))
-                .and_then(|()| drive::read_answers(path, self.workload.network(), &events))?,
-            None => self.driver(scenario).replay(self.workload.network(), &events, observe)?,
+                .and_then(|()| drive::read_answers(path, self.subject.network(), &events))?,
+            None => self.driver(scenario).replay(self.subject.network(), &events, observe)?,
         };
         let nodes = meter.map(Meter::read).unwrap_or_default();
         let mut checked = Checked::default();
@@ -201,8 +206,8 @@ impl<'a> Rig<'a> {
             (outage, dry_runs.map(|runs| checked.add_dry_runs(runs)));
         publish(printer, "wave", &report)?;
 
-        let network = self.workload.network();
-        checked.add_unmodelled(self.workload, &events, &answers);
+        let network = self.subject.network();
+        checked.add_unmodelled(self.subject, &events, &answers)?;
         checked.add_order(network, &events, &answers);
         if scenario.timing.is_none() {
             checked.add_labels(network, &events, &answers);
@@ -212,7 +217,7 @@ impl<'a> Rig<'a> {
             let notices =
                 self.notices(answers.iter().filter_map(|answer| answer.position).min())?;
             let oracle =
-                self.rechecker.as_mut().expect("timed waves keep it").before_wave().clone();
+                self.rechecker.as_mut().expect("timed waves keep it").before_wave()?.clone();
             let told = (&notices[..], reviewed_after);
             checked.add_timed(
                 oracle,
@@ -226,7 +231,7 @@ impl<'a> Rig<'a> {
         publish_check(printer, &checked)?;
         self.rechecker.take_if(|_| recheck == 0 && scenario.timing.is_none());
         if let Some(rechecker) = &mut self.rechecker {
-            let rechecked = rechecker.run(&events, &answers, recheck);
+            let rechecked = rechecker.run(&events, &answers, recheck)?;
             checked.wrong.count += rechecked.wrong.count;
             publish_recheck(printer, &rechecked)?;
             self.has_runaway = rechecked.cut_short;
@@ -242,11 +247,15 @@ impl<'a> Rig<'a> {
     ) -> anyhow::Result<(JoinHandle<anyhow::Result<Beside>>, Sender<Instant>)> {
         let (outage, dry_runs, engineers) =
             (self.args.outage(), self.args.dry_runs, self.args.engineers);
-        let lines = background::dry_run_lines(self.workload, dry_runs, span);
+        let lines = self
+            .subject
+            .generated()
+            .map(|it| background::dry_run_lines(it, dry_runs, span))
+            .unwrap_or_default();
         let (client, processes, runtime) =
             (self.client.clone(), self.processes()?, self.runtime.handle().clone());
         let times = cablings.iter().map(|it| it.at_us);
-        let edits = times.zip(cabling::lines(self.workload.network(), cablings)).collect();
+        let edits = times.zip(cabling::lines(self.subject.network(), cablings)).collect();
         let (trouble, patience) =
             (self.args.trouble.clone(), Duration::from_secs(self.args.patience_s.into()));
         let (begin, begun) = mpsc::channel();

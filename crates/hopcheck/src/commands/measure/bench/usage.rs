@@ -51,6 +51,13 @@ pub fn resident_bytes() -> u64 {
     sample(std::process::id()).map_or(0, |(_, bytes)| bytes)
 }
 
+/// Resident memory, without what making or parsing a workload has left behind.
+pub fn kept_bytes() -> u64 {
+    rayon::broadcast(|_| crate::allocator::give_back_freed_memory());
+    crate::allocator::give_back_freed_memory();
+    resident_bytes()
+}
+
 fn sample(pid: u32) -> Option<(u64, u64)> {
     let (pid, mut system) = (Pid::from_u32(pid), System::new());
     let wanted = ProcessRefreshKind::nothing().with_cpu().with_memory().without_tasks();

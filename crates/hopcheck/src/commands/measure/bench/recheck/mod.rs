@@ -10,12 +10,13 @@ use super::check::Wrong;
 use super::rig::POLL;
 use super::usage::resident_bytes;
 use crate::commands::measure::drive::{Answer, labels};
+use crate::commands::measure::subject::Subject;
 use crate::output::progress;
 use decide::{Budget, Case, decide_all};
 use foldhash::HashSet;
 use hopcheck_model::{Outcome, Seq, Step, Violation};
 use hopcheck_oracle::Oracle;
-use hopcheck_workload::{Event, Label, Workload};
+use hopcheck_workload::{Event, Label};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rayon::prelude::*;
@@ -73,8 +74,7 @@ pub enum Sort {
 type Judged<'a> = (&'a Event, &'a Answer, Option<Sort>, bool);
 
 pub struct Rechecker<'a> {
-    workload: &'a Workload,
-    intents: usize,
+    subject: &'a Subject,
     /// The time for broad verdicts, for each one that is asked for.
     broad_time: Duration,
     most_time: Duration,
@@ -85,13 +85,12 @@ pub struct Rechecker<'a> {
 }
 
 impl<'a> Rechecker<'a> {
-    pub fn new(workload: &'a Workload, args: &Args) -> Self {
-        let cut = vec![Seq(0); workload.network().switch_slots()];
+    pub fn new(subject: &'a Subject, args: &Args) -> Self {
+        let cut = vec![Seq(0); subject.network().switch_slots()];
         let broad_time =
             Duration::from_secs(args.recheck_broad_s.into()).div_f64(args.recheck.max(1) as f64);
         Rechecker {
-            workload,
-            intents: args.workload.intents,
+            subject,
             broad_time,
             most_time: Duration::from_secs_f64(
                 args.recheck_limit_s + f64::from(args.recheck_broad_s),
@@ -103,17 +102,18 @@ impl<'a> Rechecker<'a> {
     }
 
     /// The state that the next wave to be rechecked starts from.
-    pub fn before_wave(&mut self) -> &mut Oracle {
-        self.oracle.get_or_insert_with(|| {
-            let _spinner = progress::spinner("loading the from-scratch checker");
-            let mut oracle = Oracle::new(Arc::new(self.workload.network().clone()));
-            self.workload.base_batches().for_each(|lines| oracle.load_all(lines));
-            if self.intents > 0 {
-                let intents = Some(self.workload.intents(self.intents).into());
-                oracle.apply(&Step { intents, ..Step::default() });
-            }
-            oracle
-        })
+    pub fn before_wave(&mut self) -> anyhow::Result<&mut Oracle> {
+        if let Some(oracle) = self.oracle.take() {
+            return Ok(self.oracle.insert(oracle));
+        }
+        let _spinner = progress::spinner("loading the from-scratch checker");
+        let mut oracle = Oracle::new(Arc::new(self.subject.network().clone()));
+        self.subject.load_oracle(&mut oracle)?;
+        let intents = self.subject.intents();
+        if !intents.is_empty() {
+            oracle.apply(&Step { intents: Some(intents.into()), ..Step::default() });
+        }
+        Ok(self.oracle.insert(oracle))
     }
 
     /// Goes through the changes in the service's order, as far as that order is known.
@@ -122,8 +122,8 @@ impl<'a> Rechecker<'a> {
         events: &'w [Event],
         answers: &'w [Answer],
         count: usize,
-    ) -> Rechecked {
-        let (start, network) = (Instant::now(), self.workload.network());
+    ) -> anyhow::Result<Rechecked> {
+        let (start, network) = (Instant::now(), self.subject.network());
         let sorted = |((event, answer), label): ((&'w Event, &'w Answer), Label)| {
             let sort = match (event.broad, answer.result) {
                 (_, Outcome::Unknown | Outcome::Refused) => None,
@@ -151,10 +151,10 @@ impl<'a> Rechecker<'a> {
                 tally.wrong.add(network, event, answer, "a hop's seq is not the cut's");
             }
         }
-        let cases = self.cases(&order, count);
+        let cases = self.cases(&order, count)?;
         let budget = Budget { count, broad_time: self.broad_time.mul_f64(count as f64) };
         let tally = self.within_limits(cases, budget, tally);
-        Rechecked { seconds: start.elapsed().as_secs_f64(), ..tally }
+        Ok(Rechecked { seconds: start.elapsed().as_secs_f64(), ..tally })
     }
 
     /// The checker can't be interrupted, so past a limit it is left running until the process ends.
@@ -178,15 +178,15 @@ impl<'a> Rechecker<'a> {
     }
 
     fn has_seqs_of_cut(&self, answer: &Answer) -> bool {
-        let seq_of = |name| self.workload.network().switch_id(name).map(|id| self.cut[id.index()]);
+        let seq_of = |name| self.subject.network().switch_id(name).map(|id| self.cut[id.index()]);
         let witnesses = answer.verdict.iter().flat_map(|verdict| &verdict.violations);
         witnesses.flat_map(Violation::hops).all(|hop| seq_of(&hop.switch) == Some(hop.seq))
     }
 
     /// Applies the whole wave, and keeps the tables before each change that is drawn.
-    fn cases(&mut self, order: &[Judged], count: usize) -> Vec<Case> {
+    fn cases(&mut self, order: &[Judged], count: usize) -> anyhow::Result<Vec<Case>> {
         let (stretches, drawn) = draw(order, count);
-        let (oracle, mut cases) = (self.before_wave(), Vec::new());
+        let (oracle, mut cases) = (self.before_wave()?, Vec::new());
         for (number, stretch) in order.chunks(STRETCH).enumerate() {
             if !stretches.contains(&number) {
                 oracle.load_all(stretch.par_iter().map(|it| it.0.change.clone()).collect());
@@ -204,7 +204,7 @@ impl<'a> Rechecker<'a> {
                 oracle.load(event.change.switch, &event.change.ops);
             }
         }
-        cases
+        Ok(cases)
     }
 }
 

@@ -1,28 +1,29 @@
-//! The figures of one draw, and the worst and the median of many. One that a run never gave counts as
+//! The figures of one row, and the worst and the median of many. One that a run never gave counts as
 //! endless, and is null in JSON.
 
 use super::bounded::Run;
-use super::{Draw, Mode};
-use crate::commands::measure::options::name_of;
+use super::rows::{Mode, Row};
+use crate::commands::measure::bench::Details;
 use crate::output::Exit;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
-use std::fmt::{self, Display, Formatter};
 
-const ENDLESS: f64 = f64::INFINITY;
+pub const ENDLESS: f64 = f64::INFINITY;
 /// In the order in which they are shown.
-const NAMES: [&str; 15] = [
+pub const NAMES: [&str; 17] = [
     "p99_ms",
     "longest_ms",
     "incident_p99_ms",
     "recovery_s",
     "cores",
+    "suspect_percent",
     "load_s",
     "memory_gib",
     "too_complex",
     "unmodelled",
     "missing",
+    "reached_percent",
     "wrong",
     "rechecked",
     "probed",
@@ -32,24 +33,27 @@ const NAMES: [&str; 15] = [
 
 #[derive(Serialize)]
 pub struct Figures {
+    pub name: String,
+    pub mode: Mode,
+    /// What the seed drew.
+    pub description: Option<String>,
     #[serde(flatten)]
-    draw: Draw,
-    pub description: String,
-    #[serde(flatten)]
-    numbers: BTreeMap<&'static str, f64>,
+    pub numbers: BTreeMap<&'static str, f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    ended: Option<String>,
+    pub ended: Option<String>,
+    #[serde(flatten)]
+    pub details: Option<Details>,
     #[serde(skip)]
     pub exit: Exit,
 }
 
 impl Figures {
-    pub fn read(draw: Draw, run: &Run) -> Figures {
+    pub fn read(row: &Row, run: &Run) -> Figures {
         let Run { parts, exit, ended } = run;
         let number = |value: &Value| value.as_f64().unwrap_or(ENDLESS);
         let count = |value: &Value| value.as_f64().unwrap_or(0.0);
         let (check, recheck) = (&parts["check"], &parts["recheck"]);
-        let report = &parts[if draw.mode == Mode::Engine { "engine" } else { "wave" }];
+        let report = &parts[if row.mode == Mode::Engine { "engine" } else { "wave" }];
         let (cores, bytes) = match report["nodes"].as_array() {
             Some(nodes) => {
                 let nodes = || nodes.iter().filter(|node| node["role"] != "load");
@@ -73,7 +77,13 @@ impl Figures {
             ("rechecked", count(&recheck["count"])),
             ("probed", count(&recheck["probed"])),
         ]);
-        if count(&report["incident"]["count"]) > 0.0 {
+        if row.mode == Mode::Engine {
+            numbers.insert("suspect_percent", report["suspect_percent"].as_f64().unwrap_or(100.0));
+            numbers.insert("reached_percent", count(&report["reached_percent"]));
+        }
+        if row.incident.is_some() && count(&report["incident"]["count"]) == 0.0 {
+            numbers.insert("incident_p99_ms", ENDLESS);
+        } else if count(&report["incident"]["count"]) > 0.0 {
             numbers.insert("incident_p99_ms", number(&report["incident"]["p99_ms"]));
         }
         if report["recovery"].is_object() {
@@ -81,9 +91,19 @@ impl Figures {
         }
         let example = [check, recheck].into_iter().find_map(|it| it["examples"][0].as_str());
         let ended = example.map(|it| format!("wrong: {it}")).or(ended.clone());
+        let ended = ended.or_else(|| parts["ended"].as_str().map(String::from));
         let exit = if example.is_some() { Exit::Failure } else { *exit };
-        let description = parts["draw"].as_str().unwrap_or_default().into();
-        Figures { draw, description, numbers, ended, exit }
+        let description = parts["draw"].as_str().map(String::from);
+        let details = Details::deserialize(report).ok();
+        Figures {
+            name: row.to_string(),
+            mode: row.mode,
+            description,
+            numbers,
+            ended,
+            details,
+            exit,
+        }
     }
 
     /// The greater cost over the lesser, since either spelling might be the dearer one.
@@ -100,62 +120,40 @@ impl Figures {
     }
 }
 
-fn short(number: f64) -> String {
-    match number {
-        ENDLESS => "endless".into(),
-        _ if number >= 100.0 || number.fract() == 0.0 => format!("{number:.0}"),
-        _ if number >= 1.0 => format!("{number:.2}"),
-        _ => format!("{number:.3}"),
-    }
-}
-
-impl Display for Figures {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let mode = format!("{:?}", self.draw.mode).to_lowercase();
-        let incident =
-            self.draw.incident.map(|it| format!(", {}", name_of(&it))).unwrap_or_default();
-        write!(f, "seed {}, {mode}{incident}: {}\n ", self.draw.seed, self.description)?;
-        for (name, &number) in NAMES.iter().filter_map(|name| self.numbers.get_key_value(name)) {
-            write!(f, " {name} {}", short(number))?;
-        }
-        self.ended.iter().try_for_each(|why| write!(f, "\n  ended by {why}"))
-    }
-}
-
 #[derive(Serialize)]
-struct Spread {
-    median: f64,
-    worst: f64,
-    worst_seed: u64,
+pub struct Spread {
+    pub median: f64,
+    pub worst: f64,
+    pub worst_row: String,
 }
 
 #[derive(Serialize)]
 pub struct Summary {
-    draws: usize,
-    p99_within_100_ms: usize,
-    untimed: usize,
-    untimed_within_10_ms: usize,
+    pub rows: usize,
+    pub p99_within_100_ms: usize,
+    pub untimed: usize,
+    pub untimed_within_10_ms: usize,
     #[serde(flatten)]
-    spreads: BTreeMap<&'static str, Spread>,
+    pub spreads: BTreeMap<&'static str, Spread>,
 }
 
 impl Summary {
     pub fn of(all: &[Figures]) -> Summary {
         let spread = |name: &'static str| {
             let mut seen: Vec<_> =
-                all.iter().filter_map(|it| Some((*it.numbers.get(name)?, it.draw.seed))).collect();
+                all.iter().filter_map(|it| Some((*it.numbers.get(name)?, &it.name))).collect();
             seen.sort_by(|a, b| a.0.total_cmp(&b.0));
-            if matches!(name, "rechecked" | "probed") {
+            if matches!(name, "rechecked" | "probed" | "reached_percent") {
                 seen.reverse();
             }
-            let &(worst, worst_seed) = seen.last()?;
-            Some((name, Spread { median: seen[seen.len() / 2].0, worst, worst_seed }))
+            let &(worst, row) = seen.last()?;
+            Some((name, Spread { median: seen[seen.len() / 2].0, worst, worst_row: row.clone() }))
         };
         let is_within =
             |it: &Figures, ms| it.numbers["p99_ms"] <= ms && it.numbers["missing"] == 0.0;
-        let untimed = || all.iter().filter(|it| it.draw.mode != Mode::Timed);
+        let untimed = || all.iter().filter(|it| it.mode != Mode::Timed);
         Summary {
-            draws: all.len(),
+            rows: all.len(),
             p99_within_100_ms: all.iter().filter(|it| is_within(it, 100.0)).count(),
             untimed: untimed().count(),
             untimed_within_10_ms: untimed().filter(|it| is_within(it, 10.0)).count(),
@@ -164,40 +162,29 @@ impl Summary {
     }
 }
 
-impl Display for Summary {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(f, "\n  {:<22}{:>10}{:>10}  its seed", "", "median", "worst")?;
-        for (name, spread) in NAMES.iter().filter_map(|name| self.spreads.get_key_value(name)) {
-            let (median, worst) = (short(spread.median), short(spread.worst));
-            writeln!(f, "  {name:<22}{median:>10}{worst:>10}  {}", spread.worst_seed)?;
-        }
-        let Summary { draws, p99_within_100_ms, untimed, untimed_within_10_ms, .. } = self;
-        write!(
-            f,
-            "Answered whole, with a p99 within 100 ms: {p99_within_100_ms} of {draws}. Within 10 ms: \
-             {untimed_within_10_ms} of the {untimed} untimed."
-        )
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::commands::measure::subject::Source;
+    use hopcheck_workload::Shape;
     use serde_json::json;
 
     #[test]
     fn a_run_that_was_ended_is_the_worst() {
         let read = |seed, parts| {
-            Figures::read(
-                Draw { seed, mode: Mode::Engine, incident: None },
-                &Run { parts, exit: Exit::Unknown, ended: None },
-            )
+            let row = Row {
+                source: Source::Shape(Shape::Mesh),
+                seed,
+                incident: None,
+                mode: Mode::Engine,
+            };
+            Figures::read(&row, &Run { parts, exit: Exit::Unknown, ended: None })
         };
         let whole =
             |ms: f64| json!({"engine": {"all": {"p99_ms": ms}}, "check": {"unanswered": 0}});
         let summary = Summary::of(&[read(1, whole(50.0)), read(2, json!({})), read(3, whole(5.0))]);
-        let Spread { median, worst, worst_seed } = summary.spreads["p99_ms"];
-        assert_eq!((median, worst, worst_seed), (50.0, ENDLESS, 2));
+        let Spread { median, worst, worst_row } = &summary.spreads["p99_ms"];
+        assert_eq!((*median, *worst, &worst_row[..]), (50.0, ENDLESS, "mesh:2"));
         assert_eq!((summary.p99_within_100_ms, summary.untimed_within_10_ms), (2, 1));
     }
 }

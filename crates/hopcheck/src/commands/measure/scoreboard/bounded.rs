@@ -3,6 +3,7 @@
 use crate::output::Exit;
 use nix::sys::signal::{Signal, kill};
 use serde_json::{Map, Value};
+use std::ffi::OsStr;
 use std::io::{Read, Seek};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -24,10 +25,14 @@ pub struct Run {
     pub ended: Option<String>,
 }
 
-pub fn bench<'a>(flags: impl Iterator<Item = &'a str>, limits: Limits) -> anyhow::Result<Run> {
+pub fn bench<'a>(
+    source: &OsStr,
+    flags: impl Iterator<Item = &'a str>,
+    limits: Limits,
+) -> anyhow::Result<Run> {
     let [mut stdout, mut stderr] = [tempfile::tempfile()?, tempfile::tempfile()?];
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["bench", "--json"]).args(flags).stdin(Stdio::null());
+    command.args(["bench", "--json"]).arg(source).args(flags).stdin(Stdio::null());
     let mut child = command.stdout(stdout.try_clone()?).stderr(stderr.try_clone()?).spawn()?;
     let (start, mut system, mut limit) = (Instant::now(), System::new(), None);
     let status = loop {
@@ -53,7 +58,7 @@ pub fn bench<'a>(flags: impl Iterator<Item = &'a str>, limits: Limits) -> anyhow
     let printed = printed?;
     let lines = printed.lines().filter_map(|line| serde_json::from_str::<Map<_, _>>(line).ok());
     let parts = Value::Object(lines.flatten().collect());
-    let exit = if limit.is_some() { Exit::Unknown } else { super::exit_of(status.code()) };
+    let exit = if limit.is_some() { Exit::Unknown } else { exit_of(status.code()) };
     let complaint = complaint?;
     let failure = || {
         let said =
@@ -62,6 +67,20 @@ pub fn bench<'a>(flags: impl Iterator<Item = &'a str>, limits: Limits) -> anyhow
     };
     let ended = limit.map(str::to_owned).or_else(|| (exit == Exit::Failure).then(failure));
     Ok(Run { parts, exit, ended })
+}
+
+fn exit_of(code: Option<i32>) -> Exit {
+    match code {
+        Some(0) => Exit::default(),
+        Some(3) => Exit::Unknown,
+        _ => Exit::Failure,
+    }
+}
+
+pub fn free_bytes() -> u64 {
+    let mut system = System::new();
+    system.refresh_memory();
+    system.available_memory()
 }
 
 /// The resident memory of a process and its descendants.
