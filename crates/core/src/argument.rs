@@ -1,0 +1,179 @@
+//! What the answer "no new finding" rests on: claims about single nodes, which hold for the cube's
+//! packet, and for each real header that meets no rule that breaks one.
+
+use foldhash::HashMap;
+use hopcheck_tables::{Does, PortId, PortMask, Side};
+
+use crate::graph::{Ends, NodeId};
+use crate::reach::{Answer, Goal, Reach, Seen, Way};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Claim {
+    /// It sends the packet to this port, whose `out` filters permit it.
+    Passes(PortId),
+    /// Likewise, unless the packet is delivered or denied here.
+    PassesOrHandles(PortId),
+    /// It sends the packet to this port, whose `out` filters deny it.
+    DeniesAt(PortId),
+    /// It has the action that it has.
+    Acts,
+    /// No path ends here in this goal, or goes on to a node from which one does.
+    Misses(Goal),
+    /// It sends the packet on through none of these ports.
+    Avoids(PortMask),
+    /// It gains no arc and no end.
+    GainsNothing,
+    /// It does just what it does.
+    Exactly,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Premise {
+    pub node: NodeId,
+    pub side: Side,
+    pub claim: Claim,
+    /// Whether the node counts only as one that the step changed. A header for which it is unchanged
+    /// then needs no claim.
+    pub is_root: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Argument {
+    pub premises: Vec<Premise>,
+    /// Whether it needs a path to go somewhere other than to a delivery or a deny.
+    pub rests_on_a_path: bool,
+    /// A single header meets no other rule, so it needs no premises.
+    is_idle: bool,
+    settled: [[Seen; Goal::COUNT]; 2],
+    avoiding: HashMap<(NodeId, Side), usize>,
+}
+
+impl Argument {
+    pub fn reset(&mut self, is_idle: bool) {
+        self.premises.clear();
+        self.settled.iter_mut().flatten().for_each(Seen::clear);
+        self.avoiding.clear();
+        (self.is_idle, self.rests_on_a_path) = (is_idle, false);
+    }
+
+    pub fn claim(&mut self, side: Side, node: NodeId, claim: Claim) {
+        self.claim_as(side, node, claim, false);
+    }
+
+    pub fn claim_as(&mut self, side: Side, node: NodeId, claim: Claim, is_root: bool) {
+        if !self.is_idle {
+            self.rests_on_a_path |=
+                matches!(claim, Claim::Passes(_) | Claim::Acts | Claim::Exactly);
+            self.premises.push(Premise { node, side, claim, is_root });
+        }
+    }
+
+    pub fn claim_to_avoid(&mut self, side: Side, node: NodeId, port: PortId) {
+        if self.is_idle {
+            return;
+        }
+        let place = *self.avoiding.entry((node, side)).or_insert(self.premises.len());
+        match self.premises.get_mut(place) {
+            Some(Premise { claim: Claim::Avoids(ports), .. }) => ports.insert(port),
+            _ => self.claim(side, node, Claim::Avoids(PortMask::only(port))),
+        }
+    }
+
+    /// Claims that a node takes an arc.
+    pub fn claim_arc(
+        &mut self,
+        reach: &mut Reach,
+        side: Side,
+        (node, port): (NodeId, Option<PortId>),
+    ) {
+        let port = port.filter(|_| reach.graph.hop(side, node).does == Does::Forward);
+        self.claim(side, node, port.map_or(Claim::Exactly, Claim::Passes));
+    }
+
+    pub fn claim_way(&mut self, reach: &mut Reach, side: Side, way: &Way) {
+        way.steps.iter().for_each(|&step| self.claim_arc(reach, side, step));
+    }
+
+    /// Whether it has been claimed of a node, as more than a root, what it reaches.
+    pub fn has_settled(&self, side: Side, node: NodeId, goal: Goal) -> bool {
+        self.settled[side as usize][goal as usize].has(node)
+    }
+
+    /// Claims all that shows whether a node reaches a goal, and returns the answer.
+    pub fn rely(
+        &mut self,
+        reach: &mut Reach,
+        side: Side,
+        node: NodeId,
+        goal: Goal,
+        is_root: bool,
+    ) -> bool {
+        let reaches = reach.ask(side, node, goal);
+        if self.is_idle {
+            return reaches;
+        }
+        if reaches {
+            self.rely_on_path(reach, side, (node, is_root), goal);
+            return true;
+        }
+        let mut rest = vec![(node, is_root)];
+        while let Some((node, is_root)) = rest.pop() {
+            if is_root || self.settled[side as usize][goal as usize].insert(node) {
+                self.claim_as(side, node, Claim::Misses(goal), is_root);
+                let settled = &self.settled[side as usize][goal as usize];
+                let arcs = reach.graph.arcs(side, node).into_iter();
+                rest.extend(arcs.filter(|arc| !settled.has(arc.to)).map(|arc| (arc.to, false)));
+            }
+        }
+        false
+    }
+
+    fn rely_on_path(&mut self, reach: &mut Reach, side: Side, mut at: (NodeId, bool), goal: Goal) {
+        while at.1 || self.settled[side as usize][goal as usize].insert(at.0) {
+            let (node, is_root) = at;
+            let Answer::By(arc) = reach.answer(side, node, goal) else {
+                return self.claim_end(reach, side, at, goal);
+            };
+            let claim = match arc.port.filter(|_| reach.graph.hop(side, node).does == Does::Forward)
+            {
+                Some(port) if goal == Goal::Handled => Claim::PassesOrHandles(port),
+                Some(port) => Claim::Passes(port),
+                None => Claim::Exactly,
+            };
+            self.claim_as(side, node, claim, is_root);
+            at = (arc.to, false);
+        }
+    }
+
+    /// Claims that a path ends at a node in one of a goal's ends.
+    pub fn claim_end(
+        &mut self,
+        reach: &mut Reach,
+        side: Side,
+        (node, is_root): (NodeId, bool),
+        goal: Goal,
+    ) {
+        let graph = &mut reach.graph;
+        let (hop, wiring) = (graph.hop(side, node).clone(), graph.switch(node).wiring(side));
+        let ends = hop.ends & goal.ends(graph.node(node));
+        let claim = match graph.legs(side, node) {
+            [] if hop.does != Does::Rewrite => Claim::Acts,
+            [leg] if hop.does == Does::Forward => {
+                let leaving = leg.live.minus(&leg.denied).minus(&wiring.links);
+                let port = |ports: PortMask| ports.first().expect("a port lies behind the end");
+                match () {
+                    () if ends.contains(Ends::DELIVERED) && goal == Goal::Handled => {
+                        Claim::PassesOrHandles(port(leaving.and(&wiring.edges)))
+                    }
+                    () if ends.contains(Ends::DELIVERED) => {
+                        Claim::Passes(port(leaving.and(&wiring.edges)))
+                    }
+                    () if ends.contains(Ends::DENIED) => Claim::DeniesAt(port(leg.denied.clone())),
+                    () => Claim::Passes(port(leaving.minus(&wiring.edges))),
+                }
+            }
+            _ => Claim::Exactly,
+        };
+        self.claim_as(side, node, claim, is_root);
+    }
+}

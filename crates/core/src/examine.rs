@@ -1,0 +1,450 @@
+//! Decides whether a cube's packet has a new finding of one kind.
+//!
+//! Take a path that shows one. Up to its first arc or end that the other side lacks, it is on both
+//! sides. So the node there has gained that end, or lost its delivery, and so has every node before
+//! it. The search goes back from such nodes, and stops at those that had the end anyway.
+
+use hopcheck_model::{Kind, Row, SwitchId};
+use hopcheck_tables::{PortId, Side};
+use smallvec::SmallVec;
+
+use crate::argument::{Argument, Claim};
+use crate::changed::Changed;
+use crate::cycles::{CycleStep, cycle_steps};
+use crate::graph::{Ends, NodeId};
+use crate::reach::{Goal, Reach, Visit, Way};
+use crate::upstream::{Turn, upstream};
+use crate::{Kinds, Site};
+use Side::{After, Before};
+
+/// A new finding of the packet.
+pub(crate) enum Finding {
+    /// The port is the entry's, if it is one in particular.
+    Entry { row: Row, node: NodeId, port: Option<Option<PortId>> },
+    /// The way leads from an entry to a node that has one of these ends.
+    Loss { row: Row, way: Way, goal: Goal },
+    /// The way leads from a start to the step.
+    On { way: Way, step: CycleStep },
+}
+
+/// What may be taken for granted of the headers that are sought.
+#[derive(Clone, Copy)]
+pub(crate) struct Given<'a> {
+    pub sites: Option<&'a [Site]>,
+    pub is_steady: bool,
+    /// No path delivers them.
+    pub is_undelivered: bool,
+    /// The cube holds so many longer prefixes that an argument should keep clear of them.
+    pub is_broad: bool,
+}
+
+impl Given<'_> {
+    pub const NOTHING: Self =
+        Self { sites: None, is_steady: false, is_undelivered: false, is_broad: false };
+}
+
+/// With more sites than this, it is quicker to see which of them the change leads to.
+const MOST_SITES: usize = 4;
+
+type Nodes = SmallVec<[NodeId; 4]>;
+
+pub(crate) struct Examiner<'a, 'r> {
+    pub reach: &'a mut Reach<'r>,
+    pub argument: &'a mut Argument,
+    pub changed: &'a Changed,
+    pub given: Given<'a>,
+}
+
+impl Examiner<'_, '_> {
+    pub fn finding(&mut self, kind: Kind) -> Option<Finding> {
+        match kind {
+            Kind::Loop => self.of_entries(Goal::Loop).or_else(|| self.new_cycle_step()),
+            Kind::BlackHole => self.wanted_loss().or_else(|| self.new_dead_end()),
+            _ => self.inconsistency(),
+        }
+    }
+
+    fn rely(&mut self, side: Side, node: NodeId, goal: Goal) -> bool {
+        self.argument.rely(self.reach, side, node, goal, true)
+    }
+
+    /// Whether a changed node reaches a fault after the step. If not, that is claimed.
+    fn may_reach(&mut self, node: NodeId, fault: Goal) -> bool {
+        let by_sites = self.given.is_broad && self.given.sites.is_some();
+        if by_sites && !self.reach.ask(After, node, Goal::Site) {
+            return self.rely(After, node, Goal::Site);
+        }
+        self.reach.ask(After, node, fault) || self.rely(After, node, fault)
+    }
+
+    /// The gaining nodes that reach a fault.
+    fn gaining_with(&mut self, fault: Goal) -> Nodes {
+        self.changed.gaining.iter().copied().filter(|&node| self.may_reach(node, fault)).collect()
+    }
+
+    /// An entry upstream of the seeds that doesn't reach `lacked` on that side, but reaches `needed`
+    /// after the step.
+    fn entry_upstream(
+        &mut self,
+        seeds: &[NodeId],
+        lacked: (Side, Goal),
+        needed: Goal,
+    ) -> Option<NodeId> {
+        let (side, lacked) = lacked;
+        let turn = |reach: &mut Reach, argument: &mut Argument, node, is_root| {
+            if reach.ask(side, node, lacked) {
+                argument.rely(reach, side, node, lacked, is_root);
+                return Turn::Stop;
+            }
+            let is_entry = reach.graph.entry(After, node).is_some();
+            match is_entry
+                && (reach.ask(After, node, needed)
+                    || argument.rely(reach, After, node, needed, is_root))
+            {
+                true => Turn::Found,
+                false => Turn::GoOn,
+            }
+        };
+        Some(upstream((self.reach, self.argument), After, seeds, turn)?.first())
+    }
+
+    /// A new `from` or `cuts off`.
+    fn of_entries(&mut self, fault: Goal) -> Option<Finding> {
+        let seeds = self.gaining_with(fault);
+        let new_entry = self.changed.new_entries.iter().find(|it| seeds.contains(&it.0));
+        let (node, port) = match new_entry {
+            Some(&(node, port)) => (node, Some(port)),
+            None => {
+                let gained = self.entry_upstream(&seeds, (Before, fault), fault);
+                (gained.or_else(|| self.cut_off(fault))?, None)
+            }
+        };
+        let row =
+            if self.reach.ask(After, node, Goal::Delivered) { Row::From } else { Row::CutsOff };
+        Some(Finding::Entry { row, node, port })
+    }
+
+    /// An entry that reaches a fault and has lost its delivery.
+    fn cut_off(&mut self, fault: Goal) -> Option<NodeId> {
+        if self.given.is_undelivered {
+            return None;
+        }
+        let mut seeds = Nodes::new();
+        for &node in &self.changed.losing {
+            if self.is_handled_as_before(node) {
+                continue;
+            }
+            if self.reach.ask(After, node, Goal::Delivered)
+                || self.reach.ask(Before, node, Goal::Delivered)
+            {
+                seeds.push(node);
+            } else {
+                self.rely(Before, node, Goal::Delivered);
+            }
+        }
+        // An entry may lead to a seed only since the step. It then had no delivery to lose.
+        let turn = |reach: &mut Reach, argument: &mut Argument, node, is_root| {
+            let mut is_sure = |side, goal, answer: bool, reach: &mut Reach| {
+                reach.ask(side, node, goal) == answer
+                    && argument.rely(reach, side, node, goal, is_root) == answer
+            };
+            if is_sure(After, Goal::Delivered, true, reach)
+                || is_sure(Before, Goal::Delivered, false, reach)
+            {
+                return Turn::Stop;
+            }
+            let is_entry = reach.graph.entry(After, node).is_some();
+            if is_entry && !is_sure(After, fault, false, reach) { Turn::Found } else { Turn::GoOn }
+        };
+        Some(upstream((self.reach, self.argument), After, &seeds, turn)?.first())
+    }
+
+    /// Whether a node still delivers all that it did. Where it denies the same headers as before, any
+    /// path that meets no fault shows that.
+    fn is_handled_as_before(&mut self, node: NodeId) -> bool {
+        let is_even =
+            |sites: &[Site]| !sites.iter().any(|it| it.kinds.contains(Kinds::INCONSISTENT));
+        if !self.given.is_steady || !self.given.sites.is_some_and(is_even) {
+            return false;
+        }
+        if self.given.is_broad
+            && let Some(way) = self.way_past_the_sites(node)
+        {
+            for (place, &(node, port)) in way.steps.iter().enumerate() {
+                let claim = port.map_or(Claim::Exactly, Claim::PassesOrHandles);
+                self.argument.claim_as(After, node, claim, place == 0);
+            }
+            return !self.argument.rely(
+                self.reach,
+                After,
+                way.last,
+                Goal::Site,
+                way.steps.is_empty(),
+            );
+        }
+        self.reach.ask(After, node, Goal::Handled) && self.rely(After, node, Goal::Handled)
+    }
+
+    /// A shortest way to a node that reaches no site.
+    fn way_past_the_sites(&mut self, root: NodeId) -> Option<Way> {
+        let (mut visits, mut seen) =
+            (vec![Visit { node: root, from: None }], crate::reach::Seen::default());
+        let mut place = 0;
+        while let Some(&Visit { node, .. }) = visits.get(place) {
+            if !self.reach.ask(After, node, Goal::Site) {
+                return Some(Way::to(&visits, place));
+            }
+            let arcs =
+                self.reach.graph.arcs(After, node).into_iter().filter(|it| seen.insert(it.to));
+            visits.extend(arcs.map(|arc| Visit { node: arc.to, from: Some((place, arc.port)) }));
+            place += 1;
+        }
+        None
+    }
+
+    fn inconsistency(&mut self) -> Option<Finding> {
+        let goals = [Goal::Delivered, Goal::Denied];
+        for &(node, port) in &self.changed.new_entries {
+            if goals.into_iter().all(|goal| self.rely(After, node, goal)) {
+                return Some(Finding::Entry { row: Row::From, node, port: Some(port) });
+            }
+        }
+        let mut gaining = self.changed.gaining.clone();
+        gaining.retain(|&mut node| {
+            let is_clear = self.given.is_steady
+                && Side::BOTH.into_iter().all(|side| !self.reach.ask(side, node, Goal::Site));
+            !is_clear || Side::BOTH.into_iter().any(|side| self.rely(side, node, Goal::Site))
+        });
+        let node =
+            [goals, [Goal::Denied, Goal::Delivered]].into_iter().find_map(|[gained, other]| {
+                let mut seeds = gaining.clone();
+                seeds.retain(|&mut node| {
+                    self.reach.ask(Before, node, gained)
+                        || self.reach.ask(After, node, gained)
+                        || self.rely(After, node, gained)
+                });
+                self.entry_upstream(&seeds, (Before, gained), other)
+            })?;
+        Some(Finding::Entry { row: Row::From, node, port: None })
+    }
+
+    fn wanted_loss(&mut self) -> Option<Finding> {
+        if self.given.is_undelivered {
+            return None;
+        }
+        let finding = self.of_entries(Goal::Lost).or_else(|| self.new_place_of_loss())?;
+        self.is_wanted().then_some(finding)
+    }
+
+    /// If it isn't, that is claimed.
+    fn is_wanted(&mut self) -> bool {
+        let (near, tables) = (self.changed.looked_at.iter().copied(), self.reach.graph.tables);
+        for node in near.filter(|_| !tables.delta.edited) {
+            let origin = self.reach.graph.origin(self.reach.graph.node(node).switch);
+            if Side::BOTH.into_iter().any(|side| self.reach.ask(side, origin, Goal::Delivered)) {
+                return self.reach.graph.start(After, origin).is_some()
+                    || self.is_wanted_anywhere();
+            }
+        }
+        self.is_wanted_anywhere()
+    }
+
+    fn is_wanted_anywhere(&mut self) -> bool {
+        let starts = Side::BOTH.map(|side| (side, self.roots(side, true)));
+        let mut all =
+            starts.iter().flat_map(|(side, nodes)| nodes.iter().map(|&node| (*side, node)));
+        all.clone().any(|(side, node)| self.reach.ask(side, node, Goal::Delivered))
+            || all.any(|(side, node)| {
+                self.argument.rely(self.reach, side, node, Goal::Delivered, false)
+            })
+    }
+
+    /// The nodes of all entries, or of all starts.
+    fn roots(&mut self, side: Side, of_starts: bool) -> Vec<NodeId> {
+        let (graph, mut roots) = (&mut self.reach.graph, Vec::new());
+        for switch in graph.tables.switch_ids() {
+            if of_starts || graph.tables.switch(switch).wiring(side).has_entries() {
+                let nodes = graph.nodes_at(switch).into_iter();
+                roots.extend(nodes.filter(|&node| match of_starts {
+                    true => graph.start(side, node).is_some(),
+                    false => graph.entry(side, node).is_some(),
+                }));
+            }
+        }
+        roots
+    }
+
+    /// A way from an entry, or from any start, to a node of a switch that passes a test. It claims the
+    /// way or that there is none, but not the test.
+    fn way_to(
+        &mut self,
+        side: Side,
+        (switch, of_starts): (SwitchId, bool),
+        mut test: impl FnMut(&mut Reach, NodeId) -> bool,
+    ) -> Option<Way> {
+        if self.changed.has_rewrites {
+            let test =
+                |reach: &mut Reach, id| reach.graph.node(id).switch == switch && test(reach, id);
+            return self.way_forward(side, of_starts, test);
+        }
+        let mut seeds = self.reach.graph.nodes_at(switch);
+        let all = seeds.clone();
+        seeds.retain(|&mut node| test(self.reach, node));
+        let turn = |reach: &mut Reach, _: &mut Argument, node, _| {
+            let graph = &mut reach.graph;
+            let root = if of_starts { graph.start(side, node) } else { graph.entry(side, node) };
+            if root.is_some() { Turn::Found } else { Turn::GoOn }
+        };
+        let way = upstream((self.reach, self.argument), side, &seeds, turn);
+        match &way {
+            Some(way) => self.argument.claim_way(self.reach, side, way),
+            None => {
+                let others = all.into_iter().filter(|node| !seeds.contains(node));
+                others.for_each(|node| self.argument.claim(side, node, Claim::GainsNothing));
+            }
+        }
+        way
+    }
+
+    /// Likewise for a node of any switch, which takes the whole network.
+    fn way_forward(
+        &mut self,
+        side: Side,
+        of_starts: bool,
+        mut test: impl FnMut(&mut Reach, NodeId) -> bool,
+    ) -> Option<Way> {
+        let roots = self.roots(side, of_starts);
+        let visits = self.reach.flood(side, roots);
+        let way =
+            visits.iter().position(|it| test(self.reach, it.node)).map(|it| Way::to(&visits, it));
+        match &way {
+            Some(way) => self.argument.claim_way(self.reach, side, way),
+            None => {
+                visits.iter().for_each(|it| self.argument.claim(side, it.node, Claim::GainsNothing))
+            }
+        }
+        way
+    }
+
+    /// All that the seeds reach after the step, with the claim that they reach no more.
+    fn downstream(&mut self, seeds: &[NodeId]) -> Vec<NodeId> {
+        let visits = self.reach.flood(After, seeds.iter().copied());
+        visits.iter().for_each(|it| self.argument.claim(After, it.node, Claim::GainsNothing));
+        visits.into_iter().map(|it| it.node).collect()
+    }
+
+    /// The switches at which the gaining nodes' paths may end in a loss of this sort.
+    fn places_of(&mut self, goal: Goal) -> Vec<SwitchId> {
+        let seeds = self.gaining_with(goal);
+        if seeds.is_empty() {
+            return Vec::new();
+        }
+        let is_lossy = |site: &&Site| site.kinds.contains(Kinds::BLACK_HOLE);
+        let sites = self.given.sites.map(|all| all.iter().filter(is_lossy).map(|it| it.switch));
+        let mut places: Vec<SwitchId> = match sites {
+            Some(sites) if self.given.is_broad || sites.clone().count() <= MOST_SITES => {
+                sites.collect()
+            }
+            _ => {
+                let nodes = self.downstream(&seeds).into_iter();
+                let lossy: Vec<_> =
+                    nodes.filter(|&node| ends_in(self.reach, After, node, goal)).collect();
+                lossy.into_iter().map(|node| self.reach.graph.node(node).switch).collect()
+            }
+        };
+        places.sort_unstable();
+        places.dedup();
+        places
+    }
+
+    /// A way from an entry to a loss at the switch. It claims all of the answer.
+    fn loss_at(&mut self, side: Side, switch: SwitchId, goal: Goal) -> Option<Way> {
+        let way =
+            self.way_to(side, (switch, false), |reach, node| ends_in(reach, side, node, goal))?;
+        self.argument.claim_end(self.reach, side, (way.last, false), goal);
+        Some(way)
+    }
+
+    fn new_place_of_loss(&mut self) -> Option<Finding> {
+        self.places_of(Goal::Lost).into_iter().find_map(|switch| {
+            self.loss_at(Before, switch, Goal::Lost).is_none().then_some(())?;
+            let way = self.loss_at(After, switch, Goal::Lost)?;
+            Some(Finding::Loss { row: Row::At, way, goal: Goal::Lost })
+        })
+    }
+
+    fn new_dead_end(&mut self) -> Option<Finding> {
+        let goal = Goal::DeadEnd;
+        if self.given.sites.is_some_and(|sites| !sites.iter().any(|site| site.is_dead_end)) {
+            return None;
+        }
+        let places = self.places_of(goal);
+        if places.iter().any(|&switch| self.loss_at(Before, switch, goal).is_some()) {
+            return None;
+        }
+        let way = places.into_iter().find_map(|switch| self.loss_at(After, switch, goal))?;
+        match self.way_forward(Before, false, |reach, node| ends_in(reach, Before, node, goal)) {
+            Some(old) => self.argument.claim_end(self.reach, Before, (old.last, false), goal),
+            None => return Some(Finding::Loss { row: Row::DeadEnd, way, goal }),
+        }
+        None
+    }
+
+    fn new_cycle_step(&mut self) -> Option<Finding> {
+        let seeds = self.gaining_with(Goal::Loop);
+        if seeds.is_empty() || self.are_cycles_apart() {
+            return None;
+        }
+        let nodes = self.downstream(&seeds);
+        let steps = cycle_steps(&mut self.reach.graph, After, &nodes);
+        let switch_of = |reach: &Reach, step: &CycleStep| reach.graph.node(step.from).switch;
+        let roots = match self.changed.has_rewrites {
+            true => self.roots(Before, true),
+            false => {
+                let switches: Vec<_> = steps.iter().map(|it| switch_of(self.reach, it)).collect();
+                switches.into_iter().flat_map(|it| self.reach.graph.nodes_at(it)).collect()
+            }
+        };
+        let nodes: Vec<_> = self.reach.flood(Before, roots).iter().map(|it| it.node).collect();
+        let old_steps = cycle_steps(&mut self.reach.graph, Before, &nodes);
+        // A cycle within a tunnel's has arcs that are no steps.
+        for &node in nodes.iter().filter(|_| self.changed.has_rewrites) {
+            self.argument.claim(Before, node, Claim::Exactly);
+        }
+        for step in &old_steps {
+            self.argument.claim_arc(self.reach, Before, (step.from, step.port()));
+        }
+        steps.into_iter().find_map(|step| {
+            let place = (switch_of(self.reach, &step), true);
+            let alike = old_steps.iter().filter(|old| old.port() == step.port());
+            let is_old = |_: &mut Reach, node| alike.clone().any(|old| old.from == node);
+            self.way_to(Before, place, is_old).is_none().then_some(())?;
+            Some(Finding::On { way: self.way_to(After, place, |_, node| node == step.from)?, step })
+        })
+    }
+
+    /// Whether every cycle keeps clear of the changed switches, and is reached from a start whatever they
+    /// do. Such a cycle has no new step.
+    fn are_cycles_apart(&mut self) -> bool {
+        let Some(sites) = self.given.sites.filter(|_| !self.reach.graph.tables.delta.edited) else {
+            return false;
+        };
+        let sites = sites.iter().filter(|site| site.kinds.contains(Kinds::LOOP));
+        let nodes: Vec<_> = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch)).collect();
+        let is_apart = nodes.iter().all(|&id| {
+            let graph = &self.reach.graph;
+            let node = graph.node(id);
+            (!node.crossed || graph.only_loses_headers(graph.switch(id), node.door))
+                && !self.reach.ask(After, id, Goal::Change)
+        });
+        is_apart
+            && !nodes
+                .into_iter()
+                .any(|id| self.argument.rely(self.reach, After, id, Goal::Change, false))
+    }
+}
+
+fn ends_in(reach: &mut Reach, side: Side, node: NodeId, goal: Goal) -> bool {
+    let ends: Ends = goal.ends(reach.graph.node(node));
+    reach.graph.hop(side, node).ends.intersects(ends)
+}

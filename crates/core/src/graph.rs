@@ -1,0 +1,539 @@
+//! The states of one cube's packet, and what each does on either side of the step.
+//!
+//! Only rules that cover the whole cube act here. A *node* stands for all the states of a switch that
+//! those rules treat alike. Nodes and their hops are worked out when they are first asked for.
+
+use std::ops::Range;
+
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{
+    ActionId, Cube, Does, Filters, LayerId, List, PortId, PortMask, Shelf, Side, Slot, Switch,
+    Tables,
+};
+use smallvec::SmallVec;
+
+use crate::packet::{PLAIN, Packet, PacketId, Packets, Rewritten};
+
+pub(crate) type NodeId = u32;
+const UNSET: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Node {
+    pub switch: SwitchId,
+    pub packet: PacketId,
+    /// A port that the same `in` filters bind, if any list is bound to its arrivals.
+    pub door: Option<PortId>,
+    /// Its arrival port, if the switch makes no U-turns and the action names that port.
+    pub barred: Option<PortId>,
+    /// Whether the packet has crossed a link.
+    pub crossed: bool,
+    /// Whether the switch has just rewritten it.
+    pub inside: bool,
+}
+
+bitflags::bitflags! {
+    /// How paths end at a node.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub(crate) struct Ends: u8 {
+        const DELIVERED = 1;
+        const DENIED = 2;
+        const NO_ROUTE = 4;
+        const DISCARD = 8;
+        const NO_LIVE_PORT = 16;
+        const UNLINKED = 32;
+        /// A rewrite would put on one header too many, which is a loop.
+        const OVERFLOW = 64;
+        const LOST = 4 | 8 | 16 | 32;
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rule {
+    None,
+    Route(LayerId),
+    Filter(Slot),
+}
+
+/// What a node does on one side.
+#[derive(Clone, Debug)]
+pub(crate) struct Hop {
+    pub rule: Rule,
+    /// [`ActionId::GHOST`] if there is no rule.
+    pub action: ActionId,
+    pub does: Does,
+    pub ends: Ends,
+    pub legs: Range<u32>,
+}
+
+/// One packet that a hop sends on. Only a rewrite makes more than one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Leg {
+    pub packet: PacketId,
+    /// It stays in the switch, and has no ports.
+    pub goes_inside: bool,
+    /// The ports that it is sent to.
+    pub live: PortMask,
+    /// Those of them whose `out` filters deny it.
+    pub denied: PortMask,
+    /// Those of the others that are links.
+    pub onward: PortMask,
+}
+
+/// A way from one node to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Arc {
+    pub to: NodeId,
+    /// `None` goes inside the switch.
+    pub port: Option<PortId>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Head {
+    /// The rest means nothing unless this is the graph's.
+    stamp: u32,
+    last: NodeId,
+    /// The node of all plain packets that come by a link, if they have just one.
+    through: NodeId,
+    /// Its plain nodes, once they have been listed.
+    listed: [u32; 2],
+}
+
+struct Record {
+    node: Node,
+    /// The switch's node before this one.
+    earlier: NodeId,
+    hops: [u32; 2],
+}
+
+/// What a [`Graph`] is kept in, so that the next needn't allocate.
+#[derive(Default)]
+pub(crate) struct Store {
+    pub packets: Packets,
+    stamp: u32,
+    heads: Vec<Head>,
+    records: Vec<Record>,
+    hops: Vec<Hop>,
+    legs: Vec<Leg>,
+    listed: Vec<NodeId>,
+    /// Steps of work since the last reset.
+    pub work: usize,
+}
+
+pub(crate) struct Graph<'a> {
+    pub tables: &'a Tables,
+    pub store: &'a mut Store,
+}
+
+/// The shelves whose filters keep a packet from the routes.
+pub(crate) fn acting_shelves(packet: &Packet) -> &'static [Shelf] {
+    &[Shelf::Deny, Shelf::Steer, Shelf::Closed, Shelf::Fenced][..3 + usize::from(packet.is_fenced)]
+}
+
+/// The shelves of denies that can act on a packet.
+pub(crate) fn denying_shelves(packet: &Packet) -> &'static [Shelf] {
+    &[Shelf::Deny, Shelf::Fenced][..1 + usize::from(packet.is_fenced)]
+}
+
+impl<'a> Graph<'a> {
+    /// Starts afresh, for another cube. `layer` is the longest that holds it.
+    pub fn reset(&mut self, cube: &Cube, layer: LayerId, is_fenced: bool) {
+        let store = &mut *self.store;
+        store.packets.reset(self.tables, cube, layer, is_fenced);
+        if store.stamp == u32::MAX {
+            (store.stamp, store.heads) = (0, Vec::new());
+        }
+        store.stamp += 1;
+        store.heads.resize(self.tables.switch_ids().len(), Head::default());
+        store.records.clear();
+        store.hops.clear();
+        store.legs.clear();
+        store.listed.clear();
+        store.work = 0;
+    }
+
+    pub fn len(&self) -> usize {
+        self.store.records.len()
+    }
+
+    #[inline]
+    pub fn node(&self, id: NodeId) -> Node {
+        self.store.records[id as usize].node
+    }
+
+    #[inline]
+    pub fn switch(&self, id: NodeId) -> &'a Switch {
+        self.tables.switch(self.node(id).switch)
+    }
+
+    #[inline]
+    pub fn packet(&self, id: PacketId) -> &Packet {
+        &self.store.packets[id]
+    }
+
+    #[inline]
+    fn head(&mut self, switch: SwitchId) -> &mut Head {
+        let (stamp, head) = (self.store.stamp, &mut self.store.heads[switch.index()]);
+        if head.stamp != stamp {
+            *head = Head { stamp, last: UNSET, through: UNSET, listed: [UNSET; 2] };
+        }
+        head
+    }
+
+    fn find(&mut self, node: Node) -> NodeId {
+        let last = self.head(node.switch).last;
+        let mut id = last;
+        while id != UNSET {
+            let record = &self.store.records[id as usize];
+            if record.node == node {
+                return id;
+            }
+            id = record.earlier;
+        }
+        let id = self.len() as NodeId;
+        self.store.records.push(Record { node, earlier: last, hops: [UNSET; 2] });
+        self.head(node.switch).last = id;
+        id
+    }
+
+    /// The node of a packet that the switch itself sends.
+    pub fn origin(&mut self, switch: SwitchId) -> NodeId {
+        let (door, barred) = (None, None);
+        self.find(Node { switch, packet: PLAIN, door, barred, crossed: false, inside: false })
+    }
+
+    /// The node of a packet that comes by a link.
+    #[inline]
+    pub fn across(&mut self, packet: PacketId, (switch, port): (SwitchId, PortId)) -> NodeId {
+        match self.head(switch).through {
+            through if through != UNSET && packet == PLAIN => through,
+            _ => self.arrival(packet, switch, port, true),
+        }
+    }
+
+    /// The node of a packet that comes by a port.
+    pub fn arrival(
+        &mut self,
+        packet: PacketId,
+        switch: SwitchId,
+        port: PortId,
+        crossed: bool,
+    ) -> NodeId {
+        let own = self.tables.switch(switch);
+        let node =
+            Node { switch, packet, door: own.door(port), barred: None, crossed, inside: false };
+        let id = self.find(node);
+        if makes_u_turns(own) {
+            if crossed && packet == PLAIN && !own.has_doors() {
+                self.head(switch).through = id;
+            }
+            return id;
+        }
+        if self.names(id, port) { self.find(Node { barred: Some(port), ..node }) } else { id }
+    }
+
+    /// Whether a node's action names a port, on either side.
+    fn names(&mut self, id: NodeId, port: PortId) -> bool {
+        let sides = &Side::BOTH[usize::from(!self.switch(id).is_touched)..];
+        sides.iter().any(|&side| {
+            let action = self.hop(side, id).action;
+            self.tables.ports(side, self.node(id).switch, action).has(port)
+        })
+    }
+
+    /// A switch's nodes for the plain packet. Entries whose findings are always those of the switch
+    /// itself, or none, are left out.
+    pub fn nodes_at(&mut self, switch: SwitchId) -> SmallVec<[NodeId; 4]> {
+        let [first, end] = self.head(switch).listed;
+        if first != UNSET {
+            return self.store.listed[first as usize..end as usize].into();
+        }
+        let (own, origin) = (self.tables.switch(switch), self.origin(switch));
+        let wirings = Side::BOTH.map(|side| own.wiring(side));
+        let mut nodes = SmallVec::<[NodeId; 4]>::from_slice(&[origin]);
+        let most = if own.has_doors() || !makes_u_turns(own) { usize::MAX } else { 1 };
+        let [before, after] = wirings.map(|it| it.links.minus(&it.dead));
+        for port in before.or(&after).iter().take(most) {
+            nodes.push(self.arrival(PLAIN, switch, port, true));
+        }
+        let (is_source, mut last) = (wirings.iter().all(|it| it.is_source), None);
+        for port in wirings[0].edges.or(&wirings[1].edges).iter().take(most) {
+            let door = own.door(port);
+            let verdict = last.filter(|&(known, _)| known == door);
+            let verdict = verdict.unwrap_or_else(|| (door, self.only_loses_headers(own, door)));
+            last = Some(verdict);
+            if !(is_source && verdict.1) || !makes_u_turns(own) && self.names(origin, port) {
+                nodes.push(self.arrival(PLAIN, switch, port, false));
+            }
+        }
+        self.store.work += nodes.len();
+        nodes.sort_unstable_by_key(|&id| (id != origin, id));
+        nodes.dedup();
+        let first = self.store.listed.len() as u32;
+        self.store.listed.extend_from_slice(&nodes);
+        self.head(switch).listed = [first, first + nodes.len() as u32];
+        nodes
+    }
+
+    /// Whether each of the cube's headers is denied at a door on both sides, or else handled on each
+    /// side as if the switch itself had sent it.
+    pub fn only_loses_headers(&self, switch: &Switch, door: Option<PortId>) -> bool {
+        let (filters, packet) = (&switch.filters, self.packet(PLAIN));
+        let bound = filters.lists(Stage::In).filter(|it| it.ports.is_some() && it.binds(door));
+        let unbound = filters.lists(Stage::In).filter(|it| it.ports.is_none());
+        let any = |list: &List, shelves: &[Shelf], only_edited: bool| {
+            let mut found = false;
+            for &shelf in shelves {
+                filters.overlapping((list, shelf), &packet.probe, |slot, _| {
+                    let exists = filters.entry(slot).exists;
+                    found |= !only_edited || exists.before != exists.after;
+                });
+            }
+            found
+        };
+        let may_override = || unbound.clone().any(|list| any(list, acting_shelves(packet), false));
+        !bound.clone().any(|list| {
+            any(list, &[Shelf::Steer, Shelf::Closed], false)
+                || switch.is_touched && any(list, &Shelf::ALL, true)
+                || list.has(Shelf::Permit) && may_override() && any(list, &[Shelf::Permit], false)
+        })
+    }
+
+    /// An entry of this side that the node stands for: the switch itself, or one of its edge ports.
+    pub fn entry(&mut self, side: Side, id: NodeId) -> Option<Option<PortId>> {
+        let (node, wiring) = (self.node(id), self.switch(id).wiring(side));
+        if node.crossed || node.inside || !self.store.packets.exist(side) {
+            return None;
+        }
+        if wiring.is_source && id == self.origin(node.switch) {
+            return Some(None);
+        }
+        wiring.edges.iter().find(|&it| self.arrival(PLAIN, node.switch, it, false) == id).map(Some)
+    }
+
+    /// Likewise for a start.
+    pub fn start(&mut self, side: Side, id: NodeId) -> Option<Option<PortId>> {
+        let is_there = self.switch(id).wiring(side).is_present && self.store.packets.exist(side);
+        if is_there && id == self.origin(self.node(id).switch) {
+            Some(None)
+        } else {
+            self.entry(side, id)
+        }
+    }
+
+    #[inline]
+    pub fn hop(&mut self, side: Side, id: NodeId) -> &Hop {
+        let mut place = self.store.records[id as usize].hops[side as usize];
+        if place == UNSET {
+            place = self.add_hop(side, id);
+        }
+        &self.store.hops[place as usize]
+    }
+
+    pub fn has_hop(&self, side: Side, id: NodeId) -> bool {
+        self.store.records[id as usize].hops[side as usize] != UNSET
+    }
+
+    #[inline]
+    pub fn leg(&self, place: u32) -> &Leg {
+        &self.store.legs[place as usize]
+    }
+
+    pub fn legs(&mut self, side: Side, id: NodeId) -> &[Leg] {
+        let legs = self.hop(side, id).legs.clone();
+        &self.store.legs[legs.start as usize..legs.end as usize]
+    }
+
+    /// The arc of one of a node's legs by its first port from `from` on.
+    #[inline]
+    pub fn arc_from(&mut self, side: Side, id: NodeId, leg: u32, from: PortId) -> Option<Arc> {
+        let Leg { packet, goes_inside, ref onward, .. } = *self.leg(leg);
+        if goes_inside {
+            let inside = Node { packet, door: None, barred: None, inside: true, ..self.node(id) };
+            return (from == 0).then(|| Arc { to: self.find(inside), port: None });
+        }
+        let port = onward.next_from(from)?;
+        self.store.work += 1;
+        Some(Arc {
+            to: self.across(packet, self.switch(id).wiring(side).peer(port)),
+            port: Some(port),
+        })
+    }
+
+    pub fn arcs(&mut self, side: Side, id: NodeId) -> SmallVec<[Arc; 8]> {
+        let mut arcs = SmallVec::new();
+        for leg in self.hop(side, id).legs.clone() {
+            let mut from = 0;
+            while let Some(arc) = self.arc_from(side, id, leg, from) {
+                from = arc.port.unwrap_or(0) + 1;
+                arcs.push(arc);
+            }
+        }
+        arcs
+    }
+
+    /// The highest `in` filter that covers the node's packet. Unless `with_permits`, a permit is given
+    /// only where it overrides another.
+    pub fn top_filter(&mut self, side: Side, node: Node, with_permits: bool) -> Option<Slot> {
+        let filters = &self.tables.switch(node.switch).filters;
+        if node.inside || filters.is_empty() {
+            return None;
+        }
+        let lists = filters.lists(Stage::In).filter(|list| list.binds(node.door));
+        let (packet, work) = (&self.store.packets[node.packet], &mut self.store.work);
+        let mut best = |shelves: &[Shelf], top| {
+            lists
+                .clone()
+                .fold(top, |top, list| highest(filters, (list, shelves), (side, packet), top, work))
+        };
+        let top = best(acting_shelves(packet), None);
+        if top.is_some() || with_permits { best(&[Shelf::Permit], top) } else { None }
+    }
+
+    /// The `out` filters that deny a packet, each with those of these ports on which it does.
+    pub fn denials(
+        &mut self,
+        side: Side,
+        switch: SwitchId,
+        packet: PacketId,
+        ports: &PortMask,
+    ) -> SmallVec<[(Slot, PortMask); 1]> {
+        let (filters, packet) = (&self.tables.switch(switch).filters, &self.store.packets[packet]);
+        let lists = filters.lists(Stage::Out).filter(|list| list.binds_any(ports));
+        let mut tops = SmallVec::<[Slot; 4]>::new();
+        for shelves in [denying_shelves(packet), &[Shelf::Permit]] {
+            let top = |list| {
+                highest(filters, (list, shelves), (side, packet), None, &mut self.store.work)
+            };
+            tops.extend(lists.clone().filter_map(top));
+            if tops.is_empty() {
+                return SmallVec::new();
+            }
+        }
+        tops.sort_unstable_by_key(|&slot| filters.entry(slot).rank());
+        let mut left = ports.clone();
+        let taken = tops.into_iter().map(|slot| {
+            let own = filters.list_of(slot).bound(&left);
+            left = left.minus(&own);
+            (slot, own)
+        });
+        taken
+            .filter(|(slot, own)| !own.is_empty() && filters.entry(*slot).action == ActionId::DENY)
+            .collect()
+    }
+
+    #[inline(never)]
+    fn add_hop(&mut self, side: Side, id: NodeId) -> u32 {
+        let (node, tables) = (self.node(id), self.tables);
+        let switch = tables.switch(node.switch);
+        let filter =
+            self.top_filter(side, node, false).map(|it| (it, switch.filters.entry(it).action));
+        let packet = self.packet(node.packet);
+        let (rule, action) = match filter {
+            Some((slot, action)) if action != ActionId::PERMIT => (Rule::Filter(slot), action),
+            _ => match tables.longest(side, &packet.chain, node.switch) {
+                Some((layer, action)) if packet.has_vrf[side] => (Rule::Route(layer), action),
+                _ => (Rule::None, ActionId::GHOST),
+            },
+        };
+        let (does, first) = (switch.actions.get(action).does, self.store.legs.len() as u32);
+        let ends = match does {
+            Does::Nothing => Ends::NO_ROUTE,
+            Does::Deliver => Ends::DELIVERED,
+            Does::Deny => Ends::DENIED,
+            Does::Discard => Ends::DISCARD,
+            Does::Permit => unreachable!("a permit hands the packet to the routes"),
+            Does::Forward => self.add_leg(side, node, action, node.packet),
+            Does::Rewrite => self.add_rewritten_legs(side, node, action),
+        };
+        let (place, legs) = (self.store.hops.len() as u32, first..self.store.legs.len() as u32);
+        self.store.hops.push(Hop { rule, action, does, ends, legs });
+        self.store.work += 8;
+        let hops = &mut self.store.records[id as usize].hops;
+        if switch.is_touched || tables.delta.edited {
+            hops[side as usize] = place;
+        } else {
+            *hops = [place; 2];
+        }
+        place
+    }
+
+    fn add_rewritten_legs(&mut self, side: Side, node: Node, action: ActionId) -> Ends {
+        let rewrite = self.tables.switch(node.switch).actions.rewrite(action);
+        let packets = match self.store.packets.rewritten(self.tables, node.packet, rewrite) {
+            Rewritten::Delivered => return Ends::DELIVERED,
+            Rewritten::Overflows => return Ends::OVERFLOW,
+            Rewritten::Into(packets) => packets,
+        };
+        let mut ends = Ends::empty();
+        for packet in packets {
+            if rewrite.then.is_some() {
+                ends |= self.add_leg(side, node, action, packet);
+            } else {
+                self.store.legs.push(Leg { packet, goes_inside: true, ..Leg::default() });
+            }
+        }
+        ends
+    }
+
+    /// The ports that an action would send a node's packet to.
+    pub fn live_ports(&self, side: Side, node: Node, action: ActionId) -> PortMask {
+        let mut live = self.tables.live_ports(side, node.switch, action);
+        if let Some(port) =
+            node.barred.filter(|_| !self.tables.switch(node.switch).wiring(side).u_turns)
+        {
+            live.remove(port);
+        }
+        live
+    }
+
+    fn add_leg(&mut self, side: Side, node: Node, action: ActionId, packet: PacketId) -> Ends {
+        let switch = self.tables.switch(node.switch);
+        let (wiring, live) = (switch.wiring(side), self.live_ports(side, node, action));
+        if live.is_empty() {
+            return Ends::NO_LIVE_PORT;
+        }
+        let mut leg = Leg { packet, onward: live.and(&wiring.links), ..Leg::default() };
+        let may_deny = |&shelf: &Shelf| switch.filters.count(Stage::Out, shelf) > 0;
+        if denying_shelves(self.packet(packet)).iter().any(may_deny) {
+            for (_, ports) in self.denials(side, node.switch, packet, &live) {
+                (leg.denied, leg.onward) = (leg.denied.or(&ports), leg.onward.minus(&ports));
+            }
+        }
+        let mut ends = Ends::empty();
+        if leg.onward != live {
+            let leaving = live.minus(&leg.denied).minus(&wiring.links);
+            ends.set(Ends::DENIED, !leg.denied.is_empty());
+            ends.set(Ends::DELIVERED, leaving.meets(&wiring.edges));
+            ends.set(Ends::UNLINKED, !leaving.is_within(&wiring.edges));
+        }
+        self.store.legs.push(Leg { live, ..leg });
+        ends
+    }
+}
+
+/// On both sides of the step.
+#[inline]
+pub(crate) fn makes_u_turns(switch: &Switch) -> bool {
+    switch.wiring(Side::After).u_turns && switch.wiring(Side::Before).u_turns
+}
+
+/// The highest of `top` and the filters on some shelves of a list that cover the packet.
+#[inline]
+fn highest(
+    filters: &Filters,
+    (list, shelves): (&List, &[Shelf]),
+    (side, packet): (Side, &Packet),
+    mut top: Option<Slot>,
+    work: &mut usize,
+) -> Option<Slot> {
+    for &shelf in shelves.iter().filter(|&&shelf| list.has(shelf)) {
+        *work += list.slots(shelf).len() / 8;
+        filters.covering((list, shelf), &packet.probe, |slot| {
+            let entry = filters.entry(slot);
+            if entry.exists[side] && top.is_none_or(|top| entry.is_above(filters.entry(top))) {
+                top = Some(slot);
+            }
+        });
+    }
+    top
+}

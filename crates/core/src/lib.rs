@@ -1,0 +1,38 @@
+//! Searches a set of headers for a step's new findings, exactly. It alone raises alarms, and it
+//! remembers nothing from one search to the next.
+//!
+//! A search looks at a cube of headers as if it were one packet, on which only the rules that cover
+//! the whole cube act. If that packet has a new finding, a real header is tried, and is the witness.
+//! Otherwise the argument that it has none is held against the rules that cover only part of the
+//! cube. Few of them bear on it, and the search goes on inside those.
+//!
+//! | module | job |
+//! |---|---|
+//! | `packet`, `graph` | the states of one cube's packet, and what each does on either side of the step |
+//! | `reach`, `cycles` | what can be reached from a state |
+//! | `changed` | the states that the step changed |
+//! | `examine` | whether the packet has a new finding, by the rows of the definition |
+//! | `argument` | what the answer "no" rests on |
+//! | `exceptions`, `longer` | the filters and the longer prefixes that may break that argument |
+//! | `search`, `pick` | the recursion, and real headers |
+//! | `witness` | a finding's paths |
+
+mod argument;
+mod changed;
+mod cycles;
+mod examine;
+mod exceptions;
+mod graph;
+mod kinds;
+mod longer;
+mod packet;
+mod pick;
+mod reach;
+mod search;
+mod suspect;
+mod upstream;
+mod witness;
+
+pub use kinds::{KINDS, Kinds};
+pub use search::{Core, Counts, Query};
+pub use suspect::{Bounds, Site, Suspect};

@@ -1,0 +1,327 @@
+//! Goes through a suspect's headers, cube by cube.
+
+use hopcheck_model::{Header, Kind, Scope, Violation};
+use hopcheck_tables::{Budget, Cube, LayerId, Probe, Side, Signature, Spent, Tables};
+
+use crate::argument::{Argument, Claim};
+use crate::changed::Changed;
+use crate::examine::{Examiner, Finding, Given};
+use crate::exceptions::Exceptions;
+use crate::graph::{self, Graph};
+use crate::longer::{Longer, Root};
+use crate::reach::{self, Reach};
+use crate::{Kinds, Site, Suspect, pick, witness};
+
+/// Headers that are tried at random, before one is worked out.
+const GUESSES: u128 = 3;
+/// Each narrower cube would have to look at all the sites, so with more it seldom does.
+const MOST_SITES_TO_HIDE: usize = 16;
+
+/// Scratch space. It holds nothing that a later search depends on.
+#[derive(Default)]
+pub struct Core {
+    graph: graph::Store,
+    reach: reach::Store,
+    argument: Argument,
+    pub counts: Counts,
+}
+
+/// How much has been searched.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub searches: u64,
+    pub cubes: u64,
+    pub headers: u64,
+}
+
+/// What is sought.
+#[derive(Clone, Copy)]
+pub struct Query<'a> {
+    pub suspect: &'a Suspect,
+    pub kind: Kind,
+    pub scope: &'a Scope,
+    /// Headers whose findings are of no interest.
+    pub except: &'a [Cube],
+    /// The headers on which the denies of [`Shelf::Fenced`](hopcheck_tables::Shelf) can act. Unless the
+    /// suspect leaks, none of them is delivered.
+    pub fence: &'a [Cube],
+    /// A cube with this many longer prefixes inside it is argued about with more care.
+    pub fewest_broad: usize,
+}
+
+type Found = Result<Option<(Header, Violation)>, Spent>;
+
+impl Core {
+    /// A header with a new finding of the open step, and its witness. Hops' `seq`s are left 0.
+    pub fn search(&mut self, tables: &Tables, query: Query, budget: &mut Budget) -> Found {
+        let Query { suspect, kind, except, fence, .. } = query;
+        let dest = suspect.cube.dest().expect("a suspect has one VRF and one family");
+        if !tables.network(Side::After).has_vrf(dest.vrf) {
+            return Ok(None);
+        }
+        self.counts.searches += 1;
+        let graph = Graph { tables, store: &mut self.graph };
+        let mut search = Search {
+            reach: Reach { graph, store: &mut self.reach },
+            argument: &mut self.argument,
+            counts: &mut self.counts,
+            query,
+            budget,
+            done: Done::default(),
+            is_fenced: false,
+            denies_may_matter: suspect.leaks || !tables.delta.filters.is_empty(),
+        };
+        search.reach.begin();
+        let layer = tables.layers.over(dest);
+        except
+            .iter()
+            .chain(fence)
+            .filter(|it| it.overlaps(&suspect.cube))
+            .for_each(|it| search.done.push(*it));
+        if suspect.is_fresh
+            && let Some(found) = search.guess(&suspect.cube, 0)?
+        {
+            return Ok(Some(found));
+        }
+        let sites = suspect.bounds.as_ref().map(|it| &it.sites[..]);
+        if let Some(found) = search.cube(&suspect.cube, layer, sites)? {
+            return Ok(Some(found));
+        }
+        // What is never delivered can only loop, or come to a dead end.
+        let has_dead_end = || sites.is_none_or(|all| all.iter().any(|it| it.is_dead_end));
+        let may_count =
+            suspect.leaks || kind == Kind::Loop || kind == Kind::BlackHole && has_dead_end();
+        if !may_count
+            || !search.denies_may_matter
+            || !fence.iter().any(|it| it.overlaps(&suspect.cube))
+        {
+            return Ok(None);
+        }
+        (search.is_fenced, search.done) = (true, Done::default());
+        except.iter().filter(|it| it.overlaps(&suspect.cube)).for_each(|it| search.done.push(*it));
+        search.cube(&suspect.cube, layer, sites.filter(|_| !suspect.leaks))
+    }
+}
+
+/// The cubes that have been searched, or needn't be.
+#[derive(Default)]
+struct Done {
+    cubes: Vec<Cube>,
+    signatures: Vec<Signature>,
+}
+
+impl Done {
+    fn push(&mut self, cube: Cube) {
+        self.signatures.push(Signature::of(&cube));
+        self.cubes.push(cube);
+    }
+
+    fn truncate(&mut self, count: usize) {
+        self.signatures.truncate(count);
+        self.cubes.truncate(count);
+    }
+
+    fn covers(&self, cube: &Cube) -> bool {
+        if self.cubes.len() < 32 {
+            return self.cubes.iter().any(|it| it.covers(cube));
+        }
+        let (probe, mut is_covered) = (Probe::from(*cube), false);
+        let look = |place: usize| is_covered |= self.cubes[place].covers(cube);
+        Signature::scan(&self.signatures, |it| it.may_cover(probe.signature), look);
+        is_covered
+    }
+
+    fn overlapping(&self, cube: &Cube) -> Vec<Cube> {
+        self.cubes.iter().filter(|it| it.overlaps(cube)).copied().collect()
+    }
+}
+
+struct Search<'a> {
+    reach: Reach<'a>,
+    argument: &'a mut Argument,
+    counts: &'a mut Counts,
+    query: Query<'a>,
+    budget: &'a mut Budget,
+    done: Done,
+    /// Whether the headers inside the fence are being searched, or the others.
+    is_fenced: bool,
+    /// Whether the arguments for the others might fail where more is denied.
+    denies_may_matter: bool,
+}
+
+impl Search<'_> {
+    fn cube(&mut self, cube: &Cube, layer: LayerId, sites: Option<&[Site]>) -> Found {
+        let tables = self.reach.graph.tables;
+        let dest = cube.dest().expect("a part of a suspect has one VRF and one family");
+        self.budget.spend(self.done.cubes.len() / 8 + 16)?;
+        if !self.query.scope.touches(dest.vrf, dest.prefix)
+            || self.is_fenced && !self.query.fence.iter().any(|it| it.overlaps(cube))
+        {
+            return Ok(None);
+        }
+        if self.done.covers(cube) {
+            self.denies_may_matter = true;
+            return Ok(None);
+        }
+        let unhidden: Vec<Site>;
+        let mut sites = sites;
+        if let Some(all) = sites
+            .filter(|it| it.len() <= MOST_SITES_TO_HIDE || tables.layers[layer].len() > it.len())
+        {
+            let chain = tables.layers.chain(layer);
+            unhidden = all.iter().filter(|site| !site.is_hidden(tables, &chain)).copied().collect();
+            if !unhidden.iter().any(|site| site.kinds.intersects(Kinds::only(self.query.kind))) {
+                return Ok(None);
+            }
+            sites = Some(&unhidden);
+        }
+        self.counts.cubes += 1;
+        let fewest = self.query.fewest_broad;
+        let given = Given {
+            sites,
+            is_steady: sites.is_some()
+                && self.query.suspect.bounds.as_ref().is_some_and(|it| it.is_steady),
+            is_undelivered: self.is_fenced && !self.query.suspect.leaks,
+            is_broad: tables.layers.count_inside(dest, layer, fewest) >= fewest,
+        };
+        let (mut changed, finding) = self.examine((cube, layer), self.is_fenced, given, false)?;
+        if finding.is_some() {
+            self.denies_may_matter = true;
+            if let Some(found) = self.guess(cube, GUESSES)? {
+                return Ok(Some(found));
+            }
+            (changed, _) = self.examine((cube, layer), self.is_fenced, given, false)?;
+            self.claim_everything();
+        }
+        self.denies_may_matter |= self.argument.rests_on_a_path;
+        let (cubes, layers) = self.exceptions(&changed, given, finding.is_some())?;
+        let known = self.done.cubes.len();
+        for inner in &cubes {
+            let over = match inner.dest().filter(|it| *it != dest) {
+                Some(own) => tables.layers.over(own),
+                None => layer,
+            };
+            if let Some(found) = self.cube(inner, over, sites)? {
+                return Ok(Some(found));
+            }
+            self.done.push(*inner);
+        }
+        let parts =
+            layers.iter().filter_map(|&id| Some((cube.and(&tables.layers[id].dest.into())?, id)));
+        for (inner, id) in parts.clone() {
+            let over =
+                inner.dest().filter(|_| cube.has_gaps()).map_or(id, |it| tables.layers.over(it));
+            if let Some(found) = self.cube(&inner, over, sites)? {
+                return Ok(Some(found));
+            }
+        }
+        // The headers that are left fare just as the cube's packet does.
+        let mut holes = if finding.is_some() { self.done.overlapping(cube) } else { Vec::new() };
+        self.done.truncate(known);
+        if finding.is_none() {
+            return Ok(None);
+        }
+        holes.extend(parts.map(|it| it.0));
+        let parts = if self.is_fenced { self.query.fence } else { &[Cube::ALL] };
+        for part in parts.iter().filter_map(|it| it.and(cube)) {
+            if let Some(header) =
+                pick::first_outside(&part, self.query.scope, &mut holes, self.budget)?
+            {
+                return self.header(&header, cube);
+            }
+        }
+        Ok(None)
+    }
+
+    fn examine(
+        &mut self,
+        (cube, layer): (&Cube, LayerId),
+        is_fenced: bool,
+        given: Given,
+        is_one_header: bool,
+    ) -> Result<(Changed, Option<Finding>), Spent> {
+        self.reach.graph.reset(cube, layer, is_fenced);
+        self.reach.reset(given.sites.unwrap_or_default());
+        self.argument.reset(is_one_header);
+        let changed = Changed::of(&mut self.reach.graph, &self.query.suspect.rewriters);
+        let mut examiner =
+            Examiner { reach: &mut self.reach, argument: self.argument, changed: &changed, given };
+        let finding = examiner.finding(self.query.kind);
+        self.budget.spend(std::mem::take(&mut self.reach.graph.store.work))?;
+        Ok((changed, finding))
+    }
+
+    /// Makes the argument "a header fares as the cube's packet does", wherever that has been looked at.
+    fn claim_everything(&mut self) {
+        self.argument.reset(false);
+        for node in 0..self.reach.graph.len() as u32 {
+            let sides = Side::BOTH.into_iter().filter(|&side| self.reach.graph.has_hop(side, node));
+            sides.for_each(|side| self.argument.claim(side, node, Claim::Exactly));
+        }
+    }
+
+    /// The narrower cubes and the longer prefixes for which the argument may fail.
+    fn exceptions(
+        &mut self,
+        changed: &Changed,
+        given: Given,
+        is_exact: bool,
+    ) -> Result<(Vec<Cube>, Vec<LayerId>), Spent> {
+        let is_bounded = given.sites.is_some() && !is_exact;
+        let mut exceptions = Exceptions {
+            reach: &mut self.reach,
+            argument: self.argument,
+            is_bounded,
+            cubes: Vec::new(),
+        };
+        let roots = changed.looked_at.iter().map(|&node| {
+            let is_new = changed.new_starts.contains(&node);
+            Root { node, is_new, has_out_edit: exceptions.of_change(node, is_new, given.is_steady) }
+        });
+        let roots: Vec<Root> = roots.collect();
+        exceptions.of_premises();
+        let (sites, fewest_tested) = (given.sites.unwrap_or_default(), self.query.fewest_broad);
+        let layers = Longer { exceptions: &mut exceptions, sites, fewest_tested }.layers(&roots);
+        let mut cubes = exceptions.cubes;
+        let mut seen = foldhash::HashSet::default();
+        cubes.retain(|cube| seen.insert(*cube));
+        self.budget.spend(std::mem::take(&mut self.reach.graph.store.work) + cubes.len() * 4)?;
+        Ok((cubes, layers))
+    }
+
+    /// Tries the cube's first header of its own, and then some at random.
+    fn guess(&mut self, cube: &Cube, guesses: u128) -> Found {
+        let (tables, scope) = (self.reach.graph.tables, self.query.scope);
+        let own = pick::own_part(tables, cube, scope).or_else(|| pick::parts(cube, scope).next());
+        let Some(own) = own else { return Ok(None) };
+        let mut holes = self.done.overlapping(&own);
+        let fence =
+            self.query.fence.iter().filter(|_| self.is_fenced).filter_map(|it| it.and(&own));
+        let own = fence.into_iter().next().unwrap_or(own);
+        let first =
+            hopcheck_tables::header_outside(&own, &mut holes, &mut Budget(20_000)).ok().flatten();
+        let others = (1..=guesses).map(|seed| own.pick(pick::noise(seed)));
+        for header in first.into_iter().chain(others) {
+            if !self.query.except.iter().any(|it| it.holds(&header))
+                && let Some(found) = self.header(&header, cube)?
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Decides one header of a cube, and takes nothing for granted.
+    fn header(&mut self, header: &Header, around: &Cube) -> Found {
+        let (tables, cube) = (self.reach.graph.tables, Cube::from(header));
+        let layer = tables.layers.over(cube.dest().expect("a header has a destination"));
+        let is_fenced = self.query.fence.iter().any(|it| it.covers(&cube));
+        self.counts.headers += 1;
+        let (_, finding) = self.examine((&cube, layer), is_fenced, Given::NOTHING, true)?;
+        Ok(finding.map(|finding| {
+            let mut witness = witness::witness(&mut self.reach, header, self.query.kind, finding);
+            witness.addresses = vec![witness::addresses(tables, around, layer)];
+            (*header, witness)
+        }))
+    }
+}

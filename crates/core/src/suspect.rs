@@ -1,0 +1,62 @@
+//! What a search is asked about, and what it may take for granted.
+
+use hopcheck_model::SwitchId;
+use hopcheck_tables::{Cube, LayerId, Tables};
+
+use crate::Kinds;
+
+/// Headers that may have new findings.
+#[derive(Clone, Debug)]
+pub struct Suspect {
+    /// It has one VRF and one family.
+    pub cube: Cube,
+    pub kinds: Kinds,
+    /// Every switch at which a rule may rewrite these headers, on either side of the step.
+    pub rewriters: Vec<SwitchId>,
+    /// Whether some of these headers may be delivered although they are inside the fence.
+    pub leaks: bool,
+    /// Whether the step itself seems to have made a fault, so that a real header is worth trying first.
+    pub is_fresh: bool,
+    pub bounds: Option<Bounds>,
+}
+
+impl Suspect {
+    /// All that a cube can have, with nothing taken for granted.
+    pub fn whole(cube: Cube, rewriters: Vec<SwitchId>) -> Self {
+        Self { cube, kinds: Kinds::all(), rewriters, leaks: true, is_fresh: false, bounds: None }
+    }
+}
+
+/// Where the faults of a suspect's headers lie. A search may miss a finding of a header for which this
+/// doesn't hold, so such headers must be in another suspect. It never reports a false one.
+#[derive(Clone, Debug, Default)]
+pub struct Bounds {
+    /// After the step, a path that loops has a site of that kind on its cycle. A wanted header's path
+    /// that is lost, and any that is a dead end, ends at one. A state that reaches no site at all
+    /// either delivers a wanted header on every path, or denies it on every path.
+    pub sites: Vec<Site>,
+    /// The same sites did for the network before the step, and a state that reached none of those
+    /// that are inconsistent denied the same headers as it does now.
+    pub is_steady: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Site {
+    pub switch: SwitchId,
+    pub kinds: Kinds,
+    /// Whether a loss there may count although the header is unwanted.
+    pub is_dead_end: bool,
+    /// It is no site for the headers of a longer prefix than this that has a member at the switch.
+    pub length: Option<u8>,
+}
+
+impl Site {
+    /// Whether one of a chain's longer layers takes the site's switch over.
+    pub fn is_hidden(&self, tables: &Tables, chain: &[LayerId]) -> bool {
+        let Some(length) = self.length else { return false };
+        let layers = chain.iter().map(|&id| &tables.layers[id]);
+        let mut longer = layers.take_while(|layer| layer.dest.prefix.length() > length);
+        longer.any(|layer| layer.get(self.switch).is_some())
+            && !tables.switch(self.switch).is_touched
+    }
+}

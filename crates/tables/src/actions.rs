@@ -1,0 +1,281 @@
+//! One switch's actions. Each is kept once, knows the rules that use it, and is freed with the last.
+//!
+//! A group is an action whose ports can change.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use hopcheck_model::{Name, Rewrite};
+use smallvec::SmallVec;
+
+use crate::{LayerId, PortMask, Slab, Slot};
+
+/// An action of one switch. Ids are used again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ActionId(pub(crate) u32);
+
+impl ActionId {
+    /// Stands in for the action of a layer's member that has no route. Its users are those members.
+    pub const GHOST: Self = Self(0);
+    pub const DELIVER: Self = Self(1);
+    pub const DENY: Self = Self(2);
+    pub const DISCARD: Self = Self(3);
+    pub const PERMIT: Self = Self(4);
+
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Does {
+    #[default]
+    Nothing,
+    Deliver,
+    Deny,
+    Discard,
+    Permit,
+    /// Sends the packet out of its ports: those that it names, or those of its group.
+    Forward,
+    Rewrite,
+}
+
+/// A rule that has an action.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum User {
+    Route(LayerId),
+    Filter(Slot),
+}
+
+const FILTER_BIT: u32 = 1 << 31;
+
+impl User {
+    fn packed(self) -> u32 {
+        match self {
+            Self::Route(layer) => layer.0,
+            Self::Filter(slot) => slot | FILTER_BIT,
+        }
+    }
+
+    fn unpacked(bits: u32) -> Self {
+        if bits & FILTER_BIT == 0 {
+            Self::Route(LayerId(bits))
+        } else {
+            Self::Filter(bits ^ FILTER_BIT)
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Act {
+    pub does: Does,
+    /// After the open step, whether they are up or not. For a rewrite, those that it leaves by.
+    pub ports: PortMask,
+    /// How many rules have it, on either side. A group counts its own definition too.
+    references: u32,
+    /// Every rule that has it. Removing one would take a search, so some have since gone or repeat.
+    users: SmallVec<[u32; 4]>,
+}
+
+impl Act {
+    /// At least how many rules have it.
+    pub fn user_bound(&self) -> usize {
+        self.users.len()
+    }
+
+    pub(crate) fn listed_users(&self) -> impl Iterator<Item = User> {
+        self.users.iter().copied().map(User::unpacked)
+    }
+}
+
+/// What an action is, beyond its ports.
+#[derive(Clone, Debug)]
+pub(crate) enum Spelling {
+    Group { name: Name, is_defined: bool },
+    Rewrite { rewrite: Arc<Rewrite>, group: Option<ActionId> },
+}
+
+#[derive(Clone, Debug)]
+pub struct Actions {
+    acts: Slab<Act>,
+    by_ports: HashTable<ActionId>,
+    groups: HashMap<Name, ActionId>,
+    rewrites: HashMap<Arc<Rewrite>, ActionId>,
+    spellings: HashMap<ActionId, Spelling>,
+}
+
+impl Default for Actions {
+    fn default() -> Self {
+        let fixed = [Does::Nothing, Does::Deliver, Does::Deny, Does::Discard, Does::Permit];
+        let acts = fixed.map(|does| Act { does, references: 1, ..Act::default() });
+        let (by_ports, groups, rewrites, spellings) = Default::default();
+        Self { acts: Vec::from(acts).into(), by_ports, groups, rewrites, spellings }
+    }
+}
+
+fn hash(ports: &PortMask) -> u64 {
+    FixedState::default().hash_one(ports)
+}
+
+impl Actions {
+    #[inline]
+    pub fn get(&self, id: ActionId) -> &Act {
+        &self.acts[id.0]
+    }
+
+    /// Apart from those that every switch has.
+    pub fn count(&self) -> usize {
+        self.acts.len() - ActionId::PERMIT.index() - 1
+    }
+
+    /// All but [`ActionId::GHOST`].
+    pub fn iter(&self) -> impl Iterator<Item = (ActionId, &Act)> {
+        let held = self.acts.places().filter(|(_, act)| act.does != Does::Nothing);
+        held.map(|(id, act)| (ActionId(id), act))
+    }
+
+    /// Panics unless the action [does](Does) that.
+    pub fn rewrite(&self, id: ActionId) -> &Arc<Rewrite> {
+        match &self.spellings[&id] {
+            Spelling::Rewrite { rewrite, .. } => rewrite,
+            Spelling::Group { .. } => unreachable!("a group rewrites nothing"),
+        }
+    }
+
+    pub fn rewrites(&self) -> impl Iterator<Item = (ActionId, &Arc<Rewrite>)> {
+        self.rewrites.iter().map(|(rewrite, &id)| (id, rewrite))
+    }
+
+    /// The group of this name, if it is defined or a rule names it.
+    pub fn group(&self, name: &str) -> Option<ActionId> {
+        self.groups.get(name).copied()
+    }
+
+    pub fn is_group(&self, id: ActionId) -> bool {
+        matches!(self.spellings.get(&id), Some(Spelling::Group { .. }))
+    }
+
+    pub fn is_defined_group(&self, id: ActionId) -> bool {
+        matches!(self.spellings.get(&id), Some(Spelling::Group { is_defined: true, .. }))
+    }
+
+    pub fn defined_groups(&self) -> impl Iterator<Item = (&Name, ActionId)> {
+        self.groups.iter().map(|(name, &id)| (name, id)).filter(|it| self.is_defined_group(it.1))
+    }
+
+    pub(crate) fn spelling(&self, id: ActionId) -> Option<&Spelling> {
+        self.spellings.get(&id)
+    }
+
+    fn add(&mut self, does: Does, ports: PortMask) -> ActionId {
+        ActionId(self.acts.insert(Act { does, ports, ..Act::default() }))
+    }
+
+    /// Like the two below, it leaves a new action for the caller to [`Self::hold`].
+    pub(crate) fn of_ports(&mut self, ports: PortMask) -> ActionId {
+        let own = hash(&ports);
+        if let Some(&id) = self.by_ports.find(own, |id| self.acts[id.0].ports == ports) {
+            return id;
+        }
+        let id = self.add(Does::Forward, ports);
+        self.by_ports.insert_unique(own, id, |id| hash(&self.acts[id.0].ports));
+        id
+    }
+
+    pub(crate) fn of_group(&mut self, name: &Name) -> ActionId {
+        self.group(name).unwrap_or_else(|| {
+            let id = self.add(Does::Forward, PortMask::NONE);
+            self.groups.insert(name.clone(), id);
+            self.spellings.insert(id, Spelling::Group { name: name.clone(), is_defined: false });
+            id
+        })
+    }
+
+    /// `ports` are those that the rewrite itself names.
+    pub(crate) fn of_rewrite(&mut self, rewrite: &Arc<Rewrite>, ports: PortMask) -> ActionId {
+        if let Some(&id) = self.rewrites.get(rewrite) {
+            return id;
+        }
+        let group = match &rewrite.then {
+            Some(hopcheck_model::Action::Group(name)) => Some(self.of_group(name)),
+            _ => None,
+        };
+        group.into_iter().for_each(|group| self.hold(group));
+        let id = self.add(Does::Rewrite, group.map_or(ports, |it| self.get(it).ports.clone()));
+        self.rewrites.insert(rewrite.clone(), id);
+        self.spellings.insert(id, Spelling::Rewrite { rewrite: rewrite.clone(), group });
+        id
+    }
+
+    /// Defines a group or, with `None`, deletes it. Tells `note` of each action whose ports that
+    /// changes, with the old ones. Says whether the caller is left a reference to release.
+    pub(crate) fn set_group(
+        &mut self,
+        id: ActionId,
+        ports: Option<PortMask>,
+        mut note: impl FnMut(ActionId, PortMask),
+    ) -> bool {
+        let Some(Spelling::Group { is_defined, .. }) = self.spellings.get_mut(&id) else {
+            unreachable!("only a group is set")
+        };
+        let was_defined = std::mem::replace(is_defined, ports.is_some());
+        if ports.is_some() && !was_defined {
+            self.hold(id);
+        }
+        let (is_deleted, ports) = (was_defined && ports.is_none(), ports.unwrap_or_default());
+        if self.get(id).ports != ports {
+            let leaves_by_it = |it: &&ActionId| matches!(self.spellings[*it], Spelling::Rewrite { group, .. } if group == Some(id));
+            for &own in self.rewrites.values().filter(leaves_by_it).chain([&id]) {
+                note(own, std::mem::replace(&mut self.acts[own.0].ports, ports.clone()));
+            }
+        }
+        is_deleted
+    }
+
+    #[inline]
+    pub(crate) fn hold(&mut self, id: ActionId) {
+        self.acts[id.0].references += 1;
+    }
+
+    /// Says whether the action's list of users should now be [weeded](Self::keep_users).
+    #[inline]
+    pub(crate) fn list_user(&mut self, id: ActionId, user: User) -> bool {
+        let act = &mut self.acts[id.0];
+        act.users.push(user.packed());
+        act.users.len() > act.references as usize * 2 + 2
+    }
+
+    pub(crate) fn keep_users(&mut self, id: ActionId, users: impl Iterator<Item = User>) {
+        self.acts[id.0].users = users.map(User::packed).collect();
+    }
+
+    pub(crate) fn reserve_users(&mut self) {
+        for id in 0..self.acts.places().count() as u32 {
+            let act = &mut self.acts[id];
+            act.users.reserve_exact((act.references as usize).saturating_sub(act.users.len()));
+        }
+        self.acts.shrink_to_fit();
+    }
+
+    pub(crate) fn release(&mut self, id: ActionId) {
+        self.acts[id.0].references -= 1;
+        if self.acts[id.0].references > 0 {
+            return;
+        }
+        let act = self.acts.remove(id.0);
+        match if self.spellings.is_empty() { None } else { self.spellings.remove(&id) } {
+            Some(Spelling::Group { name, .. }) => _ = self.groups.remove(&name),
+            Some(Spelling::Rewrite { rewrite, group }) => {
+                self.rewrites.remove(&rewrite);
+                group.into_iter().for_each(|group| self.release(group));
+            }
+            None => {
+                let found = self.by_ports.find_entry(hash(&act.ports), |&own| own == id);
+                found.expect("a set of ports is in the index").remove();
+            }
+        }
+    }
+}

@@ -1,0 +1,379 @@
+//! One switch's filters.
+//!
+//! Those of one stage that are bound to the same ports make a [`List`]. It is kept in no order, so
+//! that an edit takes constant time, and a reader sorts the few that its headers meet.
+
+use std::cmp::Reverse;
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use hopcheck_model::{Filter, Interval, Masked, Match, Name, Prefix, Stage};
+
+use crate::slab::grow_gently;
+use crate::{ActionId, Cube, PortId, PortMask, Probe, Side, Sided, Signature, Slab};
+
+/// A filter's place on its switch. Slots are used again.
+pub type Slot = u32;
+/// A list's place on its switch. Ids are used again.
+pub type ListId = u32;
+
+/// Each list keeps its filters apart by what they do, so that a scan reads only those that matter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Shelf {
+    #[default]
+    Permit,
+    Deny,
+    /// Denies that the proof has shown to act only on headers that every edge port denies too.
+    Fenced,
+    /// Filters that forward, deliver, discard or rewrite.
+    Steer,
+    /// Those of them from which, as the proof has shown, packets follow such filters to the end.
+    Closed,
+}
+
+impl Shelf {
+    pub const ALL: [Self; 5] = [Self::Permit, Self::Deny, Self::Fenced, Self::Steer, Self::Closed];
+}
+
+/// Numbers up to this are prefix lengths, and later ones the switch's masks with gaps.
+const LONGEST: u32 = 128;
+const NAMES_DST: u8 = 1;
+const NAMES_SRC: u8 = 2;
+
+/// A filter.
+#[derive(Clone, Debug, Default)]
+pub struct Entry {
+    pub id: Name,
+    pub priority: i64,
+    pub action: ActionId,
+    pub list: ListId,
+    pub shelf: Shelf,
+    /// Where it exists. A free slot exists on neither side.
+    pub exists: Sided<bool>,
+    place: u32,
+    /// Halves keep the alignment at 8.
+    dst: [u64; 2],
+    src: [u64; 2],
+    masks: [u32; 2],
+    vrf: u32,
+    ports: [[u16; 2]; 2],
+    bytes: [[u8; 2]; 2],
+    families: u8,
+    /// Which addresses its match spells out. An empty mask may be spelled or left out.
+    names: u8,
+}
+
+impl Entry {
+    /// Of the filters that match, the one with the least rank acts.
+    #[inline]
+    pub fn rank(&self) -> (Reverse<i64>, &str) {
+        (Reverse(self.priority), &self.id)
+    }
+
+    #[inline]
+    pub fn is_above(&self, other: &Self) -> bool {
+        self.priority > other.priority || self.priority == other.priority && self.id < other.id
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Row {
+    signatures: Vec<Signature>,
+    slots: Vec<Slot>,
+}
+
+/// The filters of one stage that are bound to the same ports, on either side of the open step.
+#[derive(Clone, Debug, Default)]
+pub struct List {
+    pub stage: Stage,
+    /// `None` binds all ports, and packets that have no arrival port.
+    pub ports: Option<PortMask>,
+    rows: [Row; Shelf::ALL.len()],
+}
+
+impl List {
+    #[inline]
+    pub fn binds(&self, port: Option<PortId>) -> bool {
+        self.ports.as_ref().is_none_or(|ports| port.is_some_and(|port| ports.has(port)))
+    }
+
+    /// Those of these ports that it binds.
+    pub fn bound(&self, ports: &PortMask) -> PortMask {
+        self.ports.as_ref().map_or_else(|| ports.clone(), |own| own.and(ports))
+    }
+
+    #[inline]
+    pub fn binds_any(&self, ports: &PortMask) -> bool {
+        self.ports.as_ref().map_or(!ports.is_empty(), |own| own.meets(ports))
+    }
+
+    #[inline]
+    pub fn slots(&self, shelf: Shelf) -> &[Slot] {
+        &self.rows[shelf as usize].slots
+    }
+
+    #[inline]
+    pub fn has(&self, shelf: Shelf) -> bool {
+        !self.slots(shelf).is_empty()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.rows.iter().all(|row| row.slots.is_empty())
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Filters {
+    entries: Slab<Entry>,
+    /// Those that exist after the open step.
+    by_id: HashTable<Slot>,
+    lists: Slab<List>,
+    /// The lists in use, for each stage.
+    staged: [Vec<ListId>; 2],
+    /// How many filters each stage has on each shelf.
+    counts: [[u32; Shelf::ALL.len()]; 2],
+    gapped_masks: Vec<u128>,
+    /// Whether a list of `in` filters came or went since this was last taken.
+    pub(crate) is_rebound: bool,
+}
+
+fn hash(id: &str) -> u64 {
+    FixedState::default().hash_one(id)
+}
+
+fn halves(bits: u128) -> [u64; 2] {
+    [(bits >> 64) as u64, bits as u64]
+}
+
+#[inline]
+fn whole([high, low]: [u64; 2]) -> u128 {
+    u128::from(high) << 64 | u128::from(low)
+}
+
+impl Filters {
+    #[inline]
+    pub fn entry(&self, slot: Slot) -> &Entry {
+        &self.entries[slot]
+    }
+
+    /// The slot of the filter that has this id after the open step.
+    pub fn find(&self, id: &str) -> Option<Slot> {
+        self.by_id.find(hash(id), |&slot| self.entries[slot].id == id).copied()
+    }
+
+    /// Those that exist on a side, in no order.
+    pub fn iter(&self, side: Side) -> impl Iterator<Item = (Slot, &Entry)> {
+        self.entries.places().filter(move |(_, entry)| entry.exists[side])
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// How many there are on either side.
+    #[inline]
+    pub fn count(&self, stage: Stage, shelf: Shelf) -> usize {
+        self.counts[stage as usize][shelf as usize] as usize
+    }
+
+    #[inline]
+    pub fn list(&self, id: ListId) -> &List {
+        &self.lists[id]
+    }
+
+    #[inline]
+    pub fn list_of(&self, slot: Slot) -> &List {
+        self.list(self.entry(slot).list)
+    }
+
+    #[inline]
+    pub fn lists(&self, stage: Stage) -> impl Iterator<Item = &List> + Clone {
+        self.staged[stage as usize].iter().map(|&id| &self.lists[id])
+    }
+
+    #[inline]
+    pub fn cube(&self, slot: Slot) -> Cube {
+        let entry = &self.entries[slot];
+        let [dst_mask, src_mask] = entry.masks.map(|number| match number {
+            0..=LONGEST => Prefix::mask_of(number as u8),
+            _ => self.gapped_masks[(number - LONGEST - 1) as usize],
+        });
+        let [sport, dport] = entry.ports.map(|[first, last]| Interval::new(first, last));
+        let [proto, dscp] =
+            entry.bytes.map(|[first, last]| Interval::new(first.into(), last.into()));
+        let (dst, src, ranges) = (whole(entry.dst), whole(entry.src), [proto, sport, dport, dscp]);
+        Cube { vrf: entry.vrf, families: entry.families, dst, dst_mask, src, src_mask, ranges }
+    }
+
+    /// Its match as it was spelled.
+    pub fn matching(&self, slot: Slot) -> Match {
+        let (cube, names) = (self.cube(slot), self.entries[slot].names);
+        let address = |name: u8, bits, mask| {
+            cube.family()
+                .filter(|_| names & name != 0)
+                .map(|family| Masked::new(family, bits, mask))
+        };
+        let dst = address(NAMES_DST, cube.dst, cube.dst_mask);
+        Match { dst, src: address(NAMES_SRC, cube.src, cube.src_mask), ..cube.matching() }
+    }
+
+    /// Visits the filters on one shelf of a list that overlap the probe, on either side.
+    #[inline]
+    pub fn overlapping(
+        &self,
+        (list, shelf): (&List, Shelf),
+        probe: &Probe,
+        mut visit: impl FnMut(Slot, &Cube),
+    ) {
+        let row = &list.rows[shelf as usize];
+        let look = |place: usize| {
+            let cube = self.cube(row.slots[place]);
+            if cube.overlaps(&probe.cube) {
+                visit(row.slots[place], &cube);
+            }
+        };
+        Signature::scan(&row.signatures, |it| it.may_overlap(probe.signature), look);
+    }
+
+    /// Likewise for those that cover it.
+    #[inline]
+    pub fn covering(
+        &self,
+        (list, shelf): (&List, Shelf),
+        probe: &Probe,
+        mut visit: impl FnMut(Slot),
+    ) {
+        let row = &list.rows[shelf as usize];
+        let look = |place: usize| {
+            if self.cube(row.slots[place]).covers(&probe.cube) {
+                visit(row.slots[place]);
+            }
+        };
+        Signature::scan(&row.signatures, |it| it.may_cover(probe.signature), look);
+    }
+
+    /// Adds a filter that exists only after the open step. No other may have its id there.
+    pub(crate) fn insert(
+        &mut self,
+        filter: &Filter,
+        cube: &Cube,
+        ports: Option<PortMask>,
+        action: ActionId,
+    ) -> Slot {
+        let [proto, sport, dport, dscp] = cube.ranges;
+        let names = |address: Option<Masked>, name| if address.is_some() { name } else { 0 };
+        let entry = Entry {
+            id: filter.id.clone(),
+            priority: filter.priority,
+            action,
+            list: self.list_for(filter.stage, ports),
+            shelf: match action {
+                ActionId::PERMIT => Shelf::Permit,
+                ActionId::DENY => Shelf::Deny,
+                _ => Shelf::Steer,
+            },
+            exists: Sided { before: false, after: true },
+            place: 0,
+            dst: halves(cube.dst),
+            src: halves(cube.src),
+            masks: [cube.dst_mask, cube.src_mask].map(|mask| self.mask_number(mask)),
+            vrf: cube.vrf,
+            ports: [sport, dport].map(|it| [it.first, it.last]),
+            bytes: [proto, dscp].map(|it| [it.first as u8, it.last as u8]),
+            families: cube.families,
+            names: names(filter.matching.dst, NAMES_DST) | names(filter.matching.src, NAMES_SRC),
+        };
+        let slot = self.entries.insert(entry);
+        self.by_id.insert_unique(hash(&filter.id), slot, |&slot| hash(&self.entries[slot].id));
+        self.shelve(slot, Signature::of(cube));
+        slot
+    }
+
+    /// Has the filter of this id exist no longer after the open step.
+    pub(crate) fn retire(&mut self, id: &str) -> Option<Slot> {
+        let found = self.by_id.find_entry(hash(id), |&slot| self.entries[slot].id == id);
+        let slot = found.ok()?.remove().0;
+        self.entries[slot].exists.after = false;
+        Some(slot)
+    }
+
+    /// Makes both sides of a filter what it is after the step. Returns its action if it is gone.
+    pub(crate) fn settle(&mut self, slot: Slot) -> Option<ActionId> {
+        if self.entries[slot].exists.after {
+            self.entries[slot].exists.before = true;
+            return None;
+        }
+        self.unshelve(slot);
+        let Entry { list, action, .. } = self.entries.remove(slot);
+        if self.lists[list].is_empty() {
+            let stage = self.lists.remove(list).stage;
+            self.staged[stage as usize].retain(|&own| own != list);
+            self.is_rebound |= stage == Stage::In;
+        }
+        Some(action)
+    }
+
+    pub(crate) fn reshelve(&mut self, slot: Slot, shelf: Shelf) {
+        if self.entries[slot].shelf != shelf {
+            let signature = self.unshelve(slot);
+            self.entries[slot].shelf = shelf;
+            self.shelve(slot, signature);
+        }
+    }
+
+    pub(crate) fn shrink_to_fit(&mut self) {
+        self.entries.shrink_to_fit();
+    }
+
+    fn shelve(&mut self, slot: Slot, signature: Signature) {
+        let entry = &mut self.entries[slot];
+        let list = &mut self.lists[entry.list];
+        let row = &mut list.rows[entry.shelf as usize];
+        entry.place = row.slots.len() as u32;
+        grow_gently(&mut row.slots);
+        grow_gently(&mut row.signatures);
+        row.slots.push(slot);
+        row.signatures.push(signature);
+        self.counts[list.stage as usize][entry.shelf as usize] += 1;
+    }
+
+    fn unshelve(&mut self, slot: Slot) -> Signature {
+        let Entry { list, shelf, place, .. } = self.entries[slot];
+        self.counts[self.lists[list].stage as usize][shelf as usize] -= 1;
+        let row = &mut self.lists[list].rows[shelf as usize];
+        row.slots.swap_remove(place as usize);
+        let signature = row.signatures.swap_remove(place as usize);
+        if let Some(&moved) = row.slots.get(place as usize) {
+            self.entries[moved].place = place;
+        }
+        if row.slots.len() < row.slots.capacity() / 4 {
+            row.slots.shrink_to(row.slots.len() * 2);
+            row.signatures.shrink_to(row.slots.len() * 2);
+        }
+        signature
+    }
+
+    fn list_for(&mut self, stage: Stage, ports: Option<PortMask>) -> ListId {
+        let staged = &mut self.staged[stage as usize];
+        staged.iter().rev().copied().find(|&id| self.lists[id].ports == ports).unwrap_or_else(
+            || {
+                let id = self.lists.insert(List { stage, ports, ..List::default() });
+                staged.push(id);
+                self.is_rebound |= stage == Stage::In;
+                id
+            },
+        )
+    }
+
+    fn mask_number(&mut self, mask: u128) -> u32 {
+        if mask.leading_ones() == mask.count_ones() {
+            return mask.count_ones();
+        }
+        let place = self.gapped_masks.iter().rposition(|&own| own == mask).unwrap_or_else(|| {
+            self.gapped_masks.push(mask);
+            self.gapped_masks.len() - 1
+        });
+        LONGEST + 1 + place as u32
+    }
+}

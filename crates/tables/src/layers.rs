@@ -1,0 +1,215 @@
+//! Every prefix that has routes, as a tree. Each VRF and family has its /0, so every address is in
+//! exactly one class.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+use std::ops::Index;
+
+use hopcheck_model::{Family, Key, VrfId};
+use smallvec::SmallVec;
+
+use crate::{Dest, Layer, Notes, Slab};
+
+/// Ids are used again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LayerId(pub(crate) u32);
+
+/// A layer and those around it, longest first.
+pub type Chain = SmallVec<[LayerId; 6]>;
+
+#[derive(Debug, Default)]
+pub struct Layers {
+    pub(crate) slab: Slab<Layer>,
+    order: BTreeMap<Dest, LayerId>,
+    /// By VRF and family.
+    roots: Vec<[LayerId; 2]>,
+}
+
+impl Index<LayerId> for Layers {
+    type Output = Layer;
+
+    #[inline]
+    fn index(&self, id: LayerId) -> &Layer {
+        &self.slab[id.0]
+    }
+}
+
+impl Layers {
+    /// The layers are sorted by prefix, and have every /0 among them.
+    pub(crate) fn from_sorted(mut layers: Vec<Layer>) -> Self {
+        let (mut around, mut roots) = (Vec::<usize>::new(), Vec::new());
+        for id in 0..layers.len() {
+            let dest = layers[id].dest;
+            while around.pop_if(|it| !layers[*it].dest.contains(dest)).is_some() {}
+            around.iter().for_each(|&it| layers[it].inner += 1);
+            layers[id].parent = around.last().map(|&it| LayerId(it as u32));
+            around.push(id);
+            roots.extend(dest.is_root().then_some(LayerId(id as u32)));
+        }
+        let order = layers.iter().zip(0..).map(|(layer, id)| (layer.dest, LayerId(id))).collect();
+        // Moving millions of layers to make room for one more would stall a step.
+        layers.reserve_exact(layers.len() / 2);
+        Self { slab: layers.into(), order, roots: roots.as_chunks().0.to_vec() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.slab.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slab.is_empty()
+    }
+
+    /// How many VRFs have layers. One that an edit removes keeps them.
+    pub fn vrf_slots(&self) -> usize {
+        self.roots.len()
+    }
+
+    pub fn notes_mut(&mut self, id: LayerId) -> &mut Notes {
+        &mut self.slab[id.0].notes
+    }
+
+    pub fn root(&self, vrf: VrfId, family: Family) -> LayerId {
+        self.roots[vrf.index()][family as usize]
+    }
+
+    pub fn find(&self, dest: Dest) -> Option<LayerId> {
+        self.order.get(&dest).copied()
+    }
+
+    /// The longest layer that holds all of a prefix, which may be the prefix itself.
+    pub fn over(&self, dest: Dest) -> LayerId {
+        if dest.is_root() {
+            return self.root(dest.vrf, dest.family());
+        }
+        let (_, &last) = self.order.range(..=dest).next_back().expect("every VRF has its roots");
+        self.outward(last).find(|&id| self[id].dest.contains(dest)).expect("a root holds it")
+    }
+
+    /// The layer and those around it, longest first.
+    #[inline]
+    pub fn outward(&self, from: LayerId) -> impl Iterator<Item = LayerId> + Clone {
+        std::iter::successors(Some(from), |&id| self[id].parent)
+    }
+
+    #[inline]
+    pub fn chain(&self, from: LayerId) -> Chain {
+        self.outward(from).collect()
+    }
+
+    /// All of them in address order, each before those inside it.
+    pub fn iter(&self) -> impl Iterator<Item = (Dest, LayerId)> {
+        self.order.iter().map(|(&dest, &id)| (dest, id))
+    }
+
+    /// Those strictly inside a prefix, in the same order.
+    pub fn inside(&self, dest: Dest) -> impl Iterator<Item = (Dest, LayerId)> + Clone {
+        self.between(dest, dest)
+    }
+
+    /// Those inside a prefix that come after `after` in that order.
+    fn between(&self, after: Dest, dest: Dest) -> impl Iterator<Item = (Dest, LayerId)> + Clone {
+        let range = self.order.range((Excluded(after), Included(Dest::host(dest.last()))));
+        range.map(|(&dest, &id)| (dest, id))
+    }
+
+    /// Visits those strictly inside a prefix. `visit` says whether to go on to the layers inside the
+    /// one that it is given.
+    pub fn visit_inside<E>(
+        &self,
+        dest: Dest,
+        mut visit: impl FnMut(LayerId) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let mut rest = self.between(dest, dest);
+        while let Some((inner, id)) = rest.next() {
+            if !visit(id)? && self[id].inner > 0 {
+                rest = self.between(Dest::host(inner.last()), dest);
+            }
+        }
+        Ok(())
+    }
+
+    /// How many lie strictly inside a prefix, which `over` is the longest to hold. It stops counting
+    /// at `most`.
+    pub fn count_inside(&self, dest: Dest, over: LayerId, most: usize) -> usize {
+        match self[over].inner as usize {
+            _ if dest.is_host() => 0,
+            inner if inner == 0 || self[over].dest == dest => inner.min(most),
+            _ => self.inside(dest).take(most).count(),
+        }
+    }
+
+    /// The first address of a prefix, from `from` on, that lies in no layer inside it.
+    pub fn own_address(&self, dest: Dest, from: u128) -> Option<u128> {
+        let key = Key { dst: from, ..dest.first() };
+        let around = self.outward(self.over(Dest::host(key))).map(|id| self[id].dest);
+        let outermost = around.take_while(|it| it.prefix.length() > dest.prefix.length()).last();
+        let (mut next, after) = match outermost {
+            Some(inner) => (inner.prefix.last().checked_add(1)?, Dest::host(inner.last())),
+            None => return Some(from),
+        };
+        for (inner, _) in self.between(after, dest) {
+            if inner.prefix.bits() > next {
+                break;
+            }
+            next = next.max(inner.prefix.last().checked_add(1)?);
+        }
+        (next <= dest.prefix.last()).then_some(next)
+    }
+
+    /// Adds the /0s of all VRFs up to this number of them.
+    pub(crate) fn add_roots(&mut self, vrf_slots: usize) {
+        for vrf in (self.roots.len()..vrf_slots).map(|vrf| VrfId(vrf as u32)) {
+            let roots = Family::ALL.map(|family| self.add(Dest::root(vrf, family), None, 0));
+            self.roots.push(roots);
+        }
+    }
+
+    fn add(&mut self, dest: Dest, parent: Option<LayerId>, inner: u32) -> LayerId {
+        let mut layer = Layer::default();
+        (layer.dest, layer.parent, layer.inner) = (dest, parent, inner);
+        let id = LayerId(self.slab.insert(layer));
+        self.order.insert(dest, id);
+        id
+    }
+
+    /// The layer for a prefix, which is added if there is none.
+    pub(crate) fn ensure(&mut self, dest: Dest) -> LayerId {
+        let parent = self.over(dest);
+        if self[parent].dest == dest {
+            return parent;
+        }
+        let has_inner = self[parent].inner > 0 && !dest.is_host();
+        let id = self.add(dest, Some(parent), 0);
+        if has_inner {
+            self.slab[id.0].inner = self.reparent(dest, parent, id);
+        }
+        self.chain(parent).into_iter().for_each(|it| self.slab[it.0].inner += 1);
+        id
+    }
+
+    /// Removes the layer if nothing needs it.
+    pub(crate) fn drop_if_unused(&mut self, id: LayerId) {
+        let Layer { dest, parent: Some(parent), inner, notes, .. } = self[id] else { return };
+        if !self[id].is_empty() || notes.is_pinned {
+            return;
+        }
+        if inner > 0 {
+            self.reparent(dest, id, parent);
+        }
+        self.order.remove(&dest);
+        self.slab.remove(id.0);
+        self.chain(parent).into_iter().for_each(|it| self.slab[it.0].inner -= 1);
+    }
+
+    /// Returns how many layers lie inside the prefix.
+    fn reparent(&mut self, within: Dest, from: LayerId, to: LayerId) -> u32 {
+        let mut count = 0;
+        for (_, id) in self.order.range((Excluded(within), Included(Dest::host(within.last())))) {
+            let parent = &mut self.slab[id.0].parent;
+            *parent = if *parent == Some(from) { Some(to) } else { *parent };
+            count += 1;
+        }
+        count
+    }
+}

@@ -1,0 +1,88 @@
+//! Every switch's routes and filters, compactly, on both sides of a step.
+//!
+//! Nothing here knows about paths or findings. Routes are kept by prefix, in [`Layer`]s, and all else
+//! by [`Switch`]. [`Tables::open`] applies a step and keeps the state before it readable until
+//! [`Tables::close`].
+//!
+//! A few fields belong to the proof, and are here only so that they lie beside what they describe:
+//! a route's [`Label`], a layer's [`Notes`], and the [`Shelf`] that a filter is on.
+
+mod actions;
+mod cube;
+mod delta;
+mod dest;
+mod filters;
+mod gap;
+mod layer;
+mod layers;
+mod load;
+mod mask;
+mod read;
+mod signature;
+mod slab;
+mod switch;
+mod write;
+
+use std::sync::Arc;
+
+use hopcheck_model::{Network, Scope, SwitchId, Targets};
+
+pub use actions::{Act, ActionId, Actions, Does, User};
+pub use cube::Cube;
+pub use delta::{Delta, FilterEdit, GroupEdit, RouteEdit, Side, Sided};
+pub use dest::Dest;
+pub use filters::{Entry, Filters, List, ListId, Shelf, Slot};
+pub use gap::{Budget, Spent, header_outside};
+pub use layer::{Label, Layer, Member, Notes};
+pub use layers::{Chain, LayerId, Layers};
+pub use mask::PortMask;
+pub use signature::{Probe, Signature};
+pub use slab::Slab;
+pub use switch::{Face, PortId, Switch, Wiring};
+
+/// The rules that bear on one shard's destinations.
+pub struct Tables {
+    /// The destinations that the shard answers for.
+    pub scope: Scope,
+    /// The destinations outside the scope whose rules are kept too.
+    pub mirrored: Targets,
+    pub layers: Layers,
+    /// What the open step did.
+    pub delta: Delta,
+    switches: Vec<Switch>,
+    networks: Sided<Arc<Network>>,
+    route_count: usize,
+    filter_count: usize,
+    loading: Option<load::Loading>,
+}
+
+impl Tables {
+    /// With no step open, both sides are the same.
+    pub fn network(&self, side: Side) -> &Arc<Network> {
+        &self.networks[side]
+    }
+
+    #[inline]
+    pub fn switch(&self, id: SwitchId) -> &Switch {
+        &self.switches[id.index()]
+    }
+
+    /// Every switch that the network has or had.
+    pub fn switch_ids(&self) -> impl ExactSizeIterator<Item = SwitchId> + Clone + use<> {
+        (0..self.switches.len() as u32).map(SwitchId)
+    }
+
+    pub fn route_count(&self) -> usize {
+        self.route_count
+    }
+
+    pub fn filter_count(&self) -> usize {
+        self.filter_count
+    }
+
+    /// Moves a deny between [`Shelf::Deny`] and [`Shelf::Fenced`], or a filter that forwards between
+    /// [`Shelf::Steer`] and [`Shelf::Closed`].
+    pub fn reshelve(&mut self, switch: SwitchId, slot: Slot, shelf: Shelf) {
+        self.switches[switch.index()].filters.reshelve(slot, shelf);
+    }
+}

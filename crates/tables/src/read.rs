@@ -1,0 +1,181 @@
+//! Looks rules up, on either side of the open step.
+
+use std::sync::Arc;
+
+use hopcheck_model::{Family, KeyRange, Match, Name, Op, Prefix, Scope, SwitchId, Target, VrfId};
+
+use crate::{ActionId, Dest, Label, LayerId, Member, PortMask, Side, Tables, User};
+
+impl Tables {
+    /// Whether the rules for these destinations are kept. In any VRF, it may say so in vain.
+    #[inline]
+    pub fn holds(&self, rule: Target) -> bool {
+        rule.vrf.is_none_or(|vrf| self.scope.touches(vrf, rule.dst))
+            || !self.mirrored.is_empty() && self.mirrored.touches(rule)
+    }
+
+    /// Whether every rule that can act on the target is kept.
+    pub fn holds_all(&self, target: Target) -> bool {
+        let is_own = |vrf| self.scope.covers(vrf, target.dst);
+        target.vrf.map_or(self.scope.ranges() == [KeyRange::ALL], is_own)
+            || self.mirrored.covers(target)
+    }
+
+    pub fn keeps_filter(&self, matching: &Match) -> bool {
+        !matching.is_empty()
+            && (can_match_in(&self.scope, matching)
+                || Target::around(matching).any(|it| self.mirrored.touches(it)))
+    }
+
+    /// A switch's own route in one layer.
+    #[inline]
+    pub fn route(&self, side: Side, layer: LayerId, switch: SwitchId) -> Option<ActionId> {
+        if side == Side::Before
+            && self.switch(switch).is_touched
+            && let Some(edit) = self.delta.route(layer, switch)
+        {
+            return edit.actions.before;
+        }
+        self.layers[layer].get(switch)?.route()
+    }
+
+    /// The longest of a switch's routes in a chain of layers.
+    #[inline]
+    pub fn longest(
+        &self,
+        side: Side,
+        chain: &[LayerId],
+        switch: SwitchId,
+    ) -> Option<(LayerId, ActionId)> {
+        chain.iter().find_map(|&layer| Some((layer, self.route(side, layer, switch)?)))
+    }
+
+    pub fn label(&self, layer: LayerId, switch: SwitchId) -> Label {
+        self.layers[layer].get(switch).map_or(Label::NONE, Member::label)
+    }
+
+    /// The ports that an action names, whether they are up or not.
+    #[inline]
+    pub fn ports(&self, side: Side, id: SwitchId, action: ActionId) -> &PortMask {
+        let switch = self.switch(id);
+        if side == Side::Before
+            && switch.is_touched
+            && let Some(edit) = self.delta.group(id, action)
+        {
+            return &edit.before;
+        }
+        &switch.actions.get(action).ports
+    }
+
+    /// Those of them that are up, at both ends.
+    #[inline]
+    pub fn live_ports(&self, side: Side, id: SwitchId, action: ActionId) -> PortMask {
+        self.ports(side, id, action).minus(&self.switch(id).wiring(side).dead)
+    }
+
+    /// The routes that have an action after the open step, and the filters that have it on either side.
+    /// Permits and denies aren't listed.
+    pub fn users(&self, id: SwitchId, action: ActionId) -> Vec<User> {
+        let switch = self.switch(id);
+        let has_it = |user: &User| match *user {
+            User::Route(layer) => {
+                self.layers[layer].get(id).is_some_and(|it| it.action() == action)
+            }
+            User::Filter(slot) => switch.filters.entry(slot).action == action,
+        };
+        let mut users: Vec<User> = switch.actions.get(action).listed_users().collect();
+        users.sort_unstable();
+        users.dedup();
+        users.retain(has_it);
+        users
+    }
+
+    /// The layers among [`Self::users`].
+    pub fn layers_with(
+        &self,
+        id: SwitchId,
+        action: ActionId,
+    ) -> impl Iterator<Item = LayerId> + use<> {
+        self.users(id, action).into_iter().filter_map(|user| match user {
+            User::Route(layer) => Some(layer),
+            User::Filter(_) => None,
+        })
+    }
+
+    /// All of a switch's routes after the open step.
+    pub fn routes_of(&self, id: SwitchId) -> Vec<(LayerId, ActionId)> {
+        let actions = self.switch(id).actions.iter().map(|(action, _)| action);
+        actions.flat_map(|it| self.layers_with(id, it).map(move |layer| (layer, it))).collect()
+    }
+
+    /// The operations that leave what `op` writes as it is now. Unmodelled rules and local prefixes
+    /// aren't kept here, and get none.
+    pub fn restoring(&self, id: SwitchId, op: &Op) -> Vec<Op> {
+        let empty = std::cell::LazyCell::new(crate::Switch::default);
+        let switch = self.switches.get(id.index()).unwrap_or_else(|| &empty);
+        let set_route = |layer: LayerId, action| {
+            let Dest { vrf, prefix } = self.layers[layer].dest;
+            Op::SetRoute { vrf, dst: prefix, action: switch.action(action) }
+        };
+        let set_group = |name: &Name, group| Op::SetGroup {
+            id: name.clone(),
+            ports: switch.port_set(&switch.actions.get(group).ports),
+        };
+        let filter = |name: &Name| {
+            let kept = switch.filters.find(name).map(|slot| Arc::new(switch.filter(slot)));
+            let kept = kept.or_else(|| switch.inert.get(name).cloned());
+            kept.map_or_else(|| Op::DeleteFilter { id: name.clone() }, Op::SetFilter)
+        };
+        vec![match op {
+            &Op::SetRoute { vrf, dst, .. } | &Op::DeleteRoute { vrf, dst } => {
+                let layer = self.layers.find(Dest { vrf, prefix: dst });
+                let route = layer.and_then(|it| Some((it, self.layers[it].get(id)?.route()?)));
+                route.map_or(Op::DeleteRoute { vrf, dst }, |(layer, action)| {
+                    set_route(layer, action)
+                })
+            }
+            Op::SetGroup { id, .. } | Op::DeleteGroup { id } => {
+                let group =
+                    switch.actions.group(id).filter(|&it| switch.actions.is_defined_group(it));
+                group.map_or_else(|| Op::DeleteGroup { id: id.clone() }, |it| set_group(id, it))
+            }
+            Op::SetFilter(new) => filter(&new.id),
+            Op::DeleteFilter { id } => filter(id),
+            Op::SetPort { port, .. } => {
+                let is_down = switch.port(port).is_some_and(|it| switch.wiring.down.has(it));
+                Op::SetPort { port: port.clone(), up: !is_down }
+            }
+            Op::Clear if id.index() < self.switches.len() => {
+                let mut groups: Vec<_> = switch.actions.defined_groups().collect();
+                groups.sort_unstable();
+                let filters = switch.filters.iter(Side::After).map(|(_, entry)| &entry.id);
+                let routes = self.routes_of(id).into_iter();
+                return (groups.into_iter().map(|(name, group)| set_group(name, group)))
+                    .chain(filters.chain(switch.inert.keys()).map(filter))
+                    .chain(routes.map(|(layer, action)| set_route(layer, action)))
+                    .collect();
+            }
+            Op::Clear | Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => return Vec::new(),
+            Op::SetLocal(_) | Op::DeleteLocal { .. } => return Vec::new(),
+        }]
+    }
+}
+
+/// Whether a header of the scope may match, in any VRF that there is or may come to be.
+fn can_match_in(scope: &Scope, matching: &Match) -> bool {
+    let families =
+        Family::ALL.into_iter().filter(|&family| matching.family().is_none_or(|own| own == family));
+    let prefixes =
+        families.map(|family| matching.dst.map_or(Prefix::all(family), |dst| dst.enclosing()));
+    let meets = |range: &KeyRange| {
+        // If a range has a third VRF, it has the whole of its second.
+        let (first, last) =
+            (range.first.vrf.0, range.last.vrf.0.min(range.first.vrf.0.saturating_add(1)));
+        let mut vrfs = matching.vrf.map_or(first..=last, |vrf| vrf.0..=vrf.0);
+        vrfs.any(|vrf| {
+            let mut prefixes = prefixes.clone();
+            prefixes.any(|it| range.intersection(&KeyRange::of(VrfId(vrf), it)).is_some())
+        })
+    };
+    scope.ranges().iter().any(meets)
+}

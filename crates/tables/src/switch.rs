@@ -1,0 +1,230 @@
+//! All of a switch but its routes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use hopcheck_model::{Action, Filter, Name, PortSet, Stage, SwitchId};
+
+use crate::actions::Spelling;
+use crate::{ActionId, Actions, Does, Filters, PortMask, Side, Slot};
+
+/// A port's number on its switch. One that a rule names gets a number although the network lacks it.
+pub type PortId = u32;
+
+/// What lies beyond a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Face {
+    peer: u32,
+    port: PortId,
+}
+
+impl Face {
+    pub const UNLINKED: Self = Self { peer: u32::MAX, port: 0 };
+    pub const EDGE: Self = Self { peer: u32::MAX, port: 1 };
+
+    pub(crate) fn link(peer: SwitchId, port: PortId) -> Self {
+        Self { peer: peer.0, port }
+    }
+
+    /// The far end, if it is a link.
+    #[inline]
+    pub fn peer(self) -> Option<(SwitchId, PortId)> {
+        (self.peer != u32::MAX).then_some((SwitchId(self.peer), self.port))
+    }
+}
+
+/// A switch's place in the network, on one side of a step.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Wiring {
+    pub(crate) faces: Vec<Face>,
+    pub links: PortMask,
+    pub edges: PortMask,
+    /// The ports that are down, or whose links are down at the far end.
+    pub dead: PortMask,
+    /// Those that are down at this end.
+    pub down: PortMask,
+    pub is_present: bool,
+    /// Whether it is an entry itself: present, and not transit.
+    pub is_source: bool,
+    pub u_turns: bool,
+}
+
+impl Wiring {
+    #[inline]
+    pub fn face(&self, port: PortId) -> Face {
+        self.faces.get(port as usize).copied().unwrap_or(Face::UNLINKED)
+    }
+
+    /// The far end of a port that is a link.
+    #[inline]
+    pub fn peer(&self, link: PortId) -> (SwitchId, PortId) {
+        let Face { peer, port } = self.faces[link as usize];
+        (SwitchId(peer), port)
+    }
+
+    pub fn has_entries(&self) -> bool {
+        self.is_source || !self.edges.is_empty()
+    }
+
+    /// Whether no packet can come to it from a switch, or go on to one.
+    pub fn is_cut_off(&self) -> bool {
+        self.links.is_within(&self.dead)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Switch {
+    pub(crate) wiring: Wiring,
+    /// While the open step has written to it.
+    pub(crate) old_wiring: Option<Box<Wiring>>,
+    /// Whether the open step has written to anything of it.
+    pub is_touched: bool,
+    /// For each port, the first that the same lists of `in` filters bind. Empty if no list is bound.
+    doors: Vec<Option<PortId>>,
+    pub actions: Actions,
+    pub filters: Filters,
+    /// Filters that nothing can match, which are kept only to be given back.
+    pub(crate) inert: BTreeMap<Name, Arc<Filter>>,
+    names: Vec<Name>,
+    numbers: HashMap<Name, PortId>,
+}
+
+impl Switch {
+    #[inline]
+    pub fn wiring(&self, side: Side) -> &Wiring {
+        match &self.old_wiring {
+            Some(old) if side == Side::Before => old,
+            _ => &self.wiring,
+        }
+    }
+
+    pub fn port_name(&self, port: PortId) -> &Name {
+        &self.names[port as usize]
+    }
+
+    /// Its ports have the numbers below this.
+    pub fn port_count(&self) -> PortId {
+        self.names.len() as PortId
+    }
+
+    pub fn port(&self, name: &str) -> Option<PortId> {
+        self.numbers.get(name).copied()
+    }
+
+    pub fn port_set(&self, ports: &PortMask) -> PortSet {
+        ports.iter().map(|port| self.port_name(port)).collect()
+    }
+
+    /// An arrival that stands for all that the same `in` filters bind, on both sides of the step.
+    /// `None` stands for those that only unbound filters do.
+    #[inline]
+    pub fn door(&self, port: PortId) -> Option<PortId> {
+        self.doors.get(port as usize).copied().flatten()
+    }
+
+    #[inline]
+    pub fn has_doors(&self) -> bool {
+        !self.doors.is_empty()
+    }
+
+    /// An action as the model has it.
+    pub fn action(&self, id: ActionId) -> Action {
+        let act = self.actions.get(id);
+        match (act.does, self.actions.spelling(id)) {
+            (_, Some(Spelling::Group { name, .. })) => Action::Group(name.clone()),
+            (_, Some(Spelling::Rewrite { rewrite, .. })) => Action::Rewrite(rewrite.clone()),
+            (Does::Forward, _) => Action::Ports(self.port_set(&act.ports)),
+            (Does::Deliver, _) => Action::Deliver,
+            (Does::Deny, _) => Action::Deny,
+            (Does::Discard, _) => Action::Discard,
+            (Does::Permit, _) => Action::Permit,
+            (Does::Nothing | Does::Rewrite, _) => unreachable!("no rule has this action"),
+        }
+    }
+
+    /// A filter as the model has it.
+    pub fn filter(&self, slot: Slot) -> Filter {
+        let (entry, list) = (self.filters.entry(slot), self.filters.list_of(slot));
+        Filter {
+            id: entry.id.clone(),
+            stage: list.stage,
+            priority: entry.priority,
+            ports: list.ports.as_ref().map(|ports| self.port_set(ports)),
+            matching: self.filters.matching(slot),
+            action: self.action(entry.action),
+        }
+    }
+
+    pub(crate) fn number(&mut self, name: &str) -> PortId {
+        self.port(name).unwrap_or_else(|| {
+            let (name, port) = (Name::from(name), self.names.len() as PortId);
+            self.numbers.insert(name.clone(), port);
+            self.names.push(name);
+            port
+        })
+    }
+
+    pub(crate) fn mask(&mut self, ports: &PortSet) -> PortMask {
+        // The network's ports are numbered in the order of their names, and a set is sorted too.
+        let mut next = 0;
+        let number = |name| {
+            let is_next = self.names.get(next as usize).is_some_and(|own| own == name);
+            let port = if is_next { next } else { self.number(name) };
+            next = port + 1;
+            port
+        };
+        ports.iter().map(number).collect()
+    }
+
+    /// The action's id, with one more reference.
+    pub(crate) fn hold(&mut self, action: &Action) -> ActionId {
+        let id = match action {
+            Action::Deliver => ActionId::DELIVER,
+            Action::Deny => ActionId::DENY,
+            Action::Discard => ActionId::DISCARD,
+            Action::Permit => ActionId::PERMIT,
+            Action::Ports(ports) => {
+                let ports = self.mask(ports);
+                self.actions.of_ports(ports)
+            }
+            Action::Group(name) => self.actions.of_group(name),
+            Action::Rewrite(rewrite) => {
+                let ports = match &rewrite.then {
+                    Some(Action::Ports(ports)) => self.mask(ports),
+                    _ => PortMask::NONE,
+                };
+                self.actions.of_rewrite(rewrite, ports)
+            }
+        };
+        self.actions.hold(id);
+        id
+    }
+
+    /// Sorts the ports into doors again, if a list came or went.
+    pub(crate) fn refresh_doors(&mut self) {
+        if !std::mem::take(&mut self.filters.is_rebound) {
+            return;
+        }
+        self.doors.clear();
+        let mut renamed = Vec::new();
+        for ports in self.filters.lists(Stage::In).filter_map(|list| list.ports.as_ref()) {
+            // The bound ports of each door make a new one. Each keeps a number of its own meanwhile.
+            self.doors.resize(self.names.len(), None);
+            renamed.clear();
+            for port in ports.iter() {
+                let old = self.doors[port as usize];
+                let known = renamed.iter().find(|(from, _)| *from == old).map(|it| it.1);
+                self.doors[port as usize] = known.unwrap_or_else(|| {
+                    let unused = self.doors.iter().flatten().max().map_or(0, |most| most + 1);
+                    renamed.push((old, Some(unused)));
+                    Some(unused)
+                });
+            }
+        }
+        let mut firsts = HashMap::default();
+        for (port, door) in (0..).zip(&mut self.doors) {
+            *door = door.map(|number| *firsts.entry(number).or_insert(port));
+        }
+    }
+}
