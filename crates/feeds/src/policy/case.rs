@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hopcheck_model::{Family, Interval, Masked, Match, Name, Prefix};
 
-use super::ranges::Ranges;
+use super::ranges::{Ranges, holds};
 use super::walk::MOST_ENTRIES;
 
 pub type Ports = Arc<BTreeSet<Name>>;
@@ -69,6 +69,16 @@ impl From<Test> for Case {
 impl Test {
     pub fn equals(variable: impl Into<Name>, mask: u128, value: u128) -> Test {
         Test { variable: variable.into(), mask, ranges: vec![(value & mask, value & mask)] }
+    }
+
+    /// `None` if it turns on the `unknown` bits.
+    pub(super) fn passes(&self, value: u128, unknown: u128) -> Option<bool> {
+        const MOST_BITS_TRIED: u32 = 8;
+        let (known, unknown) = (value & self.mask & !unknown, unknown & self.mask);
+        (unknown.count_ones() <= MOST_BITS_TRIED).then_some(())?;
+        let first = holds(&self.ranges, known | unknown);
+        let mut all = std::iter::successors(Some(unknown), |it| Some(it.checked_sub(1)? & unknown));
+        all.all(|bits| holds(&self.ranges, known | bits) == first).then_some(first)
     }
 }
 

@@ -10,7 +10,6 @@ use std::net::IpAddr;
 use hopcheck_model::{Action, Family, Fields, Interval, Masked, Match, Name, Rewrite};
 
 use super::list::{Doubt, Entry};
-use super::ranges::holds;
 use super::{Case, Condition, Field, Rule, Step, Value};
 
 pub const MOST_ENTRIES: usize = 200_000;
@@ -205,15 +204,11 @@ impl Walk<'_> {
         for test in &case.tests {
             let (value, unknown) =
                 packet.variables.get(&test.variable).copied().unwrap_or_default();
-            match unknown & test.mask {
-                0 => holds(&test.ranges, value & test.mask).then_some(())?,
-                _ => {
-                    why = why.or_else(|| {
-                        Some(
-                            format!("it reads the {}, which isn't known there", test.variable)
-                                .into(),
-                        )
-                    })
+            match test.passes(value, unknown) {
+                Some(passes) => passes.then_some(())?,
+                None => {
+                    let own = || format!("it reads the {}, which isn't known there", test.variable);
+                    why = why.or_else(|| Some(own().into()))
                 }
             }
         }

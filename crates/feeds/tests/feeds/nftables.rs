@@ -186,3 +186,62 @@ fn rules_for_a_tunnels_packets_are_declared_since_no_filter_sees_them() {
     ]);
     assert_eq!(inner.import.base.values().next().unwrap().unmodelled.len(), 1);
 }
+
+fn map(key: Value, members: Value) -> Value {
+    json!({"key": key, "data": {"set": members}})
+}
+
+#[test]
+fn a_statement_that_cannot_get_its_value_ends_its_rule() {
+    let known =
+        |value: Value| json!({"map": map(field("ip", "saddr"), json!([["10.1.0.7", value]]))});
+    let set = |key, value| json!({"mangle": {"key": key, "value": value}});
+    let then_drop =
+        |first: Value| router(&[("inet", "forward", 0, vec![json!([first, {"drop": null}])])]);
+    for statement in [
+        set(field("meta", "mark"), known(json!(1))),
+        set(field("ct", "mark"), known(json!(1))),
+        set(field("meta", "priority"), known(json!("1:1"))),
+        json!({"counter": known(json!("bytes"))}),
+        json!({"ct helper": known(json!("ftp"))}),
+        json!({"vmap": known(json!({"continue": null}))["map"]}),
+    ] {
+        then_drop(statement).expect(&[
+            ("r:lan 10.3.0.7 src=10.1.0.7", "denied r"),
+            ("r:lan 10.3.0.7 src=10.1.0.8", "delivered r:dmz"),
+        ]);
+    }
+    let mss = json!({"tcp option": {"name": "maxseg", "field": "size"}});
+    let add = json!({"set": {"op": "add", "elem": field("tcp", "dport"), "set": "@seen"}});
+    for statement in [json!({"reset": mss}), set(mss, json!({"rt": {"key": "mtu"}})), add] {
+        then_drop(statement).expect(&[
+            ("r:lan 10.3.0.7 proto=6", "denied r"),
+            ("r:lan 10.3.0.7 proto=17", "delivered r:dmz"),
+        ]);
+    }
+    then_drop(json!({"flow": {"op": "add", "flowtable": "@f"}}))
+        .expect(&[("r:lan 10.3.0.7 proto=17", "delivered r:dmz")]);
+    let limited = json!({"set": [{"elem": {"val": "10.3.0.7", "limit": {"rate": 5}}}]});
+    for statement in [
+        set(field("meta", "mark"), field("meta", "skuid")),
+        is("==", json!({"tcp option": {"name": "maxseg"}}), json!(false)),
+        is("==", field("ip", "daddr"), limited),
+    ] {
+        then_drop(statement).expect(&[("r:lan 10.3.0.7 proto=17", "unknown")]);
+    }
+}
+
+#[test]
+fn a_status_has_bits_with_no_name_and_shows_only_nat_that_changed_something() {
+    let with = |op, status: Value| {
+        let forward = json!([is("==", field("tcp", "dport"), json!(80)), {"dnat": {"family": "ip", "addr": "10.3.0.7"}}]);
+        let drop = json!([is(op, field("ct", "status"), status), {"drop": null}]);
+        router(&[("inet", "prerouting", -100, vec![forward]), ("inet", "forward", 0, vec![drop])])
+    };
+    let (translated, same) = ("r:wan 10.2.0.1 proto=6 dport=80", "r:wan 10.3.0.7 proto=6 dport=80");
+    with("in", json!("dnat")).expect(&[(translated, "denied r"), (same, "delivered r:dmz")]);
+    with("==", json!("dnat")).expect(&[(translated, "delivered r:dmz")]);
+    with("==", json!({"set": ["dnat", "snat"]})).expect(&[(translated, "delivered r:dmz")]);
+    with("!=", json!("dnat")).expect(&[(translated, "denied r")]);
+    with("==", json!(0)).expect(&[(translated, "delivered r:dmz"), ("r:wan 10.3.0.7", "unknown")]);
+}

@@ -4,7 +4,7 @@ use hopcheck_model::{Family, Masked, Match, Name, Prefix};
 use serde_json::Value;
 
 use super::values::{self, Type};
-use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, Ruleset, UNTRACKED};
+use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, Ruleset, UNTRACKED, one_or_many};
 use crate::device::{Device, LOCAL_TABLE, Route, Target, host};
 use crate::lower::is_forwarded;
 use crate::policy::ranges::{self, Number, holds};
@@ -40,25 +40,9 @@ pub(super) fn fits(pattern: &str, name: &str) -> bool {
     }
 }
 
-/// The packets that have what an expression reads. For any other, its rule doesn't match.
-pub(super) fn implied(left: &Value) -> Vec<Case> {
-    if let Some(parts) = left["concat"].as_array().or(left["&"].as_array()) {
-        return parts.iter().fold(vec![Case::default()], |all, part| both(&all, &implied(part)));
-    }
-    if left["ct"]["key"].as_str().is_some_and(|key| key != "state") {
-        return vec![Test::equals(CT_STATE, u128::MAX, NEW).into()];
-    }
-    let protocol =
-        left["payload"]["protocol"].as_str().filter(|_| left["payload"].get("tunnel").is_none());
-    let protocol = protocol.or(left.get("tcp option").map(|_| "tcp")).unwrap_or_default();
-    match (values::family(protocol), ranges::protocol(protocol)) {
-        (Some(family), _) => vec![family.into()],
-        (None, Some(number)) => vec![Case::protocol(number as u16)],
-        // Its frames are not IP.
-        _ if protocol == "arp" => Vec::new(),
-        _ if left.get("exthdr").is_some() => vec![Family::V6.into()],
-        _ => vec![Case::default()],
-    }
+/// A bridge may track connections itself, and one that has left `postrouting` is confirmed.
+fn tracks_as_routed(hook: Hook) -> bool {
+    (Hook::Ingress..=Hook::Postrouting).contains(&hook)
 }
 
 fn field(left: &Value) -> Option<(Field, Type)> {
@@ -89,11 +73,69 @@ fn field(left: &Value) -> Option<(Field, Type)> {
         ("ct", "status", _) => (Field::Variable(CT_STATUS), Type::Status),
         ("ct", "mark", _) => (Field::Variable(CT_MARK), Type::Number),
         ("ct", "direction", _) => (Field::Constant(0), Type::Direction),
+        ("numgen", ..) if object["mod"] == 1 => {
+            (Field::Constant(object["offset"].as_u64().unwrap_or(0).into()), Type::Number)
+        }
         _ => return None,
     })
 }
 
 impl Ruleset<'_> {
+    /// The packets for which an expression has a value. For any other, its rule ends there.
+    pub(super) fn having(&self, expression: &Value, hook: Hook) -> Vec<Case> {
+        let all = |parts: &[Value]| {
+            parts.iter().fold(vec![Case::default()], |all, it| both(&all, &self.having(it, hook)))
+        };
+        let Some((kind, body)) = expression.as_object().and_then(|it| it.iter().next()) else {
+            return vec![Case::default()];
+        };
+        let (key, has_field) = (
+            body["key"].as_str().unwrap_or_default(),
+            body.get("name").is_none() || body.get("field").is_some(),
+        );
+        let unsure =
+            || Case::maybe(format!("it reads {}", expression.to_string().replace('"', "")));
+        let tracked = Case::from(Test::equals(CT_STATE, u128::MAX, NEW));
+        let protocol = body["protocol"].as_str().filter(|_| body.get("tunnel").is_none());
+        let of = |case: Case| both(&[case], &[unsure()]);
+        vec![match (kind.as_str(), key) {
+            ("concat" | "&" | "|" | "^" | "<<" | ">>" | "range", _) => {
+                return all(one_or_many(body));
+            }
+            ("jhash", _) => return self.having(&body["expr"], hook),
+            ("prefix" | "numgen" | "symhash" | "fib", _) => Case::default(),
+            ("ct", _) if !tracks_as_routed(hook) => unsure(),
+            ("ct", "state") => Case::default(),
+            ("ct", "status" | "mark" | "direction" | "zone" | "id" | "protocol" | "l3proto") => {
+                tracked
+            }
+            ("ct", _) => return of(tracked),
+            ("meta", "length" | "protocol" | "nfproto" | "l4proto" | "priority" | "mark")
+            | ("meta", "iif" | "iifname" | "oif" | "oifname" | "pkttype" | "cpu" | "random")
+            | ("meta", "time" | "day" | "hour" | "ipsec" | "secmark") => Case::default(),
+            ("rt", "mtu") if matches!(hook, Hook::Forward | Hook::Postrouting) => Case::default(),
+            // Asking whether it is there never fails.
+            ("tcp option", _) if !has_field => Case::default(),
+            ("tcp option", _) => return of(Case::protocol(6)),
+            ("exthdr", _) if has_field => return of(Family::V6.into()),
+            ("payload", _) => match protocol.unwrap_or_default() {
+                // Its frames are not IP.
+                "arp" => return Vec::new(),
+                "th" => Case::default(),
+                // The router's own packets have no frame yet.
+                "ether" if hook != Hook::Postrouting => Case::default(),
+                name => match (values::family(name), ranges::protocol(name)) {
+                    (Some(family), _) => family.into(),
+                    // nft adds the family of these, and doesn't list it.
+                    (_, Some(number @ (1 | 2 | 58))) => return of(Case::protocol(number as u16)),
+                    (_, Some(number)) => Case::protocol(number as u16),
+                    _ => unsure(),
+                },
+            },
+            _ => unsure(),
+        }]
+    }
+
     /// Less the conditions that the left side implies.
     pub(super) fn compare(&self, comparison: &Comparison, hook: Hook) -> Vec<Case> {
         let cases = match comparison.left["meta"]["key"].as_str() {
@@ -101,6 +143,7 @@ impl Ruleset<'_> {
                 by_interface(self.device, key, comparison, hook)
             }
             _ if comparison.left.get("fib").is_some() => by_address_type(self.device, comparison),
+            _ if !tracks_as_routed(hook) && comparison.left.to_string().contains("\"ct\"") => None,
             _ => by_number(comparison),
         };
         cases.unwrap_or_else(|| {
@@ -217,7 +260,7 @@ fn by_interface(
 /// `fib daddr type local` asks whether the packet is for the router itself.
 fn by_address_type(device: &Device, comparison: &Comparison) -> Option<Vec<Case>> {
     let fib = &comparison.left["fib"];
-    let is_source = match super::one_or_many(&fib["flags"]) {
+    let is_source = match one_or_many(&fib["flags"]) {
         [only] if fib["result"] == "type" && device.vrfs().len() == 1 => only == "saddr",
         _ => return None,
     };

@@ -3,7 +3,10 @@
 //! Rules are read as they act on the first packet of a flow. Chains on the `input` and `output`
 //! hooks guard the router's own services, and have no say in forwarding.
 
+mod mangle;
 mod matching;
+mod nat;
+mod sets;
 mod statements;
 mod values;
 
@@ -15,7 +18,7 @@ use serde_json::Value;
 
 use crate::device::Device;
 use crate::files;
-use crate::policy::{Case, Hooks, Policy, Rule, Step, Test, both};
+use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test, both};
 
 pub const MARK: Name = Name::new_static("mark");
 const CT_MARK: Name = Name::new_static("ct mark");
@@ -24,7 +27,11 @@ const CT_STATE: Name = Name::new_static("ct state");
 pub(super) const CT_STATUS: Name = Name::new_static("ct status");
 const NEW: u128 = 8;
 const UNTRACKED: u128 = 64;
-/// The bits of `ct status` that say that a NAT rule has acted.
+/// Has the bit of each kind of NAT for which a rule has acted.
+const TRANSLATED: Name = Name::new_static("translated");
+/// The bits of `ct status` that turn on helpers, and on whether any table has loaded NAT.
+const UNSURE: u128 = 0x40 | 0x80 | 0x100 | 0x2000;
+/// The bits of `ct status` that say that NAT has changed the connection.
 pub(super) const SNAT: u128 = 0x10;
 pub(super) const DNAT: u128 = 0x20;
 const CONNTRACK_PRIORITY: i64 = -200;
@@ -92,11 +99,9 @@ pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Res
             .get_mut(&key(rule, &rule["chain"]))
             .context("a rule is in no chain")?
             .push(rule);
-        let updates = one_or_many(&rule["expr"])
-            .iter()
-            .filter_map(|it| it["set"]["set"].as_str().or(it["map"]["map"].as_str()));
+        let updates = one_or_many(&rule["expr"]).iter().flat_map(sets::updated_by);
         let [family, table, _] = key(rule, &rule["chain"]);
-        ruleset.dynamic.extend(updates.map(|name| [family, table, name.trim_start_matches('@')]));
+        ruleset.dynamic.extend(updates.map(|name| [family, table, name]));
     }
     ruleset.sets =
         ruleset.all("set").chain(ruleset.all("map")).map(|it| (key(it, &it["name"]), it)).collect();
@@ -127,7 +132,9 @@ struct Base {
 }
 
 fn in_order(bases: &[Base], reverses_ties: bool) -> Hooks {
-    let track = Rule::new("", Test::equals(CT_STATE, u128::MAX, 0), [Step::assign(CT_STATE, NEW)]);
+    let status = Step::Assign { variable: CT_STATUS, mask: UNSURE, value: policy::Value::Unknown };
+    let track =
+        Rule::new("", Test::equals(CT_STATE, u128::MAX, 0), [Step::assign(CT_STATE, NEW), status]);
     let conntrack = Base {
         hook: Hook::Prerouting,
         priority: (CONNTRACK_PRIORITY, i64::MIN),
@@ -247,7 +254,7 @@ impl<'a> Ruleset<'a> {
         if chain["type"] == "nat" {
             let (at, done) = if hook == Hook::Prerouting { (-100, DNAT) } else { (100, SNAT) };
             let tests =
-                vec![Test::equals(CT_STATE, u128::MAX, NEW), Test::equals(CT_STATUS, done, 0)];
+                vec![Test::equals(CT_STATE, u128::MAX, NEW), Test::equals(TRANSLATED, done, 0)];
             (priority, cases) =
                 ((at, priority.0), both(&cases, &[Case { tests, ..Case::default() }]));
         }

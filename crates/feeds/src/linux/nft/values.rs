@@ -1,5 +1,7 @@
 //! The constants of nftables's JSON, as numbers.
 
+use std::net::IpAddr;
+
 use hopcheck_model::{Family, Prefix};
 use serde_json::Value;
 
@@ -29,6 +31,10 @@ pub(super) fn family(name: &str) -> Option<Family> {
     }
 }
 
+pub(super) fn ip(value: &Value) -> Option<IpAddr> {
+    value.as_str()?.parse().ok()
+}
+
 /// A member of a set, without its counter, comment or timeout.
 pub(super) fn bare(member: &Value) -> &Value {
     member.get("elem").map_or(member, |it| &it["val"])
@@ -50,9 +56,12 @@ impl Type {
             Type::Protocol => ranges::protocol(name),
             Type::Dscp => ranges::dscp(name),
             Type::Number => ranges::number(name),
-            Type::Family | Type::Ether => family(name)
-                .map(|it| self.of_family(it))
-                .or(place(&["arp", "vlan", "8021q", "8021ad"])),
+            Type::Family | Type::Ether => match name {
+                "arp" => Some(0x0806),
+                "vlan" | "8021q" => Some(0x8100),
+                "8021ad" => Some(0x88a8),
+                _ => family(name).map(|it| self.of_family(it)),
+            },
             Type::State => bit(&["invalid", "established", "related", "new", "", "", "untracked"]),
             Type::Status => bit(&[
                 "expected",
@@ -76,8 +85,8 @@ impl Type {
 
     pub fn of_family(self, family: Family) -> u128 {
         match (self, family) {
-            (Type::Family, Family::V4) => 0x100 | 2,
-            (Type::Family, Family::V6) => 0x100 | 10,
+            (Type::Family, Family::V4) => 2,
+            (Type::Family, Family::V6) => 10,
             (_, Family::V4) => 0x0800,
             (_, Family::V6) => 0x86dd,
         }

@@ -8,8 +8,8 @@ const NOT: &str = "<||!>";
 fn condition(draw: &mut Draw, is_v6: bool) -> String {
     let (prefix, host) = (draw.prefix(is_v6), draw.address(is_v6));
     let (range, masked) = match is_v6 {
-        true => ("fd00:1::7-fd00:2:1::5", "fd00:0:1::/ffff:0:ffff::"),
-        false => ("10.1.0.7-10.2.1.5", "10.0.1.0/255.0.255.0"),
+        true => ("fd00:1:1::-fd00:2:0:ffff:ffff:ffff:ffff:ffff", "0:0:1::/0:1:1::"),
+        false => ("10.1.0.8-10.2.0.255", "0.0.1.0/0.1.1.0"),
     };
     let template = match draw.below(24) {
         0..5 => format!("{NOT} <-s|-d> <{prefix}|{prefix}|{host}|{masked}>"),

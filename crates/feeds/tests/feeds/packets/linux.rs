@@ -140,7 +140,7 @@ fn configuration(draw: &mut Draw, router: usize) -> Vec<String> {
         lines.push(draw.fill("cd /proc/sys/net; echo <0 TO ipv4/conf/<e0|l0>/forwarding|0 TO ipv6/conf/all/forwarding|<1|2> TO ipv4/conf/<all|e0|l0>/rp_filter>").replace("TO", ">"));
     }
     if draw.chance(0.8) {
-        lines.extend(nftables::ruleset(draw).into_iter().map(|it| format!("nft '{it}'")));
+        lines.extend(nftables::ruleset(draw, false).into_iter().map(|it| format!("nft '{it}'")));
     }
     lines
 }
@@ -153,6 +153,15 @@ fn with_other_filters(draw: &mut Draw, router: usize) -> Vec<String> {
     }
     lines.extend(iptables::rules(draw));
     lines.extend((0..draw.one_of(&[0, 2, 6])).map(|_| iptables::policy(draw)));
+    lines
+}
+
+/// Plain routes with no loop, so that most packets come to the rules.
+fn with_subtle_rules(draw: &mut Draw, router: usize) -> Vec<String> {
+    let mut lines = Vec::from_iter((0..16).map(|_| route(draw, router, "main")));
+    lines.retain(|it| it.contains(" via ") && !it.contains(" tos ") && !it.contains(" from "));
+    lines.retain(|it| router == 0 || !it.contains(" dev l"));
+    lines.extend(nftables::ruleset(draw, true).into_iter().map(|it| format!("nft '{it}'")));
     lines
 }
 
@@ -273,4 +282,12 @@ fn so_it_does_under_iptables_and_ipsec_policies() {
     let mut tally = Tally::default();
     seeds(8).for_each(|seed| try_seed(seed, with_other_filters, &mut tally));
     tally.report("iptables and IPsec");
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_does_where_a_statement_ends_its_rule_or_reads_hidden_bits() {
+    let mut tally = Tally::default();
+    seeds(16).for_each(|seed| try_seed(seed, with_subtle_rules, &mut tally));
+    tally.report("subtle nftables");
 }

@@ -54,7 +54,40 @@ fn action(draw: &mut Draw, chain: &str) -> String {
     draw.fill(&template).replace("OR", "|")
 }
 
-pub fn ruleset(draw: &mut Draw) -> Vec<String> {
+/// Statements that end their rule for some packets, and comparisons that read more than they seem to.
+fn subtlety(draw: &mut Draw) -> String {
+    let (a, b, host) = (draw.prefix(false), draw.prefix(true), draw.address(false));
+    let template = match draw.below(24) {
+        0..3 => format!("<meta mark|ct mark|meta priority> set <ip saddr map {{ {a} : 1 }}|ip6 daddr map {{ {b} : 2 }}|tcp dport map {{ 22 : 1, * : 2 }}|iifname map {{ e0 : 3, l0 : 1 }}|meta mark map {{ 0 : 1, 1 : 0 }}>"),
+        3 => "counter name <ip saddr|ip daddr> map @meters".into(),
+        4 => "ip dscp set udp dport map { 53 : ef, 80 : 4 }".into(),
+        5..7 => "meta mark set <ct <state|mark|status|original packets>|meta <skuid|length|iif|iifgroup|cpu>|rt classid|ip id|tcp sequence|ip6 flowlabel|jhash <ip saddr|udp dport> mod 2|numgen inc mod 2>".into(),
+        7 => "<add|update|delete> @<seen|seen|few> { ip saddr }".into(),
+        8 => "<reset tcp option sack-perm|tcp option maxseg size set <1400|rt mtu>|ip ecn set ect0|ip6 flowlabel set 1|meta nftrace set 0>".into(),
+        9 => "<tcp option maxseg <missing|exists|size 1400>|exthdr frag <missing|exists>|ip option rr missing|frag id 0>".into(),
+        10..14 => "ct status <<|==|!=|!> <dnat|snat|dnat,snat|confirmed|0x120|0x100>|<|!=> { dnat, snat }|& <dnat|(dnat OR snat)> <==|!=> <dnat|0>|== 0|vmap { dnat : drop }>".into(),
+        14..17 => format!("<ip daddr vmap {{ {a} : <continue|jump second> }}|udp dport vmap {{ 53 : continue, 80 : <jump second|accept>, <22|*> : drop }}>"),
+        17 => format!("ip <saddr|daddr> <|!=> <@limited|{{ {host} limit rate over 9999/second }}|{{ {host} counter }}>"),
+        18 => "tcp flags <<==|!=|!|> <syn|syn,ack>|<|!=> <syn|ack> / syn,ack|& (syn OR ack) <!=|==> <0|syn>|{ syn, ack }>".into(),
+        19 => "ct state <<==|!=> <new|new,untracked>|& (new OR invalid) <==|!=> <0|new>|. meta l4proto { new . tcp }>".into(),
+        20 => "<ether type <|!=> <ip|ip6|arp>|meta mark <lt 2|& 0xfffffffe == 2|^ 1 == 0|OR 1 == 3>|th dport & 0x10 == 0x10|numgen inc mod 1 <|offset 1> <0|1>>".into(),
+        21 => format!("ip daddr . th dport vmap {{ 10.0.0.0/8 . 22-53 : <drop|accept>, {a} . 50-80 : continue }}"),
+        22 => "ct mark set <ct mark <OR|&|^> <1|2>|meta mark|1> ct mark <1|!= 1>".into(),
+        _ => "<<tcp|udp> dport set <22|53>|ip6 dscp set <ef|4>|ip saddr set ip daddr map { 10.1.0.5 : 10.2.0.9 }>".into(),
+    };
+    draw.fill(&template).replace("OR", "|")
+}
+
+/// NAT that may miss its map, or change nothing.
+fn subtle_nat(draw: &mut Draw, chain: &str) -> String {
+    let (prefix, host) = (draw.prefix(false), draw.address(false));
+    draw.fill(&match chain {
+        "dnat_" => format!("<dnat ip to <{host}|ip daddr|127.0.0.1|ip saddr map {{ {prefix} : {host} }}>|meta l4proto tcp <dnat ip to {host}|redirect to> : tcp dport map {{ 22 : 22, 53 : 80 }}|dnat ip to udp dport map {{ 53 : {host} . 53, 80 : {host} . 22 }}>"),
+        _ => format!("<snat ip to <{host}|ip daddr map {{ {prefix} : {host} }}>|meta l4proto udp masquerade to : udp dport map {{ 9 : 1024 }}|masquerade>"),
+    })
+}
+
+pub fn ruleset(draw: &mut Draw, is_subtle: bool) -> Vec<String> {
     let mut lines = Vec::new();
     for table in ["a", "b"].into_iter().take(1 + draw.below(2)) {
         let table = format!("{} {table}", draw.one_of(&["inet", "inet", "inet", "ip", "ip6"]));
@@ -66,6 +99,16 @@ pub fn ruleset(draw: &mut Draw) -> Vec<String> {
         lines.push(format!(
             "add set {table} hostsip6 {{ type ipv6_addr; flags interval; elements = {{ {v6} }}; }}"
         ));
+        if is_subtle {
+            let host = draw.address(false);
+            lines.extend([
+                format!("add counter {table} bytes_"),
+                format!("add map {table} meters {{ type ipv4_addr : counter; flags interval; elements = {{ {v4} : bytes_ }}; }}"),
+                format!("add set {table} seen {{ type ipv4_addr; flags dynamic; }}"),
+                format!("add set {table} few {{ type ipv4_addr; flags dynamic; size 2; }}"),
+                format!("add set {table} limited {{ type ipv4_addr; limit rate over 9999/second; elements = {{ {host} }}; }}"),
+            ]);
+        }
         for (chain, share, base) in [
             ("second", 1.0, ""),
             ("first", 1.0, ""),
@@ -80,7 +123,7 @@ pub fn ruleset(draw: &mut Draw) -> Vec<String> {
             ("snat_", 0.3, "type nat hook postrouting priority <100|90>;"),
             ("late", 0.15, "type filter hook postrouting priority <0|200>;"),
         ] {
-            if !draw.chance(share) {
+            if !draw.chance(if is_subtle { f64::sqrt(share) } else { share }) {
                 continue;
             }
             lines.push(draw.fill(&format!("add chain {table} {chain} {{ {base} }}")));
@@ -89,7 +132,12 @@ pub fn ruleset(draw: &mut Draw) -> Vec<String> {
                 let conditions = Vec::from_iter(
                     (0..1 + draw.below(2)).map(|_| condition(draw, knows_departure)),
                 );
-                let (conditions, action) = (conditions.join(" "), action(draw, chain));
+                let (mut conditions, mut action) = (conditions.join(" "), action(draw, chain));
+                if is_subtle && chain.ends_with("nat_") {
+                    action = subtle_nat(draw, chain);
+                } else if is_subtle && draw.chance(0.7) {
+                    conditions = format!("{} {}", condition(draw, knows_departure), subtlety(draw));
+                }
                 // nft 1.0.6 leaves the family's condition out of its listing of these.
                 let may_contradict = action.contains("reject")
                     || format!("{conditions} {action}").replace("protocol ip", "").contains("ip")
