@@ -2,27 +2,49 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Action, Family, Masked, Match, Name};
+use hopcheck_model::{Action, Family, Masked, Match, Name, Prefix};
 
+use super::acl_table::Table;
 use super::database::{Database, Row};
-use super::ports_above;
-use crate::device::Device;
-use crate::policy::ranges::{Number, holds, masked_number, number};
+use super::layers::Layers;
+use crate::policy::ranges::Number;
 use crate::policy::{self, Case, Hooks, Rule, Step, both};
 
 /// The first packet of a TCP flow has only this flag.
 const SYN: u128 = 2;
+const HIGHEST_PRIORITY: u128 = 999_999;
 
 /// One for each way in which a chip may combine the tables.
-pub fn orders(device: &Device, applied: &Database, configured: &Database) -> Vec<Hooks> {
-    let mut tables = BTreeMap::<(bool, &str), Vec<(i64, Rule)>>::new();
+pub fn orders(layers: &Layers, applied: &Database, configured: &Database) -> Vec<Hooks> {
+    let mut rows = BTreeMap::<&str, Vec<(&str, &Row)>>::new();
     for (key, row) in configured.rows("ACL_RULE").chain(applied.rows("ACL_RULE_TABLE")) {
-        let name = key.split([':', '|']).next().unwrap_or_default();
-        let table = configured.row("ACL_TABLE", name).or(applied.row("ACL_TABLE_TABLE", name));
-        let is_egress = table.is_some_and(|it| it.get("stage").eq_ignore_ascii_case("egress"));
-        let rule = rule(device, format!("ACL {key}").into(), row, table, is_egress);
-        let priority = row.get("priority").parse().unwrap_or_default();
-        tables.entry((is_egress, name)).or_default().extend(rule.map(|it| (priority, it)));
+        rows.entry(key.split([':', '|']).next().unwrap_or_default()).or_default().push((key, row));
+    }
+    let mut tables = BTreeMap::<(bool, &str), Vec<(i64, Rule)>>::new();
+    for (name, rows) in rows {
+        let table = Table::read(name, layers, applied, configured);
+        let table = table.as_ref();
+        let is_for_the_cpu = table.is_some_and(|it| it.kind.eq_ignore_ascii_case("CTRLPLANE"));
+        let steers = |field: &String| field.ends_with("_action") && !only_watches(field);
+        if is_for_the_cpu || !rows.iter().any(|it| it.1.0.keys().any(steers)) {
+            continue;
+        }
+        let read = |(key, row): (&str, &Row)| {
+            // STATE_DB's keys have CONFIG_DB's form.
+            let state = configured.row("ACL_RULE_TABLE", &key.replacen(':', "|", 1));
+            let (priority, mut rule, doubt) =
+                rule(layers, format!("ACL {key}").into(), row, table)?;
+            let doubt = match state.map(|it| it.get("status")) {
+                Some("Active") => None,
+                Some("Inactive") => return None,
+                Some(status) => Some(format!("its status is {status:?}")),
+                None => doubt,
+            };
+            rule.cases = both(&[doubt.map_or(Case::default(), Case::maybe)], &rule.cases);
+            Some((priority, rule))
+        };
+        let is_egress = table.is_some_and(|it| it.is_egress);
+        tables.insert((is_egress, name), rows.into_iter().filter_map(read).collect());
     }
     tables.retain(|_, rules| !rules.is_empty());
     let stage = |rules| Rule::always("", [Step::Stage(policy::by_priority(rules))]);
@@ -48,100 +70,153 @@ pub fn orders(device: &Device, applied: &Database, configured: &Database) -> Vec
     orders
 }
 
-/// `None` if it doesn't act on forwarded packets.
+fn only_watches(field: &str) -> bool {
+    field.starts_with("mirror_")
+}
+
+/// With its priority, and why the chip may lack it. `None` if every release refuses it.
 fn rule(
-    device: &Device,
+    layers: &Layers,
     id: Name,
     row: &Row,
-    table: Option<&Row>,
-    is_egress: bool,
-) -> Option<Rule> {
+    table: Option<&Table>,
+) -> Option<(i64, Rule, Option<String>)> {
+    let (kind, is_egress) = table.map_or(("", false), |it| (it.kind, it.is_egress));
     let on = |names: &[&str], is_leaving: bool| {
         let case = |ports| if is_leaving { Case::leaving(ports) } else { Case::arriving(ports) };
-        let [sure, unsure] = ports_above(device, names);
+        let [sure, unsure] = layers.ports_above(names);
         vec![
             case(sure),
             Case { doubt: Some("it is on some members of a VLAN or LAG".into()), ..case(unsure) },
         ]
     };
-    let kind = table.map(|it| it.get("type").to_uppercase()).unwrap_or_default();
-    if kind == "CTRLPLANE" || kind.starts_with("MIRROR") || kind.starts_with("DTEL") {
-        return None;
+    let mut cases = table
+        .map_or(vec![Case::maybe("its table isn't in the dumps")], |it| on(&it.ports, is_egress));
+    let mut doubts = Vec::from_iter(table.and_then(|it| it.doubt.clone()));
+    let (mut priority, mut steps, mut has_match) = (0, Vec::new(), false);
+    for (field, whole) in row.0.iter().map(|(field, value)| (field.as_str(), value)) {
+        let (value, refusal) = (whole.trim(), format!("SONiC may refuse its {field} {whole:?}"));
+        let mut is_sure = value == whole;
+        if field == "priority" {
+            priority = integer(value, u32::MAX.into())?;
+            is_sure &= priority <= HIGHEST_PRIORITY && value.parse::<u32>().is_ok();
+        } else if field.ends_with("_action") {
+            steps.push(match (field, value.to_uppercase().as_str()) {
+                ("packet_action", "DROP") => Step::End(Action::Deny),
+                ("packet_action", "FORWARD" | "DO_NOT_NAT") => Step::Accept,
+                // These hide the rules beneath them, where the chip has them.
+                ("packet_action", "COPY" | "DISABLE_TRIM") => {
+                    is_sure = false;
+                    Step::Accept
+                }
+                _ if only_watches(field) => {
+                    is_sure = false;
+                    Step::Accept
+                }
+                _ => Step::unmodelled(format!("it has the action {field} {value}")),
+            });
+        } else {
+            let is_physical = |name: &&str| {
+                let device = layers.device;
+                name.starts_with("Ethernet")
+                    && !name.contains('.')
+                    && (!device.lists_interfaces || device.interfaces.contains_key(*name))
+            };
+            let selected = match field {
+                "in_ports" | "out_port" | "out_ports" if is_egress || field == "in_ports" => {
+                    let names = row.list(field);
+                    is_sure &= !names.is_empty() && names.iter().all(is_physical);
+                    is_sure &= !value.contains(' ') && (field != "out_port" || names.len() == 1);
+                    Some(on(&names, field != "in_ports"))
+                }
+                _ if field.ends_with("_mask") => Some(vec![Case::default()]),
+                _ => select(field, value, row, kind),
+            };
+            let unknown = || vec![Case::maybe(format!("it matches on {field} {value}"))];
+            (cases, has_match) = (both(&cases, &selected.unwrap_or_else(unknown)), true);
+        }
+        doubts.extend(table.filter(|_| field != "priority").and_then(|it| it.doubt_of(field)));
+        doubts.extend((!is_sure).then_some(refusal));
     }
-    let mut cases = table.map_or(vec![Case::maybe("its table isn't in the dumps")], |it| {
-        on(&it.list("ports"), is_egress)
-    });
-    let mut step = None;
-    for (field, value) in row.0.iter().map(|(field, value)| (field.as_str(), value.trim())) {
-        let selected = match (field, value.to_uppercase().as_str()) {
-            ("packet_action", "DROP") => step.replace(Step::End(Action::Deny)).and(None),
-            ("packet_action", "FORWARD" | "COPY" | "DO_NOT_NAT" | "DISABLE_TRIM") => {
-                step.replace(Step::Accept).and(None)
-            }
-            (
-                "priority"
-                | "counter"
-                | "mirror_action"
-                | "mirror_ingress_action"
-                | "mirror_egress_action",
-                _,
-            ) => None,
-            _ if field.ends_with("_action") => step
-                .replace(Step::unmodelled(format!("it has the action {field} {value}")))
-                .and(None),
-            ("in_ports", _) => Some(on(&row.list(field), false)),
-            ("out_port" | "out_ports", _) if is_egress => Some(on(&row.list(field), true)),
-            _ if field.ends_with("_mask") => None,
-            _ => Some(
-                select(field, value, row)
-                    .unwrap_or_else(|| vec![Case::maybe(format!("it matches on {field}"))]),
-            ),
-        };
-        cases = selected.map_or(cases.clone(), |selected| both(&cases, &selected));
-    }
-    // Chips differ in whether a table for one family sees the other's packets.
-    let [own, other] = match kind.as_str() {
-        "L3" => [Family::V4, Family::V6],
-        "L3V6" => [Family::V6, Family::V4],
-        _ => return Some(Rule { id, cases, steps: vec![step?] }),
+    let step = match &steps[..] {
+        [] => return None,
+        _ if !has_match => return None,
+        [only] => only.clone(),
+        _ => Step::unmodelled("it has several actions"),
     };
-    let other =
-        Case { doubt: Some("its table is for the other address family".into()), ..other.into() };
-    Some(Rule { id, cases: both(&cases, &[own.into(), other]), steps: vec![step?] })
+    let families = match kind {
+        "L3" | "MCLAG" => only(Family::V4, "its table is for the other address family"),
+        "L3V6" => only(Family::V6, "its table is for the other address family"),
+        _ => vec![Case::default()],
+    };
+    let rule = Rule { id, cases: both(&cases, &families), steps: vec![step] };
+    Some((priority as i64, rule, doubts.into_iter().next()))
 }
 
-/// `None` for a field that the model lacks.
-fn select(field: &str, value: &str, row: &Row) -> Option<Vec<Case>> {
+/// Chips differ in whether what is meant for one family sees the other's packets.
+fn only(own: Family, why: &str) -> Vec<Case> {
+    let case = |it| Case { doubt: (it != own).then(|| why.into()), ..Case::from(it) };
+    Family::ALL.map(case).into()
+}
+
+/// As C reads it, so in octal after a 0.
+fn integer(text: &str, top: u128) -> Option<u128> {
+    let (digits, radix) = match text.strip_prefix("0x").or(text.strip_prefix("0X")) {
+        Some(digits) => (digits, 16),
+        None => (text, if text.starts_with('0') { 8 } else { 10 }),
+    };
+    u128::from_str_radix(digits, radix).ok().filter(|it| *it <= top)
+}
+
+/// `None` for a field that the model lacks, or a value that SONiC may refuse.
+fn select(field: &str, value: &str, row: &Row, kind: &str) -> Option<Vec<Case>> {
+    let between = |field: Number, first: u128, last: u128| {
+        (first <= last && last <= field.top()).then_some(())?;
+        // A packet with no ports has port 0 here, and may have anything in a chip.
+        let has_ports = match field {
+            Number::Sport | Number::Dport if first == 0 => {
+                vec![Case::protocol(6), Case::protocol(17), Case::maybe("it may have no ports")]
+            }
+            _ => vec![Case::default()],
+        };
+        Some(both(&has_ports, &field.cases(u128::MAX, &[(first, last)])))
+    };
+    let equal = |field: Number| integer(value, field.top()).and_then(|it| between(field, it, it));
     let range = |field: Number| {
-        value.split_once('-').and_then(|(first, last)| {
-            Some(field.cases(u128::MAX, &[(number(first)?, number(last)?)]))
-        })
+        let (first, last) = value.split_once('-')?;
+        between(field, first.parse().ok()?, last.parse().ok()?)
+    };
+    let six_bits = || {
+        let (bits, mask) = value.split_once('/').unwrap_or((value, "63"));
+        integer(mask, 63).and_then(|mask| Some((integer(bits, 63)? & mask, mask)))
     };
     let address = || -> Option<Option<Masked>> {
-        let mask = row.0.get(&format!("{field}_mask"));
-        mask.map_or(value.to_owned(), |mask| {
-            format!("{}/{mask}", value.split('/').next().unwrap_or_default())
-        })
-        .parse()
-        .ok()
-        .map(Some)
+        let masked: Masked = match row.0.get(&format!("{field}_mask")) {
+            Some(mask) => format!("{value}/{mask}").parse().ok()?,
+            None => value.parse::<Prefix>().ok()?.into(),
+        };
+        ((masked.family == Family::V6) == field.ends_with('6')).then_some(Some(masked))
     };
     Some(match field {
         "src_ip" | "src_ipv6" => vec![Match { src: address()?, ..Match::ANY }.into()],
         "dst_ip" | "dst_ipv6" => vec![Match { dst: address()?, ..Match::ANY }.into()],
-        "ip_protocol" | "next_header" => Number::Proto.equal_to(value)?,
-        "l4_src_port" => Number::Sport.equal_to(value)?,
-        "l4_dst_port" => Number::Dport.equal_to(value)?,
+        "ip_protocol" | "next_header" if kind == "L3V6" => equal(Number::Proto)?,
+        "ip_protocol" | "next_header" => {
+            let family = if field == "ip_protocol" { Family::V4 } else { Family::V6 };
+            both(&equal(Number::Proto)?, &only(family, "its field is the other address family's"))
+        }
+        "l4_src_port" => equal(Number::Sport)?,
+        "l4_dst_port" => equal(Number::Dport)?,
         "l4_src_port_range" => range(Number::Sport)?,
         "l4_dst_port_range" => range(Number::Dport)?,
-        "dscp" => Number::Dscp.equal_to(value)?,
+        "dscp" => six_bits().map(|(bits, mask)| Number::Dscp.cases(mask, &[(bits, bits)]))?,
         "tcp_flags" => {
-            let (flags, mask) = masked_number(value)?;
-            let is_tcp = [row.get("ip_protocol"), row.get("next_header")].contains(&"6");
-            is_tcp
-                .then(|| Vec::from_iter(holds(&[(flags, flags)], SYN & mask).then(Case::default)))?
+            let (flags, mask) = six_bits()?;
+            let mut protocols = ["ip_protocol", "next_header"].into_iter();
+            protocols.any(|it| integer(row.get(it), 6) == Some(6)).then_some(())?;
+            Vec::from_iter((flags == SYN & mask).then(Case::default))
         }
-        "ether_type" => match number(&value.to_lowercase())? {
+        "ether_type" => match integer(value, u16::MAX.into())? {
             0x0800 => vec![Family::V4.into()],
             0x86dd => vec![Family::V6.into()],
             _ => Vec::new(),

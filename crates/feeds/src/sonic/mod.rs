@@ -1,16 +1,19 @@
 //! SONiC: its APPL_DB and CONFIG_DB as JSON, or FRR's routes. What each table does is from `orchagent`.
 
 mod acl;
+mod acl_table;
 mod database;
+mod layers;
 mod other_tables;
 mod routes;
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Action, Name};
+use hopcheck_model::{Action, Family, Name};
 use serde_json::Value;
 
 use self::database::{Database, Row};
+use self::layers::Layers;
 use crate::device::{Address, Device, InterfaceKind, Neighbour, Tunnel, gateway};
 use crate::files::{self, Dumps};
 use crate::frr;
@@ -19,6 +22,14 @@ use crate::policy::{Case, Policy, Rule, Step, both};
 
 /// Stands in [`Dumps::used`] for a CONFIG_DB, whatever its file is called.
 pub const CONFIG_DB: &str = "CONFIG_DB";
+/// CONFIG_DB's tables of routed interfaces.
+const INTERFACES: [&str; 5] = [
+    "INTERFACE",
+    "PORTCHANNEL_INTERFACE",
+    "VLAN_INTERFACE",
+    "VLAN_SUB_INTERFACE",
+    "LOOPBACK_INTERFACE",
+];
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let (mut applied, mut configured, mut ribs) =
@@ -40,7 +51,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         "it has no JSON dump of APPL_DB or of routes"
     );
     dumps.used.borrow_mut().extend((!configured.0.is_empty()).then(|| CONFIG_DB.into()));
-    add_interfaces(device, &applied, &configured);
+    let members = &add_interfaces(device, &applied, &configured);
     add_tunnels(device, &applied);
     // APPL_DB is nearer to the hardware than FRR is, but a file that is neither is still an error.
     let mut unused = Device::default();
@@ -51,8 +62,9 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     routes::add(device, &applied);
     device.interfaces.entry("eth0".into()).and_modify(|it| it.kind = InterfaceKind::Management);
     device.add_own_addresses();
-    let mut orders = acl::orders(device, &applied, &configured);
-    for (port, _) in applied.rows("INTF_TABLE").filter(|it| it.1.get("loopback_action") == "drop") {
+    let mut orders = acl::orders(&Layers { device, members }, &applied, &configured);
+    let interfaces = rows((&applied, &["INTF_TABLE"]), (&configured, &INTERFACES));
+    for (port, _) in interfaces.into_iter().filter(|it| it.1.get("loopback_action") == "drop") {
         let cases = both(&[Case::arriving([port.into()])], &[Case::leaving([port.into()])]);
         let rule = Rule {
             id: format!("loopback_action {port}").into(),
@@ -62,7 +74,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         orders.iter_mut().for_each(|hooks| hooks.forwarding.push(rule.clone()));
     }
     device.policy = Policy { chains: Vec::new(), orders }.into();
-    other_tables::add(device, &applied, &configured);
+    other_tables::add(device, members, &applied, &configured);
     Ok(())
 }
 
@@ -76,7 +88,12 @@ fn rows<'a>(
     if applied.is_empty() { configured } else { applied }
 }
 
-fn add_interfaces(device: &mut Device, applied: &Database, configured: &Database) {
+/// Returns the members of each VLAN and LAG.
+fn add_interfaces(
+    device: &mut Device,
+    applied: &Database,
+    configured: &Database,
+) -> BTreeMap<Name, Vec<Name>> {
     let is_down = |row: &Row| [row.get("admin_status"), row.get("oper_status")].contains(&"down");
     for (name, row) in rows(
         (applied, &["PORT_TABLE", "LAG_TABLE", "VLAN_TABLE"]),
@@ -96,25 +113,20 @@ fn add_interfaces(device: &mut Device, applied: &Database, configured: &Database
         (applied, &["LAG_MEMBER_TABLE", "VLAN_MEMBER_TABLE"]),
         (configured, &["PORTCHANNEL_MEMBER", "VLAN_MEMBER"]),
     );
+    let mut by_master = BTreeMap::<Name, Vec<Name>>::new();
     let mut has_live_member = BTreeMap::<&str, bool>::new();
     for (master, port, row) in members
         .into_iter()
         .filter_map(|(key, row)| key.split_once([':', '|']).map(|it| (it.0, it.1, row)))
     {
         device.interface(port).master = Some(master.into());
+        by_master.entry(master.into()).or_default().push(port.into());
         *has_live_member.entry(master).or_default() |= row.get("status") != "disabled";
     }
     has_live_member
         .into_iter()
         .for_each(|(master, is_live)| device.interface(master).is_down |= !is_live);
-    let tables = [
-        "INTERFACE",
-        "PORTCHANNEL_INTERFACE",
-        "VLAN_INTERFACE",
-        "VLAN_SUB_INTERFACE",
-        "LOOPBACK_INTERFACE",
-    ];
-    for (key, row) in rows((applied, &["INTF_TABLE"]), (configured, &tables)) {
+    for (key, row) in rows((applied, &["INTF_TABLE"]), (configured, &INTERFACES)) {
         let (name, address) = key.split_once([':', '|']).unwrap_or((key, ""));
         let interface = device.interface(name);
         interface.addresses.extend(Address::parse(address));
@@ -125,6 +137,14 @@ fn add_interfaces(device: &mut Device, applied: &Database, configured: &Database
                 .map(Name::new);
             interface.is_down |= is_down(row);
             interface.vlan = row.get("vlan").parse().ok();
+            let vrf = interface
+                .vrf
+                .as_ref()
+                .and_then(|it| applied.row("VRF_TABLE", it).or(configured.row("VRF", it)));
+            for (field, family) in [("v4", Family::V4), ("v6", Family::V6)] {
+                let is_off = vrf.is_some_and(|it| it.get(field) == "false");
+                interface.does_not_forward.extend(is_off.then_some(family));
+            }
         }
         interface.parent = name.split_once('.').map(|(parent, _)| spelled_out(parent));
     }
@@ -139,6 +159,7 @@ fn add_interfaces(device: &mut Device, applied: &Database, configured: &Database
             .map(|it| row.get(&format!("lldp_rem_{it}")).into());
         device.neighbours.push(Neighbour { port: port.into(), system, port_id, description });
     }
+    by_master
 }
 
 /// A subinterface may shorten its parent's name.
@@ -172,27 +193,4 @@ fn add_tunnels(device: &mut Device, applied: &Database) {
         });
         device.tunnels.extend(mapped.chain(vnis.is_empty().then(|| any.clone())));
     }
-}
-
-/// The routed ports whose packets all pass one of these physical ports, and those that only some do.
-fn ports_above(device: &Device, named: &[&str]) -> [Vec<Name>; 2] {
-    fn share(device: &Device, name: &Name, named: &[&str], depth: usize) -> [bool; 2] {
-        let parent = device.interfaces.get(name).and_then(|it| it.parent.as_ref());
-        let beneath = device.members(name).chain(parent).filter(|_| depth < 4);
-        let beneath = Vec::from_iter(beneath.map(|it| share(device, it, named, depth + 1)));
-        let is_named = named.contains(&name.as_str());
-        [
-            is_named || !beneath.is_empty() && beneath.iter().all(|it| it[0]),
-            is_named || beneath.iter().any(|it| it[1]),
-        ]
-    }
-    let with = |wanted| {
-        device
-            .ports()
-            .map(|it| it.0)
-            .filter(|it| share(device, it, named, 0) == wanted)
-            .cloned()
-            .collect()
-    };
-    [with([true, true]), with([false, true])]
 }

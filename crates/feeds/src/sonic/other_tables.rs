@@ -1,9 +1,11 @@
 //! The tables that aren't translated: which packets each acts on, if any.
 
+use std::collections::BTreeMap;
+
 use hopcheck_model::{Hook, Interval, Masked, Match, Name, Stage};
 
 use super::database::{Database, Row};
-use super::ports_above;
+use super::layers::Layers;
 use super::routes::route_key;
 use crate::device::Device;
 
@@ -94,7 +96,15 @@ const DIRECT: [&str; 6] = [
     "VNET_ROUTE_TUNNEL",
 ];
 
-pub fn add(device: &mut Device, applied: &Database, configured: &Database) {
+/// CONFIG_DB's tables that are otherwise seen in APPL_DB.
+const INDIRECT: [&str; 4] = ["STATIC_NAT", "STATIC_NAPT", "SRV6_MY_SIDS", "MUX_CABLE"];
+
+pub fn add(
+    device: &mut Device,
+    members: &BTreeMap<Name, Vec<Name>>,
+    applied: &Database,
+    configured: &Database,
+) {
     let nat = applied.row("NAT_GLOBAL_TABLE", "Values").or(configured.row("NAT_GLOBAL", "Values"));
     let is_nat_off = nat.is_some_and(|it| it.get("admin_mode") == "disabled");
     let is_harmless = |table: &str| {
@@ -104,13 +114,13 @@ pub fn add(device: &mut Device, applied: &Database, configured: &Database) {
             || HARMLESS.iter().any(|it| own.starts_with(it))
     };
     let applied_tables = applied.0.iter().filter(|it| !is_harmless(it.0));
-    for (table, rows) in
-        applied_tables.chain(configured.0.iter().filter(|it| DIRECT.contains(&it.0.as_str())))
-    {
+    let steers =
+        |table: &str| DIRECT.contains(&table) || applied.0.is_empty() && INDIRECT.contains(&table);
+    for (table, rows) in applied_tables.chain(configured.0.iter().filter(|it| steers(it.0))) {
         let why = "this table isn't translated";
         let narrow = rows.iter().map(|(key, row)| Some((key, packets(table, key, row)?)));
         match narrow.collect::<Option<Vec<_>>>() {
-            _ if is_nat_off && (table.starts_with("NAT_") || table.starts_with("NAPT_")) => {}
+            _ if is_nat_off && table.split('_').any(|it| matches!(it, "NAT" | "NAPT")) => {}
             Some(all) => all.into_iter().for_each(|(key, (matching, hook))| {
                 device.add_unmodelled(format!("{table}:{key}"), matching, hook, why)
             }),
@@ -121,7 +131,7 @@ pub fn add(device: &mut Device, applied: &Database, configured: &Database) {
     let standby = Vec::from_iter(
         applied.rows("MUX_CABLE_TABLE").filter(|it| it.1.get("state") != "active").map(|it| it.0),
     );
-    let ports: Vec<Name> = ports_above(device, &standby).concat();
+    let ports: Vec<Name> = Layers { device, members }.ports_above(&standby).concat();
     for (stage, word) in
         [(Stage::In, "from"), (Stage::Out, "to")].into_iter().filter(|_| !ports.is_empty())
     {

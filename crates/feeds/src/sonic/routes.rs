@@ -129,6 +129,11 @@ fn target(
     let is_in_the_cpu = |hop: &NextHop| {
         is_loopback(hop) || matches!(hop.interface.as_str(), "eth0" | "docker0" | "usb0" | "tun0")
     };
+    // A dump with no neighbours at all says nothing of them.
+    let is_resolved = |NextHop { interface, gateway }: &NextHop| {
+        let neighbours = gateway.zip(applied.0.get("NEIGH_TABLE"));
+        neighbours.is_none_or(|(ip, all)| all.contains_key(&format!("{interface}:{ip}")))
+    };
     Ok(Some(match &hops[..] {
         [only] if is_loopback(only) && is_host(dst) => Target::Connected(only.interface.clone()),
         _ if hops.iter().any(is_in_the_cpu) => return Ok(None),
@@ -146,6 +151,9 @@ fn target(
                 ends,
                 from: Tunnel { vni, ..device.tunnels.first().cloned().unwrap_or_default() }.into(),
             }
+        }
+        _ if !hops.iter().all(is_resolved) => {
+            return Err("a next hop has no neighbour, so the chip may lack the route".into());
         }
         [NextHop { interface, gateway: None }] => Target::Connected(interface.clone()),
         _ => Target::Forward(hops),

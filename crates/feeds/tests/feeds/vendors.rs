@@ -116,3 +116,100 @@ fn eos_forwards_nothing_with_routing_disabled_or_by_its_management_port() {
     switch(true)
         .expect(&[("r:Ethernet1 10.1.0.9", "discard r"), ("r 10.1.0.9", "delivered r:Ethernet1")]);
 }
+
+/// A table on Ethernet0, whose one rule drops. Each gets the fields that are given, too.
+fn sonic_acl(table: Value, rule: Value, mut more: Value) -> Model {
+    let with = |mut row: Value, own: Value| {
+        row.as_object_mut().unwrap().extend(own.as_object().unwrap().clone());
+        row
+    };
+    more["ACL_TABLE|T"] = with(json!({"type": "L3", "ports": ["Ethernet0"]}), table);
+    more["ACL_RULE|T|r"] = with(json!({"PRIORITY": "9", "PACKET_ACTION": "DROP"}), rule);
+    sonic(json!({}), more)
+}
+
+#[test]
+fn a_sonic_rule_that_orchagent_may_refuse_is_in_doubt() {
+    let (ssh, none) = (json!({"L4_DST_PORT": "22"}), || json!({}));
+    let probe = "s:Ethernet0 10.2.0.1 proto=6 dport=22";
+    let own_type = |matches: &str, actions: &str| json!({"ACL_TABLE_TYPE|MIRRORING": {"MATCHES": matches, "ACTIONS": actions, "BIND_POINTS": "PORT"}});
+    let of_own_type = || json!({"type": "MIRRORING"});
+    let status = |it: &str| json!({"ACL_RULE_TABLE|T|r": {"status": it}});
+    let (denied, passed) = ("denied s", "delivered s:Ethernet4");
+    for (table, rule, more, wanted) in [
+        (none(), ssh.clone(), none(), denied),
+        (none(), json!({"L4_DST_PORT": "026"}), none(), denied),
+        (none(), json!({"L4_DST_PORT": "022"}), none(), passed),
+        (none(), none(), none(), passed),
+        (none(), json!({"L4_DST_PORT": "22", "PRIORITY": "high"}), none(), passed),
+        (none(), json!({"L4_DST_PORT": "22/0xffff"}), none(), "unknown"),
+        (none(), json!({"DSCP": "0"}), none(), "unknown"),
+        (none(), json!({"DSCP": "0"}), status("Active"), denied),
+        (none(), ssh.clone(), status("Inactive"), passed),
+        (none(), ssh.clone(), status("Pending creation"), "unknown"),
+        (none(), json!({"IN_PORTS": "Ethernet0"}), none(), "unknown"),
+        (none(), json!({"NEXT_HEADER": "6"}), none(), "unknown"),
+        (none(), json!({"DST_IP": "10.2.0.0/255.255.0.0"}), none(), "unknown"),
+        (none(), json!({"IP_PROTOCOL": "6", "TCP_FLAGS": "0x02/0x12"}), none(), denied),
+        (none(), json!({"IP_PROTOCOL": "6", "TCP_FLAGS": "0x02/0xff"}), none(), "unknown"),
+        (none(), json!({"L4_DST_PORT": "22", "MIRROR_ACTION": "m"}), none(), "unknown"),
+        (json!({"type": "L3V6"}), json!({"DST_IP": "10.2.0.0/16"}), none(), "unknown"),
+        (json!({"type": "l3"}), ssh.clone(), none(), "unknown"),
+        (json!({"type": "L3V4V6"}), ssh.clone(), none(), "unknown"),
+        (json!({"type": "MIRROR"}), ssh.clone(), none(), "unknown"),
+        (json!({"type": "CTRLPLANE"}), ssh.clone(), none(), passed),
+        (json!({"stage": "in"}), ssh.clone(), none(), "unknown"),
+        (json!({"description": "x"}), ssh.clone(), none(), "unknown"),
+        (json!({"ports": ["Ethernet0", "Ethernet8"]}), ssh.clone(), none(), "unknown"),
+        (
+            json!({"stage": "egress", "ports": ["Ethernet4"]}),
+            ssh.clone(),
+            none(),
+            "denied s:Ethernet4",
+        ),
+        (
+            json!({"stage": "egress", "ports": ["Ethernet4"]}),
+            json!({"L4_DST_PORT_RANGE": "20-23"}),
+            none(),
+            "unknown",
+        ),
+        (of_own_type(), ssh.clone(), own_type("L4_DST_PORT", "PACKET_ACTION,COUNTER"), denied),
+        (of_own_type(), ssh.clone(), own_type("SRC_IP", ""), "unknown"),
+        (of_own_type(), ssh.clone(), own_type("L4_DST_PORT", "REDIRECT_ACTION"), "unknown"),
+        (
+            of_own_type(),
+            json!({"IN_PORTS": "Ethernet0,PortChannel1"}),
+            own_type("IN_PORTS", ""),
+            "unknown",
+        ),
+    ] {
+        println!("{table} {rule} {more}");
+        sonic_acl(table, rule, more).expect(&[(probe, wanted)]);
+    }
+}
+
+#[test]
+fn a_sonic_trunks_acl_acts_on_each_of_its_vlans() {
+    let vlans = json!({
+        "VLAN_TABLE:Vlan1": {}, "VLAN_TABLE:Vlan2": {},
+        "VLAN_MEMBER_TABLE:Vlan1:Ethernet0": {}, "VLAN_MEMBER_TABLE:Vlan2:Ethernet0": {}});
+    let acl = json!({
+        "ACL_TABLE|T": {"type": "L3", "ports": ["Ethernet0"]},
+        "ACL_RULE|T|r": {"PRIORITY": "1", "PACKET_ACTION": "DROP", "ETHER_TYPE": "2048"}});
+    sonic(vlans, acl).expect(&[("s:Vlan1 10.2.0.1", "denied s"), ("s:Vlan2 10.2.0.1", "denied s")]);
+}
+
+#[test]
+fn sonic_holds_back_a_route_with_no_neighbour_and_may_turn_a_family_off() {
+    let route = |ip: &str| json!({"nexthop": ip, "ifname": "Ethernet0"});
+    let more = json!({
+        "NEIGH_TABLE:Ethernet0:10.0.0.1": {},
+        "ROUTE_TABLE:10.1.0.0/16": route("10.0.0.1"), "ROUTE_TABLE:10.2.0.0/16": route("10.0.0.9"),
+        "VRF_TABLE:VrfA": {"v4": "false"}, "INTF_TABLE:Ethernet12": {"vrf_name": "VrfA"},
+        "ROUTE_TABLE:VrfA:10.1.0.0/16": route("10.0.0.1")});
+    sonic(more, json!({"DEVICE_METADATA": {"localhost": {}}})).expect(&[
+        ("s 10.1.0.1", "delivered s:Ethernet0"),
+        ("s 10.2.0.1", "unknown"),
+        ("s:Ethernet12 10.1.0.1 vrf=VrfA", "discard s"),
+    ]);
+}
