@@ -53,7 +53,7 @@ fn variables_read(device: &Device) -> BTreeSet<Name> {
     device.policy.visit(|rule| {
         cases.extend(&rule.cases);
         for step in &rule.steps {
-            if let Step::Assign { value: Value::Of(source), .. } = step {
+            if let Step::Assign { value: Value::Of(source) | Value::Moved(source, _), .. } = step {
                 read.insert(source.clone());
             }
         }

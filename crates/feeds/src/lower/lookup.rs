@@ -10,6 +10,7 @@ use hopcheck_model::{Family, Match, Name, Prefix, VrfId};
 use super::Surroundings;
 use super::fib::{Effect, Entry, Exits, Fib, Fibs, SELECTIVE};
 use crate::device::{Device, ReversePath, RouteRule, RuleAction, host};
+use crate::policy::ranges::holds;
 use crate::policy::{Case, Rule, Step, both};
 
 /// The variable that holds a packet's place in [`Lookup::choices`].
@@ -213,11 +214,13 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
         let routes =
             fib.routes.iter().filter(|it| !own.contains(it.0)).map(|(&src, it)| (src, passing(it)));
         let mut rules = Vec::new();
-        if !fibs.rules(Family::V4).iter().all(RouteRule::is_for_all) || !fib.selective.is_empty() {
-            let why = "policy routing decides where the source's route leads";
-            rules
-                .extend([Rule::new(ID, Case::maybe(why), deny()), Rule::always(ID, [Step::Break])]);
-        }
+        // The kernel may look the source up with the packet's mark, so a rule for a mark counts only then.
+        let selective = fibs.rules(Family::V4).iter().filter(|it| !it.is_for_all());
+        let mut steered = Vec::from_iter(selective.flat_map(marked_packets));
+        steered.extend((!fib.selective.is_empty()).then(Case::default));
+        let why = "policy routing decides where the source's route leads";
+        let unsure = Step::Block(vec![Rule::new(ID, Case::maybe(why), deny())]);
+        rules.push(Rule { id: ID.into(), cases: steered, steps: vec![unsure, Step::Break] });
         for (src, ports) in longest_first(routes, Some(BTreeSet::new())) {
             let from = [Case::from(Match { src: Some(src.into()), ..Match::ANY })];
             let passed =
@@ -240,4 +243,16 @@ pub(super) fn reverse_path_rules(device: &Device, fibs: &Fibs, around: &Surround
         all.push(Rule { id: ID.into(), cases, steps: vec![Step::Block(rules)] });
     }
     all
+}
+
+/// Those that have the marks that a rule asks for, which is all of them if it may take one with none.
+fn marked_packets(rule: &RouteRule) -> Vec<Case> {
+    let marks = |case: &Case| Case { tests: case.tests.clone(), ..Case::default() };
+    let is_for_marks = |case: &Case| case.tests.iter().any(|it| !holds(&it.ranges, 0));
+    match &rule.selects {
+        Some(cases) if !rule.is_inverted && cases.iter().all(is_for_marks) => {
+            cases.iter().map(marks).collect()
+        }
+        _ => vec![Case::default()],
+    }
 }

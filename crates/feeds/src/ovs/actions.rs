@@ -85,6 +85,7 @@ fn is_harmless(action: &str) -> bool {
     let written = action.rsplit_once("->").map(|it| it.1.split('[').next().unwrap_or_default());
     match verb(action).0 {
         "set_field" | "load" | "move" => written.is_some_and(|it| FRAME_FIELDS.contains(&it)),
+        "learn" if action.contains("result_dst") => false,
         verb => HARMLESS.contains(&verb),
     }
 }
@@ -203,41 +204,52 @@ fn sent_by(id: &str, switch: &Switch, is_shared: bool, depth: usize) -> Result<S
     Ok((ports, selects))
 }
 
-/// An action that writes a constant into a register or a field of the header.
+/// A field's name as a match has it, and what is in its brackets.
+fn field_and_bits(text: &str) -> (String, &str) {
+    let (field, bits) = text
+        .split_once('[')
+        .map_or((text, ""), |(field, bits)| (field, bits.trim_end_matches(']')));
+    let name = field.to_lowercase();
+    let prefixes = ["nxm_nx_", "nxm_of_", "oxm_of_pkt_", "oxm_of_"];
+    let name = prefixes.iter().find_map(|it| name.strip_prefix(it)).unwrap_or(&name);
+    (if field.starts_with("OXM_OF_PKT_REG") { format!("x{name}") } else { name.to_owned() }, bits)
+}
+
+/// As [`register`], for some of a register's bits.
+fn register_bits(text: &str) -> Option<(Name, u32, u128)> {
+    let (name, bits) = field_and_bits(text);
+    let (variable, shift, width) = register(&name)?;
+    let (first, last) = match bits.split_once("..").unwrap_or((bits, bits)) {
+        ("", _) => (0, 127),
+        (first, last) => (first.parse().ok()?, last.parse().ok()?),
+    };
+    let mask = width & u128::MAX.checked_shl(first)? & u128::MAX >> 127u32.checked_sub(last)?;
+    (mask != 0).then(|| (variable, shift + first, mask << shift))
+}
+
+/// An action that writes a register, or a constant into a field of the header.
 fn write(action: &str) -> Option<Step> {
     let (value, field) = match verb(action) {
-        ("set_field" | "load", rest) => rest.split_once("->")?,
+        ("set_field" | "load" | "move", rest) => rest.split_once("->")?,
         ("write_metadata", value) => (value, "metadata"),
         (verb, value) => (value, verb.strip_prefix("mod_")?),
     };
-    let (field, bits) = field
-        .split_once('[')
-        .map_or((field, ""), |(field, bits)| (field, bits.trim_end_matches(']')));
-    let name = field.to_lowercase();
-    let name = ["nxm_nx_", "nxm_of_", "oxm_of_pkt_", "oxm_of_"]
-        .iter()
-        .find_map(|it| name.strip_prefix(it))
-        .unwrap_or(&name);
-    let name =
-        if field.starts_with("OXM_OF_PKT_REG") { format!("x{name}") } else { name.to_owned() };
-    if let Some((variable, shift, mut mask)) = register(&name).filter(|_| !name.starts_with("ct_"))
+    if let Some((variable, first, mask)) =
+        register_bits(field).filter(|it| !it.0.starts_with("ct_"))
     {
-        let (value, own_mask) =
-            value.split_once('/').map_or((value, None), |(value, mask)| (value, Some(mask)));
-        let mut value = number(value)?;
-        mask &= own_mask.map_or(Some(u128::MAX), number)?;
-        if !bits.is_empty() {
-            let (first, last) = bits.split_once("..").unwrap_or((bits, bits));
-            let (first, last): (u32, u32) = (first.parse().ok()?, last.parse().ok()?);
-            mask &= u128::MAX.checked_shl(first)? & u128::MAX >> 127u32.checked_sub(last)?;
-            value <<= first;
-        }
-        return Some(Step::Assign {
-            variable,
-            mask: mask << shift,
-            value: Value::Constant(value << shift),
-        });
+        let (mask, value) = match (verb(action).0, value.split_once('/')) {
+            ("move", _) => match register_bits(value) {
+                Some((source, from, _)) => (mask, Value::Moved(source, (128 + first - from) % 128)),
+                None => (mask, Value::Unknown),
+            },
+            (_, Some((value, own))) => {
+                (mask & number(own)? << first, Value::Constant(number(value)? << first))
+            }
+            (_, None) => (mask, Value::Constant(number(value)? << first)),
+        };
+        return Some(Step::Assign { variable, mask, value });
     }
+    let (name, bits) = field_and_bits(field);
     bits.is_empty().then_some(())?;
     let v4 = || Some(IpAddr::from(Ipv4Addr::from(u32::try_from(number(value)?).ok()?)));
     let (address, port) = (value.parse().ok(), number(value).and_then(|it| u16::try_from(it).ok()));

@@ -115,6 +115,12 @@ fn select(field: &str, value: &str, switch: &Switch) -> Option<Vec<Case>> {
             _ => Vec::new(),
         },
         "eth" => vec![Case::default()],
+        // No host sends from a group's address.
+        "dl_src" | "eth_src" => match (number(&format!("0x{}", value.get(..2)?))? & 1, value) {
+            (1, _) => Vec::new(),
+            (_, "00:00:00:00:00:00/01:00:00:00:00:00") => vec![Case::default()],
+            _ => return None,
+        },
         "nw_src" | "ip_src" | "ipv6_src" => {
             vec![Match { src: Some(value.parse().ok()?), ..Match::ANY }.into()]
         }

@@ -83,6 +83,8 @@ pub enum Step {
 pub enum Value {
     Constant(u128),
     Of(Name),
+    /// Another's bits, rotated left by so many places.
+    Moved(Name, u32),
     Unknown,
 }
 

@@ -104,6 +104,10 @@ impl Packet {
         let (old, new) = match value {
             Value::Constant(value) => (of(variable), (*value, 0)),
             Value::Of(other) => (of(variable), of(other)),
+            Value::Moved(other, places) => {
+                let (known, unknown) = of(other);
+                (of(variable), (known.rotate_left(*places), unknown.rotate_left(*places)))
+            }
             Value::Unknown => (of(variable), (0, u128::MAX)),
         };
         match (old.0 & !mask | new.0 & mask, old.1 & !mask | new.1 & mask) {

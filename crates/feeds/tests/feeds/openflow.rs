@@ -59,3 +59,19 @@ fn a_port_that_is_up_may_not_be_live_and_the_local_one_may_be_down() {
     switch(" ip actions=group:1\n ipv6 actions=LOCAL", groups)
         .expect(&[("s:a 10.0.0.1", "delivered s:c"), ("s:a fd00::1", "discard s")]);
 }
+
+#[test]
+fn bits_move_between_registers_and_no_source_is_a_group() {
+    let flows = " priority=9,dl_src=01:00:00:00:00:00/01:00:00:00:00:00 actions=drop
+ priority=5,tcp actions=load:0x5->NXM_NX_REG3[4..7],resubmit(,1)
+ priority=5,udp actions=move:NXM_OF_IP_SRC[]->NXM_NX_REG3[],resubmit(,1)
+ priority=1 actions=resubmit(,1)
+ table=1, actions=move:NXM_NX_REG3[5..6]->NXM_NX_REG4[0..1],resubmit(,2)
+ table=2, priority=9,reg4=0x2 actions=output:3
+ table=2, priority=1 actions=output:2";
+    switch(flows, "").expect(&[
+        ("s:a 10.0.0.1 proto=6", "delivered s:c"),
+        ("s:a 10.0.0.1 proto=17", "unknown"),
+        ("s:a 10.0.0.1", "delivered s:b"),
+    ]);
+}

@@ -162,7 +162,7 @@ fn flow(draw: &mut Draw, table: usize) -> String {
     }
     let later = format!("<{}|{}>", table + 1, 3);
     let write = format!(
-        "<||||load:1TOreg0[],|set_field:2/2TOreg1,|load:1TONXM_NX_REG1[1],|set_field:1TOmetadata,|set_field:{address}TO{field}_<dst|src>,|mod_nw_tos:184,|dec_ttl,|mod_dl_src:02:00:00:00:00:09,>"
+        "<||||load:1TOreg0[],|set_field:2/2TOreg1,|load:1TONXM_NX_REG1[1],|set_field:1TOmetadata,|move:reg1[1]TOreg0[0],|move:reg0[0..1]TOmetadata[0..1],|set_field:{address}TO{field}_<dst|src>,|mod_nw_tos:184,|dec_ttl,|mod_dl_src:02:00:00:00:00:09,>"
     );
     let last = match draw.below(40) {
         0..14 if table < 3 => format!("<goto_table:{later}|resubmit(,{later})>"),
