@@ -10,7 +10,6 @@ use std::net::IpAddr;
 use hopcheck_model::{Action, Family, Fields, Interval, Masked, Match, Name, Rewrite};
 
 use super::list::{Doubt, Entry};
-use super::ranges::holds;
 use super::{Case, Condition, Field, Rule, Step, Value};
 
 pub const MOST_ENTRIES: usize = 200_000;
@@ -105,6 +104,10 @@ impl Packet {
         let (old, new) = match value {
             Value::Constant(value) => (of(variable), (*value, 0)),
             Value::Of(other) => (of(variable), of(other)),
+            Value::Moved(other, places) => {
+                let (known, unknown) = of(other);
+                (of(variable), (known.rotate_left(*places), unknown.rotate_left(*places)))
+            }
             Value::Unknown => (of(variable), (0, u128::MAX)),
         };
         match (old.0 & !mask | new.0 & mask, old.1 & !mask | new.1 & mask) {
@@ -205,15 +208,11 @@ impl Walk<'_> {
         for test in &case.tests {
             let (value, unknown) =
                 packet.variables.get(&test.variable).copied().unwrap_or_default();
-            match unknown & test.mask {
-                0 => holds(&test.ranges, value & test.mask).then_some(())?,
-                _ => {
-                    why = why.or_else(|| {
-                        Some(
-                            format!("it reads the {}, which isn't known there", test.variable)
-                                .into(),
-                        )
-                    })
+            match test.passes(value, unknown) {
+                Some(passes) => passes.then_some(())?,
+                None => {
+                    let own = || format!("it reads the {}, which isn't known there", test.variable);
+                    why = why.or_else(|| Some(own().into()))
                 }
             }
         }
