@@ -62,14 +62,16 @@ impl Changed {
                 || own.live.minus(&own.denied).meets(&other.denied)
                 || is_moved(&own.live)
         };
-        if rewrites
+        // An end by a port may be denied to some headers, and the same end by an action is not.
+        let is_unlike = rewrites || hops.before.does != hops.after.does;
+        if is_unlike
             || !hops.before.ends.contains(hops.after.ends)
             || exceeds(legs.after, legs.before)
         {
             self.gaining.push(id);
         }
         let lost_ends = hops.before.ends - hops.after.ends;
-        if rewrites || lost_ends.contains(Ends::DELIVERED) || exceeds(legs.before, legs.after) {
+        if is_unlike || lost_ends.contains(Ends::DELIVERED) || exceeds(legs.before, legs.after) {
             self.losing.push(id);
         }
     }

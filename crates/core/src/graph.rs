@@ -291,9 +291,12 @@ impl<'a> Graph<'a> {
             found
         };
         let may_override = || unbound.clone().any(|list| any(list, acting_shelves(packet), false));
+        let may_be_overridden =
+            || switch.is_touched && unbound.clone().any(|list| any(list, &Shelf::ALL, true));
         !bound.clone().any(|list| {
             any(list, &[Shelf::Steer, Shelf::Closed], false)
                 || switch.is_touched && any(list, &Shelf::ALL, true)
+                || may_be_overridden() && any(list, denying_shelves(packet), false)
                 || list.has(Shelf::Permit) && may_override() && any(list, &[Shelf::Permit], false)
         })
     }

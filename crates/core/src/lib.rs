@@ -15,7 +15,7 @@
 //! | `argument` | what the answer "no" rests on |
 //! | `exceptions`, `longer` | the filters and the longer prefixes that may break that argument |
 //! | `search`, `pick` | the recursion, and real headers |
-//! | `witness` | a finding's paths |
+//! | `witness`, `verdict` | a finding's paths; a witness for each kind, and `expect` |
 
 mod argument;
 mod changed;
@@ -31,8 +31,10 @@ mod reach;
 mod search;
 mod suspect;
 mod upstream;
+mod verdict;
 mod witness;
 
 pub use kinds::{KINDS, Kinds};
 pub use search::{Core, Counts, Query};
 pub use suspect::{Bounds, Site, Suspect};
+pub use verdict::Question;

@@ -29,7 +29,8 @@ pub(crate) fn upstream(
     let mut queue: Vec<(NodeId, Option<(usize, PortId)>)> = Vec::new();
     let mut met: SmallVec<[_; 8]> = seeds.iter().map(|&seed| (seed, None)).collect();
     for place in 0.. {
-        for (node, onward) in met.drain(..).filter(|it| seen.insert(it.0)) {
+        // For some headers a seed is unchanged, and only leads to another.
+        for (node, onward) in met.drain(..).filter(|it| it.1.is_none() || seen.insert(it.0)) {
             match turn(reach, argument, node, onward.is_none()) {
                 Turn::Stop => {}
                 Turn::GoOn => queue.push((node, onward)),

@@ -105,6 +105,7 @@ pub struct Actions {
     groups: HashMap<Name, ActionId>,
     rewrites: HashMap<Arc<Rewrite>, ActionId>,
     spellings: HashMap<ActionId, Spelling>,
+    references: usize,
 }
 
 impl Default for Actions {
@@ -112,7 +113,7 @@ impl Default for Actions {
         let fixed = [Does::Nothing, Does::Deliver, Does::Deny, Does::Discard, Does::Permit];
         let acts = fixed.map(|does| Act { does, references: 1, ..Act::default() });
         let (by_ports, groups, rewrites, spellings) = Default::default();
-        Self { acts: Vec::from(acts).into(), by_ports, groups, rewrites, spellings }
+        Self { acts: Vec::from(acts).into(), by_ports, groups, rewrites, spellings, references: 0 }
     }
 }
 
@@ -129,6 +130,11 @@ impl Actions {
     /// Apart from those that every switch has.
     pub fn count(&self) -> usize {
         self.acts.len() - ActionId::PERMIT.index() - 1
+    }
+
+    /// About how many rules and ghosts the switch has.
+    pub fn rule_count(&self) -> usize {
+        self.references
     }
 
     /// All but [`ActionId::GHOST`].
@@ -238,6 +244,7 @@ impl Actions {
     #[inline]
     pub(crate) fn hold(&mut self, id: ActionId) {
         self.acts[id.0].references += 1;
+        self.references += 1;
     }
 
     /// Says whether the action's list of users should now be [weeded](Self::keep_users).
@@ -262,6 +269,7 @@ impl Actions {
 
     pub(crate) fn release(&mut self, id: ActionId) {
         self.acts[id.0].references -= 1;
+        self.references -= 1;
         if self.acts[id.0].references > 0 {
             return;
         }

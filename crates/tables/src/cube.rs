@@ -181,6 +181,43 @@ impl Cube {
         })
     }
 
+    /// Disjoint cubes that make up its headers outside another. If it leaves the VRF open, the other must too.
+    pub fn minus(&self, hole: &Self) -> Vec<Self> {
+        let Some(common) = self.and(hole) else { return vec![*self] };
+        let (mut parts, mut rest) = (Vec::new(), Self { families: common.families, ..*self });
+        let families = self.families & !common.families;
+        parts.extend((families != 0).then_some(Self { families, ..*self }));
+        for (field, inner) in common.ranges.into_iter().enumerate() {
+            let own = rest.ranges[field];
+            let below =
+                (own.first < inner.first).then(|| Interval::new(own.first, inner.first - 1));
+            let above = (inner.last < own.last).then(|| Interval::new(inner.last + 1, own.last));
+            for range in below.into_iter().chain(above) {
+                rest.ranges[field] = range;
+                parts.push(rest);
+            }
+            rest.ranges[field] = inner;
+        }
+        for bit in (0..128).rev().map(|place| 1u128 << place) {
+            if common.dst_mask & !rest.dst_mask & bit != 0 {
+                rest.dst_mask |= bit;
+                parts.push(Self { dst: rest.dst | !common.dst & bit, ..rest });
+                rest.dst |= common.dst & bit;
+            }
+            if common.src_mask & !rest.src_mask & bit != 0 {
+                rest.src_mask |= bit;
+                parts.push(Self { src: rest.src | !common.src & bit, ..rest });
+                rest.src |= common.src & bit;
+            }
+        }
+        parts
+    }
+
+    /// The same limits on every field but the VRF and `dst`.
+    pub fn for_any_dst(&self) -> Self {
+        Self { vrf: ANY_VRF, dst: 0, dst_mask: 0, ..*self }
+    }
+
     /// The least cube that holds both.
     pub fn hull(&self, other: &Self) -> Self {
         let families = self.families | other.families;

@@ -99,6 +99,11 @@ impl Switch {
         }
     }
 
+    /// Whether the open step has written to its [`Wiring`].
+    pub fn is_rewired(&self) -> bool {
+        self.old_wiring.is_some()
+    }
+
     pub fn port_name(&self, port: PortId) -> &Name {
         &self.names[port as usize]
     }

@@ -1,0 +1,39 @@
+//! Which denies can make paths differ.
+//!
+//! A deny that only entries meet comes before any fork. One inside the [`Fence`] denies early what
+//! every exit would. The other denies are *loud*, and the ACLs that have them are sorted into
+//! [`Zones`] of those that mean the same.
+
+mod colours;
+mod fence;
+mod sieve;
+mod zones;
+
+use hopcheck_tables::Tables;
+
+pub(crate) use colours::{Colour, Colours};
+pub(crate) use fence::Fence;
+pub(crate) use sieve::{Gate, Sieve, differences};
+pub(crate) use zones::Zones;
+
+use crate::Limits;
+use crate::marks::Marks;
+
+pub(crate) struct Acls {
+    pub fence: Fence,
+    pub zones: Zones,
+    pub colours: Colours,
+}
+
+impl Acls {
+    pub fn new(
+        tables: &mut Tables,
+        marks: &mut Marks,
+        limits: &Limits,
+        has_short_zones: bool,
+    ) -> Self {
+        let fence = Fence::new(tables, limits);
+        let zones = Zones::new(tables, marks, (&fence, limits), has_short_zones);
+        Self { fence, zones, colours: Colours::new(limits.zones_in_a_colour) }
+    }
+}

@@ -1,0 +1,179 @@
+//! Compares ACLs by what they deny, however they are written.
+
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{
+    Budget, Cube, PortId, PortMask, Probe, Shelf, Signature, Spent, Switch, Tables, header_outside,
+};
+use smallvec::SmallVec;
+
+/// The filters of one stage that bind a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Gate {
+    pub switch: SwitchId,
+    pub stage: Stage,
+    pub port: PortId,
+}
+
+impl Gate {
+    /// Sorts ports into those that the same lists bind, counting only the lists that `matters`.
+    pub fn classes(
+        switch: &Switch,
+        stage: Stage,
+        ports: &PortMask,
+        mut matters: impl FnMut(&hopcheck_tables::List) -> bool,
+    ) -> SmallVec<[PortMask; 2]> {
+        let mut classes =
+            SmallVec::<[PortMask; 2]>::from_iter((!ports.is_empty()).then(|| ports.clone()));
+        for list in switch.filters.lists(stage) {
+            let cuts = |own: &&PortMask| own.meets(ports) && !ports.is_within(own);
+            if let Some(own) = list.ports.as_ref().filter(cuts).filter(|_| matters(list)) {
+                let halves = classes.iter().flat_map(|class| [class.and(own), class.minus(own)]);
+                classes = halves.filter(|half| !half.is_empty()).collect();
+            }
+        }
+        classes
+    }
+}
+
+/// The entries of a gate that overlap some cube after the step, in the order in which they act.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Sieve {
+    /// Each with whether it denies. A filter that forwards counts as a permit.
+    entries: Vec<(Cube, bool)>,
+    signatures: Vec<Signature>,
+}
+
+impl Sieve {
+    /// `denies` are the shelves whose denies count.
+    pub fn of(tables: &Tables, gate: Gate, probe: &Probe, denies: &[Shelf]) -> Self {
+        let filters = &tables.switch(gate.switch).filters;
+        let mut found = Vec::new();
+        for (shelves, is_deny) in
+            [(denies, true), (&[Shelf::Permit, Shelf::Steer, Shelf::Closed], false)]
+        {
+            for list in filters.lists(gate.stage).filter(|list| list.binds(Some(gate.port))) {
+                for &shelf in shelves {
+                    filters.overlapping((list, shelf), probe, |slot, cube| {
+                        let entry = filters.entry(slot);
+                        found.extend(entry.exists.after.then_some((entry, *cube, is_deny)));
+                    });
+                }
+            }
+            if found.is_empty() {
+                return Self::default();
+            }
+        }
+        found.sort_unstable_by(|a, b| a.0.rank().cmp(&b.0.rank()));
+        let covering = found.iter().position(|it| it.1.covers(&probe.cube));
+        found.truncate(covering.map_or(found.len(), |place| place + 1));
+        while found.pop_if(|it| !it.2).is_some() {}
+        found.into_iter().map(|it| (it.1, it.2)).collect()
+    }
+
+    pub fn entries(&self) -> &[(Cube, bool)] {
+        &self.entries
+    }
+
+    pub fn denies(&self) -> impl Iterator<Item = &Cube> {
+        self.entries.iter().filter(|it| it.1).map(|it| &it.0)
+    }
+
+    /// The places below `end` of the entries that overlap a cube.
+    fn overlapping(&self, probe: &Probe, end: usize, mut visit: impl FnMut(usize)) {
+        let look = |place: usize| {
+            if self.entries[place].0.overlaps(&probe.cube) {
+                visit(place);
+            }
+        };
+        Signature::scan(&self.signatures[..end], |it| it.may_overlap(probe.signature), look);
+    }
+}
+
+impl FromIterator<(Cube, bool)> for Sieve {
+    fn from_iter<I: IntoIterator<Item = (Cube, bool)>>(entries: I) -> Self {
+        let entries: Vec<_> = entries.into_iter().collect();
+        Self { signatures: entries.iter().map(|it| Signature::of(&it.0)).collect(), entries }
+    }
+}
+
+/// That an entry of a sieve acts, or with its length that none does.
+type Choice<'a> = (&'a Sieve, usize);
+
+struct Comparison<'a> {
+    outside: &'a [Cube],
+    budget: Budget,
+    found: Vec<Cube>,
+}
+
+impl Comparison<'_> {
+    /// Finds the parts of a cube on which the choices hold, and the other sieves permit.
+    fn permitted<'s>(
+        &mut self,
+        cube: Cube,
+        choices: &mut Vec<Choice<'s>>,
+        others: &[&'s Sieve],
+    ) -> Result<(), Spent> {
+        let probe = Probe::from(cube);
+        let Some((&sieve, others)) = others.split_first() else {
+            let mut holes: Vec<Cube> =
+                self.outside.iter().filter(|it| it.overlaps(&cube)).copied().collect();
+            for &(sieve, chosen) in choices.iter() {
+                let denies = sieve.entries.get(chosen).is_some_and(|it| it.1);
+                let unlike = |place: usize| {
+                    holes.extend(
+                        Some(sieve.entries[place]).filter(|it| it.1 != denies).map(|it| it.0),
+                    )
+                };
+                sieve.overlapping(&probe, chosen, unlike);
+            }
+            self.found.extend(header_outside(&cube, &mut holes, &mut self.budget)?.map(|_| cube));
+            return Ok(());
+        };
+        let mut places = Vec::new();
+        sieve.overlapping(&probe, sieve.entries.len(), |place| places.push(place));
+        let covering = places.iter().position(|&place| sieve.entries[place].0.covers(&cube));
+        places.truncate(covering.map_or(places.len(), |place| place + 1));
+        let permits = places.into_iter().filter(|&place| !sieve.entries[place].1);
+        for place in permits.chain(covering.is_none().then_some(sieve.entries.len())) {
+            let own = sieve.entries.get(place).map_or(Some(cube), |it| it.0.and(&cube));
+            choices.push((sieve, place));
+            self.permitted(own.expect("they overlap"), choices, others)?;
+            choices.pop();
+        }
+        Ok(())
+    }
+}
+
+/// Cubes that hold all the headers of `within`, outside some others, that a packet can pass all the
+/// sieves of one side with and not all those of the other. It stops once it has more than `most`.
+pub(crate) fn differences(
+    sides: [&[&Sieve]; 2],
+    (within, outside): (&Cube, &[Cube]),
+    (work, most): (u64, usize),
+) -> Vec<Cube> {
+    let mut comparison = Comparison { outside, budget: Budget(0), found: Vec::new() };
+    for [own, others] in [sides, [sides[1], sides[0]]] {
+        for &sieve in own.iter().filter(|sieve| !others.contains(sieve)) {
+            for (place, _) in sieve.entries.iter().enumerate().filter(|it| it.1.1) {
+                let Some(cube) = sieve.entries[place].0.and(within) else { continue };
+                let known = comparison.found.len();
+                comparison.budget = Budget(
+                    work * (1 + others.iter().map(|it| it.entries.len() as u64 / 64).sum::<u64>()),
+                );
+                if comparison.permitted(cube, &mut vec![(sieve, place)], others).is_err() {
+                    comparison.found.truncate(known);
+                    comparison.found.push(cube);
+                }
+                // The other side's last word takes in what its permits do.
+                if comparison.found[known..].contains(&cube) {
+                    comparison.found.truncate(known);
+                    comparison.found.push(cube);
+                }
+                if comparison.found.len() > most {
+                    return comparison.found;
+                }
+            }
+        }
+    }
+    comparison.found
+}

@@ -1,0 +1,125 @@
+//! Marks the filters that take packets out of a closed flow, or away from a layer's own filter.
+
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{ActionId, Entry, Probe, Shelf, Side, Slot};
+use smallvec::SmallVec;
+
+use super::closed::key;
+use super::{FilterId, FlowProver};
+use crate::marks::{Flaws, Mark, MarkList, Owner};
+
+impl FlowProver<'_, '_> {
+    fn may_have_breaches(&self, id: SwitchId) -> bool {
+        self.prover.tables.switch(id).filters.count(Stage::In, Shelf::Closed) > 0
+            || self.prover.routes.steers.has_any_at(id)
+    }
+
+    /// The filters on some shelves that overlap one on a link, after the step.
+    fn rivals(
+        &self,
+        (id, slot): FilterId,
+        shelves: &[Shelf],
+        mut keep: impl FnMut(&Entry) -> bool,
+    ) -> SmallVec<[Slot; 4]> {
+        let switch = self.prover.tables.switch(id);
+        let (filters, mut rivals) = (&switch.filters, SmallVec::new());
+        let (links, probe) = (
+            filters.list_of(slot).bound(&switch.wiring(Side::After).links),
+            Probe::from(filters.cube(slot)),
+        );
+        for list in filters.lists(Stage::In).filter(|list| list.binds_any(&links)) {
+            for &shelf in shelves {
+                filters.overlapping((list, shelf), &probe, |other, _| {
+                    rivals.extend(
+                        (other != slot
+                            && filters.entry(other).exists.after
+                            && keep(filters.entry(other)))
+                        .then_some(other),
+                    );
+                });
+            }
+        }
+        rivals
+    }
+
+    /// Takes up an `in` filter that is no deny, and that came, went or changed shelves.
+    pub fn note_for_breaches(&mut self, filter @ (id, slot): FilterId) {
+        self.find_breaches(filter);
+        let entry = self.prover.tables.switch(id).filters.entry(slot);
+        if entry.action == ActionId::PERMIT
+            || !self.may_have_breaches(id) && !self.flows.has_breaches(id)
+        {
+            return;
+        }
+        let shelves = [Shelf::Permit, Shelf::Steer, Shelf::Closed];
+        let shelves = &shelves[..if entry.shelf == Shelf::Closed
+            || self.flows.has_breaches(id)
+            || self.prover.routes.steers.has(id, slot)
+        {
+            3
+        } else {
+            0
+        }];
+        let is_above = |other: &Entry| {
+            other.is_above(entry)
+                && (other.shelf != Shelf::Closed || other.priority == entry.priority)
+        };
+        self.rivals(filter, shelves, is_above)
+            .into_iter()
+            .for_each(|other| self.find_breaches((id, other)));
+    }
+
+    /// The closed filters that one overrides, and if it is a permit the layers' filters too.
+    pub fn overridden(&self, filter @ (id, slot): FilterId) -> SmallVec<[Slot; 4]> {
+        let (tables, steers) = (&*self.prover.tables, &self.prover.routes.steers);
+        let entry = tables.switch(id).filters.entry(slot);
+        if !entry.exists.after || !self.may_have_breaches(id) {
+            return SmallVec::new();
+        }
+        let minds_steers =
+            entry.action == ActionId::PERMIT && steers.has_any_at(id) && !steers.has(id, slot);
+        let shelves = &[Shelf::Closed, Shelf::Steer][..1 + usize::from(minds_steers)];
+        let is_closed = entry.shelf == Shelf::Closed;
+        let mut lower = self.rivals(filter, shelves, |other| {
+            entry.is_above(other) && (!is_closed || other.priority == entry.priority)
+        });
+        let rank = |slot| {
+            let key = key(tables, (id, slot));
+            (&self.flows.flows[&key].name, key)
+        };
+        lower.retain(|&mut other| match tables.switch(id).filters.entry(other).shelf {
+            Shelf::Closed => !is_closed || rank(slot) > rank(other),
+            _ => steers.has(id, other),
+        });
+        lower
+    }
+
+    pub fn find_breaches(&mut self, filter @ (id, slot): FilterId) {
+        if !self.may_have_breaches(id) && !self.flows.has_breaches(id) {
+            return;
+        }
+        let (tables, lower) = (&*self.prover.tables, self.overridden(filter));
+        let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
+        let is_permit = switch.filters.entry(slot).action == ActionId::PERMIT;
+        let near = wiring
+            .links
+            .iter()
+            .filter(|_| !lower.is_empty())
+            .map(|link| wiring.peer(link).0)
+            .chain([id]);
+        let may_strand = { near }.any(|it| !tables.switch(it).wiring(Side::After).u_turns);
+        let flaws = Flaws::UPHILL
+            | Flaws::STUCK.when(is_permit || may_strand)
+            | Flaws::UNBOUNDED.when(may_strand);
+        let cubes = lower
+            .into_iter()
+            .filter_map(|other| switch.filters.cube(other).and(&switch.filters.cube(slot)));
+        let marks: MarkList =
+            cubes.map(|cube| (cube, Mark { switch: id, flaws, length: None })).collect();
+        let had = self.prover.marks.has(Owner::Breach(id, slot));
+        self.flows.breaches.resize(tables.switch_ids().len(), 0);
+        self.flows.breaches[id.index()] += u32::from(!marks.is_empty());
+        self.flows.breaches[id.index()] -= u32::from(had);
+        self.prover.marks.set(Owner::Breach(id, slot), &marks);
+    }
+}

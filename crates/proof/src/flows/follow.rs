@@ -1,0 +1,182 @@
+//! Checks that a filter leads downhill, with the right colour, in every class that it overlaps.
+
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{ActionId, Cube, Does, Label, LayerId, Probe, Shelf, Side};
+use smallvec::SmallVec;
+
+use super::{FilterId, FlowProver};
+use crate::acl::Colour;
+use crate::marks::{Flaws, Mark, MarkList, Owner};
+use crate::routes::{View, flag, follows, inner_members, is_exit, local_flaws};
+
+impl FlowProver<'_, '_> {
+    /// Marks what is wrong with a filter that forwards. Says whether nothing is.
+    pub(super) fn check(&mut self, filter @ (id, slot): FilterId) -> bool {
+        let switch = self.prover.tables.switch(id);
+        let (cube, entry, wiring) =
+            (switch.filters.cube(slot), switch.filters.entry(slot), switch.wiring(Side::After));
+        let (action, is_closed, list) =
+            (entry.action, entry.shelf == Shelf::Closed, switch.filters.list_of(slot));
+        let mut flaws = local_flaws(switch, action) - Flaws::QUIET;
+        let rewrites = Vec::from_iter(
+            flaws.contains(Flaws::REWRITE).then(|| switch.actions.rewrite(action).clone()),
+        );
+        let (exits, act) = (is_exit(switch, action), switch.actions.get(action));
+        let edges = (act.does == Does::Forward).then(|| act.ports.and(&wiring.edges));
+        flaws |= Flaws::LEAK.when(exits && self.prover.acls.fence.leaks(id, edges.as_ref()));
+        let is_for_entries = list.ports.is_some() && !list.binds_any(&wiring.links);
+        let goes_on = act.does == Does::Forward && act.ports.meets(&wiring.links);
+        let mut stranding = SmallVec::new();
+        if goes_on && !is_closed {
+            flaws |= self.follow(filter, &cube, &mut stranding);
+        } else if goes_on && self.may_strand(filter) {
+            flaws |= Flaws::STUCK | Flaws::UNBOUNDED;
+        }
+        let mark = |switch, flaws| (cube, Mark { switch, flaws, length: None });
+        let mut marks = MarkList::from_iter(
+            (!flaws.is_empty()).then(|| mark(id, flaws | Flaws::AT_ENTRIES.when(is_for_entries))),
+        );
+        stranding.sort_unstable();
+        stranding.dedup();
+        marks.extend(stranding.into_iter().map(|peer| mark(peer, Flaws::STUCK)));
+        self.prover.marks.set(Owner::Flow(id, slot), &marks);
+        self.prover.marks.set_rewrites(Owner::Flow(id, slot), &cube, &rewrites);
+        self.set_end(filter, (exits || is_closed && !goes_on).then_some(exits));
+        marks.is_empty()
+    }
+
+    /// A packet can come to a closed filter from a switch that it leads to only if that switch's is bound.
+    fn may_strand(&self, (id, slot): FilterId) -> bool {
+        let (tables, switch) = (&*self.prover.tables, self.prover.tables.switch(id));
+        let wiring = switch.wiring(Side::After);
+        let ports = switch.actions.get(switch.filters.entry(slot).action).ports.and(&wiring.links);
+        ports.iter().map(|port| wiring.peer(port)).any(|(peer, far)| {
+            let is_bound =
+                |(id, slot): FilterId| tables.switch(id).filters.list_of(slot).ports.is_some();
+            let next = self
+                .next_hop((id, slot), (peer, far))
+                .expect("a closed filter has its next")
+                .filter;
+            let (other, leads_back) = (
+                tables.switch(peer),
+                tables
+                    .switch(peer)
+                    .actions
+                    .get(tables.switch(peer).filters.entry(next.1).action)
+                    .ports
+                    .has(far),
+            );
+            !wiring.u_turns && is_bound(next) || !other.wiring(Side::After).u_turns && leads_back
+        })
+    }
+
+    fn follow(
+        &mut self,
+        filter: FilterId,
+        cube: &Cube,
+        stranding: &mut SmallVec<[SwitchId; 1]>,
+    ) -> Flaws {
+        let tables = &*self.prover.tables;
+        let dests = cube.dests(tables.layers.vrf_slots()).filter(|&it| tables.holds(it.into()));
+        let dests: SmallVec<[_; 2]> = dests.take(self.prover.limits.spaces + 1).collect();
+        if dests.len() > self.prover.limits.spaces {
+            return Flaws::ANYTHING;
+        }
+        let mut flaws = Flaws::empty();
+        for dest in dests {
+            let tables = &*self.prover.tables;
+            let over = tables.layers.over(dest);
+            let is_own = |&inner: &LayerId| {
+                tables.label(inner, filter.0) != Label::NONE
+                    && cube.overlaps(&tables.layers[inner].dest.into())
+            };
+            let inner: Vec<LayerId> = inner_members(tables, (dest, over), filter.0, false)
+                .into_iter()
+                .filter(is_own)
+                .collect();
+            for layer in [over].into_iter().chain(inner) {
+                flaws |= self.follow_in(layer, filter, stranding);
+            }
+        }
+        flaws
+    }
+
+    fn follow_in(
+        &mut self,
+        layer: LayerId,
+        (id, slot): FilterId,
+        stranding: &mut SmallVec<[SwitchId; 1]>,
+    ) -> Flaws {
+        let prover = &mut *self.prover;
+        for own in prover.tables.layers.chain(layer) {
+            prover.tables.layers.notes_mut(own).flags |= flag::RELIED_ON;
+        }
+        let action = prover.tables.switch(id).filters.entry(slot).action;
+        if !prover.routes.steers.has_any_at(id)
+            && follows(prover.tables, prover.marks, Some(layer), id, action)
+        {
+            return Flaws::empty();
+        }
+        prover.give_heights(layer, id, action);
+        let (view, switch) = (
+            View::new(prover.tables, &prover.routes.steers, Some(layer)),
+            prover.tables.switch(id),
+        );
+        let (list, wiring) = (switch.filters.list_of(slot), switch.wiring(Side::After));
+        let parts = view.parts(id);
+        let bound = parts
+            .iter()
+            .filter(|part| list.binds_any(part.links.as_ref().unwrap_or(&wiring.links)));
+        let required = bound.map(|part| part.label.height).min();
+        // An entry has no height, so a packet from one may be sent where it is turned straight back.
+        let onward = view.onward(
+            prover.acls,
+            id,
+            action,
+            parts[0].label.height.min(required.unwrap_or(u32::MAX)),
+        );
+        let is_uphill = required.is_some_and(|required| onward.highest >= Some(required));
+        let is_even = match required {
+            None if list.ports.is_some() => onward.is_even,
+            _ => view.fits_colour(prover.acls, id, &onward, Colour::of(parts[0].label)),
+        };
+        let ports = switch.actions.get(action).ports.and(&wiring.links);
+        let is_steep = is_uphill
+            || view.flags & flag::STEERS != 0
+            || onward.highest >= Some(parts[0].label.height);
+        let peers = ports.iter().filter(|_| is_steep).map(|port| wiring.peer(port).0);
+        stranding
+            .extend(peers.filter(|&peer| !prover.tables.switch(peer).wiring(Side::After).u_turns));
+        let is_stranded = required.is_some() && is_steep && !wiring.u_turns;
+        Flaws::UPHILL.when(is_uphill)
+            | Flaws::UNEVEN.when(!is_even)
+            | Flaws::STUCK.when(is_stranded)
+    }
+
+    /// Checks the filters that follow against the labels that have changed. Says whether there were any.
+    pub fn check_relabelled(&mut self) -> bool {
+        let mut places = std::mem::take(&mut self.prover.routes.relabelled);
+        let tables = &*self.prover.tables;
+        places.retain(|it| tables.switch(it.1).filters.count(Stage::In, Shelf::Steer) > 0);
+        places.sort_unstable();
+        places.dedup();
+        let mut stale = Vec::new();
+        for (layer, id) in places {
+            let (filters, probe) =
+                (&tables.switch(id).filters, Probe::from(Cube::from(tables.layers[layer].dest)));
+            filters.lists(Stage::In).for_each(|list| {
+                filters.overlapping((list, Shelf::Steer), &probe, |slot, _| stale.push((id, slot)))
+            });
+        }
+        stale.retain(|&(id, slot)| {
+            let entry = tables.switch(id).filters.entry(slot);
+            entry.exists.after
+                && entry.action != ActionId::PERMIT
+                && !self.prover.routes.steers.has(id, slot)
+        });
+        stale.sort_unstable();
+        stale.dedup();
+        stale.iter().for_each(|&filter| _ = self.check(filter));
+        !stale.is_empty()
+    }
+}

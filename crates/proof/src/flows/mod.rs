@@ -1,0 +1,79 @@
+//! The proof for filters that forward some of a prefix's headers, or some of all.
+//!
+//! Such a filter is sound in one of two ways. It *follows* if it leads downhill, with the right colour, in
+//! every class that it overlaps. It is *closed* if it leads only to filters of its own match and priority,
+//! and those come to an end. A packet that a closed filter takes never comes back to the routes, unless
+//! another rule overrides one on its way, which is marked as a breach.
+
+mod breach;
+mod closed;
+mod crossing;
+mod follow;
+
+use foldhash::HashMap;
+use hopcheck_model::{Name, SwitchId};
+use hopcheck_tables::{Shelf, Side, Slot, Tables};
+
+pub(crate) use crossing::is_on_the_way;
+
+use crate::index::Index;
+use crate::routes::Prover;
+
+pub(crate) type FilterId = (SwitchId, Slot);
+
+#[derive(Clone, Copy, Debug)]
+struct Hop {
+    filter: FilterId,
+    /// The length of the longest path from it, plus one. 0 if it isn't closed.
+    depth: u32,
+}
+
+/// The filters of one match and priority. Those that follow may be left out.
+#[derive(Default)]
+struct Flow {
+    /// Sorted.
+    hops: Vec<Hop>,
+    /// Decides between flows of one priority, as their filters' ids should on every switch.
+    name: Name,
+}
+
+#[derive(Default)]
+pub(crate) struct Flows {
+    /// By a hash of the match and priority. One that only hashes alike isn't let in.
+    flows: HashMap<u64, Flow>,
+    /// The filters that end a closed flow, or that deliver. The value says whether they deliver.
+    pub ends: Index<FilterId, bool>,
+    /// The switches that have had a loud deny that isn't only for their entries.
+    denying: Vec<SwitchId>,
+    is_denying: Vec<bool>,
+    /// By switch, how many of its filters are marked as breaches.
+    breaches: Vec<u32>,
+    /// Whether a filter that could deliver has gone or changed since this was last reset.
+    pub has_lost_an_exit: bool,
+}
+
+impl Flows {
+    pub fn new(tables: &mut Tables) -> Self {
+        for switch in tables.switch_ids() {
+            let closed = tables
+                .switch(switch)
+                .filters
+                .iter(Side::After)
+                .filter(|it| it.1.shelf == Shelf::Closed);
+            for slot in closed.map(|it| it.0).collect::<Vec<_>>() {
+                tables.reshelve(switch, slot, Shelf::Steer);
+            }
+        }
+        Self::default()
+    }
+
+    fn has_breaches(&self, switch: SwitchId) -> bool {
+        self.breaches.get(switch.index()).is_some_and(|&count| count > 0)
+    }
+}
+
+/// All that a check of such filters reads and writes.
+pub(crate) struct FlowProver<'a, 'p> {
+    pub prover: &'a mut Prover<'p>,
+    pub flows: &'a mut Flows,
+}

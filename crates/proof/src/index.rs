@@ -1,0 +1,177 @@
+//! Finds the cubes that overlap another, by their destinations.
+
+use std::collections::BTreeMap;
+use std::hash::Hash;
+
+use foldhash::HashMap;
+use hopcheck_model::{Prefix, VrfId};
+use hopcheck_tables::{Cube, Probe, Signature, Slab};
+use smallvec::SmallVec;
+
+#[derive(Default)]
+struct Bucket {
+    signatures: Vec<Signature>,
+    ids: Vec<u32>,
+}
+
+type Space = BTreeMap<Prefix, Bucket>;
+
+/// Cubes with values, each of which belongs to an owner.
+pub(crate) struct Index<O, T> {
+    items: Slab<Option<(O, Cube, T)>>,
+    by_owner: HashMap<O, SmallVec<[u32; 2]>>,
+    /// A cube of both families is under the /0 of each.
+    spaces: BTreeMap<Option<VrfId>, Space>,
+}
+
+impl<O, T> Default for Index<O, T> {
+    fn default() -> Self {
+        Self { items: Slab::default(), by_owner: HashMap::default(), spaces: BTreeMap::new() }
+    }
+}
+
+impl<O: Copy + Eq + Hash, T: Clone + PartialEq> Index<O, T> {
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(O, Cube, T)> {
+        self.items.places().filter_map(|it| it.1.as_ref())
+    }
+
+    #[inline]
+    pub fn has(&self, owner: O) -> bool {
+        !self.is_empty() && self.by_owner.contains_key(&owner)
+    }
+
+    pub fn of(&self, owner: O) -> impl Iterator<Item = (&Cube, &T)> {
+        let ids = self.by_owner.get(&owner).into_iter().flatten();
+        ids.map(|&id| self.item(id)).map(|(_, cube, value)| (cube, value))
+    }
+
+    fn item(&self, id: u32) -> &(O, Cube, T) {
+        self.items[id].as_ref().expect("the index names only items that are there")
+    }
+
+    /// Replaces all that an owner has. Says whether any of the old went.
+    pub fn set(&mut self, owner: O, new: &[(Cube, T)]) -> bool {
+        if self.is_empty() && new.is_empty() {
+            return false;
+        }
+        let old = self.by_owner.remove(&owner).unwrap_or_default();
+        let (mut ids, mut has_lost) = (SmallVec::new(), false);
+        // Lists are mostly edited in place, or at their ends.
+        let mut rest = new;
+        for id in old {
+            let (_, cube, value) = self.item(id);
+            if rest.first().is_some_and(|it| it.0 == *cube && it.1 == *value) {
+                rest = &rest[1..];
+                ids.push(id);
+            } else {
+                self.remove(id);
+                has_lost = true;
+            }
+        }
+        ids.extend(rest.iter().map(|(cube, value)| self.insert(owner, cube, value.clone())));
+        if !ids.is_empty() {
+            self.by_owner.insert(owner, ids);
+        }
+        has_lost
+    }
+
+    fn insert(&mut self, owner: O, cube: &Cube, value: T) -> u32 {
+        let (id, space) = (
+            self.items.insert(Some((owner, *cube, value))),
+            self.spaces.entry(cube.vrf()).or_default(),
+        );
+        for family in cube.families() {
+            let bucket = space.entry(cube.prefix(family)).or_default();
+            bucket.signatures.push(Signature::of(cube));
+            bucket.ids.push(id);
+        }
+        id
+    }
+
+    fn remove(&mut self, id: u32) {
+        let (_, cube, _) = self.items.remove(id).expect("an owner names only items that are there");
+        let space = self.spaces.get_mut(&cube.vrf()).expect("each item is in its space");
+        for prefix in cube.families().map(|family| cube.prefix(family)) {
+            let bucket = space.get_mut(&prefix).expect("each item is in its bucket");
+            let place =
+                bucket.ids.iter().rposition(|&own| own == id).expect("each item is in its bucket");
+            bucket.ids.swap_remove(place);
+            bucket.signatures.swap_remove(place);
+            if bucket.ids.is_empty() {
+                space.remove(&prefix);
+            }
+        }
+        if space.is_empty() {
+            self.spaces.remove(&cube.vrf());
+        }
+    }
+
+    /// Visits each item that overlaps a cube.
+    pub fn overlapping<'a>(&'a self, cube: &Cube, mut visit: impl FnMut(O, &'a Cube, &'a T)) {
+        if self.is_empty() {
+            return;
+        }
+        let probe = std::cell::LazyCell::new(|| Probe::from(*cube));
+        let mut look_in = |space: &'a Space| {
+            for (number, family) in cube.families().enumerate() {
+                buckets(space, cube.prefix(family), |bucket| {
+                    let look = |place: usize| {
+                        let (owner, own, value) = self.item(bucket.ids[place]);
+                        if own.overlaps(cube) && (number == 0 || own.family().is_some()) {
+                            visit(*owner, own, value);
+                        }
+                    };
+                    match bucket.ids.len() {
+                        few @ ..4 => (0..few).for_each(look),
+                        _ => Signature::scan(
+                            &bucket.signatures,
+                            |it| it.may_overlap(probe.signature),
+                            look,
+                        ),
+                    }
+                });
+            }
+        };
+        match cube.vrf() {
+            None => self.spaces.values().for_each(look_in),
+            vrf => [None, vrf].iter().filter_map(|vrf| self.spaces.get(vrf)).for_each(&mut look_in),
+        }
+    }
+
+    pub fn meets(&self, cube: &Cube) -> bool {
+        let mut is_met = false;
+        self.overlapping(cube, |_, _, _| is_met = true);
+        is_met
+    }
+}
+
+/// Visits the buckets of the prefixes around one, and of those inside it.
+fn buckets<'a>(space: &'a Space, prefix: Prefix, mut visit: impl FnMut(&'a Bucket)) {
+    let family = prefix.family();
+    let mut inside = space.range(..=Prefix::host(family, prefix.last())).rev();
+    let mut last = inside.next();
+    while let Some((_, bucket)) = last.filter(|it| prefix.covers(*it.0)) {
+        visit(bucket);
+        last = inside.next();
+    }
+    // Whatever holds the prefix and comes before another holds that one too.
+    while let Some((&own, bucket)) = last.filter(|it| it.0.family() == family) {
+        let length = match own.covers(prefix) {
+            true => {
+                visit(bucket);
+                own.length().checked_sub(1)
+            }
+            false => Some((own.bits() ^ prefix.bits()).leading_zeros() as u8),
+        };
+        last = length
+            .and_then(|it| space.range(..=Prefix::new(family, prefix.bits(), it)).next_back());
+    }
+}

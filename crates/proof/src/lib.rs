@@ -1,0 +1,137 @@
+//! A standing proof that no header has a finding, apart from those of a list of *marks*.
+//!
+//! A step is applied, the proof is mended, and the headers that the step touched are held against the
+//! marks. Where they meet none, the step is safe. The rest are [`Suspect`]s, for the exact core.
+//!
+//! | module | shows |
+//! |---|---|
+//! | `routes` | Every hop of a route leads downhill, so no path loops. All of a rule's next hops pass the same ACLs, and so do all of a class's exits |
+//! | `acl` | Which denies can't matter, and which ACLs mean the same |
+//! | `flows` | A filter that forwards leads downhill too, or only to others of its own match |
+//! | `marks` | Where one of those fails: the headers, the switch and the kinds that it can cause |
+//! | `upkeep` | What a step makes stale |
+//! | `suspects` | Which marks a step's headers meet, directly or after a rewrite |
+//!
+//! Every limit on work errs towards a mark.
+
+mod acl;
+mod flows;
+mod index;
+mod limits;
+mod marks;
+mod routes;
+mod suspects;
+mod upkeep;
+
+use hopcheck_core::Suspect;
+use hopcheck_model::Scope;
+use hopcheck_tables::{Cube, Tables};
+
+pub use limits::Limits;
+pub use marks::MarkCounts;
+
+use acl::Acls;
+use flows::Flows;
+use marks::Marks;
+use routes::Routes;
+use suspects::{Sifter, Touches};
+use upkeep::Upkeep;
+
+pub struct Proof {
+    limits: Limits,
+    marks: Marks,
+    acls: Acls,
+    routes: Routes,
+    flows: Flows,
+    touches: Touches,
+    /// How many VRFs it was made for.
+    vrf_slots: usize,
+}
+
+impl Proof {
+    /// Proves the tables from scratch. No step may be open.
+    pub fn new(tables: &mut Tables, limits: Limits) -> Self {
+        let attempt = |tables: &mut Tables, has_short_zones| {
+            let mut marks = Marks::default();
+            let mut proof = Self {
+                acls: Acls::new(tables, &mut marks, &limits, has_short_zones),
+                routes: Routes::new(tables),
+                flows: Flows::new(tables),
+                touches: Touches::default(),
+                vrf_slots: tables.layers.vrf_slots(),
+                limits,
+                marks,
+            };
+            Upkeep::new(&mut proof, tables).prove_all().then_some(proof)
+        };
+        attempt(tables, true)
+            .or_else(|| attempt(tables, false))
+            .expect("only short zones are given up")
+    }
+
+    /// Takes up the step that the tables have just opened.
+    pub fn note(&mut self, tables: &mut Tables) {
+        Upkeep::new(self, tables).note_step();
+    }
+
+    /// Tidies up, once the tables have closed the step.
+    pub fn settle(&mut self, tables: &mut Tables) {
+        if tables.layers.vrf_slots() != self.vrf_slots {
+            *self = Self::new(tables, self.limits);
+        } else {
+            Upkeep::new(self, tables).settle();
+        }
+    }
+
+    /// Every new finding of the open step whose header is in the scope is in one of these.
+    pub fn suspects(&mut self, tables: &Tables, scope: &Scope) -> Vec<Suspect> {
+        let (suspects, met) = Sifter::new(self, tables, scope).of_step();
+        met.into_iter().for_each(|layer| self.routes.charge(layer, self.limits.suspect_debt));
+        suspects
+    }
+
+    /// Whether every state that the open step changed ends each header as it did, if it has no suspects.
+    pub fn is_steady(&self) -> bool {
+        self.touches.is_steady
+    }
+
+    /// Every finding that stands is in one of these, apart from those of an entry whose own switch loses
+    /// the packet at once: it has no route, or no port but the one that the packet came by.
+    pub fn standing(&self, tables: &Tables, scope: &Scope) -> Vec<Suspect> {
+        Sifter::new(self, tables, scope).standing()
+    }
+
+    /// The headers that the open step may have handled otherwise at some switch, before any rewrite.
+    pub fn touched(&self) -> impl Iterator<Item = &Cube> {
+        self.touches.cubes()
+    }
+
+    /// The headers on which the denies of [`Shelf::Fenced`](hopcheck_tables::Shelf) can act.
+    pub fn fence(&self) -> &[Cube] {
+        self.acls.fence.cubes()
+    }
+
+    /// DEBUG
+    pub fn dump(&self, tables: &Tables) -> Vec<(String, String)> {
+        let network = tables.network(hopcheck_tables::Side::After);
+        self.marks
+            .loud
+            .iter()
+            .map(|(o, c, m)| {
+                (
+                    format!(
+                        "{} {:?} at {}",
+                        format!("{o:?}").split('(').next().unwrap(),
+                        m.flaws,
+                        network.switch_name(m.switch)
+                    ),
+                    hopcheck_model::json::Json(&**network, &c.matching()).to_string(),
+                )
+            })
+            .collect()
+    }
+
+    pub fn mark_counts(&self) -> MarkCounts {
+        self.marks.counts()
+    }
+}

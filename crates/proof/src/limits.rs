@@ -1,0 +1,64 @@
+//! Limits on the proof's own work. None alters a verdict.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// How many switches may be lowered to make one rule downhill.
+    pub lowered: usize,
+    /// A layer with more rules than this that leave the routes around it gets heights of its own.
+    pub few_rules: usize,
+    /// A layer is proved afresh at each chance if it has this many members at most, those inside it included.
+    pub small_layer: usize,
+    /// Past this many it never is, since that would hold up a step.
+    pub large_layer: usize,
+    /// How many members' worth of work a suspect is taken to cost.
+    pub suspect_debt: usize,
+    /// With more uneven forks than this, a layer's colours are given up.
+    pub uneven_forks: usize,
+    /// Steps of work for comparing two ACLs on one entry.
+    pub comparison: u64,
+    /// An ACL with this many wide denies at most is short.
+    pub short_acl: usize,
+    /// A colour of more zones than this is opaque.
+    pub zones_in_a_colour: usize,
+    /// How many VRFs and families a filter that forwards is checked in.
+    pub spaces: usize,
+    /// How deeply marks that overlap in part are intersected.
+    pub overlaps: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            lowered: 512,
+            few_rules: 32,
+            small_layer: 128,
+            large_layer: 200_000,
+            suspect_debt: 200,
+            uneven_forks: 256,
+            comparison: 200_000,
+            short_acl: 8,
+            zones_in_a_colour: 6,
+            spaces: 4096,
+            overlaps: 5,
+        }
+    }
+}
+
+impl Limits {
+    /// So low that a network of a few switches takes every path.
+    pub fn tiny() -> Self {
+        Self {
+            lowered: 3,
+            few_rules: 2,
+            small_layer: 4,
+            large_layer: 60,
+            suspect_debt: 8,
+            uneven_forks: 2,
+            comparison: 40,
+            short_acl: 1,
+            zones_in_a_colour: 2,
+            spaces: 3,
+            overlaps: 2,
+        }
+    }
+}

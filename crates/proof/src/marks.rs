@@ -1,0 +1,175 @@
+//! Where the proof fails. A header that meets no mark has no finding, but for a loss at its entry.
+
+use std::sync::Arc;
+
+use hopcheck_core::Kinds;
+use hopcheck_model::{Fields, Rewrite, Stage, SwitchId};
+use hopcheck_tables::{Cube, LayerId, Slot};
+use smallvec::SmallVec;
+
+use crate::index::Index;
+
+bitflags::bitflags! {
+    /// What may happen at a mark's switch.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub(crate) struct Flaws: u16 {
+        /// A rule isn't downhill, so a cycle may pass here.
+        const UPHILL = 1;
+        const LOSS = 2;
+        /// The loss counts even for an unwanted header.
+        const DEAD_END = 4;
+        /// Paths through here may deny otherwise than others.
+        const UNEVEN = 8;
+        /// It delivers headers that are inside the fence.
+        const LEAK = 16;
+        const REWRITE = 32;
+        /// The faults that it causes may lie at other switches.
+        const UNBOUNDED = 64;
+        /// It counts only for a header that something may deliver, and no route of its class does.
+        const QUIET = 128;
+        /// Only the switch's own entries come to it.
+        const AT_ENTRIES = 256;
+
+        const STUCK = 2 | 4;
+        const ANYTHING = 1 | 2 | 4 | 8 | 16 | 64;
+    }
+}
+
+impl Flaws {
+    pub fn kinds(self) -> Kinds {
+        Kinds::LOOP.when(self.contains(Self::UPHILL))
+            | Kinds::BLACK_HOLE.when(self.contains(Self::LOSS))
+            | Kinds::INCONSISTENT.when(self.intersects(Self::UNEVEN | Self::LEAK))
+    }
+
+    pub fn when(self, holds: bool) -> Self {
+        if holds { self } else { Self::empty() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Mark {
+    pub switch: SwitchId,
+    pub flaws: Flaws,
+    /// A longer prefix than this that has a member at the switch is checked by itself.
+    pub length: Option<u8>,
+}
+
+pub(crate) type MarkList = SmallVec<[(Cube, Mark); 2]>;
+
+/// The check that made some marks, and that takes them away again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Owner {
+    Member(LayerId, SwitchId),
+    /// The ends of a layer's class, held against each other.
+    Ends(LayerId),
+    /// A layer whose colours were given up.
+    Colours(LayerId),
+    /// A switch's ACLs on its links, held against those of their zones.
+    Acl(SwitchId, Stage),
+    Flow(SwitchId, Slot),
+    /// A filter that overrides a closed one.
+    Breach(SwitchId, Slot),
+    /// The end of a closed flow, and a deny anywhere that overlaps it.
+    Crossing([(SwitchId, Slot); 2]),
+}
+
+/// A rule that rewrites packets into a cube.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Rider {
+    /// The headers that it acts on.
+    pub source: Cube,
+    /// What it sets, if the other fields stay as they were.
+    pub set: Option<Fields>,
+}
+
+#[derive(Default)]
+pub(crate) struct Marks {
+    pub loud: Index<Owner, Mark>,
+    /// Those with [`Flaws::QUIET`], which most steps needn't look at.
+    pub quiet: Index<Owner, Mark>,
+    pub riders: Index<Owner, Rider>,
+    /// The switch of each rule that rewrites, by the headers that it acts on.
+    pub rewriters: Index<Owner, SwitchId>,
+    /// Whether a rule has ever put on an outer header.
+    pub has_tunnels: bool,
+    /// By switch, how many of its routes and filters that forward have loud marks.
+    flawed: Vec<u32>,
+    /// Whether a mark has gone since this was last reset.
+    pub has_lost_one: bool,
+    /// Likewise for a leak, whose headers were then delivered before the step.
+    pub has_lost_a_leak: bool,
+}
+
+/// How many marks there are, by the check that made them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MarkCounts {
+    pub routes: usize,
+    pub ends: usize,
+    pub acls: usize,
+    pub flows: usize,
+    pub quiet: usize,
+}
+
+impl Marks {
+    #[inline]
+    pub fn has(&self, owner: Owner) -> bool {
+        self.loud.has(owner) || self.quiet.has(owner)
+    }
+
+    pub fn has_any_at(&self, switch: SwitchId) -> bool {
+        self.flawed.get(switch.index()).is_some_and(|&count| count > 0)
+    }
+
+    pub fn flaws(&self, owner: Owner) -> Flaws {
+        self.loud.of(owner).fold(Flaws::empty(), |all, it| all | it.1.flaws)
+    }
+
+    pub fn set(&mut self, owner: Owner, marks: &[(Cube, Mark)]) {
+        let (quiet, loud): (MarkList, MarkList) =
+            marks.iter().copied().partition(|it| it.1.flaws.contains(Flaws::QUIET));
+        if let Owner::Member(_, switch) | Owner::Flow(switch, _) = owner {
+            self.flawed.resize(self.flawed.len().max(switch.index() + 1), 0);
+            self.flawed[switch.index()] += u32::from(!loud.is_empty());
+            self.flawed[switch.index()] -= u32::from(self.loud.has(owner));
+        }
+        let (leaked, has_lost_one) =
+            (self.flaws(owner).contains(Flaws::LEAK), self.loud.set(owner, &loud));
+        self.has_lost_a_leak |= leaked && has_lost_one;
+        self.has_lost_one |= has_lost_one | self.quiet.set(owner, &quiet);
+    }
+
+    /// Notes where an owner's rewrites send the headers of a cube.
+    pub fn set_rewrites(&mut self, owner: Owner, source: &Cube, rewrites: &[Arc<Rewrite>]) {
+        let mut riders = Vec::new();
+        for rewrite in rewrites {
+            let whole = Rider { source: *source, set: None };
+            riders.extend(rewrite.encap.iter().map(|outer| (Cube::from(outer), whole.clone())));
+            // Any header may lie under one that is taken off.
+            let (from, set) =
+                if rewrite.decap { (&Cube::ALL, None) } else { (source, Some(rewrite.set)) };
+            let parts = from.families().filter_map(|family| from.in_family(family));
+            let moved = parts.filter(|_| rewrite.set != Fields::default());
+            riders.extend(moved.map(|it| (it.with_set(&rewrite.set), Rider { set, ..whole })));
+        }
+        self.has_tunnels |= rewrites.iter().any(|rewrite| !rewrite.encap.is_empty());
+        self.riders.set(owner, &riders);
+        if let Owner::Member(_, switch) | Owner::Flow(switch, _) = owner {
+            self.rewriters
+                .set(owner, (!rewrites.is_empty()).then_some((*source, switch)).as_slice());
+        }
+    }
+
+    pub fn counts(&self) -> MarkCounts {
+        let mut counts = MarkCounts { quiet: self.quiet.len(), ..MarkCounts::default() };
+        for (owner, ..) in self.loud.iter() {
+            *match owner {
+                Owner::Member(..) | Owner::Colours(_) => &mut counts.routes,
+                Owner::Ends(_) => &mut counts.ends,
+                Owner::Acl(..) => &mut counts.acls,
+                Owner::Flow(..) | Owner::Breach(..) | Owner::Crossing(_) => &mut counts.flows,
+            } += 1;
+        }
+        counts
+    }
+}

@@ -1,0 +1,292 @@
+//! Checks one member of a layer, and marks what it can't mend.
+
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{ActionId, Cube, Does, Label, LayerId, Side, Switch, Tables};
+use smallvec::SmallVec;
+
+use super::view::Part;
+use super::{Prover, View, flag};
+use crate::acl::{Acls, Colour};
+use crate::marks::{Flaws, Mark, MarkList, Owner};
+
+/// Why a member is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cause {
+    /// Its rule has changed, or it has come or gone.
+    Rule,
+    /// Only labels have, or the ports that are up.
+    Label,
+}
+
+/// What an action does wrong by itself, wherever it leads.
+pub(crate) fn local_flaws(switch: &Switch, action: ActionId) -> Flaws {
+    let (act, wiring) = (switch.actions.get(action), switch.wiring(Side::After));
+    match act.does {
+        Does::Nothing => Flaws::STUCK,
+        Does::Deliver | Does::Permit => Flaws::empty(),
+        Does::Deny => Flaws::UNEVEN | Flaws::QUIET,
+        Does::Discard => Flaws::LOSS | Flaws::QUIET,
+        Does::Rewrite if switch.actions.rewrite(action).only_decaps() => Flaws::empty(),
+        Does::Rewrite => Flaws::ANYTHING | Flaws::REWRITE,
+        Does::Forward => Flaws::STUCK.when(
+            act.ports.is_within(&wiring.dead)
+                || !act.ports.is_within(&wiring.links)
+                    && !act.ports.minus(&wiring.links).is_within(&wiring.edges),
+        ),
+    }
+}
+
+/// Whether an action may deliver.
+pub(crate) fn is_exit(switch: &Switch, action: ActionId) -> bool {
+    let act = switch.actions.get(action);
+    matches!(act.does, Does::Deliver | Does::Rewrite)
+        || act.ports.meets(&switch.wiring(Side::After).edges)
+}
+
+/// What a look at an action's next hops shows.
+pub(crate) struct Onward {
+    /// The greatest of their heights, if it has any.
+    pub highest: Option<u32>,
+    /// That of one of its ways, if it has any.
+    pub colour: Option<Colour>,
+    pub is_even: bool,
+    /// Those without U-turns whose rule leads back.
+    pub stranding: SmallVec<[SwitchId; 1]>,
+}
+
+impl View<'_> {
+    pub fn has_colours(&self, acls: &Acls) -> bool {
+        !acls.zones.is_empty() && self.flags & flag::NO_COLOURS == 0
+    }
+
+    /// Looks at an action's next hops. Those at `required` or above are looked at for U-turns too.
+    pub fn onward(&self, acls: &mut Acls, id: SwitchId, action: ActionId, required: u32) -> Onward {
+        let switch = self.tables.switch(id);
+        let (act, wiring) = (switch.actions.get(action), switch.wiring(Side::After));
+        let exits = is_exit(switch, action);
+        let mut onward = Onward {
+            highest: None,
+            colour: exits.then_some(Colour::PLAIN),
+            is_even: true,
+            stranding: SmallVec::new(),
+        };
+        let (has_colours, mut last) = (self.has_colours(acls), None);
+        for port in act.ports.iter().filter(|_| act.does == Does::Forward) {
+            let Some((peer, far)) = wiring.face(port).peer() else { continue };
+            let (steer, label) = self.state((peer, far));
+            onward.highest = onward.highest.max(Some(label.height));
+            if label.height >= required || self.flags & flag::STEERS != 0 {
+                let other = self.tables.switch(peer);
+                let leads_back = || other.actions.get(self.action(peer, steer)).ports.has(far);
+                onward
+                    .stranding
+                    .extend((!other.wiring(Side::After).u_turns && leads_back()).then_some(peer));
+            }
+            if has_colours {
+                let way = (
+                    [acls.zones.of(id, Stage::Out, port), acls.zones.of(peer, Stage::In, far)],
+                    Colour::of(label),
+                );
+                let Some((old, old_state)) =
+                    last.replace((way, (peer, steer))).filter(|it| it.0 == way)
+                else {
+                    let colour = acls.colours.through(way.0, way.1);
+                    onward.is_even &=
+                        onward.colour.is_none_or(|own| own == colour && own != Colour::OPAQUE);
+                    onward.colour = onward.colour.or(Some(colour));
+                    continue;
+                };
+                onward.is_even &= old.1 != Colour::OPAQUE || old_state == (peer, steer);
+            }
+        }
+        onward
+    }
+
+    /// Whether a state of this colour may have an action with these next hops.
+    pub fn fits_colour(
+        &self,
+        acls: &Acls,
+        switch: SwitchId,
+        onward: &Onward,
+        colour: Colour,
+    ) -> bool {
+        !self.has_colours(acls)
+            || onward.is_even
+                && match (onward.colour, colour) {
+                    (None, _) | (_, Colour::OPAQUE) => true,
+                    (Some(_), Colour::EXIT) => {
+                        onward.highest.is_none()
+                            && acls.zones.has_one_arrival_zone(self.tables, switch)
+                    }
+                    (Some(own), _) => own == colour,
+                }
+    }
+}
+
+/// Whether an action only chooses among the links that the proof of the layers from `around` outward has
+/// found no fault in.
+pub(crate) fn follows(
+    tables: &Tables,
+    marks: &crate::marks::Marks,
+    around: Option<LayerId>,
+    id: SwitchId,
+    action: ActionId,
+) -> bool {
+    let mut is_checked = false;
+    for layer in around.into_iter().flat_map(|it| tables.layers.outward(it)) {
+        let Some(member) = tables.layers[layer].get(id) else { continue };
+        if !is_checked
+            && tables.layers[layer].notes.flags & flag::MARKS != 0
+            && marks.has(Owner::Member(layer, id))
+        {
+            return false;
+        }
+        is_checked = true;
+        if let Some(known) = member.route() {
+            let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
+            let (own, known) = (switch.actions.get(action), switch.actions.get(known));
+            return (own.does, known.does) == (Does::Forward, Does::Forward)
+                && own.ports.is_within(&known.ports)
+                && known.ports.is_within(&wiring.links)
+                && !own.ports.is_within(&wiring.dead);
+        }
+    }
+    false
+}
+
+impl Prover<'_> {
+    /// Checks the members that are queued, those of shorter prefixes first, and then their ends.
+    pub fn check_pending(&mut self) {
+        while !self.routes.pending.is_empty() {
+            let mut batch = std::mem::take(&mut self.routes.pending);
+            if batch.len() > 1 {
+                batch.sort_by_cached_key(|&(layer, switch, cause)| {
+                    (self.tables.layers[layer].dest.prefix.length(), layer, switch, cause)
+                });
+                batch.dedup_by_key(|it| (it.0, it.1));
+            }
+            batch.drain(..).for_each(|(layer, switch, cause)| self.check(layer, switch, cause));
+            if self.routes.pending.is_empty() {
+                self.routes.pending = batch;
+            }
+        }
+        self.check_ends();
+    }
+
+    /// Whether a switch is no member, or one that needs no check of its own.
+    pub(super) fn is_plain(&self, layer: LayerId, switch: SwitchId) -> bool {
+        let own = &self.tables.layers[layer];
+        own.get(switch).is_none_or(|member| {
+            member.label() == Label::NONE
+                && (!self.routes.steers.has_any_at(switch) || self.has_plain_steers(layer, switch))
+                && follows(self.tables, self.marks, own.parent, switch, member.action())
+        })
+    }
+
+    /// A member takes over its switch's ends, so none of those may be a filter's.
+    fn has_plain_steers(&self, layer: LayerId, switch: SwitchId) -> bool {
+        !self
+            .tables
+            .layers
+            .outward(layer)
+            .skip(1)
+            .any(|it| self.routes.ends.has(self.tables, it, switch))
+    }
+
+    pub(super) fn check(&mut self, layer: LayerId, switch: SwitchId, cause: Cause) {
+        let (mut marks, mut rewrites, mut is_end) = (MarkList::new(), Vec::new(), false);
+        let dest = self.tables.layers[layer].dest;
+        if !self.is_plain(layer, switch) {
+            self.keep_under_the_layers_around(layer, switch);
+            let mut place = 0;
+            while let Some(part) = self.part(layer, switch, place) {
+                let own = self.tables.switch(switch);
+                let local = local_flaws(own, part.action);
+                is_end |= is_exit(own, part.action) || local.contains(Flaws::QUIET);
+                rewrites.extend(
+                    local
+                        .contains(Flaws::REWRITE)
+                        .then(|| own.actions.rewrite(part.action).clone()),
+                );
+                // A packet that comes to no rule is lost only if it can come.
+                let is_reached =
+                    part.action != ActionId::GHOST || part.label.height != Label::NONE.height;
+                let (flaws, stranding) = self.check_part(layer, switch, &part);
+                let mark =
+                    |switch, flaws, length| (Cube::from(dest), Mark { switch, flaws, length });
+                let flaws = [local.when(is_reached), flaws].into_iter().filter(|it| !it.is_empty());
+                marks.extend(flaws.map(|flaws| mark(switch, flaws, Some(dest.prefix.length()))));
+                marks.extend(stranding.into_iter().map(|peer| mark(peer, Flaws::STUCK, None)));
+                place += 1;
+            }
+        }
+        let notes = self.tables.layers.notes_mut(layer);
+        notes.flags |= if marks.is_empty() { 0 } else { flag::MARKS };
+        if notes.flags & flag::MARKS != 0 {
+            self.marks.set(Owner::Member(layer, switch), &marks);
+            self.marks.set_rewrites(Owner::Member(layer, switch), &dest.into(), &rewrites);
+            if marks.iter().any(|it| {
+                it.1.flaws.intersects(Flaws::UPHILL | Flaws::UNEVEN)
+                    && !it.1.flaws.intersects(Flaws::QUIET | Flaws::REWRITE)
+            }) {
+                self.routes.charge(layer, 1);
+            }
+        }
+        self.routes.ends.note(self.tables, (layer, switch), is_end, cause);
+    }
+
+    fn part(&self, layer: LayerId, switch: SwitchId, place: usize) -> Option<Part> {
+        if place > 0 && !self.routes.steers.has_any_at(switch) {
+            return None;
+        }
+        View::new(self.tables, &self.routes.steers, Some(layer))
+            .parts(switch)
+            .into_iter()
+            .nth(place)
+    }
+
+    /// Returns the flaws that its next hops give a part, and the switches at which it may be stranded.
+    fn check_part(
+        &mut self,
+        layer: LayerId,
+        switch: SwitchId,
+        part: &Part,
+    ) -> (Flaws, SmallVec<[SwitchId; 1]>) {
+        let required = part.label.height;
+        let look = |prover: &mut Self| {
+            View::new(prover.tables, &prover.routes.steers, Some(layer)).onward(
+                prover.acls,
+                switch,
+                part.action,
+                required,
+            )
+        };
+        let mut onward = look(self);
+        if onward.highest >= Some(required)
+            && (self.lower_below(layer, switch, part)
+                || self.give_heights(layer, switch, part.action))
+        {
+            onward = look(self);
+        }
+        let is_uphill = onward.highest >= Some(required);
+        let view = View::new(self.tables, &self.routes.steers, Some(layer));
+        let is_uneven = !view.fits_colour(self.acls, switch, &onward, Colour::of(part.label));
+        let is_stranded = is_uphill && !self.tables.switch(switch).wiring(Side::After).u_turns;
+        if is_uphill {
+            // Another layer's rule there may lead back too.
+            let wiring = self.tables.switch(switch).wiring(Side::After);
+            let ports =
+                self.tables.switch(switch).actions.get(part.action).ports.and(&wiring.links);
+            let peers = ports.iter().map(|port| wiring.peer(port).0);
+            onward.stranding =
+                peers.filter(|&it| !self.tables.switch(it).wiring(Side::After).u_turns).collect();
+        }
+        onward.stranding.dedup();
+        (
+            Flaws::UPHILL.when(is_uphill)
+                | Flaws::UNEVEN.when(is_uneven)
+                | Flaws::STUCK.when(is_stranded),
+            onward.stranding,
+        )
+    }
+}

@@ -1,0 +1,116 @@
+//! The proof for routes.
+//!
+//! Each state has a *height* and a [colour](crate::acl::Colour) in each layer. They are those of the
+//! layers around it, unless it is a member with a label. A label can only lower a height, so a longer
+//! prefix never spoils a shorter one's proof, and each rule is checked once, alone:
+//!
+//! - all its next hops are lower, so no path loops, and they have heights, so none has no route;
+//! - they all have its colour, so all its paths pass the same ACLs.
+//!
+//! A state whose colour departs from that of the layers around it has all its neighbours as members.
+//! Ports count as up, and denies as absent, since those only take paths away.
+
+mod check;
+mod ends;
+mod lower;
+mod promises;
+mod relabel;
+mod steers;
+mod view;
+
+use foldhash::HashMap;
+use hopcheck_model::SwitchId;
+use hopcheck_tables::{LayerId, Tables};
+
+pub(crate) use check::{Cause, follows, is_exit, local_flaws};
+pub(crate) use ends::Ends;
+pub(crate) use steers::{Steer, Steers};
+pub(crate) use view::{View, inner_members, members_at};
+
+use crate::Limits;
+use crate::acl::Acls;
+use crate::marks::Marks;
+
+/// A layer's flags.
+pub(crate) mod flag {
+    pub const STEERS: u8 = 1;
+    pub const LABELS: u8 = 2;
+    pub const MARKS: u8 = 4;
+    /// A filter has been checked against its labels.
+    pub const RELIED_ON: u8 = 8;
+    pub const NO_COLOURS: u8 = 16;
+    /// Its class has more than one switch that delivers.
+    pub const MANY_EXITS: u8 = 32;
+    pub const END_MARKS: u8 = 64;
+}
+
+#[derive(Clone, Copy, Default)]
+struct Debt {
+    owed: usize,
+    /// How often proving the layer afresh has left its marks standing.
+    failures: u32,
+}
+
+pub(crate) struct Routes {
+    pub steers: Steers,
+    pub ends: Ends,
+    scratch: relabel::Scratch,
+    /// The members that are still to be checked.
+    pending: Vec<(LayerId, SwitchId, Cause)>,
+    /// The switches whose label in a layer has changed, and whose filters that forward are still to be
+    /// held against it.
+    pub relabelled: Vec<(LayerId, SwitchId)>,
+    /// The work that each layer's marks and ghosts have caused since it was last proved afresh.
+    debts: HashMap<LayerId, Debt>,
+    indebted: Vec<LayerId>,
+    /// How many more ghosts the colours of large layers may take.
+    spare_ghosts: usize,
+    /// Whether a label or an end has changed since this was last reset.
+    pub has_moved: bool,
+}
+
+impl Routes {
+    pub fn new(tables: &mut Tables) -> Self {
+        for id in tables.layers.iter().map(|it| it.1).collect::<Vec<_>>() {
+            *tables.layers.notes_mut(id) = Default::default();
+        }
+        let (steers, ends, scratch, pending, relabelled, debts, indebted) = Default::default();
+        Self {
+            steers,
+            ends,
+            scratch,
+            pending,
+            relabelled,
+            debts,
+            indebted,
+            spare_ghosts: tables.route_count() / 2,
+            has_moved: false,
+        }
+    }
+
+    pub fn charge(&mut self, layer: LayerId, work: usize) {
+        self.debts.entry(layer).or_default().owed += work;
+        self.indebted.push(layer);
+    }
+
+    pub fn has_debts_to_pay(&self) -> bool {
+        !self.indebted.is_empty()
+    }
+
+    pub fn forget_debts(&mut self) {
+        (self.debts, self.indebted) = Default::default();
+    }
+
+    pub fn queue(&mut self, layer: LayerId, switch: SwitchId, cause: Cause) {
+        self.pending.push((layer, switch, cause));
+    }
+}
+
+/// All that a check of routes reads and writes.
+pub(crate) struct Prover<'a> {
+    pub tables: &'a mut Tables,
+    pub routes: &'a mut Routes,
+    pub acls: &'a mut Acls,
+    pub marks: &'a mut Marks,
+    pub limits: &'a Limits,
+}

@@ -1,0 +1,139 @@
+//! Remembers where two exits' ACLs differ, and keeps that up under edits.
+
+use foldhash::HashMap;
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{Cube, Dest, PortId, Probe, Shelf, Tables};
+
+use crate::Limits;
+use crate::acl::{Fence, Gate, Sieve, differences};
+
+/// Two exits that differ in more places than this in a whole VRF are compared prefix by prefix.
+const MOST_IN_A_VRF: usize = 32;
+const MOST_IN_A_PREFIX: usize = 4096;
+
+/// A way out of the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Exit {
+    pub switch: SwitchId,
+    /// One of the switch's links, if their `in` ACL counts as the exit's.
+    pub link: Option<PortId>,
+    /// `None` is delivery in the switch.
+    pub edge: Option<PortId>,
+}
+
+impl Exit {
+    fn sieves(self, tables: &Tables, probe: &Probe) -> [Sieve; 2] {
+        [(Stage::In, self.link), (Stage::Out, self.edge)].map(|(stage, port)| {
+            let gate = port.map(|port| Gate { switch: self.switch, stage, port });
+            gate.map(|it| Sieve::of(tables, it, probe, &[Shelf::Deny])).unwrap_or_default()
+        })
+    }
+}
+
+type Key = ([Exit; 2], Dest);
+
+#[derive(Default)]
+pub(crate) struct Promises {
+    /// `None` if there are too many.
+    differing: HashMap<Key, Option<Vec<Cube>>>,
+    /// Some may have been forgotten since.
+    by_switch: HashMap<SwitchId, Vec<Key>>,
+    /// How many there may be before all are forgotten, to be worked out again as they are needed.
+    room: usize,
+}
+
+fn compare(
+    tables: &Tables,
+    (fence, limits): (&Fence, &Limits),
+    exits: [Exit; 2],
+    cube: &Cube,
+    most: usize,
+) -> Vec<Cube> {
+    let [[a, b], [c, d]] = exits.map(|exit| exit.sieves(tables, &Probe::from(*cube)));
+    differences([&[&a, &b], &[&c, &d]], (cube, fence.cubes()), (limits.comparison, most))
+}
+
+impl Promises {
+    /// Whether one of a switch's exits has ever been held against another.
+    pub fn names(&self, switch: SwitchId) -> bool {
+        self.by_switch.contains_key(&switch)
+    }
+
+    /// Cubes that hold all of a prefix's headers that one exit denies and the other doesn't.
+    pub fn differences(
+        &mut self,
+        tables: &Tables,
+        known: (&Fence, &Limits),
+        mut exits: [Exit; 2],
+        dest: Dest,
+    ) -> Vec<Cube> {
+        exits.sort_unstable();
+        let (cube, root) = (Cube::from(dest), Dest::root(dest.vrf, dest.family()));
+        exits.iter().for_each(|exit| _ = self.by_switch.entry(exit.switch).or_default());
+        let may_deny = |exit: &Exit| {
+            [(Stage::In, exit.link), (Stage::Out, exit.edge)].iter().any(|it| {
+                it.1.is_some() && tables.switch(exit.switch).filters.count(it.0, Shelf::Deny) > 0
+            })
+        };
+        if !exits.iter().any(may_deny) {
+            return Vec::new();
+        }
+        // Two ports of one switch differ only for as long as some passing fault lasts.
+        if exits[0].switch != exits[1].switch {
+            let most_in_root = if dest.is_root() { MOST_IN_A_PREFIX } else { MOST_IN_A_VRF };
+            if let Some(cubes) = self.known(tables, known, (exits, root), most_in_root) {
+                return cubes.iter().filter_map(|it| it.and(&cube)).collect();
+            }
+        }
+        let cubes = compare(tables, known, exits, &cube, MOST_IN_A_PREFIX);
+        if cubes.len() > MOST_IN_A_PREFIX { vec![cube] } else { cubes }
+    }
+
+    fn known(
+        &mut self,
+        tables: &Tables,
+        known: (&Fence, &Limits),
+        key: Key,
+        most: usize,
+    ) -> &Option<Vec<Cube>> {
+        self.differing.entry(key).or_insert_with(|| {
+            key.0.iter().for_each(|exit| self.by_switch.entry(exit.switch).or_default().push(key));
+            Some(compare(tables, known, key.0, &key.1.into(), most)).filter(|it| it.len() <= most)
+        })
+    }
+
+    /// Takes up a change of a switch's filters inside a cube.
+    pub fn note_edit(
+        &mut self,
+        tables: &Tables,
+        known: (&Fence, &Limits),
+        switch: SwitchId,
+        cube: &Cube,
+    ) {
+        for key in self.by_switch.get(&switch).into_iter().flatten() {
+            let Some(part) = cube.and(&key.1.into()) else { continue };
+            let Some(Some(cubes)) = self.differing.get_mut(key) else { continue };
+            cubes.retain(|old| {
+                !old.overlaps(&part)
+                    || !part.covers(old) && !compare(tables, known, key.0, old, 0).is_empty()
+            });
+            let mut new = compare(tables, known, key.0, &part, MOST_IN_A_PREFIX);
+            let is_too_many = new.len() + cubes.len() > MOST_IN_A_PREFIX;
+            new.retain(|new| !cubes.iter().any(|old| old.covers(new)));
+            cubes.append(&mut new);
+            if is_too_many {
+                self.differing.insert(*key, None);
+            }
+        }
+    }
+
+    /// Forgets everything once there is twice as much as the tables needed, which is at least `floor`.
+    pub fn tidy(&mut self, floor: usize) {
+        if self.room == 0 {
+            self.room = (self.differing.len() * 2).max(floor);
+        } else if self.differing.len() > self.room {
+            self.differing.clear();
+            self.by_switch.values_mut().for_each(Vec::clear);
+        }
+    }
+}

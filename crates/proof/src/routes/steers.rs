@@ -1,0 +1,92 @@
+//! Filters that forward whole prefixes from some links, as a second table for those arrivals does.
+//!
+//! The routes alone may loop there, so these filters are members of the prefixes' layers, with heights
+//! of their own.
+
+use foldhash::{HashMap, HashSet};
+use hopcheck_model::SwitchId;
+use hopcheck_tables::{Label, LayerId, Slot, Tables};
+
+use super::flag;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Steer {
+    pub switch: SwitchId,
+    pub slot: Slot,
+    pub height: u32,
+    /// If not, the filter is a shorter layer's, and this is only a lower height for it.
+    pub is_own: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Steers {
+    /// In switch order.
+    by_layer: HashMap<LayerId, Vec<Steer>>,
+    all: HashSet<(SwitchId, Slot)>,
+    /// By switch.
+    counts: Vec<u32>,
+}
+
+impl Steers {
+    #[inline]
+    pub fn has_any_at(&self, switch: SwitchId) -> bool {
+        self.counts.get(switch.index()).is_some_and(|&count| count > 0)
+    }
+
+    #[inline]
+    pub fn has(&self, switch: SwitchId, slot: Slot) -> bool {
+        self.has_any_at(switch) && self.all.contains(&(switch, slot))
+    }
+
+    pub fn of(&self, layer: LayerId) -> &[Steer] {
+        self.by_layer.get(&layer).map_or(&[], |it| it)
+    }
+
+    #[inline]
+    pub fn at(steers: &[Steer], switch: SwitchId) -> &[Steer] {
+        let rest = &steers[steers.partition_point(|it| it.switch < switch)..];
+        &rest[..rest.iter().take_while(|it| it.switch == switch).count()]
+    }
+
+    pub fn set_member(&mut self, switch: SwitchId, slot: Slot, is_member: bool) {
+        self.counts.resize(self.counts.len().max(switch.index() + 1), 0);
+        if is_member {
+            self.counts[switch.index()] += u32::from(self.all.insert((switch, slot)));
+        } else {
+            self.counts[switch.index()] -= u32::from(self.all.remove(&(switch, slot)));
+        }
+    }
+
+    /// Adds the filter to a layer if it isn't there, and returns its old height.
+    pub fn set(&mut self, tables: &mut Tables, layer: LayerId, new: Steer) -> u32 {
+        tables.layers.notes_mut(layer).flags |= flag::STEERS | flag::LABELS;
+        let steers = self.by_layer.entry(layer).or_default();
+        match steers.binary_search_by_key(&(new.switch, new.slot), |it| (it.switch, it.slot)) {
+            Ok(place) => {
+                steers[place].is_own |= new.is_own;
+                std::mem::replace(&mut steers[place].height, new.height)
+            }
+            Err(place) => {
+                steers.insert(place, new);
+                Label::NONE.height
+            }
+        }
+    }
+
+    pub fn retain(
+        &mut self,
+        tables: &mut Tables,
+        layer: LayerId,
+        keep: impl FnMut(&mut Steer) -> bool,
+    ) {
+        if tables.layers[layer].notes.flags & flag::STEERS == 0 {
+            return;
+        }
+        let steers = self.by_layer.get_mut(&layer).expect("the flag says so");
+        steers.retain_mut(keep);
+        if steers.is_empty() {
+            self.by_layer.remove(&layer);
+            tables.layers.notes_mut(layer).flags &= !flag::STEERS;
+        }
+    }
+}

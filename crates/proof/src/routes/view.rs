@@ -1,0 +1,178 @@
+//! The rules and labels of one class.
+
+use hopcheck_model::SwitchId;
+use hopcheck_tables::{
+    ActionId, Dest, Label, Layer, LayerId, PortId, PortMask, Side, Slot, Tables,
+};
+use smallvec::SmallVec;
+
+use super::steers::Steer;
+use super::{Steers, flag};
+
+/// Some states of one switch that have one rule and one label.
+#[derive(Clone, Debug)]
+pub(crate) struct Part {
+    /// The filter that acts, if the routes don't.
+    pub steer: Option<Slot>,
+    /// [`ActionId::GHOST`] if there is no route.
+    pub action: ActionId,
+    pub label: Label,
+    /// The links by which packets come to it. `None` is all.
+    pub links: Option<PortMask>,
+}
+
+pub(crate) struct View<'a> {
+    pub tables: &'a Tables,
+    /// Longest first.
+    layers: SmallVec<[&'a Layer; 6]>,
+    steers: SmallVec<[&'a [Steer]; 2]>,
+    /// The flags of all its layers.
+    pub flags: u8,
+}
+
+impl<'a> View<'a> {
+    /// With no layer, nothing has a rule or a label.
+    #[inline]
+    pub fn new(tables: &'a Tables, all: &'a Steers, layer: Option<LayerId>) -> Self {
+        let mut view = Self { tables, layers: SmallVec::new(), steers: SmallVec::new(), flags: 0 };
+        for id in layer.into_iter().flat_map(|layer| tables.layers.outward(layer)) {
+            let layer = &tables.layers[id];
+            view.flags |= layer.notes.flags;
+            view.layers.push(layer);
+            view.steers.extend((layer.notes.flags & flag::STEERS != 0).then(|| all.of(id)));
+        }
+        view
+    }
+
+    #[inline]
+    pub fn route(&self, switch: SwitchId) -> ActionId {
+        self.layers.iter().find_map(|layer| layer.get(switch)?.route()).unwrap_or(ActionId::GHOST)
+    }
+
+    /// The label of the states in which a switch's routes act.
+    #[inline]
+    pub fn label(&self, switch: SwitchId) -> Label {
+        let labelled = self.layers.iter().filter(|layer| layer.notes.flags & flag::LABELS != 0);
+        labelled.filter_map(|layer| layer.get(switch)).fold(Label::NONE, |label, member| {
+            let own = member.label();
+            Label {
+                height: label.height.min(own.height),
+                colour: if label.colour == 0 { own.colour } else { label.colour },
+            }
+        })
+    }
+
+    fn steers_at(&self, switch: SwitchId) -> impl Iterator<Item = &'a Steer> + Clone {
+        self.steers.iter().flat_map(move |steers| Steers::at(steers, switch))
+    }
+
+    /// The filter that acts on arrivals by a link, if the routes don't, and the state's label.
+    #[inline]
+    pub fn state(&self, (switch, port): (SwitchId, PortId)) -> (Option<Slot>, Label) {
+        let label = self.label(switch);
+        if self.steers.is_empty() {
+            return (None, label);
+        }
+        let filters = &self.tables.switch(switch).filters;
+        let binding =
+            self.steers_at(switch).filter(|it| filters.list_of(it.slot).binds(Some(port)));
+        let top = binding.clone().map(|it| it.slot).min_by_key(|&slot| filters.entry(slot).rank());
+        let Some(slot) = top.filter(|&slot| filters.entry(slot).action != ActionId::PERMIT) else {
+            return (None, label);
+        };
+        let heights = binding.filter(|it| it.slot == slot).map(|it| it.height);
+        (Some(slot), Label { height: heights.min().unwrap_or(Label::NONE.height), ..label })
+    }
+
+    pub fn action(&self, switch: SwitchId, steer: Option<Slot>) -> ActionId {
+        steer.map_or_else(
+            || self.route(switch),
+            |slot| self.tables.switch(switch).filters.entry(slot).action,
+        )
+    }
+
+    /// The rules that the links of a state's action lead to.
+    #[inline]
+    pub fn next_holders(
+        &self,
+        (id, steer): (SwitchId, Option<Slot>),
+    ) -> SmallVec<[(SwitchId, Option<Slot>); 8]> {
+        let switch = self.tables.switch(id);
+        let (act, wiring) =
+            (switch.actions.get(self.action(id, steer)), switch.wiring(Side::After));
+        let ports = act.ports.iter().filter(|_| act.does == hopcheck_tables::Does::Forward);
+        let ends = ports.filter_map(|port| wiring.face(port).peer());
+        ends.map(|end| (end.0, if self.steers.is_empty() { None } else { self.state(end).0 }))
+            .collect()
+    }
+
+    /// The first is that of the routes, which entries and rewritten packets may come to in any case.
+    #[inline]
+    pub fn parts(&self, switch: SwitchId) -> SmallVec<[Part; 1]> {
+        let own = Part {
+            steer: None,
+            action: self.route(switch),
+            label: self.label(switch),
+            links: None,
+        };
+        let mut parts = SmallVec::from_buf([own]);
+        if self.steers_at(switch).next().is_none() {
+            return parts;
+        }
+        let filters = &self.tables.switch(switch).filters;
+        let mut steers: SmallVec<[&Steer; 4]> = self.steers_at(switch).collect();
+        steers.sort_by_key(|it| (filters.entry(it.slot).rank(), it.height));
+        steers.dedup_by_key(|it| it.slot);
+        let (mut routed, mut taken) =
+            (self.tables.switch(switch).wiring(Side::After).links.clone(), PortMask::NONE);
+        for &Steer { slot, height, .. } in steers {
+            let bound =
+                filters.list_of(slot).ports.as_ref().expect("only bound filters are members");
+            let (own, action) = (bound.minus(&taken), filters.entry(slot).action);
+            if action != ActionId::PERMIT && !own.is_empty() {
+                let (label, links) = (Label { height, ..parts[0].label }, Some(own.and(&routed)));
+                parts.push(Part { steer: Some(slot), action, label, links });
+                routed = routed.minus(&own);
+            }
+            taken = taken.or(bound);
+        }
+        parts[0].links = Some(routed);
+        parts
+    }
+}
+
+/// Every layer that has a member at a switch.
+pub(crate) fn members_at(tables: &Tables, switch: SwitchId) -> Vec<LayerId> {
+    let actions = tables.switch(switch).actions.iter().map(|it| it.0).chain([ActionId::GHOST]);
+    actions.flat_map(|action| tables.layers_with(switch, action)).collect()
+}
+
+/// The layers strictly inside a prefix that have a member at a switch, each before those inside it.
+/// `over` is the longest layer that holds the prefix.
+pub(crate) fn inner_members(
+    tables: &Tables,
+    (dest, over): (Dest, LayerId),
+    switch: SwitchId,
+    only_ghosts: bool,
+) -> Vec<LayerId> {
+    let (layers, actions) = (&tables.layers, &tables.switch(switch).actions);
+    let ghosts = actions.get(ActionId::GHOST).user_bound();
+    if layers[over].inner == 0 || dest.is_host() || only_ghosts && ghosts == 0 {
+        return Vec::new();
+    }
+    let most = if only_ghosts { ghosts } else { actions.rule_count() };
+    if layers.count_inside(dest, over, most) < most {
+        let is_member = |id: &LayerId| {
+            layers[*id].get(switch).is_some_and(|it| !only_ghosts || it.route().is_none())
+        };
+        return layers.inside(dest).map(|it| it.1).filter(is_member).collect();
+    }
+    let mut inside = if only_ghosts {
+        tables.layers_with(switch, ActionId::GHOST).collect()
+    } else {
+        members_at(tables, switch)
+    };
+    inside.retain(|&id| layers[id].dest != dest && dest.contains(layers[id].dest));
+    inside.sort_unstable_by_key(|&id| layers[id].dest);
+    inside
+}

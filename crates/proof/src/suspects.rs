@@ -1,0 +1,378 @@
+//! Holds the headers that a step touched against the marks.
+
+use foldhash::HashSet;
+use hopcheck_core::{Bounds, Site, Suspect};
+use hopcheck_model::{Scope, SwitchId};
+use hopcheck_tables::{Chain, Cube, Dest, LayerId, Side, Tables};
+
+use crate::Proof;
+use crate::marks::{Flaws, Mark, Owner};
+use crate::routes::{Ends, flag};
+
+/// What a step may have done to some headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    Any,
+    /// It only denies more of those that are inside the fence.
+    InsideTheFence,
+    /// It only has entries deny more.
+    Harmless,
+}
+
+#[derive(Default)]
+pub(crate) struct Touches {
+    cubes: Vec<(Cube, Effect)>,
+    /// The headers that a changed switch may lose as they enter. That has no standing mark, since only a
+    /// change of the switch itself can make it new.
+    losses: Vec<(Cube, SwitchId)>,
+    /// Whether the marks did for the state before the step too, and no state's colour or end has changed.
+    pub is_steady: bool,
+    /// Whether a header may have been wanted before the step that no rule delivers now.
+    pub took_delivery: bool,
+}
+
+impl Touches {
+    pub fn reset(&mut self) {
+        self.cubes.clear();
+        self.losses.clear();
+        (self.is_steady, self.took_delivery) = (true, false);
+    }
+
+    pub fn cubes(&self) -> impl Iterator<Item = &Cube> {
+        self.cubes.iter().map(|it| &it.0)
+    }
+
+    pub fn touch(&mut self, cube: Cube) {
+        self.cubes.push((cube, Effect::Any));
+    }
+
+    pub fn touch_inside_the_fence(&mut self, cube: Cube) {
+        self.cubes.push((cube, Effect::InsideTheFence));
+    }
+
+    pub fn touch_harmlessly(&mut self, cube: Cube) {
+        self.cubes.push((cube, Effect::Harmless));
+    }
+
+    pub fn lose_at_entries(&mut self, tables: &Tables, switch: SwitchId, cube: Cube) {
+        if tables.switch(switch).wiring(Side::After).has_entries() {
+            self.losses.push((cube, switch));
+            self.is_steady = false;
+        }
+    }
+
+    /// Notes that a switch's routes may now act on headers that a filter took. It may have none.
+    pub fn bare_the_routes(&mut self, tables: &Tables, switch: SwitchId, cube: Cube) {
+        let layers = &tables.layers;
+        for dest in cube.dests(layers.vrf_slots()).filter(|&it| tables.holds(it.into())) {
+            let has_route = |layer| tables.route(Side::After, layer, switch).is_some();
+            if !has_route(layers.root(dest.vrf, dest.family()))
+                && !layers.outward(layers.over(dest)).any(has_route)
+            {
+                self.lose_at_entries(
+                    tables,
+                    switch,
+                    cube.and(&dest.into()).expect("it is one of its own"),
+                );
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Met {
+    /// The touched headers that it marks. They have one VRF and one family.
+    cube: Cube,
+    mark: Mark,
+    owner: Option<Owner>,
+}
+
+impl Met {
+    fn dest(&self) -> Dest {
+        self.cube.dest().expect("it has one VRF and one family")
+    }
+
+    fn site(&self) -> Site {
+        let Mark { switch, flaws, length } = self.mark;
+        Site { switch, kinds: flaws.kinds(), is_dead_end: flaws.contains(Flaws::DEAD_END), length }
+    }
+}
+
+pub(crate) struct Sifter<'a> {
+    proof: &'a Proof,
+    tables: &'a Tables,
+    scope: &'a Scope,
+    suspects: Vec<Suspect>,
+    /// The layers whose marks might go if they were proved afresh.
+    doubtful: Vec<LayerId>,
+    /// Whether every fault is sought, and not only those that the open step can have a part in.
+    is_audit: bool,
+}
+
+impl<'a> Sifter<'a> {
+    pub fn new(proof: &'a Proof, tables: &'a Tables, scope: &'a Scope) -> Self {
+        Self { proof, tables, scope, suspects: Vec::new(), doubtful: Vec::new(), is_audit: false }
+    }
+
+    pub fn standing(mut self) -> Vec<Suspect> {
+        self.is_audit = true;
+        self.sift(&Cube::ALL, Effect::Any);
+        self.suspects
+    }
+
+    pub fn of_step(mut self) -> (Vec<Suspect>, Vec<LayerId>) {
+        let all = &self.proof.touches.cubes;
+        let mut touches = smallvec::SmallVec::<[(Cube, Effect); 2]>::from_slice(all);
+        touches.retain(|it| it.1 != Effect::Harmless);
+        if touches.len() > 1 {
+            touches.sort_unstable_by_key(|it| {
+                (it.0 != Cube::ALL, it.0.dest(), it.1, !it.0.is_prefix(), it.0)
+            });
+            touches.dedup_by(|later, kept| kept.1 <= later.1 && kept.0.covers(&later.0));
+        }
+        touches.iter().for_each(|(cube, effect)| self.sift(cube, *effect));
+        if !self.proof.marks.riders.is_empty() {
+            self.add_riders(&touches);
+        }
+        if self.tables.delta.edited {
+            let [before, after] = Side::BOTH.map(|side| self.tables.network(side));
+            let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
+            roots.for_each(|root| self.add_whole(root.into()));
+        }
+        (self.suspects, self.doubtful)
+    }
+
+    /// Its parts in each VRF and family of the scope.
+    fn parts(&self, cube: Cube) -> impl Iterator<Item = Cube> + use<'a> {
+        let (scope, dests) = (self.scope, cube.dests(self.tables.layers.vrf_slots()));
+        dests
+            .filter(|it| scope.touches(it.vrf, it.prefix))
+            .filter_map(move |dest| cube.and(&dest.into()))
+    }
+
+    /// Whether a changed switch's packets may come to a mark, or share an entry with those that do.
+    fn is_within_reach(&self, mark: &Mark) -> bool {
+        let switch = self.tables.switch(mark.switch);
+        // What becomes of a rewritten packet is looked at from where it is sent to.
+        let is_here = mark.flaws.contains(Flaws::REWRITE) || !mark.flaws.contains(Flaws::UNBOUNDED);
+        let is_apart = is_here
+            && (mark.flaws.contains(Flaws::AT_ENTRIES) || switch.wiring(Side::After).is_cut_off());
+        // A leak anywhere makes headers wanted.
+        self.is_audit
+            || switch.is_touched
+            || !is_apart
+            || mark.flaws.contains(Flaws::LEAK) && !mark.flaws.contains(Flaws::REWRITE)
+    }
+
+    /// Whether a filter may deliver some of a cube.
+    fn is_steered_out(&self, cube: &Cube) -> bool {
+        let mut delivers = false;
+        self.proof.flows.ends.overlapping(cube, |_, _, own| delivers |= own);
+        delivers
+    }
+
+    fn sift(&mut self, touch: &Cube, effect: Effect) {
+        let (proof, mut all) = (self.proof, Vec::new());
+        let chain = std::cell::LazyCell::new(|| {
+            touch
+                .dest()
+                .map_or_else(Chain::new, |it| self.tables.layers.chain(self.tables.layers.over(it)))
+        });
+        let mut add = |owner, cube: &Cube, &mark: &Mark| {
+            let met = Met { cube: cube.and(touch).expect("they overlap"), mark, owner };
+            let is_idle = mark.flaws == Flaws::LEAK && !proof.acls.fence.overlaps(&met.cube);
+            if !is_idle
+                && self.is_within_reach(&mark)
+                && !(mark.length.is_some() && met.site().is_hidden(self.tables, &chain))
+            {
+                let parts = self.parts(met.cube).map(|cube| Met { cube, ..met });
+                let took_delivery = proof.touches.took_delivery && !self.is_audit;
+                all.extend(parts.filter(|it| {
+                    !mark.flaws.contains(Flaws::QUIET)
+                        || took_delivery
+                        || self.is_steered_out(&it.cube)
+                }));
+            }
+        };
+        proof.marks.loud.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
+        if proof.touches.took_delivery || !proof.flows.ends.is_empty() {
+            proof.marks.quiet.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
+        }
+        for (cube, switch) in
+            proof.touches.losses.iter().filter(|it| !self.is_audit && it.0.overlaps(touch))
+        {
+            for part in self.parts(cube.and(touch).expect("they overlap")) {
+                let (layers, dest) =
+                    (&self.tables.layers, part.dest().expect("it has one VRF and one family"));
+                let root = layers.root(dest.vrf, dest.family());
+                let is_unused = layers[root].inner == 0 && !Ends::has_any(self.tables, root);
+                add(
+                    None,
+                    &part,
+                    &Mark {
+                        switch: *switch,
+                        flaws: Flaws::LOSS | Flaws::QUIET.when(is_unused),
+                        length: None,
+                    },
+                );
+            }
+        }
+        if all.is_empty() {
+            return;
+        }
+        let known = self.suspects.len();
+        all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
+        self.split(&mut Vec::new(), &all, 0);
+        if effect == Effect::InsideTheFence {
+            let new = self.suspects.split_off(known);
+            self.suspects.extend(new.into_iter().filter(|it| it.leaks));
+        }
+        if self.suspects.len() - known < 64 {
+            let doubtful = all.iter().filter(|it| {
+                it.mark.flaws.intersects(Flaws::UPHILL | Flaws::UNEVEN)
+                    && !it.mark.flaws.contains(Flaws::REWRITE)
+            });
+            self.doubtful.extend(doubtful.filter_map(|it| {
+                if let Some(Owner::Member(layer, _)) = it.owner { Some(layer) } else { None }
+            }));
+        }
+    }
+
+    /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
+    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all.
+    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize) {
+        let mut is_done = vec![false; inner.len()];
+        for (place, own) in inner.iter().enumerate() {
+            if is_done[place] {
+                continue;
+            }
+            let (known, dest, mut narrower) = (around.len(), own.dest(), Vec::new());
+            for (later, other) in
+                inner.iter().enumerate().skip(place).take_while(|it| dest.contains(it.1.dest()))
+            {
+                if let Some(cube) = other.cube.and(&own.cube).filter(|_| !is_done[later]) {
+                    is_done[later] = cube == other.cube;
+                    if cube == own.cube {
+                        around.push(*other)
+                    } else {
+                        narrower.push(Met { cube, ..*other })
+                    }
+                }
+            }
+            if !narrower.is_empty() && depth >= self.proof.limits.overlaps {
+                around.append(&mut narrower);
+                self.add(own.cube, around, false);
+            } else {
+                narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
+                self.split(around, &narrower, depth + 1);
+                self.add(own.cube, around, true);
+            }
+            around.truncate(known);
+        }
+    }
+
+    fn add(&mut self, cube: Cube, marks: &[Met], all_cover_it: bool) {
+        let (tables, dest) = (self.tables, cube.dest().expect("it has one VRF and one family"));
+        let chain = std::cell::LazyCell::new(|| tables.layers.chain(tables.layers.over(dest)));
+        let may_be_hidden =
+            |it: &Met| it.mark.length.is_some_and(|length| length < dest.prefix.length());
+        let marks =
+            marks.iter().filter(|it| !(may_be_hidden(it) && it.site().is_hidden(tables, &chain)));
+        let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
+            marks.map(|it| (it.site(), it.mark.flaws)).unzip();
+        let flaws: Flaws = flaws.into_iter().collect();
+        if sites.is_empty() {
+            return;
+        }
+        let is_bounded = all_cover_it && !flaws.contains(Flaws::UNBOUNDED);
+        let rewriters = self.rewriters(&cube);
+        self.suspects.push(Suspect {
+            cube,
+            kinds: flaws.kinds(),
+            leaks: flaws.contains(Flaws::LEAK)
+                || !rewriters.is_empty()
+                || self.proof.marks.has_lost_a_leak,
+            rewriters,
+            is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
+            bounds: is_bounded.then(|| Bounds { sites, is_steady: self.proof.touches.is_steady }),
+        });
+    }
+
+    /// Those that the step changed are the core's to find.
+    fn rewriters(&self, cube: &Cube) -> Vec<SwitchId> {
+        let mut switches = Vec::new();
+        self.proof.marks.rewriters.overlapping(cube, |_, _, &switch| switches.push(switch));
+        switches.sort_unstable();
+        switches.dedup();
+        switches
+    }
+
+    fn add_whole(&mut self, cube: Cube) {
+        for part in self.parts(cube) {
+            self.suspects.push(Suspect::whole(part, self.rewriters(&part)));
+        }
+    }
+
+    /// Whether every changed state ends all of a cube's packets as it did, and where it did.
+    fn is_idle(&self, cube: &Cube, is_tunnel: bool) -> bool {
+        let (tables, marks, mut is_idle) =
+            (self.tables, &self.proof.marks, self.proof.touches.is_steady);
+        let chain = std::cell::LazyCell::new(|| {
+            cube.dest().map_or_else(Chain::new, |it| tables.layers.chain(tables.layers.over(it)))
+        });
+        for index in
+            [&marks.loud, &marks.quiet].into_iter().filter(|_| self.proof.touches.is_steady)
+        {
+            index.overlapping(cube, |_, _, &mark| {
+                is_idle &= !self.is_within_reach(&mark)
+                    || mark.flaws == Flaws::LEAK && !self.proof.acls.fence.overlaps(cube)
+                    || Met { cube: *cube, mark, owner: None }.site().is_hidden(tables, &chain);
+            });
+        }
+        // A tunnel may be ended by one exit and not by another.
+        let has_one_exit = || {
+            let ending = chain.iter().find(|&&it| Ends::has_any(tables, it));
+            !chain.is_empty()
+                && ending.is_none_or(|&it| tables.layers[it].notes.flags & flag::MANY_EXITS == 0)
+                && !self.proof.flows.ends.meets(cube)
+        };
+        is_idle && (!is_tunnel || has_one_exit())
+    }
+
+    /// Adds the headers that rewrites turn into touched ones, and those that they turn into these.
+    fn add_riders(&mut self, touches: &[(Cube, Effect)]) {
+        let mut open: Vec<(Cube, bool)> = touches.iter().map(|it| (it.0, true)).collect();
+        let (mut seen, mut riding) = (HashSet::default(), Vec::new());
+        while let Some((touch, is_direct)) = open.pop() {
+            let mut last = None;
+            self.proof.marks.riders.overlapping(&touch, |_, target, rider| {
+                let met = target.and(&touch).expect("they overlap");
+                if is_direct {
+                    let known = last.filter(|&(cube, _)| cube == met);
+                    last = known.or_else(|| {
+                        Some((
+                            met,
+                            self.is_idle(
+                                &met,
+                                rider.set.is_none()
+                                    || self.proof.marks.riders.meets(&rider.source)
+                                        && self.proof.marks.has_tunnels,
+                            ),
+                        ))
+                    });
+                    if last.is_some_and(|it| it.1) {
+                        return;
+                    }
+                }
+                let source = rider
+                    .set
+                    .map_or(Some(rider.source), |set| met.with_unset(&set).and(&rider.source));
+                if let Some(source) = source.filter(|&it| seen.insert(it)) {
+                    open.push((source, false));
+                    riding.push(source);
+                }
+            });
+        }
+        riding.into_iter().for_each(|source| self.add_whole(source));
+    }
+}

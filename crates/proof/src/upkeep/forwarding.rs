@@ -1,0 +1,219 @@
+//! Takes up changes of routes, groups, ports and links.
+
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{
+    ActionId, Cube, Does, LayerId, PortMask, RouteEdit, Side, Sided, Tables, User,
+};
+
+use super::Upkeep;
+use crate::routes::{Cause, flag, inner_members, is_exit, members_at};
+
+/// Whether an action only sends packets over links, and has one that is up.
+fn only_relays(tables: &Tables, side: Side, id: SwitchId, action: Option<ActionId>) -> bool {
+    let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(side));
+    action.is_some_and(|action| {
+        let ports = tables.ports(side, id, action);
+        switch.actions.get(action).does == Does::Forward
+            && ports.is_within(&wiring.links)
+            && !ports.is_within(&wiring.dead)
+    })
+}
+
+/// Whether a packet that comes by the action's one live port, from outside, has no port left.
+pub(super) fn strands_an_entry(tables: &Tables, id: SwitchId, action: ActionId) -> bool {
+    let wiring = tables.switch(id).wiring(Side::After);
+    !wiring.u_turns
+        && tables.ports(Side::After, id, action).meets(&wiring.edges)
+        && tables.live_ports(Side::After, id, action).len() == 1
+}
+
+impl Upkeep<'_> {
+    pub(super) fn note_routes(&mut self) {
+        for place in 0..self.prover.tables.delta.routes.len() {
+            let tables = &*self.prover.tables;
+            let RouteEdit { layer, switch, actions } = tables.delta.routes[place];
+            let (dest, chain) = (tables.layers[layer].dest, tables.layers.chain(layer));
+            let acting = Sided::from_fn(|side| {
+                actions[side].or_else(|| Some(tables.longest(side, &chain[1..], switch)?.1))
+            });
+            let relays =
+                Side::BOTH.into_iter().all(|side| only_relays(tables, side, switch, acting[side]));
+            self.touches.touch(dest.into());
+            self.touches.is_steady &= relays;
+            if !relays {
+                let may_have_delivered = |action| {
+                    is_exit(tables.switch(switch), action)
+                        || tables.switch(switch).is_rewired()
+                        || tables.delta.group(switch, action).is_some()
+                };
+                self.touches.took_delivery |= acting.before.is_some_and(may_have_delivered);
+                if acting.after.is_none_or(|action| strands_an_entry(tables, switch, action)) {
+                    self.touches.lose_at_entries(tables, switch, dest.into());
+                }
+            }
+            // A ghost there has this rule too. Fewer of the same links are as good.
+            let ports = |side: Side| acting[side].map(|action| tables.ports(side, switch, action));
+            let is_narrower = relays
+                && ports(Side::After)
+                    .zip(ports(Side::Before))
+                    .is_some_and(|(new, old)| new.is_within(old));
+            if !is_narrower {
+                self.queue_ghosts(layer, switch);
+            }
+            self.prover.routes.queue(layer, switch, Cause::Rule);
+            self.prover.note_slack(layer, actions.after.is_none());
+        }
+    }
+
+    fn queue_ghosts(&mut self, layer: LayerId, switch: SwitchId) {
+        let tables = &*self.prover.tables;
+        for ghost in inner_members(tables, (tables.layers[layer].dest, layer), switch, true) {
+            self.prover.routes.queue(ghost, switch, Cause::Rule);
+        }
+    }
+
+    pub(super) fn note_groups(&mut self) {
+        for place in 0..self.prover.tables.delta.groups.len() {
+            let tables = &*self.prover.tables;
+            let edit = &tables.delta.groups[place];
+            let (switch, action, own) = (edit.switch, edit.action, tables.switch(edit.switch));
+            let relays =
+                Side::BOTH.into_iter().all(|side| only_relays(tables, side, switch, Some(action)));
+            let is_narrower = relays && own.actions.get(action).ports.is_within(&edit.before);
+            let count = own.actions.get(action).user_bound();
+            self.touches.is_steady &= relays || count == 0;
+            self.touches.took_delivery |=
+                count > 0 && edit.before.meets(&own.wiring(Side::Before).edges);
+            let is_broad =
+                count > 4 && count > self.prover.marks.loud.len() + self.prover.marks.riders.len();
+            if is_broad {
+                self.touches.touch(Cube::ALL);
+            }
+            // Marks that a narrower group no longer needs would outlast a repair.
+            let is_clean = is_narrower && !self.prover.marks.has_any_at(switch);
+            if !is_broad || !is_clean {
+                self.note_users(switch, action, !is_broad, (!is_clean).then_some(Cause::Rule));
+            }
+        }
+    }
+
+    /// Takes up an action that leads elsewhere than it did.
+    fn note_users(
+        &mut self,
+        switch: SwitchId,
+        action: ActionId,
+        touches: bool,
+        cause: Option<Cause>,
+    ) {
+        let users = self.prover.tables.users(switch, action);
+        let strands = strands_an_entry(self.prover.tables, switch, action);
+        let has_many = users.len() > 16;
+        for user in users {
+            let tables = &*self.prover.tables;
+            let cube = match user {
+                User::Route(layer) => tables.layers[layer].dest.into(),
+                User::Filter(slot) => tables.switch(switch).filters.cube(slot),
+            };
+            if touches {
+                self.touches.touch(cube);
+            }
+            if strands {
+                self.touches.lose_at_entries(tables, switch, cube);
+            }
+            match (user, cause) {
+                (User::Route(layer), Some(cause)) => {
+                    self.prover.routes.queue(layer, switch, cause);
+                    if !has_many {
+                        self.queue_ghosts(layer, switch);
+                    }
+                }
+                (User::Filter(slot), _) => self.note_filters_action(switch, slot, cause),
+                (User::Route(_), None) => {}
+            }
+        }
+        if let Some(cause) = cause.filter(|_| has_many) {
+            let tables = &*self.prover.tables;
+            let has_it = |&ghost: &LayerId| {
+                tables
+                    .longest(Side::After, &tables.layers.chain(ghost), switch)
+                    .is_some_and(|it| it.1 == action)
+            };
+            tables
+                .layers_with(switch, ActionId::GHOST)
+                .filter(has_it)
+                .for_each(|ghost| self.prover.routes.queue(ghost, switch, cause));
+        }
+    }
+
+    pub(super) fn note_wirings(&mut self) {
+        let tables = &*self.prover.tables;
+        if tables.delta.edited {
+            self.touches.touch(Cube::ALL);
+            (self.touches.is_steady, self.touches.took_delivery) = (false, true);
+            for id in tables.delta.rewired.clone() {
+                self.prover.acls.zones.extend_to_new_links(self.prover.tables, id);
+            }
+        }
+        for place in 0..self.prover.tables.delta.rewired.len() {
+            let id = self.prover.tables.delta.rewired[place];
+            if self.prover.tables.delta.edited { self.note_edited(id) } else { self.note_ports(id) }
+        }
+    }
+
+    /// Labels take no notice of which ports are up, so only an action that has none left needs a check.
+    fn note_ports(&mut self, id: SwitchId) {
+        let switch = self.prover.tables.switch(id);
+        let [before, after] = Side::BOTH.map(|side| switch.wiring(side));
+        let flipped: PortMask = before.dead.differing(&after.dead);
+        let using =
+            switch.actions.iter().filter(|it| it.1.ports.meets(&flipped) && it.1.user_bound() > 0);
+        let (mut is_used, mut stale) = (false, Vec::new());
+        for (action, act) in using {
+            is_used = true;
+            let has_flipped = act.ports.is_within(&before.dead) != act.ports.is_within(&after.dead);
+            if has_flipped || strands_an_entry(self.prover.tables, id, action) {
+                stale.push(action);
+            }
+            // The ends that other ports have are no concern of the labels.
+            self.touches.is_steady &= act.ports.is_within(&after.links);
+        }
+        if is_used {
+            self.touches.touch(Cube::ALL);
+        }
+        stale.into_iter().for_each(|action| self.note_users(id, action, false, Some(Cause::Label)));
+    }
+
+    /// Checks all of a switch again, since its ports may face something else.
+    fn note_edited(&mut self, id: SwitchId) {
+        let tables = &*self.prover.tables;
+        self.touches.lose_at_entries(tables, id, Cube::ALL);
+        let wiring = tables.switch(id).wiring(Side::After);
+        let peers: Vec<SwitchId> = wiring.links.iter().map(|link| wiring.peer(link).0).collect();
+        for layer in members_at(tables, id) {
+            self.prover.routes.queue(layer, id, Cause::Rule);
+            let tables = &*self.prover.tables;
+            let has_steers = tables
+                .layers
+                .outward(layer)
+                .any(|it| tables.layers[it].notes.flags & flag::STEERS != 0);
+            let departs = !self.prover.acls.zones.is_empty() && self.prover.departs(layer, id);
+            for &peer in peers.iter().filter(|_| departs || has_steers) {
+                if departs {
+                    self.prover.watch(layer, peer);
+                    self.prover.note_new_label(layer, peer);
+                }
+                self.prover.routes.queue(layer, peer, Cause::Label);
+            }
+        }
+        for stage in [Stage::In, Stage::Out] {
+            self.note_acl(id, stage, &Cube::ALL);
+        }
+        let filters =
+            self.prover.tables.switch(id).filters.iter(Side::After).filter(|it| it.1.exists.before);
+        filters
+            .map(|it| it.0)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|slot| self.look_again((id, slot)));
+    }
+}
