@@ -141,14 +141,25 @@ impl Layers {
 
     /// The first address of a prefix, from `from` on, that lies in no layer inside it.
     pub fn own_address(&self, dest: Dest, from: u128) -> Option<u128> {
+        self.own_address_among(dest, from, |_| true)
+    }
+
+    /// Likewise, as if there were only the layers that count.
+    pub fn own_address_among(
+        &self,
+        dest: Dest,
+        from: u128,
+        counts: impl Fn(LayerId) -> bool,
+    ) -> Option<u128> {
         let key = Key { dst: from, ..dest.first() };
-        let around = self.outward(self.over(Dest::host(key))).map(|id| self[id].dest);
+        let around = self.outward(self.over(Dest::host(key))).filter(|&id| counts(id));
+        let around = around.map(|id| self[id].dest);
         let outermost = around.take_while(|it| it.prefix.length() > dest.prefix.length()).last();
         let (mut next, after) = match outermost {
             Some(inner) => (inner.prefix.last().checked_add(1)?, Dest::host(inner.last())),
             None => return Some(from),
         };
-        for (inner, _) in self.between(after, dest) {
+        for (inner, _) in self.between(after, dest).filter(|it| counts(it.1)) {
             if inner.prefix.bits() > next {
                 break;
             }

@@ -76,18 +76,22 @@ impl Tables {
     /// The routes that have an action after the open step, and the filters that have it on either side.
     /// Permits and denies aren't listed.
     pub fn users(&self, id: SwitchId, action: ActionId) -> Vec<User> {
+        let mut users: Vec<User> = self.unsorted_users(id, action).collect();
+        users.sort_unstable();
+        users.dedup();
+        users
+    }
+
+    /// The same one by one, for a search that may stop early. One may come twice.
+    pub fn unsorted_users(&self, id: SwitchId, action: ActionId) -> impl Iterator<Item = User> {
         let switch = self.switch(id);
-        let has_it = |user: &User| match *user {
+        let has_it = move |user: &User| match *user {
             User::Route(layer) => {
                 self.layers[layer].get(id).is_some_and(|it| it.action() == action)
             }
             User::Filter(slot) => switch.filters.entry(slot).action == action,
         };
-        let mut users: Vec<User> = switch.actions.get(action).listed_users().collect();
-        users.sort_unstable();
-        users.dedup();
-        users.retain(has_it);
-        users
+        switch.actions.get(action).listed_users().filter(has_it)
     }
 
     /// The layers among [`Self::users`].
