@@ -152,13 +152,11 @@ fn set_ups(case: &Case) -> Vec<Shards> {
             Shards::new("default settings, in shards", case, default, &case.cuts),
         ];
     }
-    // Past ten switches a host's few routes make a leaf, and a rack's prefix a trunk.
     let tiny = Settings::tiny();
-    let small = if switches > 10 { Settings { most_leaf_rules: 6, ..tiny } } else { tiny };
     vec![
         Shards::new("no shortcuts", case, Settings { shortcuts: false, ..default }, &[]),
         Shards::new("default settings", case, default, &[]),
-        Shards::new("tiny settings", case, small, &[]),
+        Shards::new("tiny settings", case, tiny, &[]),
         Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
     ]
 }

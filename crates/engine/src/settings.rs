@@ -6,15 +6,11 @@ pub struct Settings {
     pub work_limit: u64,
     /// Past this many, an audit cuts the class in two if that leaves each half fewer filters.
     pub steps_before_halving: u64,
-    /// A prefix that more switches than this have is stored packed, and is walked on its own.
-    pub most_leaf_rules: usize,
-    /// Prefixes in a block, from 2 to 64.
-    pub block_slots: usize,
     /// Caches are emptied between steps once they hold about this many items.
     pub cache_items: usize,
     /// The fewest classes, or entries, for which it pays to reason about them together.
     pub fewest_together: usize,
-    /// How many switches the sketches of a quick step may visit, which takes about a millisecond.
+    /// How much work a quick step may take, in visits to switches.
     pub quick_visits: usize,
     /// Beside unmodelled rules, the search for a finding that is surely new gives up after this many
     /// classes with doubtful ones, times the switches.
@@ -28,8 +24,6 @@ impl Default for Settings {
         Self {
             work_limit: 4_000_000,
             steps_before_halving: 200_000,
-            most_leaf_rules: 64,
-            block_slots: 64,
             cache_items: 500_000,
             fewest_together: 8,
             quick_visits: 16_000,
@@ -44,8 +38,6 @@ impl Settings {
     pub fn tiny() -> Self {
         Self {
             steps_before_halving: 40,
-            most_leaf_rules: 3,
-            block_slots: 4,
             cache_items: 200,
             fewest_together: 1,
             quick_visits: 120,

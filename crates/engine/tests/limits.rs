@@ -68,7 +68,7 @@ fn a_default_route_is_judged_without_visiting_its_hosts() {
     let bounced = engine.judge(&step(RIGHT, vec![default_route(ports(&["back", "on"]))]));
     assert_eq!(bounced.kinds(), [Kind::Loop]);
     let hits = engine.hits();
-    assert!(hits.sketched_class + hits.left_over_leaf + hits.whole_network < 10, "{hits:?}");
+    assert!(hits.exact_classes < 10, "{hits:?}");
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn a_parallel_port_beside_a_loop_is_judged_without_visiting_the_hosts() {
     engine.apply(&step(RIGHT, vec![default_route(ports(&["on", "out"]))]));
     assert!(engine.judge(&set_twin(true)).is_safe());
     let hits = engine.hits();
-    assert!(hits.sketched_class + hits.left_over_leaf + hits.whole_network < 10, "{hits:?}");
+    assert!(hits.exact_classes < 10, "{hits:?}");
 }
 
 #[test]

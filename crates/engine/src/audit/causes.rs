@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Header, Kind, Local, Network, Port, Row, Stage, SwitchId, Violation};
+use hopcheck_model::{End, Header, Kind, Local, Network, Port, Row, SwitchId, Violation};
 
 use crate::sets::{Bdd, Set};
 use crate::store::{Dest, Side};
@@ -28,12 +28,6 @@ pub(crate) enum Denier {
     InFilter,
     Route,
     OutFilter,
-}
-
-impl Denier {
-    pub fn at(stage: Stage) -> Self {
-        if stage == Stage::In { Denier::InFilter } else { Denier::OutFilter }
-    }
 }
 
 impl Cause {
@@ -84,15 +78,8 @@ pub(crate) struct Standing<'a> {
 
 impl<'a> Standing<'a> {
     pub fn new(walker: &mut Walker, class: &'a Class<'a>) -> Self {
-        let switches: Vec<SwitchId> =
-            class.plane.network().switches().map(|(switch, _)| switch).collect();
-        Self::of_switches(walker, class, &switches)
-    }
-
-    /// From the starts of only these switches.
-    pub fn of_switches(walker: &mut Walker, class: &'a Class<'a>, switches: &[SwitchId]) -> Self {
         let view = class.plane.view(Side::After);
-        let switches = || switches.iter().copied();
+        let switches = || view.network.switches().map(|(switch, _)| switch);
         let entries = switches().flat_map(|switch| {
             view.config(switch)
                 .leading_entries()
@@ -102,29 +89,6 @@ impl<'a> Standing<'a> {
         let mut starts: Vec<State> = entries.collect();
         let entry_count = starts.len();
         starts.extend(switches().map(|switch| State { switch, arrival: None }));
-        Self::of_states(walker, class, starts, entry_count)
-    }
-
-    /// As if every state of these switches were a start. It has no entries.
-    pub fn of_every_state(
-        walker: &mut Walker,
-        class: &'a Class<'a>,
-        switches: &[SwitchId],
-    ) -> Self {
-        let states = switches.iter().flat_map(|&switch| {
-            let ports = class.plane.network().switch(switch).ports.keys().cloned().map(Some);
-            ports.chain([None]).map(move |arrival| State { switch, arrival })
-        });
-        Self::of_states(walker, class, states.collect(), 0)
-    }
-
-    fn of_states(
-        walker: &mut Walker,
-        class: &'a Class<'a>,
-        starts: Vec<State>,
-        entry_count: usize,
-    ) -> Self {
-        let view = class.plane.view(Side::After);
         let roots: Vec<Vertex> = starts.iter().map(|state| state.vertex(view)).collect();
         let analysis = Analysis::new(walker, view, class, roots.iter().copied());
         let start_vertices = roots.into_iter().map(|root| analysis.graph.id(root)).collect();
@@ -181,7 +145,7 @@ impl<'a> Standing<'a> {
     }
 
     /// Just the causes that are cycles.
-    pub fn cycles(&self, bdd: &mut Bdd) -> BTreeMap<Cause, Set> {
+    fn cycles(&self, bdd: &mut Bdd) -> BTreeMap<Cause, Set> {
         let mut causes = BTreeMap::new();
         let graph = &self.analysis.graph;
         let knots = graph.knots(bdd);

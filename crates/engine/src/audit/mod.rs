@@ -1,34 +1,22 @@
 //! The faults that stand, by root cause.
-//!
-//! Sketches say which causes may stand in which classes, a family at a time. The exact core is run
-//! only to witness a cause that isn't known yet, or to name a few more of its addresses.
 
 mod causes;
-mod deniers;
-mod family;
 mod header;
-mod single;
-mod survey;
-mod tally;
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Fault, Match, SwitchId, Violation};
+use foldhash::HashSet;
+use hopcheck_model::{Fault, Violation};
 use serde::{Deserialize, Serialize};
 
-use crate::judge::{Area, clip};
-use crate::overlay::rewriters;
 use crate::sets::Set;
-use crate::store::Plane;
+use crate::store::{LayerId, Plane};
+use crate::suspects;
 use crate::walk::{Class, Walker};
-pub(crate) use causes::{Cause, Denier, Standing};
-use deniers::Deniers;
+use causes::{Cause, Standing};
 
 /// A fault lists at most this many of its prefixes.
 const MOST_ADDRESSES: usize = 32;
-/// Each address costs a pass over the network. No more are looked for once the passes for one cause
-/// have come to this many switches.
-const SWITCH_VISITS_FOR_ADDRESSES: usize = 8_000;
 
 /// What stands in a scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,69 +28,34 @@ pub struct Audit {
 }
 
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
-    let mut auditor = Auditor::new(plane, walker);
-    clip(plane, Area::of(plane, &Match::ANY).collect()).iter().for_each(|it| auditor.area(it));
+    let mut auditor = Auditor { plane, walker, found: BTreeMap::new(), too_complex: Vec::new() };
+    for area in suspects::standing(plane) {
+        area.classes(plane).for_each(|class| auditor.class(&class));
+    }
     auditor.finish()
-}
-
-#[derive(Clone, Copy)]
-enum Sought<'a> {
-    Everything,
-    /// The cycles that the starts of these switches lead to.
-    CyclesFrom(&'a [SwitchId]),
 }
 
 struct Auditor<'a> {
     plane: &'a Plane,
     walker: &'a mut Walker,
-    witnesses: BTreeMap<Cause, Violation>,
-    enough_addresses: usize,
-    deniers: Option<Deniers>,
-    /// Whether the last class to be surveyed both ways had fewer leads without the known deniers.
-    excuses: bool,
-    tally: tally::Tally,
+    found: BTreeMap<Cause, Found>,
     too_complex: Vec<String>,
 }
 
-impl<'a> Auditor<'a> {
-    fn new(plane: &'a Plane, walker: &'a mut Walker) -> Self {
-        let affordable = SWITCH_VISITS_FOR_ADDRESSES / plane.network().switch_slots().max(1);
-        Self {
-            plane,
-            walker,
-            witnesses: BTreeMap::new(),
-            enough_addresses: affordable.clamp(1, MOST_ADDRESSES),
-            deniers: None,
-            excuses: false,
-            tally: Default::default(),
-            too_complex: Vec::new(),
-        }
-    }
+struct Found {
+    witness: Violation,
+    /// The classes that have the cause. One that several shards share counts in one of them.
+    classes: HashSet<LayerId>,
+}
 
-    fn area(&mut self, area: &Area) {
-        let plane = self.plane;
-        if plane.settings.shortcuts {
-            self.family(&area.first_class(plane));
-        }
-        if !plane.settings.shortcuts || plane.rewrites.meets(area.dest) {
-            let unsketched = area
-                .classes(plane)
-                .filter(|class| !plane.settings.shortcuts || !rewriters(class).is_empty());
-            unsketched.for_each(|class| self.counting(&class, |it| it.exactly(&class)));
-        }
-    }
-
+impl Auditor<'_> {
     /// What it has found, and the broken intents.
     fn finish(self) -> Audit {
-        let Auditor { plane, walker, witnesses, enough_addresses, tally, mut too_complex, .. } =
-            self;
-        let faults = witnesses.into_iter().map(|(cause, witness)| {
-            // A cycle is witnessed once for all the classes that have it alike.
-            let is_cycle = matches!(cause, Cause::Cycle(_));
+        let Auditor { plane, walker, found, mut too_complex } = self;
+        let faults = found.into_iter().map(|(cause, Found { witness, classes })| {
             let listed = witness.addresses.len();
-            let is_cut_short =
-                (is_cycle || listed >= enough_addresses) && tally.of(&cause) > listed as u64;
-            let prefixes = is_cut_short.then(|| tally.of(&cause));
+            let is_cut_short = listed >= MOST_ADDRESSES && classes.len() > listed;
+            let prefixes = is_cut_short.then_some(classes.len() as u64);
             Fault { prefixes, ..Fault::new(witness, cause.describe(plane.network())) }
         });
         too_complex.dedup();
@@ -111,18 +64,9 @@ impl<'a> Auditor<'a> {
         audit
     }
 
-    fn addresses_of(&self, cause: &Cause) -> usize {
-        self.witnesses.get(cause).map_or(0, |known| known.addresses.len())
-    }
-
-    /// Records every cause that stands in the class.
-    fn exactly(&mut self, class: &Class) {
-        self.look_for(class, Sought::Everything);
-    }
-
     /// A cause stands in a class just if it does in one of its pieces.
-    fn look_for(&mut self, class: &Class, sought: Sought) {
-        match class.in_pieces(1, |piece, steps| self.attempt(piece, sought, steps)) {
+    fn class(&mut self, class: &Class) {
+        match class.in_pieces(1, |piece, steps| self.attempt(piece, steps)) {
             Some(cuts) => self.walker.hits.audited_in_halves += cuts as u64,
             None => {
                 let vrf = self.plane.network().vrf_name(class.dest.vrf);
@@ -131,44 +75,34 @@ impl<'a> Auditor<'a> {
         }
     }
 
-    /// Records what is sought, and says whether that took no more than these steps.
-    fn attempt(&mut self, class: &Class, sought: Sought, steps: u64) -> bool {
-        self.begin();
+    /// Records every cause that stands, and says whether that took no more than these steps.
+    fn attempt(&mut self, class: &Class, steps: u64) -> bool {
+        self.walker.tidy(&self.plane.settings);
         self.walker.bdd.allow(steps);
-        let standing = match sought {
-            Sought::Everything => Standing::new(self.walker, class),
-            Sought::CyclesFrom(switches) => Standing::of_switches(self.walker, class, switches),
-        };
-        let causes = match sought {
-            _ if self.walker.bdd.exhausted() => return false,
-            Sought::Everything => standing.causes(self.walker),
-            Sought::CyclesFrom(_) => standing.cycles(&mut self.walker.bdd),
-        };
-        self.record(&standing, causes, None);
+        if class.pick(&mut self.walker.bdd, Set::ALL).is_some() {
+            let standing = Standing::new(self.walker, class);
+            if !self.walker.bdd.exhausted() {
+                let causes = standing.causes(self.walker);
+                self.record(&standing, causes);
+            }
+        }
         !self.walker.bdd.exhausted()
     }
 
-    fn begin(&mut self) {
-        self.walker.tidy(&self.plane.settings);
-        self.walker.bdd.allow(self.plane.settings.work_limit);
-    }
-
-    /// `shown` are the addresses to name, if the class is one header that stands for more.
-    fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<&str>) {
+    fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>) {
         let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
+        let counts = self.plane.scope().holds(self.plane.dest_of(class.id).first());
         for (cause, set) in causes {
             let Some(header) = class.pick(bdd, set) else { continue };
-            self.tally.own.insert(cause.clone());
-            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
-                continue;
-            }
-            let witness = self
-                .witnesses
-                .entry(cause)
-                .or_insert_with_key(|cause| standing.witness(bdd, cause, header));
-            let addresses = shown.map_or_else(|| class.addresses(bdd, set, &header), str::to_owned);
-            if !witness.addresses.contains(&addresses) {
-                witness.addresses.push(addresses);
+            let Found { witness, classes } = self.found.entry(cause).or_insert_with_key(|cause| {
+                Found { witness: standing.witness(bdd, cause, header), classes: HashSet::default() }
+            });
+            classes.extend(counts.then_some(class.id));
+            if witness.addresses.len() < MOST_ADDRESSES {
+                let addresses = class.addresses(bdd, set, &header);
+                if !witness.addresses.contains(&addresses) {
+                    witness.addresses.push(addresses);
+                }
             }
         }
     }

@@ -14,11 +14,11 @@ use hopcheck_model::{Intent, Must, SwitchId};
 use super::altered::Altered;
 use super::firm::all_switches;
 use super::roam::{Roaming, meeting, states};
-use crate::judge::{Area, HALVING_FACTOR, areas, gaining};
+use crate::area::{Area, areas};
 use crate::overlay;
 use crate::sets::Set;
 use crate::store::{Dest, Door, Plane, Side, Sided};
-use crate::walk::{Analysis, Class, Mask, Spot, Vertex, Walker};
+use crate::walk::{Analysis, Class, HALVING_FACTOR, Mask, Spot, Vertex, Walker, gaining};
 
 pub(super) fn may_hide_a_finding(plane: &Plane, walker: &mut Walker, rules: &Mask) -> bool {
     let ruled =
@@ -27,7 +27,7 @@ pub(super) fn may_hide_a_finding(plane: &Plane, walker: &mut Walker, rules: &Mas
     let is_altered = |end| {
         walker.tidy(&plane.settings);
         walker.bdd.allow(plane.settings.work_limit);
-        plane.delta.edited
+        plane.is_edited()
             || !Altered::as_they_start(walker, &Class::over(plane, end), Set::ALL).is_empty()
             || walker.bdd.exhausted()
     };
@@ -100,8 +100,8 @@ fn may_hide_in(walker: &mut Walker, class: &Class, rules: &Mask, rides: bool) ->
 
 /// The switches at which the step may alter any packet, sorted and distinct.
 fn changed_anywhere(class: &Class) -> Vec<SwitchId> {
-    let delta = &class.plane.delta;
-    if delta.edited {
+    let delta = class.plane.delta();
+    if class.plane.is_edited() {
         return all_switches(class, &[]);
     }
     let rerouted = delta.routes.iter().map(|edit| &edit.switch);
@@ -131,7 +131,7 @@ fn exposure(walker: &mut Walker, class: &Class, rules: &Mask, altered: &[Altered
     });
     class.pick(&mut walker.bdd, meeting).is_none().then_some(())?;
     // An edit can make an entry of any state, and these intents tell paths apart that end alike.
-    let told_apart = match plane.delta.edited {
+    let told_apart = match plane.is_edited() {
         true => Set::ALL,
         false => named_by(walker, class, |intent| intent.to.is_some() || !intent.via.is_empty()),
     };

@@ -9,7 +9,6 @@
 //! `roam`, for where the rules may send packets, and `altered`, for which ones the step touches.
 
 mod altered;
-mod detour;
 mod firm;
 mod flow;
 mod hidden;
@@ -21,20 +20,18 @@ mod spread;
 mod unmodelled;
 mod weigh;
 
+use hopcheck_core::Kinds;
 use hopcheck_model::{
     Header, Judgement, Key, Kind, Match, Name, Row, Scope, Step, SwitchId, Violation,
 };
 
 use crate::Engine;
-use crate::judge::{Comparison, Known};
-use crate::kinds::Kinds;
+use crate::judge::Known;
 use crate::sets::Set;
 use crate::store::{Dest, Plane};
-use crate::walk::{Class, Finding, Walker};
-pub use detour::Detour;
+use crate::walk::{Class, Comparison, Finding, Walker};
 use firm::{Firm, all_switches};
 pub use flow::{Flow, Region};
-pub(crate) use idle::note_filters;
 pub use lasting::{Among, NewFindings, Standing};
 pub use spread::Spread;
 pub(crate) use unmodelled::qualify;

@@ -5,6 +5,7 @@
 //! depend on where shards are cut. Its one limit keeps a broad fault from holding a shard up for hours.
 
 use hopcheck_model::{Judgement, Kind, Reason, Step};
+use hopcheck_tables::Cube;
 
 use super::Doubt;
 use super::firm::mask;
@@ -16,12 +17,8 @@ use crate::walk::{Mask, Walker};
 
 /// The doubts, with each unmodelled rule on either side of the open step.
 pub(super) fn with_unmodelled(plane: &Plane, doubts: &[Doubt]) -> Mask {
-    let standing = plane.unmodelled.iter().flat_map(|&switch| {
-        plane.tables(switch).unmodelled.values().map(move |rule| (switch, rule))
-    });
-    let gone = plane.delta.unmodelled_gone.iter().map(|(switch, rule)| (*switch, rule));
     let mut mask = mask(doubts);
-    for (switch, rule) in standing.chain(gone) {
+    for (switch, rule) in plane.unmodelled.iter() {
         mask.rules.entry(switch).or_default().push((rule.matching, rule.hook.clone()));
     }
     mask
@@ -38,7 +35,10 @@ pub(crate) fn qualify(
     step: &Step,
     mut judgement: Judgement,
 ) -> Judgement {
-    if (plane.unmodelled.is_empty() && !plane.delta.remodelled) || judgement.doubt.is_some() {
+    if plane.unmodelled.is_empty()
+        || judgement.doubt.is_some()
+        || judgement.violations.is_empty() && is_clear_of_rules(plane)
+    {
         return judgement;
     }
     let (rules, found) = (rules(plane), std::mem::take(&mut judgement.violations));
@@ -48,9 +48,23 @@ pub(crate) fn qualify(
     judgement.merge(Judgement { violations, suspected: found, ..Judgement::default() });
     if !judgement.suspected.is_empty()
         || !judgement.unexpected
-            && (plane.delta.remodelled || may_hide_a_finding(plane, walker, &rules))
+            && (plane.unmodelled.have_changed() || may_hide_a_finding(plane, walker, &rules))
     {
         judgement.doubt = Some(Reason::Unmodelled);
     }
     judgement
+}
+
+/// Whether the open step only writes routes and filters, for headers that no such rule matches.
+fn is_clear_of_rules(plane: &Plane) -> bool {
+    let (tables, delta) = (&plane.tables, &plane.tables.delta);
+    let is_narrow = !delta.edited && delta.rewired.is_empty() && delta.groups.is_empty();
+    let routes = delta.routes.iter().map(|edit| Cube::from(plane.dest_of(edit.layer)));
+    let filters = delta.filters.iter().map(|it| tables.switch(it.switch).filters.cube(it.slot));
+    let written = routes.chain(filters);
+    let mut ruled = plane.unmodelled.iter().filter_map(|(_, rule)| Cube::of(&rule.matching));
+    is_narrow
+        && plane.rewrites.is_empty()
+        && !plane.unmodelled.have_changed()
+        && ruled.all(|rule| written.clone().all(|it| !it.overlaps(&rule)))
 }

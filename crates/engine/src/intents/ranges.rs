@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Action, Must, Port, PortSet, SwitchId};
+use hopcheck_model::{Must, SwitchId};
+use hopcheck_tables::Does;
 
-use super::places::Share;
 use super::range::Range;
 use super::set::Watched;
-use crate::judge::{Area, areas};
+use crate::area::{Area, areas};
 use crate::store::{Plane, Side, Sided};
 use crate::walk::Fans;
 
@@ -27,12 +27,6 @@ impl Ranges {
     /// `None` for `spread`, too.
     pub fn of(&self, watched: &Watched) -> Option<&Range> {
         self.ranges.get(watched.number).filter(|_| watched.intent.must != Must::Spread)
-    }
-
-    /// False only if none of the intent's packets starts at the switch or is acted on by it.
-    pub fn may_meet(&self, watched: &Watched, switch: SwitchId) -> bool {
-        self.of(watched).is_none_or(|range| range.has(switch))
-            || watched.from.share(switch) != Share::Nothing
     }
 
     /// Call it once a step is open.
@@ -93,11 +87,14 @@ fn proves_enough(range: &Range, watched: &Watched) -> bool {
 /// The switches whose actions for the area may lead elsewhere than they did, or to doors that let
 /// more through.
 pub(super) fn acting_switches(plane: &Plane, area: &Area) -> Vec<SwitchId> {
-    let (delta, view) = (&plane.delta, plane.view(Side::After));
+    let (delta, view) = (plane.delta(), plane.view(Side::After));
     let inside = &delta.routes[delta.routes.partition_point(|edit| edit.dest < area.dest)..];
     let inside = inside.iter().take_while(|edit| area.dest.contains(edit.dest));
     // An area of a narrowed scope may lie inside an edited prefix.
-    let around = delta.routes.iter().filter(|edit| plane.narrowed && edit.dest.contains(area.dest));
+    let around = delta
+        .routes
+        .iter()
+        .filter(|edit| plane.narrowed.is_some() && edit.dest.contains(area.dest));
     let mut switches: Vec<SwitchId> = inside.chain(around).map(|edit| edit.switch).collect();
     switches.extend(delta.replugged.iter().chain(&delta.refiltered));
     switches.extend(delta.refiltered.iter().flat_map(|&switch| view.config(switch).peers.iter()));
@@ -108,23 +105,18 @@ pub(super) fn acting_switches(plane: &Plane, area: &Area) -> Vec<SwitchId> {
 
 /// False if every way that the open step gave the switch is over a link.
 fn may_deliver_more(plane: &Plane, switch: SwitchId) -> bool {
-    let delta = &plane.delta;
-    if delta.edited || delta.routes.len() > MOST_EDITS || delta.refiltered.contains(&switch) {
+    let delta = plane.delta();
+    if plane.is_edited() || delta.routes.len() > MOST_EDITS || delta.refiltered.contains(&switch) {
         return true;
     }
-    let Sided { before, after } = Sided::from_fn(|side| plane.view(side).config(switch));
-    let is_edge = |port: &str| plane.network().switch(switch).ports.get(port) == Some(&Port::Edge);
-    let has_edge = |ports: &PortSet| ports.iter().any(is_edge);
-    let group = |id| plane.view(Side::After).group(switch, id);
-    let mut regrouped = delta.regrouped.iter().filter(|edit| edit.switch == switch);
-    let mut written = delta.routes.iter().filter(|edit| edit.switch == switch);
-    before.down.difference(&after.down).any(|port| is_edge(port))
-        || regrouped.any(|edit| group(&edit.id).is_some_and(has_edge))
-        || written.any(|edit| {
-            match plane.routes.get(edit.dest, switch).map(|id| plane.actions.get(id)) {
-                Some(Action::Ports(ports)) => has_edge(ports),
-                Some(Action::Group(id)) => group(id).is_some_and(has_edge),
-                _ => true,
-            }
-        })
+    let Sided { before, after } = Sided::from_fn(|side| plane.view(side).wiring(switch));
+    let may_deliver = |action| {
+        let act = plane.tables.switch(switch).actions.get(action);
+        act.does != Does::Forward || act.ports.meets(&after.edges)
+    };
+    let own = &plane.tables.delta;
+    let mut written = own.routes.iter().filter(|edit| edit.switch == switch);
+    before.down.minus(&after.down).meets(&after.edges)
+        || own.groups_of(switch).iter().any(|edit| may_deliver(edit.action))
+        || written.any(|edit| edit.actions.after.is_none_or(may_deliver))
 }

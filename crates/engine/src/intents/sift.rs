@@ -1,13 +1,13 @@
 //! Decides how much of an intent a step has to look at.
 
-use hopcheck_model::{Action, Match, Must, SwitchId};
+use hopcheck_model::{Action, Match, Must, Stage, SwitchId};
 
 use super::findings::Case;
 use super::places::Share;
 use super::set::Watched;
 use super::spread;
-use crate::judge::Area;
-use crate::store::{Plane, Side, Sided};
+use crate::area::Area;
+use crate::store::{Plane, Side};
 use crate::walk::Walker;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,7 +32,7 @@ pub(super) fn sift(
     if !plane.settings.shortcuts || !exists {
         return Look::Everywhere;
     }
-    if must == Must::Spread && plane.rewrites.is_empty() && !plane.delta.entangled {
+    if must == Must::Spread && plane.rewrites.is_empty() {
         let near = acting.iter().copied().filter(is_picked);
         let may_find = spread::may_find(plane, walker, (watched, part), near, true);
         walker.hits.intent_spread_by_route += u64::from(!may_find);
@@ -56,25 +56,18 @@ pub(super) fn sift(
                 .has_new_states(switch)
         };
         is_picked(&switch)
-            && (plane.delta.edited && is_new()
+            && (plane.is_edited() && is_new()
                 || may_deny_more(plane, switch, &watched.intent.matching))
     };
-    if plane.delta.refiltered.iter().any(needs_all) { Look::Everywhere } else { Look::WhereMoved }
+    if plane.delta().refiltered.iter().any(needs_all) { Look::Everywhere } else { Look::WhereMoved }
 }
 
-/// Whether an arrival door of the switch has gained a deny, or lost another filter, that overlaps the
-/// match. Sketches pass over that where the door has no link, since it makes no fault of the three kinds.
+/// Whether the switch has gained an `in` deny, or lost another `in` filter, that overlaps the match.
+/// On a port with no link that makes no fault of the three kinds, so it needn't count as a move.
 fn may_deny_more(plane: &Plane, switch: SwitchId, matching: &Match) -> bool {
-    let doors = Sided::from_fn(|side| &plane.view(side).config(switch).arrivals);
-    doors.before.pairs(doors.after).into_iter().any(|indexes| {
-        let Sided { before, after } = Sided::from_fn(|side| {
-            let acl = doors[side].ways[indexes[side] as usize].acl.iter();
-            acl.flat_map(|acl| &acl.filters)
-                .filter(|it| it.matching.overlaps(matching))
-                .collect::<Vec<_>>()
-        });
-        before != after
-            && (after.iter().any(|it| it.action == Action::Deny && !before.contains(it))
-                || before.iter().any(|it| it.action != Action::Deny && !after.contains(it)))
+    plane.delta().filters_of(switch).iter().any(|it| {
+        it.filter.stage == Stage::In
+            && (it.filter.action == Action::Deny) == it.came
+            && it.filter.matching.overlaps(matching)
     })
 }

@@ -3,132 +3,40 @@
 //! It starts from a few entries near the change, which usually give the witnesses, and widens
 //! only while some kind is neither shown nor ruled out.
 
-use hopcheck_model::{Kind, SwitchId, Violation};
+use hopcheck_core::{KINDS, Kinds};
+use hopcheck_model::{Judgement, SwitchId};
 
-use super::Judge;
-use super::gains::{self, Suspects};
-use super::upstream::Upstream;
-use crate::kinds::{KINDS, Kinds};
-use crate::sets::{Bdd, Set};
-use crate::store::{Door, Side, Sided};
-use crate::walk::{
-    Analysis, Class, Fate, Finding, State, Tracer, Vertex, VertexId, Walker, entry_doors,
-};
+use super::Search;
+use crate::area::changed_switches;
+use crate::blame::blame_along;
+use crate::sets::Set;
+use crate::store::Plane;
+use crate::suspects;
+use crate::walk::gains::{self, Suspects};
+use crate::walk::{Class, Comparison, Finding, HALVING_FACTOR, Tracer, Upstream, Walker};
 
-/// An entry that stands for all that share its doors, and its vertex on each side where it exists.
-pub(crate) struct Entry {
-    pub state: State,
-    pub vertices: Sided<Option<VertexId>>,
+/// Classes in one step whose pieces together take more than the work limit.
+const MOST_OVERSIZED: usize = 4;
+
+pub(super) fn new_findings(plane: &Plane, walker: &mut Walker, search: Search) -> Judgement {
+    let areas = suspects::new(plane, search.unsettled(Kinds::all()));
+    let mut judge = Judge { plane, walker, search, oversized: 0 };
+    let existing = areas.iter().filter(|area| plane.network().has_vrf(area.dest.vrf));
+    for class in existing.flat_map(|area| area.classes(plane)) {
+        judge.class(&class);
+        if judge.search.is_over() || judge.walker.is_left() {
+            break;
+        }
+    }
+    judge.search.finish()
 }
 
-/// A class's graphs on both sides, from the starts of some switches.
-pub(crate) struct Comparison<'a> {
-    pub sides: Sided<Analysis<'a>>,
-    /// Entries that only have findings that another of these has too are left out.
-    pub entries: Vec<Entry>,
-    /// The entries' vertices, then the other starts'.
-    pub starts: Sided<Vec<VertexId>>,
-    entry_counts: Sided<usize>,
-    pub switches: &'a [SwitchId],
-}
-
-impl<'a> Comparison<'a> {
-    /// Findings are exact if `switches` are all there are. Otherwise only those of entries are.
-    pub fn new(walker: &mut Walker, class: &'a Class<'a>, switches: &'a [SwitchId]) -> Self {
-        let views = Sided::from_fn(|side| class.plane.view(side));
-        let exists = Sided::from_fn(|side| views[side].network.has_vrf(class.dest.vrf));
-        let mut doors: Vec<(State, Sided<Option<Door>>)> = Vec::new();
-        switches.iter().for_each(|&switch| entry_doors(class.plane, switch, &mut doors));
-        let roots = Sided::from_fn(|side| {
-            let entries = doors.iter().filter_map(|(_, doors)| doors[side]);
-            let present = switches.iter().filter(|&&switch| views[side].network.has_switch(switch));
-            let starts = entries.chain(present.map(|&switch| Door { switch, index: 0 }));
-            starts.filter(|_| exists[side]).map(Vertex::Door).collect::<Vec<_>>()
-        });
-        let sides = Sided::from_fn(|side| {
-            Analysis::new(walker, views[side], class, roots[side].iter().copied())
-        });
-        let starts = Sided::from_fn(|side| {
-            roots[side].iter().map(|&root| sides[side].graph.id(root)).collect::<Vec<_>>()
-        });
-        let mut entry_counts = Sided::<usize>::default();
-        let entries = doors.into_iter().map(|(state, doors)| {
-            let vertices = Sided::from_fn(|side| {
-                doors[side].filter(|_| exists[side])?;
-                entry_counts[side] += 1;
-                Some(starts[side][entry_counts[side] - 1])
-            });
-            Entry { state, vertices }
-        });
-        Self { entries: entries.collect(), sides, starts, entry_counts, switches }
-    }
-
-    /// Each new finding of an entry, for wanted and unwanted headers alike, among these headers.
-    pub fn new_from_entries(&self, bdd: &mut Bdd, kind: Kind, among: Set) -> Vec<(Finding, Set)> {
-        let mut found = Vec::new();
-        for entry in self.entries.iter().take_while(|_| !among.is_empty()) {
-            let fates = Sided::from_fn(|side| {
-                entry.vertices[side].map_or(Fate::default(), |at| self.sides[side].fate(at))
-            });
-            for (_, row) in Fate::ROWS
-                .into_iter()
-                .filter(|&(own, _)| own == kind && fates.before != fates.after)
-            {
-                let has = Sided::from_fn(|side| fates[side].finding(bdd, kind, row));
-                let new = bdd.minus(has.after, has.before);
-                let new = bdd.and(new, among);
-                found.extend(
-                    (!new.is_empty())
-                        .then(|| (Finding::Entry { kind, row, entry: entry.state.clone() }, new)),
-                );
-            }
-        }
-        found
-    }
-
-    /// Likewise, each new finding that names no entry.
-    pub fn new_causes(&self, walker: &mut Walker, kind: Kind, among: Set) -> Vec<(Finding, Set)> {
-        let mut causes = |side: Side| {
-            let count =
-                if kind == Kind::Loop { self.starts[side].len() } else { self.entry_counts[side] };
-            gains::causes(walker, &self.sides[side], kind, &self.starts[side][..count])
-        };
-        let after = if among.is_empty() { Default::default() } else { causes(Side::After) };
-        let before = if after.is_empty() { Default::default() } else { causes(Side::Before) };
-        let new = after.into_iter().map(|(finding, set)| {
-            let new = walker.bdd.minus(set, before.get(&finding).copied().unwrap_or_default());
-            (finding, walker.bdd.and(new, among))
-        });
-        new.filter(|(_, new)| !new.is_empty()).collect()
-    }
-
-    /// Those of the headers that no path from one of the starts delivers, on either side.
-    pub fn unwanted(&self, bdd: &mut Bdd, headers: Set) -> Set {
-        let unwanted = self.sides.before.undelivered(bdd, &self.starts.before, headers);
-        self.sides.after.undelivered(bdd, &self.starts.after, unwanted)
-    }
-
-    /// A witness of a finding that the tracer's header has after the step.
-    pub fn witness(&self, tracer: &Tracer, finding: &Finding) -> Option<Violation> {
-        let mut starts: Vec<State> = Vec::new();
-        if !matches!(finding, Finding::Entry { .. }) {
-            starts.extend(
-                self.entries
-                    .iter()
-                    .filter(|entry| entry.vertices.after.is_some())
-                    .map(|entry| entry.state.clone()),
-            );
-        }
-        let entry_count = starts.len();
-        if matches!(finding, Finding::On(..) | Finding::Inside(_)) {
-            let present = self
-                .switches
-                .iter()
-                .filter(|&&switch| self.sides.after.view.network.has_switch(switch));
-            starts.extend(present.map(|&switch| State { switch, arrival: None }));
-        }
-        tracer.witness(finding, &starts[..entry_count], &starts)
-    }
+struct Judge<'a> {
+    plane: &'a Plane,
+    walker: &'a mut Walker,
+    search: Search<'a>,
+    /// How many classes were within the work limit only piece by piece.
+    oversized: usize,
 }
 
 /// How much of the network a comparison starts from.
@@ -140,10 +48,37 @@ enum Extent {
 }
 
 impl Judge<'_> {
-    pub(super) fn exactly(&mut self, class: &Class, changed: &[SwitchId], kinds: Kinds) {
+    fn class(&mut self, class: &Class) {
+        let (plane, changed) = (self.plane, changed_switches(class));
+        if changed.is_empty() && !plane.is_edited()
+            || self.walker.budget.spend(plane.network().switch_slots()).is_err()
+        {
+            return;
+        }
+        self.walker.hits.exact_classes += 1;
+        let (steps, kinds) = (self.walker.bdd.steps(), self.search.unsettled(Kinds::all()));
+        let cuts = class.in_pieces(HALVING_FACTOR, |piece, steps| {
+            self.walker.tidy(&plane.settings);
+            self.walker.bdd.allow(steps);
+            if !self.search.has_settled(kinds) {
+                self.exactly(piece, &changed, kinds);
+            }
+            !self.walker.bdd.exhausted()
+        });
+        let is_decided = cuts.is_some()
+            || plane.settings.shortcuts && self.as_a_last_resort(class, &changed, kinds);
+        self.walker.hits.judged_in_halves += cuts.unwrap_or(0) as u64;
+        // Each takes about a second, and a step mustn't hold up its shard for minutes.
+        self.oversized += usize::from(self.walker.bdd.steps() - steps > plane.settings.work_limit);
+        if !is_decided || self.oversized > MOST_OVERSIZED && !self.search.is_over() {
+            self.search.give_up();
+        }
+    }
+
+    fn exactly(&mut self, class: &Class, changed: &[SwitchId], kinds: Kinds) {
         let (settings, network) = (&self.plane.settings, self.plane.network());
         let mut suspects = Suspects::ALL.of_kinds(kinds);
-        if settings.shortcuts && !self.plane.delta.edited {
+        if settings.shortcuts && !self.plane.is_edited() {
             let pairs = gains::changed_pairs(self.walker, class, changed);
             suspects = gains::suspects(self.walker, class, &pairs).of_kinds(kinds);
             if self.narrow_down(class, &mut suspects) {
@@ -155,8 +90,7 @@ impl Judge<'_> {
                 let all = upstream.extend(self.walker, class, most);
                 let extent = if all { Extent::AllUpstream } else { Extent::SomeUpstream };
                 if all || most == settings.fewest_together {
-                    let switches = self.with_home(class, &upstream, kinds);
-                    self.compare(class, &switches, extent, &mut suspects);
+                    self.compare(class, &upstream.switches, extent, &mut suspects);
                 }
                 if self.narrow_down(class, &mut suspects) {
                     self.walker.hits.upstream_entries += u64::from(all);
@@ -173,12 +107,7 @@ impl Judge<'_> {
 
     /// The nearer looks share one budget with the last, so they may use up what it alone needs. This
     /// gives it a budget of its own, and says whether that sufficed.
-    pub(super) fn as_a_last_resort(
-        &mut self,
-        class: &Class,
-        changed: &[SwitchId],
-        kinds: Kinds,
-    ) -> bool {
+    fn as_a_last_resort(&mut self, class: &Class, changed: &[SwitchId], kinds: Kinds) -> bool {
         self.walker.tidy(&self.plane.settings);
         self.walker.bdd.allow(self.plane.settings.work_limit);
         self.over_the_network(class, changed, Suspects::ALL.of_kinds(kinds));
@@ -188,30 +117,10 @@ impl Judge<'_> {
     fn over_the_network(&mut self, class: &Class, changed: &[SwitchId], mut suspects: Suspects) {
         self.walker.hits.whole_network += 1;
         // Witnesses start from the first switch that will do, and the changed ones tell the most.
-        let active =
-            active_switches(class, changed).inspect(|_| self.walker.hits.active_switches += 1);
-        let slots = self.plane.network().switch_slots() as u32;
-        let others = active.unwrap_or_else(|| (0..slots).map(SwitchId).collect());
-        let others = others.into_iter().filter(|switch| changed.binary_search(switch).is_err());
+        let all = self.plane.tables.switch_ids();
+        let others = all.filter(|switch| changed.binary_search(switch).is_err());
         let switches: Vec<SwitchId> = changed.iter().copied().chain(others).collect();
         self.compare(class, &switches, Extent::Whole, &mut suspects);
-    }
-
-    /// Records what a few entries upstream of the changed switches show.
-    pub(super) fn nearby(&mut self, class: &Class, changed: &[SwitchId], kinds: Kinds) {
-        let mut upstream = Upstream::of(changed);
-        upstream.extend(self.walker, class, self.plane.settings.fewest_together);
-        let switches = self.with_home(class, &upstream, kinds);
-        self.compare(class, &switches, Extent::SomeUpstream, &mut Suspects::ALL.of_kinds(kinds));
-    }
-
-    /// If the change's own packets are all lost, the switch that delivers the class shows that it is wanted.
-    fn with_home(&mut self, class: &Class, upstream: &Upstream, kinds: Kinds) -> Vec<SwitchId> {
-        let Walker { sketcher, fans, .. } = &mut *self.walker;
-        let home =
-            kinds.has(Kind::BlackHole).then(|| sketcher.first_variant(fans, class).home).flatten();
-        let home = home.filter(|home| !upstream.switches.contains(home));
-        upstream.switches.iter().copied().chain(home).collect()
     }
 
     /// Keeps the suspects that are sought and really in the class, and says whether none are left.
@@ -294,36 +203,12 @@ impl Judge<'_> {
             else {
                 continue;
             };
-            let witness = self.witness(comparison, &finding, header);
+            let witness = comparison.witness(&Tracer::new(after, bdd, header), &finding);
             let mut witness = witness.expect("a finding has a path that shows it");
-            witness.addresses = vec![
-                self.shown
-                    .clone()
-                    .unwrap_or_else(|| after.class.addresses(&self.walker.bdd, set, &header)),
-            ];
-            witness.blame =
-                super::blame::blame_along(self.plane, self.search.step, &header, &witness.paths);
+            witness.addresses = vec![after.class.addresses(bdd, set, &header)];
+            witness.blame = blame_along(self.plane, self.search.step, &header, &witness.paths);
             self.search.record(witness, unexpected);
         }
         passed_over
     }
-}
-
-/// For a class that few switches have a route for, those that can pass it on or deliver it, with their
-/// peers. No path comes to any other switch, whose own entries end there alike on both sides.
-fn active_switches(class: &Class, changed: &[SwitchId]) -> Option<Vec<SwitchId>> {
-    let plane = class.plane;
-    let is_sparse = class.levels.iter().all(|level| !level.rules.is_many());
-    (is_sparse && plane.settings.shortcuts && !plane.delta.edited && plane.rewrites.is_empty())
-        .then_some(())?;
-    let view = plane.view(Side::After);
-    let routed = class.levels.iter().flat_map(|level| level.rules.iter()).map(|rule| rule.switch);
-    let all = (0..view.network.switch_slots() as u32).map(SwitchId);
-    let steering = all.filter(|&switch| !view.config(switch).plain_doors);
-    let active = routed.chain(steering).chain(changed.iter().copied());
-    let with_peers = |switch| view.config(switch).peers.iter().copied().chain([switch]);
-    let mut switches: Vec<SwitchId> = active.flat_map(with_peers).collect();
-    switches.sort_unstable();
-    switches.dedup();
-    Some(switches)
 }

@@ -3,13 +3,10 @@
 //! One witness settles a kind, unless all that has been found is expected: then the search goes on
 //! among the headers that `expect` leaves out.
 
-use std::rc::Rc;
-
+use hopcheck_core::Kinds;
 use hopcheck_model::{Expect, Judgement, Kind, Match, Step, Violation};
 
-use crate::kinds::Kinds;
 use crate::sets::{Bdd, Set};
-use crate::sketch::Entries;
 use crate::walk::Class;
 
 /// What the caller has no need of.
@@ -23,17 +20,13 @@ pub(crate) struct Known {
 
 pub(super) struct Search<'a> {
     pub step: &'a Step,
-    /// The kinds that the classes at hand may have new findings of.
-    pub kinds: Kinds,
-    /// The entries that may have them, if a chart has told.
-    pub only_from: Option<Rc<Entries>>,
     known: Known,
     judgement: Judgement,
 }
 
 impl<'a> Search<'a> {
     pub fn new(step: &'a Step, known: Known) -> Self {
-        Self { step, kinds: Kinds::all(), only_from: None, known, judgement: Judgement::default() }
+        Self { step, known, judgement: Judgement::default() }
     }
 
     /// Whether the kind needs no witness but an unexpected one.
@@ -50,16 +43,6 @@ impl<'a> Search<'a> {
                 && (self.judgement.unexpected || self.step.expectations().any(expects_all))
     }
 
-    /// Whether every kind is still sought for every header.
-    pub fn is_blank(&self) -> bool {
-        let passes_over =
-            !self.known.witnessed.is_empty() && self.step.expectations().next().is_some();
-        !passes_over
-            && self.known.told.is_empty()
-            && self.judgement.violations.is_empty()
-            && self.kinds.is_all()
-    }
-
     /// Those of these kinds that aren't settled.
     pub fn unsettled(&self, kinds: Kinds) -> Kinds {
         kinds.those(|kind| !self.is_settled(kind))
@@ -70,7 +53,7 @@ impl<'a> Search<'a> {
     }
 
     pub fn is_over(&self) -> bool {
-        self.judgement.doubt.is_some() || self.has_settled(self.kinds)
+        self.judgement.doubt.is_some() || self.has_settled(Kinds::all())
     }
 
     /// The class's headers that `expect` doesn't cover for this kind.
@@ -82,7 +65,7 @@ impl<'a> Search<'a> {
     /// The class's headers for which a new finding of this kind would alter the judgement.
     pub fn sought(&self, bdd: &mut Bdd, class: &Class, kind: Kind) -> Set {
         match self.has_witness(kind) {
-            _ if !self.kinds.has(kind) || self.known.told.has(kind) => Set::NONE,
+            _ if self.known.told.has(kind) => Set::NONE,
             false => Set::ALL,
             true if self.judgement.unexpected => Set::NONE,
             true => self.unexpected(bdd, class, kind),

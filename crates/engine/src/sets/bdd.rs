@@ -161,10 +161,6 @@ impl Bdd {
         Set(index << 1).negated_if(low)
     }
 
-    pub fn variable(&mut self, level: Level) -> Set {
-        self.branch(level, Set::NONE, Set::ALL)
-    }
-
     fn slot_of(&self, node: Node) -> usize {
         let mask = self.unique.len() - 1;
         let mut slot = mix(node.low.0, node.high.0, node.level) & mask;

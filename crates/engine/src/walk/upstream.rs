@@ -52,12 +52,12 @@ impl Upstream {
                 self.open.pop();
                 continue;
             };
-            if walker.sketcher.has_entry(peer) != is_first_pass {
+            if view.wiring(peer).has_entries() != is_first_pass {
                 continue;
             }
-            let fan = walker.fans.of_route(view, peer, class.action(Side::After, peer));
+            let fan = walker.fans.of_route(view, class.action(Side::After, peer));
             let mut spokes = walker.fans.spokes(fan);
-            let sends_here = view.config(peer).may_steer(class.dest)
+            let sends_here = class.may_be_steered(view, peer)
                 || spokes
                     .any(|spoke| matches!(spoke.to, Target::Door(door) if door.switch == switch));
             if sends_here && self.known.insert(peer) {

@@ -4,7 +4,7 @@ use hopcheck_model::{Family, Interval, Masked, Match, Prefix, SwitchId, VrfId};
 use smallvec::SmallVec;
 
 use crate::overlay;
-use crate::store::{ClassId, Dest, Plane, Side};
+use crate::store::{Dest, Plane, Side};
 use crate::walk::Class;
 
 /// Headers outside every area are handled alike on both sides of the step.
@@ -15,10 +15,12 @@ pub(crate) struct Area {
     pub focus: Option<Match>,
 }
 
+pub(crate) type Areas = SmallVec<[Area; 2]>;
+
 /// Disjoint areas that meet the scope, in address order.
-pub(crate) fn areas(plane: &Plane) -> SmallVec<[Area; 2]> {
+pub(crate) fn areas(plane: &Plane) -> Areas {
     let mut areas = own_areas(plane);
-    if !plane.delta.entangled || plane.delta.everywhere {
+    if !overlay::is_entangled(plane) || plane.delta().everywhere {
         return areas;
     }
     areas.extend(overlay::rider_areas(plane));
@@ -26,22 +28,22 @@ pub(crate) fn areas(plane: &Plane) -> SmallVec<[Area; 2]> {
 }
 
 /// Likewise, less the headers that meet the step only after a rewrite.
-pub(crate) fn own_areas(plane: &Plane) -> SmallVec<[Area; 2]> {
-    let delta = &plane.delta;
-    let mut areas: SmallVec<[Area; 2]> =
+fn own_areas(plane: &Plane) -> Areas {
+    let delta = plane.delta();
+    let mut areas: Areas =
         delta.routes.iter().map(|edit| Area { dest: edit.dest, focus: None }).collect();
     if delta.everywhere {
         areas = Area::of(plane, &Match::ANY).collect();
     } else {
-        areas.extend(delta.matches.iter().flat_map(|matching| Area::of(plane, matching)));
+        areas.extend(delta.filters.iter().flat_map(|it| Area::of(plane, &it.filter.matching)));
     }
-    if !plane.mirrored.is_empty() {
-        areas.retain(|area| plane.scope.touches(area.dest.vrf, area.dest.prefix));
+    if !plane.tables.mirrored.is_empty() {
+        areas.retain(|area| plane.scope().touches(area.dest.vrf, area.dest.prefix));
     }
     disjoint(plane, areas)
 }
 
-pub(super) fn disjoint(plane: &Plane, mut areas: SmallVec<[Area; 2]>) -> SmallVec<[Area; 2]> {
+pub(crate) fn disjoint(plane: &Plane, mut areas: Areas) -> Areas {
     areas.sort_by_key(|area| area.dest);
     areas.dedup_by(|inside, around| {
         let merges = around.dest.contains(inside.dest);
@@ -54,7 +56,7 @@ pub(super) fn disjoint(plane: &Plane, mut areas: SmallVec<[Area; 2]>) -> SmallVe
         }
         merges
     });
-    super::clip(plane, areas)
+    clip(plane, areas)
 }
 
 impl Area {
@@ -77,7 +79,7 @@ impl Area {
         let dests =
             vrfs.flat_map(move |vrf| prefixes.clone().map(move |prefix| Dest { vrf, prefix }));
         dests
-            .filter(|dest| !matching.is_empty() && plane.scope.touches(dest.vrf, dest.prefix))
+            .filter(|dest| !matching.is_empty() && plane.scope().touches(dest.vrf, dest.prefix))
             .map(move |dest| Area { dest, focus })
     }
 
@@ -86,21 +88,20 @@ impl Area {
         Class { focus: self.focus, ..Class::over(plane, self.dest) }
     }
 
-    /// Every class of the area, one by one: its first, the trunks, then the leaves.
+    /// Every class of the area, one by one, in address order and each before those inside it.
     pub fn classes<'a>(&self, plane: &'a Plane) -> impl Iterator<Item = Class<'a>> + use<'a> {
-        let (Area { dest, focus }, first) = (*self, self.first_class(plane));
-        let routes = &plane.routes;
-        let inner = matches!(first.id, ClassId::Trunk(trunk) if routes.trunk(trunk).inner);
-        let inside = inner.then(|| {
-            let leaves =
-                routes.leaves().between(dest.first(), dest.last()).flat_map(|cell| cell.leaves());
-            let trunks =
-                routes.trunks_in(dest).filter(move |&trunk| routes.trunk(trunk).dest != dest);
-            trunks.map(ClassId::Trunk).chain(leaves.map(ClassId::Leaf))
-        });
-        [first].into_iter().chain(
-            inside.into_iter().flatten().map(move |id| Class { focus, ..Class::new(plane, id) }),
-        )
+        let Area { dest, focus } = *self;
+        let inside =
+            plane.classes_inside(dest).map(move |id| Class { focus, ..Class::new(plane, id) });
+        [self.first_class(plane)].into_iter().chain(inside)
+    }
+
+    /// An area that holds all the headers of both, if they may have any.
+    pub fn meeting(&self, other: &Area) -> Option<Area> {
+        let nest = self.dest.contains(other.dest) || other.dest.contains(self.dest);
+        let overlap = self.focus.zip(other.focus).is_none_or(|(a, b)| a.overlaps(&b));
+        let area = Area { dest: self.dest.max(other.dest), focus: self.focus.or(other.focus) };
+        (nest && overlap).then_some(area)
     }
 }
 
@@ -125,7 +126,7 @@ pub(crate) fn hull(a: &Match, b: &Match) -> Match {
 /// A switch that rewrites stands for all the states after its rewrite.
 pub(crate) fn changed_switches(class: &Class) -> SmallVec<[SwitchId; 4]> {
     let mut switches = own_changed_switches(class);
-    if class.plane.delta.entangled {
+    if overlay::is_entangled(class.plane) {
         switches.extend(overlay::rewriters(class));
         switches.sort_unstable();
         switches.dedup();
@@ -135,8 +136,8 @@ pub(crate) fn changed_switches(class: &Class) -> SmallVec<[SwitchId; 4]> {
 
 /// Likewise, for the class's packets as they start.
 pub(crate) fn own_changed_switches(class: &Class) -> SmallVec<[SwitchId; 4]> {
-    let delta = &class.plane.delta;
-    let edited = class.levels.iter().flat_map(|level| level.edits).map(|edit| edit.switch);
+    let delta = class.plane.delta();
+    let edited = class.levels.iter().flat_map(|level| level.rerouted());
     let rerouted = edited
         .filter(|&switch| class.action(Side::Before, switch) != class.action(Side::After, switch));
     let mut switches: SmallVec<[SwitchId; 4]> =
@@ -144,20 +145,31 @@ pub(crate) fn own_changed_switches(class: &Class) -> SmallVec<[SwitchId; 4]> {
     switches.sort_unstable();
     switches.dedup();
     // A removed switch keeps its tables, and they can still be written.
-    switches.retain(|switch| delta.edited || class.plane.network().has_switch(*switch));
+    switches.retain(|switch| class.plane.is_edited() || class.plane.network().has_switch(*switch));
     switches
 }
 
-/// The parts of disjoint areas that hold all their headers with one of these matches' destinations.
-pub(super) fn narrowed_to(plane: &Plane, areas: &[Area], matches: &[Match]) -> SmallVec<[Area; 2]> {
-    let named = matches.iter().flat_map(|matching| Area::of(plane, matching));
-    let common = |named: Area| {
-        let meeting = areas
-            .iter()
-            .filter(move |area| area.dest.contains(named.dest) || named.dest.contains(area.dest));
-        meeting.map(move |area| Area { dest: area.dest.max(named.dest), ..*area })
-    };
-    let mut parts: SmallVec<[Area; 2]> = named.flat_map(common).collect();
+/// Cuts areas down to a scope that has been narrowed for one step.
+///
+/// A shard's own scope is a few wide ranges, and cutting areas down to those would only break them
+/// up. A narrowed one may be a few prefixes, under a default route.
+pub(crate) fn clip(plane: &Plane, areas: Areas) -> Areas {
+    let Some(scope) = &plane.narrowed else { return areas };
+    let mut parts = Areas::new();
+    for area in areas {
+        let family = area.dest.family();
+        parts.extend(scope.within(area.dest.range()).map(|range| {
+            let length =
+                (range.first.dst ^ range.last.dst).leading_zeros().min(family.width().into());
+            Area {
+                dest: Dest {
+                    prefix: Prefix::new(family, range.first.dst, length as u8),
+                    ..area.dest
+                },
+                ..area
+            }
+        }));
+    }
     parts.sort_by_key(|area| area.dest);
     parts.dedup_by(|inside, around| around.dest.contains(inside.dest));
     parts

@@ -12,7 +12,7 @@ pub(crate) fn blame(plane: &Plane, step: &Step, header: &Header) -> Option<Strin
 }
 
 /// Likewise, but of a step with several switches, those on the witness's paths come first.
-pub(super) fn blame_along(
+pub(crate) fn blame_along(
     plane: &Plane,
     step: &Step,
     header: &Header,
@@ -21,7 +21,7 @@ pub(super) fn blame_along(
     let passed: HashSet<&Name> =
         paths.iter().flat_map(|path| &path.hops).map(|hop| &hop.switch).collect();
     let had_filter = |switch: SwitchId, id: &Name| {
-        let gone = plane.delta.filters_of(switch).iter().filter(|it| !it.came);
+        let gone = plane.delta().filters_of(switch).iter().filter(|it| !it.came);
         gone.map(|it| &it.filter).any(|filter| filter.id == *id && filter.matching.holds(header))
     };
     let touches = |&(switch, op): &(SwitchId, &Op)| match op {
@@ -41,9 +41,9 @@ pub(super) fn blame_along(
     let Some((switch, op)) = step.ops().filter(touches).min_by_key(vagueness) else {
         // With no edit, the packet meets the step only after a rewrite.
         let (switch, op) =
-            match step.ops().find(|it| changes_paths(it.1)).filter(|_| !plane.delta.edited) {
+            match step.ops().find(|it| changes_paths(it.1)).filter(|_| !plane.is_edited()) {
                 Some(first) => first,
-                None => return plane.delta.edited.then(|| "the edit of the topology".to_owned()),
+                None => return plane.is_edited().then(|| "the edit of the topology".to_owned()),
             };
         return Some(format!("{} {}", plane.network().switch_name(switch), describe(op)));
     };

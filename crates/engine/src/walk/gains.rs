@@ -6,13 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use hopcheck_core::{KINDS, Kinds};
 use hopcheck_model::{Kind, Stage, SwitchId};
 use smallvec::SmallVec;
 
-use crate::kinds::{ByKind, KINDS, Kinds};
-use crate::sets::Set;
+use crate::area::changed_switches;
+use crate::sets::{Bdd, Set};
 use crate::store::{Door, Side, Sided};
-use crate::walk::{Analysis, Class, Ending, Finding, Vertex, VertexId, Walker};
+use crate::walk::{Analysis, Class, Ending, Fate, Finding, Vertex, VertexId, Walker};
 
 /// A changed state, or a switch's route lookup, as it is known on each side.
 pub(crate) type Pair = Sided<Vertex>;
@@ -26,7 +27,7 @@ const MOST_TRIED_AT_A_SWITCH: usize = 2;
 
 /// For each kind, headers outside which it has no new finding.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Suspects {
+pub(crate) struct Suspects {
     /// In the rows that name an entry.
     pub from_entries: [Set; 3],
     /// In the rows `on`, `at` and `dead end`.
@@ -56,14 +57,15 @@ pub(crate) fn changed_pairs(
     switches: &[SwitchId],
 ) -> SmallVec<[Pair; 4]> {
     let views = Sided::from_fn(|side| class.plane.view(side));
-    let delta = &class.plane.delta;
+    let delta = class.plane.delta();
     let mut pairs = SmallVec::new();
     for &switch in switches {
         let configs = Sided::from_fn(|side| views[side].config(switch));
         let refiltered = delta.refiltered.binary_search(&switch).is_ok();
         let actions = Sided::from_fn(|side| class.action(side, switch));
-        let leaves_otherwise = delta.replugged.binary_search(&switch).is_ok()
-            || delta.entangled && crate::overlay::rewrites_at(class, switch)
+        let leaves_otherwise = delta.is_replugged(switch)
+            || crate::overlay::is_entangled(class.plane)
+                && crate::overlay::rewrites_at(class, switch)
             || refiltered
                 && configs.before.departures.pairs(&configs.after.departures).into_iter().any(
                     |indexes| {
@@ -101,7 +103,7 @@ pub(crate) fn changed_pairs(
     pairs
 }
 
-pub(super) fn suspects(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Suspects {
+pub(crate) fn suspects(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Suspects {
     let sides = Sided::from_fn(|side| {
         Analysis::new(walker, class.plane.view(side), class, pairs.iter().map(|pair| pair[side]))
     });
@@ -118,7 +120,7 @@ fn suspects_on(walker: &mut Walker, sides: &Sided<Analysis>, pairs: &[Pair]) -> 
         let ids = Sided::from_fn(|side| sides[side].graph.id(pair[side]));
         let fates @ Sided { after, .. } = Sided::from_fn(|side| sides[side].fate(ids[side]));
         let bdd = &mut walker.bdd;
-        fates.add_gains(bdd, &mut suspects.from_entries);
+        add_gains(bdd, fates, &mut suspects.from_entries);
         // The state may have been come to over a link, and then being stuck in it is a dead end.
         bdd.grow_by_excess(at, stuck.after[ids.after], stuck.before[ids.before]);
         for (kind, gained, failing) in
@@ -142,13 +144,15 @@ fn suspects_on(walker: &mut Walker, sides: &Sided<Analysis>, pairs: &[Pair]) -> 
     suspects
 }
 
-/// The kinds of new finding that the changed states leave room for in the class, in the scope or not.
-pub(crate) fn suspected_kinds(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Kinds {
-    let Suspects { from_entries, causes } = suspects(walker, class, pairs);
-    Kinds::all().those(|kind| {
-        let set = walker.bdd.or(ByKind(from_entries)[kind], ByKind(causes)[kind]);
-        !class.focused(&mut walker.bdd, set).is_empty()
-    })
+/// For a changed state, adds the headers for which an entry upstream may have a new finding.
+fn add_gains(bdd: &mut Bdd, fates: Sided<Fate>, [looping, lost, inconsistent]: &mut [Set; 3]) {
+    let Sided { before, after } = fates;
+    bdd.grow_by_excess(looping, after.looping, before.looping);
+    bdd.grow_by_excess(looping, before.delivered, after.delivered);
+    bdd.grow_by_excess(lost, after.lost, before.lost);
+    bdd.grow_by_excess(lost, before.delivered, after.delivered);
+    bdd.grow_by_excess(inconsistent, after.delivered, before.delivered);
+    bdd.grow_by_excess(inconsistent, after.denied, before.denied);
 }
 
 /// The headers for which one state gains an end or loses "delivered", reached or not.
@@ -161,15 +165,15 @@ pub(crate) fn gaining(walker: &mut Walker, sides: &Sided<Analysis>, pair: Pair) 
 pub(crate) fn may_gain(walker: &mut Walker, class: &Class, kinds: &[Kind]) -> bool {
     walker.tidy(&class.plane.settings);
     walker.bdd.allow(class.plane.settings.work_limit);
-    let pairs = changed_pairs(walker, class, &super::changed_switches(class));
+    let pairs = changed_pairs(walker, class, &changed_switches(class));
     let Suspects { from_entries, causes } = suspects(walker, class, &pairs);
     let places = (0..KINDS.len()).filter(|&place| kinds.contains(&KINDS[place]));
     let mut sets = places.flat_map(|place| [from_entries[place], causes[place]]);
-    class.plane.delta.edited || sets.any(|set| class.pick(&mut walker.bdd, set).is_some())
+    class.plane.is_edited() || sets.any(|set| class.pick(&mut walker.bdd, set).is_some())
 }
 
 /// The findings of a kind that name no entry, if paths began only at these vertices.
-pub(super) fn causes(
+pub(crate) fn causes(
     walker: &mut Walker,
     analysis: &Analysis,
     kind: Kind,
@@ -184,7 +188,7 @@ pub(super) fn causes(
 
 /// Of findings that name a changed switch, the headers for which no state of that switch had them
 /// before the step. No start had them then, however far away.
-pub(super) fn had_by_no_state(
+pub(crate) fn had_by_no_state(
     walker: &mut Walker,
     class: &Class,
     found: &[(Finding, Set)],
@@ -192,7 +196,7 @@ pub(super) fn had_by_no_state(
     if found.is_empty() || !class.plane.rewrites.is_empty() {
         return Vec::new();
     }
-    let (view, changed) = (class.plane.view(Side::Before), super::changed_switches(class));
+    let (view, changed) = (class.plane.view(Side::Before), changed_switches(class));
     let own = found.iter().filter_map(|(finding, set)| match *finding {
         Finding::On(switch, _) | Finding::At(switch) => Some((switch, finding, *set)),
         _ => None,

@@ -1,0 +1,103 @@
+//! The rules that the model can't express, on both sides of the open step.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_model::{Name, Op, SwitchId, Unmodelled};
+
+use super::Side;
+
+type ById = BTreeMap<Name, Arc<Unmodelled>>;
+
+#[derive(Default)]
+pub(crate) struct UnmodelledRules {
+    /// Only the switches that have any.
+    after: BTreeMap<SwitchId, ById>,
+    /// Only the switches whose rules the open step changed.
+    before: BTreeMap<SwitchId, ById>,
+    /// The rules that went or changed, as they were.
+    gone: Vec<(SwitchId, Arc<Unmodelled>)>,
+}
+
+impl UnmodelledRules {
+    /// Whether there is none on either side.
+    pub fn is_empty(&self) -> bool {
+        self.after.is_empty() && self.before.is_empty()
+    }
+
+    /// Whether the open step put one in, took one out or changed one.
+    pub fn have_changed(&self) -> bool {
+        !self.before.is_empty()
+    }
+
+    pub(super) fn changed(&self) -> impl Iterator<Item = SwitchId> {
+        self.before.keys().copied()
+    }
+
+    pub fn switch_count(&self) -> usize {
+        self.after.len()
+    }
+
+    /// Whether the switch has any after the open step.
+    pub fn has(&self, switch: SwitchId) -> bool {
+        self.after.contains_key(&switch)
+    }
+
+    pub fn on(&self, side: Side, switch: SwitchId) -> impl Iterator<Item = &Arc<Unmodelled>> {
+        let before = self.before.get(&switch).filter(|_| side == Side::Before);
+        before.or_else(|| self.after.get(&switch)).into_iter().flat_map(ById::values)
+    }
+
+    /// Those of either side.
+    pub fn iter(&self) -> impl Iterator<Item = (SwitchId, &Unmodelled)> {
+        let standing =
+            self.after.iter().flat_map(|(&at, own)| own.values().map(move |it| (at, it)));
+        standing.chain(self.gone.iter().map(|(at, it)| (*at, it))).map(|(at, it)| (at, &**it))
+    }
+
+    /// The operation that leaves an id as it is now.
+    pub(super) fn restoring(&self, switch: SwitchId, id: &Name) -> Op {
+        let rule = self.get(switch, id).cloned();
+        rule.map_or_else(|| Op::DeleteUnmodelled { id: id.clone() }, Op::SetUnmodelled)
+    }
+
+    /// Passes over operations on anything else.
+    #[inline]
+    pub(super) fn apply(&mut self, switch: SwitchId, op: &Op) {
+        match op {
+            Op::SetUnmodelled(rule) => self.put(switch, &rule.id, Some(rule)),
+            Op::DeleteUnmodelled { id } => self.put(switch, id, None),
+            Op::Clear => {
+                let ids = Vec::from_iter(self.on(Side::After, switch).map(|it| it.id.clone()));
+                ids.iter().for_each(|id| self.put(switch, id, None));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn close(&mut self) {
+        if self.have_changed() {
+            (self.before, self.gone) = Default::default();
+        }
+    }
+
+    fn get(&self, switch: SwitchId, id: &Name) -> Option<&Arc<Unmodelled>> {
+        self.after.get(&switch)?.get(id)
+    }
+
+    fn put(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Unmodelled>>) {
+        if self.get(switch, id) == new {
+            return;
+        }
+        let own = self.after.entry(switch).or_default();
+        self.before.entry(switch).or_insert_with(|| own.clone());
+        let old = match new {
+            Some(rule) => own.insert(id.clone(), rule.clone()),
+            None => own.remove(id),
+        };
+        if own.is_empty() {
+            self.after.remove(&switch);
+        }
+        self.gone.extend(old.map(|rule| (switch, rule)));
+    }
+}

@@ -1,0 +1,36 @@
+//! The headers that each question has to look at. All that a step touches is always a right answer.
+//!
+//! Areas are disjoint, in address order, and cut down to the scope that is being looked at. They
+//! include the headers that meet a step only after a rewrite.
+
+use hopcheck_core::Kinds;
+use hopcheck_model::Match;
+
+use crate::area::{Area, Areas, areas, clip};
+use crate::store::Plane;
+
+/// Those that may have a finding with no step open.
+pub(crate) fn standing(plane: &Plane) -> Areas {
+    clip(plane, Area::of(plane, &Match::ANY).collect())
+}
+
+/// Those whose outcome, or place of delivery, the open step may have changed from some state.
+pub(crate) fn moved(plane: &Plane) -> Areas {
+    areas(plane)
+}
+
+/// Those that may have a new finding of one of these kinds.
+pub(crate) fn new(plane: &Plane, kinds: Kinds) -> Areas {
+    if kinds.is_empty() { Areas::new() } else { areas(plane) }
+}
+
+/// Those whose paths the open step may have changed, even to the same ends.
+pub(crate) fn meets(plane: &Plane) -> Areas {
+    areas(plane)
+}
+
+/// True only if the open step is [idle](crate::Engine::stirs).
+pub(crate) fn is_idle(plane: &Plane) -> bool {
+    let delta = &plane.tables.delta;
+    delta.switches.is_empty() && !delta.edited && !plane.unmodelled.have_changed()
+}
