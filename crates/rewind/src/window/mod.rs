@@ -71,8 +71,7 @@ impl<'a> Window<'a> {
                 && past.step.changes.iter().all(|it| network.has_switch(it.switch))
         };
         let mut steps: Vec<_> = all[own - before..own].iter().filter(counts).collect();
-        let (span, own_step) = (&all[own - before..=own + after], &all[own]);
-        let own = steps.len();
+        let (own_step, own) = (&all[own], steps.len());
         steps.extend([own_step].into_iter().chain(later[..after].iter().filter(counts)));
         let home: Cut = (0..steps.len()).map(|index| index <= own).collect();
         Self {
