@@ -154,7 +154,12 @@ fn set_ups(case: &Case) -> Vec<Shards> {
     }
     let tiny = Settings::tiny();
     vec![
-        Shards::new("no shortcuts", case, Settings { shortcuts: false, ..default }, &[]),
+        Shards::new(
+            "no shortcuts",
+            case,
+            Settings { proof: None, shortcuts: false, ..default },
+            &[],
+        ),
         Shards::new("default settings", case, default, &[]),
         Shards::new("tiny settings", case, tiny, &[]),
         Shards::new("tiny settings, in shards", case, tiny, &case.cuts),

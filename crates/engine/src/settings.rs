@@ -1,7 +1,16 @@
-//! Sizes and limits. Only `work_limit` and `visits_in_doubt` can alter an answer, and only by a doubt.
+//! Sizes and limits. Only `search_limit`, `work_limit` and `visits_in_doubt` can alter an answer, and only
+//! by a doubt.
+
+use hopcheck_proof::Limits;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
+    /// With `None` there is no proof, and the core searches all headers for every step.
+    pub proof: Option<Limits>,
+    /// Steps of the core's search allowed for one step, past which the answer is `too_complex`.
+    pub search_limit: u64,
+    /// The core argues with more care about a cube that has this many longer prefixes inside it.
+    pub fewest_broad: usize,
     /// Steps of symbolic work allowed for one class, past which the answer is `too_complex`.
     pub work_limit: u64,
     /// Past this many, an audit cuts the class in two if that leaves each half fewer filters.
@@ -22,6 +31,9 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            proof: Some(Limits::default()),
+            search_limit: 1_000_000_000,
+            fewest_broad: 64,
             work_limit: 4_000_000,
             steps_before_halving: 200_000,
             cache_items: 500_000,
@@ -37,6 +49,8 @@ impl Settings {
     /// Thresholds so low that a network of a few switches and prefixes takes every path.
     pub fn tiny() -> Self {
         Self {
+            proof: Some(Limits::tiny()),
+            fewest_broad: 1,
             steps_before_halving: 40,
             cache_items: 200,
             fewest_together: 1,

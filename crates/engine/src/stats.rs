@@ -34,7 +34,9 @@ macro_rules! hits {
 }
 
 hits! {
-    /// The exact core was given a class, or one header of it, to judge a step.
+    /// The proof left suspects for the core.
+    suspected_step,
+    /// The core looked at a cube of headers, to judge a step.
     exact_classes,
     /// A class was looked at for one intent.
     intent_classes,
@@ -52,20 +54,8 @@ hits! {
     intent_kept_downstream,
     /// The changed switches' own entries showed that an intent broke.
     intent_broken_nearby,
-    /// No changed state gained an end or lost a delivery.
-    nothing_gained,
-    /// A few entries upstream of the change gave every witness needed.
-    nearby_entries,
-    /// The entries upstream of the change settled a class.
-    upstream_entries,
-    /// No state of a changed switch had had a finding that names it, so no other entry was asked.
-    new_to_its_switch,
     /// A step was applied in a hurry, and left unjudged.
     left_step,
-    /// A class was analysed over the whole network.
-    whole_network,
-    /// A class took the exact core so much work that it was cut in two.
-    judged_in_halves,
     /// A class took so much work for one intent that it was cut in two.
     intent_in_halves,
 }

@@ -6,7 +6,7 @@
 use hopcheck_core::Kinds;
 use hopcheck_model::Match;
 
-use crate::area::{Area, Areas, areas, clip};
+use crate::area::{Area, Areas, areas, clip, disjoint};
 use crate::store::Plane;
 
 /// Those that may have a finding with no step open.
@@ -21,7 +21,9 @@ pub(crate) fn moved(plane: &Plane) -> Areas {
 
 /// Those that may have a new finding of one of these kinds.
 pub(crate) fn new(plane: &Plane, kinds: Kinds) -> Areas {
-    if kinds.is_empty() { Areas::new() } else { areas(plane) }
+    let sought = plane.suspects().all.iter().filter(|it| it.kinds.intersects(kinds));
+    let matches = Vec::from_iter(sought.map(|it| it.cube.matching()));
+    disjoint(plane, matches.iter().flat_map(|it| Area::of(plane, it)).collect())
 }
 
 /// Those whose paths the open step may have changed, even to the same ends.
@@ -31,6 +33,5 @@ pub(crate) fn meets(plane: &Plane) -> Areas {
 
 /// True only if the open step is [idle](crate::Engine::stirs).
 pub(crate) fn is_idle(plane: &Plane) -> bool {
-    let delta = &plane.tables.delta;
-    delta.switches.is_empty() && !delta.edited && !plane.unmodelled.have_changed()
+    plane.suspects().is_idle && !plane.unmodelled.have_changed()
 }

@@ -23,12 +23,15 @@ mod routes;
 mod suspects;
 mod upkeep;
 
+use std::cell::RefCell;
+
 use hopcheck_core::Suspect;
 use hopcheck_model::Scope;
-use hopcheck_tables::{Cube, Tables};
+use hopcheck_tables::{Cube, LayerId, Tables};
 
 pub use limits::Limits;
 pub use marks::MarkCounts;
+pub use suspects::Suspects;
 
 use acl::Acls;
 use flows::Flows;
@@ -44,6 +47,8 @@ pub struct Proof {
     routes: Routes,
     flows: Flows,
     touches: Touches,
+    /// The layers whose marks have made suspects, and might go if they were proved afresh.
+    doubtful: RefCell<Vec<LayerId>>,
     /// How many VRFs it was made for.
     vrf_slots: usize,
 }
@@ -58,6 +63,7 @@ impl Proof {
                 routes: Routes::new(tables),
                 flows: Flows::new(tables),
                 touches: Touches::default(),
+                doubtful: RefCell::default(),
                 vrf_slots: tables.layers.vrf_slots(),
                 limits,
                 marks,
@@ -79,20 +85,15 @@ impl Proof {
         if tables.layers.vrf_slots() != self.vrf_slots {
             *self = Self::new(tables, self.limits);
         } else {
+            let doubtful = self.doubtful.get_mut().drain(..);
+            doubtful.for_each(|layer| self.routes.charge(layer, self.limits.suspect_debt));
             Upkeep::new(self, tables).settle();
         }
     }
 
     /// Every new finding of the open step whose header is in the scope is in one of these.
-    pub fn suspects(&mut self, tables: &Tables, scope: &Scope) -> Vec<Suspect> {
-        let (suspects, met) = Sifter::new(self, tables, scope).of_step();
-        met.into_iter().for_each(|layer| self.routes.charge(layer, self.limits.suspect_debt));
-        suspects
-    }
-
-    /// Whether every state that the open step changed ends each header as it did, if it has no suspects.
-    pub fn is_steady(&self) -> bool {
-        self.touches.is_steady
+    pub fn suspects(&self, tables: &Tables, scope: &Scope) -> Suspects {
+        Sifter::new(self, tables, scope).of_step()
     }
 
     /// Every finding that stands is in one of these, apart from those of an entry whose own switch loses

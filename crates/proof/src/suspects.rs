@@ -3,7 +3,7 @@
 use foldhash::HashSet;
 use hopcheck_core::{Bounds, Site, Suspect};
 use hopcheck_model::{Scope, SwitchId};
-use hopcheck_tables::{Chain, Cube, Dest, LayerId, Side, Tables};
+use hopcheck_tables::{Chain, Cube, Dest, Side, Tables};
 
 use crate::Proof;
 use crate::marks::{Flaws, Mark, Owner};
@@ -98,20 +98,28 @@ impl Met {
     }
 }
 
+/// What the proof can't clear of a step.
+#[derive(Debug, Default)]
+pub struct Suspects {
+    pub all: Vec<Suspect>,
+    /// Whether every changed state ends each header of the scope as it did, and none loops. Of a header
+    /// that no rule delivers, only loops and dead ends count.
+    pub is_idle: bool,
+}
+
 pub(crate) struct Sifter<'a> {
     proof: &'a Proof,
     tables: &'a Tables,
     scope: &'a Scope,
     suspects: Vec<Suspect>,
-    /// The layers whose marks might go if they were proved afresh.
-    doubtful: Vec<LayerId>,
+    has_met_a_mark: bool,
     /// Whether every fault is sought, and not only those that the open step can have a part in.
     is_audit: bool,
 }
 
 impl<'a> Sifter<'a> {
     pub fn new(proof: &'a Proof, tables: &'a Tables, scope: &'a Scope) -> Self {
-        Self { proof, tables, scope, suspects: Vec::new(), doubtful: Vec::new(), is_audit: false }
+        Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_audit: false }
     }
 
     pub fn standing(mut self) -> Vec<Suspect> {
@@ -120,7 +128,7 @@ impl<'a> Sifter<'a> {
         self.suspects
     }
 
-    pub fn of_step(mut self) -> (Vec<Suspect>, Vec<LayerId>) {
+    pub fn of_step(mut self) -> Suspects {
         let all = &self.proof.touches.cubes;
         let mut touches = smallvec::SmallVec::<[(Cube, Effect); 2]>::from_slice(all);
         touches.retain(|it| it.1 != Effect::Harmless);
@@ -139,7 +147,9 @@ impl<'a> Sifter<'a> {
             let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
             roots.for_each(|root| self.add_whole(root.into()));
         }
-        (self.suspects, self.doubtful)
+        let is_idle =
+            self.proof.touches.is_steady && !self.has_met_a_mark && self.suspects.is_empty();
+        Suspects { all: self.suspects, is_idle }
     }
 
     /// Its parts in each VRF and family of the scope.
@@ -220,6 +230,7 @@ impl<'a> Sifter<'a> {
         if all.is_empty() {
             return;
         }
+        self.has_met_a_mark = true;
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
         self.split(&mut Vec::new(), &all, 0);
@@ -227,12 +238,12 @@ impl<'a> Sifter<'a> {
             let new = self.suspects.split_off(known);
             self.suspects.extend(new.into_iter().filter(|it| it.leaks));
         }
-        if self.suspects.len() - known < 64 {
+        if !self.is_audit && self.suspects.len() - known < 64 {
             let doubtful = all.iter().filter(|it| {
                 it.mark.flaws.intersects(Flaws::UPHILL | Flaws::UNEVEN)
                     && !it.mark.flaws.contains(Flaws::REWRITE)
             });
-            self.doubtful.extend(doubtful.filter_map(|it| {
+            proof.doubtful.borrow_mut().extend(doubtful.filter_map(|it| {
                 if let Some(Owner::Member(layer, _)) = it.owner { Some(layer) } else { None }
             }));
         }

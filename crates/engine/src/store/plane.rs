@@ -4,7 +4,10 @@ use std::cell::{OnceCell, RefCell};
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use hopcheck_core::Suspect;
 use hopcheck_model::{Action, LocalPrefixes, Network, Rewrite, Scope};
+use hopcheck_proof::{Proof, Suspects};
+use hopcheck_tables::Cube;
 use hopcheck_tables::{Does, Tables};
 
 use super::config::Configs;
@@ -16,6 +19,9 @@ use crate::{Settings, Stats};
 
 pub(crate) struct Plane {
     pub tables: Tables,
+    /// `None` while loading, and without [`Settings::proof`].
+    pub proof: Option<Proof>,
+    pub(super) suspects: OnceCell<Suspects>,
     /// The part of the shard's scope that the open step is looked at in, if that isn't all of it.
     pub narrowed: Option<Scope>,
     pub unmodelled: UnmodelledRules,
@@ -36,6 +42,8 @@ impl Plane {
         Self {
             configs: Configs::new(network.switch_slots()),
             tables: Tables::new(network, scope),
+            proof: None,
+            suspects: OnceCell::new(),
             narrowed: None,
             unmodelled: UnmodelledRules::default(),
             intents: Intents::default(),
@@ -73,6 +81,25 @@ impl Plane {
     #[inline]
     pub fn delta(&self) -> &Delta {
         self.delta.get_or_init(|| Delta::of(self))
+    }
+
+    /// What the proof can't clear of the open step, in the scope that is being looked at.
+    pub fn suspects(&self) -> &Suspects {
+        self.suspects.get_or_init(|| match &self.proof {
+            Some(proof) => proof.suspects(&self.tables, self.scope()),
+            None => {
+                let tables = &self.tables;
+                let rewrites = |&id: &_| tables.switch(id).actions.rewrites().next().is_some();
+                let rewriters = Vec::from_iter(tables.switch_ids().filter(rewrites));
+                let roots = Cube::ALL.dests(tables.layers.vrf_slots());
+                let all = roots.map(|root| Suspect::whole(root.into(), rewriters.clone()));
+                Suspects { all: all.collect(), is_idle: false }
+            }
+        })
+    }
+
+    pub fn fence(&self) -> &[Cube] {
+        self.proof.as_ref().map_or(&[], Proof::fence)
     }
 
     /// A rule's action as the model has it.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hopcheck_model::{Op, Step, SwitchId, Target};
+use hopcheck_proof::Proof;
 use hopcheck_tables::{ActionId, User};
 
 use super::delta::refiltered;
@@ -41,6 +42,7 @@ impl Plane {
             return;
         }
         self.tables.finish_load();
+        self.proof = self.settings.proof.map(|limits| Proof::new(&mut self.tables, limits));
         self.unmodelled.close();
         self.rewrites = Rewrites::default();
         for switch in self.tables.switch_ids() {
@@ -56,6 +58,7 @@ impl Plane {
     /// Applies a step, and keeps the state before it readable until [`Self::close`].
     pub fn open(&mut self, step: &Step) {
         self.tables.open(step);
+        self.proof.iter_mut().for_each(|proof| proof.note(&mut self.tables));
         step.ops().for_each(|(switch, op)| self.write(switch, op));
         self.delta.take();
         self.configs.make_room(self.network().switch_slots());
@@ -73,7 +76,9 @@ impl Plane {
         if !self.spelled.get_mut().is_empty() {
             self.spelled.take();
         }
+        self.suspects.take();
         self.tables.close();
+        self.proof.iter_mut().for_each(|proof| proof.settle(&mut self.tables));
     }
 
     /// Takes what the tables leave out.

@@ -58,6 +58,7 @@ use crate::{Hits, Settings};
 
 /// Scratch space and caches. Emptying it changes no answer.
 pub(crate) struct Walker {
+    pub core: hopcheck_core::Core,
     pub bdd: Bdd,
     pub guards: Guards,
     pub fans: Fans,
@@ -100,6 +101,7 @@ impl Room {
 impl Walker {
     pub fn new() -> Self {
         Self {
+            core: Default::default(),
             bdd: Bdd::new(),
             guards: Guards::new(),
             fans: Fans::default(),

@@ -28,11 +28,13 @@ pub(crate) fn local_flaws(switch: &Switch, action: ActionId) -> Flaws {
         Does::Discard => Flaws::LOSS | Flaws::QUIET,
         Does::Rewrite if switch.actions.rewrite(action).only_decaps() => Flaws::empty(),
         Does::Rewrite => Flaws::ANYTHING | Flaws::REWRITE,
-        Does::Forward => Flaws::STUCK.when(
-            act.ports.is_within(&wiring.dead)
-                || !act.ports.is_within(&wiring.links)
-                    && !act.ports.minus(&wiring.links).is_within(&wiring.edges),
-        ),
+        Does::Forward => {
+            let is_unlinked = !act.ports.is_within(&wiring.links)
+                && !act.ports.minus(&wiring.links).is_within(&wiring.edges);
+            // No zone or exit has the `out` filters of a port that leads nowhere.
+            Flaws::STUCK.when(is_unlinked || act.ports.is_within(&wiring.dead))
+                | Flaws::UNEVEN.when(is_unlinked)
+        }
     }
 }
 
