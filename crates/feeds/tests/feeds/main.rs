@@ -1,6 +1,7 @@
 //! Imports dumps, and follows packets through the result with the from-scratch checker.
 
 mod cabling;
+mod firewall;
 mod formats;
 mod kernel;
 mod nftables;

@@ -245,3 +245,13 @@ fn a_status_has_bits_with_no_name_and_shows_only_nat_that_changed_something() {
     with("!=", json!("dnat")).expect(&[(translated, "denied r")]);
     with("==", json!(0)).expect(&[(translated, "delivered r:dmz"), ("r:wan 10.3.0.7", "unknown")]);
 }
+
+#[test]
+fn a_rejects_hidden_condition_may_keep_packets_from_the_statements_before_it() {
+    let drop = json!({"vmap": map(field("udp", "dport"), json!([[53, {"drop": null}]]))});
+    router(&[("inet", "forward", 0, vec![json!([drop, {"reject": {"type": "icmp"}}])])]).expect(&[
+        ("r:lan 192.0.2.1 proto=17 dport=53", "denied r"),
+        ("r:lan 2001:db8::1 proto=17 dport=53", "unknown"),
+        ("r:lan 2001:db8::1 proto=17", "delivered isp:out"),
+    ]);
+}

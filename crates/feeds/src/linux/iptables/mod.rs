@@ -38,8 +38,8 @@ struct Table {
 struct Chain {
     /// A built-in chain has one.
     policy: Option<String>,
-    /// The statements of each.
-    rules: Vec<Vec<Value>>,
+    /// The line and the statements of each.
+    rules: Vec<(String, Vec<Value>)>,
 }
 
 impl Saved {
@@ -146,7 +146,9 @@ impl Table {
         };
         let rule = rule::statements(words, self.family, |it| self.chains.contains_key(it))?;
         let own = self.chains.get_mut(*chain);
-        own.with_context(|| format!("the chain {chain} isn't declared"))?.rules.push(rule);
+        own.with_context(|| format!("the chain {chain} isn't declared"))?
+            .rules
+            .push((line.into(), rule));
         Ok(())
     }
 
@@ -156,27 +158,38 @@ impl Table {
         body["family"] == self.family && body["table"] == *self.name
     }
 
-    /// Whether nft lists the same table: as many rules in each chain, and some with extensions.
+    /// Whether nft lists the same table: as many rules in each chain, with extensions that are theirs.
     fn is_shaped_like(&self, objects: &[Value]) -> bool {
-        let rules = objects.iter().filter(|it| self.owns(it)).filter_map(|it| it.get("rule"));
-        let (mut counts, mut has_extensions) = (BTreeMap::new(), false);
-        for rule in rules {
-            *counts.entry(rule["chain"].as_str().unwrap_or_default()).or_default() += 1;
-            let mut statements = rule["expr"].as_array().into_iter().flatten();
-            has_extensions |= statements.any(|it| it.get("xt").is_some());
+        let (mut rest, mut has_extensions) = (self.rules(), false);
+        for rule in objects.iter().filter(|it| self.owns(it)).filter_map(|it| it.get("rule")) {
+            let own = rule["chain"].as_str().and_then(|it| rest.get_mut(it)?.next());
+            let Some((line, _)) = own else { return false };
+            let statements = rule["expr"].as_array().into_iter().flatten();
+            for extension in statements.filter_map(|it| it.get("xt")) {
+                let name = extension["name"].as_str().unwrap_or_default();
+                let aliases = [("conntrack", "-m state"), ("CT", "NOTRACK")];
+                if !line.contains(name)
+                    && !aliases.iter().any(|it| it.0 == name && line.contains(it.1))
+                {
+                    return false;
+                }
+                has_extensions = true;
+            }
         }
-        let own = self.chains.iter().map(|(name, it)| (name.as_str(), it.rules.len()));
-        has_extensions && own.filter(|it| it.1 > 0).eq(counts)
+        has_extensions && rest.values().all(|it| it.len() == 0)
+    }
+
+    fn rules(&self) -> BTreeMap<&str, std::slice::Iter<'_, (String, Vec<Value>)>> {
+        self.chains.iter().map(|(name, it)| (name.as_str(), it.rules.iter())).collect()
     }
 
     /// Puts each rule in the place of nft's listing of it.
     fn fill_in(&self, objects: &mut [Value]) {
-        let mut rest =
-            BTreeMap::from_iter(self.chains.iter().map(|it| (it.0.as_str(), it.1.rules.iter())));
+        let mut rest = self.rules();
         let rules = objects.iter_mut().filter(|it| self.owns(it));
         for rule in rules.filter_map(|it| it.get_mut("rule")) {
             let own = rule["chain"].as_str().and_then(|it| rest.get_mut(it)?.next());
-            rule["expr"] = json!(own);
+            rule["expr"] = json!(own.map(|it| &it.1));
         }
     }
 
@@ -191,7 +204,7 @@ impl Table {
                 chain["policy"] = json!(policy);
             }
             all.push(json!({"chain": chain}));
-            all.extend(rules.iter().zip(1..).map(|(rule, number)| {
+            all.extend(rules.iter().zip(1..).map(|((_, rule), number)| {
                 json!({"rule": {"family": family, "table": table, "chain": name, "handle": number, "expr": rule}})
             }));
         }

@@ -106,7 +106,10 @@ impl Ruleset<'_> {
             ),
             "sport" if has_ports => (Fields { sport: port, ..none }, &[Field::Sport]),
             "dport" if has_ports => (Fields { dport: port, ..none }, &[Field::Dport]),
-            "ecn" | "flowlabel" | "id" if is_ip => return Statement::Select(having),
+            "ecn" | "flowlabel" | "id" if is_ip => {
+                let why = format!("some kernels end a rule that sets the {field}");
+                return Statement::Select(both(&having, &[Case::maybe(why)]));
+            }
             _ => {
                 let why = format!("it sets {}", key.to_string().replace('"', ""));
                 return Statement::Do(having, vec![Step::unmodelled(why)]);

@@ -7,7 +7,7 @@ use super::mangle::{UNTOLD, write};
 use super::statements::{Place, Statement};
 use super::values::{self, ip};
 use super::{CT_STATUS, DNAT, Ruleset, SNAT, TRANSLATED, one_or_many};
-use crate::device::{LOCAL_TABLE, RouteRule, RuleAction, host};
+use crate::device::{Interface, LOCAL_TABLE, RouteRule, RuleAction, host};
 use crate::policy::{self, Case, Field, Rule, Step, Test, both};
 
 impl Ruleset<'_> {
@@ -22,7 +22,7 @@ impl Ruleset<'_> {
         let having = both(&self.having(address, place.hook), &self.having(port, place.hook));
         let having = both(&having, &[family.map_or(Case::default(), Case::from)]);
         if word == "redirect" {
-            return Statement::Verdict(having, vec![self.redirect()]);
+            return Statement::Verdict(having, vec![self.unaddressed(place.id), self.redirect()]);
         }
         let (ip, number) = (ip(address), port.as_u64().map(|it| it as u16));
         let (masked, only) =
@@ -58,6 +58,19 @@ impl Ruleset<'_> {
         let status = status(place.id, bit, same, writes.len() == 1);
         let steps = [vec![Step::Block(vec![stale])], status, writes, vec![Step::Accept]];
         Statement::Verdict(having, steps.concat())
+    }
+
+    /// A redirect is to an address of the arrival port, and drops the packet if there is none.
+    fn unaddressed(&self, id: &Name) -> Step {
+        let rule = |family| {
+            let lacks =
+                |it: &Interface| !it.addresses.iter().any(|it| it.subnet.family() == family);
+            let ports = self.device.ports().filter(|it| lacks(it.1)).map(|it| it.0.clone());
+            let why = Case::maybe("it redirects on a port with no address");
+            let cases = both(&both(&[why], &[family.into()]), &[Case::arriving(ports)]);
+            Rule { id: id.clone(), cases, steps: vec![Step::End(Action::Deny)] }
+        };
+        Step::Block(Family::ALL.map(rule).into())
     }
 
     fn redirect(&self) -> Step {

@@ -87,14 +87,34 @@ fn lookup_in(value: &mut Value) -> Option<&mut Value> {
     }
 }
 
+/// The packets that a `reject` can answer. nft adds this condition, and leaves it out of the listing.
+fn rejectable(body: &Value) -> Case {
+    match body["type"].as_str() {
+        Some("icmp") => Family::V4.into(),
+        Some("icmpv6") => Family::V6.into(),
+        Some("tcp reset") => Case::protocol(6),
+        _ => Case::default(),
+    }
+}
+
 impl<'a> Ruleset<'a> {
     /// `None` for a rule that only counts or logs.
     pub(super) fn rule(&mut self, rule: &'a Value, hook: Hook) -> Option<Rule> {
         let chain @ [_, table, name] = key(rule, &rule["chain"]);
         let id = Name::from(format!("nft {table} {name} {}", rule["handle"]));
         let place = Place { chain, hook, id: &id };
-        let statements =
-            Vec::from_iter(one_or_many(&rule["expr"]).iter().map(|it| self.statement(it, place)));
+        let listed = one_or_many(&rule["expr"]);
+        let mut statements = Vec::from_iter(listed.iter().map(|it| self.statement(it, place)));
+        // nft puts a `reject`'s condition first, unless the rule had it somewhere already.
+        let acts = |it: &Statement| match it {
+            Statement::Do(_, steps) => !steps.is_empty(),
+            other => matches!(other, Statement::Lookup(..)),
+        };
+        let reject = listed.last().and_then(|it| it.get("reject"));
+        if let Some(body) = reject.filter(|_| statements.iter().any(acts)) {
+            let others = Case::maybe("nft doesn't list where its `reject`'s condition stands");
+            statements.insert(0, Statement::Select(vec![rejectable(body), others]));
+        }
         let whole = statements.into_iter().rfold(Rule::always(id, []), |rest, it| it.before(rest));
         (!whole.steps.is_empty()).then_some(whole)
     }
@@ -124,16 +144,7 @@ impl<'a> Ruleset<'a> {
                     if word == "jump" { Step::Call(chain) } else { Step::Goto(chain) },
                 )
             }
-            // nft leaves out of the listing the condition that the answer implies.
-            "reject" => {
-                let case = match body["type"].as_str() {
-                    Some("icmp") => Family::V4.into(),
-                    Some("icmpv6") => Family::V6.into(),
-                    Some("tcp reset") => Case::protocol(6),
-                    _ => Case::default(),
-                };
-                (case, Step::End(Action::Deny))
-            }
+            "reject" => (rejectable(body), Step::End(Action::Deny)),
             "vmap" => {
                 let having = self.having(&body["key"], place.hook);
                 let Some(members) = self.mappings(body, place) else {

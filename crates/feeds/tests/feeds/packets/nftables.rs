@@ -57,7 +57,9 @@ fn action(draw: &mut Draw, chain: &str) -> String {
 /// Statements that end their rule for some packets, and comparisons that read more than they seem to.
 fn subtlety(draw: &mut Draw) -> String {
     let (a, b, host) = (draw.prefix(false), draw.prefix(true), draw.address(false));
-    let template = match draw.below(24) {
+    let template = match draw.below(30) {
+        24..27 => format!("<<ip|ip6> dscp <vmap {{ ef : drop, 4 : continue }}|{{ ef, cs0 }}|gt 4|4-46|& 4 == 4|& 0x20 != 0>|meta mark <1-2|!= 1-2|{{ 1-2, 7 }}>|ip daddr <gt|le> {host}|<ip protocol|ip6 nexthdr> <|!=> <tcp|{{ udp, gre }}>>"),
+        27.. => format!("<fib <saddr|daddr> type <|!=> <{{ local, broadcast }}|multicast|unicast>|iif . oif <|!=> {{ e0 . e1, e0 . l0 }}|meta mark . th dport {{ 0 . 22, 1 . 53 }}|meta nfproto . meta l4proto {{ ipv4 . tcp }}|ip saddr . ip dscp {{ {host} . ef }}|oifname vmap {{ e0 : drop, * : continue }}|ct direction <|!=> reply|ip saddr != {{ {host}, * }}>"),
         0..3 => format!("<meta mark|ct mark|meta priority> set <ip saddr map {{ {a} : 1 }}|ip6 daddr map {{ {b} : 2 }}|tcp dport map {{ 22 : 1, * : 2 }}|iifname map {{ e0 : 3, l0 : 1 }}|meta mark map {{ 0 : 1, 1 : 0 }}>"),
         3 => "counter name <ip saddr|ip daddr> map @meters".into(),
         4 => "ip dscp set udp dport map { 53 : ef, 80 : 4 }".into(),
@@ -73,7 +75,7 @@ fn subtlety(draw: &mut Draw) -> String {
         20 => "<ether type <|!=> <ip|ip6|arp>|meta mark <lt 2|& 0xfffffffe == 2|^ 1 == 0|OR 1 == 3>|th dport & 0x10 == 0x10|numgen inc mod 1 <|offset 1> <0|1>>".into(),
         21 => format!("ip daddr . th dport vmap {{ 10.0.0.0/8 . 22-53 : <drop|accept>, {a} . 50-80 : continue }}"),
         22 => "ct mark set <ct mark <OR|&|^> <1|2>|meta mark|1> ct mark <1|!= 1>".into(),
-        _ => "<<tcp|udp> dport set <22|53>|ip6 dscp set <ef|4>|ip saddr set ip daddr map { 10.1.0.5 : 10.2.0.9 }>".into(),
+        23 => "<<tcp|udp> dport set <22|53>|ip6 dscp set <ef|4>|ip saddr set ip daddr map { 10.1.0.5 : 10.2.0.9 }>".into(),
     };
     draw.fill(&template).replace("OR", "|")
 }
