@@ -126,7 +126,7 @@ impl Policy {
             let words = Vec::from_iter(line.split_whitespace());
             let after = |name| words.windows(2).find(|it| it[0] == name).map(|it| it[1]);
             match words[..] {
-                ["socket", ..] => return Ok(None),
+                ["socket", ..] | ["dir", "3" | "4", ..] => return Ok(None),
                 ["if_id", id] if masked_number(id).is_some_and(|it| it.0 != 0) => return Ok(None),
                 ["dir", direction @ ("in" | "fwd" | "out"), ..] => {
                     policy.direction = direction.into();

@@ -71,6 +71,7 @@ fn the_ipsec_policy_with_the_lowest_priority_takes_the_packet() {
     let tunnel = "\ttmpl src 10.2.0.1 dst 192.0.2.1\n\t\tproto esp reqid 1 mode tunnel";
     let policies = format!(
         "src 0.0.0.0/0 dst 0.0.0.0/0\n\tsocket out priority 0 ptype main
+src ::/0 dst ::/0\n\tdir 4 priority 0 ptype main
 src 0.0.0.0/0 dst 10.3.0.0/24 proto tcp dport 22\n\tdir fwd action block priority 1 ptype main
 src 0.0.0.0/0 dst 10.3.0.0/24 proto tcp\n\tdir out priority 2 ptype main
 src 0.0.0.0/0 dst 10.3.0.0/24\n\tdir out priority 3 ptype main\n{tunnel}
