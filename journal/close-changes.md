@@ -57,3 +57,16 @@ finding would need the published witness in the shard, and either may really be 
 With one limit for all sizes, and a broad change's cut counting eight times, a large share of the dense random traces
 met it, and 2 of 19,691 violations were missed (seeds 20741 and 22391). On a few switches nearly every change is broad,
 and no cut is dear. The limit now grows as the network shrinks, and both are found.
+
+## A change that wasn't close
+
+A real black hole was once `unknown` (`clock`), with a clock error of 1 ms and the nearest related change 3.3 ms away. No test could fail on that: they all looked for phantoms and misses, and `unknown` is neither.
+A probe asked of every `clock` verdict whether any change that may touch its header was within 2 ms. In 1,500 random traces with changes 3 ms apart, 31 of 179 had none, and all 31 were late reports.
+
+A late report's cut has changes that were installed after it, so the witness was weighed as of the latest of those, even one for another prefix. A repair 3.3 ms after the fault is "close" to an unrelated change 1.5 ms after it.
+But to one witness, the cut shows every time after which its changes leave that witness alone. So the search now also tries the last change in the cut that touches the header, the last that does so on the witness's paths, and the report's own time.
+Trying the time of every change in the cut would be complete, and would cost a weighing for each. The reason now goes by the report's own time: a doubt from further off is `stale`.
+
+Reading found a second way, which no seed had shown. `after` gives a change the stamp of the one that it follows, which can be up to 2 ms later than its own clock. Its own clock still bounds when it went in, and is now used for that.
+
+The probe is now part of every random test of time.

@@ -6,9 +6,13 @@
 //! - none of the changes that surely follow, within twice the clock error, touches it. Then it stood
 //!   one clock error after T, in whatever order the earlier ones went in;
 //! - none of the changes that may or may not precede touches it. Then it stood just after the step.
+//!
+//! A late report's cut has changes that were installed after it, so T is at first the latest of their
+//! times. But to the witness, the cut also shows any earlier time, back to the report's own, after
+//! which none of them touches it.
 
 use hopcheck_engine::Doubt;
-use hopcheck_model::{Change, Op, Step};
+use hopcheck_model::{Change, Network, Op, Step, Violation};
 use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
@@ -17,9 +21,10 @@ use crate::replay::Order;
 
 #[derive(Default)]
 pub(crate) struct Doubts {
-    /// Stale switches, and reports that were installed before T and placed after the step.
+    /// Stale switches, and reports that were installed before T and placed after the step, or the
+    /// other way round.
     pub stale: Vec<Doubt>,
-    /// Later in the replay, but perhaps not in truth.
+    /// On one side of T in the replay, but perhaps not in truth.
     unordered: Vec<Doubt>,
     /// Later by `seq` or `after`, and near.
     following: Vec<Doubt>,
@@ -69,7 +74,7 @@ impl Doubts {
             .filter(|past| past.stamp.at_us.saturating_sub(blur_us(past)) <= time_us + near_us)
         {
             let list = match on_time {
-                Some(own) if follows(&past.step, &own.step) => &mut doubts.following,
+                Some(own) if surely_follows(past, own, near_us) => &mut doubts.following,
                 _ if past.stamp.at_us + near_us < time_us => &mut doubts.stale,
                 _ => &mut doubts.unordered,
             };
@@ -84,8 +89,21 @@ impl Doubts {
             .filter(is_timed)
             .filter(|past| past.stamp.at_us >= since_us)
         {
-            if on_time.is_none_or(|own| !follows(&own.step, &past.step)) {
+            if on_time.is_none_or(|own| !surely_follows(own, past, near_us)) {
                 doubts.preceding.extend(touched_by(past));
+            }
+        }
+        if order == Order::Positions && own.is_some_and(|own| time_us < own.stamp.as_of_us()) {
+            for past in &steps[..done] {
+                let list = match past.stamp.timing {
+                    Timing::Untimed if past.stamp.as_of_us() + near_us > time_us => {
+                        &mut doubts.stale
+                    }
+                    _ if past.stamp.at_us > time_us + near_us => &mut doubts.stale,
+                    _ if past.stamp.at_us > time_us => &mut doubts.unordered,
+                    _ => continue,
+                };
+                list.extend(touched_by(past));
             }
         }
         doubts
@@ -105,6 +123,42 @@ impl Doubts {
             either.iter().map(|more| [&self.stale, &self.unordered, *more].concat()).collect();
         lists.into_iter()
     }
+}
+
+/// Whether it [`follows`], or does by the clocks. `after` can bring two stamps nearer than the clocks are.
+fn surely_follows(later: &Past, earlier: &Past, near_us: u64) -> bool {
+    let clock_us = earlier.step.changes.first().and_then(|it| it.time_us?.try_into().ok());
+    // A clock that is further behind the stamp than this is wrong.
+    let clock_us = clock_us.filter(|it: &u64| it + near_us >= earlier.stamp.at_us);
+    follows(&later.step, &earlier.step)
+        || [later, earlier].iter().all(|it| it.stamp.timing == Timing::Reported)
+            && clock_us.is_some_and(|it| it + near_us < later.stamp.at_us)
+}
+
+/// The times before its cut's own that a late step's witnesses may be shown to have stood at: for
+/// each, that of the last change in the cut that touches its header, that of the last which does so
+/// on its paths, and then the step's own.
+pub(crate) fn earlier_times(
+    steps: &[Past],
+    own: &Past,
+    witnesses: &[Violation],
+    network: &Network,
+) -> Vec<u64> {
+    let mut times = vec![own.stamp.at_us];
+    for witness in witnesses {
+        let Some(header) = witness.header.resolve(network) else { continue };
+        let passed: Vec<_> =
+            witness.hops().filter_map(|it| network.switch_id(&it.switch)).collect();
+        let is_passed =
+            |past: &&Past| past.step.changes.iter().any(|it| passed.contains(&it.switch));
+        let touching = steps.iter().filter(|past| past.reach.iter().any(|it| it.holds(&header)));
+        times.extend(touching.clone().map(|past| past.stamp.at_us).max());
+        times.extend(touching.filter(is_passed).map(|past| past.stamp.at_us).max());
+    }
+    times.retain(|time_us| (own.stamp.at_us..own.stamp.as_of_us()).contains(time_us));
+    times.sort_unstable_by(|a, b| b.cmp(a));
+    times.dedup();
+    times
 }
 
 /// Whether `later` is `earlier` or comes after it by `seq` or by its own `after`.

@@ -68,7 +68,9 @@ impl History {
                 None => (rewritten.scope_of(record, engine), self.alarms.get(position).cloned()),
             };
             if !scope.ranges().is_empty() {
-                accused.insert(*position, (record.frontier_us, scope, known));
+                let looks_back = verdict::looks_back(record.stamp, review);
+                let since_us = if looks_back { record.stamp.at_us } else { record.frontier_us };
+                accused.insert(*position, (since_us, scope, known));
             }
         }
         let Some(earliest_us) = accused.values().map(|it| it.0).min() else { return Vec::new() };

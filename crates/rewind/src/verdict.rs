@@ -2,10 +2,11 @@
 
 use hopcheck_engine::{Doubt, Effort, Engine};
 use hopcheck_model::{Judgement, Kind, Reason, Scope, Violation};
+use hopcheck_order::Stamp;
 use hopcheck_order::review::{Found, Review};
 
 use crate::budget::Budget;
-use crate::doubts::{Doubts, is_by_stale_switch};
+use crate::doubts::{Doubts, earlier_times, is_by_stale_switch};
 use crate::history::Past;
 use crate::reach;
 use crate::replay::{Order, Replay};
@@ -43,7 +44,11 @@ pub(crate) fn judge(
         (judgement.suspected, judgement.doubt) = (Vec::new(), None);
     }
     let time_us = if order == Order::Time { own.stamp.at_us } else { own.stamp.as_of_us() };
-    let doubts = Doubts::new(steps, index + 1, Some(own), time_us, order, review);
+    let doubts_at = |time_us| Doubts::new(steps, index + 1, Some(own), time_us, order, review);
+    let mut times = vec![time_us];
+    if order == Order::Positions && looks_back(own.stamp, review) {
+        times.extend(earlier_times(&steps[..index], own, &open, engine.network()));
+    }
     let effort = if review.searches(own.position) { Effort::Brief } else { Effort::Least };
     let mut weigh = |doubts: &[Doubt], open: &[Violation]| {
         if doubts.is_empty() || open.is_empty() {
@@ -54,9 +59,14 @@ pub(crate) fn judge(
     };
     let (mut firm, mut reason, mut found) = (Vec::new(), Reason::Stale, Vec::new());
     if !is_by_stale_switch(own, time_us, review) {
-        for choice in doubts.choices() {
-            firm.extend(weigh(&choice, &open));
-            open.retain(|open| firm.iter().all(|firm| firm.topic() != open.topic()));
+        // The reason goes by the last, which is nearest to the step's own time.
+        let mut doubts = Doubts::default();
+        for time_us in times {
+            doubts = doubts_at(time_us);
+            for choice in doubts.choices() {
+                firm.extend(weigh(&choice, &open));
+                open.retain(|open| firm.iter().all(|firm| firm.topic() != open.topic()));
+            }
         }
         if doubts.has_near() && !open.is_empty() {
             reason = Reason::Clock;
@@ -83,6 +93,11 @@ pub(crate) fn judge(
     judgement.merge(Judgement { violations: firm, suspected: open, doubt, ..Judgement::default() });
     found.push(Found { is_crowded, ..Found::new(own.position, judgement) });
     found
+}
+
+/// Whether a weighing goes back to a late step's own time. A brief one is followed by one that does.
+pub(crate) fn looks_back(stamp: Stamp, review: &Review) -> bool {
+    stamp.is_late() && !stamp.unchecked && !review.task.is_brief()
 }
 
 /// Applies a step, and looks for the kinds that haven't been reported of it. Where a fault is plain

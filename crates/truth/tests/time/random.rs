@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hopcheck_compare::{Features, random_case};
-use hopcheck_model::{Change, Kind, Outcome, Reason, Seq, Step, SwitchId, json};
+use hopcheck_model::{Change, Kind, Match, Op, Outcome, Reason, Seq, Step, SwitchId, json};
 use hopcheck_order::Settings;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::service::{Log, Trace};
+use crate::service::{Log, Placed, Trace};
 
 /// Changes come `gap_us` apart on average, and clocks are up to `error_us` off.
 pub fn trace(seed: u64, gap_us: u64, error_us: i64) -> Trace {
@@ -70,6 +70,9 @@ fn check_answers(trace: &Trace, log: &Log, seed: u64) {
         oracle.confirm(&placed.step, &all).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
         let kinds: BTreeSet<_> = all.iter().map(|witness| witness.kind).collect();
         assert_eq!(Vec::from_iter(kinds), oracle.judge(&placed.step).kinds(), "seed {seed}");
+        if judgement.doubt == Some(Reason::Clock) && !judgement.suspected.is_empty() {
+            assert!(has_close_change(trace, log, placed), "seed {seed}: {change:?} is `clock`");
+        }
         let name = trace.network.switch_name(change.switch);
         let notices = log
             .notices
@@ -100,6 +103,28 @@ fn check_answers(trace: &Trace, log: &Log, seed: u64) {
             .confirm(&cause.unwrap(), &notice.violations)
             .unwrap_or_else(|error| panic!("seed {seed}: late: {error}"));
     }
+}
+
+/// Whether another change that may touch a suspected witness is within twice the clock error.
+fn has_close_change(trace: &Trace, log: &Log, own: &Placed) -> bool {
+    let (time_us, suspected) = (own.step.changes[0].time_us.unwrap(), &own.judgement().suspected);
+    let headers: Vec<_> =
+        suspected.iter().filter_map(|it| it.header.resolve(&trace.network)).collect();
+    let mut ops =
+        trace.base.iter().chain(trace.changes.iter().map(|it| &it.0)).flat_map(|it| &it.ops);
+    let has_rewrites = ops.any(|op| op.rewrite().is_some());
+    let touches = |op: &Op| match op.route() {
+        Some((vrf, dst)) if !has_rewrites => {
+            headers.iter().any(|it| Match::route(vrf, dst).holds(it))
+        }
+        _ => true,
+    };
+    let others =
+        log.steps.iter().filter(|it| !std::ptr::eq(*it, own)).map(|it| &it.step.changes[0]);
+    others
+        .filter(|it| it.time_us.unwrap().abs_diff(time_us) <= 2000)
+        .flat_map(|it| &it.ops)
+        .any(touches)
 }
 
 #[derive(Debug, Default)]

@@ -239,6 +239,37 @@ fn the_answers_outlive_a_failover_at_any_moment() {
     }
 }
 
+/// The verdict of a black hole that `a` makes at 100 ms and reports late, with its next changes.
+fn late_black_hole(others: &[(&str, &str, f64, f64)]) -> String {
+    let mut changes = [&[("a", "discard", 100.0, 400.0)], others].concat();
+    changes.sort_by(|a, b| a.2.total_cmp(&b.2));
+    run(&trace(&[], &changes)).split(' ').next().unwrap().into()
+}
+
+#[test]
+fn a_change_that_is_not_close_to_a_late_report_casts_no_doubt_on_it() {
+    // `idle` has no part in it, but takes the cut to within twice the clock error of the repair.
+    let (idle, repair) = (("idle", "deliver", 101.5, 102.0), ("a", "b", 103.3, 400.0));
+    assert_eq!(late_black_hole(&[idle, repair]), "unsafe");
+    // Nor does one in the cut that the witness rests on, once the clocks have it before the repair.
+    let (entry, repair) = (("in", "a", 103.0, 104.0), ("a", "b", 106.0, 400.0));
+    assert_eq!(late_black_hole(&[entry, ("idle", "deliver", 105.0, 106.0), repair]), "unsafe");
+}
+
+#[test]
+fn nor_does_one_that_after_has_brought_close() {
+    // `a` follows `idle`, whose clock is ahead, and so has its stamp.
+    let changes = [
+        ("idle", "deliver", 101.5, 102.0),
+        ("a", "discard", 100.0, 103.0),
+        ("in", "b", 103.3, 104.0),
+    ];
+    let mut trace = trace(&[], &changes);
+    trace.changes[1].0.after = vec![(trace.changes[0].0.switch, Seq(1))];
+    (trace.changes[0].1, trace.changes[1].1) = (100_600, 100_900);
+    assert_eq!(run(&trace), "safe unsafe safe");
+}
+
 #[test]
 fn a_report_older_than_the_window_is_unchecked_and_starts_an_audit() {
     let settings = Settings::new(1000, 50, 1);
