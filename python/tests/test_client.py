@@ -53,9 +53,24 @@ def test_the_gate_and_dry_runs_record_nothing_that_fails(client: Client) -> None
     assert [it.recorded for it in client.submit([harmless, LOOP], if_safe=True)] == [True, False]
 
 
+def test_a_controller_that_retries_a_change_it_took_back_does_not_install_it(
+    client: Client,
+) -> None:
+    change: Change = {"switch": "tor1", "ops": route("tor1", 1, 2, "up1")["ops"]}
+    [first] = client.submit([change], if_safe=True, key="deploy-7")
+    assert first.recorded
+    assert client.submit([change], if_safe=True, key="deploy-7") == [first]
+    client.submit([client.inverse("tor1", 1)])
+    [retry] = client.submit([change], if_safe=True, key="deploy-7")
+    assert (retry.result, retry.recorded, retry.passed) == ("refused", False, False)
+
+
 def test_traces_faults_and_intents_tell_what_a_change_broke(client: Client) -> None:
     intent = {"id": "rack2", "must": "reach", "match": {"dst": "10.1.2.0/24"}}
     assert (client.set_intents([intent]), client.intents()) == ([], [intent])
+    with pytest.raises(Rejected, match="allow_empty"):
+        client.set_intents([])
+    assert client.intents() == [intent]
     [verdict] = client.submit([LOOP])
     assert {it.kind for it in verdict.violations} == {"loop", "intent"}
     before = client.trace("tor1", "10.1.2.1", position=0, dport=22)

@@ -97,7 +97,7 @@ def test_the_history_names_who_sent_each_change_and_edit(secured: Cluster) -> No
             deployer.progress({"spine1": 0}, 1)
     with Client(secured.server, credential=credential(secured, "admin")) as admin:
         admin.edit([{"op": "add_vrf", "vrf": "red"}])
-        admin.set_intents([])
+        admin.set_intents([], allow_empty=True)
         assert [it.sender for it in admin.history()][:5] == ["admin"] * 2 + ["deployer"] * 3
         assert [it.verdict.switch for it in admin.history(sender="deployer")] == ["tor1"] * 3
 

@@ -17,7 +17,7 @@ impl Client {
         dry_run: bool,
         if_safe: bool,
     ) -> Result<Verdict, Error> {
-        let mut request = EditRequest { lines, dry_run, if_safe, attempt: rand::random() };
+        let request = EditRequest { lines, dry_run, if_safe, attempt: rand::random() };
         let attempt = async |mut route: Route| {
             let mut responses = route.stub.edit(request.clone()).await?.into_inner();
             let mut whole = JsonLines { continues: true, ..JsonLines::default() };
@@ -25,12 +25,7 @@ impl Client {
                 whole.join(responses.message().await?.ok_or_else(Failure::ended_early)?);
             }
             let line = whole.lines.pop().ok_or_else(Failure::ended_early)?;
-            let verdict: Verdict = serde_json::from_str(&line).map_err(Error::from)?;
-            if verdict.is_spent_attempt() {
-                request.attempt = rand::random();
-                return Err(Failure::spent_attempt());
-            }
-            Ok(verdict)
+            Ok(serde_json::from_str(&line).map_err(Error::from)?)
         };
         self.gateways.persist(None, attempt).await
     }

@@ -66,10 +66,6 @@ impl From<Status> for Failure {
 }
 
 impl Failure {
-    pub(crate) fn spent_attempt() -> Self {
-        Failure::Passing("the gate's answer was lost".into())
-    }
-
     pub(crate) fn ended_early() -> Self {
         Failure::Passing("the gateway ended the call early".into())
     }

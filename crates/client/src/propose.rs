@@ -11,7 +11,7 @@ use crate::gateways::Route;
 use crate::{Client, Error};
 
 /// How a file is to be judged. Unless it is a dry run, it must be atomic, and is recorded if safe.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Proposal {
     pub dry_run: bool,
     pub atomic: bool,
@@ -28,10 +28,9 @@ impl Client {
         Proposal { dry_run, atomic, deadline, key }: Proposal,
         lines: &[(u64, Bytes)],
     ) -> Result<Vec<(u64, Verdict)>, Error> {
-        let attempt = key.map_or_else(rand::random, Key::attempt);
-        let options = ProposeOptions { dry_run, atomic, attempt, ..ProposeOptions::default() };
-        let mut requests =
-            vec![ProposeRequest { options: Some(options.clone()), ..Default::default() }];
+        let (attempt, key) = (rand::random(), key.map(String::from).unwrap_or_default());
+        let options = ProposeOptions { dry_run, atomic, attempt, key, deadline_ms: None };
+        let mut requests = vec![ProposeRequest { options: Some(options), ..Default::default() }];
         let mut bytes = 0;
         for (id, line) in lines {
             if bytes >= BATCH_BYTES {
@@ -51,11 +50,6 @@ impl Client {
                 for message in response.verdicts {
                     verdicts.push((message.id, message.decode_verdict().map_err(Error::from)?));
                 }
-            }
-            if key.is_none() && verdicts.iter().any(|(_, verdict)| verdict.is_spent_attempt()) {
-                requests[0].options =
-                    Some(ProposeOptions { attempt: rand::random(), ..options.clone() });
-                return Err(Failure::spent_attempt());
             }
             verdicts.sort_by_key(|(id, _)| *id);
             if verdicts.len() == lines.len() { Ok(verdicts) } else { Err(Failure::ended_early()) }

@@ -4,6 +4,7 @@
 //! through `handle_*`, and what to do comes out. What they need from a ledger is in [`reads`].
 
 mod leader;
+mod lookups;
 mod map;
 pub mod message;
 mod parts;

@@ -11,6 +11,7 @@ use crate::leader::{
     Bucket, FilterTable, Inheritance, Tag, Weights, answer_of, check_time_state, load_of,
     memory_in, weight,
 };
+pub use crate::lookups::for_gate;
 use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
 pub use crate::parts::{STACK_BYTES, side_by_side};
 pub use crate::touched::touched;
@@ -30,6 +31,7 @@ pub fn inheritance(ledger: &Ledger) -> Result<Inheritance, Error> {
             .take_while(|placed| placed.as_ref().map_or(true, |it| it.position <= head.position))
             .collect::<Result<_, _>>()?,
         seqs,
+        turned_down: ledger.turned_down(),
         head,
     })
 }

@@ -20,7 +20,8 @@ impl<T: Clone> Gate<T> {
     /// Up to `most` candidates that could be placed one after another behind the line, if all passed.
     /// An edit goes alone.
     pub(crate) fn choose(&mut self, most: usize, view: &View<T>) -> Vec<Candidate<T>> {
-        let (mut chosen, mut assumed, aside) = (Vec::new(), self.line.seqs(), self.seqs_aside());
+        let (mut chosen, mut assumed, mut aside) =
+            (Vec::new(), self.line.seqs(), self.seqs_aside());
         let mut spots = None;
         self.queue.wake(view, self.walks.room(view.now_us), |it| {
             assumed.get(&it.0) >= Some(&it.1) || aside.contains(&it)
@@ -39,7 +40,7 @@ impl<T: Clone> Gate<T> {
                 self.queue.ready.push_front(candidate);
                 break;
             }
-            let Some(mut candidate) = self.refresh(candidate, &assumed, view) else { continue };
+            let Some(candidate) = self.refresh(candidate, &assumed, view) else { continue };
             let contested =
                 candidate.seqs().find(|it| aside.contains(it) || self.queue.is_blinded(*it));
             match view.sequencer.can_place_after(&assumed, candidate.changes()) {
@@ -50,6 +51,9 @@ impl<T: Clone> Gate<T> {
                     self.rounds.settle(view.last().next());
                 }
                 Ok(()) => {
+                    let Some(mut candidate) = self.check_ports(candidate, &mut aside, view) else {
+                        continue;
+                    };
                     let spots = spots.get_or_insert_with(|| view.spots());
                     candidate.is_walked = spots.has_stall(candidate.asked, view.now_us);
                     let is_worth_it = || is_worth_it(&candidate.step, view.network);
@@ -83,16 +87,18 @@ impl<T: Clone> Gate<T> {
         let suspects = self.line.entries.iter().filter(|it| it.is_suspect).map(|it| &it.candidate);
         let explained = self.explanations.iter().map(|it| &it.candidate);
         let yielding = self.overtaking.iter().flat_map(|it| &it.yielding);
-        suspects.chain(explained).chain(yielding).flat_map(Candidate::seqs).collect()
+        let aside = suspects.chain(explained).chain(yielding).chain(self.port_checks.candidates());
+        aside.flat_map(Candidate::seqs).collect()
     }
 
     /// Brings the candidate's step up to date, and gives it back unless it is dealt with.
     fn refresh(
         &mut self,
-        mut candidate: Candidate<T>,
+        candidate: Candidate<T>,
         assumed: &BTreeMap<SwitchId, Seq>,
         view: &View<T>,
     ) -> Option<Candidate<T>> {
+        let mut candidate = self.unless_turned_down(candidate)?;
         if candidate.edit.is_some() {
             return self.read_edit(candidate, view);
         }
@@ -100,9 +106,7 @@ impl<T: Clone> Gate<T> {
             if let Some((_, before)) = self.memory.recorded(candidate.attempt) {
                 number(&mut candidate.step, |it| before.get(&it).copied().unwrap_or_default());
                 self.tell_seqs(&candidate);
-                self.out
-                    .actions
-                    .push(Action::Repeat(candidate.asker.tags().into(), candidate.step));
+                self.repeat(candidate, view);
                 return None;
             }
             let before = |it| assumed.get(&it).copied().unwrap_or_else(|| view.placed_seq(it));
@@ -129,9 +133,7 @@ impl<T: Clone> Gate<T> {
         let name = view.network.switch_name(switch);
         match obstacle {
             Obstacle::Repeat if candidate.edit.is_none() && candidate.seqs().all(is_used) => {
-                self.out
-                    .actions
-                    .push(Action::Repeat(candidate.asker.tags().into(), candidate.step));
+                self.repeat(candidate, view);
             }
             Obstacle::Repeat if !is_used((switch, seq)) && assumed.get(&switch) >= Some(&seq) => {
                 self.queue.add_rival(candidate, (switch, seq));

@@ -2,17 +2,21 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{Change, Position, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Position, Seq, Step, SwitchId, UnknownPorts};
 
 use crate::edit::Edit;
 use crate::numbering::Turn;
-use crate::{Asker, Moment, View};
+use crate::{Asker, KeyedLine, Moment, View};
 
 pub struct Candidate<T> {
     pub step: Arc<Step>,
     pub asker: Asker<T>,
     /// The client's key, which is the same in each copy.
     pub attempt: u64,
+    /// Set if that is a user's.
+    pub keyed: Option<KeyedLine>,
+    /// Its ports that neither the network nor the tables know, once those have been read.
+    pub unknown_ports: Option<Box<UnknownPorts>>,
     /// Counts the candidates in the order that they came.
     pub arrival: u64,
     /// The last position that had been given out when it came.

@@ -82,7 +82,7 @@ impl<T: Clone> Gate<T> {
             Fate::Yields
         } else if entry.is_suspect
             || entry.blind.is_some()
-            || self.memory.was_turned_down(candidate.attempt)
+            || self.memory.turned_down(candidate.attempt).is_some()
         {
             Fate::KeptBack
         } else {
@@ -108,29 +108,21 @@ impl<T: Clone> Gate<T> {
         (position, seq_of): (Position, impl Fn(SwitchId) -> Seq),
         view: &View<T>,
     ) {
+        let Some(candidate) = self.unless_turned_down(candidate) else { return };
         let (spots, asked, mut detail) = (view.spots(), candidate.asked, None);
-        let is_copy = self.memory.was_turned_down(candidate.attempt);
         let revealed = candidate.revealed(view);
         let under_alarm =
             || spots.under_alarm(&judgement, asked, |it| revealed.contains(&it), view.network);
         match met.or_else(under_alarm) {
-            Some(switch) if !is_copy && spots.is_awaited(switch, asked, view.now_us) => {
+            Some(switch) if spots.is_awaited(switch, asked, view.now_us) => {
                 return self.queue.wait_for_blind(candidate, Some(switch));
             }
-            Some(switch) if !is_copy && !spots.is_blind(switch, asked) => {
+            Some(switch) if !spots.is_blind(switch, asked) => {
                 return self.queue.put_back(vec![candidate]);
             }
             Some(switch) => {
                 let (doubted, why) = spots.doubt(judgement, switch, view.network);
                 (judgement, detail) = (doubted, Some(why));
-            }
-            None if passes(&judgement) => {
-                let refusal = Verdict::refused(None, None, Verdict::SPENT_ATTEMPT);
-                return self.turn_down(
-                    candidate,
-                    Verdict { recorded: Some(false), ..refusal },
-                    view,
-                );
             }
             None => {}
         }
@@ -149,21 +141,24 @@ impl<T: Clone> Gate<T> {
         let is_free = view.sequencer.can_place(candidate.changes()).is_ok();
         let alike =
             verdict.position.filter(|_| is_free).map(|at| self.queue.take_alike(&candidate, at));
-        for Candidate { asker, attempt, step, .. } in
-            [candidate].into_iter().chain(alike.into_iter().flatten())
-        {
+        for candidate in [candidate].into_iter().chain(alike.into_iter().flatten()) {
+            let Some(Candidate { asker, attempt, step, .. }) = self.unless_turned_down(candidate)
+            else {
+                continue;
+            };
             // An edit's step has ids that no network will ever name.
             let is_judged_change = verdict.position.is_some() && step.edits.is_empty();
-            if is_judged_change && !self.memory.was_turned_down(attempt) {
-                self.out.actions.push(Action::TurnedDown(step, verdict.clone().into()));
-            }
-            self.out.answers.push((asker, vec![self.memory.turn_down(attempt, verdict.clone())]));
+            self.memory.turn_down(attempt, is_judged_change.then_some(step), verdict.clone());
+            self.out.answers.push((asker, vec![verdict.clone()]));
         }
     }
 
     /// Has these take the next positions.
     pub(crate) fn place(&mut self, all: Vec<(Candidate<T>, Option<Judgement>)>, view: &View<T>) {
         for ((candidate, _), position) in all.iter().zip((view.last().0 + 1..).map(Position)) {
+            if let Some(line) = candidate.keyed {
+                self.memory.record_line(position, line);
+            }
             if candidate.turn.is_some() {
                 self.memory.record(candidate.attempt, (position, seqs_before(&candidate.step)));
                 self.tell_seqs(candidate);

@@ -7,6 +7,7 @@ use hopcheck_messages::{EditFile, GateMode};
 use hopcheck_model::{Expect, Network, Step, json};
 
 use crate::candidate::Candidate;
+use crate::typos::DryRun;
 use crate::{Action, Asker, Gate, View};
 
 pub struct Edit {
@@ -39,7 +40,9 @@ impl<T: Clone> Gate<T> {
             }
         };
         if edit.file.mode == Some(GateMode::DryRun) {
-            self.dry_runs.start(candidate.asker, step, true, candidate.asked, view);
+            let Candidate { asker, asked, .. } = candidate;
+            let run = DryRun { asker, step, atomic: true, asked, network: network.into() };
+            self.check_dry_run(run, view);
             self.dry_runs.advance(view, &mut self.out);
             return None;
         }
@@ -52,9 +55,12 @@ impl<T: Clone> Gate<T> {
 
 /// The file's step, and the network after it.
 fn read(network: &Network, file: &EditFile) -> Result<(Step, Network), String> {
-    let parse_change = |network: &_, line: &_| match file.mode {
-        Some(GateMode::DryRun) => json::parse_proposal(network, line),
-        _ => json::parse_change(network, line).map_err(|it| it.error),
+    let parse_change = |network: &_, line: &_| {
+        let change = match file.mode {
+            Some(GateMode::DryRun) => json::parse_proposal(network, line)?,
+            _ => json::parse_change(network, line).map_err(|it| it.error)?,
+        };
+        file.mode.map_or(Ok(()), |_| change.check_ranges()).map(|()| change)
     };
     let (step, network) = json::parse_step(network, &file.lines, parse_change)?;
     Ok((Step { intents: file.intents.clone(), sender: file.sender.clone(), ..step }, network))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_messages::{EditFile, HeldStatus};
+use hopcheck_messages::{Attempt, EditFile, HeldStatus};
 use hopcheck_model::{Change, Footprint, Network, Position, Seq, Step, Targets, Verdict};
 use hopcheck_order::Sequencer;
 use smallvec::SmallVec;
@@ -17,10 +17,15 @@ use crate::line::Line;
 use crate::memory::Memory;
 use crate::queue::Queue;
 use crate::reservation::Reservation;
+use crate::retries::Retries;
 use crate::round::Rounds;
 use crate::slow::Overtaking;
+use crate::typos::{DryRun, PortChecks};
 use crate::walks::Walks;
-use crate::{Action, Answered, Asker, Blobs, EditId, Moment, Pace, Trial, TrialId, View, cycles};
+use crate::{
+    Action, Answered, Asker, Blobs, EditId, KeyedLine, LookedUp, Moment, Pace, Trial, TrialId,
+    View, cycles,
+};
 
 pub struct Gate<T> {
     pub(crate) queue: Queue<T>,
@@ -33,6 +38,8 @@ pub struct Gate<T> {
     pub(crate) walks: Walks,
     pub(crate) dry_runs: DryRuns<T>,
     pub(crate) memory: Memory,
+    pub(crate) retries: Retries<T>,
+    pub(crate) port_checks: PortChecks<T>,
     /// Steps through here that have yet to be placed are the line's own.
     pub(crate) own_through: Position,
     pub(crate) out: Outgoing<T>,
@@ -65,8 +72,9 @@ impl<T> Outgoing<T> {
 }
 
 impl<T: Clone> Gate<T> {
-    /// For a log that ends at `position`. Advance it once before any step is placed.
-    pub fn new(blobs: &Blobs, position: Position) -> Self {
+    /// For a log that ends at `position`, and has turned down so many steps. Advance it once before
+    /// any step is placed.
+    pub fn new(blobs: &Blobs, position: Position, turned_down: u64) -> Self {
         let (actions, answers, answered) = Default::default();
         Self {
             queue: Queue::new(),
@@ -77,7 +85,9 @@ impl<T: Clone> Gate<T> {
             reservation: Reservation::default(),
             walks: Walks::default(),
             dry_runs: DryRuns::new(),
-            memory: Memory::new(blobs, position),
+            memory: Memory::new(blobs, position, turned_down),
+            retries: Retries::new(),
+            port_checks: PortChecks::new(),
             own_through: position,
             out: Outgoing { actions, answers, answered, trials: 0 },
         }
@@ -85,10 +95,12 @@ impl<T: Clone> Gate<T> {
 
     /// Takes changes that are to be recorded as one step, if it passes. With a `seq` of 0 in all of
     /// them, they get their switches' next.
-    pub fn handle_step(&mut self, mut changes: Vec<(T, Change)>, attempt: u64, view: &View<T>) {
+    pub fn handle_step(&mut self, mut changes: Vec<(T, Change)>, attempt: Attempt, view: &View<T>) {
         sort_by_seq(&mut changes);
         let (asker, step) = unzip(changes);
-        let attempt = attempt ^ digest(&step);
+        let Attempt { submission, line, has_key } = attempt;
+        let attempt = submission.wrapping_add(line) ^ digest(&step);
+        let keyed = has_key.then_some(KeyedLine { key: submission, line });
         let numbered = step.changes.iter().filter(|change| change.seq != Seq(0)).count();
         if numbered != 0 && numbered != step.changes.len() {
             self.out.refuse(asker, "give every line of an atomic step a seq, or none");
@@ -99,7 +111,7 @@ impl<T: Clone> Gate<T> {
             );
             self.out.refuse(asker, problem);
         } else {
-            self.enqueue(step, asker, attempt, None, view);
+            self.enqueue(step, asker, (attempt, keyed), None, view);
         }
     }
 
@@ -108,14 +120,15 @@ impl<T: Clone> Gate<T> {
             sort_by_seq(&mut changes);
         }
         let (asker, step) = unzip(changes);
-        self.dry_runs.start(asker, step, atomic, Moment::of(view), view);
+        let (asked, network) = (Moment::of(view), view.network.clone());
+        self.check_dry_run(DryRun { asker, step, atomic, asked, network }, view);
     }
 
     /// Edits all come here, gated or not, so that the network never changes under a round.
     pub fn handle_edit(&mut self, id: EditId, file: EditFile, view: &View<T>) {
         let attempt = file.attempt;
         let edit = Edit { file, network: view.network.clone(), waived: Vec::new() };
-        self.enqueue(Step::default(), Asker::Edit(id), attempt, Some(edit.into()), view);
+        self.enqueue(Step::default(), Asker::Edit(id), (attempt, None), Some(edit.into()), view);
     }
 
     /// Drops those of the askers' candidates that wait for another change.
@@ -125,6 +138,15 @@ impl<T: Clone> Gate<T> {
 
     pub fn handle_answered(&mut self, id: TrialId, answered: Answered) {
         self.out.answered.insert(id, answered);
+    }
+
+    pub fn handle_looked_up(&mut self, looked_up: LookedUp, view: &View<T>) {
+        match looked_up {
+            LookedUp::Ports(left) => self.finish_port_checks(left, view),
+            LookedUp::Retries { verdicts, undoings } => {
+                self.finish_retries(verdicts, undoings, view)
+            }
+        }
     }
 
     /// Call this for every step that gets a position, with the targets from before it.
@@ -165,8 +187,10 @@ impl<T: Clone> Gate<T> {
             self.refuse_cycles(view);
             self.dry_runs.advance(view, &mut self.out);
             self.start_rounds(view);
+            self.ask_for_ports(view);
         }
         self.log_memory();
+        self.ask_about_retries();
         let Outgoing { actions, answers, .. } = &mut self.out;
         actions
             .extend((!answers.is_empty()).then(|| Action::AnswerOnceLogged(answers.split_off(0))));
@@ -201,25 +225,23 @@ impl<T: Clone> Gate<T> {
     }
 
     pub(crate) fn log_memory(&mut self) {
-        let blobs = self.memory.take_blobs();
-        self.out.actions.extend((!blobs.is_empty()).then_some(Action::Log(blobs)));
+        self.out.actions.extend(self.memory.take_actions());
     }
 
     fn enqueue(
         &mut self,
         step: Step,
         asker: Asker<T>,
-        attempt: u64,
+        (attempt, keyed): (u64, Option<KeyedLine>),
         edit: Option<Box<Edit>>,
         view: &View<T>,
     ) {
-        if let Some(first) = self.memory.verdict_of(attempt) {
-            return self.out.answers.push((asker, vec![first]));
-        }
         let candidate = Candidate {
             step: Arc::new(step),
             asker,
             attempt,
+            keyed,
+            unknown_ports: None,
             arrival: self.queue.count_arrival(),
             came_at: view.last(),
             asked: Moment::of(view),
@@ -229,7 +251,9 @@ impl<T: Clone> Gate<T> {
             may_be_left: true,
             is_walked: false,
         };
-        self.queue.push(candidate);
+        if let Some(candidate) = self.unless_turned_down(candidate) {
+            self.queue.push(candidate);
+        }
     }
 }
 

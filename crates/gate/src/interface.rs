@@ -9,7 +9,7 @@ use hopcheck_model::{
 use hopcheck_order::Sequencer;
 use smallvec::SmallVec;
 
-use crate::{BlindSpots, Blob, Spots, Trial, Tried};
+use crate::{BlindSpots, Blob, Lookup, Spots, Trial, Tried};
 
 /// The log's order as it stands. All but `committed` is as of the last step placed.
 pub struct View<'a, T> {
@@ -78,8 +78,10 @@ pub enum Action<T> {
     /// from their cut.
     AnswerOnceLogged(Vec<(Asker<T>, Vec<Verdict>)>),
     Answer(Asker<T>, Verdict),
-    /// Keep this step, which wasn't recorded, for searches of the history.
-    TurnedDown(Arc<Step>, Box<Verdict>),
+    /// Add these steps, which weren't recorded, to the history of such steps. It numbers them in turn.
+    TurnedDown(Vec<(Arc<Step>, Verdict)>),
+    /// Read the ledger once it has all that is logged so far, and pass the result to `handle_looked_up`.
+    LookUp(Lookup),
     /// An answer that isn't final.
     Tell(T, Answer),
     /// The `seq`s of these changes are used up. Answer each as a repeat.

@@ -12,6 +12,8 @@
 //! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. So
 //! does a `slow` one, which comes back if it passes. A `dry_run` is judged like a line, but never
 //! placed. A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
+//!
+//! `retries` and `typos` need what only the ledger has, and wait for a `lookup`.
 
 mod admit;
 mod blind;
@@ -26,19 +28,24 @@ mod footprints;
 mod gate;
 mod interface;
 mod line;
+mod lookup;
 mod memory;
 mod numbering;
 mod queue;
 mod reservation;
+mod retries;
+mod ring;
 mod round;
 mod slow;
 mod spots;
 mod trial;
+mod typos;
 mod walks;
 
 pub use blind::{BlindSpots, Repeat};
 pub use blobs::{Blob, Blobs};
 pub use gate::Gate;
 pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};
+pub use lookup::{KeyedLine, LookedUp, Lookup, Retried, Undoing};
 pub use spots::{Moment, Spots};
 pub use trial::{Packed, Role, Trial, Tried, entangle};

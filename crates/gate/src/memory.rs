@@ -4,76 +4,71 @@
 //! another, that nothing was recorded. And neither an edit nor an unnumbered change has a `seq` by
 //! which to know a repeat.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use foldhash::HashMap;
-use hopcheck_model::{Position, Seq, SwitchId, Verdict};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use foldhash::{HashMap, HashSet};
+use hopcheck_model::{Name, Position, Seq, Step, SwitchId, Verdict};
 
-use crate::blobs::{self, Blob, Blobs};
+use crate::blobs::{self, Blobs};
+use crate::ring::{PAGES, Ring, read_pages};
+use crate::{Action, KeyedLine};
 
-const PAGES: u64 = 128;
-const PAGE_ATTEMPTS: usize = 512;
-/// The latest verdicts are kept too, a page for each entry, since a failure may have lost them.
-const VERDICT_PAGES: u64 = 64;
-const VERDICT_PAGE_BYTES: usize = 64 << 10;
 /// Where releases up to 0.4.0 kept the edits' positions.
-const OLD_EDITS_BLOB: &str = "gate.edits";
+const OLD_EDITS: &str = "gate.edits";
+/// Where those up to 0.5.0 kept the attempts that were turned down, and the latest verdicts.
+const OLD_TURNED_DOWN: &str = "gate.turned-down";
+const OLD_VERDICTS: &str = "gate.verdicts";
+/// The history counts from 1, so it has no verdict under this number.
+const NO_VERDICT: u64 = 0;
 
 /// A step's position, and the `seq` that each of its unnumbered switches had before it.
 pub type Recorded = (Position, BTreeMap<SwitchId, Seq>);
 
+/// Each ring is logged just before the steps that it speaks of.
 pub struct Memory {
-    turned_down: Ring<()>,
-    /// Logged just before the steps themselves.
+    /// By attempt, its number in the history of turned-down steps, which has its verdict.
+    turned_down: Ring<u64>,
+    last_number: u64,
+    unlogged: Vec<(Arc<Step>, Verdict)>,
+    /// By attempt.
     recorded: Ring<Recorded>,
-    /// Numbered, oldest first.
-    verdict_pages: VecDeque<(u64, Vec<(u64, Verdict)>)>,
-    unlogged_verdicts: Vec<(u64, Verdict)>,
-    has_old_edits: bool,
+    /// By position, the steps that were recorded under a key.
+    lines: Ring<KeyedLine>,
+    /// What an earlier release stored, to be deleted once it is logged anew.
+    outdated: Vec<Name>,
 }
 
 impl Memory {
-    /// For a log that ends at `position`.
-    pub fn new(blobs: &Blobs, position: Position) -> Self {
-        let mut recorded = Ring::read(blobs, "gate.recorded");
-        let old: Option<Vec<(u64, Position)>> = blobs::read(blobs, OLD_EDITS_BLOB);
-        for &(attempt, position) in old.iter().flatten() {
-            recorded.insert(attempt, (position, BTreeMap::new()), 1);
-        }
-        // The last leader may have logged a position, but not its step. That is put right before any
-        // other step, which could be taken for it.
-        recorded.retain(|(at, _): &Recorded| *at <= position);
-        Self {
-            turned_down: Ring::read(blobs, "gate.turned-down"),
-            recorded,
-            verdict_pages: read_pages(blobs, "gate.verdicts", VERDICT_PAGES),
-            unlogged_verdicts: Vec::new(),
-            has_old_edits: old.is_some(),
-        }
+    /// For a log that ends at `position`, and has turned down so many steps.
+    pub fn new(blobs: &Blobs, position: Position, turned_down: u64) -> Self {
+        let mut memory = Self {
+            turned_down: Ring::read(blobs, "gate.verdict-numbers"),
+            last_number: turned_down,
+            unlogged: Vec::new(),
+            recorded: Ring::read(blobs, "gate.recorded"),
+            lines: Ring::read(blobs, "gate.keyed-lines"),
+            outdated: Vec::new(),
+        };
+        // The last leader may have logged a position or a number, but not its step. Nobody was told
+        // of that one. It is put right before any other step, which could be taken for it.
+        memory.turned_down.retain(|_, number| *number <= turned_down);
+        memory.take_over_old(blobs);
+        memory.recorded.retain(|_, (at, _)| *at <= position);
+        memory.lines.retain(|at, _| at <= position.0);
+        memory
     }
 
-    pub fn was_turned_down(&self, attempt: u64) -> bool {
-        self.turned_down.index.contains_key(&attempt)
+    /// The number of the attempt's verdict, if it was turned down.
+    pub fn turned_down(&self, attempt: u64) -> Option<u64> {
+        self.turned_down.index.get(&attempt).copied()
     }
 
-    /// What an attempt that was turned down was told, if that was lately.
-    pub fn verdict_of(&self, attempt: u64) -> Option<Verdict> {
-        self.turned_down.index.get(&attempt)?;
-        let logged = self.verdict_pages.iter().flat_map(|(_, verdicts)| verdicts);
-        let mut all = logged.chain(&self.unlogged_verdicts);
-        all.find(|(known, _)| *known == attempt).map(|(_, verdict)| verdict.clone())
-    }
-
-    /// From now on no copy of the attempt passes. Returns the verdict to give, which for a copy is
-    /// the first one.
-    pub fn turn_down(&mut self, attempt: u64, verdict: Verdict) -> Verdict {
-        self.verdict_of(attempt).unwrap_or_else(|| {
-            self.turned_down.insert(attempt, (), 1);
-            self.unlogged_verdicts.push((attempt, verdict.clone()));
-            verdict
-        })
+    /// From now on every copy of the attempt gets this verdict. Searches list it only if it has a step.
+    pub fn turn_down(&mut self, attempt: u64, step: Option<Arc<Step>>, verdict: Verdict) {
+        self.last_number += 1;
+        self.turned_down.insert(attempt, self.last_number, 1);
+        self.unlogged.push((step.unwrap_or_default(), verdict));
     }
 
     pub fn recorded(&self, attempt: u64) -> Option<&Recorded> {
@@ -85,102 +80,68 @@ impl Memory {
         self.recorded.insert(attempt, recorded, weight);
     }
 
-    /// What has changed since the last call.
-    pub fn take_blobs(&mut self) -> Vec<Blob> {
-        let mut blobs = self.turned_down.take_blobs();
-        blobs.append(&mut self.recorded.take_blobs());
-        // Verdicts come after, so that none is ever given for an attempt that could still pass.
-        blobs.extend(self.take_verdict_page());
-        blobs
-            .extend(std::mem::take(&mut self.has_old_edits).then(|| (OLD_EDITS_BLOB.into(), None)));
-        blobs
+    pub fn record_line(&mut self, position: Position, line: KeyedLine) {
+        self.lines.insert(position.0, line, 1);
     }
 
-    fn take_verdict_page(&mut self) -> Option<Blob> {
-        let (mut verdicts, mut bytes) = (std::mem::take(&mut self.unlogged_verdicts), 0);
-        let has_room = |(_, verdict): &&(u64, Verdict)| {
-            bytes += postcard::to_stdvec(verdict).expect("it is plain data").len();
-            bytes <= VERDICT_PAGE_BYTES
-        };
-        verdicts.truncate(verdicts.iter().take_while(has_room).count());
-        verdicts.first()?;
-        let page = (self.verdict_pages.back().map_or(0, |(number, _)| number + 1), verdicts);
-        let blob = blobs::write(&format!("gate.verdicts.{}", page.0 % VERDICT_PAGES), &page);
-        self.verdict_pages.retain(|(number, _)| number + VERDICT_PAGES > page.0);
-        self.verdict_pages.push_back(page);
-        Some(blob)
-    }
-}
-
-/// The latest attempts, each with a value, in pages so that a new one rewrites only one page.
-struct Ring<V> {
-    name: &'static str,
-    /// Numbered, oldest first.
-    pages: VecDeque<(u64, Vec<(u64, V)>)>,
-    /// How full the last page is.
-    weight: usize,
-    index: HashMap<u64, V>,
-    unlogged: BTreeSet<u64>,
-}
-
-impl<V: Clone + Serialize + DeserializeOwned> Ring<V> {
-    fn read(blobs: &Blobs, name: &'static str) -> Self {
-        let pages: VecDeque<(u64, Vec<(u64, V)>)> = read_pages(blobs, name, PAGES);
-        Self {
-            name,
-            weight: pages.back().map_or(PAGE_ATTEMPTS, |(_, last)| last.len()),
-            index: pages.iter().flat_map(|(_, page)| page).cloned().collect(),
-            pages,
-            unlogged: BTreeSet::new(),
-        }
+    pub fn lines_under(&self, keys: &HashSet<u64>) -> HashMap<Position, KeyedLine> {
+        let all = (!keys.is_empty()).then_some(&self.lines.index).into_iter().flatten();
+        all.filter(|(_, it)| keys.contains(&it.key)).map(|(&at, &it)| (Position(at), it)).collect()
     }
 
-    fn insert(&mut self, attempt: u64, value: V, weight: usize) {
-        if self.index.contains_key(&attempt) {
-            return;
-        }
-        if self.weight >= PAGE_ATTEMPTS {
-            let number = self.pages.back().map_or(0, |(number, _)| number + 1);
-            self.pages.push_back((number, Vec::new()));
-            self.weight = 0;
-        }
-        if self.pages.len() as u64 > PAGES {
-            let (_, forgotten) = self.pages.pop_front().expect("there are pages");
-            forgotten.iter().for_each(|(attempt, _)| _ = self.index.remove(attempt));
-        }
-        let (number, page) = self.pages.back_mut().expect("there is a page with room");
-        page.push((attempt, value.clone()));
-        self.index.insert(attempt, value);
-        self.weight += weight;
-        self.unlogged.insert(*number);
+    /// Logs what has changed since the last call.
+    pub fn take_actions<T>(&mut self) -> impl Iterator<Item = Action<T>> + use<T> {
+        let mut rings = self.turned_down.take_blobs();
+        rings.append(&mut self.recorded.take_blobs());
+        rings.append(&mut self.lines.take_blobs());
+        let steps = std::mem::take(&mut self.unlogged);
+        let deletions: Vec<_> = self.outdated.drain(..).map(|name| (name, None)).collect();
+        let actions = [
+            (!rings.is_empty()).then_some(Action::Log(rings)),
+            (!steps.is_empty()).then_some(Action::TurnedDown(steps)),
+            (!deletions.is_empty()).then_some(Action::Log(deletions)),
+        ];
+        actions.into_iter().flatten()
     }
 
-    fn retain(&mut self, is_kept: impl Fn(&V) -> bool) {
-        self.index.retain(|_, value| is_kept(value));
-        for (number, page) in &mut self.pages {
-            if page.extract_if(.., |(_, value)| !is_kept(value)).count() > 0 {
-                self.unlogged.insert(*number);
+    fn take_over_old(&mut self, blobs: &Blobs) {
+        let edits: Option<Vec<(u64, Position)>> = blobs::read(blobs, OLD_EDITS);
+        for (attempt, position) in edits.into_iter().flatten() {
+            self.record(attempt, (position, BTreeMap::new()));
+        }
+        let verdicts = read_pages::<Vec<(u64, Verdict)>>(blobs, OLD_VERDICTS, PAGES);
+        let mut verdicts: HashMap<_, _> = verdicts.into_iter().flat_map(|(_, page)| page).collect();
+        let attempts = read_pages::<Vec<u64>>(blobs, OLD_TURNED_DOWN, PAGES);
+        for attempt in attempts.into_iter().flat_map(|(_, page)| page) {
+            match verdicts.remove(&attempt).filter(|_| self.turned_down(attempt).is_none()) {
+                Some(verdict) => self.turn_down(attempt, None, verdict),
+                None => self.turned_down.insert(attempt, NO_VERDICT, 1),
             }
         }
+        let is_old = |name: &&Name| {
+            [OLD_EDITS, OLD_TURNED_DOWN, OLD_VERDICTS].iter().any(|it| name.starts_with(it))
+        };
+        self.outdated = blobs.keys().filter(is_old).cloned().collect();
     }
-
-    fn take_blobs(&mut self) -> Vec<Blob> {
-        let numbers = std::mem::take(&mut self.unlogged).into_iter();
-        let pages = numbers.filter_map(|number| self.pages.iter().rfind(|it| it.0 == number));
-        pages.map(|page| blobs::write(&format!("{}.{}", self.name, page.0 % PAGES), page)).collect()
-    }
-}
-
-fn read_pages<V: DeserializeOwned>(blobs: &Blobs, name: &str, count: u64) -> VecDeque<(u64, V)> {
-    let mut pages: Vec<(u64, V)> =
-        (0..count).filter_map(|it| blobs::read(blobs, &format!("{name}.{it}"))).collect();
-    pages.sort_unstable_by_key(|(number, _)| *number);
-    pages.into()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Carries out the first so many of its actions.
+    fn log(memory: &mut Memory, most: usize, blobs: &mut Blobs, history: &mut Vec<Verdict>) {
+        for action in memory.take_actions::<()>().take(most) {
+            match action {
+                Action::Log(all) => all.into_iter().for_each(|(name, value)| {
+                    blobs.remove(&name);
+                    blobs.extend(value.map(|value| (name, value)));
+                }),
+                Action::TurnedDown(steps) => history.extend(steps.into_iter().map(|it| it.1)),
+                _ => unreachable!(),
+            }
+        }
+    }
 
     #[test]
     fn the_attempts_of_an_earlier_release_are_kept_but_not_an_edit_that_the_log_lost() {
@@ -188,14 +149,31 @@ mod tests {
         let old = [("gate.edits", &[2, 5, 2, 6, 3][..]), ("gate.turned-down.0", &[0, 1, 9])];
         let mut blobs: Blobs = old.map(|(name, bytes)| (name.into(), bytes.into())).into();
         for position in [2, 3] {
-            let mut memory = Memory::new(&blobs, Position(position));
+            let mut memory = Memory::new(&blobs, Position(position), 0);
             let positions = [5, 6].map(|attempt| memory.recorded(attempt).map(|it| it.0));
             assert_eq!(positions, [Some(Position(2)), None]);
-            assert!(memory.was_turned_down(9));
-            for (name, value) in memory.take_blobs() {
-                blobs.remove(&name);
-                blobs.extend(value.map(|value| (name, value)));
+            assert_eq!(memory.turned_down(9), Some(NO_VERDICT));
+            log(&mut memory, usize::MAX, &mut blobs, &mut Vec::new());
+        }
+    }
+
+    #[test]
+    fn the_verdicts_of_0_5_0_move_to_the_history_wherever_a_leader_fails() {
+        let verdict = Verdict::refused(None, None, "the first");
+        for logged in 0..=3 {
+            let old = [
+                blobs::write("gate.turned-down.0", &(0u64, vec![(8u64, ()), (9, ())])),
+                blobs::write("gate.verdicts.0", &(0u64, vec![(9u64, &verdict)])),
+            ];
+            let mut blobs: Blobs = old.map(|(name, bytes)| (name, bytes.unwrap())).into();
+            let mut history = Vec::new();
+            for most in [logged, usize::MAX, usize::MAX] {
+                let mut memory = Memory::new(&blobs, Position(0), history.len() as u64);
+                assert_eq!([8, 9].map(|it| memory.turned_down(it)), [Some(NO_VERDICT), Some(1)]);
+                log(&mut memory, most, &mut blobs, &mut history);
             }
+            assert_eq!(history, std::slice::from_ref(&verdict));
+            assert_eq!(Vec::from_iter(blobs.keys()), ["gate.verdict-numbers.0"]);
         }
     }
 }

@@ -141,6 +141,8 @@ mod tests {
             step: Step::from(Change::new(SwitchId(switch), Seq(1), ops)).into(),
             asker: Asker::Changes(Default::default()),
             attempt: switch.into(),
+            keyed: None,
+            unknown_ports: None,
             arrival: switch.into(),
             came_at: Position(0),
             asked: Default::default(),

@@ -61,7 +61,8 @@ impl Peer {
         let attempt = if key.is_empty() { attempt } else { hopcheck_api::Key::new(key).attempt() };
         let is_keyed = attempt != 0;
         // Two clients that give no number are not making the same attempt.
-        let attempt = if is_keyed { attempt } else { rand::random() };
+        let submission = if is_keyed { attempt } else { rand::random() };
+        let attempt = hopcheck_messages::Attempt { submission, line: 0, has_key: !key.is_empty() };
         Settings { mode, caller: self.caller.clone(), attempt, is_keyed, deadline_us, acks: false }
     }
 

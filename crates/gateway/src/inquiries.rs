@@ -27,6 +27,7 @@ impl Questions {
         let attempt = or_random(request.attempt);
         self.inquire(request.file.map_or(Inquiry::Intents, |file| Inquiry::Declare {
             attempt,
+            allow_empty: request.allow_empty,
             file,
             sender: self.sender(),
         }))

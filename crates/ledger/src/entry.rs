@@ -37,7 +37,8 @@ pub enum Entry {
     BaseIntents(Arc<[hopcheck_model::Intent]>),
     /// Gives steps their positions. It also ends a load that is under way.
     SentBatch(Senders, Batch),
-    /// Gated steps that weren't recorded. They are kept only to be searched.
+    /// Gated steps that weren't recorded. They are kept for retries and searches. Of an edit or a
+    /// refused change only the verdict is kept, beside an empty step.
     TurnedDown(Vec<TurnedDown>),
 }
 

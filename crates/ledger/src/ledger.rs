@@ -65,6 +65,11 @@ impl Ledger {
         self.state().archive.oldest
     }
 
+    /// The number of the last step that the gate turned down.
+    pub fn turned_down(&self) -> u64 {
+        self.state().turned_down
+    }
+
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.0.progress.subscribe()
     }

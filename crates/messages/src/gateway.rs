@@ -27,8 +27,8 @@ pub enum ToLeader {
     /// A report of this switch was malformed, so its tables are no longer known. The refusal comes
     /// back as its answer, once that is logged.
     Malformed(Ticket, hopcheck_model::SwitchId, Box<Verdict>),
-    /// Gated changes that are each a step of their own, with an attempt as in a [`Gate`].
-    IfSafe(#[serde(with = "super::sent")] Vec<(Ticket, u64, Change)>),
+    /// Gated changes that are each a step of their own.
+    IfSafe(#[serde(with = "super::sent")] Vec<(Ticket, Attempt, Change)>),
 }
 
 /// Changes to be judged before they are recorded, if at all.
@@ -37,10 +37,20 @@ pub struct Gate {
     pub mode: GateMode,
     /// Whether all the changes are one step.
     pub atomic: bool,
-    /// Chosen at random by the client, and the same each time that it sends this attempt again.
-    pub attempt: u64,
+    pub attempt: Attempt,
     #[serde(with = "super::sent")]
     pub changes: Vec<(Ticket, Change)>,
+}
+
+/// Tells a copy of a gated step from a new one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Chosen by the client, and the same each time that it sends the submission again.
+    pub submission: u64,
+    /// The line's id, if the submission's lines are steps of their own.
+    pub line: u64,
+    /// `submission` stands for a user's key, so a copy may come long after the first was answered.
+    pub has_key: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

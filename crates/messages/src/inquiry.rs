@@ -14,6 +14,8 @@ pub enum Inquiry {
     /// Replaces the set with a file's, and gets a line for each intent that is already broken.
     Declare {
         attempt: u64,
+        /// Whether a file with no intents may remove them all.
+        allow_empty: bool,
         file: Bytes,
         sender: Option<Name>,
     },

@@ -196,11 +196,6 @@ fn null_too<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Meta>, 
 }
 
 impl Verdict {
-    /// The reason of a refusal that a client meets when a failure has cost it the gate's first
-    /// answer, and the change has become safe since.
-    pub const SPENT_ATTEMPT: &str =
-        "the gate has turned down a copy of this attempt, and recorded nothing; submit it again";
-
     pub fn judged(switch: Name, seq: Seq, position: Position, judgement: Judgement) -> Verdict {
         Verdict { switch: Some(switch), seq: Some(seq), ..Verdict::of_step(position, judgement) }
     }
@@ -237,11 +232,6 @@ impl Verdict {
     /// Whether the change was turned away, so that its `seq` is still free.
     pub fn leaves_gap(&self) -> bool {
         self.result == Outcome::Refused || self.recorded == Some(false)
-    }
-
-    /// Whether the change needs a new attempt to get a verdict.
-    pub fn is_spent_attempt(&self) -> bool {
-        self.reason.as_deref() == Some(Verdict::SPENT_ATTEMPT)
     }
 
     /// False for `held` and `deadline`, which a later answer replaces.

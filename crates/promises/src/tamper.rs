@@ -109,11 +109,34 @@ const LIES: &[(&str, Promise, Lie)] = &[
             _ => None,
         })
     }),
-    ("a turned-down change passes when it is retried", Promise::Key, |record| {
+    ("a turned-down change's retry gets a later cut", Promise::Retry, |record| {
         record.events.iter_mut().find_map(|(_, event)| match event {
-            Event::Retried(_, _, it) => it.leaves_gap().then(|| it.recorded = Some(true)),
+            Event::Retried(_, _, it) if it.leaves_gap() => it.position.as_mut().map(|at| at.0 += 1),
             _ => None,
         })
+    }),
+    ("a turned-down change passes when it is retried", Promise::Key, |record| {
+        record.events.iter_mut().find_map(|(_, event)| match event {
+            Event::Retried(_, _, it) if it.position.is_some() => {
+                it.leaves_gap().then(|| it.recorded = Some(true))
+            }
+            _ => None,
+        })
+    }),
+    ("a change that was undone passes when it is retried", Promise::Key, |record| {
+        let mut first = std::collections::BTreeMap::new();
+        let mut count = 0;
+        for (_, event) in &mut record.events {
+            match event {
+                Event::Answered(id, line, it) => _ = first.insert((*id, *line), it.clone()),
+                Event::Retried(id, line, it) if it.result == Outcome::Refused => {
+                    it.clone_from(&first[&(*id, *line)]);
+                    count += 1;
+                }
+                _ => {}
+            }
+        }
+        (count > 0).then_some(())
     }),
     ("a retry under a key is recorded again", Promise::Key, |record| {
         let mut lines = history(record).filter(|it| it.switch.as_deref() == Some("leaf8"));

@@ -93,8 +93,11 @@ class Client:
 
         A gated change may leave out its `seq`, and its verdict then has the one that it got. This
         call records it once, whatever fails. To make the call again, as after a deadline or a
-        crash, give both the same `key`, and the same changes in the same order.
+        crash, give both the same `key`, and the same changes in the same order. Each then gets
+        its first verdict, or is refused if a later change has undone it.
         """
+        if key == "":
+            raise ValueError("a key can't be empty; give text that is unique to this submission")
         changes = list(changes)
         flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
         once = {"key": key} if key else {"attempt": _attempt()}
@@ -266,9 +269,15 @@ class Client:
     def intents(self) -> list[Json]:
         return self._get("intents")
 
-    def set_intents(self, intents: Iterable[Mapping[str, Any]]) -> list[Json]:
-        """Replaces the intents, and returns a witness for each that is already broken."""
-        return self._lines("PUT", _path("intents", attempt=_attempt()), _body(intents), math.inf)
+    def set_intents(
+        self, intents: Iterable[Mapping[str, Any]], *, allow_empty: bool = False
+    ) -> list[Json]:
+        """Replaces the intents, and returns a witness for each that is already broken.
+
+        An empty set is rejected, unless `allow_empty` asks to remove them all.
+        """
+        path = _path("intents", attempt=_attempt(), allow_empty=allow_empty)
+        return self._lines("PUT", path, _body(intents), math.inf)
 
     def status(self) -> Json:
         return self._get("status")[0]

@@ -38,13 +38,7 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
         options: SessionOptions,
         report: F,
     ) -> Self {
-        Self {
-            gateways,
-            shared,
-            options,
-            attempt: options.key.map_or_else(rand::random, hopcheck_api::Key::attempt),
-            report: Mutex::new(report),
-        }
+        Self { gateways, shared, options, attempt: rand::random(), report: Mutex::new(report) }
     }
 
     pub async fn run(self) -> Result<(), Error> {
@@ -162,6 +156,7 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
         let mut options = Some(SubmitOptions {
             if_safe,
             attempt: self.attempt,
+            key: self.options.key.clone().map(String::from).unwrap_or_default(),
             acks,
             ..SubmitOptions::default()
         });

@@ -20,7 +20,7 @@ pub use self::outbox::Mark;
 use self::outbox::Outbox;
 use crate::{Client, Error};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct SessionOptions {
     /// Record a change only if it is safe or expected at its own position.
     pub if_safe: bool,

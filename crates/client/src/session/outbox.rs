@@ -220,10 +220,6 @@ impl Outbox {
         }
         for message in response.verdicts {
             let verdict = message.decode_verdict().map_err(Error::from)?;
-            if verdict.is_spent_attempt() && self.renumber(message.id) {
-                // The gateway is about to give up the lines that wait for this one.
-                return Err(Failure::spent_attempt());
-            }
             self.give_up_held |= verdict.leaves_gap();
             self.leave_window(message.id);
             match self.pending.remove(message.id) {
@@ -236,21 +232,6 @@ impl Outbox {
             self.sync = None;
         }
         Ok(())
-    }
-
-    /// Makes a new attempt of a gated line, unless its deadline has passed, or it has no `seq` to
-    /// keep it ahead of its switch's later lines.
-    fn renumber(&mut self, old: u64) -> bool {
-        let has_seq = |line| Heading::of(line).seq > Some(Seq(0));
-        if self.pending.get(old).is_none_or(|it| it.is_overdue || !has_seq(&it.line)) {
-            return false;
-        }
-        let pending = self.pending.remove(old).expect("it is there");
-        self.last_sent = self.pending.push(pending);
-        for (_, number) in self.deadlines.iter_mut().filter(|(_, number)| *number == old) {
-            *number = self.last_sent;
-        }
-        true
     }
 
     /// Reports the deadlines that have passed, and returns the next.
@@ -326,20 +307,6 @@ mod tests {
         let mut outbox = outbox(&[("a", 7), ("a", 6)], None);
         outbox.restart();
         assert_eq!(sent(&mut outbox), [1, 2]);
-    }
-
-    #[test]
-    fn a_spent_attempt_is_made_again_under_a_new_number_and_before_its_successor() {
-        let (mut outbox, mut events) = (outbox(&[("a", 1), ("a", 2)], None), Vec::new());
-        assert_eq!(sent(&mut outbox), [1, 2]);
-        let refusal =
-            hopcheck_model::Verdict::refused(None, None, hopcheck_model::Verdict::SPENT_ATTEMPT);
-        let verdicts = vec![Verdict::encode_verdict(1, &refusal)];
-        let response = SubmitResponse { verdicts, ..SubmitResponse::default() };
-        assert!(outbox.handle_response(response, &mut events).is_err() && events.is_empty());
-        outbox.restart();
-        assert_eq!(sent(&mut outbox), [3, 2]);
-        assert!(matches!(answer(&mut outbox, 3)[..], [Event::Answered { id: 0, .. }]));
     }
 
     #[test]

@@ -1,10 +1,11 @@
 //! Shows the [`Gate`] the leader's state, and carries out what it decides.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use hopcheck_gate::{
-    Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, Moment, Pace, Repeat, Spots, TrialId,
-    View,
+    Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, LookedUp, Lookup, Moment, Pace,
+    Repeat, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Judgement, Position, Seq, Step, SwitchId, Verdict};
@@ -35,6 +36,7 @@ pub enum EditOutcome {
 pub enum Reply {
     Verdicts(Asker<Tag>, Vec<Verdict>),
     Barrier(Tag),
+    LookUp(Lookup),
 }
 
 pub struct Gating {
@@ -44,8 +46,6 @@ pub struct Gating {
     /// The replies that wait for the next entry, and a list for each entry that is proposed.
     pub untold: Vec<Reply>,
     unlogged: VecDeque<Vec<Reply>>,
-    /// To be logged ahead of their replies.
-    turned_down: Vec<TurnedDown>,
     /// Barriers that wait for a reservation to end, since it makes reports seem held.
     pub barriers: Vec<Tag>,
     /// Reports with used `seq`s that the ledger is being asked about.
@@ -62,21 +62,10 @@ struct Asked {
 }
 
 impl Gating {
-    pub fn new(head: &Head, blind: BlindSpots) -> Self {
-        let (trials, untold, unlogged, turned_down, barriers, repeats, edits) = Default::default();
-        let gate = Gate::new(&head.blobs, head.position);
-        Self {
-            gate,
-            blind,
-            trials,
-            untold,
-            unlogged,
-            turned_down,
-            barriers,
-            repeats,
-            edits,
-            last_edit: 0,
-        }
+    pub fn new(head: &Head, turned_down: u64, blind: BlindSpots) -> Self {
+        let (trials, untold, unlogged, barriers, repeats, edits) = Default::default();
+        let gate = Gate::new(&head.blobs, head.position, turned_down);
+        Self { gate, blind, trials, untold, unlogged, barriers, repeats, edits, last_edit: 0 }
     }
 }
 
@@ -93,6 +82,11 @@ impl Leader {
 
     pub fn take_edit_outcome(&mut self, id: EditId) -> Option<EditOutcome> {
         self.gating.edits.remove(&id)
+    }
+
+    /// Answers [`Output::ReadForGate`].
+    pub fn handle_read_for_gate(&mut self, looked_up: LookedUp) {
+        self.with_gate(|gate, view| gate.handle_looked_up(looked_up, view));
     }
 
     /// For a question that is asked now.
@@ -143,9 +137,6 @@ impl Leader {
             }
             actions.into_iter().for_each(|action| self.obey(action));
         }
-        for some in std::mem::take(&mut self.gating.turned_down).chunks(TURNED_DOWN_AN_ENTRY) {
-            self.log(&Entry::TurnedDown(some.to_vec()));
-        }
         let untold = std::mem::take(&mut self.gating.untold);
         let blob = self.gating.blind.poll_blob(!untold.is_empty(), self.now_us);
         if blob.is_some() || !untold.is_empty() {
@@ -175,6 +166,7 @@ impl Leader {
             match reply {
                 Reply::Verdicts(asker, verdicts) => self.tell(asker, verdicts),
                 Reply::Barrier(tag) => self.answer_barrier(tag),
+                Reply::LookUp(lookup) => self.outbox.push(Output::ReadForGate(lookup)),
             }
         }
     }
@@ -275,15 +267,21 @@ impl Leader {
                 self.gating.untold.extend(replies);
             }
             Action::Answer(asker, verdict) => self.tell(asker, vec![verdict]),
-            Action::TurnedDown(step, verdict) => {
-                let (unix_us, sender) = (self.now_us, step.sender().cloned());
-                self.gating.turned_down.push(TurnedDown {
+            Action::TurnedDown(steps) => {
+                let unix_us = self.now_us;
+                let record = |(step, verdict): (Arc<Step>, _)| TurnedDown {
                     unix_us,
-                    sender,
+                    sender: step.sender().cloned(),
                     step,
-                    verdict: *verdict,
-                });
+                    verdict,
+                };
+                for some in
+                    Vec::from_iter(steps.into_iter().map(record)).chunks(TURNED_DOWN_AN_ENTRY)
+                {
+                    self.log(&Entry::TurnedDown(some.to_vec()));
+                }
             }
+            Action::LookUp(lookup) => self.gating.untold.push(Reply::LookUp(lookup)),
             Action::Tell(tag, answer) => self.outbox.answer(tag, answer),
             Action::Repeat(tags, step) => self.repeat_gated(&tags, &step),
             Action::EditRepeats(id, position) => self.end_edit(id, EditOutcome::Placed(position)),

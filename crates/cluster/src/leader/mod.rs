@@ -76,6 +76,8 @@ pub struct Inheritance {
     pub seqs: Vec<Seq>,
     /// The steps between the two.
     pub unstored: Vec<Placed>,
+    /// How many steps the gate has turned down.
+    pub turned_down: u64,
 }
 
 /// What a leader must know of a base before it places a step.
@@ -120,7 +122,7 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(settings: &Settings, inherited: Inheritance, now_us: u64) -> Self {
-        let Inheritance { head, network, stored_seqs, seqs, unstored } = inherited;
+        let Inheritance { head, network, stored_seqs, seqs, unstored, turned_down } = inherited;
         let map = head.blobs.get(MAP_BLOB).and_then(|bytes| ShardMap::decode(bytes));
         let load = base::load_of(head.base);
         let memory = memory_in(&head);
@@ -133,7 +135,7 @@ impl Leader {
             announced: network.clone(),
             unannounced: VecDeque::new(),
             network,
-            gating: Gating::new(&head, blind),
+            gating: Gating::new(&head, turned_down, blind),
             base: head.base,
             committed_base: head.base,
             reviewer: Reviewer::new(settings.time, seqs, memory.clone()),

@@ -34,6 +34,8 @@ pub enum Output {
     /// These are repeats of changes whose verdicts are stored. Answer each from the ledger, through
     /// `handle_looked_up`.
     LookUp(Vec<(Tag, Change)>),
+    /// Read what the gate asks for, and pass it to `handle_read_for_gate`.
+    ReadForGate(hopcheck_gate::Lookup),
     /// Weigh the ledger's tables, and pass the result and this load's id to `handle_weights`.
     Weigh(Option<u64>),
     /// Read the filters that stand at this position, and pass them to `handle_filters`.

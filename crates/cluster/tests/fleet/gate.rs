@@ -8,7 +8,8 @@ use hopcheck_cluster::message::{Answer, EditFile, GateMode};
 use hopcheck_compare::{Case, Features, random_case};
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Change, Expect, Judgement, Kind, Match, Network, Position, Reason, Scope, Seq, Step, Verdict,
+    Change, Expect, Judgement, Kind, Match, Network, Position, Reason, Scope, Seq, Step, Tables,
+    UnknownPorts, Verdict,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -145,6 +146,17 @@ pub fn unrecorded(answers: &[Answer]) -> Option<&Verdict> {
     }
 }
 
+/// By the tables that the switch's earlier changes leave.
+fn typo_in(world: &World, network: &Network, base: &[Change], change: &Change) -> Option<String> {
+    let mut unknown = Some(UnknownPorts::of([change], network)).filter(|it| !it.is_empty())?;
+    let steps: Vec<_> = world.ledger.steps(Position(0)).map(|it| it.unwrap().step).collect();
+    let all = base.iter().chain(steps.iter().flat_map(|step| &step.changes));
+    let earlier = all.filter(|it| it.switch == change.switch && it.seq < change.seq);
+    let tables: Tables = earlier.flat_map(|it| &it.ops).collect();
+    tables.to_ops().iter().for_each(|op| unknown.learn(change.switch, op));
+    unknown.check(change, network).err().map(|typo| typo.to_string())
+}
+
 /// Judges the history and the attempts again with one engine. Returns how many were turned down as
 /// unsafe, and how many passed as expected.
 fn check(world: &mut World, network: &Arc<Network>, base: &[Change]) -> (usize, usize) {
@@ -152,9 +164,13 @@ fn check(world: &mut World, network: &Arc<Network>, base: &[Change]) -> (usize, 
     world.run_until("all is stored", |it| it.ledger.head().stored == it.ledger.head().position);
     let mut answered: BTreeMap<Position, Vec<(usize, Verdict)>> = BTreeMap::new();
     for (ticket, (change, answers)) in world.sent.iter().enumerate() {
+        let typo = typo_in(world, network, base, change)
+            .filter(|_| world.gated.contains(&(ticket as u64)));
+        let refusal = unrecorded(answers).filter(|it| it.position.is_none());
+        assert_eq!(refusal.and_then(|it| it.reason.clone()), typo, "{change:?}");
         let verdict = match &answers[..] {
+            _ if typo.is_some() => continue,
             [Answer::Safe(position)] => Verdict::of_step(*position, Judgement::default()),
-            [Answer::Judged(verdict)] if verdict.is_spent_attempt() => continue,
             [Answer::Judged(verdict)] => (**verdict).clone(),
             _ => panic!("{change:?} got {answers:?}"),
         };

@@ -9,7 +9,7 @@ use crate::gate::unrecorded;
 use crate::ring::{Ring, set_route};
 use crate::world::World;
 
-fn ring_world() -> World {
+pub fn ring_world() -> World {
     let ring = Ring::new(0);
     let mut world = World::new(0, ring.network.clone(), Some(3));
     world.quick_visits = 1_000;
@@ -21,7 +21,7 @@ fn ring_world() -> World {
     world
 }
 
-fn route(switch: u32, seq: u64, dst: &str, port: &str) -> Change {
+pub fn route(switch: u32, seq: u64, dst: &str, port: &str) -> Change {
     Change::new(SwitchId(switch), Seq(seq), vec![set_route(dst, port)])
 }
 

@@ -67,6 +67,7 @@ pub struct World {
     pub waiting: VecDeque<Ticket>,
     /// Given to the leader some ticks later, as if another thread had read it.
     filters_read: Option<hopcheck_cluster::FilterTable>,
+    keys: BTreeMap<Ticket, Attempt>,
     settings: Settings,
     machine: LedgerMachine,
     uncommitted: VecDeque<Bytes>,
@@ -109,6 +110,7 @@ impl World {
             log_is_stalled: false,
             waiting: VecDeque::new(),
             filters_read: None,
+            keys: BTreeMap::new(),
             settings,
             machine,
             uncommitted: VecDeque::new(),
@@ -191,6 +193,19 @@ impl World {
         self.submit(change);
     }
 
+    /// As one line of a submission that has a key. Returns its ticket.
+    pub fn submit_under(&mut self, key: u64, line: u64, change: Change) -> usize {
+        let attempt = Attempt { submission: key << 32, line, has_key: true };
+        self.keys.insert(self.sent.len() as Ticket, attempt);
+        self.submit_if_safe(change);
+        self.sent.len() - 1
+    }
+
+    fn attempt_of(&self, ticket: Ticket) -> Attempt {
+        let unkeyed = Attempt { submission: ticket, ..Attempt::default() };
+        self.keys.get(&ticket).copied().unwrap_or(unkeyed)
+    }
+
     pub fn submit_atomic(&mut self, changes: Vec<Change>) {
         self.submit_step(GateMode::IfSafe, changes);
     }
@@ -200,7 +215,7 @@ impl World {
         let attempt = self.sent.len() as Ticket;
         self.sent.extend(changes.iter().map(|change| (change.clone(), Vec::new())));
         let changes = (attempt..).zip(changes).collect();
-        let gate = Gate { mode, atomic: true, attempt, changes };
+        let gate = Gate { mode, atomic: true, attempt: self.attempt_of(attempt), changes };
         self.leader.handle_gateway(GATEWAY, ToLeader::Gate(gate));
     }
 
@@ -243,8 +258,10 @@ impl World {
             let (gated, reports): (Vec<_>, Vec<_>) =
                 changes.partition(|it| self.gated.contains(&it.0));
             self.leader.handle_gateway(GATEWAY, ToLeader::Submit(Submission::from_iter(reports)));
-            let attempts = gated.into_iter().map(|(ticket, change)| (ticket, ticket, change));
-            self.leader.handle_gateway(GATEWAY, ToLeader::IfSafe(attempts.collect()));
+            let attempts =
+                gated.into_iter().map(|(ticket, change)| (ticket, self.attempt_of(ticket), change));
+            let attempts = attempts.collect();
+            self.leader.handle_gateway(GATEWAY, ToLeader::IfSafe(attempts));
         }
         while !self.log_is_stalled
             && self.rng.random_bool(0.8)
@@ -294,6 +311,9 @@ impl World {
             }
             Output::LookUp(repeats) => {
                 self.leader.handle_looked_up(reads::repeats(&self.ledger, &repeats).unwrap());
+            }
+            Output::ReadForGate(lookup) => {
+                self.leader.handle_read_for_gate(reads::for_gate(&self.ledger, lookup).unwrap());
             }
             Output::ReadFilters(at) => {
                 self.filters_read = Some(reads::filters(&self.ledger, at).unwrap());

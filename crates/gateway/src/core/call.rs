@@ -41,7 +41,7 @@ pub struct Settings {
     pub mode: Mode,
     pub caller: Arc<Caller>,
     /// Tells the gate a copy of an attempt from a new attempt.
-    pub attempt: u64,
+    pub attempt: hopcheck_messages::Attempt,
     /// The client chose `attempt`, and so can send a copy.
     pub is_keyed: bool,
     pub deadline_us: Option<u64>,

@@ -1,7 +1,7 @@
 //! The way to the leader: parsing, credentials, and taking turns.
 
 use hopcheck_api::Numbered;
-use hopcheck_messages::{Gate, GateMode, Ticket, ToLeader};
+use hopcheck_messages::{Attempt, Gate, GateMode, Ticket, ToLeader};
 use hopcheck_model::json::parse_line_of_changes;
 use hopcheck_model::{Change, Network, Seq, SwitchId, Verdict, limits};
 use hopcheck_order::Progress;
@@ -173,7 +173,7 @@ impl Core {
                 }
                 (Ok(change), Mode::Record) => records.push((ticket, change)),
                 (Ok(change), Mode::IfSafe) => {
-                    let attempt = attempt.wrapping_add(self.entry(ticket).line.id);
+                    let attempt = Attempt { line: self.entry(ticket).line.id, ..attempt };
                     match self.to_leader.back_mut() {
                         Some(ToLeader::IfSafe(gated)) => gated.push((ticket, attempt, change)),
                         _ => self
@@ -234,6 +234,11 @@ impl Core {
         let is_dry = matches!(call.settings.mode, Mode::DryRun { .. });
         if !is_dry && let Err(reason) = call.settings.caller.may_record(name, &change) {
             return Err(Verdict::refused(Some(name.clone()), Some(change.seq), reason).into());
+        }
+        if call.settings.mode != Mode::Record
+            && let Err(typo) = change.check_ranges()
+        {
+            return Err(Verdict::refused(Some(name.clone()), Some(change.seq), typo).into());
         }
         if change.time_us.is_some() && call.settings.mode == Mode::Record {
             let last = call.timed.entry(change.switch).or_default();

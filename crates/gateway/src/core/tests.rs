@@ -32,7 +32,7 @@ impl Script {
         let mut settings = Settings {
             mode: Mode::Record,
             caller,
-            attempt: 1,
+            attempt: Default::default(),
             is_keyed: true,
             deadline_us: None,
             acks: false,

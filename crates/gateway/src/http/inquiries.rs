@@ -153,6 +153,13 @@ pub(super) struct Once {
     attempt: u64,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Replacing {
+    attempt: u64,
+    allow_empty: bool,
+}
+
 pub(super) async fn intents(State(gateway): Shared) -> Answer {
     Ok(lines(gateway.patiently(gateway.questions.intents(IntentsRequest::default())).await?))
 }
@@ -160,11 +167,11 @@ pub(super) async fn intents(State(gateway): Shared) -> Answer {
 pub(super) async fn set_intents(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
-    Query(Once { attempt }): Query<Once>,
+    Query(Replacing { attempt, allow_empty }): Query<Replacing>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     peer.must_be_admin("replace the intents")?;
-    let request = IntentsRequest { file: Some(body?), attempt };
+    let request = IntentsRequest { file: Some(body?), attempt, allow_empty };
     Ok(lines(gateway.questions.of(&peer).intents(request).await?))
 }
 

@@ -227,3 +227,81 @@ fn controllers_that_share_a_switch_get_its_seqs_from_the_gate_and_can_retry_unde
     // A report has a seq of its own.
     cluster.submit(&fine).exits(2);
 }
+
+#[test]
+fn a_retry_under_a_key_is_refused_once_its_change_is_undone_even_after_a_failover() {
+    let mut cluster = Cluster::fabric(&[]);
+    let line = |switch: &str, port: &str| {
+        format!("{}\n", json!({"switch": switch, "ops": [route("10.1.2.7", &[port])]}))
+    };
+    // tor1 may send the host to spine1 only while spine1 doesn't send it back.
+    let (up, back) = ([line("tor1", "up1")], [line("spine1", "t1")]);
+    cluster.submit(&change("tor1", 1, &[route("10.1.2.7", &["up2"])])).exits(0);
+    for (flags, seq) in [(&["--key", "one"][..], "2"), (&["--key", "all", "--atomic"], "4")] {
+        let flags = &[&["--if-safe"], flags].concat();
+        let first = gate(&cluster, flags, &up).exits(0);
+        let turned_down = gate(&cluster, flags, &back).exits(1);
+        assert_eq!(gate(&cluster, flags, &up).exits(0).stdout, first.stdout);
+        cluster.run("undo", &["tor1", seq], "").exits(0);
+        if seq == "4" {
+            cluster.kill(&cluster.leader());
+        }
+        assert_eq!(gate(&cluster, flags, &back).exits(1).stdout, turned_down.stdout);
+        let retry = gate(&cluster, flags, &up).exits(2);
+        assert_eq!(recorded(&retry), [Some(false)]);
+        assert!(retry.stdout.contains(&format!("recorded as tor1 seq {seq}")), "{}", retry.stdout);
+    }
+    assert_eq!(cluster.run("history", &["--turned-down"], "").json().len(), 2);
+}
+
+#[test]
+fn a_proposal_with_a_typo_is_refused_and_a_report_is_not() {
+    let cluster = Cluster::fabric(&[]);
+    let shut = |port: &str| json!({"op": "set_port", "port": port, "up": false});
+    let acl = |ports: &[&str], dport: [u16; 2]| {
+        json!({"op": "set_filter", "id": "acl", "priority": 1, "ports": ports,
+               "match": {"dst": "10.99.0.0/16", "dport": dport}, "action": "deny"})
+    };
+    let typos = [
+        (shut("Up2"), r#"did you mean \"up2\""#),
+        (acl(&["up1", "mgmt"], [80, 443]), r#"no port \"mgmt\""#),
+        (acl(&["up1"], [443, 80]), "ops[0].match.dport: runs backwards"),
+    ];
+    let ways: [&[&str]; 4] =
+        [&["--if-safe"], &["--if-safe", "--atomic"], &["--dry-run"], &["--dry-run", "--atomic"]];
+    for (op, cause) in &typos {
+        let lines = [change("tor1", 1, std::slice::from_ref(op))];
+        for flags in ways {
+            let run = gate(&cluster, flags, &lines).exits(2);
+            assert!(run.stdout.contains(cause), "{flags:?}: {}", run.stdout);
+        }
+        let cause = cause.replace('\\', "");
+        let files = ["plan", "--network", "network.json", "--base", "base.jsonl", "-"];
+        for run in [
+            cluster.run("plan", &["-"], &lines[0]),
+            Run::new(cluster.dir.path(), &files, &lines[0]),
+        ] {
+            let run = run.exits(2);
+            assert!(run.stderr.contains(&cause), "{}", run.stderr);
+        }
+        for flag in ["--dry-run", "--if-safe"] {
+            cluster.run("edit", &[flag, "-"], &lines[0]).exits(2);
+        }
+    }
+    let lines = [change("tor1", 1, &[shut("Up2")]), bounce(1)];
+    let dry = gate(&cluster, &["--dry-run"], &lines).exits(2).json();
+    assert_eq!([&dry[0]["result"], &dry[1]["result"]], ["refused", "unsafe"]);
+
+    // An earlier line makes the port known, and so do the tables, whichever rule names it.
+    let group = json!({"op": "set_group", "id": "spare", "ports": ["mgmt"]});
+    let lines = [change("tor1", 1, &[group]), change("tor1", 2, &[acl(&["mgmt"], [80, 443])])];
+    cluster.run("plan", &["-"], &lines.concat()).exits(0);
+    gate(&cluster, &["--dry-run"], &lines).exits(0);
+    gate(&cluster, &["--if-safe"], &lines).exits(0);
+    cluster.submit(&change("tor1", 3, &[route("10.98.0.0/16", &["wan"])])).exits(1);
+    gate(&cluster, &["--if-safe"], &[change("tor1", 4, &[acl(&["wan"], [1, 2])])]).exits(0);
+    gate(&cluster, &["--if-safe"], &[change("tor2", 1, &[shut("wan")])]).exits(2);
+
+    cluster.submit(&change("tor2", 1, &typos.map(|(op, _)| op))).exits(0);
+    assert!(cluster.run("history", &["--turned-down"], "").json().is_empty());
+}

@@ -188,7 +188,11 @@ fn a_cluster_keeps_its_intents_through_a_load_a_new_leader_and_a_restart() {
         }
     }
     assert_eq!(broken(&cluster.run("audit", &[], "").exits(1)).len(), 6);
-    cluster.run("intents", &["-"], "").exits(0);
+    for typo in ["", "\n", r#"{"id": "web", "must": "reach", "match": {"dport": [443, 80]}}"#] {
+        cluster.run("intents", &["-"], typo).exits(2);
+    }
+    assert_eq!(cluster.run("intents", &[], "").json().len(), 6);
+    cluster.run("intents", &["--allow-empty", "-"], "").exits(0);
     cluster.run("audit", &[], "").exits(0);
 }
 

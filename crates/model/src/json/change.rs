@@ -75,9 +75,11 @@ pub fn parse_base_line(network: &Network, line: &[u8]) -> Result<Change, Malform
     Ok(change)
 }
 
-/// Parses one entry of an `expect` list that stands alone.
+/// Parses one entry of an `expect` list that stands alone, and so must match something.
 pub fn parse_expect(network: &Network, text: &[u8]) -> Result<Expect, Malformed> {
-    parse_line::<RawExpect>(text)?.resolve(network)
+    let expect = parse_line::<RawExpect>(text)?.resolve(network)?;
+    expect.matching.check_not_empty().map_err(|error| error.inside("match"))?;
+    Ok(expect)
 }
 
 #[derive(Default, Deserialize)]

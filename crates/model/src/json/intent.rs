@@ -4,7 +4,7 @@ use super::field::{Field, Object, Text, at_most, each, forbid, parse_line};
 use super::matching::{RawMatch, match_field};
 use super::{FileError, Malformed, place};
 use crate::input::Input;
-use crate::{Intent, Must, Network, Place, Switch, limits};
+use crate::{Intent, Match, Must, Network, Place, Switch, limits};
 use serde::Deserialize;
 
 /// Reads a whole file, which is malformed if any line is, or if an id is repeated.
@@ -93,12 +93,16 @@ fn parse(network: &Network, line: &[u8], must_match: bool) -> Result<Intent, Mal
     ];
     forbid(&unused, &word.0)?;
     at_most(raw.except.len(), limits::MATCHES, "except")?;
+    let sound = |matching: Match| match must_match {
+        true => matching.check_not_empty().map(|()| matching),
+        false => Ok(matching),
+    };
     Ok(Intent {
         id,
         must,
         from: raw.from.0.map(|from| places("from", from, from_picks)).transpose()?,
-        matching: match_field(raw.matching.0, network)?,
-        except: each("except", raw.except, |except| except.0.resolve(network))?,
+        matching: sound(match_field(raw.matching.0, network)?).map_err(|it| it.inside("match"))?,
+        except: each("except", raw.except, |except| except.0.resolve(network).and_then(sound))?,
         to: raw.to.0.map(|to| places("to", to, Picks::Deliveries)).transpose()?,
         via,
         ports,

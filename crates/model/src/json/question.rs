@@ -6,6 +6,7 @@ use crate::{Change, Header, KeyRange, Masked, Name, Network, Prefix, Scope, Step
 /// Parses a header, which is written like a `match` of single values. Only `dst` is needed.
 pub fn parse_header(network: &Network, text: &[u8]) -> Result<Header, Malformed> {
     let matching = parse_match(network, text)?;
+    matching.check_ranges()?;
     let address = |field, masked: Masked| {
         let is_one = masked == Prefix::host(masked.family, masked.bits).into();
         is_one.then_some(masked.bits).ok_or(Malformed::new(field, "is a range; give one address"))

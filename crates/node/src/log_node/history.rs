@@ -74,7 +74,9 @@ pub fn page(ledger: &Ledger, search: &Search, latest: Position) -> Result<Vec<St
         let network = named
             .get_or_insert_with(|| ledger.head().setup.map_or(network.clone(), |it| it.network));
         let changes = record.step.changes.iter().filter(|it| query.picks(it)).map(Some);
-        let all = changes.chain(record.step.changes.is_empty().then_some(None));
+        // A turned-down step with no changes is there only for its verdict.
+        let is_edit = record.step.changes.is_empty() && !search.turned_down;
+        let all = changes.chain(is_edit.then_some(None));
         let seen = search.cursor.filter(|it| it.0 == position).map_or(0, |it| it.1);
         for (index, change) in (0..).zip(all).skip(seen as usize) {
             if lines.len() >= search.limit as usize || bytes >= PAGE_BYTES {

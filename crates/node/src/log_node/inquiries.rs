@@ -17,6 +17,7 @@ use super::{history, past};
 use crate::process::in_background;
 
 const INCOMPLETE: &str = r#"{"incomplete":true}"#;
+const NO_INTENTS: &str = "there are no intents here; to remove them all, set allow_empty";
 
 pub fn line(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("an answer is plain data")
@@ -49,8 +50,8 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Intents => {
             setup.intents.iter().map(|it| line(&Json(&setup.network, it))).collect()
         }
-        Inquiry::Declare { attempt, file, sender } => {
-            declare(serving, attempt, file, sender).await?
+        Inquiry::Declare { attempt, allow_empty, file, sender } => {
+            declare(serving, attempt, (file, allow_empty), sender).await?
         }
         Inquiry::Trace { at, switch, port, header, most_paths } => {
             let trace_at = |at| {
@@ -128,7 +129,7 @@ async fn work_long<T: Send + 'static>(
 async fn declare(
     serving: &Serving<'_>,
     attempt: u64,
-    file: Bytes,
+    (file, allow_empty): (Bytes, bool),
     sender: Option<Name>,
 ) -> Result<Vec<String>, Stop> {
     let network = serving.network()?;
@@ -137,6 +138,9 @@ async fn declare(
             Input::new("the intents", std::io::Cursor::new(file)).map_err(|it| it.to_string())?;
         let intents: Arc<[Intent]> =
             json::read_intents(&network, input).map_err(|it| it.to_string())?.into();
+        if intents.is_empty() && !allow_empty {
+            return Err(NO_INTENTS.to_owned().into());
+        }
         let head = ledger.head();
         let is_empty = head.position == Position(0)
             && ledger.tables(&Scope::everything(), head.position)?.next().is_none();

@@ -44,7 +44,8 @@ pub async fn serve(
 ) -> Result<Vec<String>, Stop> {
     let network = serving.network()?;
     let read = lines.iter().map(|(number, line)| {
-        let change = json::parse_proposal(&network, line);
+        let change =
+            json::parse_proposal(&network, line).and_then(|it| it.check_ranges().map(|()| it));
         Ok((change.map_err(|error| format!("line {number}: {error}"))?, *number))
     });
     let wanted = Wanted::new(read.collect::<Result<_, String>>()?);

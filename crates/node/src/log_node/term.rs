@@ -204,6 +204,10 @@ impl<'a> Driver<'a> {
                 }
                 Output::Close(link) => self.close(link),
                 Output::LookUp(repeats) => _ = self.repeats.send(repeats),
+                Output::ReadForGate(lookup) => self.read(
+                    move |ledger| reads::for_gate(ledger, lookup),
+                    Leader::handle_read_for_gate,
+                ),
                 Output::ReadFilters(at) => {
                     self.read(move |ledger| reads::filters(ledger, at), Leader::handle_filters);
                 }

@@ -1,6 +1,7 @@
 //! Each acknowledgement and answer, against the history.
 
 use super::history::{History, UNNUMBERED};
+use super::keys::undoer;
 use super::{Findings, Promise, show};
 use crate::record::{Event, Id, Mode, Way};
 use hopcheck_model::{Change, Kind, Outcome, Position, Reason, Verdict};
@@ -65,6 +66,12 @@ impl Check<'_> {
         let reason = verdict.unknown_reason().map(|it| format!(" {it}")).unwrap_or_default();
         self.findings.count(format!("answer: {sort}, {}{reason}", verdict.result), 1);
 
+        // The check of keys sees to it that this is due.
+        let is_keyed = self.history.record.request(self.id).is_unnumbered();
+        if is_keyed && verdict.result == Outcome::Refused && undoer(self.history, self.id).is_some()
+        {
+            return;
+        }
         if let Some(change) = self.change()
             && (verdict.switch.clone(), verdict.seq)
                 != (
@@ -145,8 +152,6 @@ impl Check<'_> {
         let history = self.history;
         let is_due = match (self.change(), history.record.request(self.id).way) {
             (_, Way::Edit(_)) => false,
-            // A copy that was dropped in mid-flight may have been turned down.
-            _ if history.record.request(self.id).is_unnumbered() => verdict.is_spent_attempt(),
             _ if self.event < history.record.loaded().0 => true,
             (None, _) => true,
             (Some(change), _) => match history.find(&change) {

@@ -38,6 +38,7 @@ pub enum Promise {
     Gate,
     Atomic,
     Key,
+    Retry,
     Base,
     Blind,
     Unchecked,

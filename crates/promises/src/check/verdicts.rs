@@ -14,7 +14,7 @@ type Said<'a> = Vec<(usize, &'a Verdict)>;
 
 pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) -> bool + Sync) {
     let mut recorded: Vec<Said> = history.entries.iter().map(|it| it.verdicts.clone()).collect();
-    let mut trials: BTreeMap<_, Vec<(usize, usize, &Verdict)>> = BTreeMap::new();
+    let mut trials: BTreeMap<Id, Vec<(usize, usize, &Verdict)>> = BTreeMap::new();
     for (event, what) in history.record.iter().skip(history.record.loaded().0) {
         match what {
             // It has no cut. The check of answers demands its ground.
@@ -22,13 +22,7 @@ pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) ->
                 if verdict.result == Outcome::Refused
                     && history.record.request(*id).way.mode() == Some(Mode::Gated) => {}
             Event::Answered(id, line, verdict) if verdict.recorded == Some(false) => {
-                trials.entry((*id, None)).or_default().push((*line, event, verdict));
-            }
-            // A retry's lines stand together, and it is known by the event of its first.
-            Event::Retried(id, line, verdict)
-                if verdict.recorded == Some(false) && !verdict.is_spent_attempt() =>
-            {
-                trials.entry((*id, Some(event - line))).or_default().push((*line, event, verdict));
+                trials.entry(*id).or_default().push((*line, event, verdict));
             }
             Event::Answered(_, _, verdict) | Event::Saw(_, verdict) if verdict.is_final() => {
                 let Some(position) = verdict.position else { continue };
@@ -60,7 +54,7 @@ pub fn check(history: &History, findings: &Findings, in_doubt: impl Fn(usize) ->
     trials.retain(|_, answers| answers.iter().any(|&(_, event, _)| in_doubt(event)));
     trials
         .par_iter()
-        .for_each(|(&(id, _), answers)| check_trial(history, findings, &brief, id, answers));
+        .for_each(|(&id, answers)| check_trial(history, findings, &brief, id, answers));
 }
 
 /// A dry run, or a step that the gate turned down. Each answer has its line and its event.

@@ -66,7 +66,7 @@ impl Actor<'_> {
         let intents = world::intents(&mut self.rng);
         let (id, lines) = self.begin(Way::Intents, intents);
         let file = Some(lines.join("\n").into());
-        let request = IntentsRequest { file, attempt: self.rng.random() };
+        let request = IntentsRequest { file, attempt: self.rng.random(), allow_empty: true };
         let call = || self.client.lines(async |mut stub| stub.intents(request.clone()).await);
         self.stage.note(Event::Replied(id, insist(call).await?));
         Ok(())

@@ -40,8 +40,14 @@ pub async fn gateway(config: Config, environment: Environment) -> Result<()> {
             Some((frame.map(decode), receiver))
         });
         let caller = Arc::new(Access::Admin.into());
-        let settings =
-            Settings { is_keyed: true, mode, caller, attempt: 1, deadline_us: None, acks: true };
+        let settings = Settings {
+            is_keyed: true,
+            mode,
+            caller,
+            attempt: Default::default(),
+            deadline_us: None,
+            acks: true,
+        };
         let mut responses = gateway.submit(settings, requests.boxed()).boxed();
         tokio::spawn(async move {
             while let Some(Ok(response)) = responses.next().await {

@@ -21,7 +21,10 @@ pub struct Args {
     action: Option<Action>,
     #[command(flatten)]
     server: Option<Server>,
-    /// The new set, one JSON object a line. An empty file removes all
+    /// Let an empty file remove all the intents
+    #[arg(long, requires = "file")]
+    allow_empty: bool,
+    /// The new set, one JSON object a line
     file: Option<PathBuf>,
 }
 
@@ -37,7 +40,7 @@ impl Args {
         }
         let server = self.server.expect("it is required without a subcommand");
         match self.file {
-            Some(file) => block_on(replace(&server, &file, printer)),
+            Some(file) => block_on(replace(&server, &file, self.allow_empty, printer)),
             None => block_on(list(&server, printer)),
         }
     }
@@ -52,7 +55,12 @@ async fn list(server: &Server, printer: &mut Printer) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn replace(server: &Server, path: &Path, printer: &mut Printer) -> anyhow::Result<()> {
+async fn replace(
+    server: &Server,
+    path: &Path,
+    allow_empty: bool,
+    printer: &mut Printer,
+) -> anyhow::Result<()> {
     let input = Input::open(path)?;
     let (name, text) = (input.name().to_owned(), input.read_all()?);
     anyhow::ensure!(
@@ -65,7 +73,11 @@ async fn replace(server: &Server, path: &Path, printer: &mut Printer) -> anyhow:
     let network = json::parse_network(client.network().await?.as_bytes())?;
     let count =
         json::read_intents(&network, Input::new(&name, std::io::Cursor::new(text.clone()))?)?.len();
-    let request = IntentsRequest { file: Some(text.into()), attempt: rand::random() };
+    anyhow::ensure!(
+        count > 0 || allow_empty,
+        "{name} has no intents; to remove them all, give --allow-empty"
+    );
+    let request = IntentsRequest { file: Some(text.into()), attempt: rand::random(), allow_empty };
     let spinner = progress::spinner("checking the intents");
     let lines = client.lines(async |mut stub| stub.intents(request.clone()).await).await?;
     drop(spinner);

@@ -1,5 +1,6 @@
 //! `hopcheck plan`.
 
+use super::state::read_base;
 use crate::commands::block_on;
 use crate::commands::inquire::Source;
 use crate::commands::remote::Server;
@@ -9,8 +10,9 @@ use hopcheck_client::{Proposal, Stub};
 use hopcheck_engine::Engine;
 use hopcheck_model::input::{Input, Line};
 use hopcheck_model::json::{self, FileError};
-use hopcheck_model::{Network, Outcome, Scope, Seq, SwitchId};
+use hopcheck_model::{Change, Network, Outcome, Scope, Seq, SwitchId, Tables, UnknownPorts};
 use hopcheck_plan::{Blocked, Conclusion, DEFAULT_EFFORT, Local, Report, Wanted, list};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -42,9 +44,15 @@ impl Args {
         let read = lines.iter().map(|line| {
             let malformed =
                 |error| FileError::Malformed { place: json::place(&file, line.number), error };
-            Ok((json::parse_proposal(&network, &line.bytes).map_err(malformed)?, line.number))
+            let change = json::parse_proposal(&network, &line.bytes).map_err(malformed)?;
+            change.check_ranges().map_err(malformed)?;
+            Ok((change, line.number))
         });
-        let wanted = Wanted::new(read.collect::<Result<_, FileError>>()?);
+        let changes: Vec<_> = read.collect::<Result<_, FileError>>()?;
+        if self.source.server().is_none() {
+            self.check_ports(&changes, &network, &file)?;
+        }
+        let wanted = Wanted::new(changes);
         let is_small = lines.len() <= MOST_REMOTE_LINES
             && lines.iter().map(|line| line.bytes.len()).sum::<usize>() <= MOST_REMOTE_BYTES;
         let reports = match self.source.server() {
@@ -55,6 +63,34 @@ impl Args {
             _ => self.plan_here(&wanted, &network)?,
         };
         reports.iter().try_for_each(|report| print(report, printer))
+    }
+
+    /// A cluster does this itself.
+    fn check_ports(
+        &self,
+        changes: &[(Change, u64)],
+        network: &Arc<Network>,
+        file: &str,
+    ) -> anyhow::Result<()> {
+        let mut unknown = UnknownPorts::of(changes.iter().map(|(change, _)| change), network);
+        if let Some(base) = self.source.files().base.as_ref().filter(|_| !unknown.is_empty()) {
+            let mut tables: BTreeMap<SwitchId, Tables> =
+                changes.iter().map(|(change, _)| (change.switch, Tables::default())).collect();
+            read_base(network, base, |line| {
+                if let Some(tables) = tables.get_mut(&line.switch) {
+                    line.ops.iter().for_each(|op| tables.apply(op));
+                }
+            })?;
+            for (switch, tables) in tables {
+                tables.to_ops().iter().for_each(|op| unknown.learn(switch, op));
+            }
+        }
+        Ok(changes.iter().try_for_each(|(change, line)| {
+            let place = || json::place(file, *line);
+            unknown
+                .check(change, network)
+                .map_err(|error| FileError::Malformed { place: place(), error })
+        })?)
     }
 
     async fn plan_there(&self, server: &Server, lines: Vec<Line>) -> anyhow::Result<Vec<Report>> {

@@ -30,6 +30,9 @@ impl StateFiles {
     pub fn load(&self, network: &Arc<Network>, checker: &mut dyn Checker) -> anyhow::Result<()> {
         let read_intents = |path| json::read_intents(network, Input::open(path)?);
         let intents = self.intents.as_ref().map(read_intents).transpose()?;
+        if let Some((path, _)) = self.intents.iter().zip(&intents).find(|it| it.1.is_empty()) {
+            eprintln!("note: {} is empty, so no intents are checked", path.display());
+        }
         if let Some(base) = &self.base {
             let mut operations = 0;
             read_base(network, base, |line| {

@@ -1,0 +1,174 @@
+//! Answers the gate's [`Lookup`]s from the ledger.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use foldhash::{HashMap, HashSet};
+use hopcheck_gate::{KeyedLine, LookedUp, Lookup, Retried, Undoing};
+use hopcheck_ledger::{Error, Ledger, Placement, Query, Record};
+use hopcheck_model::{
+    Change, Op, Position, Scope, Step, SwitchId, Tables, UnknownPorts, Verdict, Written,
+};
+
+/// For [`Output::ReadForGate`](crate::Output::ReadForGate).
+pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
+    Ok(match lookup {
+        Lookup::Ports(unknown) => LookedUp::Ports(match still_unknown(ledger, unknown) {
+            Err(Error::Loading) => None,
+            left => Some(left?),
+        }),
+        Lookup::Retries(retried) => LookedUp::Retries {
+            verdicts: verdicts(ledger, &retried.turned_down)?,
+            undoings: undoings(ledger, &retried)?,
+        },
+    })
+}
+
+/// Routes come last, so most ports are found without reading any.
+fn still_unknown(ledger: &Ledger, mut unknown: UnknownPorts) -> Result<UnknownPorts, Error> {
+    let mut tables = ledger.tables(&Scope::everything(), ledger.head().position)?;
+    while !unknown.is_empty()
+        && let Some(rules) = tables.next()
+    {
+        rules?.for_each(|switch, op| unknown.learn(switch, op));
+    }
+    Ok(unknown)
+}
+
+fn verdicts(ledger: &Ledger, numbers: &[u64]) -> Result<Vec<Option<Verdict>>, Error> {
+    let mut found: BTreeMap<_, _> = numbers.iter().map(|&it| (Position(it), None)).collect();
+    if let Some((&first, &last)) = found.keys().next().zip(found.keys().next_back()) {
+        let query = Query { turned_down: true, positions: first..=last, ..Query::default() };
+        search_all(ledger, query, |number, record| {
+            found.entry(number).and_modify(|verdict| *verdict = record.verdict);
+        })?;
+    }
+    Ok(numbers.iter().map(|&it| found[&Position(it)].clone()).collect())
+}
+
+fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing>>, Error> {
+    let mut by_switch: BTreeMap<SwitchId, Vec<Original>> = BTreeMap::new();
+    for (index, (step, line)) in retried.recorded.iter().enumerate() {
+        for original in originals(ledger, index, step, *line)? {
+            by_switch.entry(original.changes[0].switch).or_default().push(original);
+        }
+    }
+    let mut undoings = vec![None; retried.recorded.len()];
+    for (switch, originals) in by_switch {
+        let first = originals.iter().map(|it| it.position).min().expect("it has one");
+        let later = changes_after(ledger, switch, first)?;
+        let writers = Writers::of(&later);
+        for original in originals {
+            let is_foreign = |(at, _): &&(Position, Change)| {
+                *at > original.position
+                    && retried.lines.get(at).is_none_or(|it| !it.follows(original.line))
+            };
+            let ops: Vec<&Op> = original.changes.iter().flat_map(|it| &it.ops).collect();
+            let suspects = writers.of_any(&ops).into_iter().map(|index| &later[index]);
+            if let Some((_, by)) = suspects.filter(is_foreign).find(|it| undoes(&it.1.ops, &ops)) {
+                let undone = original.changes[0].seq;
+                undoings[original.index] = Some(Undoing { switch, undone, by: by.seq });
+            }
+        }
+    }
+    Ok(undoings)
+}
+
+/// One switch's part of a retried step.
+struct Original<'a> {
+    index: usize,
+    line: KeyedLine,
+    position: Position,
+    changes: Vec<&'a Change>,
+}
+
+/// There are none if the step isn't what has its `seq`s, and it is then refused as any repeat is.
+fn originals<'a>(
+    ledger: &Ledger,
+    index: usize,
+    step: &'a Step,
+    line: KeyedLine,
+) -> Result<Vec<Original<'a>>, Error> {
+    let mut parts = BTreeMap::new();
+    for change in &step.changes {
+        match ledger.find(change.switch, change.seq)? {
+            Placement::Placed { position, digest } if digest == change.ops_digest() => {
+                let new = Original { index, line, position, changes: Vec::new() };
+                let part = parts.entry(change.switch).or_insert(new);
+                part.position = position;
+                part.changes.push(change);
+            }
+            _ => return Ok(Vec::new()),
+        }
+    }
+    Ok(parts.into_values().collect())
+}
+
+/// In order.
+fn changes_after(
+    ledger: &Ledger,
+    switch: SwitchId,
+    position: Position,
+) -> Result<Vec<(Position, Change)>, Error> {
+    let positions = position.next()..=ledger.head().position;
+    let mut changes = Vec::new();
+    search_all(ledger, Query { switch: Some(switch), positions, ..Query::default() }, |at, it| {
+        let own = it.step.changes.into_iter().rev().filter(|it| it.switch == switch);
+        changes.extend(own.map(|change| (at, change)));
+    })?;
+    changes.reverse();
+    Ok(changes)
+}
+
+fn search_all(
+    ledger: &Ledger,
+    mut query: Query,
+    mut visit: impl FnMut(Position, Record),
+) -> Result<(), Error> {
+    let mut visit = |position, record| {
+        visit(position, record);
+        ControlFlow::Continue(())
+    };
+    while let Some(reached) = ledger.search(&query, &mut visit)? {
+        query.positions = *query.positions.start()..=Position(reached.0 - 1);
+    }
+    Ok(())
+}
+
+/// Which of a switch's changes write each key. `None` stands for `clear`.
+struct Writers<'a> {
+    by_key: HashMap<Option<Written<'a>>, Vec<usize>>,
+    count: usize,
+}
+
+impl<'a> Writers<'a> {
+    fn of(changes: &'a [(Position, Change)]) -> Self {
+        let mut by_key: HashMap<_, Vec<usize>> = HashMap::default();
+        for (index, (_, change)) in changes.iter().enumerate() {
+            change.ops.iter().for_each(|op| by_key.entry(op.written()).or_default().push(index));
+        }
+        Self { by_key, count: changes.len() }
+    }
+
+    /// Those that may write what these operations do, in order.
+    fn of_any(&self, ops: &[&'a Op]) -> Vec<usize> {
+        let keys: HashSet<_> = ops.iter().map(|op| op.written()).collect();
+        if keys.contains(&None) {
+            return (0..self.count).collect();
+        }
+        let lists = keys.iter().chain([&None]).filter_map(|key| self.by_key.get(key));
+        let mut writers: Vec<usize> = lists.flatten().copied().collect();
+        writers.sort_unstable();
+        writers.dedup();
+        writers
+    }
+}
+
+/// Whether installing `earlier` again, on top of `later`, would alter the tables. A resync that
+/// restates its rules doesn't undo it.
+fn undoes(later: &[Op], earlier: &[&Op]) -> bool {
+    let after: Tables = earlier.iter().copied().chain(later).collect();
+    let mut again = after.clone();
+    earlier.iter().for_each(|op| again.apply(op));
+    again != after
+}

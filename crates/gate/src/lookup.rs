@@ -1,0 +1,55 @@
+//! What the gate must have read from the ledger, which it can't wait for.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use hopcheck_model::{Position, Seq, Step, SwitchId, UnknownPorts, Verdict};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug)]
+pub enum Lookup {
+    Ports(UnknownPorts),
+    Retries(Retried),
+}
+
+#[derive(Debug)]
+pub struct Retried {
+    /// Numbers in the history of turned-down steps.
+    pub turned_down: Vec<u64>,
+    /// Steps whose `seq`s are used up.
+    pub recorded: Vec<(Arc<Step>, KeyedLine)>,
+    /// What has been recorded under their keys.
+    pub lines: HashMap<Position, KeyedLine>,
+}
+
+/// One line of a submission that has a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyedLine {
+    pub key: u64,
+    pub line: u64,
+}
+
+/// Answers a [`Lookup`].
+#[derive(Debug)]
+pub enum LookedUp {
+    /// Those that the tables don't know either. `None` while a base is being loaded.
+    Ports(Option<UnknownPorts>),
+    /// One for each that was asked about. A verdict is absent if it is no longer retained.
+    Retries { verdicts: Vec<Option<Verdict>>, undoings: Vec<Option<Undoing>> },
+}
+
+/// A change of a switch has altered something that an earlier one wrote.
+#[derive(Clone, Copy, Debug)]
+pub struct Undoing {
+    pub switch: SwitchId,
+    pub undone: Seq,
+    pub by: Seq,
+}
+
+impl KeyedLine {
+    /// Whether it comes further on in the same submission. A retry installs it again too, so it
+    /// undoes nothing.
+    pub fn follows(self, earlier: Self) -> bool {
+        self.key == earlier.key && self.line > earlier.line
+    }
+}

@@ -1,0 +1,166 @@
+//! Steps that name a port which the network lacks. Each waits until its switches' tables have been
+//! read, and is refused if they don't know the port either.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hopcheck_model::json::Malformed;
+use hopcheck_model::{Network, Seq, Step, SwitchId, UnknownPorts, Verdict};
+use hopcheck_order::Obstacle;
+use smallvec::{SmallVec, smallvec};
+
+use crate::candidate::Candidate;
+use crate::{Action, Asker, Gate, Lookup, Moment, View};
+
+pub struct DryRun<T> {
+    pub asker: Asker<T>,
+    pub step: Step,
+    pub atomic: bool,
+    pub asked: Moment,
+    /// The one after the step's edits.
+    pub network: Arc<Network>,
+}
+
+enum Proposal<T> {
+    Gated(Box<Candidate<T>>),
+    DryRun(Box<DryRun<T>>),
+}
+
+/// One reading of the tables is under way at a time, and serves all that waited for it.
+pub struct PortChecks<T> {
+    waiting: Vec<(Proposal<T>, UnknownPorts)>,
+    asked: Vec<(Proposal<T>, UnknownPorts)>,
+}
+
+impl<T> PortChecks<T> {
+    pub fn new() -> Self {
+        Self { waiting: Vec::new(), asked: Vec::new() }
+    }
+
+    pub fn candidates(&self) -> impl Iterator<Item = &Candidate<T>> {
+        self.waiting.iter().chain(&self.asked).filter_map(|(proposal, _)| match proposal {
+            Proposal::Gated(candidate) => Some(&**candidate),
+            Proposal::DryRun(_) => None,
+        })
+    }
+}
+
+impl<T: Clone> Gate<T> {
+    /// Gives back a candidate that could be placed, if all its ports are known. If it has to
+    /// wait, its `seq`s are added to `aside`.
+    pub(crate) fn check_ports(
+        &mut self,
+        candidate: Candidate<T>,
+        aside: &mut BTreeSet<(SwitchId, Seq)>,
+        view: &View<T>,
+    ) -> Option<Candidate<T>> {
+        let network = candidate.edit.as_ref().map_or(view.network, |edit| &edit.network);
+        let mut unknown = UnknownPorts::of(candidate.changes(), network);
+        if unknown.is_empty() {
+            return Some(candidate);
+        }
+        let Some(read) = &candidate.unknown_ports else {
+            aside.extend(candidate.seqs());
+            self.port_checks.waiting.push((Proposal::Gated(candidate.into()), unknown));
+            return None;
+        };
+        unknown.keep(read);
+        let Err(typo) = check_step(&candidate.step, unknown, network) else {
+            return Some(candidate);
+        };
+        // A port may come later, and a delayed copy of the attempt must not pass then.
+        self.turn_down(candidate, refusal(typo), view);
+        None
+    }
+
+    pub(crate) fn check_dry_run(&mut self, run: DryRun<T>, view: &View<T>) {
+        let unknown = UnknownPorts::of(&run.step.changes, &run.network);
+        if unknown.is_empty() {
+            self.dry_runs.start(run.asker, run.step, run.atomic, run.asked, view);
+        } else {
+            self.port_checks.waiting.push((Proposal::DryRun(run.into()), unknown));
+        }
+    }
+
+    /// Has the tables read for those whose switches' earlier changes are all decided.
+    pub(crate) fn ask_for_ports(&mut self, view: &View<T>) {
+        let PortChecks { waiting, asked } = &mut self.port_checks;
+        if waiting.is_empty() || !asked.is_empty() || !view.can_place {
+            return;
+        }
+        let in_line = self.line.entries.iter().flat_map(|entry| entry.candidate.seqs());
+        let busy: BTreeSet<_> = in_line.map(|(switch, _)| switch).collect();
+        let is_due = |(proposal, _): &mut (Proposal<T>, _)| match proposal {
+            Proposal::Gated(it) => it.seqs().all(|(switch, _)| !busy.contains(&switch)),
+            Proposal::DryRun(_) => true,
+        };
+        let (mut all, mut again) = (UnknownPorts::default(), Vec::new());
+        for (proposal, unknown) in waiting.extract_if(.., is_due) {
+            match proposal {
+                // One that it counted on has left the line.
+                Proposal::Gated(it)
+                    if matches!(
+                        view.sequencer.can_place(it.changes()),
+                        Err((_, Obstacle::Waits(_)))
+                    ) =>
+                {
+                    again.push(*it);
+                }
+                proposal => {
+                    all.add(&unknown);
+                    asked.push((proposal, unknown));
+                }
+            }
+        }
+        self.queue.put_back(again);
+        self.out.actions.extend((!all.is_empty()).then_some(Action::LookUp(Lookup::Ports(all))));
+    }
+
+    /// `left` are those that the tables don't know. Without it, they couldn't be read just then.
+    pub(crate) fn finish_port_checks(&mut self, left: Option<UnknownPorts>, view: &View<T>) {
+        let asked = std::mem::take(&mut self.port_checks.asked);
+        let Some(left) = left else { return self.port_checks.waiting.extend(asked) };
+        let mut again = Vec::new();
+        for (proposal, mut unknown) in asked {
+            unknown.keep(&left);
+            match proposal {
+                Proposal::Gated(it) => {
+                    again.push(Candidate { unknown_ports: Some(unknown.into()), ..*it });
+                }
+                Proposal::DryRun(run) => self.start_without_typos(*run, unknown, view),
+            }
+        }
+        self.queue.put_back(again);
+    }
+
+    fn start_without_typos(&mut self, run: DryRun<T>, mut unknown: UnknownPorts, view: &View<T>) {
+        let DryRun { asker, mut step, atomic, asked, network } = run;
+        let (Asker::Changes(tags), false) = (&asker, atomic) else {
+            return match check_step(&step, unknown, &network) {
+                Ok(()) => self.dry_runs.start(asker, step, atomic, asked, view),
+                Err(typo) => self.out.refuse(asker, typo),
+            };
+        };
+        let mut kept = SmallVec::new();
+        for (tag, change) in tags.iter().cloned().zip(std::mem::take(&mut step.changes)) {
+            match unknown.check(&change, &network) {
+                Ok(()) => {
+                    kept.push(tag);
+                    step.changes.push(change);
+                }
+                Err(typo) => self.out.refuse(Asker::Changes(smallvec![tag]), typo),
+            }
+        }
+        if !kept.is_empty() {
+            self.dry_runs.start(Asker::Changes(kept), step, atomic, asked, view);
+        }
+    }
+}
+
+fn check_step(step: &Step, mut unknown: UnknownPorts, network: &Network) -> Result<(), Malformed> {
+    step.changes.iter().try_for_each(|change| unknown.check(change, network))
+}
+
+fn refusal(typo: Malformed) -> Verdict {
+    Verdict { recorded: Some(false), ..Verdict::refused(None, None, typo) }
+}
