@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopcheck_api::{AuditRequest, ClockRequest, CutRequest, JsonLines, NetworkRequest, Outcome};
 use hopcheck_api::{StatusRequest, WatchRequest, unix_us};
-use hopcheck_model::{At, Fault, Notice, Position, Verdict};
+use hopcheck_model::{At, Fault, InterfacesHeading, Notice, Position, SwitchInterfaces, Verdict};
 use tonic::{Response, Status, Streaming};
 
 use crate::error::Failure;
@@ -68,6 +68,19 @@ impl Client {
     /// The network as it is now, in the format of a network file.
     pub async fn network(&self) -> Result<String, Error> {
         Ok(self.lines(async |mut stub| stub.network(NetworkRequest {}).await).await?.concat())
+    }
+
+    /// The switches whose interfaces have changed since the answer that gave `after`, or all if that
+    /// is empty.
+    pub async fn interfaces(
+        &self,
+        after: &str,
+    ) -> Result<(InterfacesHeading, Vec<SwitchInterfaces>), Error> {
+        let request = hopcheck_api::InterfacesRequest { after: after.into() };
+        let lines = self.lines(async |mut stub| stub.interfaces(request.clone()).await).await?;
+        let heading = serde_json::from_str(lines.first().map_or("", String::as_str))?;
+        let switches = lines[1..].iter().map(|line| serde_json::from_str(line));
+        Ok((heading, switches.collect::<Result<_, _>>()?))
     }
 
     /// The faults that stand, on a cut with every acknowledged change. It fails if there may be others.

@@ -3,6 +3,7 @@
 //! [`Leader`] and [`Replica`] touch no socket, disk, clock or thread: events and the time come in
 //! through `handle_*`, and what to do comes out. What they need from a ledger is in [`reads`].
 
+mod interfaces;
 mod leader;
 mod lookups;
 mod map;
@@ -14,6 +15,7 @@ mod touched;
 
 pub use hopcheck_gate::{EditId, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
+pub use interfaces::InterfaceIndex;
 pub use leader::{
     Bucket, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Output, QuestionId,
     Responses, Settings, Tag, Weights, has_base,

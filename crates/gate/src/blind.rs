@@ -10,6 +10,7 @@ use hopcheck_model::{Change, Network, Seq, Step, SwitchId};
 use hopcheck_order::Sequencer;
 use serde::{Deserialize, Serialize};
 
+use crate::agents::Agents;
 use crate::blobs::{self, Blob, Blobs};
 use crate::spots::{Spot, Spots};
 
@@ -61,6 +62,7 @@ pub struct Repeat {
 
 #[derive(Default)]
 pub struct BlindSpots {
+    pub agents: Agents,
     generation: u64,
     missing: BTreeMap<SwitchId, Missing>,
     /// A resync up to this `seq` came before the switch's last refusal, and so doesn't mend it.
@@ -120,7 +122,7 @@ impl BlindSpots {
         now_us: u64,
     ) -> Self {
         let (stored, missing) = blobs::read(blobs, BLOB).unwrap_or_default();
-        let mut blind = Self { generation, missing, ..Self::default() };
+        let mut blind = Self { agents: Agents::new(blobs), generation, missing, ..Self::default() };
         if !blobs.contains_key(BLOB) {
             blind.migrate(blobs, now_us);
         }
@@ -214,13 +216,14 @@ impl BlindSpots {
         })
     }
 
-    /// These switches, and the stale ones.
+    /// These switches, the stale ones, and those that lack an agent.
     pub fn spots<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Spots {
         let stale = sequencer.stale().map(|(switch, known_us)| {
             let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.now_us());
             (switch, Spot { cause: BlindCause::Stale, seq: None, since_us, known_us })
         });
         let mut all: BTreeMap<_, _> = stale.collect();
+        all.extend(self.agents.lacking(sequencer, network));
         for (&switch, missing) in &self.missing {
             let (cause, seq) = missing.cause();
             all.insert(switch, Spot { cause, seq, since_us: missing.since_us, known_us: 0 });

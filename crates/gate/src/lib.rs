@@ -16,6 +16,7 @@
 //! `retries` and `typos` need what only the ledger has, and wait for a `lookup`.
 
 mod admit;
+mod agents;
 mod blind;
 mod blobs;
 mod candidate;

@@ -69,6 +69,9 @@ impl Spot {
             ),
             (BlindCause::Restored, _) => "the log was restored; it needs a resync".into(),
             (BlindCause::Stale, _) => "it is stale".into(),
+            (BlindCause::NoAgent, _) => {
+                "it has never had an agent; start one, or run `hopcheck switch agentless`".into()
+            }
             (_, None) => "many reports with used seqs were refused; it needs a resync".into(),
         }
     }

@@ -43,6 +43,7 @@ function doubts(status) {
     status.held.map((it) => `${it.switch} seq ${it.seq} waits for ${waits(it)}`),
     status.blind_spots.map((it) => `${it.switch}: ${it.why}`),
     status.trusted.map((it) => `${it.switch} is ${it.trust.until_us ? "vouched for" : "retired"}: ${it.trust.reason}`),
+    status.agentless.map((it) => `${it.switch} needs no agent: ${it.trust.reason}`),
     status.wrong_clocks.map((it) => `${it.switch} has a wrong clock`),
   ].flatMap((lines) => {
     const more = lines.length - LISTED;

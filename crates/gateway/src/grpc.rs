@@ -103,6 +103,7 @@ impl Hopcheck for Service {
     type DiffStream = Replies<JsonLines>;
     type PlanStream = Replies<JsonLines>;
     type FaultsStream = Replies<JsonLines>;
+    type InterfacesStream = Replies<JsonLines>;
     type WaiversStream = Replies<JsonLines>;
     type TrustStream = Replies<JsonLines>;
     type AlertsStream = Replies<JsonLines>;
@@ -254,6 +255,13 @@ impl Hopcheck for Service {
         let split = |it: TablesResponse| stream::iter(it.split()).map(Ok);
         let whole = self.0.questions.tables(request.into_inner());
         Ok(Response::new(whole.map_ok(split).try_flatten().boxed()))
+    }
+
+    async fn interfaces(
+        &self,
+        request: Request<hopcheck_api::InterfacesRequest>,
+    ) -> Answer<JsonLines> {
+        lines(self.0.questions.interfaces(request.into_inner()).await)
     }
 
     async fn pulse(&self, _: Request<PulseRequest>) -> Answer<PulseResponse> {

@@ -60,6 +60,10 @@ impl Questions {
         .await
     }
 
+    pub async fn interfaces(&self, request: api::InterfacesRequest) -> Lines {
+        self.inquire(Inquiry::Interfaces { after: request.after }).await
+    }
+
     pub async fn faults(&self, request: api::FaultsRequest) -> Lines {
         self.inquire(Inquiry::Faults { cleared: request.cleared, quick: request.quick }).await
     }
@@ -77,10 +81,11 @@ impl Questions {
         let term = match request.term {
             Some(Term::Retire(true)) => TrustTerm::Retired,
             Some(Term::Seconds(seconds)) => TrustTerm::Seconds(seconds),
+            Some(Term::Agentless(true)) => TrustTerm::Agentless,
             Some(Term::Withdraw(true)) => TrustTerm::Withdrawn,
             _ => {
                 return Err(Status::invalid_argument(
-                    "give one of `retire`, `seconds` and `withdraw`",
+                    "give one of `retire`, `seconds`, `agentless` and `withdraw`",
                 ));
             }
         };

@@ -15,7 +15,7 @@ use crate::{Rules, Settings};
 pub(crate) struct Erasure {
     /// A load began.
     pub everything: bool,
-    /// The switches that had a `clear`, which spares the state of ports and local prefixes.
+    /// The switches that had a `clear`, which spares port states, local prefixes and interfaces.
     pub cleared: Vec<SwitchId>,
 }
 
@@ -27,13 +27,17 @@ pub(crate) enum Table {
     Ports,
     Unmodelled,
     Local,
+    Interfaces,
 }
 
 impl Table {
     pub fn outlasts_a_clear(self) -> bool {
-        matches!(self, Table::Ports | Table::Local)
+        matches!(self, Table::Ports | Table::Local | Table::Interfaces)
     }
 }
+
+/// The one key of a table that is set as a whole.
+static WHOLE_LIST: Name = Name::new_static("");
 
 /// The key that an operation other than a route or `clear` writes.
 pub(crate) struct Named<'a> {
@@ -55,6 +59,7 @@ impl<'a> Named<'a> {
             Op::DeleteUnmodelled { id } => (Table::Unmodelled, id, true),
             Op::SetLocal(local) => (Table::Local, &local.id, false),
             Op::DeleteLocal { id } => (Table::Local, id, true),
+            Op::SetInterfaces(all) => (Table::Interfaces, &WHOLE_LIST, all.is_empty()),
             Op::SetRoute { .. } | Op::DeleteRoute { .. } | Op::Clear => return None,
         };
         Some(Self { table, name, removes })

@@ -52,6 +52,10 @@ pub enum Inquiry {
         changes: Vec<(u64, Bytes)>,
         effort: Option<u64>,
     },
+    /// A heading, and a line for each switch whose interfaces have changed since this cursor.
+    Interfaces {
+        after: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,4 +111,6 @@ pub enum TrustTerm {
     Retired,
     Seconds(u64),
     Withdrawn,
+    /// They need no agent.
+    Agentless,
 }

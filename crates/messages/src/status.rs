@@ -45,6 +45,9 @@ pub struct Status {
     pub stale: Vec<StaleSwitch>,
     /// The switches that an administrator has retired, or vouches for.
     pub trusted: Vec<TrustedSwitch>,
+    /// Those that an administrator says need no agent.
+    #[serde(default)]
+    pub agentless: Vec<TrustedSwitch>,
     pub wrong_clocks: Vec<WrongClock>,
     /// Late reports for which the past has yet to be judged again.
     pub late_reports: u64,
@@ -174,4 +177,6 @@ pub enum BlindCause {
     Restored,
     Held,
     Stale,
+    /// The cluster has agents, and this switch has never had one.
+    NoAgent,
 }

@@ -13,6 +13,7 @@ mod header;
 mod ids;
 pub mod input;
 mod intent;
+mod interface;
 pub mod json;
 pub mod limits;
 mod local;
@@ -44,6 +45,9 @@ pub use change::{Change, Expect, Meta};
 pub use header::{Header, Interval, Match, NamedHeader};
 pub use ids::{Name, Position, Seq, SwitchId, VrfId};
 pub use intent::{Intent, Must, Place};
+pub use interface::{
+    Interface, InterfaceAddress, InterfacesHeading, Role, SwitchInterfaces, TunnelEnd,
+};
 pub use local::{Local, LocalPrefixes};
 pub use network::{Edit, EditError, Network, Port, Switch};
 pub use notice::Notice;

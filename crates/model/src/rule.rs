@@ -86,8 +86,8 @@ pub enum Op {
         port: Name,
         up: bool,
     },
-    /// Removes the switch's routes, filters, groups and unmodelled rules. Port states and local
-    /// prefixes stay.
+    /// Removes the switch's routes, filters, groups and unmodelled rules. Port states, local
+    /// prefixes and interfaces stay.
     Clear,
     SetUnmodelled(Arc<Unmodelled>),
     DeleteUnmodelled {
@@ -97,6 +97,8 @@ pub enum Op {
     DeleteLocal {
         id: Name,
     },
+    /// Replaces the whole list.
+    SetInterfaces(Arc<[crate::Interface]>),
 }
 
 /// The key that an operation sets or deletes on its switch.
@@ -108,10 +110,11 @@ pub enum Written<'a> {
     Unmodelled(&'a Name),
     Port(&'a Name),
     Local(&'a Name),
+    Interfaces,
 }
 
 impl Op {
-    /// `None` for `clear`, which writes every key but the ports and local prefixes.
+    /// `None` for `clear`, which writes every key but the ports, local prefixes and interfaces.
     pub fn written(&self) -> Option<Written<'_>> {
         Some(match self {
             Op::SetRoute { vrf, dst, .. } | Op::DeleteRoute { vrf, dst } => {
@@ -125,6 +128,7 @@ impl Op {
             Op::SetPort { port, .. } => Written::Port(port),
             Op::SetLocal(local) => Written::Local(&local.id),
             Op::DeleteLocal { id } => Written::Local(id),
+            Op::SetInterfaces(_) => Written::Interfaces,
             Op::Clear => return None,
         })
     }

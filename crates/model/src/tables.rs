@@ -1,6 +1,6 @@
 //! One switch's tables, stored plainly. The engine has its own compact form.
 
-use crate::{Action, Filter, Local, Name, Op, PortSet, Prefix, Unmodelled, VrfId};
+use crate::{Action, Filter, Interface, Local, Name, Op, PortSet, Prefix, Unmodelled, VrfId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ pub struct Tables {
     pub unmodelled: BTreeMap<Name, Arc<Unmodelled>>,
     pub down: BTreeSet<Name>,
     pub local: BTreeMap<Name, Arc<Local>>,
+    pub interfaces: Arc<[Interface]>,
 }
 
 impl Tables {
@@ -29,9 +30,10 @@ impl Tables {
             Op::SetPort { port, up: false } => _ = self.down.insert(port),
             Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local)),
             Op::DeleteLocal { id } => drop(self.local.remove(&id)),
+            Op::SetInterfaces(all) => self.interfaces = all,
             Op::Clear => {
-                let Tables { down, local, .. } = std::mem::take(self);
-                *self = Tables { down, local, ..Tables::default() }
+                let Tables { down, local, interfaces, .. } = std::mem::take(self);
+                *self = Tables { down, local, interfaces, ..Tables::default() }
             }
         }
     }
@@ -71,6 +73,9 @@ impl Tables {
             differences(&self.local, &target.local)
                 .map(|(id, local)| local.map_or(Op::DeleteLocal { id }, Op::SetLocal)),
         );
+        if self.interfaces != target.interfaces {
+            ops.push(Op::SetInterfaces(target.interfaces.clone()));
+        }
         ops
     }
 }

@@ -60,6 +60,7 @@ impl Table {
                 }
                 Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local.clone())),
                 Op::DeleteLocal { id } => drop(self.local.remove(id)),
+                Op::SetInterfaces(_) => {}
                 Op::SetUnmodelled(rule) => {
                     drop(self.unmodelled.insert(rule.id.clone(), rule.clone()))
                 }

@@ -130,7 +130,11 @@ pub(crate) fn id_of(op: &Op) -> Option<&Name> {
         | Op::DeleteGroup { id }
         | Op::DeleteFilter { id }
         | Op::DeleteUnmodelled { id } => Some(id),
-        Op::SetRoute { .. } | Op::DeleteRoute { .. } | Op::SetPort { .. } | Op::Clear => None,
+        Op::SetRoute { .. }
+        | Op::DeleteRoute { .. }
+        | Op::SetPort { .. }
+        | Op::SetInterfaces(_)
+        | Op::Clear => None,
     }
 }
 

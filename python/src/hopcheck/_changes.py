@@ -82,6 +82,19 @@ class SetLocal(TypedDict):
     link: NotRequired[bool]
 
 
+class Interface(TypedDict):
+    name: str
+    role: NotRequired[Literal["port", "data", "outside", "management", "vxlan", "other"]]
+    vrf: NotRequired[str]
+    addresses: NotRequired[list[str]]
+    tunnels: NotRequired[list[dict[str, str | int | None]]]
+
+
+class SetInterfaces(TypedDict):
+    op: Literal["set_interfaces"]
+    interfaces: list[Interface]
+
+
 class Delete(TypedDict):
     op: Literal["delete_group", "delete_filter", "delete_unmodelled", "delete_local"]
     id: str
@@ -104,6 +117,7 @@ Op = (
     | SetFilter
     | SetUnmodelled
     | SetLocal
+    | SetInterfaces
     | Delete
     | SetPort
     | Clear

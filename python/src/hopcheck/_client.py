@@ -209,8 +209,12 @@ class Client:
         """Likewise, but only for a while."""
         self._trust(switches, reason=reason, seconds=_seconds(duration))
 
+    def agentless(self, *switches: str, reason: str) -> None:
+        """Says that they need no agent, in a cluster where other switches have one."""
+        self._trust(switches, reason=reason, agentless=True)
+
     def unvouch(self, *switches: str) -> None:
-        """Ends a `vouch` now."""
+        """Ends a `vouch` or an `agentless` now."""
         self._trust(switches, withdraw=True)
 
     def _trust(self, switches: Iterable[str], **term: object) -> None:

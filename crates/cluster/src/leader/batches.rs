@@ -108,6 +108,8 @@ impl Leader {
         self.entangle(&mut placed.step);
         self.reviewer.handle_step(placed.position, &placed.step, placed.stamp, &self.sequencer);
         self.gating.blind.handle_placed(&placed.step);
+        self.gating.blind.agents.handle_placed(&placed.step, self.now_us);
+        self.log_agents();
         self.route(&placed, waiters, judged.is_some());
         if let Some(found) = judged.filter(|it| *it != Judgement::default()) {
             self.window.slot_mut(placed.position).judgement = Some(found.into());

@@ -188,6 +188,14 @@ impl Leader {
         status.held.extend(held.take(MOST_LISTED));
         status.held_count += count as u64;
         status.blind_spots = self.blind_spots().statuses(&self.network);
+        status.agentless = self.gating.blind.agents.exempt(&self.network);
+    }
+
+    /// Ahead of the steps that wait for their batch, so that no agent is acknowledged and then forgotten.
+    pub(super) fn log_agents(&mut self) {
+        while let Some(blob) = self.gating.blind.agents.poll_blob() {
+            self.propose(entry_of(blob).encode(), Proposed::Other);
+        }
     }
 
     fn with_gate<R>(&mut self, call: impl FnOnce(&mut Gate<Tag>, &View<Tag>) -> R) -> R {

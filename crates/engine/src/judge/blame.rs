@@ -31,7 +31,7 @@ pub(super) fn blame_along(
         Op::SetFilter(filter) => filter.matching.holds(header) || had_filter(switch, &filter.id),
         Op::DeleteFilter { id } => had_filter(switch, id),
         Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => false,
-        Op::SetLocal(_) | Op::DeleteLocal { .. } => false,
+        Op::SetLocal(_) | Op::DeleteLocal { .. } | Op::SetInterfaces(_) => false,
         Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::SetPort { .. } | Op::Clear => true,
     };
     let vagueness = |&(switch, op): &(SwitchId, &Op)| {
@@ -57,6 +57,7 @@ fn changes_paths(op: &Op) -> bool {
             | Op::DeleteUnmodelled { .. }
             | Op::SetLocal(_)
             | Op::DeleteLocal { .. }
+            | Op::SetInterfaces(_)
     )
 }
 
@@ -82,7 +83,8 @@ fn describe(op: &Op) -> String {
         Op::SetUnmodelled(_)
         | Op::DeleteUnmodelled { .. }
         | Op::SetLocal(_)
-        | Op::DeleteLocal { .. } => unreachable!("these change no path"),
+        | Op::DeleteLocal { .. }
+        | Op::SetInterfaces(_) => unreachable!("these change no path"),
     }
 }
 

@@ -164,7 +164,7 @@ impl Plane {
             }
             Op::SetLocal(_) | Op::DeleteLocal { .. } => self.local.apply(switch, op),
             Op::Clear => self.clear(switch),
-            Op::SetPort { .. } => {}
+            Op::SetPort { .. } | Op::SetInterfaces(_) => {}
             Op::SetUnmodelled(rule) => self.write_unmodelled(switch, &rule.id, op),
             Op::DeleteUnmodelled { id } => self.write_unmodelled(switch, id, op),
         }

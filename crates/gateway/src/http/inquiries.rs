@@ -227,6 +227,7 @@ struct Trust {
     reason: String,
     retire: bool,
     seconds: Option<u64>,
+    agentless: bool,
     withdraw: bool,
 }
 
@@ -237,12 +238,14 @@ pub(super) async fn trust(
 ) -> Answer {
     use hopcheck_api::trust_request::Term;
     peer.must_be_admin("retire a switch or vouch for it")?;
-    let Trust { switches, reason, retire, seconds, withdraw } = serde_json::from_slice(&body?)
-        .map_err(|error| Status::invalid_argument(error.to_string()))?;
-    let term = match (retire, seconds, withdraw) {
-        (true, None, false) => Some(Term::Retire(true)),
-        (false, Some(seconds), false) => Some(Term::Seconds(seconds)),
-        (false, None, true) => Some(Term::Withdraw(true)),
+    let Trust { switches, reason, retire, seconds, agentless, withdraw } =
+        serde_json::from_slice(&body?)
+            .map_err(|error| Status::invalid_argument(error.to_string()))?;
+    let term = match (retire, seconds, agentless, withdraw) {
+        (true, None, false, false) => Some(Term::Retire(true)),
+        (false, Some(seconds), false, false) => Some(Term::Seconds(seconds)),
+        (false, None, true, false) => Some(Term::Agentless(true)),
+        (false, None, false, true) => Some(Term::Withdraw(true)),
         _ => None,
     };
     let request = hopcheck_api::TrustRequest { switches, reason, term };

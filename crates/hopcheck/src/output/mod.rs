@@ -6,7 +6,7 @@ pub mod progress;
 mod report;
 
 pub use folder::Folder;
-pub use plain::{Escaped, Plain};
+pub use plain::{Agentless, Escaped, Plain};
 pub use report::ReportFiles;
 
 use hopcheck_model::{Fault, Notice, Outcome, Verdict};

@@ -90,15 +90,29 @@ impl Display for Plain<'_, Notice> {
 
 impl Display for Plain<'_, TrustedSwitch> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let TrustedSwitch { switch, trust: Trust { reason, by, since_us, until_us } } = self.0;
+        let TrustedSwitch { switch, trust: trust @ Trust { since_us, until_us, .. } } = self.0;
         let time = |us| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(us));
         match *until_us {
             Some(us) => write!(f, "{} is vouched for until {}", Escaped(switch), time(us)),
             None => write!(f, "{} was retired at {}", Escaped(switch), time(*since_us)),
         }?;
-        by.iter().try_for_each(|by| write!(f, " by {}", Escaped(by)))?;
-        write!(f, ": {}", Escaped(reason))
+        write_grounds(f, trust)
     }
+}
+
+/// An administrator's word that a switch needs no agent.
+pub struct Agentless<'a>(pub &'a TrustedSwitch);
+
+impl Display for Agentless<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{} is said to need no agent", Escaped(&self.0.switch))?;
+        write_grounds(f, &self.0.trust)
+    }
+}
+
+fn write_grounds(f: &mut Formatter<'_>, Trust { reason, by, .. }: &Trust) -> fmt::Result {
+    by.iter().try_for_each(|by| write!(f, " by {}", Escaped(by)))?;
+    write!(f, ": {}", Escaped(reason))
 }
 
 impl Display for Plain<'_, Fault> {

@@ -130,7 +130,13 @@ impl Generator {
         match self.rng.random_range(0..100) {
             0..50 => Op::SetRoute { vrf, dst, action },
             50..72 => Op::DeleteRoute { vrf, dst },
-            72..74 => Op::SetLocal(hopcheck_model::Local { id, vrf, dst, is_link: true }.into()),
+            72 => {
+                let (role, addresses, tunnels) = Default::default();
+                let vrf = "default".into();
+                let one = hopcheck_model::Interface { name: id, role, vrf, addresses, tunnels };
+                Op::SetInterfaces(self.rng.random_bool(0.7).then_some(one).into_iter().collect())
+            }
+            73 => Op::SetLocal(hopcheck_model::Local { id, vrf, dst, is_link: true }.into()),
             74 => Op::DeleteLocal { id },
             75..79 => Op::SetGroup { id, ports: [self.name()].into_iter().collect() },
             79..82 => Op::DeleteGroup { id },

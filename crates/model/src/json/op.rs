@@ -4,7 +4,7 @@ use super::Malformed;
 use super::action::RawAction;
 use super::field::{Field, Names, Object, Text, forbid, port_set};
 use super::matching::{RawMatch, match_field};
-use crate::{Action, Filter, Hook, Name, Op, Prefix, Stage, Unmodelled, VrfId};
+use crate::{Action, Filter, Hook, Interface, Name, Op, Prefix, Stage, Unmodelled, VrfId};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -23,6 +23,7 @@ enum OpName {
     DeleteLocal,
     SetUnmodelled,
     DeleteUnmodelled,
+    SetInterfaces,
 }
 
 #[derive(Deserialize)]
@@ -51,6 +52,7 @@ pub struct RawOp<'a> {
     up: Field<bool>,
     link: Field<bool>,
     why: Field<Text<'a>>,
+    interfaces: Field<Vec<Object<Interface>>>,
 }
 
 impl RawOp<'_> {
@@ -87,6 +89,7 @@ impl RawOp<'_> {
                 Op::SetLocal(Arc::new(crate::Local { id, vrf, dst, is_link }))
             }
             OpName::DeleteLocal => Op::DeleteLocal { id: self.id()? },
+            OpName::SetInterfaces => Op::SetInterfaces(self.interfaces()?),
             OpName::Clear => Op::Clear,
             OpName::SetUnmodelled => Op::SetUnmodelled(Arc::new(Unmodelled {
                 id: self.id()?,
@@ -109,12 +112,30 @@ impl RawOp<'_> {
             ("link", self.link.0.is_some()),
             ("up", self.up.0.is_some()),
             ("why", self.why.0.is_some()),
+            ("interfaces", self.interfaces.0.is_some()),
         ];
         forbid(&left_over, &name.0).map(|()| op)
     }
 
     fn id(&mut self) -> Result<Name, Malformed> {
         self.id.require("id", "\"a-name\"")?.name("id")
+    }
+
+    fn interfaces(&mut self) -> Result<Arc<[Interface]>, Malformed> {
+        let all = self.interfaces.require("interfaces", r#"[{"name": "eth0"}]"#)?;
+        let mut names = std::collections::BTreeSet::new();
+        for Object(Interface { name, vrf, tunnels, .. }) in &all {
+            let vrfs = tunnels.iter().filter_map(|it| it.vrf.as_ref()).chain([vrf]);
+            vrfs.chain([name])
+                .try_for_each(|it| Text(it.as_str().into()).name("interfaces").map(drop))?;
+            if !names.insert(name) {
+                return Err(Malformed::new(
+                    "interfaces",
+                    format!("has {name:?} twice; list it once"),
+                ));
+            }
+        }
+        Ok(all.into_iter().map(|it| it.0).collect())
     }
 
     fn route_key(&mut self, network: &impl Names) -> Result<(VrfId, Prefix), Malformed> {

@@ -141,6 +141,7 @@ object!(Op, |network, op, map| {
         Op::SetPort { .. } => ("set_port", None),
         Op::SetLocal(local) => ("set_local", Some(&local.id)),
         Op::DeleteLocal { id } => ("delete_local", Some(id)),
+        Op::SetInterfaces(_) => ("set_interfaces", None),
         Op::Clear => ("clear", None),
         Op::SetUnmodelled(rule) => ("set_unmodelled", Some(&rule.id)),
         Op::DeleteUnmodelled { id } => ("delete_unmodelled", Some(id)),
@@ -154,6 +155,7 @@ object!(Op, |network, op, map| {
             route_key(&mut map, network, (local.vrf, local.dst))?;
             optional(&mut map, "link", local.is_link.then_some(true))?;
         }
+        Op::SetInterfaces(all) => map.serialize_entry("interfaces", all)?,
         Op::SetGroup { ports, .. } => map.serialize_entry("ports", ports)?,
         Op::SetFilter(filter) => {
             optional(&mut map, "stage", Some(filter.stage).filter(|&it| it != Stage::In))?;

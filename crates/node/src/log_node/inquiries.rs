@@ -86,6 +86,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
                 .await?
         }
         Inquiry::Waivers(order) => super::waivers::serve(serving, order).await?,
+        Inquiry::Interfaces { after } => super::interfaces::serve(serving, after).await?,
         Inquiry::Trust(order) => trust(serving, order).await?,
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,
         Inquiry::Alerts(settings) => super::alerts::serve(serving, settings).await?,
@@ -109,8 +110,10 @@ async fn trust(
     order: hopcheck_cluster::message::TrustOrder,
 ) -> Result<Vec<String>, Stop> {
     let (office, named) = (serving.office, order.switches.clone());
+    let is_agentless = order.term == hopcheck_cluster::message::TrustTerm::Agentless;
     office.call(move |leader| leader.set_trust(order)).await??;
-    let trusted = office.call(|leader| leader.status().trusted).await?;
+    let status = office.call(|leader| leader.status()).await?;
+    let trusted = if is_agentless { status.agentless } else { status.trusted };
     serving.flush().await?;
     Ok(trusted.iter().filter(|it| named.contains(&it.switch)).map(line).collect())
 }

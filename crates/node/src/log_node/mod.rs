@@ -8,6 +8,7 @@ mod faults;
 mod history;
 mod hub;
 mod inquiries;
+mod interfaces;
 mod lineage;
 mod links;
 mod load;

@@ -38,6 +38,8 @@ pub struct Desk {
     /// Likewise the diffs, and the plans.
     pub long_turns: std::sync::Arc<tokio::sync::Semaphore>,
     pub plans: tokio::sync::Semaphore,
+    /// Read when an agent first asks.
+    pub interfaces: std::sync::Arc<tokio::sync::Mutex<Option<hopcheck_cluster::InterfaceIndex>>>,
     pub tracking: super::faults::Tracking,
     /// Why the last post of alerts failed.
     pub alert_failure: tokio::sync::watch::Sender<Option<String>>,
@@ -49,6 +51,7 @@ impl Default for Desk {
             turns: tokio::sync::Semaphore::new(2).into(),
             long_turns: tokio::sync::Semaphore::new(2).into(),
             plans: tokio::sync::Semaphore::new(4),
+            interfaces: Default::default(),
             tracking: Default::default(),
             alert_failure: Default::default(),
         }

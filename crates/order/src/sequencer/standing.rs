@@ -52,8 +52,12 @@ impl<T> Sequencer<T> {
         self.sources.is_vouched_for(switch)
     }
 
+    pub fn is_retired(&self, switch: SwitchId) -> bool {
+        self.sources.roster.trust(switch).is_some_and(|it| it.until_us.is_none())
+    }
+
     /// Whether the service would know if this switch had changes on their way.
-    pub(crate) fn reports_progress(&self, switch: SwitchId) -> bool {
+    pub fn reports_progress(&self, switch: SwitchId) -> bool {
         self.sources.roster.reports_progress(switch) && !self.is_vouched_for(switch)
     }
 

@@ -25,7 +25,7 @@ impl Leader {
                 Some(self.now_us + seconds * 1_000_000)
             }
             TrustTerm::Seconds(_) => return Err("vouch for between a second and a year".into()),
-            TrustTerm::Retired | TrustTerm::Withdrawn => None,
+            TrustTerm::Retired | TrustTerm::Withdrawn | TrustTerm::Agentless => None,
         };
         let is_given = term != TrustTerm::Withdrawn;
         if is_given && (reason.trim().is_empty() || reason.len() > MOST_REASON_BYTES) {
@@ -34,12 +34,18 @@ impl Leader {
         let trust =
             is_given.then_some(Trust { reason, by: sender, since_us: self.now_us, until_us });
         for switch in switches {
+            if matches!(term, TrustTerm::Agentless | TrustTerm::Withdrawn) {
+                self.gating.blind.agents.set_exemption(switch, trust.clone());
+            }
             if term == TrustTerm::Retired {
                 self.gating.blind.handle_retired(switch);
             }
-            self.sequencer.set_trust(switch, trust.clone(), self.now_us);
+            if term != TrustTerm::Agentless {
+                self.sequencer.set_trust(switch, trust.clone(), self.now_us);
+            }
         }
         self.log_roster();
+        self.log_agents();
         Ok(())
     }
 }

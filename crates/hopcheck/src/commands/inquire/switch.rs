@@ -1,7 +1,7 @@
 //! `hopcheck switch`.
 
 use crate::commands::remote::Server;
-use crate::output::{Plain, Printer};
+use crate::output::{Agentless, Plain, Printer};
 use hopcheck_api::TrustRequest;
 use hopcheck_api::trust_request::Term;
 use hopcheck_order::TrustedSwitch;
@@ -29,7 +29,15 @@ pub enum Command {
         #[arg(long = "for", value_name = "DURATION", value_parser = humantime::parse_duration)]
         length: Duration,
     },
-    /// Stop vouching for them
+    /// They need no agent, although other switches have one
+    Agentless {
+        #[command(flatten)]
+        which: Which,
+        /// Why, for whoever reads `status`
+        #[arg(long)]
+        reason: String,
+    },
+    /// Stop vouching for them, and take back `agentless`
     Unvouch(Which),
 }
 
@@ -43,11 +51,13 @@ pub struct Which {
 
 impl Command {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
+        let is_agentless = matches!(self, Self::Agentless { .. });
         let (Which { server, switches }, reason, term) = match self {
             Self::Retire { which, reason } => (which, reason, Term::Retire(true)),
             Self::Vouch { which, reason, length } => {
                 (which, reason, Term::Seconds(length.as_secs()))
             }
+            Self::Agentless { which, reason } => (which, reason, Term::Agentless(true)),
             Self::Unvouch(which) => (which, String::new(), Term::Withdraw(true)),
         };
         let request = TrustRequest { switches, reason, term: Some(term) };
@@ -55,7 +65,10 @@ impl Command {
             server.connect()?.lines(async |mut stub| stub.trust(request.clone()).await).await?
         {
             let trusted: TrustedSwitch = serde_json::from_str(&line)?;
-            printer.either(&trusted, Plain(&trusted))?;
+            match is_agentless {
+                true => printer.either(&trusted, Agentless(&trusted))?,
+                false => printer.either(&trusted, Plain(&trusted))?,
+            }
         }
         Ok(())
     }

@@ -84,6 +84,10 @@ impl Overview<'_> {
             write!(f, "\nTrusted on an administrator's word: {}.", self.0.trusted.len())?;
         }
         list(f, self.0.trusted.iter().map(Plain))?;
+        if !self.0.agentless.is_empty() {
+            write!(f, "\nSwitches that need no agent: {}.", self.0.agentless.len())?;
+        }
+        list(f, self.0.agentless.iter().map(crate::output::Agentless))?;
         // Those that somebody has to mend come first.
         let mut blind =
             Vec::from_iter(self.0.blind_spots.iter().filter(|it| it.cause != BlindCause::Stale));

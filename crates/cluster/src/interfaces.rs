@@ -1,0 +1,93 @@
+//! Every switch's interfaces, kept up with a ledger so that agents can ask often for what is new.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_ledger::{Base, Error, Ledger};
+use hopcheck_model::{Edit, Interface, InterfacesHeading, Op, Position, Scope};
+use hopcheck_model::{SwitchId, SwitchInterfaces};
+
+/// Past this many steps it is quicker to read the tables.
+const MOST_STEPS: u64 = 1 << 20;
+
+pub struct InterfaceIndex {
+    /// Begins each cursor. Positions are used again after a restore, so no other index's are trusted.
+    id: u64,
+    base: Base,
+    position: Position,
+    /// Each with the position at which it last changed, or the index was read.
+    switches: BTreeMap<SwitchId, (Position, Arc<[Interface]>)>,
+}
+
+impl InterfaceIndex {
+    /// Brings an index up to date, or reads one afresh and gives it `id`. It blocks on files.
+    pub fn of(ledger: &Ledger, old: Option<Self>, id: u64) -> Result<Self, Error> {
+        let head = ledger.head();
+        if head.is_loading() {
+            return Err(Error::Loading);
+        }
+        let is_recent = |it: &Self| {
+            it.base == head.base
+                && it.position >= ledger.oldest()
+                && head.position.0.saturating_sub(it.position.0) <= MOST_STEPS
+        };
+        if let Some(old) = old.filter(is_recent) {
+            return old.advanced(ledger, head.position);
+        }
+        let (position, mut switches) = (head.position, BTreeMap::new());
+        for rules in ledger.tables(&Scope::default(), position)? {
+            rules?.for_each(|switch, op| {
+                if let Op::SetInterfaces(all) = op {
+                    switches.insert(switch, (position, all.clone()));
+                }
+            });
+        }
+        Ok(Self { id, base: head.base, position, switches })
+    }
+
+    fn advanced(mut self, ledger: &Ledger, through: Position) -> Result<Self, Error> {
+        const PAGE: u64 = 4096;
+        while self.position < through {
+            let last = through.min(Position(self.position.0 + PAGE));
+            let (steps, reached) = ledger.sift_steps(self.position, last, |_, _| false)?;
+            if reached == self.position {
+                return Err(Error::Interrupted);
+            }
+            for placed in steps {
+                for edit in &placed.step.edits {
+                    if let Edit::AddSwitch { id, .. } | Edit::RemoveSwitch(id) = edit {
+                        self.switches.entry(*id).or_default().0 = placed.position;
+                    }
+                }
+                for (switch, op) in placed.step.ops() {
+                    // Each resync lists them again.
+                    if let Op::SetInterfaces(all) = op
+                        && self.switches.get(&switch).is_none_or(|known| known.1 != *all)
+                    {
+                        self.switches.insert(switch, (placed.position, all.clone()));
+                    }
+                }
+            }
+            self.position = reached;
+        }
+        Ok(self)
+    }
+
+    /// What has changed since the answer that gave this cursor.
+    pub fn since(
+        &self,
+        ledger: &Ledger,
+        cursor: &str,
+    ) -> Result<(InterfacesHeading, Vec<SwitchInterfaces>), Error> {
+        let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
+        let prefix = format!("{:x}.", self.id);
+        let after = cursor.strip_prefix(&prefix).and_then(|it| it.parse().ok()).map(Position);
+        let changed = self.switches.iter().filter(|(_, (at, _))| Some(*at) > after);
+        let switches = changed.map(|(&id, (_, all))| SwitchInterfaces {
+            switch: network.switch_name(id).clone(),
+            interfaces: if network.has_switch(id) { all.clone() } else { Arc::default() },
+        });
+        let next = format!("{prefix}{}", self.position);
+        Ok((InterfacesHeading { next, whole: after.is_none() }, switches.collect()))
+    }
+}

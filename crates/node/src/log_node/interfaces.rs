@@ -1,0 +1,18 @@
+//! Tells agents of the switches' interfaces.
+
+use hopcheck_cluster::InterfaceIndex;
+
+use super::inquiries::line;
+use super::requests::{Serving, Stop};
+
+pub async fn serve(serving: &Serving<'_>, after: String) -> Result<Vec<String>, Stop> {
+    let now_us = serving.office.call(|leader| leader.now_us()).await?;
+    let mut kept = serving.office.desk.interfaces.clone().lock_owned().await;
+    let read = move |ledger: &_| {
+        let index = InterfaceIndex::of(ledger, kept.take(), now_us)?;
+        let (heading, switches) = kept.insert(index).since(ledger, &after)?;
+        drop(kept);
+        Ok([line(&heading)].into_iter().chain(switches.iter().map(line)).collect())
+    };
+    serving.read(read).await
+}
