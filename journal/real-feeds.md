@@ -23,8 +23,7 @@ switch is `unknown` too if it touches those headers.
 The obvious lowering, "out of that port", gives a false loop on every /30 and /29: the unused addresses bounce between
 the two ends, where in truth ARP fails. Plain `deliver` is wrong the other way, since the neighbour's own address lies in
 the subnet and real packets to it cross the link. So a /31 goes out of the port, and anything wider is `deliver` plus
-host routes for the neighbour's known addresses. The agent doesn't know those, and is that much less exact than the
-importer.
+host routes for the neighbour's known addresses. The agent [gets those from the cluster](agent-and-import.md).
 
 ## VRFs across a link
 

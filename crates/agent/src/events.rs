@@ -9,6 +9,10 @@ use crate::router::Route;
 const NEW_LINK: u16 = 16;
 const NEW_RULE: u16 = 32;
 const DELETE_RULE: u16 = 33;
+const NEW_QDISC: u16 = 36;
+const DELETE_QDISC: u16 = 37;
+const NEW_TC_FILTER: u16 = 44;
+const DELETE_TC_FILTER: u16 = 45;
 const NEW_NETCONF: u16 = 80;
 const UP_WITH_CARRIER: u32 = 1 | 1 << 16;
 
@@ -43,7 +47,7 @@ pub struct Events {
     pub routes: Vec<RouteEvent>,
     /// Interfaces, by index, and whether they are up.
     pub links: Vec<(u32, bool)>,
-    /// The `ip rule`s and forwarding switches that were set or deleted, each by bytes that name it.
+    /// The `ip rule`s, forwarding switches, qdiscs and `tc` filters that were set or deleted, each by bytes that name it.
     pub settings: Vec<Vec<u8>>,
     /// Something other than routes has changed, which only a new reading can tell in full.
     pub reconfigures: bool,
@@ -70,6 +74,10 @@ impl Events {
                 NEW_RULE | DELETE_RULE => events.settings.push(payload.to_vec()),
                 // The family, the interface, and the name of the one setting that follows.
                 NEW_NETCONF if payload.len() == 20 => events.settings.push(payload[..16].to_vec()),
+                // The family, the interface, the handle and the parent.
+                NEW_QDISC | DELETE_QDISC | NEW_TC_FILTER | DELETE_TC_FILTER => {
+                    events.settings.extend(payload.get(..16).map(<[u8]>::to_vec))
+                }
                 _ => {}
             }
             events.reconfigures = true;

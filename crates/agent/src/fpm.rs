@@ -2,34 +2,79 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufReader, Read};
-use std::net::{IpAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 
+use anyhow::{Context, ensure};
 use netlink_packet_core::{NlasIterator, parse_ip, parse_u32};
+use nix::unistd::{User, geteuid};
 
 use crate::inputs::{Input, Inputs};
 use crate::router::Hop;
+use crate::socket_owner;
 
 const VERSION: u8 = 1;
 const NETLINK: u8 = 1;
 const HEADER_BYTES: usize = 4;
 
-/// Serves one zebra at a time, for ever.
-pub fn serve(listener: &TcpListener, inputs: &Inputs) {
-    for stream in listener.incoming().flatten() {
-        inputs.send(Input::ZebraConnected);
-        let mut stream = BufReader::new(stream);
-        let error = loop {
-            // Zebra must never wait. It sends everything again when it has reconnected.
-            match read_frame(&mut stream).map(|frame| inputs.offer(Input::Zebra(frame))) {
-                Ok(true) => {}
-                Ok(false) => break io::Error::other("the agent is too far behind"),
-                Err(error) => break error,
-            }
-        };
-        drop(stream);
-        tracing::warn!(%error, "zebra's stream has ended, so the routes are no longer known");
-        inputs.send(Input::ZebraGone);
+pub struct Settings {
+    /// Zebra connects here.
+    pub address: SocketAddr,
+    /// The name or number of the user that zebra runs as. With `None`, it is `frr`.
+    pub user: Option<String>,
+}
+
+pub struct Server {
+    listener: TcpListener,
+    /// FPM has no authentication, so the kernel is asked who has connected.
+    users: Vec<u32>,
+}
+
+impl Server {
+    pub fn bind(Settings { address, user }: &Settings) -> anyhow::Result<Server> {
+        ensure!(address.ip().is_loopback(), "FPM has no authentication, so listen on loopback");
+        let name = user.as_deref().unwrap_or("frr");
+        let zebra = name.parse().ok().or_else(|| Some(User::from_name(name).ok()??.uid.as_raw()));
+        ensure!(
+            zebra.is_some() || user.is_none(),
+            "there is no user {name:?}; give zebra's, or its number"
+        );
+        let users = [0, geteuid().as_raw()].into_iter().chain(zebra).collect();
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("can't listen on {address}"))?;
+        Ok(Server { listener, users })
     }
+
+    /// Serves one zebra at a time, for ever.
+    pub fn serve(&self, inputs: &Inputs) {
+        let mut last_refused = None;
+        for stream in self.listener.incoming().flatten() {
+            let user = socket_owner::of_far_end(&stream);
+            if user.is_some_and(|it| self.users.contains(&it)) {
+                relay(stream, inputs);
+            } else if last_refused.replace(user) != Some(user) {
+                tracing::warn!(
+                    user,
+                    "refused routes from a user who isn't zebra's; see --fpm-user"
+                );
+            }
+        }
+    }
+}
+
+fn relay(stream: TcpStream, inputs: &Inputs) {
+    inputs.send(Input::ZebraConnected);
+    let mut stream = BufReader::new(stream);
+    let error = loop {
+        // Zebra must never wait. It sends everything again when it has reconnected.
+        match read_frame(&mut stream).map(|frame| inputs.offer(Input::Zebra(frame))) {
+            Ok(true) => {}
+            Ok(false) => break io::Error::other("the agent is too far behind"),
+            Err(error) => break error,
+        }
+    };
+    drop(stream);
+    tracing::warn!(%error, "zebra's stream has ended, so the routes are no longer known");
+    inputs.send(Input::ZebraGone);
 }
 
 fn read_frame(stream: &mut impl Read) -> io::Result<Vec<u8>> {

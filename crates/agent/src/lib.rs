@@ -4,28 +4,32 @@
 //! The `observer` turns what they read into operations, and the `reporter` numbers and sends those.
 
 mod clock;
+mod dumps;
 mod events;
 mod fpm;
 mod inputs;
+mod neighbours;
 mod netlink;
 mod observer;
 mod reporter;
 mod router;
+mod socket_owner;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use hopcheck_client::{Client, Event, Mark, SessionOptions};
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Name, Network, Outcome, Port, Seq, Verdict};
-use tokio::sync::mpsc;
+use hopcheck_model::{Name, Network, Op, Outcome, Port, Seq, Verdict};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::clock::{Clock, MEASURE_EVERY};
+pub use self::fpm::Settings as Fpm;
 use self::inputs::{Input, Inputs};
+use self::neighbours::{Answer, Neighbours, News};
 use self::observer::{Observation, Observer};
 use self::reporter::Reporter;
 
@@ -37,8 +41,10 @@ const MOST_OBSERVATIONS: usize = 4096;
 
 pub struct Settings {
     pub switch: Name,
-    /// Take routes from zebra, which connects here, instead of from the kernel.
-    pub fpm: Option<SocketAddr>,
+    /// Take routes from zebra instead of from the kernel.
+    pub fpm: Option<Fpm>,
+    /// The management ports. With `None`, they are as `import` found them, or would.
+    pub management: Option<Vec<Name>>,
     pub compare_every: Duration,
     /// How long a change that a controller recorded may take to show up on the switch.
     pub install_within: Duration,
@@ -58,13 +64,21 @@ pub async fn run(
     stop: impl Future<Output = ()>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<()> {
-    let (mut stop, (inputs, queue)) = (std::pin::pin!(stop), Inputs::listen(settings.fpm)?);
-    let observer = Observer::new(settings.fpm.is_some());
-    std::thread::spawn(move || observer.run(&queue));
-    while let Ended::Outdated = report(client, &settings, &inputs, stop.as_mut(), &mut tell).await?
-    {
+    let (inputs, queue, polled) = Inputs::listen(settings.fpm.as_ref())?;
+    let observer = Observer::new(settings.fpm.is_some(), polled)?;
+    settings.management.iter().flatten().try_for_each(|port| observer.must_have(port))?;
+    let (mut stop, (end, observed)) = (std::pin::pin!(stop), oneshot::channel());
+    std::thread::spawn(move || end.send(observer.run(&queue)));
+    let reporting = async {
+        while let Ended::Outdated =
+            report(client, &settings, &inputs, stop.as_mut(), &mut tell).await?
+        {}
+        Ok(())
+    };
+    tokio::select! {
+        done = reporting => done,
+        failed = observed => failed.context("the observer has stopped")?,
     }
-    Ok(())
 }
 
 async fn report(
@@ -74,14 +88,19 @@ async fn report(
     mut stop: std::pin::Pin<&mut impl Future<Output = ()>>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<Ended> {
-    let (network, last_seq, mut clock) = tokio::select! {
+    let (network, last_seq, interfaces, mut clock) = tokio::select! {
         met = meet(client, &settings.switch) => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
     let began = std::time::Instant::now();
     let (observe, mut observations) = mpsc::channel(MOST_OBSERVATIONS);
-    inputs.send(Input::Begin(network.clone(), switch, observe));
+    let (cursor, doubt) = (interfaces.0.next.clone(), Notify::new());
+    let mut following =
+        std::pin::pin!(neighbours::follow(client, &network, cursor, &doubt, inputs));
+    let neighbours =
+        Neighbours::new(network.clone(), switch, settings.management.clone(), interfaces);
+    inputs.send(Input::Begin(neighbours, observe));
     let (hear, mut events) = mpsc::unbounded_channel();
     let options = SessionOptions {
         acks: true,
@@ -114,8 +133,12 @@ async fn report(
             () = &mut stop => break,
             error = client.rejected() => return Err(error.into()),
             ended = &mut driver => return Ok(ended?.map(|()| Ended::Stopped)?),
-            observation = observations.recv() => {
-                let Observation { at, ops } = observation.context("the observer has stopped")??;
+            () = &mut following => {}
+            Some(Observation { at, ops }) = observations.recv() => {
+                // A next hop may be at an address that is newer than what is known here.
+                if ops.iter().any(|op| matches!(op, Op::SetUnmodelled(_))) {
+                    doubt.notify_one();
+                }
                 reporter.handle_observed(clock.time_us(at), ops);
             }
             measured = &mut measurement => {
@@ -151,6 +174,7 @@ async fn report(
                     tracing::info!("the network has been edited; starting afresh");
                     return Ok(Ended::Outdated);
                 }
+                inputs.offer(Input::Neighbours(News::Network(latest.into())));
                 reporter.handle_recorded_changes(last_seq, changes, std::time::Instant::now());
                 if needs_resync {
                     reporter.handle_resync_needed();
@@ -182,20 +206,35 @@ async fn report(
 
 /// Whether the switch's tables would be lowered alike in both networks.
 fn same_surroundings(a: &Network, b: &Network, switch: &str) -> bool {
-    let ports = |network: &Network| {
-        let ports = network.switch_id(switch).map(|id| &network.switch(id).ports);
-        let linked = ports.into_iter().flatten().filter(|(_, port)| **port != Port::Edge);
-        linked.map(|(name, _)| name.clone()).collect::<Vec<_>>()
+    let place = |network: &Network| {
+        let own = network.switch(network.switch_id(switch)?);
+        let far = |port: &Port| match port {
+            Port::Link { peer, peer_port } => {
+                Some((network.switch_name(*peer).clone(), peer_port.clone()))
+            }
+            Port::Edge => None,
+        };
+        let links = own.ports.iter().filter_map(|(name, port)| Some((name.clone(), far(port)?)));
+        Some((own.transit, Vec::from_iter(links)))
     };
-    b.switch_id(switch).is_some() && a.vrfs().eq(b.vrfs()) && ports(a) == ports(b)
+    a.vrfs().eq(b.vrfs()) && place(a) == place(b)
 }
 
-/// The network, the switch's last `seq`, and the cluster's clock.
-async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Seq, Clock)> {
+/// The network, the switch's last `seq`, all switches' interfaces, and the cluster's clock.
+async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Seq, Answer, Clock)> {
     client.working().await?;
     let last_seq = client.changes(switch, None).await?.0;
     let network = json::parse_network(client.network().await?.as_bytes())?;
-    Ok((Arc::new(network), last_seq, Clock::measure(client).await?))
+    let interfaces = loop {
+        match client.interfaces("").await {
+            Ok(interfaces) => break interfaces,
+            Err(error) => {
+                tracing::warn!(%error, "can't read the switches' interfaces; trying again")
+            }
+        }
+        tokio::time::sleep(5 * RETRY).await;
+    };
+    Ok((Arc::new(network), last_seq, interfaces, Clock::measure(client).await?))
 }
 
 async fn measure_later(client: &Client) -> Option<Clock> {

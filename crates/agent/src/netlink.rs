@@ -10,7 +10,7 @@ use netlink_packet_core::{
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteFlags, RouteMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
-use netlink_sys::protocols::NETLINK_ROUTE;
+use netlink_sys::protocols::{NETLINK_ROUTE, NETLINK_XFRM};
 
 pub const NEW_ROUTE: u16 = 24;
 pub const DELETE_ROUTE: u16 = 25;
@@ -20,6 +20,8 @@ const DONE: u16 = 3;
 const ERROR: u16 = 2;
 /// nftables's `NFT_MSG_NEWGEN`.
 const NEW_GENERATION: u16 = 10 << 8 | 15;
+/// IPsec's messages that a policy was added, deleted, updated, has expired or was flushed, and of the default.
+const POLICY_CHANGES: [u16; 7] = [0x13, 0x14, 0x19, 0x1b, 0x1d, 0x27, 0x28];
 const MOST_DUMPS: usize = 3;
 
 /// The messages in a datagram, or in one of zebra's frames.
@@ -34,6 +36,10 @@ pub fn split(mut bytes: &[u8]) -> impl Iterator<Item = NetlinkBuffer<&[u8]>> {
 
 pub fn ends_a_transaction(datagram: &[u8]) -> bool {
     split(datagram).any(|message| message.message_type() == NEW_GENERATION)
+}
+
+pub fn changes_a_policy(datagram: &[u8]) -> bool {
+    split(datagram).any(|message| POLICY_CHANGES.contains(&message.message_type()))
 }
 
 /// A route, with its destination. `None` for other families, and for the kernel's cache.
@@ -104,6 +110,12 @@ fn read_dump(mut receive: impl FnMut() -> io::Result<Vec<u8>>) -> anyhow::Result
             }
         }
     }
+}
+
+/// A kernel that is built without IPsec has no such sockets.
+pub fn has_ipsec() -> bool {
+    const NO_SUCH_PROTOCOL: i32 = nix::errno::Errno::EPROTONOSUPPORT as i32;
+    Socket::new(NETLINK_XFRM).err().is_none_or(|it| it.raw_os_error() != Some(NO_SUCH_PROTOCOL))
 }
 
 pub fn subscribe(protocol: isize, groups: &[u32]) -> io::Result<Socket> {

@@ -3,20 +3,20 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::process::Command;
 
-use anyhow::{Context, ensure};
-use hopcheck_feeds::linux::{self, IpLink, IpNextHop, IpRoute, Links};
-use hopcheck_feeds::{Device, Directory, Peer, Surroundings};
-use hopcheck_model::{Family, Name, Network, Op, Port, Prefix, SwitchId, Tables};
+use hopcheck_feeds::linux::{Configuration, IpNextHop, IpRoute};
+use hopcheck_feeds::{Device, Surroundings};
+use hopcheck_model::{Family, Name, Op, Prefix, Tables};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType, RouteVia};
 
+use crate::dumps::Dumps;
 use crate::events::RouteEvent;
 use crate::netlink::{self, ip};
 
 const DEAD: u32 = 1;
 const ON_LINK: u32 = 4;
 const LINK_DOWN: u32 = 16;
+const OFFLOAD_FAILED: u32 = 1 << 29;
 const KERNEL: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -37,6 +37,9 @@ pub struct Route {
     pub tos: u8,
     /// IPv6's choice among routes of one metric, in the word that `ip` has for it.
     pub preference: Option<String>,
+    pub source: Option<IpAddr>,
+    /// By the hardware.
+    pub is_refused: bool,
     pub hops: Vec<Hop>,
     pub next_hop_id: Option<u32>,
 }
@@ -52,6 +55,8 @@ impl Route {
             from: None,
             tos: header.tos,
             preference: None,
+            source: None,
+            is_refused: header.flags.bits() & OFFLOAD_FAILED != 0,
             hops: vec![hop(0, header.flags.bits(), &message.attributes)],
             next_hop_id: None,
         };
@@ -68,6 +73,7 @@ impl Route {
                 RouteAttribute::Preference(it) => {
                     route.preference = Some(format!("{it:?}").to_lowercase())
                 }
+                RouteAttribute::PrefSource(address) => route.source = ip(address),
                 RouteAttribute::NhId(id) => route.next_hop_id = Some(*id),
                 RouteAttribute::MultiPath(hops) => {
                     route.hops = hops
@@ -81,20 +87,27 @@ impl Route {
         route
     }
 
-    fn describe(&self, dst: Prefix, names: &BTreeMap<u32, Name>) -> IpRoute {
+    /// Whether it delivers to the router itself. Zebra tells of no such route.
+    pub fn is_own(&self) -> bool {
+        matches!(self.kind, RouteType::Local | RouteType::Anycast)
+    }
+
+    fn describe(&self, dst: Prefix, names: &Names) -> IpRoute {
         let next_hop = |hop: &Hop| IpNextHop {
-            dev: names.get(&hop.interface).cloned(),
+            dev: names.interfaces.get(&hop.interface).cloned(),
             gateway: hop.gateway,
             is_dead: hop.flags & DEAD != 0,
             is_on_link: hop.flags & ON_LINK != 0,
             lacks_carrier: hop.flags & LINK_DOWN != 0,
-            oddity: hop.encapsulates.then(|| "it encapsulates by a lightweight tunnel".into()),
+            oddity: (hop.encapsulates.then_some(IpNextHop::ENCAPSULATES))
+                .or(self.is_refused.then_some(IpNextHop::NOT_OFFLOADED))
+                .map(String::from),
         };
         IpRoute {
             kind: format!("{:?}", self.kind).to_lowercase(),
             from: self.from,
             tos: (self.tos != 0).then(|| self.tos.to_string()),
-            table: self.table.to_string(),
+            table: names.tables.get(&self.table).cloned().unwrap_or_else(|| self.table.to_string()),
             protocol: if self.protocol == KERNEL {
                 "kernel".into()
             } else {
@@ -102,6 +115,7 @@ impl Route {
             },
             metric: self.metric.into(),
             preference: self.preference.clone(),
+            source: self.source,
             hops: self.hops.iter().map(next_hop).collect(),
             ..IpRoute::to(dst)
         }
@@ -127,35 +141,56 @@ fn hop(interface: u32, flags: u32, attributes: &[RouteAttribute]) -> Hop {
 pub struct Router {
     /// The routes of all tables for each prefix, in the kernel's order.
     pub routes: BTreeMap<Prefix, Vec<Route>>,
+    /// The kernel's [own](Route::is_own), if the others come from zebra.
+    own_routes: Vec<(Prefix, Route)>,
     /// Zebra doesn't tell of the routes that close the kernel's VRFs.
     has_kernel_routes: bool,
     /// The interfaces, by index, that count as down whatever was read of them.
     pub held_down: BTreeSet<u32>,
-    links: Links,
-    names: BTreeMap<u32, Name>,
+    names: Names,
     /// Everything but its routes.
-    device: Device,
+    configuration: Configuration,
     /// Whether, when all was last lowered, one route could alter the filters or another prefix's route.
     is_interdependent: Cell<bool>,
 }
 
+#[derive(Default)]
+struct Names {
+    interfaces: BTreeMap<u32, Name>,
+    /// The routing tables that `ip rule` calls by a name of the administrator's.
+    tables: BTreeMap<u32, String>,
+}
+
 impl Router {
     /// Also says whether the kernel's routes stood still while they were read.
-    pub fn read(with_routes: bool) -> anyhow::Result<(Router, bool)> {
-        let mut router = Router { has_kernel_routes: with_routes, ..Router::default() };
-        router.read_configuration()?;
-        let (routes, is_whole) =
-            if with_routes { netlink::dump_routes()? } else { (Vec::new(), true) };
-        for (dst, route) in routes {
-            router.routes.entry(dst).or_default().push(Route::new(&route));
+    pub fn read(with_routes: bool, polled: &Dumps) -> anyhow::Result<(Router, bool)> {
+        let mut dumps = Dumps::of_announced()?;
+        let tables = dumps.table_names()?;
+        dumps.extend(polled);
+        let configuration = Configuration::read(dumps.texts, &dumps.unread)?;
+        let names = Names { interfaces: configuration.names().collect(), tables };
+        let mut router =
+            Router { has_kernel_routes: with_routes, names, configuration, ..Router::default() };
+        let (routes, is_whole) = netlink::dump_routes()?;
+        for (dst, route) in routes.iter().map(|(dst, it)| (*dst, Route::new(it))) {
+            if with_routes {
+                router.routes.entry(dst).or_default().push(route);
+            } else if route.is_own() {
+                router.own_routes.push((dst, route));
+            }
         }
         Ok((router, is_whole))
     }
 
+    /// The router with nothing but its interfaces.
+    pub fn interfaces(&self) -> &Device {
+        self.configuration.interfaces()
+    }
+
     pub fn port(&self, index: u32) -> Option<&Name> {
-        self.names
-            .get(&index)
-            .filter(|&name| self.device.interfaces.get(name).is_some_and(|it| it.is_port()))
+        let is_port =
+            |name: &&Name| self.interfaces().interfaces.get(*name).is_some_and(|it| it.is_port());
+        self.names.interfaces.get(&index).filter(is_port)
     }
 
     /// Says whether that changes anything.
@@ -232,92 +267,46 @@ impl Router {
         is_clear
     }
 
-    pub fn local_prefixes(&self, network: &Network, switch: SwitchId) -> Vec<Op> {
-        self.device.local_prefixes(network, switch)
-    }
-
-    /// Reads interfaces, rules and filters. They change rarely, so `ip` and `nft` do the decoding.
-    fn read_configuration(&mut self) -> anyhow::Result<()> {
-        let links: Vec<IpLink> = serde_json::from_str(&output("ip", &["-j", "-d", "addr"])?)?;
-        self.names = links.iter().map(|link| (link.ifindex, link.ifname.clone())).collect();
-        self.links = Links(links.into_iter().map(|link| (link.ifname.clone(), link)).collect());
-        let mut device = Device::default();
-        self.links.describe(&mut device);
-        linux::add_rules(
-            &mut device,
-            &self.links,
-            &output("ip", &["-j", "-4", "rule"])?,
-            Family::V4,
-        )?;
-        linux::add_rules(
-            &mut device,
-            &self.links,
-            &output("ip", &["-j", "-6", "rule"])?,
-            Family::V6,
-        )?;
-        linux::add_netconf(&mut device, &output("ip", &["-j", "netconf"])?)?;
-        linux::add_ruleset(&mut device, &output("nft", &["-j", "list", "ruleset"])?)?;
-        self.device = device;
-        Ok(())
-    }
-
     /// Whether [`Self::route_tables`] shows all that comes of these events.
     pub fn can_lower_apart(&self, events: &[RouteEvent]) -> bool {
         let is_plain =
-            |it: &RouteEvent| it.route.describe(it.dst, &self.names).is_plain(&self.links);
+            |it: &RouteEvent| self.configuration.is_plain(&it.route.describe(it.dst, &self.names));
         !self.is_interdependent.get() && events.iter().all(is_plain)
     }
 
-    pub fn tables(&self, network: &Network, switch: SwitchId) -> Tables {
-        let lowered = self.lower(self.routes.keys(), network, switch, Device::tables);
+    /// The tables, and the prefixes that the router can tell to be local.
+    pub fn tables(&self, around: &Surroundings) -> anyhow::Result<(Tables, Vec<Op>)> {
+        let device =
+            self.placed(self.configuration.device(self.described(self.routes.keys()))?, around);
+        let lowered = device.tables(around);
         self.is_interdependent.set(lowered.is_interdependent);
-        lowered.tables
+        Ok((lowered.tables, device.local_prefixes(&around.network, around.switch)))
     }
 
     /// The model's routes, if the router had none but those for these prefixes.
-    pub fn route_tables(
-        &self,
-        prefixes: &BTreeSet<Prefix>,
-        network: &Network,
-        switch: SwitchId,
-    ) -> Tables {
-        self.lower(prefixes, network, switch, Device::route_tables)
+    pub fn route_tables(&self, prefixes: &BTreeSet<Prefix>, around: &Surroundings) -> Tables {
+        let mut device = self.configuration.routing(self.described(prefixes));
+        device.vrfs_fall_through.extend(Family::ALL);
+        self.placed(device, around).route_tables(around)
     }
 
-    fn lower<'a, T>(
-        &self,
+    fn described<'a>(
+        &'a self,
         prefixes: impl IntoIterator<Item = &'a Prefix>,
-        network: &Network,
-        switch: SwitchId,
-        lower: fn(&Device, &Surroundings) -> T,
-    ) -> T {
-        let mut device = self.device.clone();
+    ) -> impl Iterator<Item = IpRoute> {
+        let own = self.own_routes.iter().map(|(dst, route)| (*dst, route));
+        let named = prefixes.into_iter().flat_map(move |&dst| {
+            self.routes.get(&dst).into_iter().flatten().map(move |route| (dst, route))
+        });
+        own.chain(named).map(|(dst, route)| route.describe(dst, &self.names))
+    }
+
+    fn placed(&self, mut device: Device, around: &Surroundings) -> Device {
         for name in self.held_down.iter().filter_map(|&index| self.port(index)) {
             device.interface(name).is_down = true;
         }
-        for &dst in prefixes {
-            for route in self.routes.get(&dst).into_iter().flatten() {
-                linux::add_route(&mut device, &self.links, &route.describe(dst, &self.names));
-            }
-        }
-        device.vrfs_fall_through.extend(Family::ALL.into_iter().filter(|_| self.has_kernel_routes));
-        device.add_own_addresses();
-        let linked = network.switch(switch).ports.iter().filter(|(_, port)| **port != Port::Edge);
-        let peers = linked.map(|(name, _)| (name.clone(), Peer::default())).collect();
-        lower(&device, &Surroundings { network, switch, peers, directory: &Directory::default() })
+        device.vrfs_fall_through.retain(|_| self.has_kernel_routes);
+        around.place(&mut device);
+        device
     }
-}
-
-fn output(program: &str, args: &[&str]) -> anyhow::Result<String> {
-    let output = Command::new(program)
-        .args(args)
-        .output()
-        .with_context(|| format!("can't run `{program}`; install it"))?;
-    ensure!(
-        output.status.success(),
-        "`{program} {}` failed: {}",
-        args.join(" "),
-        String::from_utf8_lossy(&output.stderr).trim()
-    );
-    Ok(String::from_utf8(output.stdout)?)
 }

@@ -1,7 +1,7 @@
 //! The dump files of one device.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -13,8 +13,11 @@ use crate::device::Device;
 
 const ESCAPE: u8 = 0x1b;
 
+#[derive(Default)]
 pub struct Dumps {
     pub paths: Vec<PathBuf>,
+    /// Those that come straight from their commands, and are in no file.
+    texts: BTreeMap<PathBuf, String>,
     /// The names of the files that have been read.
     pub used: RefCell<BTreeSet<String>>,
 }
@@ -79,13 +82,26 @@ pub fn json<T: DeserializeOwned>(text: &str) -> anyhow::Result<T> {
 }
 
 impl Dumps {
+    pub fn of_files(paths: Vec<PathBuf>) -> Dumps {
+        Dumps { paths, ..Dumps::default() }
+    }
+
+    /// Each text goes by a file's name.
+    pub fn of_texts(texts: Vec<(&str, String)>) -> Dumps {
+        let texts = BTreeMap::from_iter(texts.into_iter().map(|(name, it)| (name.into(), it)));
+        Dumps { paths: texts.keys().cloned().collect(), texts, ..Dumps::default() }
+    }
+
     pub fn read<T>(
         &self,
         path: &Path,
         take: impl FnOnce(&str) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         self.used.borrow_mut().insert(name(path).into());
-        read(path, take)
+        match self.texts.get(path) {
+            Some(text) => take(text).with_context(|| path.display().to_string()),
+            None => read(path, take),
+        }
     }
 
     /// Reads each file that has one of these names, and says whether there was any.

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use hopcheck_model::{Change, Edit, Name, Network, Seq, SwitchId, Tables};
+use hopcheck_model::{Change, Edit, Name, Network, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
 use crate::cabling::{self, End};
 use crate::device::{DEFAULT_VRF, Device};
 use crate::files::{self, Dumps};
-use crate::lower::{Directory, Lowered, Peer, Surroundings};
+use crate::lower::{Declarations, Directory, Lowered, Surroundings};
 use crate::{eos, frr, linux, ovs, sonic};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +42,12 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         links.extend(cabling::links(dir, &mut devices, &mut notes)?);
         dumps.push(devices);
     }
-    dumps.iter_mut().for_each(|devices| cabling::add_parts(devices, &links));
-    let network = build_network(&dumps, &links)?;
+    for devices in &mut dumps {
+        for (switch, port) in links.iter().flatten() {
+            devices.get_mut(switch).into_iter().for_each(|it| cabling::add_part(it, port));
+        }
+    }
+    let network = Arc::new(build_network(&dumps, &links)?);
     let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();
     let alone = dumps.iter().take(1).filter(|it| it.len() > 1).flat_map(Devices::keys);
     note_some(
@@ -51,7 +55,8 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         alone.filter(|it| !linked.contains(it)),
         &mut notes,
     );
-    let mut states = dumps.iter().map(|devices| lower(devices, &links, &network, &mut notes));
+    let states = dumps.iter_mut().map(|devices| lower(devices, &network, &mut notes));
+    let mut states = Vec::from_iter(states).into_iter();
     let mut base = states.next().context("no folder was given")?;
     let unannounced = crate::local::declare(&dumps[0], &network, &mut base);
     let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
@@ -74,7 +79,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         unannounced,
         &mut notes,
     );
-    Ok(Import { network, base, changes, notes })
+    Ok(Import { network: Arc::unwrap_or_clone(network), base, changes, notes })
 }
 
 pub type Devices = BTreeMap<Name, Device>;
@@ -109,8 +114,7 @@ fn read_devices(
         dir.display()
     );
     let read = |(name, paths): (Name, Vec<PathBuf>)| {
-        let (mut device, dumps) =
-            (Device::named(name.clone()), Dumps { paths, used: Default::default() });
+        let (mut device, dumps) = (Device::named(name.clone()), Dumps::of_files(paths));
         let read = match format {
             Format::Linux => linux::read,
             Format::Frr => frr::read,
@@ -132,7 +136,7 @@ fn read_devices(
 /// A dump that is misnamed or missing leaves a switch without those rules, and nothing else shows it.
 fn note_files(format: Format, devices: &Devices, dumps: &[Dumps], notes: &mut BTreeSet<String>) {
     let mut unused = BTreeSet::new();
-    for Dumps { paths, used } in dumps {
+    for Dumps { paths, used, .. } in dumps {
         unused.extend(
             paths.iter().map(|it| files::name(it)).filter(|it| !used.borrow().contains(*it)),
         );
@@ -144,6 +148,7 @@ fn note_files(format: Format, devices: &Devices, dumps: &[Dumps], notes: &mut BT
         (kernel, &["iptables-legacy.txt", "iptables.txt"], "they have no `iptables-legacy` rules"),
         (kernel, &["xfrm.txt"], "they have no IPsec policies"),
         (kernel, &["rule4.json", "rules.txt"], "they have the standard `ip rule`s"),
+        (kernel, &["qdisc.txt"], "`tc` does nothing there"),
         (kernel, &["netconf.json"], "they forward, and check no reverse path"),
         (format == Format::Sonic, &[sonic::CONFIG_DB], "they have none of its ACLs"),
     ] {
@@ -220,33 +225,23 @@ fn build_network(dumps: &[Devices], links: &BTreeSet<[End; 2]>) -> anyhow::Resul
 }
 
 fn lower(
-    devices: &Devices,
-    links: &BTreeSet<[End; 2]>,
-    network: &Network,
+    devices: &mut Devices,
+    network: &Arc<Network>,
     notes: &mut BTreeSet<String>,
 ) -> BTreeMap<SwitchId, Tables> {
-    let owned = BTreeMap::from_iter(
-        devices.values().map(|it| (&it.name, Arc::new(BTreeSet::from_iter(it.addresses())))),
-    );
-    let mut peers: BTreeMap<&Name, BTreeMap<Name, Peer>> = BTreeMap::new();
-    for (own, other) in links.iter().flat_map(|[a, b]| [(a, b), (b, a)]) {
-        let named = |name: &Name| devices.get(&other.0)?.interfaces.get(name);
-        let interface = named(&other.1).and_then(|it| it.part_of.as_ref().map_or(Some(it), named));
-        let addresses = interface.iter().flat_map(|it| &it.addresses).map(|it| it.ip).collect();
-        let all_addresses = owned.get(&other.0).cloned().unwrap_or_default();
-        let peer = Peer { vrf: interface.map(|it| it.vrf()), addresses, all_addresses };
-        peers.entry(&own.0).or_default().insert(own.1.clone(), peer);
-    }
-    let directory = &Directory::of(devices.values());
-    let lower = |device: &Device| {
-        let (switch, peers) = (
-            network.id_for_switch(&device.name),
-            peers.get(&device.name).cloned().unwrap_or_default(),
-        );
-        (switch, device.tables(&Surroundings { network, switch, peers, directory }))
+    let declare = |it: &Device| (it.name.clone(), it.declaration(|_| Role::Data).into());
+    let declarations: Declarations = devices.values().map(declare).collect();
+    let directory = Arc::new(Directory::new(network, declarations.clone()));
+    let lower = |device: &mut Device| {
+        let switch = network.id_for_switch(&device.name);
+        let around = Surroundings::new(network.clone(), switch, directory.clone());
+        around.place(device);
+        let mut lowered = device.tables(&around);
+        lowered.tables.interfaces = declarations[&device.name].clone();
+        (switch, lowered)
     };
     let all: BTreeMap<SwitchId, Lowered> =
-        devices.par_iter().map(|(_, device)| lower(device)).collect();
+        devices.par_iter_mut().map(|(_, device)| lower(device)).collect();
     let following =
         all.iter().filter(|it| it.1.filters_follow_routes && !it.1.tables.filters.is_empty());
     note_some(

@@ -19,4 +19,4 @@ mod sonic;
 
 pub use device::{Device, Interface};
 pub use import::{Format, Import, import};
-pub use lower::{Directory, Lowered, Peer, Surroundings};
+pub use lower::{Declarations, Directory, Lowered, Surroundings};

@@ -8,17 +8,18 @@
 mod reading;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Network, Op, Prefix, SwitchId, Tables};
+use hopcheck_model::{Op, Prefix, Tables};
 use netlink_packet_route::route::RouteType;
 use tokio::sync::mpsc::Sender;
 
+use crate::dumps::Dumps;
 use crate::events::{Events, RouteEvent};
 use crate::fpm::NextHops;
 use crate::inputs::{Input, Timed};
+use crate::neighbours::Neighbours;
 use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, NEW_NEXT_HOP, NEW_ROUTE};
 use crate::reporter::{unchecked, unknown_tables};
 use crate::router::{Route, Router};
@@ -34,7 +35,7 @@ pub struct Observation {
     pub ops: Vec<Op>,
 }
 
-pub type Observations = Sender<anyhow::Result<Observation>>;
+pub type Observations = Sender<Observation>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
@@ -54,8 +55,9 @@ enum Event {
 pub struct Observer {
     source: Source,
     router: Router,
+    polled: Dumps,
     next_hops: NextHops,
-    listener: Option<(Arc<Network>, SwitchId, Observations)>,
+    listener: Option<(Neighbours, Observations)>,
     /// As the listener has been told.
     tables: Tables,
     /// When a message came whose effect only a reading can tell.
@@ -67,37 +69,41 @@ pub struct Observer {
 }
 
 impl Observer {
-    pub fn new(has_fpm: bool) -> Observer {
+    /// Fails if the router can't be read.
+    pub fn new(has_fpm: bool, polled: Dumps) -> anyhow::Result<Observer> {
         let source = if has_fpm { Source::ZebraGone } else { Source::Kernel };
-        let (router, next_hops, tables) = Default::default();
-        Observer {
+        let (router, next_hops, tables) =
+            (Router::read(false, &polled)?.0, Default::default(), Default::default());
+        Ok(Observer {
             source,
             router,
+            polled,
             next_hops,
             listener: None,
             tables,
             unclear: None,
             is_unsure: false,
             unread: Vec::new(),
-        }
+        })
     }
 
-    pub fn run(mut self, inputs: &Receiver<Timed>) {
+    pub fn must_have(&self, port: &str) -> anyhow::Result<()> {
+        let is_there = self.router.interfaces().interfaces.contains_key(port);
+        anyhow::ensure!(is_there, "this router has no port {port:?}; use a name from `ip link`");
+        Ok(())
+    }
+
+    pub fn run(mut self, inputs: &Receiver<Timed>) -> anyhow::Result<()> {
         loop {
             let quiet = Instant::now();
-            let done = match inputs.recv_timeout(TICK) {
+            match inputs.recv_timeout(TICK) {
                 Ok(input) => self.handle(input, inputs),
-                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Err(RecvTimeoutError::Timeout) if self.is_unsure => {
                     self.handle((quiet, Input::Compare), inputs)
                 }
                 Err(RecvTimeoutError::Timeout) => self.handle_quiet(quiet),
-            };
-            if let Err(error) = done
-                && let Some((_, _, observations)) = self.listener.take()
-            {
-                drop(observations.blocking_send(Err(error)));
-            }
+            }?;
         }
     }
 
@@ -115,7 +121,7 @@ impl Observer {
     }
 
     fn handle(&mut self, (at, input): Timed, inputs: &Receiver<Timed>) -> anyhow::Result<()> {
-        let event = Event::of(input)?;
+        let event = self.event_of(input)?;
         let is_comparison = matches!(event, Event::Other(Input::Compare));
         let mut batch = vec![(at, event)];
         if !batch[0].1.reconfigures() && !is_comparison {
@@ -126,6 +132,23 @@ impl Observer {
         }
         while self.read(std::mem::take(&mut batch), inputs)? {}
         Ok(())
+    }
+
+    fn event_of(&mut self, input: Input) -> anyhow::Result<Event> {
+        Ok(match input {
+            Input::Kernel(datagram) => {
+                let mut events = Events::parse(&datagram)?;
+                if self.source != Source::Kernel {
+                    events.reconfigures |= events.routes.drain(..).any(|it| it.route.is_own());
+                }
+                Event::Kernel(events)
+            }
+            Input::Polled(dumps) => {
+                self.polled = dumps;
+                Event::Other(Input::Changed("what is polled"))
+            }
+            other => Event::Other(other),
+        })
     }
 
     /// Does what can be done with no reading.
@@ -140,9 +163,14 @@ impl Observer {
                 self.change_routes(at, routes)?;
             }
             Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
-            Event::Other(Input::Begin(network, switch, observations)) => {
-                self.listener = Some((network, switch, observations));
+            Event::Other(Input::Begin(neighbours, observations)) => {
+                self.listener = Some((neighbours, observations));
                 self.tables = Tables::default();
+            }
+            Event::Other(Input::Neighbours(news)) => {
+                if self.listener.as_mut().is_some_and(|it| it.0.handle_news(news)) {
+                    self.tell_everything(at)?;
+                }
             }
             Event::Other(Input::ZebraConnected) => {
                 (self.router.routes, self.next_hops) = Default::default();
@@ -230,19 +258,20 @@ impl Observer {
     }
 
     fn lower(&self, prefixes: &BTreeSet<Prefix>) -> Tables {
-        let Some((network, switch, _)) = &self.listener else { return Tables::default() };
-        self.router.route_tables(prefixes, network, *switch)
+        let around = self.listener.as_ref().and_then(|it| it.0.surroundings());
+        around.map(|it| self.router.route_tables(prefixes, it)).unwrap_or_default()
     }
 
     fn tell_everything(&mut self, at: Instant) -> anyhow::Result<()> {
-        let Some((network, switch, _)) = self.listener.as_ref().filter(|_| self.knows_routes())
-        else {
+        let knows_routes = self.knows_routes();
+        let Some((neighbours, _)) = self.listener.as_mut().filter(|_| knows_routes) else {
             return Ok(());
         };
-        let mut tables = self.router.tables(network, *switch);
+        let (interfaces, around) = neighbours.declare(self.router.interfaces());
+        let (mut tables, local) = self.router.tables(around)?;
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
-        tables.local = self.tables.local.clone();
-        self.router.local_prefixes(network, *switch).iter().for_each(|op| tables.apply(op));
+        (tables.local, tables.interfaces) = (self.tables.local.clone(), interfaces);
+        local.iter().filter(|op| !neighbours.has_settled(op)).for_each(|op| tables.apply(op));
         self.tell(at, self.tables.ops_to_reach(&tables));
         Ok(())
     }
@@ -256,20 +285,13 @@ impl Observer {
 
     fn tell(&mut self, at: Instant, ops: Vec<Op>) {
         ops.iter().for_each(|op| self.tables.apply(op));
-        if let Some((_, _, observations)) = &self.listener {
-            drop(observations.blocking_send(Ok(Observation { at, ops })));
+        if let Some((_, observations)) = &self.listener {
+            drop(observations.blocking_send(Observation { at, ops }));
         }
     }
 }
 
 impl Event {
-    fn of(input: Input) -> anyhow::Result<Self> {
-        Ok(match input {
-            Input::Kernel(datagram) => Self::Kernel(Events::parse(&datagram)?),
-            other => Self::Other(other),
-        })
-    }
-
     fn of_kernel(&self) -> Option<&Events> {
         if let Self::Kernel(events) = self { Some(events) } else { None }
     }
@@ -278,7 +300,7 @@ impl Event {
     fn settings(&self) -> Vec<Vec<u8>> {
         match self {
             Self::Kernel(events) => events.settings.clone(),
-            Self::Other(Input::Ruleset) => vec![b"nftables".into()],
+            Self::Other(Input::Changed(name)) => vec![name.as_bytes().into()],
             Self::Other(_) => Vec::new(),
         }
     }
@@ -286,7 +308,9 @@ impl Event {
     fn reconfigures(&self) -> bool {
         match self {
             Self::Kernel(events) => events.reconfigures,
-            Self::Other(input) => matches!(input, Input::Begin(..) | Input::Ruleset | Input::Lost),
+            Self::Other(input) => {
+                matches!(input, Input::Begin(..) | Input::Changed(_) | Input::Lost)
+            }
         }
     }
 }

@@ -23,9 +23,12 @@ impl Observer {
         inputs: &Receiver<Timed>,
     ) -> anyhow::Result<bool> {
         let began = Instant::now();
-        let (fresh, is_whole) = Router::read(self.source == Source::Kernel)?;
+        let (fresh, is_whole) = Router::read(self.source == Source::Kernel, &self.polled)?;
+        let mut is_overtaken = false;
         for (at, input) in inputs.try_iter().collect::<Vec<_>>() {
-            batch.push((at, Event::of(input)?));
+            // However early it came, this reading had the dumps that it replaces.
+            is_overtaken |= matches!(input, Input::Polled(_));
+            batch.push((at, self.event_of(input)?));
         }
         let ended = batch.last().map_or(began, |it| it.0.max(began));
         // The reading takes effect with the first event that called for it.
@@ -35,7 +38,7 @@ impl Observer {
         batch.into_iter().try_for_each(|event| self.apply(event))?;
         let at = unclear.or(later.first().map(|it| it.0)).unwrap_or(ended);
 
-        let is_overtaken = later.iter().any(|(at, event)| *at > began && event.reconfigures());
+        is_overtaken |= later.iter().any(|(at, event)| *at > began && event.reconfigures());
         let has_gap = self.hide_a_state(&later, began);
         let read = self.start_from(fresh, &later);
         if let Some(place) =

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Name, Prefix};
+use hopcheck_model::{Name, Network, Port, Prefix, Role};
 
 use super::End;
-use crate::device::{Device, Interface, InterfaceKind, is_host, is_link_local};
+use crate::device::{Address, Device, Interface, InterfaceKind, is_host, is_link_local};
 use crate::import::Devices;
+use crate::lower::Declarations;
 
 fn subnets(interface: &Interface) -> impl Iterator<Item = Prefix> {
     interface
@@ -14,6 +15,38 @@ fn subnets(interface: &Interface) -> impl Iterator<Item = Prefix> {
         .iter()
         .filter(|it| !is_link_local(it.ip) && !is_host(it.subnet))
         .map(|it| it.subnet)
+}
+
+/// The switches whose `eth0` has been given no role, and is for management by the rules below.
+///
+/// Switches that have declared nothing yet are taken to be like the others. Otherwise the first
+/// agents would deliver by their default routes, and then be seen to lose all those packets.
+pub fn managed_by_eth0(network: &Network, declarations: &Declarations) -> BTreeSet<Name> {
+    let is_open = |it: &hopcheck_model::Interface| it.name == "eth0" && it.role == Role::Port;
+    let mut open = BTreeSet::from_iter(
+        declarations.iter().filter(|it| it.1.iter().any(is_open)).map(|it| it.0.clone()),
+    );
+    let (mut devices, mut linked) = (Devices::new(), BTreeSet::new());
+    for (name, all) in declarations.iter().filter(|_| !open.is_empty()) {
+        let device = devices.entry(name.clone()).or_insert(Device::named(name.clone()));
+        for declared in all.iter().filter(|it| is_open(it) || it.role == Role::Management) {
+            let interface = device.interface(&declared.name);
+            let address =
+                |it: &hopcheck_model::InterfaceAddress| Address { ip: it.ip, subnet: it.subnet() };
+            interface.addresses = declared.addresses.iter().map(address).collect();
+            if declared.role == Role::Management {
+                interface.kind = InterfaceKind::Management;
+            }
+        }
+        let ports = network.switch_id(name).into_iter().flat_map(|it| &network.switch(it).ports);
+        linked
+            .extend(ports.filter(|it| *it.1 != Port::Edge).map(|it| (name.clone(), it.0.clone())));
+    }
+    let notes = &mut BTreeSet::new();
+    mark(&mut devices, None, notes);
+    mark_unlinked(&mut devices, &linked, network.switches().count(), notes);
+    open.retain(|it| devices[it].kind_of("eth0") == InterfaceKind::Management);
+    open
 }
 
 /// The declared ports, or else each `eth0` on a subnet that has a management port.
@@ -47,12 +80,12 @@ pub(super) fn mark(devices: &mut Devices, declared: Option<&[Name]>, notes: &mut
 pub(super) fn mark_unlinked(
     devices: &mut Devices,
     linked: &BTreeSet<End>,
-    is_declared: bool,
+    switch_count: usize,
     notes: &mut BTreeSet<String>,
 ) {
     let subnet = |device: &Device| {
-        let ports =
-            BTreeSet::from_iter(linked.iter().filter(|it| it.0 == device.name).map(|it| &it.1));
+        let ends = linked.range((device.name.clone(), Name::default())..);
+        let ports = Vec::from_iter(ends.take_while(|it| it.0 == device.name).map(|it| &it.1));
         let is_beside_links = !ports.is_empty() && !ports.iter().any(|it| it.starts_with("eth0"));
         subnets(
             device
@@ -63,7 +96,7 @@ pub(super) fn mark_unlinked(
         .next()
     };
     let all = BTreeSet::from_iter(devices.values().map(subnet));
-    if let ([Some(subnet)], false) = (&Vec::from_iter(all)[..], is_declared || devices.len() < 3) {
+    if let ([Some(subnet)], false) = (&Vec::from_iter(all)[..], switch_count < 3) {
         devices.values_mut().for_each(|it| it.interface("eth0").kind = InterfaceKind::Management);
         notes.insert(format!(
             "every switch has an eth0 on {subnet}, which is taken for management; if it carries traffic, put `\"management\": []` in cabling.json"

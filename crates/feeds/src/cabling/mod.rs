@@ -15,7 +15,8 @@ use hopcheck_model::Name;
 
 pub use declared::is_cabling_file;
 pub use lldp::read_lldp;
-pub use segments::add_parts;
+pub use management::managed_by_eth0;
+pub use segments::add_part;
 
 use crate::device::{Device, InterfaceKind, Neighbour};
 use crate::import::Devices;
@@ -85,7 +86,9 @@ pub fn links(
         links.add_unrivalled(pairs);
     }
     segments::join(devices, &adjacent, &mut links);
-    management::mark_unlinked(devices, &links.used, declared.management.is_some(), notes);
+    if declared.management.is_none() {
+        management::mark_unlinked(devices, &links.used, devices.len(), notes);
+    }
     Ok(links.links)
 }
 

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use hopcheck_model::{Name, Prefix};
 
 use super::{End, Links};
-use crate::device::{Interface, InterfaceKind, TO, Target, host, is_host, is_link_local};
+use crate::device::{Device, Interface, InterfaceKind, TO, Target, host, is_host, is_link_local};
 use crate::import::Devices;
 use crate::lower::UNNUMBERED;
 
@@ -110,17 +110,12 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
     }
 }
 
-/// Gives the devices the ports that stand for their neighbours on shared segments.
-pub fn add_parts(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
-    for (switch, port) in links.iter().flatten() {
-        let (Some(device), Some((whole, _))) = (devices.get_mut(switch), port.split_once(TO))
-        else {
-            continue;
-        };
-        let Interface { is_down, vrf, .. } = device.interface(whole).clone();
-        device.interfaces.insert(
-            port.clone(),
-            Interface { is_down, vrf, part_of: Some(whole.into()), ..Interface::default() },
-        );
-    }
+/// Gives the device this port, if it stands for a neighbour on a shared segment.
+pub fn add_part(device: &mut Device, port: &Name) {
+    let Some((whole, _)) = port.split_once(TO) else { return };
+    let Interface { is_down, vrf, .. } = device.interface(whole).clone();
+    device.interfaces.insert(
+        port.clone(),
+        Interface { is_down, vrf, part_of: Some(whole.into()), ..Interface::default() },
+    );
 }

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Hook, Match, Name, Stage};
+use hopcheck_model::{Name, Stage};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -134,15 +134,8 @@ impl Links {
             }
         }
         for link in links().filter(|it| it.xdp.is_some()) {
-            let ports = device.ports().filter(|it| self.lower(it.0).contains(&link.ifname));
-            let ports = Some(ports.map(|it| it.0).collect());
-            let hook = Some(Hook::Filter { stage: Stage::In, priority: i64::MAX, ports });
-            device.add_unmodelled(
-                format!("XDP on {}", link.ifname),
-                Match::ANY,
-                hook,
-                "it is a program",
-            );
+            let id = format!("XDP on {}", link.ifname);
+            self.add_unmodelled(device, &link.ifname, Stage::In, id, "it is a program");
         }
         let tunnels =
             links().filter(|it| it.linkinfo.info_kind == "vxlan").map(|it| self.tunnel(it, device));
@@ -150,7 +143,7 @@ impl Links {
     }
 
     /// An interface, and all beneath it.
-    fn lower(&self, name: &Name) -> BTreeSet<Name> {
+    pub(super) fn lower(&self, name: &Name) -> BTreeSet<Name> {
         let (mut all, mut open) = (BTreeSet::new(), vec![name]);
         while let Some(name) = open.pop() {
             if all.insert(name.clone()) {

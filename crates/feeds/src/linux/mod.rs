@@ -1,5 +1,6 @@
 //! Linux: iproute2's JSON or text, and nftables's JSON.
 
+mod configuration;
 mod firewall;
 mod interface_text;
 mod interfaces;
@@ -9,16 +10,18 @@ mod nft;
 mod route_dump;
 mod routes;
 mod rules;
+mod unread;
 mod xfrm;
 
 use hopcheck_model::Family;
 
-pub use self::interfaces::{IpLink, Links};
-pub use self::netconf::add_netconf;
-pub use self::nft::add_ruleset;
+pub use self::configuration::Configuration;
+pub(crate) use self::interfaces::{IpLink, Links};
+use self::netconf::add_netconf;
+use self::routes::add_route;
 pub(crate) use self::routes::tunnel_or_forward;
-pub use self::routes::{IpNextHop, IpRoute, add_route};
-pub use self::rules::add_rules;
+pub use self::routes::{IpNextHop, IpRoute};
+use self::rules::add_rules;
 use crate::device::Device;
 use crate::files::{self, Dumps};
 
@@ -42,10 +45,15 @@ pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         })?;
     }
     anyhow::ensure!(any, "it has no route4.json, route6.json or routes.txt");
+    finish(device, &links, dumps)
+}
+
+/// All that comes after the interfaces and the routes.
+fn finish(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
     device.vrfs_fall_through = device.routes.iter().map(|route| route.dst.family()).collect();
     // A dump of the main table alone lacks them.
     device.add_own_addresses();
-    read_policy(device, &links, dumps)
+    read_policy(device, links, dumps)
 }
 
 pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Result<Links> {
@@ -62,6 +70,7 @@ pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Res
 pub(crate) fn read_policy(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.each(&["rule4.json", "rules.txt"], |text| add_rules(device, links, text, Family::V4))?;
     dumps.each(&["rule6.json", "rules6.txt"], |text| add_rules(device, links, text, Family::V6))?;
+    unread::read(device, links, dumps)?;
     dumps.each(&["netconf.json"], |text| add_netconf(device, text))?;
     firewall::read(device, dumps)
 }

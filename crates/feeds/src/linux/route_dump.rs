@@ -246,7 +246,7 @@ fn next_hop<'a>(fields: impl Iterator<Item = (&'a str, &'a Value)>) -> IpNextHop
         "dead" => hop.is_dead = true,
         "linkdown" => hop.lacks_carrier = true,
         "onlink" => hop.is_on_link = true,
-        "rt_offload_failed" => hop.oddity = Some("the hardware hasn't taken it".into()),
+        "rt_offload_failed" => hop.oddity = Some(IpNextHop::NOT_OFFLOADED.into()),
         "pervasive" | "offload" | "trap" | "notify" | "rt_offload" | "rt_trap" => {}
         other => _ = hop.oddity.get_or_insert(format!("it has {other:?}")),
     };
@@ -257,7 +257,7 @@ fn next_hop<'a>(fields: impl Iterator<Item = (&'a str, &'a Value)>) -> IpNextHop
                 address if address.parse::<IpAddr>().is_ok() => hop.gateway = gateway(&address),
                 other => hop.oddity = Some(format!("its gateway {other:?} is no address")),
             },
-            "encap" => hop.oddity = Some("it encapsulates by a lightweight tunnel".into()),
+            "encap" => hop.oddity = Some(IpNextHop::ENCAPSULATES.into()),
             "flags" => {
                 value.as_array().into_iter().flatten().for_each(|it| flag(&mut hop, &text(it)))
             }

@@ -40,9 +40,13 @@ pub struct IpNextHop {
     pub oddity: Option<String>,
 }
 
+impl IpNextHop {
+    pub const ENCAPSULATES: &str = "it encapsulates by a lightweight tunnel";
+    pub const NOT_OFFLOADED: &str = "the hardware hasn't taken it";
+}
+
 impl IpRoute {
-    /// Whether it is in a VRF's own table, takes every packet of its prefix, and isn't the router's own.
-    pub fn is_plain(&self, links: &Links) -> bool {
+    pub(super) fn is_plain(&self, links: &Links) -> bool {
         let is_in_a_vrf = matches!(links.table(&self.table), Table::Vrf(_));
         is_in_a_vrf
             && self.from.is_none()

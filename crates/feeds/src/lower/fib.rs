@@ -126,7 +126,7 @@ impl Fib {
 
 pub(super) struct Fibs<'a> {
     device: &'a Device,
-    around: &'a Surroundings<'a>,
+    around: &'a Surroundings,
     /// The lowest metric first.
     tables: BTreeMap<(&'a Table, Family), Vec<&'a Route>>,
     standard_rules: Vec<RouteRule>,

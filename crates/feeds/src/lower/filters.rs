@@ -64,7 +64,7 @@ fn variables_read(device: &Device) -> BTreeSet<Name> {
 
 pub(super) struct Filters<'a> {
     pub device: &'a Device,
-    pub around: &'a Surroundings<'a>,
+    pub around: &'a Surroundings,
     pub fibs: &'a Fibs<'a>,
     read: &'a BTreeSet<Name>,
     /// Takes any packet to leave by any port, since telling them apart by their routes made too many filters.

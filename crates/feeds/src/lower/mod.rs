@@ -5,55 +5,23 @@
 //! device's policy, through `lookup`, its policy routing, and on to their `departures`. `emit` writes them down.
 
 mod departures;
+mod directory;
 mod emit;
 mod fib;
 mod filters;
 mod lookup;
 mod next_hops;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Family, Hook, Match, Name, Network, Op, Prefix, Rewrite, Tables};
-use hopcheck_model::{SwitchId, Unmodelled, VrfId};
+use hopcheck_model::{Action, Family, Hook, Match, Name, Op, Prefix, Rewrite, Tables};
+use hopcheck_model::{Unmodelled, VrfId};
 
+use self::directory::Peer;
+pub use self::directory::{Declarations, Directory, Surroundings};
 use self::fib::{Effect, Fibs};
 pub(crate) use self::next_hops::UNNUMBERED;
-use crate::device::{
-    DEFAULT_VRF, Device, InterfaceKind, Table, Target, Tunnel, host, is_link_local,
-};
-
-/// The other end of a link.
-#[derive(Clone, Debug, Default)]
-pub struct Peer {
-    /// `None` if it isn't known. It is then taken to be that of this end.
-    pub vrf: Option<Name>,
-    pub addresses: Vec<IpAddr>,
-    /// Those of all its device's interfaces.
-    pub all_addresses: Arc<BTreeSet<IpAddr>>,
-}
-
-/// What the dumps of a whole network say of its addresses.
-#[derive(Default)]
-pub struct Directory {
-    /// Each with the tunnels that end there.
-    addresses: BTreeMap<IpAddr, Vec<Tunnel>>,
-    /// Those that are on a VXLAN interface, and so inside a tunnel.
-    overlay: BTreeSet<IpAddr>,
-    /// Whether there are several devices, whose dumps may not show all their links.
-    may_lack_links: bool,
-    lacks_link_local_addresses: bool,
-}
-
-/// What lowering must know beyond the device itself.
-pub struct Surroundings<'a> {
-    pub network: &'a Network,
-    pub switch: SwitchId,
-    /// By the device's linked ports. Every other port faces hosts or another network.
-    pub peers: BTreeMap<Name, Peer>,
-    pub directory: &'a Directory,
-}
+use crate::device::{DEFAULT_VRF, Device, Table, Target, host};
 
 pub struct Lowered {
     pub tables: Tables,
@@ -64,30 +32,7 @@ pub struct Lowered {
     pub filters_follow_routes: bool,
 }
 
-impl Directory {
-    pub fn of<'a>(devices: impl ExactSizeIterator<Item = &'a Device>) -> Directory {
-        let mut all = Directory { may_lack_links: devices.len() > 1, ..Directory::default() };
-        for device in devices {
-            for interface in
-                device.interfaces.values().filter(|it| it.kind != InterfaceKind::Management)
-            {
-                for address in &interface.addresses {
-                    all.addresses.entry(address.ip).or_default();
-                    all.overlay
-                        .extend((interface.kind == InterfaceKind::Vxlan).then_some(address.ip));
-                }
-            }
-            for tunnel in &device.tunnels {
-                let ends = tunnel.address.map(|it| all.addresses.entry(it).or_default());
-                ends.into_iter().for_each(|it| it.push(tunnel.clone()));
-            }
-            all.lacks_link_local_addresses |= !device.addresses().any(is_link_local);
-        }
-        all
-    }
-}
-
-impl Surroundings<'_> {
+impl Surroundings {
     fn vrf(&self, name: &str) -> Result<VrfId, String> {
         self.network.vrf_id(name).ok_or_else(|| format!("the network has no VRF {name:?}"))
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 
-use hopcheck_model::{Action, Family, Header, Name, PortSet, Prefix, Rewrite};
+use hopcheck_model::{Action, Family, Header, Name, PortSet, Prefix, Rewrite, TunnelEnd};
 
 use super::fib::{Effect, Entry, Exits};
 use super::{Peer, Surroundings};
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, Tunnel};
-use crate::device::{TO, dead_port, host, is_host, is_link_local};
+use crate::device::{dead_port, host, is_host, is_link_local};
 
 /// FRR gives this address to every unnumbered BGP neighbour, so it tells nothing of who that is.
 pub(crate) const UNNUMBERED: IpAddr = IpAddr::V4(Ipv4Addr::new(169, 254, 0, 1));
@@ -16,7 +16,7 @@ pub(crate) const UNNUMBERED: IpAddr = IpAddr::V4(Ipv4Addr::new(169, 254, 0, 1));
 /// Lowers a device's routes for the packets of one VRF.
 pub(super) struct NextHops<'a> {
     device: &'a Device,
-    around: &'a Surroundings<'a>,
+    around: &'a Surroundings,
     vrf: &'a Name,
     /// Whether the VRF has ports that carry traffic, beside any management port.
     has_data_ports: bool,
@@ -25,13 +25,18 @@ pub(super) struct NextHops<'a> {
 }
 
 impl Peer {
-    /// True too if its dumps show no address of that sort.
+    /// True too if its dumps may have left out the addresses of that sort.
     fn may_have(&self, address: IpAddr) -> bool {
+        // ARP answers for any of a device's addresses, but IPv6 only for the port's own.
+        if self.addresses.iter().any(|&it| is_link_local(it)) && address.is_ipv6() {
+            return self.addresses.contains(&address);
+        }
         let is_alike = |it: &IpAddr| {
             (it.is_ipv4(), is_link_local(*it)) == (address.is_ipv4(), is_link_local(address))
         };
         let is_known = self.all_addresses.iter().any(|it| is_alike(it) && !it.is_loopback());
-        self.all_addresses.contains(&address) || !is_known
+        let is_listed = self.all_addresses.iter().any(|it| it.is_loopback() && is_alike(it));
+        self.all_addresses.contains(&address) || !is_known && !is_listed
     }
 }
 
@@ -156,6 +161,8 @@ impl<'a> NextHops<'a> {
         }
         let Some(gateway) = *gateway else { return Ok(interface.clone()) };
         let has_it = |(port, peer): &(&Name, &Peer)| match *port == interface {
+            // Nothing gets over a link that is down, and its far end may have lost its addresses with it.
+            true if own.is_some_and(|it| it.is_down) => true,
             true => gateway == UNNUMBERED || peer.may_have(gateway),
             false => peer.addresses.contains(&gateway),
         };
@@ -167,24 +174,7 @@ impl<'a> NextHops<'a> {
                 "the neighbour on {interface} doesn't have its next hop's address, {gateway}"
             ));
         }
-        // The agent has the network's ports, but not the neighbours' addresses.
-        let is_strange = |port: &Name| {
-            port.split_once(TO).is_some_and(|it| it.0 == interface)
-                && !self.device.interfaces.contains_key(port)
-        };
-        if self
-            .around
-            .peers
-            .range(interface.clone()..)
-            .map(|it| it.0)
-            .take_while(|it| it.starts_with(interface.as_str()))
-            .any(is_strange)
-        {
-            return Err(format!(
-                "{interface} is on a shared segment, and who has {gateway} isn't known here"
-            ));
-        }
-        let directory = self.around.directory;
+        let directory = &self.around.directory;
         let is_unnumbered = gateway == UNNUMBERED || is_link_local(gateway);
         let may_be_inside = gateway == UNNUMBERED
             || is_link_local(gateway) && directory.lacks_link_local_addresses
@@ -226,7 +216,7 @@ impl<'a> NextHops<'a> {
         fn agree<T: PartialEq>(a: Option<T>, b: Option<T>) -> bool {
             a.zip(b).is_none_or(|(a, b)| a == b)
         }
-        let (directory, underlay) = (self.around.directory, self.around.vrf(&DEFAULT_VRF)?);
+        let (directory, underlay) = (&self.around.directory, self.around.vrf(&DEFAULT_VRF)?);
         let (mut outers, mut vrfs) = (BTreeSet::new(), BTreeSet::new());
         for &end in ends {
             if directory.overlay.contains(&end) {
@@ -244,8 +234,8 @@ impl<'a> NextHops<'a> {
                         "the dumps show no tunnel at {end} with its VNI and UDP port"
                     ));
                 }
-                let is_named = |it: &&Tunnel| from.vni.is_some() && it.vni == from.vni;
-                let vrf = |it: &Tunnel| {
+                let is_named = |it: &&TunnelEnd| from.vni.is_some() && it.vni == from.vni;
+                let vrf = |it: &TunnelEnd| {
                     it.vrf.clone().filter(|_| is_named(&it)).unwrap_or(self.vrf.clone())
                 };
                 vrfs.extend(fitting.into_iter().map(vrf));

@@ -173,6 +173,7 @@ fn misnamed_and_missing_dumps_are_named() {
         "these switches have no link, so their cabling may be missing: r, s",
         "these switches have no netconf.json, so they forward, and check no reverse path: r, s",
         "these switches have no nft.json, so they filter nothing: s",
+        "these switches have no qdisc.txt, so `tc` does nothing there: r, s",
         "these switches have no rule4.json, so they have the standard `ip rule`s: r, s",
         "these switches have no xfrm.txt, so they have no IPsec policies: r, s",
     ];

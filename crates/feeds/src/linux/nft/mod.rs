@@ -76,11 +76,6 @@ struct Ruleset<'a> {
     unread: Vec<(Key<'a>, Hook)>,
 }
 
-/// Call it once the device has its interfaces.
-pub fn add_ruleset(device: &mut Device, text: &str) -> anyhow::Result<()> {
-    add_objects(device, &objects(text)?)
-}
-
 /// The tables, chains, rules and sets of a listing.
 pub(super) fn objects(text: &str) -> anyhow::Result<Vec<Value>> {
     match files::json::<Value>(text)?.get_mut("nftables").map(Value::take) {

@@ -6,10 +6,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Report this Linux router's routes, links and nftables filters to a cluster, as they change
+/// Report this Linux router's routes, links and filters to a cluster, as they change
 ///
 /// It prints the verdict of each change, and runs until SIGINT or SIGTERM. It needs CAP_NET_ADMIN,
-/// and the `ip` and `nft` commands.
+/// and the `ip`, `tc` and `nft` commands.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -20,6 +20,12 @@ pub struct Args {
     /// Take routes from FRR instead of the kernel: listen here, such as on 127.0.0.1:2620
     #[arg(long, value_name = "ADDRESS")]
     fpm: Option<SocketAddr>,
+    /// The name or number of the user that zebra runs as. Only it and root may send routes [default: frr]
+    #[arg(long, value_name = "USER", requires = "fpm")]
+    fpm_user: Option<String>,
+    /// This router's management ports, or '' for none [default: as `import` finds them]
+    #[arg(long, value_name = "PORTS")]
+    management: Option<String>,
     /// How often to read everything again, and compare it with what the cluster has recorded
     #[arg(long, value_name = "S", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     compare_every_s: u32,
@@ -44,7 +50,10 @@ impl Args {
         };
         let settings = hopcheck_agent::Settings {
             switch: self.switch.into(),
-            fpm: self.fpm,
+            fpm: self.fpm.map(|address| hopcheck_agent::Fpm { address, user: self.fpm_user }),
+            management: self
+                .management
+                .map(|all| all.split_terminator(',').map(Into::into).collect()),
             compare_every: Duration::from_secs(self.compare_every_s.into()),
             install_within: Duration::from_secs(self.install_within_s.into()),
             signs_off: self.sign_off,

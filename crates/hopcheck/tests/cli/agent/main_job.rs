@@ -1,13 +1,14 @@
 //! The main job, on a live fabric.
 
 use super::lab::Lab;
+use super::nodes::Nodes;
 use super::{FLOWS, arrivals, converged, expired, next_seq, until_blind, until_shown};
 use crate::harness::webhook::Pager;
 use crate::harness::{change, eventually, route};
 use hopcheck_needs::needs;
 use serde_json::{Value, json};
 
-fn until_clean(lab: &Lab) {
+pub fn until_clean(lab: &Lab) {
     eventually("the audit is clean", || {
         (lab.cluster.run("audit", &[], "").code == 0).then_some(())
     });
@@ -68,7 +69,7 @@ fn a_healthy_fabric_is_quiet_a_loop_is_stopped_or_pages_and_a_silent_switch_stay
     lab.sh("leaf2", "ip route add 10.9.0.0/24 dev host");
     until_shown(&lab, "leaf2", "10.9.0.0/24", true);
     for (end, dst) in
-        [(Lab::kill as fn(&mut Lab, &str, &str), "10.9.0.66"), (Lab::stop, "10.9.0.67")]
+        [(Nodes::kill as fn(&mut Nodes, &str, &str), "10.9.0.66"), (Nodes::stop, "10.9.0.67")]
     {
         pager.alerts.clear();
         end(&mut lab, "leaf2", "agent");

@@ -1,7 +1,11 @@
 //! Agents on real FRR routers, with real packets as the judge.
 
+mod guards;
+mod imported;
 mod lab;
 mod main_job;
+mod nodes;
+mod random;
 
 use crate::harness::{change, eventually, route};
 use hopcheck_needs::needs;

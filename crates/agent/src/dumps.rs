@@ -1,0 +1,196 @@
+//! Runs the commands whose output `import` takes, for all of a router but its routes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{ErrorKind, Write};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, bail, ensure};
+use serde_json::Value;
+
+use crate::netlink;
+
+const REQUIRED: [(&str, &str); 6] = [
+    ("addr.json", "ip -j -d addr"),
+    ("rule4.json", "ip -j -4 rule"),
+    ("rule6.json", "ip -j -6 rule"),
+    ("netconf.json", "ip -j netconf"),
+    ("qdisc.txt", "tc qdisc"),
+    ("nft.json", "nft -j list ruleset"),
+];
+/// Each with the file in which the kernel lists the tables that are in use.
+const LEGACY_TABLES: [(&str, &str, &str); 3] = [
+    ("iptables-legacy.txt", "iptables-legacy-save", "/proc/net/ip_tables_names"),
+    ("ip6tables-legacy.txt", "ip6tables-legacy-save", "/proc/net/ip6_tables_names"),
+    ("arptables-legacy.txt", "arptables-legacy-save", "/proc/net/arp_tables_names"),
+];
+const LEGACY_BRIDGE_TABLES: (&str, &str) = ("ebtables-legacy.txt", "ebtables-legacy-save");
+/// These can have no filters.
+const CLASSLESS: [&str; 8] = ["noqueue", "noop", "pfifo_fast", "pfifo", "bfifo", "mq", "fq", "tbf"];
+
+#[derive(Clone, Default)]
+pub struct Dumps {
+    /// Each with the name of its file.
+    pub texts: Vec<(&'static str, String)>,
+    /// What is there and couldn't be dumped, and why.
+    pub unread: Vec<(&'static str, String)>,
+}
+
+impl Dumps {
+    /// Those of which the kernel announces each change.
+    pub fn of_announced() -> anyhow::Result<Dumps> {
+        let mut dumps = Dumps::default();
+        for (name, command) in REQUIRED {
+            dumps.texts.push((name, output(command, "")?));
+        }
+        dumps.texts.push(("tc-filters.txt", tc_filters(dumps.text("qdisc.txt"))?));
+        // nft lists only the names of iptables's extensions, so without these they are unmodelled.
+        for (name, command, family) in [
+            ("iptables.txt", "iptables-nft-save", r#""family": "ip""#),
+            ("ip6tables.txt", "ip6tables-nft-save", r#""family": "ip6""#),
+        ] {
+            if dumps.text("nft.json").contains(family) {
+                dumps.texts.extend(output(command, "").ok().map(|text| (name, text)));
+            }
+        }
+        if netlink::has_ipsec() {
+            dumps.texts.push(("xfrm.txt", output("ip xfrm policy", "")?));
+            // Before Linux 5.15 there is no default but to accept.
+            let default = output("ip xfrm policy getdefault", "").ok();
+            dumps.texts.extend(default.map(|text| ("xfrm-default.txt", text)));
+        }
+        Ok(dumps)
+    }
+
+    /// Those that have to be polled. A command runs only if the kernel may have something for it to list.
+    pub fn of_unannounced() -> Dumps {
+        let mut dumps = Dumps::default();
+        let file = |path| std::fs::read_to_string(path).ok().filter(|it| !it.is_empty());
+        // A list that only root may read could have anything.
+        let lists_some = |path| match std::fs::read_to_string(path) {
+            Ok(tables) => !tables.is_empty(),
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        };
+        let legacy = LEGACY_TABLES.iter().filter(|it| lists_some(it.2)).map(|it| (it.0, it.1));
+        let has_ebtables = file("/proc/modules").is_some_and(|it| it.contains("ebtable_"));
+        for (name, command) in legacy.chain(has_ebtables.then_some(LEGACY_BRIDGE_TABLES)) {
+            match output(command, "") {
+                Ok(text) => dumps.texts.push((name, text)),
+                Err(error) => dumps.unread.push((command, format!("{error:#}"))),
+            }
+        }
+        dumps.texts.extend(file("/proc/net/ip_vs").map(|text| ("ipvs.txt", text)));
+        dumps
+    }
+
+    pub fn extend(&mut self, other: &Dumps) {
+        self.texts.extend_from_slice(&other.texts);
+        self.unread.extend_from_slice(&other.unread);
+    }
+
+    /// Whether they differ only in dates, counters and IPVS's real servers.
+    pub fn has_the_rules_of(&self, other: &Dumps) -> bool {
+        self.unread == other.unread && self.rules().eq(other.rules())
+    }
+
+    fn rules(&self) -> impl Iterator<Item = &str> {
+        let lines =
+            self.texts.iter().flat_map(|(name, text)| [*name].into_iter().chain(text.lines()));
+        let lines = lines.filter(|it| !it.starts_with('#') && !it.trim_start().starts_with("->"));
+        lines.map(|it| it.rsplit_once(" [").filter(|_| it.starts_with(':')).map_or(it, |it| it.0))
+    }
+
+    /// The numbers of the routing tables that `ip rule` shows by an administrator's names.
+    pub fn table_names(&self) -> anyhow::Result<BTreeMap<u32, String>> {
+        let tables = |text: &str| {
+            let rules: Vec<Value> = serde_json::from_str(text)?;
+            anyhow::Ok(Vec::from_iter(
+                rules.iter().map(|it| it["table"].as_str().map(String::from)),
+            ))
+        };
+        let is_own = |name: &String| {
+            name.parse::<u32>().is_err() && !matches!(name.as_str(), "local" | "main" | "default")
+        };
+        let mut names = BTreeMap::new();
+        for (dump, command) in
+            [("rule4.json", "ip -N -j -4 rule"), ("rule6.json", "ip -N -j -6 rule")]
+        {
+            let named = tables(self.text(dump))?;
+            if named.iter().flatten().any(is_own) {
+                // If the rules have changed in between, another reading follows.
+                let pairs = tables(&output(command, "")?)?.into_iter().zip(named);
+                names.extend(pairs.filter_map(|(number, name)| {
+                    Some((number?.parse::<u32>().ok()?, name.filter(is_own)?))
+                }));
+            }
+        }
+        Ok(names)
+    }
+
+    fn text(&self, name: &str) -> &str {
+        self.texts.iter().find(|it| it.0 == name).map_or("", |it| &it.1)
+    }
+}
+
+/// The filters of each qdisc, after a line that says whose they are.
+fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
+    let mut places = BTreeSet::new();
+    for line in qdiscs.lines() {
+        let ["qdisc", kind, handle, "dev", name, parent, ..] =
+            Vec::from_iter(line.split_whitespace())[..]
+        else {
+            continue;
+        };
+        let own = match (kind, handle, parent) {
+            ("ingress", ..) => vec!["ingress".into()],
+            ("clsact", ..) => vec!["ingress".into(), "egress".into()],
+            _ if CLASSLESS.contains(&kind) => vec![],
+            (.., "root") => vec!["root".into()],
+            (_, "0:", _) => vec![],
+            _ => vec![format!("parent {handle}")],
+        };
+        places.extend(own.iter().map(|it: &String| format!("dev {name} {it}")));
+    }
+    // Most routers have none, which one process can show.
+    let batch = String::from_iter(places.iter().map(|it| format!("filter show {it}\n")));
+    if places.is_empty() || output("tc -batch -", &batch).is_ok_and(|it| it.is_empty()) {
+        return Ok(String::new());
+    }
+    let listing = |place: &String| match output(&format!("tc filter show {place}"), "") {
+        Ok(text) => Ok(format!("{place}\n{text}")),
+        // Another reading follows.
+        Err(error) if error.to_string().contains("Cannot find device") => Ok(String::new()),
+        Err(error) => Err(error),
+    };
+    places.iter().map(listing).collect()
+}
+
+fn output(command: &str, input: &str) -> anyhow::Result<String> {
+    let mut words = command.split(' ');
+    let program = words.next().unwrap_or_default();
+    let mut process = Command::new(program);
+    process
+        .args(words)
+        .env("LC_ALL", "C")
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
+    let mut child = match process.spawn() {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let package = match program {
+                "ip" | "tc" => "iproute2",
+                "nft" => "nftables",
+                _ => program.split('-').next().unwrap_or_default(),
+            };
+            bail!("`{program}` isn't on the PATH; install {}", package.replace('6', ""))
+        }
+        child => child.with_context(|| format!("can't run `{program}`"))?,
+    };
+    let mut stdin = child.stdin.take().expect("it is piped");
+    let output = std::thread::scope(|scope| {
+        scope.spawn(move || stdin.write_all(input.as_bytes()));
+        child.wait_with_output()
+    })?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "`{command}` failed: {}", complaint.trim());
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}

@@ -1,0 +1,152 @@
+//! What the router must know of the network for its next hops to be followed as `import` follows them.
+//!
+//! The cluster has every switch's interfaces, from `import` or from that switch's agent. This agent
+//! keeps its own up to date there, and reads the others'.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopcheck_client::Client;
+use hopcheck_feeds::{Declarations, Device, Directory, Surroundings};
+use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Role};
+use hopcheck_model::{SwitchId, SwitchInterfaces};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::inputs::{Input, Inputs};
+
+const LEAST_PAUSE: Duration = Duration::from_millis(200);
+/// So that all agents together ask a hundred times a second at most, while none has a doubt.
+const PAUSE_A_SWITCH: Duration = Duration::from_millis(10);
+
+pub type Answer = (InterfacesHeading, Vec<SwitchInterfaces>);
+
+pub enum News {
+    Interfaces(Answer),
+    /// It has this switch, with the same links and VRFs as before.
+    Network(Arc<Network>),
+}
+
+pub struct Neighbours {
+    network: Arc<Network>,
+    name: Name,
+    management: Option<Vec<Name>>,
+    /// This switch's own is as it was last declared, which the cluster may not have yet.
+    declarations: Declarations,
+    /// What the cluster had of this switch when the agent began.
+    inherited: Arc<[Interface]>,
+    /// `None` if something has changed since they were worked out.
+    surroundings: Option<Surroundings>,
+}
+
+impl Neighbours {
+    pub fn new(
+        network: Arc<Network>,
+        switch: SwitchId,
+        management: Option<Vec<Name>>,
+        (_, all): Answer,
+    ) -> Self {
+        let name = network.switch_name(switch).clone();
+        let declarations =
+            Declarations::from_iter(all.into_iter().map(|it| (it.switch, it.interfaces)));
+        let inherited = declarations.get(&name).cloned().unwrap_or_default();
+        Self { network, name, management, declarations, inherited, surroundings: None }
+    }
+
+    /// Says whether the router has to be lowered again.
+    pub fn handle_news(&mut self, news: News) -> bool {
+        let before = (self.network.switches().count(), self.declarations.clone());
+        match news {
+            News::Network(network) => self.network = network,
+            News::Interfaces((heading, switches)) => {
+                self.declarations.retain(|name, _| !heading.whole || *name == self.name);
+                let others = switches.into_iter().filter(|it| it.switch != self.name);
+                self.declarations.extend(others.map(|it| (it.switch, it.interfaces)));
+            }
+        }
+        let is_news = self.network.switches().count() != before.0 || self.declarations != before.1;
+        self.surroundings.take_if(|_| is_news);
+        is_news
+    }
+
+    /// Takes the router's interfaces as they are now. Returns their declaration, and its surroundings.
+    pub fn declare(&mut self, router: &Device) -> (Arc<[Interface]>, &Surroundings) {
+        let last = self.declarations.get(&self.name).cloned().unwrap_or_default();
+        let role_of = |name: &Name| {
+            let known = [&last, &self.inherited].into_iter().find_map(|all| named(all, name));
+            // It may have been for management only by being in that VRF.
+            let known = known.filter(|it| it.vrf == router.interfaces[name].vrf());
+            match (self.management.as_ref().map(|it| it.contains(name)), known.map(|it| it.role)) {
+                (Some(true), _) | (None, Some(Role::Management)) => Role::Management,
+                (_, Some(role @ (Role::Data | Role::Outside))) => role,
+                (Some(false), _) => Role::Data,
+                (None, _) => Role::Port,
+            }
+        };
+        let mut all = router.declaration(role_of);
+        // A port that is shut loses its IPv6 addresses. They come back with it, sooner than neighbours would hear.
+        for own in
+            all.iter_mut().filter(|it| router.interfaces.get(&it.name).is_some_and(|it| it.is_down))
+        {
+            let earlier = named(&last, &own.name).into_iter().flat_map(|it| &it.addresses);
+            let kept = earlier.filter(|it| it.ip.is_ipv6()).chain(&own.addresses).copied();
+            own.addresses = BTreeSet::from_iter(kept).into_iter().collect();
+        }
+        let all: Arc<[Interface]> = all.into();
+        self.surroundings.take_if(|_| all != last);
+        self.declarations.insert(self.name.clone(), all.clone());
+        let work_out = || {
+            let directory = Directory::new(&self.network, self.declarations.clone());
+            let switch = self.network.switch_id(&self.name).expect("the network has it");
+            Surroundings::new(self.network.clone(), switch, directory.into())
+        };
+        (all, self.surroundings.get_or_insert_with(work_out))
+    }
+
+    /// As of the last [`Self::declare`], unless there has been news since.
+    pub fn surroundings(&self) -> Option<&Surroundings> {
+        self.surroundings.as_ref()
+    }
+
+    /// Whether this would declare a loopback or a management subnet local that was weighed before the
+    /// agent began. `import` knows which of those the network carries, and an agent doesn't.
+    pub fn has_settled(&self, op: &Op) -> bool {
+        let Op::SetLocal(local) = op else { return false };
+        let mut addresses = self.inherited.iter().flat_map(|it| &it.addresses);
+        !local.is_link && addresses.any(|it| it.subnet().covers(local.dst))
+    }
+}
+
+fn named<'a>(interfaces: &'a [Interface], name: &Name) -> Option<&'a Interface> {
+    interfaces.iter().find(|it| it.name == *name)
+}
+
+/// Asks for what is new, for ever. A `doubt` cuts a pause short.
+pub async fn follow(
+    client: &Client,
+    network: &Network,
+    mut cursor: String,
+    doubt: &Notify,
+    inputs: &Inputs,
+) {
+    let pause = PAUSE_A_SWITCH * network.switches().count() as u32;
+    loop {
+        sleep(LEAST_PAUSE).await;
+        _ = timeout(pause.saturating_sub(LEAST_PAUSE), doubt.notified()).await;
+        match client.interfaces(&cursor).await {
+            Ok((heading, switches)) => {
+                let (next, is_empty) =
+                    (heading.next.clone(), switches.is_empty() && !heading.whole);
+                if is_empty
+                    || inputs.offer(Input::Neighbours(News::Interfaces((heading, switches))))
+                {
+                    cursor = next;
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "can't read the switches' interfaces; trying again")
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! A live router's dumps, apart from its routes, which an agent follows one by one.
+
+use hopcheck_model::{Match, Name};
+
+use super::{IpRoute, Links, add_route, finish, read_interfaces};
+use crate::device::Device;
+use crate::files::Dumps;
+
+#[derive(Default)]
+pub struct Configuration {
+    dumps: Dumps,
+    links: Links,
+    /// Just the interfaces.
+    bare: Device,
+    /// All that the dumps say of a router with no routes.
+    routeless: Device,
+}
+
+impl Configuration {
+    /// Each text comes with the name of the file that `import` would find it in. `unread` has the parts
+    /// of the router that couldn't be dumped, each with the reason.
+    pub fn read(texts: Vec<(&str, String)>, unread: &[(&str, String)]) -> anyhow::Result<Self> {
+        let (dumps, mut bare) = (Dumps::of_texts(texts), Device::default());
+        let links = read_interfaces(&mut bare, &dumps)?;
+        unread.iter().for_each(|(part, why)| bare.add_unmodelled(*part, Match::ANY, None, why));
+        let mut routeless = bare.clone();
+        finish(&mut routeless, &links, &dumps)?;
+        Ok(Self { dumps, links, bare, routeless })
+    }
+
+    /// The interfaces' names, by index.
+    pub fn names(&self) -> impl Iterator<Item = (u32, Name)> {
+        self.links.0.values().map(|it| (it.ifindex, it.ifname.clone()))
+    }
+
+    pub fn interfaces(&self) -> &Device {
+        &self.bare
+    }
+
+    /// Whether the route is in a VRF's own table, takes every packet of its prefix, and isn't the router's own.
+    pub fn is_plain(&self, route: &IpRoute) -> bool {
+        route.is_plain(&self.links)
+    }
+
+    /// The router with these routes, as `import` reads it.
+    pub fn device(&self, routes: impl Iterator<Item = IpRoute>) -> anyhow::Result<Device> {
+        let mut device = self.bare.clone();
+        routes.for_each(|route| add_route(&mut device, &self.links, &route));
+        finish(&mut device, &self.links, &self.dumps).map(|()| device)
+    }
+
+    /// The same with no dump read again, which is enough for [`Device::route_tables`].
+    pub fn routing(&self, routes: impl Iterator<Item = IpRoute>) -> Device {
+        let mut device = self.routeless.clone();
+        routes.for_each(|route| add_route(&mut device, &self.links, &route));
+        device
+    }
+}

@@ -1,0 +1,161 @@
+//! What can drop or divert packets, and is only noticed: `tc`, IPVS, and the legacy tables for bridges and ARP.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+
+use hopcheck_model::{Match, Name, Stage};
+
+use super::Links;
+use crate::device::{Device, InterfaceKind, host};
+use crate::files::Dumps;
+
+/// These lose a packet only under load, unless one of their filters has an action.
+const MERE_QUEUES: [&str; 23] = [
+    "noqueue",
+    "noop",
+    "pfifo_fast",
+    "pfifo",
+    "bfifo",
+    "pfifo_head_drop",
+    "mq",
+    "mqprio",
+    "multiq",
+    "prio",
+    "ets",
+    "fq",
+    "fq_codel",
+    "codel",
+    "pie",
+    "fq_pie",
+    "cake",
+    "sfq",
+    "red",
+    "gred",
+    "tbf",
+    "htb",
+    "netem",
+];
+
+/// Call it once the device has its interfaces.
+pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
+    let mut hooked = BTreeSet::new();
+    let has_filters = dumps.each(&["tc-filters.txt"], |text| {
+        hooked.extend(acting_filters(text)?);
+        Ok(())
+    })?;
+    dumps.each(&["qdisc.txt"], |text| {
+        hooked.extend(acting_qdiscs(text, has_filters)?);
+        Ok(())
+    })?;
+    for (name, stage) in hooked {
+        let id = format!("tc on {name}{}", if stage == Stage::Out { ", leaving" } else { "" });
+        links.add_unmodelled(device, &name, stage, id, "it may drop or redirect packets");
+    }
+    dumps.each(&["ebtables-legacy.txt"], |text| {
+        let bridges = device.ports().filter(|(_, it)| it.is_bridge == Some(true));
+        let bridges = Vec::from_iter(bridges.filter(|_| has_rules(text)).map(|it| it.0.clone()));
+        for (name, stage) in bridges.iter().flat_map(|it| [(it, Stage::In), (it, Stage::Out)]) {
+            let id = format!("ebtables-legacy on {name}");
+            links.add_unmodelled(device, name, stage, id, "its rules aren't read");
+        }
+        Ok(())
+    })?;
+    dumps.each(&["arptables-legacy.txt"], |text| {
+        if has_rules(text) {
+            device.add_unmodelled("arptables-legacy", Match::ANY, None, "its rules aren't read");
+        }
+        Ok(())
+    })?;
+    dumps.each(&["ipvs.txt"], |text| {
+        for (id, matching) in services(text) {
+            device.add_unmodelled(id, matching, None, "it balances connections over other hosts");
+        }
+        Ok(())
+    })?;
+    Ok(())
+}
+
+impl Links {
+    /// Declares that anything may happen to the packets that arrive by an interface, or leave by it.
+    pub(super) fn add_unmodelled(
+        &self,
+        device: &mut Device,
+        name: &Name,
+        stage: Stage,
+        id: String,
+        why: &str,
+    ) {
+        let ports = device.ports().filter(|it| self.lower(it.0).contains(name));
+        let ports = Some(ports.map(|it| it.0).collect());
+        let hook = match device.kind_of(name) {
+            InterfaceKind::Loopback => return,
+            InterfaceKind::Port | InterfaceKind::Management => {
+                Some(hopcheck_model::Hook::Filter { stage, priority: i64::MAX, ports })
+            }
+            InterfaceKind::Vrf | InterfaceKind::Vxlan | InterfaceKind::OtherTunnel => None,
+        };
+        device.add_unmodelled(id, Match::ANY, hook, why);
+    }
+}
+
+/// From `tc qdisc`. With no dump of filters, a qdisc that exists only to hold them is taken to have some.
+fn acting_qdiscs(text: &str, has_filters: bool) -> anyhow::Result<Vec<(Name, Stage)>> {
+    let mut acting = Vec::new();
+    for line in text.lines().filter(|it| !it.trim().is_empty() && !it.starts_with([' ', '\t'])) {
+        let words = Vec::from_iter(line.split_whitespace());
+        let ["qdisc", kind, _, "dev", name, ref settings @ ..] = words[..] else {
+            anyhow::bail!("{line:?} is not a qdisc; run `tc qdisc` again");
+        };
+        let is_lossy = settings.iter().any(|it| matches!(*it, "loss" | "corrupt"))
+            || settings.windows(2).any(|it| matches!(it, ["limit", "0" | "0p" | "0b"]));
+        let stages: &[Stage] = match kind {
+            "ingress" | "clsact" if has_filters => &[],
+            "ingress" => &[Stage::In],
+            "clsact" => &[Stage::In, Stage::Out],
+            _ if MERE_QUEUES.contains(&kind) && !is_lossy => &[],
+            _ => &[Stage::Out],
+        };
+        acting.extend(stages.iter().map(|&stage| (name.into(), stage)));
+    }
+    Ok(acting)
+}
+
+/// Each listing of `tc filter show` follows a line with its arguments, such as `dev eth1 ingress`.
+fn acting_filters(text: &str) -> anyhow::Result<Vec<(Name, Stage)>> {
+    let (mut acting, mut place) = (Vec::new(), None);
+    for line in text.lines().filter(|it| !it.trim().is_empty()) {
+        match Vec::from_iter(line.split_whitespace())[..] {
+            ["dev", name, "ingress"] => place = Some((Name::from(name), Stage::In)),
+            ["dev", name, ..] => place = Some((name.into(), Stage::Out)),
+            _ if place.is_none() => {
+                anyhow::bail!("it must begin with a line like `dev eth1 ingress`")
+            }
+            _ if line.contains("action") || line.contains("police") => acting.extend(place.clone()),
+            _ => {}
+        }
+    }
+    Ok(acting)
+}
+
+/// In the output of a `-save` command.
+fn has_rules(text: &str) -> bool {
+    let drops = |line: &str| line.starts_with(':') && line.split(' ').nth(1) == Some("DROP");
+    text.lines().any(|line| line.starts_with("-A") || drops(line))
+}
+
+/// From `/proc/net/ip_vs`, which has a line such as `TCP  0A000001:0050 rr` for each service.
+fn services(text: &str) -> impl Iterator<Item = (String, Match)> {
+    text.lines().filter_map(|line| {
+        let [kind @ ("TCP" | "UDP" | "SCTP" | "FWM"), service, ..] =
+            Vec::from_iter(line.split_whitespace())[..]
+        else {
+            return None;
+        };
+        let address = service.rsplit_once(':').and_then(|(it, _)| match it.strip_prefix('[') {
+            Some(it) => it.trim_end_matches(']').parse().ok(),
+            None => u32::from_str_radix(it, 16).ok().map(|it| Ipv4Addr::from(it).into()),
+        });
+        let dst = address.map(|it| host(it).into());
+        Some((format!("IPVS {kind} {service}"), Match { dst, ..Match::ANY }))
+    })
+}

@@ -1,0 +1,171 @@
+//! What the switches of a network must know of each other for their next hops to be followed.
+//!
+//! It is made from the interfaces that they declare and from nothing else, whether those come from
+//! dumps or from a cluster. So `import` and an agent lower a device alike.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Port, Role};
+use hopcheck_model::{SwitchId, TunnelEnd};
+
+use crate::cabling;
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel, is_link_local};
+
+/// Each switch's interfaces, by its name.
+pub type Declarations = BTreeMap<Name, Arc<[Declared]>>;
+
+/// The other end of a link.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Peer {
+    /// `None` if it isn't known. It is then taken to be that of this end.
+    pub vrf: Option<Name>,
+    pub addresses: Vec<IpAddr>,
+    /// Those of all its device's interfaces.
+    pub all_addresses: BTreeSet<IpAddr>,
+}
+
+/// What a whole network says of its addresses.
+#[derive(Default)]
+pub struct Directory {
+    declarations: Declarations,
+    /// The switches whose `eth0` nobody has given a role, and is taken for management.
+    managed: BTreeSet<Name>,
+    /// Each with the tunnels that end there.
+    pub(super) addresses: BTreeMap<IpAddr, Vec<TunnelEnd>>,
+    /// Those that are on a VXLAN interface, and so inside a tunnel.
+    pub(super) overlay: BTreeSet<IpAddr>,
+    /// Whether there are several devices, whose dumps may not show all their links.
+    pub(super) may_lack_links: bool,
+    pub(super) lacks_link_local_addresses: bool,
+}
+
+/// What lowering must know beyond the device itself.
+pub struct Surroundings {
+    pub network: Arc<Network>,
+    pub switch: SwitchId,
+    /// By the device's linked ports. Every other port faces hosts or another network.
+    pub(crate) peers: BTreeMap<Name, Peer>,
+    pub(crate) directory: Arc<Directory>,
+}
+
+fn addresses(interfaces: &[Declared]) -> impl Iterator<Item = IpAddr> {
+    interfaces.iter().flat_map(|it| &it.addresses).map(|it| it.ip)
+}
+
+impl Directory {
+    pub fn new(network: &Network, mut declarations: Declarations) -> Directory {
+        declarations.retain(|name, all| !all.is_empty() && network.switch_id(name).is_some());
+        let count = network.switches().count();
+        let mut all = Directory {
+            managed: cabling::managed_by_eth0(network, &declarations),
+            may_lack_links: count > 1,
+            lacks_link_local_addresses: declarations.len() < count,
+            ..Directory::default()
+        };
+        for (switch, interfaces) in &declarations {
+            for interface in interfaces.iter() {
+                let role = all.role(switch, interface);
+                for address in interface.addresses.iter().filter(|_| role != Role::Management) {
+                    all.addresses.entry(address.ip).or_default();
+                    all.overlay.extend((role == Role::Vxlan).then_some(address.ip));
+                }
+                for tunnel in &interface.tunnels {
+                    let ends = tunnel.address.map(|it| all.addresses.entry(it).or_default());
+                    ends.into_iter().for_each(|it| it.push(tunnel.clone()));
+                }
+            }
+            all.lacks_link_local_addresses |= !addresses(interfaces).any(is_link_local);
+        }
+        Directory { declarations, ..all }
+    }
+
+    fn role(&self, switch: &str, interface: &Declared) -> Role {
+        match interface.role {
+            Role::Port if interface.name == "eth0" && self.managed.contains(switch) => {
+                Role::Management
+            }
+            role => role,
+        }
+    }
+
+    fn interfaces(&self, switch: &str) -> &[Declared] {
+        self.declarations.get(switch).map_or(&[], |it| it)
+    }
+
+    fn peer(&self, switch: &str, port: &str) -> Peer {
+        let (all, whole) = (self.interfaces(switch), port.split_once(TO).map_or(port, |it| it.0));
+        let interface = all.iter().find(|it| it.name == whole);
+        Peer {
+            vrf: interface.map(|it| it.vrf.clone()),
+            addresses: addresses(interface.map_or(&[], std::slice::from_ref)).collect(),
+            all_addresses: addresses(all).collect(),
+        }
+    }
+}
+
+impl Surroundings {
+    pub fn new(network: Arc<Network>, switch: SwitchId, directory: Arc<Directory>) -> Self {
+        let peer = |(name, port): (&Name, &Port)| {
+            let Port::Link { peer, peer_port } = port else { return None };
+            Some((name.clone(), directory.peer(network.switch_name(*peer), peer_port)))
+        };
+        let peers = network.switch(switch).ports.iter().filter_map(peer).collect();
+        Surroundings { network, switch, peers, directory }
+    }
+
+    /// Tells a device what its own dumps don't show: its ports' roles, and its neighbours on shared segments.
+    pub fn place(&self, device: &mut Device) {
+        let switch = self.network.switch(self.switch);
+        for declared in self.directory.interfaces(&switch.name) {
+            let own = device.interfaces.get_mut(&declared.name);
+            let Some(own) = own.filter(|it| it.kind == InterfaceKind::Port) else { continue };
+            match self.directory.role(&switch.name, declared) {
+                Role::Management => own.kind = InterfaceKind::Management,
+                role => own.leads_outside = role == Role::Outside,
+            }
+        }
+        self.peers.keys().for_each(|port| cabling::add_part(device, port));
+    }
+}
+
+impl Device {
+    /// Its interfaces, for other switches to read. `role_of` gives the role of a port that the device
+    /// itself says nothing special of.
+    pub fn declaration(&self, role_of: impl Fn(&Name) -> Role) -> Vec<Declared> {
+        let mut all = BTreeMap::new();
+        let routed = self.interfaces.iter().filter(|(_, it)| it.part_of.is_none());
+        for (name, interface) in routed {
+            let role = match interface.kind {
+                InterfaceKind::Port if interface.leads_outside => Role::Outside,
+                InterfaceKind::Port => role_of(name),
+                InterfaceKind::Management => Role::Management,
+                InterfaceKind::Vxlan => Role::Vxlan,
+                _ => Role::Other,
+            };
+            let addresses = interface.addresses.iter();
+            let addresses =
+                addresses.map(|it| InterfaceAddress { ip: it.ip, length: it.subnet.length() });
+            let addresses = BTreeSet::from_iter(addresses).into_iter().collect();
+            let vrf = interface.vrf();
+            all.insert(
+                name,
+                Declared { name: name.clone(), role, vrf, addresses, tunnels: Vec::new() },
+            );
+        }
+        for Tunnel { interface, address, udp_port, vni, vrf } in &self.tunnels {
+            let unlisted = || Declared {
+                name: if interface.is_empty() { "vxlan".into() } else { interface.clone() },
+                role: Role::Vxlan,
+                vrf: DEFAULT_VRF,
+                addresses: Vec::new(),
+                tunnels: Vec::new(),
+            };
+            let end =
+                TunnelEnd { address: *address, udp_port: *udp_port, vni: *vni, vrf: vrf.clone() };
+            all.entry(interface).or_insert_with(unlisted).tunnels.push(end);
+        }
+        all.into_values().collect()
+    }
+}
