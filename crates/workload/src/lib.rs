@@ -1,8 +1,8 @@
 //! Generated networks, and waves of changes whose verdicts are known by construction.
 //!
 //! Everything follows from a [`Spec`], so two processes that share one share the workload. A label
-//! holds in whatever order the service places different switches' changes. This crate works out no
-//! forwarding, and knows neither the engine nor the from-scratch checker.
+//! holds in whatever order the service places different switches' changes. This crate knows neither
+//! the engine nor the from-scratch checker.
 //!
 //! ```
 //! use hopcheck_workload::{Scenario, Shape, Spec, Workload};
@@ -15,6 +15,7 @@
 
 mod acl;
 mod base;
+mod control;
 mod fabric;
 mod family;
 mod incident;
@@ -100,6 +101,10 @@ impl Workload {
         assert!(SCALES.contains(&scale), "no workload has the scale {scale}");
         let mut rng = rng_for(&[seed, u64::MAX]);
         let (tables, source) = match spec.draw() {
+            None if shape.has_control_plane() => {
+                let (base, mix) = control::build(shape, scale, seed, &mut rng);
+                (Tables::Controlled(base), Source::Controlled(Box::new(mix)))
+            }
             None => {
                 let fabric = Arc::new(shapes::build(shape, scale, seed));
                 let (mix, preset) = wave::Mix::start(fabric.clone(), scale, &mut rng);
@@ -122,7 +127,7 @@ impl Workload {
     /// What the seed drew, in one line. A fixed shape has nothing.
     pub fn describe(&self) -> Option<String> {
         match &self.tables {
-            Tables::Fixed(..) => None,
+            Tables::Fixed(..) | Tables::Controlled(_) => None,
             Tables::Drawn(drawn) => Some(drawn.describe()),
         }
     }
@@ -170,15 +175,15 @@ impl Workload {
         Wave::clone(&self.wave)
     }
 
-    /// Intents that leave the wave's labels as they are. A draw has none.
+    /// Intents that leave the wave's labels as they are. Only a fixed shape has any.
     pub fn intents(&self, count: usize) -> Vec<Intent> {
         match &self.tables {
             Tables::Fixed(fabric, _) => intents::intents(fabric, count),
-            Tables::Drawn(_) => Vec::new(),
+            Tables::Drawn(_) | Tables::Controlled(_) => Vec::new(),
         }
     }
 
-    /// The prefixes that the addresses are laid out in.
+    /// The prefixes that the addresses are laid out in. A shape with a control plane gives none.
     pub fn blocks(&self) -> impl Iterator<Item = (VrfId, Prefix)> {
         self.tables.blocks().into_iter()
     }
@@ -186,13 +191,14 @@ impl Workload {
     /// What the base's unmodelled rules match.
     pub fn unmodelled_matches(&self) -> Vec<Match> {
         match &self.tables {
-            Tables::Fixed(..) => Vec::new(),
+            Tables::Fixed(..) | Tables::Controlled(_) => Vec::new(),
             Tables::Drawn(drawn) => drawn.unmodelled_matches(),
         }
     }
 
     /// Whether the incident can happen on this network. A leak needs two VRFs of one family.
     pub fn can_have(&self, incident: Incident) -> bool {
-        incident != Incident::Leak || incident::tenant(&self.tables).is_some()
+        !matches!(self.tables, Tables::Controlled(_))
+            && (incident != Incident::Leak || incident::tenant(&self.tables).is_some())
     }
 }

@@ -1,6 +1,7 @@
-//! A network with its starting tables, whether its shape is fixed or drawn.
+//! A network with its starting tables, of any sort of shape.
 
 use crate::base;
+use crate::control;
 use crate::fabric::{Fabric, Space, State};
 use crate::family::Drawn;
 use crate::wave::Preset;
@@ -11,6 +12,8 @@ use std::sync::Arc;
 pub enum Tables {
     Fixed(Arc<Fabric>, Arc<Preset>),
     Drawn(Arc<Drawn>),
+    /// It has no incidents, so it needn't say where one may strike.
+    Controlled(Arc<dyn control::Base>),
 }
 
 impl Tables {
@@ -18,6 +21,7 @@ impl Tables {
         match self {
             Tables::Fixed(fabric, _) => &fabric.network,
             Tables::Drawn(drawn) => drawn.network(),
+            Tables::Controlled(base) => base.network(),
         }
     }
 
@@ -25,6 +29,7 @@ impl Tables {
         match self {
             Tables::Fixed(fabric, _) => base::parts(fabric),
             Tables::Drawn(drawn) => drawn.parts(),
+            Tables::Controlled(base) => base.network().switch_slots(),
         }
     }
 
@@ -32,6 +37,7 @@ impl Tables {
         match self {
             Tables::Fixed(fabric, preset) => base::part(fabric, preset, index),
             Tables::Drawn(drawn) => drawn.part(index),
+            Tables::Controlled(base) => base.lines(index),
         }
     }
 
@@ -39,7 +45,7 @@ impl Tables {
     pub fn parts_per_batch(&self) -> usize {
         match self {
             Tables::Fixed(fabric, _) if fabric.blocks.len() > 100_000 => 8,
-            Tables::Fixed(..) => 128,
+            Tables::Fixed(..) | Tables::Controlled(_) => 128,
             Tables::Drawn(_) => 32,
         }
     }
@@ -48,6 +54,7 @@ impl Tables {
         match self {
             Tables::Fixed(it, _) => it.blocks.iter().map(|it| (it.space.vrf, it.prefix)).collect(),
             Tables::Drawn(drawn) => drawn.blocks().collect(),
+            Tables::Controlled(_) => Vec::new(),
         }
     }
 
@@ -56,6 +63,7 @@ impl Tables {
         match self {
             Tables::Fixed(fabric, _) => &fabric.spaces,
             Tables::Drawn(drawn) => drawn.spaces(),
+            Tables::Controlled(_) => &[],
         }
     }
 
@@ -64,6 +72,7 @@ impl Tables {
         match self {
             Tables::Fixed(fabric, _) => fabric.nodes[switch].state == State::Busy,
             Tables::Drawn(drawn) => drawn.is_in_service(switch),
+            Tables::Controlled(_) => false,
         }
     }
 
@@ -75,6 +84,7 @@ impl Tables {
                 node.default.iter().flat_map(|it| &it.ports).any(|port| node.edges.contains(port))
             }
             Tables::Drawn(drawn) => drawn.is_border(switch),
+            Tables::Controlled(_) => false,
         }
     }
 }

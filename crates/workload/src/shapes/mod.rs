@@ -45,18 +45,33 @@ pub enum Shape {
     Anycast,
     /// A fabric whose racks send all their hosts' packets through a firewall
     Firewalled,
+    /// A carrier's rings, whose weighted shortest paths reconverge after link failures
+    Backhaul,
+    /// Points of presence that announce and withdraw anycast services, with a policy on every port
+    Cdn,
+    /// Data centres with an ACL template on every tier, whose terms are rolled out switch by switch
+    AclTiers,
 }
 
 impl Shape {
     /// Those that follow how particular operators build.
-    pub const OPERATORS: [Shape; 6] = [
+    pub const OPERATORS: [Shape; 9] = [
         Shape::Campus,
         Shape::Isp,
         Shape::GpuRails,
         Shape::Dragonfly,
         Shape::Anycast,
         Shape::Firewalled,
+        Shape::Backhaul,
+        Shape::Cdn,
+        Shape::AclTiers,
     ];
+
+    /// Whether its wave is a control plane's. Those have no storms, incidents or intents, and their
+    /// changes are safe only in their turn.
+    pub fn has_control_plane(self) -> bool {
+        matches!(self, Shape::Backhaul | Shape::Cdn | Shape::AclTiers)
+    }
 }
 
 pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Fabric {
@@ -73,7 +88,7 @@ pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Fabric {
         Shape::Ipv6Only => clos::Plan { mix: Mix::Ipv6Only, ..larkspur },
         Shape::ManyVrfs => clos::Plan { mix: Mix::Vrfs(size.side(1000, 5)), ..larkspur },
         Shape::FiveRegions => clos::Plan { regions: 5, ..larkspur },
-        _ => unreachable!("{shape:?} is drawn"),
+        _ => unreachable!("{shape:?} is built elsewhere"),
     };
     clos::build(plan, size, seed)
 }
@@ -81,10 +96,15 @@ pub(crate) fn build(shape: Shape, scale: f64, seed: u64) -> Fabric {
 /// The share of the full number of rules. Most rules are a rack's prefix on a switch, so the number
 /// of switches follows its square root, and each of their two dimensions its fourth root.
 #[derive(Clone, Copy)]
-struct Size(f64);
+pub(crate) struct Size(pub f64);
 
 impl Size {
-    fn side(self, full: usize, least: usize) -> usize {
+    /// For what each switch has one of for every few others.
+    pub fn root(self, full: usize, least: usize) -> usize {
+        ((full as f64 * self.0.sqrt()).round() as usize).max(least)
+    }
+
+    pub fn side(self, full: usize, least: usize) -> usize {
         ((full as f64 * self.0.powf(0.25)).round() as usize).max(least)
     }
 

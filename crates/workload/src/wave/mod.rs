@@ -17,10 +17,10 @@ pub use storm::Storm;
 pub use timing::Timing;
 
 use crate::fabric::{Rng, id};
-use crate::family;
 use crate::incident::{Cabling, Day, Incident};
 use crate::label::{BLACK_HOLE, EVERY_KIND, INCONSISTENT, Kinds, LOOP, Upset};
 use crate::tables::Tables;
+use crate::{control, family};
 use hopcheck_model::{Change, Expect, Op, Seq};
 use rand::Rng as _;
 use rand_distr::Exp1;
@@ -145,6 +145,7 @@ impl Numbering {
 pub(crate) enum Source {
     Fixed(Box<Mix>),
     Drawn(Box<family::Mix>),
+    Controlled(Box<control::Mix>),
 }
 
 /// Where a wave has got to. Each scenario goes on from the state that the last one left.
@@ -200,6 +201,7 @@ impl Wave {
             let (event, delay) = match &mut self.source {
                 Source::Fixed(mix) => mix.next(scenario, now_us, seqs, rng),
                 Source::Drawn(mix) => (mix.next(scenario, now_us, seqs, rng), Delay::Random),
+                Source::Controlled(mix) => (mix.next(scenario, now_us, seqs, rng), Delay::Random),
             };
             delays.push(delay);
             events.push(event);
@@ -210,6 +212,7 @@ impl Wave {
                 events.extend(mix.end_scenario(span_us).map(|it| self.seqs.number(it, span_us)));
                 delays.resize(events.len(), Delay::Random);
             }
+            Source::Controlled(_) => {}
         }
         aftermath.apply(&mut events);
         match &scenario.timing {
@@ -221,7 +224,7 @@ impl Wave {
 
     fn tie(&mut self, events: &mut [Event], share: Option<f64>) {
         let share = share.unwrap_or(match &self.source {
-            Source::Fixed(_) => 0.0,
+            Source::Fixed(_) | Source::Controlled(_) => 0.0,
             Source::Drawn(mix) => mix.usual_after(),
         });
         for index in (1..events.len()).filter(|_| share > 0.0) {
@@ -241,7 +244,7 @@ impl Wave {
         for &(kind, start_s) in &scenario.storms {
             let changes = match &self.source {
                 Source::Fixed(mix) => mix.storm(kind, &mut self.rng),
-                Source::Drawn(_) => Vec::new(),
+                Source::Drawn(_) | Source::Controlled(_) => Vec::new(),
             };
             extras.extend(changes.into_iter().map(|(after_us, planned)| {
                 ((start_s * 1e6) as u64 + after_us, Planned { storm: Some(kind), ..planned })

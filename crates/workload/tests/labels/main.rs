@@ -1,5 +1,6 @@
 //! The generator's labels against the from-scratch checker, in orders far from the planned one.
 
+mod control;
 mod family;
 mod incidents;
 

@@ -31,8 +31,12 @@ impl WorkloadOptions {
             "--respell needs a shape that is drawn, such as `family`"
         );
         anyhow::ensure!(
-            !is_draw || self.intents == 0,
+            !is_draw && !shape.has_control_plane() || self.intents == 0,
             "this shape has no intents; leave out --intents"
+        );
+        anyhow::ensure!(
+            !shape.has_control_plane() || wave.incident.is_none(),
+            "this shape's wave has failures of its own; leave out --incident"
         );
         let make = if self.respell { Workload::respelled } else { Workload::new };
         let workload = make(self.spec(shape));
@@ -92,7 +96,7 @@ impl WaveOptions {
 
     pub fn scenario(&self, spec: Spec, default_seconds: f64) -> anyhow::Result<Scenario> {
         anyhow::ensure!(
-            !spec.is_drawn() || self.storm.is_empty(),
+            !spec.is_drawn() && !spec.shape.has_control_plane() || self.storm.is_empty(),
             "this shape has no storms; leave out --storm"
         );
         let wave = Scenario::wave(

@@ -159,6 +159,10 @@ impl Args {
                             && self.wave.incident != Some(Incident::Unmodelled),
                     "the gate turns down what depends on an unmodelled rule, so this wave can't be gated"
                 );
+                anyhow::ensure!(
+                    self.dry_runs == 0 || !shape.has_control_plane(),
+                    "this shape's changes are safe only in their turn; leave out --dry-runs"
+                );
                 let workload = self.workload.make(shape, &self.wave)?;
                 Ok(Subject::Generated { workload, spec, intents })
             }

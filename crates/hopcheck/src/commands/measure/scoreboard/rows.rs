@@ -68,7 +68,10 @@ impl Picker {
                 return of_words(&["larkspur+each", &draws]);
             }
             ("draws", _) => (vec![Shape::Family], seeds()?.unwrap_or(self.draws.clone())),
-            ("operators", _) => (Shape::OPERATORS.into(), seeds()?.unwrap_or(1..=1)),
+            ("operators", _) => {
+                let suits = |shape: &Shape| incident.is_none() || !shape.has_control_plane();
+                (Shape::OPERATORS.into_iter().filter(suits).collect(), seeds()?.unwrap_or(1..=1))
+            }
             (_, Ok(shape)) => (vec![shape], seeds()?.unwrap_or(1..=1)),
             _ => {
                 ensure!(

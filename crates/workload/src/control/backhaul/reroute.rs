@@ -1,0 +1,55 @@
+//! Shortest paths without one link, worked out only for the routers whose paths crossed it.
+
+use crate::control::graph::{Graph, Links, UNREACHED};
+use foldhash::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+/// A link, as each end's router and its bit there.
+#[derive(Clone, Copy)]
+pub struct Span(pub [(usize, Links); 2]);
+
+impl Span {
+    pub fn at(&self, router: usize) -> Links {
+        self.0.iter().filter(|end| end.0 == router).map(|end| end.1).sum()
+    }
+}
+
+/// The routers whose next hops change, each with the new ones. The link must be no bridge.
+pub fn without(graph: &Graph, distances: &[u32], span: Span) -> Vec<(usize, Links)> {
+    let old_hops = |router| graph.next_hops(router, |it| distances[it]);
+    let working = |router| graph.routed(router).filter(move |it| span.at(router) != 1 << it.0);
+
+    // Nearest first, a router gets further away if all of its next hops do.
+    let users = span.0.into_iter().filter(|&(router, link)| old_hops(router) & link != 0);
+    let mut queue: BinaryHeap<_> =
+        users.map(|(router, _)| Reverse((distances[router], router))).collect();
+    let (mut touched, mut seen) = (Vec::new(), HashSet::default());
+    let mut further = HashMap::<usize, u32>::default();
+    while let Some(Reverse((own, router))) = queue.pop() {
+        touched.push(router);
+        if !working(router).any(|it| distances[it.1] + it.2 == own && !further.contains_key(&it.1))
+        {
+            further.insert(router, UNREACHED);
+            let upstream =
+                working(router).filter(|it| distances[it.1] == own + it.2 && seen.insert(it.1));
+            queue.extend(upstream.map(|it| Reverse((distances[it.1], it.1))));
+        }
+    }
+
+    for &router in further.keys() {
+        let outside = working(router).filter(|it| !further.contains_key(&it.1));
+        queue.extend(outside.map(|it| Reverse((distances[it.1] + it.2, router))));
+    }
+    while let Some(Reverse((own, router))) = queue.pop() {
+        if further[&router] == UNREACHED {
+            further.insert(router, own);
+            let onward = working(router).filter(|it| further.get(&it.1) == Some(&UNREACHED));
+            queue.extend(onward.map(|it| Reverse((own + it.2, it.1))));
+        }
+    }
+
+    let distance = |router| further.get(&router).copied().unwrap_or(distances[router]);
+    let new_hops = |router| (router, graph.next_hops(router, distance) & !span.at(router));
+    touched.into_iter().map(new_hops).filter(|&(router, hops)| hops != old_hops(router)).collect()
+}
