@@ -5,12 +5,13 @@ use hopcheck_workload::{Scenario, Shape, Spec, Workload};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 
-/// Two scenarios in a row, since jobs and lanes go on from one to the next.
-fn check(shape: Shape, changes: f64, tags: &[&str]) {
+/// Two scenarios in a row, since jobs and lanes go on from one to the next. A longer run has
+/// some networks of 200 switches.
+fn check(shape: Shape, tags: &[&str]) {
     let seen = (1..=2 * seeds()).into_par_iter().flat_map_iter(|seed| {
-        let spec = Spec { shape, scale: 0.0, seed };
+        let spec = Spec { shape, scale: if seed % 8 == 0 { 0.0012 } else { 0.0 }, seed };
         let workload = Workload::new(spec);
-        let scenario = Scenario { rate: changes, broad: 0.03, faults: 0.02, ..Scenario::wave(0.5) };
+        let scenario = Scenario { rate: 800.0, broad: 0.03, faults: 0.02, ..Scenario::wave(0.5) };
         let mut wave = workload.wave();
         let events = [wave.run(&scenario), wave.run(&scenario)].concat();
         let events = shuffled(events, workload.network().switch_slots(), seed);
@@ -24,16 +25,16 @@ fn check(shape: Shape, changes: f64, tags: &[&str]) {
 
 #[test]
 fn backhaul() {
-    check(Shape::Backhaul, 800.0, &["attack", "fault", "flooded", "link", "ordered", "subscriber"]);
+    check(Shape::Backhaul, &["attack", "fault", "flooded", "link", "ordered", "subscriber"]);
 }
 
 #[test]
 fn cdn() {
     let tags = ["fault", "flow", "health", "policy", "rack", "site", "source", "transit"];
-    check(Shape::Cdn, 800.0, &tags);
+    check(Shape::Cdn, &tags);
 }
 
 #[test]
 fn acl_tiers() {
-    check(Shape::AclTiers, 800.0, &["bgp", "fault", "recompile", "term"]);
+    check(Shape::AclTiers, &["bgp", "fault", "recompile", "term"]);
 }

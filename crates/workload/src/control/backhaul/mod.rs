@@ -112,7 +112,7 @@ pub(super) fn build(size: Size, seed: u64, rng: &mut Rng) -> (Arc<dyn Base>, Box
         all.push((prefixes, Action::Deliver, some_cores(2 + service % size.side(20, 2))));
     }
     for router in 0..routers {
-        let prefixes = [pool(router)].into_iter().chain(rng.random_bool(0.2).then(|| v6(router)));
+        let prefixes = [pool(router)].into_iter().chain(rng.random_bool(0.25).then(|| v6(router)));
         all.push((prefixes.collect(), Action::Ports(customer_port(0)), vec![router]));
     }
     let destination = |(prefixes, last_hop, homes)| Destination {
