@@ -1,19 +1,43 @@
 //! A late finding is due within a second of the last report that it needs.
 
-use foldhash::HashSet;
-use hopcheck_model::{Notice, Step, SwitchId};
+use foldhash::{HashMap, HashSet};
+use hopcheck_model::{Notice, Seq, Step, SwitchId};
 use hopcheck_oracle::Oracle;
 use hopcheck_workload::Event;
 
 pub const DUE_US: u64 = 1_000_000;
 const MOST_PATHS: usize = 100_000;
 
+/// For each change, when it and all that `seq` and `after` hold it behind had been reported.
+pub fn released_us(events: &[Event]) -> Vec<u64> {
+    let id = |it: &Event| (it.change.switch, it.change.seq);
+    let mut released: HashMap<_, _> =
+        events.iter().map(|it| (id(it), it.change.at_us.unwrap_or(0))).collect();
+    let mut order = Vec::from_iter(events);
+    order.sort_by_key(|it| it.installed_us);
+    // Only changes that were installed in one microsecond need another pass.
+    let mut has_moved = true;
+    while std::mem::take(&mut has_moved) {
+        for &event in &order {
+            let own = id(event);
+            let previous = (own.0, Seq(own.1.0 - 1));
+            let awaited = event.change.after.iter().chain([&previous]);
+            let last_us = awaited.filter_map(|it| released.get(it).copied()).max().unwrap_or(0);
+            if last_us > released[&own] {
+                released.insert(own, last_us);
+                has_moved = true;
+            }
+        }
+    }
+    events.iter().map(|it| released[&id(it)]).collect()
+}
+
 /// When the last report came that a finding about `own` may have had to wait for: of the changes up to
 /// `until_us`, those at the switches that its packets can come to, and those that route its header.
 /// `oracle` holds the state before the wave.
 pub fn last_needed_us(
     mut oracle: Oracle,
-    events: &[Event],
+    (events, released_us): (&[Event], &[u64]),
     (own, notice): (&Event, &Notice),
     until_us: u64,
 ) -> u64 {
@@ -44,13 +68,39 @@ pub fn last_needed_us(
         }
         headers.push(header);
     }
-    let is_needed = |event: &&Event| {
+    let is_needed = |event: &Event| {
         let mut routes = event.change.ops.iter().filter_map(|op| op.route());
         switches.contains(&event.change.switch)
             || routes.any(|(vrf, dst)| {
                 headers.iter().any(|it| it.vrf == vrf && dst.holds(it.family, it.dst))
             })
     };
-    let needed = events.iter().filter(|it| it.installed_us <= until_us).filter(is_needed);
-    needed.filter_map(|it| it.change.at_us).max().unwrap_or(0)
+    let needed = events
+        .iter()
+        .zip(released_us)
+        .filter(|(it, _)| it.installed_us <= until_us && is_needed(it));
+    needed.map(|it| *it.1).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hopcheck_model::Change;
+
+    #[test]
+    fn a_stalled_report_holds_all_that_come_after_it() {
+        let event = |switch, seq, at_us, after: &[u32]| {
+            let after = after.iter().map(|&it| (SwitchId(it), Seq(1))).collect();
+            let change = Change::new(SwitchId(switch), Seq(seq), Vec::new());
+            Event { change: Change { at_us: Some(at_us), after, ..change }, ..Event::default() }
+        };
+        let events = [
+            event(2, 1, 10, &[1]),
+            event(1, 1, 20, &[0]),
+            event(2, 2, 30, &[]),
+            event(3, 1, 40, &[]),
+            event(0, 1, 900, &[]),
+        ];
+        assert_eq!(released_us(&events), [900, 900, 900, 40, 900]);
+    }
 }

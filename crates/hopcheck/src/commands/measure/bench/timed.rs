@@ -1,7 +1,7 @@
 //! Holds the alarms of a timed wave against the order in which its changes were installed.
 
 use super::check::Checked;
-use super::overdue::{DUE_US, last_needed_us};
+use super::overdue::{DUE_US, last_needed_us, released_us};
 use crate::commands::measure::drive::Answer;
 use crate::output::progress;
 use foldhash::HashMap;
@@ -93,14 +93,15 @@ impl Checked {
         let delay_ms = |&(index, notice): &(usize, &Notice)| {
             Some(logged_us(notice).saturating_sub(events[index].change.at_us?) / 1000)
         };
-        let mut told = BTreeSet::new();
+        let (mut told, released_us) = (BTreeSet::new(), released_us(events));
         for it @ &(index, notice) in &late {
             let own = &events[index];
             let is_news =
                 notice.violations.iter().filter(|it| told.insert((index, it.kind))).count() > 0;
             // Its cut may hold a change 2e later, and it has to outlast the next 4e.
             let until_us = own.installed_us + 8 * clock_error_us;
-            let needed_us = || last_needed_us(oracle.clone(), events, (own, notice), until_us);
+            let needed_us =
+                || last_needed_us(oracle.clone(), (events, &released_us), (own, notice), until_us);
             if is_news
                 && delay_ms(it) > Some(DUE_US / 1000)
                 && logged_us(notice) > needed_us() + DUE_US
