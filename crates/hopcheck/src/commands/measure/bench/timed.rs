@@ -90,6 +90,11 @@ impl Checked {
             let next = acks.range(notice.position.next()..).next();
             next.map_or(end_us + reviewed_after.as_micros() as u64, |it| *it.1)
         };
+        // Among the last stalled reports, steps are seconds apart, and it may have come just after one.
+        let earliest_us = |notice: &Notice| match acks.range(notice.position.next()..).next() {
+            Some(_) => acks.range(..=notice.position).next_back().map_or(0, |it| *it.1),
+            None => logged_us(notice),
+        };
         let delay_ms = |&(index, notice): &(usize, &Notice)| {
             Some(logged_us(notice).saturating_sub(events[index].change.at_us?) / 1000)
         };
@@ -104,7 +109,7 @@ impl Checked {
                 || last_needed_us(oracle.clone(), (events, &released_us), (own, notice), until_us);
             if is_news
                 && delay_ms(it) > Some(DUE_US / 1000)
-                && logged_us(notice) > needed_us() + DUE_US
+                && earliest_us(notice) > needed_us() + DUE_US
             {
                 timed.overdue += 1;
                 if !had_outage {
