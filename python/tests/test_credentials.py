@@ -2,14 +2,18 @@
 
 import contextlib
 import json
+import socket
+import socketserver
+import ssl
 import subprocess
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from conftest import HOPCHECK, Cluster, call, eventually, route
 
-from hopcheck import Change, Client, Rejected
+from hopcheck import Change, Client, Rejected, Unreachable
 
 CONFIG = ["--config", "cluster/cluster.toml"]
 
@@ -113,3 +117,50 @@ def test_a_revoked_credential_stops_a_call_that_would_wait_for_ever(secured: Clu
                 leaver.submit(changes)
         with pytest.raises(Rejected, match="revoked"):
             next(leaver.watch(0))
+
+
+def test_a_revoked_gateway_is_left_for_another_and_nothing_is_sent_to_its_credential(
+    secured: Cluster,
+) -> None:
+    admin = credential(secured, "admin")
+    secured.run("certs", *CONFIG, "--revoke", "gateway1")
+    with Client(secured.server, credential=admin) as client:
+        assert client.status()["ready"]
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(credential(secured, "gateway1"))
+    honest = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    honest.load_cert_chain(admin)
+    honest.load_verify_locations(admin)
+    host, port = secured.gateways[1].split(":")
+    first_bytes = set()
+
+    class StandIn(socketserver.BaseRequestHandler):
+        """Has the revoked credential, and passes all that it is sent to a working gateway."""
+
+        def handle(self) -> None:
+            with (
+                contextlib.suppress(OSError),
+                context.wrap_socket(self.request, server_side=True) as near,
+                socket.create_connection((host, int(port))) as plain,
+                honest.wrap_socket(plain, server_hostname="hopcheck") as far,
+            ):
+                if request := near.recv(1 << 16):
+                    first_bytes.add(request[:1])
+                    far.sendall(request)
+                    near.sendall(far.recv(1 << 16))
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), StandIn) as stand_in:
+        threading.Thread(target=stand_in.serve_forever, daemon=True).start()
+        address = f"127.0.0.1:{stand_in.server_address[1]}"
+
+        def is_told_why() -> bool:
+            with pytest.raises(Unreachable) as raised:
+                Client(address, credential=admin, timeout_s=1).status()
+            return "`gateway1` has been revoked" in str(raised.value)
+
+        try:
+            eventually(is_told_why)
+        finally:
+            stand_in.shutdown()
+    assert first_bytes == {b"\x16"}

@@ -8,6 +8,7 @@ mod amend;
 mod bare;
 mod error;
 mod gateways;
+mod lease;
 mod load;
 mod propose;
 mod queries;

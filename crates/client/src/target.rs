@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_api::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
-use hopcheck_net::{Credential, SERVER_NAME};
+use hopcheck_net::{Credential, Identity, SERVER_NAME, StandingCheck};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio_rustls::TlsConnector;
@@ -19,10 +20,13 @@ use tokio_util::either::Either;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::Error;
+use crate::lease::{Leased, Leases};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pulses notice a failed gateway. This is for the rare connection that dies alone and silently.
 const KEEPALIVE: Duration = Duration::from_secs(10);
+/// Far more than a log node's certificate and signature take.
+const MOST_STANDING_BYTES: u64 = 64 << 10;
 
 /// A cluster's gateways, and the credential to show them.
 #[derive(Clone)]
@@ -45,7 +49,13 @@ impl Target {
                 .keep_alive_timeout(KEEPALIVE)
                 .initial_stream_window_size(STREAM_WINDOW_BYTES)
                 .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-            Ok(Dialer { address: bare.into(), endpoint, tls: None, peer: Arc::default() })
+            Ok(Dialer {
+                address: bare.into(),
+                endpoint,
+                tls: None,
+                peer: Arc::default(),
+                leases: Arc::default(),
+            })
         };
         let dialers = servers.split(',').map(str::trim).map(dialer);
         Ok(Self { dialers: dialers.collect::<Result<_, Error>>()? })
@@ -70,20 +80,48 @@ pub(crate) struct Dialer {
     pub peer: Arc<Mutex<Option<SocketAddr>>>,
     endpoint: Endpoint,
     tls: Option<TlsConnector>,
+    leases: Arc<Leases>,
 }
 
-pub(crate) type Socket = Either<Box<TlsStream<TcpStream>>, TcpStream>;
+pub(crate) type Socket = Either<Box<Leased<TlsStream<TcpStream>>>, TcpStream>;
 
 impl Dialer {
+    /// With TLS, the log has said that the credential at the other end isn't revoked.
     pub async fn open(&self) -> io::Result<Socket> {
+        let Some(tls) = &self.tls else { return Ok(Either::Right(self.open_tcp().await?)) };
+        let stream = self.open_tls(tls).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.expect("a server always shows a certificate");
+        let holder = Identity::from_certificate(certificate).map_err(io::Error::other)?;
+        let asker = (self.clone(), tls.clone(), holder.clone());
+        let ask = move || {
+            let (dialer, tls, holder) = asker.clone();
+            Box::pin(async move { dialer.ask_standing(&tls, &holder).await })
+        };
+        Ok(Either::Left(Box::new(self.leases.cover(stream, holder, ask).await?)))
+    }
+
+    async fn open_tcp(&self) -> io::Result<TcpStream> {
         let address = self.address.clone();
         let socket = TcpStream::from_std(spawn_blocking(move || connect(&address)).await??)?;
         *self.peer.lock() = socket.peer_addr().ok();
+        Ok(socket)
+    }
+
+    async fn open_tls(&self, tls: &TlsConnector) -> io::Result<TlsStream<TcpStream>> {
         let server = SERVER_NAME.try_into().expect("a valid DNS name");
-        Ok(match &self.tls {
-            Some(tls) => Either::Left(Box::new(tls.connect(server, socket).await?)),
-            None => Either::Right(socket),
-        })
+        tls.connect(server, self.open_tcp().await?).await
+    }
+
+    async fn ask_standing(&self, tls: &TlsConnector, holder: &Identity) -> io::Result<()> {
+        let check = StandingCheck::new(tls.config(), holder)?;
+        let (mut stream, mut answer) = (self.open_tls(tls).await?, Vec::new());
+        stream.write_all(&check.hello).await?;
+        stream.flush().await?;
+        match stream.take(MOST_STANDING_BYTES).read_to_end(&mut answer).await {
+            Err(error) if answer.is_empty() => Err(error),
+            _ => check.verify(&answer),
+        }
     }
 
     pub async fn dial(&self) -> Result<Channel, tonic::Status> {

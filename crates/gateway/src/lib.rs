@@ -19,6 +19,7 @@ mod load;
 mod metrics;
 mod questions;
 mod server;
+mod standing;
 mod watch;
 mod worker;
 
@@ -29,6 +30,7 @@ use hopcheck_net::{Config, Transport};
 pub use crate::in_process::InProcess;
 use crate::questions::Questions;
 use crate::server::Connections;
+use crate::standing::StandingLinks;
 use crate::worker::Worker;
 
 /// What all connections share.
@@ -36,11 +38,18 @@ struct Gateway {
     workers: Vec<Arc<Worker>>,
     questions: Questions,
     connections: Connections,
+    standing: StandingLinks,
 }
 
 impl Gateway {
     fn has_leader(&self) -> bool {
         self.workers.iter().any(|worker| worker.hears_leader())
+    }
+
+    fn why_leaderless(&self) -> String {
+        let refusal = self.workers[0].directory.refusal();
+        let refusal = refusal.map(|it| format!(" ({it})")).unwrap_or_default();
+        format!("this gateway can't reach a leader of the log{refusal}")
     }
 }
 
@@ -62,7 +71,8 @@ pub async fn run(config: Config, name: &str) -> anyhow::Result<()> {
             tracing::warn!(%error, "can't take datagrams, so progress reports will cost more");
         });
     let questions = Questions::new(workers[0].directory.clone());
-    let gateway = Gateway { workers, questions, connections: Connections::new() };
+    let standing = StandingLinks::new(workers[0].directory.clone());
+    let gateway = Gateway { workers, questions, standing, connections: Connections::new() };
     tracing::info!(address = node.address, threads = count, "gateway listening");
     server::accept(listener, node, &transport, Arc::new(gateway)).await
 }

@@ -22,7 +22,7 @@ impl Monitored for Gateway {
     fn obstacle(&self) -> Option<String> {
         let has_base = || self.workers.iter().any(|worker| worker.state.lock().core.has_base);
         match self.has_leader() {
-            false => Some("this gateway can't reach a leader of the log".into()),
+            false => Some(self.why_leaderless()),
             true => (!has_base()).then(|| "no base is loaded".into()),
         }
     }

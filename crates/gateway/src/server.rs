@@ -11,7 +11,7 @@ use hopcheck_api::bare::PREFACE;
 use hopcheck_api::hopcheck_server::HopcheckServer;
 use hopcheck_api::{CONNECTION_WINDOW_BYTES, MAX_MESSAGE_BYTES, STREAM_WINDOW_BYTES};
 use hopcheck_monitor::{Door, HostNames, authenticate};
-use hopcheck_net::{Caller, Node, Transport};
+use hopcheck_net::{Caller, FIRST_BYTE_OF_TLS, Node, Transport};
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Version};
@@ -28,7 +28,7 @@ use tower::{BoxError, ServiceExt};
 
 use crate::inflow::{MeteredBody, Pools, Upload};
 use crate::worker::Worker;
-use crate::{Gateway, bare, grpc, http};
+use crate::{Gateway, bare, grpc, http, standing};
 
 const KEEPALIVE: Duration = Duration::from_secs(30);
 /// One connection may carry all the sessions of a process while they fail over.
@@ -154,7 +154,13 @@ impl Server {
         worker: Arc<Worker>,
     ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(1, stream);
-        if stream.fill_buf().await? != &PREFACE[..1] {
+        let first = stream.fill_buf().await?.first().copied();
+        // Even for a caller that has lapsed, which goes no further without it and must be told why.
+        if first == Some(FIRST_BYTE_OF_TLS) && caller.as_ref().is_some_and(|it| it.name().is_some())
+        {
+            return Ok(Box::pin(standing::serve(stream, &self.gateway)).await?);
+        }
+        if first != Some(PREFACE[0]) {
             return Box::pin(self.serve_http(stream, caller, &worker)).await;
         }
         let caller = authenticate(caller.as_ref())?.clone();

@@ -33,6 +33,9 @@ pub struct LogStatus {
     pub leader: Option<String>,
     /// Whether this node has learned what it may have promised before it started, and so votes.
     pub caught_up: bool,
+    /// Whether its machine has applied all that was committed before the node started. Until then
+    /// it may have only the last snapshot, which is older than what this node has shown before.
+    pub has_recovered: bool,
     /// Why it can't take part yet.
     pub waiting_for: Option<String>,
     pub condition: Condition,
@@ -97,6 +100,7 @@ impl LogStatus {
             term: own.vote.map_or(0, |vote| vote.leader_id.term),
             leader: None,
             caught_up: own.caught_up,
+            has_recovered: false,
             waiting_for: None,
             condition: own.condition,
             last_term: own.last.map_or(0, |last| last.leader_id.term),

@@ -37,6 +37,7 @@ pub(crate) struct Supervisor<'a> {
     outdone_since: Option<Instant>,
     /// An entry that the leader has committed, and since when this node has known that.
     applying: (Instant, Option<LogId>),
+    has_recovered: bool,
 }
 
 impl<'a> Supervisor<'a> {
@@ -52,6 +53,7 @@ impl<'a> Supervisor<'a> {
             handed_over_at: now,
             outdone_since: None,
             applying: (now, None),
+            has_recovered: false,
         }
     }
 
@@ -212,9 +214,14 @@ impl<'a> Supervisor<'a> {
             || self.replica.is_current.load(Ordering::Relaxed) && since.elapsed() < MOST_LAG;
         let is_current = keeps_up && goal.is_some() && leader.is_some();
         self.replica.is_current.store(is_current, Ordering::Relaxed);
+        // A new leader's first word of what is committed may be no more than its own snapshot.
+        let is_in_term =
+            metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id);
+        self.has_recovered |= is_current && is_in_term && self.replica.is_caught_up();
         let index = |id: Option<LogId>| id.map_or(0, |id| id.index);
         *self.replica.shared.status.lock() = LogStatus {
             leader,
+            has_recovered: self.has_recovered,
             applied_index: index(metrics.last_applied),
             ..LogStatus::of(self.replica)
         };

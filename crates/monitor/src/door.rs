@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopcheck_net::{Access, Caller, Identity, Revocations, Transport};
+use hopcheck_net::{Access, Caller, FIRST_BYTE_OF_TLS, Identity, Revocations, Transport};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -12,7 +12,6 @@ use tokio_util::either::Either;
 
 /// Long, since thousands of switches may be shaking hands at once.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
-const FIRST_BYTE_OF_TLS: u8 = 0x16;
 
 const NEEDS_CREDENTIAL: &str =
     "this cluster needs TLS and a credential; pass --credential FILE, made by `hopcheck certs`";

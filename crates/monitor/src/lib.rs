@@ -59,8 +59,15 @@ async fn metrics<M: Monitored>(
     Extension(names): Extension<HostNames>,
     request: Request,
 ) -> Response {
-    if let Err(why) = authenticate(request.extensions().get::<Arc<Caller>>()) {
+    let caller = request.extensions().get::<Arc<Caller>>();
+    // Read first, so that the check below is by the whole list.
+    let is_vetted = caller.is_some_and(|it| it.is_vetted());
+    if let Err(why) = authenticate(caller) {
         return (StatusCode::UNAUTHORIZED, why).into_response();
+    }
+    if !is_vetted {
+        let why = "this node hasn't heard from the log which credentials are revoked; see /readyz";
+        return (StatusCode::SERVICE_UNAVAILABLE, why).into_response();
     }
     if names.named_by(&request).is_none() {
         return (StatusCode::FORBIDDEN, NEEDS_LOCAL_NAME).into_response();

@@ -3,56 +3,19 @@
 //! TLS checks a certificate once, and on a resumed session not at all. So every port asks a
 //! [`Caller`] after the handshake, and closes the connection when it has [`Caller::lapsed`].
 
-use std::collections::BTreeMap;
 use std::future::pending;
 use std::time::{Duration, SystemTime};
 
 use hopcheck_model::{Change, Expect, Name};
 use tokio::sync::watch;
 
-use crate::{Access, Identity};
+use crate::{Access, Identity, Revoked};
 
-/// The service by which an administrator revokes. It takes a name and a time, as in [`Revoked`],
-/// and the leader answers with a `Result<(), String>` once that is logged. Other nodes hang up.
-pub const REVOKE_SERVICE: &str = "revoke";
 /// Timers don't follow the calendar when it is stepped, so it is read again this often.
 const REREAD: Duration = Duration::from_secs(5);
 
-/// For each name, the Unix time in seconds up to which the credentials issued to it are void.
-pub type Revoked = BTreeMap<Name, u64>;
-
 pub fn unix_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
-
-/// The revocations that a process has heard of. They only grow, so it doesn't matter in what order
-/// they are heard, or from whom. Clones share them.
-#[derive(Clone, Default)]
-pub struct Revocations(watch::Sender<Revoked>);
-
-impl Revocations {
-    pub fn extend(&self, more: Revoked) {
-        self.0.send_if_modified(|known| {
-            let more: Vec<_> =
-                more.into_iter().filter(|it| known.get(&it.0) < Some(&it.1)).collect();
-            let has_grown = !more.is_empty();
-            known.extend(more);
-            has_grown
-        });
-    }
-
-    pub fn subscribe(&self) -> watch::Receiver<Revoked> {
-        self.0.subscribe()
-    }
-
-    /// The holder of a certificate that the cluster's authority has signed. It may have lapsed.
-    pub fn caller(&self, identity: Identity) -> Caller {
-        let Identity { name, access, issued_s, expires_s, .. } = identity;
-        let mut revoked = self.subscribe();
-        let name = Name::from(name);
-        let was_revoked = revoked.borrow_and_update().get(&name) >= Some(&issued_s);
-        Caller { access, holder: Some(Holder { name, issued_s, expires_s, was_revoked, revoked }) }
-    }
 }
 
 /// Why a credential no longer works.
@@ -78,6 +41,7 @@ struct Holder {
     /// By the last list that `revoked` has seen. Until that grows, a check takes no lock.
     was_revoked: bool,
     revoked: watch::Receiver<Revoked>,
+    is_complete: watch::Receiver<bool>,
 }
 
 /// A caller without a credential, as on loopback. It has no name and never lapses.
@@ -88,6 +52,23 @@ impl From<Access> for Caller {
 }
 
 impl Caller {
+    pub(crate) fn holding(
+        identity: Identity,
+        mut revoked: watch::Receiver<Revoked>,
+        is_complete: watch::Receiver<bool>,
+    ) -> Self {
+        let Identity { name, access, issued_s, expires_s, .. } = identity;
+        let name = Name::from(name);
+        let was_revoked = revoked.borrow_and_update().get(&name) >= Some(&issued_s);
+        let holder = Holder { name, issued_s, expires_s, was_revoked, revoked, is_complete };
+        Self { access, holder: Some(holder) }
+    }
+
+    /// False while this node has yet to hear from the log, and so may not know of a revocation.
+    pub fn is_vetted(&self) -> bool {
+        self.holder.as_ref().is_none_or(|holder| *holder.is_complete.borrow())
+    }
+
     /// The name in its certificate.
     pub fn name(&self) -> Option<Name> {
         self.holder.as_ref().map(|holder| holder.name.clone())

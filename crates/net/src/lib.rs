@@ -9,17 +9,21 @@ mod caller;
 mod config;
 mod identity;
 mod link;
+mod revocations;
 pub mod simulation;
 mod socket;
+mod standing;
 mod tls;
 mod transport;
 
 pub use authority::Authority;
-pub use caller::{Caller, Lapse, REVOKE_SERVICE, Revocations, Revoked, unix_s};
+pub use caller::{Caller, Lapse, unix_s};
 pub use config::{
     Config, ConfigError, LogSettings, Node, Retention, Role, TimeSettings, check_name,
 };
 pub use identity::{Access, Identity};
 pub use link::{Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES};
+pub use revocations::{REVOKE_SERVICE, Revocations, Revoked};
+pub use standing::{FIRST_BYTE_OF_TLS, STANDING_SERVICE, StandingCheck};
 pub use tls::{Credential, SERVER_NAME, TlsError};
 pub use transport::{LOG_SERVICE, Listener, Transport};

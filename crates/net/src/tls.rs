@@ -49,6 +49,7 @@ pub struct Credential {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     open_server: Arc<ServerConfig>,
+    anonymous_server: Arc<ServerConfig>,
 }
 
 impl Credential {
@@ -88,8 +89,14 @@ impl Credential {
                 .with_single_cert(vec![own.clone()], key.clone_key())?;
             Ok(Arc::new(config))
         };
+        let mut anonymous_server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_no_client_auth()
+            .with_single_cert(vec![own.clone()], key.clone_key())?;
+        anonymous_server.send_tls13_tickets = 0;
         Ok(Self {
             identity,
+            anonymous_server: Arc::new(anonymous_server),
             client: Arc::new(client),
             server: server(clients.clone())?,
             open_server: server(clients.allow_unauthenticated())?,
@@ -115,6 +122,11 @@ impl Credential {
     /// The caller must give such a peer no access.
     pub fn server_config_open(&self) -> Arc<ServerConfig> {
         self.open_server.clone()
+    }
+
+    /// For a handshake in which only this end shows who it is, and which carries no data.
+    pub(crate) fn server_config_anonymous(&self) -> &ServerConfig {
+        &self.anonymous_server
     }
 }
 

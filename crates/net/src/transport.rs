@@ -65,7 +65,9 @@ impl Transport {
         };
         let credential = config.tls.as_ref().map(load).transpose()?;
         let cluster = config.cluster.as_str().into();
-        Ok(Self { cluster, name: name.into(), credential, revocations: Revocations::default() })
+        let revocations = Revocations::default();
+        config.tls.iter().try_for_each(|folder| revocations.load(folder))?;
+        Ok(Self { cluster, name: name.into(), credential, revocations })
     }
 
     pub fn name(&self) -> &str {
@@ -118,10 +120,20 @@ impl Transport {
             to: node.name.clone(),
             service: service.into(),
         };
-        link.sender.send(&greeting).await?;
+        link.sender.feed(&greeting);
+        if self.credential.is_some() {
+            link.sender.feed(&self.revocations.digest());
+        }
+        link.sender.flush().await?;
         link.receiver.limit = GREETING_BYTES;
         link.receiver.recv::<Result<(), String>>().await?.map_err(LinkError::Refused)?;
         link.receiver.limit = MAX_FRAME_BYTES;
+        if self.credential.is_some() {
+            self.revocations.compare(&mut link).await?;
+            if service != LOG_SERVICE {
+                self.revocations.mark_complete();
+            }
+        }
         Ok(Link { peer: greeting.to, service: greeting.service, socket: Some(socket), ..link })
     }
 
@@ -189,11 +201,27 @@ impl Transport {
         };
         link.receiver.limit = GREETING_BYTES;
         let greeting: Greeting = link.receiver.recv().await?;
-        let answer = self.vet(&greeting, holder.as_ref());
-        let answer = answer.and_then(|()| holder.map_or(Ok(()), |it| self.trust(it, &socket)));
+        let mut answer = self.vet(&greeting, holder.as_ref());
+        let mut digest = None;
+        // Read even from one that is turned away: a socket closed with unread data is reset.
+        if holder.is_some() && greeting.protocol == PROTOCOL {
+            digest = Some(link.receiver.recv().await?);
+        }
+        if let (Ok(()), Some(holder)) = (&answer, holder) {
+            // The log's own links are how it finds out. One known to be revoked needn't wait.
+            if greeting.service != LOG_SERVICE
+                && !self.revocations.covers(&holder.name, holder.issued_s)
+            {
+                self.revocations.completed().await;
+            }
+            answer = self.trust(holder, &socket);
+        }
         link.sender.send(&answer).await?;
         answer.map_err(LinkError::Refused)?;
         link.receiver.limit = MAX_FRAME_BYTES;
+        if let Some(digest) = digest {
+            self.revocations.compare_with(digest, &mut link).await?;
+        }
         Ok(Link { peer: greeting.from, service: greeting.service, socket: Some(socket), ..link })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopcheck_net::{
     Access, Authority, Config, Credential, LOG_SERVICE, Link, LinkError, Listener, Node, Role,
-    Transport, unix_s,
+    StandingCheck, Transport, unix_s,
 };
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
@@ -32,6 +32,7 @@ fn with_tls(cluster: &str) -> (Config, TempDir) {
 
 async fn listen(config: &Config, name: &str) -> (Listener, Node) {
     let transport = Transport::new(config, name).unwrap();
+    transport.revocations().mark_complete();
     let listener = transport.listen(&config.nodes[0]).await.unwrap();
     let node = Node::new(name, Role::Log, listener.local_address().to_string());
     (listener, node)
@@ -166,6 +167,7 @@ async fn an_absurd_length_ends_the_link() {
 async fn a_revoked_node_loses_its_links_and_gets_no_more() {
     let (config, _folder) = with_tls("one");
     let [log, verifier] = ["log1", "v1"].map(|name| Transport::new(&config, name).unwrap());
+    log.revocations().mark_complete();
     let mut listener = log.listen(&config.nodes[0]).await.unwrap();
     let node = Node::new("log1", Role::Log, listener.local_address().to_string());
     let _open = verifier.connect(&node, "feed").await.unwrap();
@@ -197,4 +199,61 @@ async fn a_compressing_link_sends_fewer_bytes_and_the_same_messages() {
     for message in messages {
         assert_eq!(receiver.recv::<String>().await.unwrap(), message);
     }
+}
+
+#[tokio::test]
+async fn a_node_takes_only_the_logs_links_until_it_knows_all_revocations() {
+    let (config, _folder) = with_tls("one");
+    let [log, verifier, admin] =
+        ["log1", "v1", "admin"].map(|it| Transport::new(&config, it).unwrap());
+    let mut listener = log.listen(&config.nodes[0]).await.unwrap();
+    let node = Node::new("log1", Role::Log, listener.local_address().to_string());
+    let early = tokio::spawn({
+        let node = node.clone();
+        async move { verifier.connect(&node, "feed").await.map(drop) }
+    });
+    admin.revocations().extend([("viewer".into(), unix_s())].into());
+    admin.connect(&node, LOG_SERVICE).await.unwrap();
+    assert_eq!(listener.accept().await.peer, "admin");
+    assert!(log.revocations().known().is_empty() && !admin.revocations().is_complete());
+
+    log.revocations().extend([("v1".into(), unix_s())].into());
+    log.revocations().mark_complete();
+    assert!(early.await.unwrap().is_err());
+    admin.connect(&node, "feed").await.unwrap();
+    assert_eq!(listener.accept().await.peer, "admin");
+    for revocations in [log.revocations(), admin.revocations()] {
+        assert_eq!(Vec::from_iter(revocations.known().into_keys()), ["v1", "viewer"]);
+        assert!(revocations.is_complete());
+    }
+}
+
+#[test]
+fn only_a_log_nodes_fresh_word_shows_that_a_gateway_stands() {
+    let (config, folder) = with_tls("one");
+    let authority = Authority::open(folder.path(), "one").unwrap();
+    authority.issue_to_node(&Node::new("gw", Role::Gateway, "127.0.0.1:0")).unwrap();
+    let [log, verifier, gateway, admin] =
+        ["log1", "v1", "gw", "admin"].map(|name| Transport::new(&config, name).unwrap());
+    let client = admin.credential().unwrap().client_config();
+    let about = |it: &Transport| StandingCheck::new(&client, it.credential().unwrap().identity());
+    let ask = |signer: &Transport, edit: fn(&mut Vec<u8>)| {
+        let check = about(&gateway).unwrap();
+        let mut answer = signer.answer_standing(&check.hello);
+        edit(&mut answer);
+        check.verify(&answer).map_err(|error| error.to_string())
+    };
+    assert_eq!(ask(&log, |_| ()), Ok(()));
+    assert!(ask(&gateway, |_| ()).is_err() && ask(&verifier, |_| ()).is_err());
+    assert!(ask(&log, Vec::clear).is_err() && ask(&log, |it| _ = it.pop()).is_err());
+    assert!(about(&log).is_err() && about(&verifier).is_err());
+    let earlier = log.answer_standing(&about(&gateway).unwrap().hello);
+    assert!(about(&gateway).unwrap().verify(&earlier).is_err());
+    assert!(log.answer_standing(b"\x16junk").starts_with(b"the question"));
+
+    let issued_s = gateway.credential().unwrap().identity().issued_s;
+    log.revocations().extend([("gw".into(), issued_s - 1)].into());
+    assert_eq!(ask(&log, |_| ()), Ok(()));
+    log.revocations().extend([("gw".into(), issued_s)].into());
+    assert_eq!(ask(&log, |_| ()), Err("the credential `gw` has been revoked".into()));
 }

@@ -167,7 +167,7 @@ where
                     let leader = self.nodes[dialer].clone();
                     tracing::info!(leader = leader.name, term, "following");
                     self.whereabouts.send_modify(|it| {
-                        (it.leader, it.lineage) = (Some(leader), lineage);
+                        (it.leader, it.lineage, it.refusal) = (Some(leader), lineage, None);
                         it.changes += 1;
                     });
                     return Event::Lead(sender);
@@ -202,6 +202,7 @@ where
                     node: node.clone(),
                     service: self.service,
                     tell: self.tell.clone(),
+                    whereabouts: self.whereabouts.clone(),
                 };
                 self.dialers.push(dialer.run().boxed());
                 if let Some(role) = self.role {
@@ -221,6 +222,7 @@ struct Dialer<Up, Down> {
     node: Node,
     service: &'static str,
     tell: mpsc::Sender<(usize, Heard<Up, Down>)>,
+    whereabouts: watch::Sender<Whereabouts>,
 }
 
 impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
@@ -235,6 +237,8 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                 Ok(()) | Err(LinkError::Closed | LinkError::Io(_)) => sleep(REDIAL).await,
                 Err(error) => {
                     tracing::warn!(node = self.node.name, %error, "can't use this log node");
+                    let refusal = format!("{}: {error}", self.node.name);
+                    self.whereabouts.send_modify(|it| it.refusal = Some(refusal));
                     sleep(SILENCE).await;
                 }
             }
@@ -283,6 +287,7 @@ struct Whereabouts {
     leader: Option<Node>,
     lineage: Lineage,
     members: Vec<Node>,
+    refusal: Option<String>,
     /// Counts the leaders found and lost, so that a quick return of the same one still shows.
     changes: u64,
 }
@@ -314,6 +319,11 @@ impl Directory {
     /// The leader, if one is being followed.
     pub fn leader(&self) -> Option<Node> {
         self.whereabouts.borrow().leader.clone()
+    }
+
+    /// Why a log node last couldn't be used, other than an outage, since a leader was last found.
+    pub fn refusal(&self) -> Option<String> {
+        self.whereabouts.borrow().refusal.clone()
     }
 
     /// That of the last leader followed.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import socket
 import ssl
@@ -11,15 +12,18 @@ from collections.abc import Iterator
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from urllib.parse import urlsplit
 
+from hopcheck import _standing
 from hopcheck._errors import Rejected, Unreachable
+from hopcheck._standing import SERVER_NAME, Holder
 
-# Every node's certificate has this name, whatever its address.
-_SERVER_NAME = "hopcheck"
 # How often a waiting call checks on its gateway, and how long that may take to answer.
 _CHECK_S = 0.1
 _PROBE_S = 0.15
 _CONNECT_S = 1.0
 _RETRY_S = 0.02
+# A gateway is used for this long after the log was asked whether its credential stands.
+_LEASE_S = 30.0
+_STANDING_S = 3.0
 
 
 class Interrupted(Exception):
@@ -30,11 +34,13 @@ class _Connection(HTTPConnection):
     def __init__(self, address: str, tls: ssl.SSLContext | None, timeout_s: float) -> None:
         super().__init__(address, timeout=timeout_s)
         self._tls = tls
+        self.holder: Holder | None = None
 
     def connect(self) -> None:
         super().connect()
         if self._tls:
-            self.sock = self._tls.wrap_socket(self.sock, server_hostname=_SERVER_NAME)
+            self.sock = self._tls.wrap_socket(self.sock, server_hostname=SERVER_NAME)
+            self.holder = Holder.of(self.sock)
         self.sock.settimeout(None)
 
 
@@ -57,6 +63,8 @@ class Gateways:
     def __init__(self, servers: str, credential: str | os.PathLike[str] | None) -> None:
         self._addresses = [_address(text.strip()) for text in servers.split(",")]
         self._tls = _tls_context(credential) if credential else None
+        self._credential = credential
+        self._asked_at: dict[Holder, float] = {}
         self._current = self._addresses[0]
         self._idle: dict[str, list[_Connection]] = {address: [] for address in self._addresses}
 
@@ -88,7 +96,9 @@ class Gateways:
         try:
             if connection.sock is None:
                 connection.connect()
-            watch = (address, connection.sock, until, done)
+            if self._lease_left_s(connection.holder) < _LEASE_S / 3:
+                self._renew(address, connection.holder, until)
+            watch = (address, connection.sock, connection.holder, until, done)
             threading.Thread(target=self._watch_over, args=watch, daemon=True).start()
             # A gateway that turns a credential down may close before a long body is sent. Its
             # reason can still be read, and must be, or the call would be sent again without end.
@@ -110,6 +120,20 @@ class Gateways:
             done.set()
         self._idle[address].append(connection)
 
+    def _lease_left_s(self, holder: Holder | None) -> float:
+        if holder is None:
+            return math.inf
+        return self._asked_at.get(holder, -math.inf) + _LEASE_S - time.monotonic()
+
+    def _renew(self, address: str, holder: Holder | None, until: float) -> None:
+        if holder and self._credential:
+            asked_at = time.monotonic()
+            with contextlib.closing(_Connection(address, self._tls, _CONNECT_S)) as connection:
+                connection.connect()
+                connection.sock.settimeout(min(_STANDING_S, max(until - asked_at, _PROBE_S)))
+                _standing.check(holder, connection.sock, self._credential)
+            self._asked_at[holder] = asked_at
+
     def _leave(self, address: str) -> None:
         if self._current == address:
             time.sleep(_RETRY_S)
@@ -117,11 +141,15 @@ class Gateways:
             self._current = self._addresses[following % len(self._addresses)]
 
     def _watch_over(
-        self, address: str, sock: socket.socket, until: float, done: threading.Event
+        self, address: str, sock: socket.socket, holder: Holder | None, until: float, done: threading.Event
     ) -> None:
         while not done.wait(_CHECK_S):
             better = self._better_than(address)
-            if (better or time.monotonic() >= until) and not done.is_set():
+            if not better and self._lease_left_s(holder) < _LEASE_S / 3:
+                with contextlib.suppress(OSError):
+                    self._renew(address, holder, until)
+            is_over = time.monotonic() >= until or self._lease_left_s(holder) <= 0
+            if (better or is_over) and not done.is_set():
                 self._current = better or self._current
                 with contextlib.suppress(OSError):
                     socket.socket.shutdown(sock, socket.SHUT_RDWR)

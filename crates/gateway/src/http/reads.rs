@@ -42,7 +42,7 @@ impl Gateway {
         };
         tokio::select! {
             answer = question => answer,
-            () = outage => Err(Status::unavailable("this gateway can't reach a leader of the log")),
+            () = outage => Err(Status::unavailable(self.why_leaderless())),
         }
     }
 }

@@ -3,6 +3,7 @@
 mod access;
 mod outages;
 mod relays;
+mod revocation;
 
 use crate::harness::{
     Background, Cluster, Run, change, eventually, fabric, free_ports, hopcheck, route,

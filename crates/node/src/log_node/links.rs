@@ -74,7 +74,7 @@ async fn await_office(node: &LogNode, sender: &mut LinkSender) -> anyhow::Result
 }
 
 fn follow_revocations(node: &LogNode) -> watch::Receiver<Revoked> {
-    let mut revoked = node.revocations.subscribe();
+    let mut revoked = node.transport.revocations().subscribe();
     if !revoked.borrow().is_empty() {
         revoked.mark_changed();
     }

@@ -10,9 +10,10 @@ impl Monitored for LogNode {
         let status = self.log.status();
         let behind = (!status.caught_up).then(|| "catching up".into());
         let leaderless = status.leader.is_none().then(|| "the log has no leader".into());
+        let old = (!status.has_recovered).then(|| "applying the log".into());
         let head = self.ledger.head();
         let baseless = (!has_base(head.base, head.position)).then(|| "no base is loaded".into());
-        status.disk_trouble.or(status.waiting_for).or(behind).or(leaderless).or(baseless)
+        status.disk_trouble.or(status.waiting_for).or(behind).or(leaderless).or(old).or(baseless)
     }
 
     async fn measure(&self, readings: &mut Readings) {

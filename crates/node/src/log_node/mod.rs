@@ -24,6 +24,7 @@ mod term;
 mod waivers;
 mod watch;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
@@ -33,7 +34,7 @@ use hopcheck_cluster::message::{
 use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
-use hopcheck_net::{Config, Link, REVOKE_SERVICE, Revocations, Transport};
+use hopcheck_net::{Config, Link, REVOKE_SERVICE, STANDING_SERVICE, Transport};
 use hopcheck_uplink::{PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
@@ -48,7 +49,8 @@ struct LogNode {
     name: String,
     log: Log,
     ledger: Ledger,
-    revocations: Revocations,
+    transport: Transport,
+    data_dir: PathBuf,
     presence: Presence,
     /// Set while this node leads.
     office: Sender<Option<Office>>,
@@ -71,19 +73,23 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     let stop = stop_signal()?;
     let name = transport.name();
     let own = &config.node(name)?.clone();
+    let data_dir = own.data_dir.clone().context("a log node needs a `data_dir`")?;
+    if let Err(error) = transport.revocations().load(&data_dir) {
+        tracing::error!(%error, "the revocations will come from peers");
+    }
     let mut listener = transport.listen(own).await?;
     // The file matters only until the log has the network, so a node that has run may lack it.
     let network = json::read_network(&config.network).map(Arc::new).map_err(anyhow::Error::from);
-    let folder = own.data_dir.as_ref().context("a log node needs a `data_dir`")?.join("ledger");
+    let folder = data_dir.join("ledger");
     let machine = LedgerMachine::open(&folder, hopcheck_ledger::Settings::of(&config))
         .with_context(|| format!("can't use {}", folder.display()))?;
     let ledger = machine.ledger();
     let log = open(machine).await?;
     let (hub, _running) = Hub::start(&config)?;
     let office = Sender::default();
-    let revocations = transport.revocations().clone();
     let node = Arc::new(LogNode {
-        revocations,
+        transport: transport.clone(),
+        data_dir,
         presence: Presence::default(),
         config,
         name: name.into(),
@@ -134,9 +140,10 @@ impl LogNode {
             GATEWAY_SERVICE => self.hub.serve(links::serve_gateway(self.clone(), link)),
             VERIFIER_SERVICE => self.hub.serve(links::serve_verifier(self.clone(), link)),
             REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
+            STANDING_SERVICE => drop(tokio::spawn(revocations::serve_standing(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
-            // Until it has heard its peers, its ledger may be about to be set aside.
-            SUPPLY_SERVICE if !self.log.status().caught_up => {}
+            // Until then its ledger may be old, or about to be set aside.
+            SUPPLY_SERVICE if !self.log.status().has_recovered => {}
             SUPPLY_SERVICE => drop(tokio::spawn(supply::serve(self, link))),
             service => tracing::warn!(peer = link.peer, service, "no such service"),
         }
@@ -151,6 +158,7 @@ impl LogNode {
         loop {
             let seen = leadership.borrow_and_update().clone();
             if let Leadership::Leading(term) = seen {
+                revocations::refresh(&self);
                 let tracking = aside.spawn(faults::run(self.clone()));
                 let _tracking = tokio_util::task::AbortOnDropHandle::new(tracking);
                 tokio::select! {

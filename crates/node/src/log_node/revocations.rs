@@ -1,16 +1,20 @@
 //! Revoked credentials. They are kept in the log, so every log node has them, and passes them on to
 //! the gateways and verifiers.
+//!
+//! A node that has just started has applied only its last snapshot, and a restore takes the log
+//! back. So each also keeps them in a file beside its log, and a leader logs any that the log lacks.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_ledger::Entry;
-use hopcheck_log::Leadership;
+use hopcheck_log::{Leadership, Proposal, Term};
 use hopcheck_model::Name;
 use hopcheck_net::{Link, Revoked, unix_s};
 
 use super::LogNode;
+use crate::process::blocking;
 
 /// Each name has a value of its own, so that two revocations at once don't overwrite each other.
 const BLOB_PREFIX: &str = "revoked/";
@@ -19,6 +23,8 @@ const MOST_NAMES: usize = 16_384;
 /// A revocation dated further ahead would void credentials that have yet to be made.
 const MOST_AHEAD_S: u64 = 300;
 const REREAD: Duration = Duration::from_millis(200);
+/// Gateways and verifiers wait for a node that has just started.
+const REREAD_AT_FIRST: Duration = Duration::from_millis(10);
 
 fn logged(node: &LogNode) -> Revoked {
     let head = node.ledger.head();
@@ -28,13 +34,44 @@ fn logged(node: &LogNode) -> Revoked {
 }
 
 pub fn refresh(node: &LogNode) {
-    node.revocations.extend(logged(node));
+    node.transport.revocations().extend(logged(node));
+}
+
+fn propose(node: &LogNode, term: Term, name: &str, through_s: u64) -> Proposal {
+    let entry = Entry::value(&format!("{BLOB_PREFIX}{name}"), FORMAT_VERSION, &through_s);
+    node.log.propose(term, entry.encode())
+}
+
+/// A failure stops nothing, as the log has them too.
+async fn save(node: &LogNode) -> bool {
+    let (folder, revocations) = (node.data_dir.clone(), node.transport.revocations().clone());
+    let saved = blocking(move || revocations.save(&folder)).await;
+    saved.is_ok_and(|it| it.inspect_err(|error| tracing::warn!(%error, "can't save")).is_ok())
 }
 
 pub async fn follow(node: &LogNode) -> Infallible {
+    let revocations = node.transport.revocations();
+    let mut saved = Revoked::new();
     while node.config.tls.is_some() {
-        refresh(node);
-        tokio::time::sleep(REREAD).await;
+        let has_recovered = node.log.status().has_recovered;
+        let logged = logged(node);
+        revocations.extend(logged.clone());
+        if has_recovered {
+            revocations.mark_complete();
+        }
+        let known = revocations.known();
+        if known != saved && save(node).await {
+            saved = known.clone();
+        }
+        let leadership = node.log.leadership().borrow().clone();
+        if let Leadership::Leading(term) = leadership {
+            let lacking = known.iter().filter(|(name, at)| logged.get(*name) < Some(at));
+            let last = lacking.fold(None, |_, (name, at)| Some(propose(node, term, name, *at)));
+            if let Some(last) = last {
+                _ = last.await;
+            }
+        }
+        tokio::time::sleep(if revocations.is_complete() { REREAD } else { REREAD_AT_FIRST }).await;
     }
     std::future::pending().await
 }
@@ -49,12 +86,21 @@ pub async fn serve(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
         Err(format!("{MOST_NAMES} names are revoked already; make a new authority"))
     } else {
         let through_s = known.get(&name).map_or(through_s, |known| through_s.max(*known));
-        let entry = Entry::value(&format!("{BLOB_PREFIX}{name}"), FORMAT_VERSION, &through_s);
-        node.log.propose(term, entry.encode()).await?;
+        propose(&node, term, &name, through_s).await?;
         tracing::info!(%name, by = link.peer, "revoked a credential");
         Ok(())
     };
-    link.sender.send(&answer).await?;
-    refresh(&node);
-    Ok(())
+    // First, since an administrator who revokes its own name then loses this link.
+    let sent = link.sender.send(&answer).await;
+    node.transport.revocations().extend(answer.map(|()| (name, through_s)).into_iter().collect());
+    Ok(sent?)
+}
+
+/// Tells clients, through a gateway, whether a gateway's credential stands.
+pub async fn serve_standing(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
+    loop {
+        let hello: Vec<u8> = link.receiver.recv().await?;
+        anyhow::ensure!(node.office.borrow().is_some(), "this node doesn't lead");
+        link.sender.send(&node.transport.answer_standing(&hello)).await?;
+    }
 }

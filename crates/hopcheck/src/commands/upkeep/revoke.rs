@@ -37,6 +37,10 @@ pub async fn revoke(config: &Config, holder: &str, name: &str) -> anyhow::Result
         }
         sleep(RETRY).await;
     }
+    transport.revocations().extend([(name.into(), through_s)].into());
+    if let Err(error) = transport.revocations().save(folder) {
+        eprintln!("note: it is revoked, but this machine's list of revocations lacks it: {error}");
+    }
     while unix_s() <= through_s {
         sleep(RETRY).await;
     }

@@ -12,13 +12,13 @@ use std::time::Duration;
 
 const CONFIG: &str = "cluster/cluster.toml";
 
-fn certs(cluster: &Cluster, flags: &str) -> Run {
+pub fn certs(cluster: &Cluster, flags: &str) -> Run {
     let args = ["certs", "--config", CONFIG].into_iter().chain(flags.split_whitespace());
     Run::new(cluster.dir.path(), &args.collect::<Vec<_>>(), "")
 }
 
 /// The fabric with TLS, and a credential `spines` for those switches.
-fn secured() -> Cluster {
+pub fn secured() -> Cluster {
     let mut cluster = Cluster::fabric(&[]);
     cluster.stop();
     certs(&cluster, "").exits(0);
@@ -27,11 +27,11 @@ fn secured() -> Cluster {
     cluster
 }
 
-fn credential(cluster: &Cluster, holder: &str) -> PathBuf {
+pub fn credential(cluster: &Cluster, holder: &str) -> PathBuf {
     cluster.folder().join(format!("tls/{holder}.pem"))
 }
 
-fn run_as(cluster: &Cluster, holder: &str, words: &str, stdin: &str) -> Run {
+pub fn run_as(cluster: &Cluster, holder: &str, words: &str, stdin: &str) -> Run {
     let path = credential(cluster, holder);
     let mut words = words.split(' ');
     let command = words.next().unwrap();
@@ -63,11 +63,16 @@ fn last_words(cluster: &Cluster, mut submit: Background) -> String {
 
 /// The reply to `GET /v1/status`, and whether its TLS session was resumed.
 fn get_status(cluster: &Cluster, credential: &Credential) -> (String, bool) {
-    let address = cluster.server.split(',').next().unwrap();
+    get(cluster.server.split(',').next().unwrap(), "/v1/status", credential)
+}
+
+/// The reply is empty if nothing listens.
+pub fn get(address: &str, path: &str, credential: &Credential) -> (String, bool) {
+    let Ok(socket) = TcpStream::connect(address) else { return Default::default() };
     let name = SERVER_NAME.try_into().unwrap();
     let session = rustls::ClientConnection::new(credential.client_config(), name).unwrap();
-    let mut stream = rustls::StreamOwned::new(session, TcpStream::connect(address).unwrap());
-    let request = "GET /v1/status HTTP/1.1\r\nhost: hopcheck\r\nconnection: close\r\n\r\n";
+    let mut stream = rustls::StreamOwned::new(session, socket);
+    let request = format!("GET {path} HTTP/1.1\r\nhost: hopcheck\r\nconnection: close\r\n\r\n");
     _ = stream.write_all(request.as_bytes());
     let mut reply = Vec::new();
     _ = stream.read_to_end(&mut reply);

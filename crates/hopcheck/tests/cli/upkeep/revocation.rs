@@ -1,0 +1,201 @@
+//! A revocation holds through restarts, old disks and restores, and against a gateway.
+
+use super::access::{certs, credential, get, run_as, secured};
+use super::{replace_log, upkeep, wipe};
+use crate::harness::{Cluster, Run, change, eventually};
+use hopcheck_net::Credential;
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::process::Command;
+use std::sync::mpsc;
+
+const LOGS: [&str; 3] = ["log1", "log2", "log3"];
+
+/// As from another machine than the nodes', which then have no copy of the administrator's list.
+fn revoke(cluster: &Cluster, name: &str) {
+    certs(cluster, &format!("--revoke {name}")).exits(0);
+    _ = fs::rename(cluster.folder().join("tls/revoked.json"), cluster.dir.path().join("list"));
+}
+
+fn log_status(cluster: &Cluster, holder: &str, node: &str) -> String {
+    let stdout = upkeep(cluster, &format!("log status --as {holder}")).stdout;
+    stdout.lines().find(|line| line.starts_with(node)).unwrap().into()
+}
+
+fn await_refusal(cluster: &Cluster, holder: &str, node: &str) {
+    eventually("it is refused", || {
+        log_status(cluster, holder, node).contains("revoked").then_some(())
+    });
+}
+
+fn await_file(cluster: &Cluster, node: &str) {
+    let file = cluster.folder().join(node).join("revoked.json");
+    // What is tested is that the credential is refused, wherever a node may keep that.
+    if std::env::var_os("HOPCHECK_UNDER_TEST").is_none() {
+        eventually("it is on disk", || file.exists().then_some(()));
+    }
+}
+
+fn assert_refused_at_each_gateway(cluster: &Cluster, holder: &str) {
+    let (path, line) = (credential(cluster, holder), change("spine1", 1, &[]));
+    for gateway in cluster.server.split(',') {
+        let args = ["submit", "-", "--server", gateway, "--credential", path.to_str().unwrap()];
+        assert!(Run::new(cluster.dir.path(), &args, &line).exits(2).stderr.contains("revoked"));
+    }
+}
+
+#[test]
+fn a_log_node_that_restarts_alone_refuses_a_revoked_credential() {
+    let mut cluster = secured();
+    certs(&cluster, "--client leaver --admin").exits(0);
+    revoke(&cluster, "leaver");
+    await_refusal(&cluster, "leaver", "log1");
+    await_file(&cluster, "log1");
+    LOGS.iter().for_each(|name| cluster.kill(name));
+    cluster.restart("log1");
+    let is_up = || log_status(&cluster, "admin", "log1").contains("waiting").then_some(());
+    eventually("it answers an administrator", is_up);
+    assert!(log_status(&cluster, "leaver", "log1").contains("`leaver` has been revoked"));
+}
+
+#[test]
+fn nodes_on_an_old_disk_or_with_none_serve_no_revoked_credential() {
+    let mut cluster = secured();
+    certs(&cluster, "--client leaver --admin").exits(0);
+    cluster.stop();
+    let (disk, old) = (cluster.folder().join("log1"), cluster.dir.path().join("old"));
+    assert!(Command::new("cp").arg("-r").args([&disk, &old]).status().unwrap().success());
+    cluster.resume();
+    revoke(&cluster, "leaver");
+    await_file(&cluster, "log2");
+    let nodes = ["log1", "gateway1", "verifier1"];
+    ["log2", "log3"].iter().chain(&nodes).for_each(|name| cluster.kill(name));
+    wipe(&cluster, "log1");
+    fs::rename(old, disk).unwrap();
+    nodes.iter().for_each(|name| cluster.restart(name));
+
+    let config = hopcheck_net::Config::load(&cluster.dir.path().join(super::CONFIG)).unwrap();
+    let metrics = |cluster: &Cluster, holder: &str, name: &str| {
+        let (node, holder) = (config.node(name).unwrap(), credential(cluster, holder));
+        let (address, holder) = (node.http.as_ref(), Credential::load(&holder).unwrap());
+        let reply = || get(address.unwrap_or(&node.address), "/metrics", &holder).0;
+        eventually("it listens", || reply().split(' ').nth(1).map(str::to_owned))
+    };
+    assert_eq!(nodes.map(|name| metrics(&cluster, "leaver", name)), ["503"; 3]);
+    // One peer is too few for the log to go on, but enough to hear of it.
+    cluster.restart("log2");
+    await_refusal(&cluster, "leaver", "log1");
+    cluster.restart("log3");
+    for name in nodes {
+        eventually("it serves", || (metrics(&cluster, "admin", name) == "200").then_some(()));
+        assert_eq!(metrics(&cluster, "leaver", name), "401");
+    }
+}
+
+/// Revokes `spines` after a backup, and has `restore` put that in the log's place.
+fn assert_outlasts(restore: impl FnOnce(&mut Cluster)) {
+    let mut cluster = secured();
+    upkeep(&cluster, "log backup saved").exits(0);
+    revoke(&cluster, "spines");
+    LOGS.iter().for_each(|name| await_file(&cluster, name));
+    restore(&mut cluster);
+    eventually("the leader has heard of it", || {
+        let status = run_as(&cluster, "admin", "status", "").json().pop()?;
+        let file = cluster.folder().join(status["leader"].as_str()?).join("revoked.json");
+        (file.exists() || std::env::var_os("HOPCHECK_UNDER_TEST").is_some()).then_some(())
+    });
+    for name in ["gateway1", "gateway2"] {
+        cluster.kill(name);
+        cluster.restart(name);
+    }
+    assert_refused_at_each_gateway(&cluster, "spines");
+}
+
+fn restore_on_empty_disks(cluster: &Cluster, lost: &[&str]) {
+    lost.iter().for_each(|name| wipe(cluster, name));
+    upkeep(cluster, "log restore saved --name log1").exits(0);
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore_if_another_log_nodes_disk_is_left() {
+    assert_outlasts(|cluster| {
+        cluster.stop();
+        restore_on_empty_disks(cluster, &LOGS[..2]);
+        cluster.resume();
+    });
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore_if_gateways_run_through_it() {
+    assert_outlasts(|cluster| replace_log(cluster, |it| restore_on_empty_disks(it, &LOGS)));
+}
+
+#[test]
+fn a_revocation_outlasts_a_restore_if_only_the_administrator_has_it() {
+    assert_outlasts(|cluster| {
+        cluster.stop();
+        restore_on_empty_disks(cluster, &LOGS);
+        cluster.resume();
+        _ = fs::rename(cluster.dir.path().join("list"), cluster.folder().join("tls/revoked.json"));
+        let has_all = |run: Run| run.stdout.matches("follows").count() == 2;
+        eventually("the log has it", || {
+            let is_told = has_all(upkeep(cluster, "log status"));
+            let has_it = |name: &&str| cluster.folder().join(name).join("revoked.json").exists();
+            let is_other = std::env::var_os("HOPCHECK_UNDER_TEST").is_some();
+            (is_told && (is_other || LOGS.iter().all(has_it))).then_some(())
+        });
+        _ = fs::remove_file(cluster.folder().join("tls/revoked.json"));
+    });
+}
+
+/// A server with a node's credential, which answers nothing. Gives the first byte that each
+/// connection sends inside TLS.
+fn stand_in(credential: &Credential) -> (String, mpsc::Receiver<u8>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, (tell, first_bytes)) = (listener.local_addr().unwrap(), mpsc::channel());
+    let config = credential.server_config();
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let (session, tell) = (rustls::ServerConnection::new(config.clone()), tell.clone());
+            std::thread::spawn(move || {
+                let mut stream = rustls::StreamOwned::new(session.unwrap(), socket);
+                let mut request = [0; 4096];
+                if stream.read(&mut request).is_ok_and(|read| read > 0) {
+                    _ = tell.send(request[0]);
+                    stream.conn.send_close_notify();
+                    _ = stream.flush();
+                }
+            });
+        }
+    });
+    (address.to_string(), first_bytes)
+}
+
+#[test]
+fn clients_send_nothing_to_a_revoked_gateway_and_take_its_successor() {
+    let mut cluster = secured();
+    revoke(&cluster, "gateway1");
+    let (address, first_bytes) =
+        stand_in(&Credential::load(&credential(&cluster, "gateway1")).unwrap());
+    let submit = |cluster: &Cluster, servers: &str, seq, flags: &[&str]| {
+        let args =
+            ["submit", "--json", "-", "--credential=cluster/tls/spines.pem", "--server", servers];
+        Run::new(cluster.dir.path(), &[&args, flags].concat(), &change("spine1", seq, &[]))
+    };
+    let all = format!("{address},{}", cluster.server);
+    assert_eq!(submit(&cluster, &all, 1, &[]).verdicts(), ["spine1 1 safe"]);
+    submit(&cluster, &address, 2, &["--deadline-ms=1000"]).exits(3);
+    let sent: Vec<u8> = first_bytes.recv().into_iter().chain(first_bytes.try_iter()).collect();
+    assert!(sent.iter().all(|it| *it == hopcheck_net::FIRST_BYTE_OF_TLS), "{sent:?}");
+
+    let revoked = cluster.server.split(',').next().unwrap().to_owned();
+    let args = ["status", "--server", &revoked, "--credential=cluster/tls/spines.pem"];
+    let run = Run::new(cluster.dir.path(), &args, "").exits(2);
+    assert!(run.stderr.contains("`gateway1` has been revoked"), "{run:?}");
+    cluster.kill("gateway1");
+    fs::remove_file(credential(&cluster, "gateway1")).unwrap();
+    certs(&cluster, "").exits(0);
+    cluster.restart("gateway1");
+    assert_eq!(submit(&cluster, &revoked, 2, &[]).verdicts(), ["spine1 2 safe"]);
+}

@@ -1,0 +1,135 @@
+//! Which credentials are void, and how a process comes to know.
+//!
+//! The list only grows, so it doesn't matter in what order it is heard, or from which node. The two
+//! ends of every new link compare theirs, and log nodes and administrators keep a copy in a file.
+//! So a revocation outlasts the log that it was made in, for as long as anyone remembers it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use hopcheck_model::Name;
+use tokio::sync::watch;
+
+use crate::{Caller, Identity, Link, LinkError, TlsError};
+
+/// The service by which an administrator revokes. It takes a name and a time, as in [`Revoked`],
+/// and the leader answers with a `Result<(), String>` once that is logged. Other nodes hang up.
+pub const REVOKE_SERVICE: &str = "revoke";
+const FILE_NAME: &str = "revoked.json";
+
+/// For each name, the Unix time in seconds up to which the credentials issued to it are void.
+pub type Revoked = BTreeMap<Name, u64>;
+
+/// The revocations that a process has heard of. Clones share them.
+#[derive(Clone, Default)]
+pub struct Revocations {
+    known: watch::Sender<Revoked>,
+    /// Whether it has had all of the log's since it started.
+    is_complete: watch::Sender<bool>,
+}
+
+impl Revocations {
+    pub fn extend(&self, more: Revoked) {
+        self.known.send_if_modified(|known| {
+            let more: Vec<_> =
+                more.into_iter().filter(|it| known.get(&it.0) < Some(&it.1)).collect();
+            let has_grown = !more.is_empty();
+            known.extend(more);
+            has_grown
+        });
+    }
+
+    pub fn known(&self) -> Revoked {
+        self.known.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Revoked> {
+        self.known.subscribe()
+    }
+
+    pub fn covers(&self, name: &str, issued_s: u64) -> bool {
+        self.known.borrow().get(name) >= Some(&issued_s)
+    }
+
+    /// Says that all of the log's are known. Until then a node accepts links for the log alone.
+    pub fn mark_complete(&self) {
+        self.is_complete.send_if_modified(|it| !std::mem::replace(it, true));
+    }
+
+    pub fn is_complete(&self) -> bool {
+        *self.is_complete.borrow()
+    }
+
+    pub(crate) async fn completed(&self) {
+        _ = self.is_complete.subscribe().wait_for(|it| *it).await;
+    }
+
+    /// The holder of a certificate that the cluster's authority has signed. It may have lapsed.
+    pub fn caller(&self, identity: Identity) -> Caller {
+        Caller::holding(identity, self.subscribe(), self.is_complete.subscribe())
+    }
+
+    /// Adds those that [`Self::save`] has left in `folder`, if any.
+    pub fn load(&self, folder: &Path) -> Result<(), TlsError> {
+        let path = folder.join(FILE_NAME);
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            read => {
+                let bytes = read.map_err(|error| TlsError::file(&path, error))?;
+                self.extend(serde_json::from_slice(&bytes).map_err(|e| TlsError::file(&path, e))?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the file in `folder` in one step, durably, by one that has its names and these.
+    pub fn save(&self, folder: &Path) -> Result<(), TlsError> {
+        let (path, draft) = (folder.join(FILE_NAME), folder.join("revoked.draft"));
+        let write = || {
+            let folder_file = File::open(folder)?;
+            // Several commands may revoke at once.
+            folder_file.lock()?;
+            let all = Self::default();
+            all.extend(self.known());
+            // A file that can't be read has nothing to keep.
+            _ = all.load(folder);
+            let mut file = File::create(&draft)?;
+            file.write_all(&serde_json::to_vec_pretty(&all.known())?)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            folder_file.sync_all()
+        };
+        write().map_err(|error: io::Error| TlsError::file(&path, error))
+    }
+
+    /// Nearly always both ends know the same, and this is all that is sent.
+    pub(crate) fn digest(&self) -> u64 {
+        let bytes = postcard::to_stdvec(&*self.known.borrow()).expect("it is plain data");
+        xxhash_rust::xxh3::xxh3_64(&bytes)
+    }
+
+    /// For the end that has opened a link, and has sent its digest.
+    pub(crate) async fn compare(&self, link: &mut Link) -> Result<(), LinkError> {
+        if let Some(theirs) = link.receiver.recv::<Option<Revoked>>().await? {
+            self.extend(theirs);
+            link.sender.send(&self.known()).await?;
+        }
+        Ok(())
+    }
+
+    /// For the end that has accepted it. One that can't yet tell a revoked peer takes no peer's word.
+    pub(crate) async fn compare_with(&self, digest: u64, link: &mut Link) -> Result<(), LinkError> {
+        let (ours, is_vetted) =
+            ((digest != self.digest()).then(|| self.known()), self.is_complete());
+        link.sender.send(&ours).await?;
+        if ours.is_some() {
+            let theirs = link.receiver.recv().await?;
+            if is_vetted {
+                self.extend(theirs);
+            }
+        }
+        Ok(())
+    }
+}
