@@ -93,7 +93,8 @@ impl Client {
     }
 
     /// Reports final verdicts and notices in position order, each once, through any outage.
-    /// Both bounds are inclusive. Without `from`, it starts after the latest verdict.
+    /// Both bounds are inclusive. Without `from`, it starts after the latest verdict. After a
+    /// restore it reports a notice with `restored`, and goes back to where the log was cut.
     pub async fn watch(
         &self,
         from: Option<Position>,
@@ -101,9 +102,9 @@ impl Client {
         mut report: impl FnMut(Vec<Watched>) -> std::io::Result<()>,
     ) -> Result<(), Error> {
         let (from, until) = (from.map(|it| it.0), until.map(|it| it.0));
-        let mut request = WatchRequest { from, until, skip: 0 };
+        let mut request = WatchRequest { from, until, ..WatchRequest::default() };
         let attempt = async |mut route: Route| {
-            let mut responses = route.stub.watch(request).await?.into_inner();
+            let mut responses = route.stub.watch(request.clone()).await?.into_inner();
             while let Some(response) = responses.message().await? {
                 let entries = response.verdicts.into_iter().map(|entry| match entry.result() {
                     Outcome::Notice => serde_json::from_str(&entry.json).map(Watched::Notice),
@@ -111,7 +112,9 @@ impl Client {
                 });
                 let entries = entries.collect::<Result<_, _>>().map_err(Error::from)?;
                 report(entries).map_err(Error::from)?;
-                request = response.resume.unwrap_or(request);
+                if let Some(resume) = response.resume {
+                    request = resume;
+                }
             }
             Ok::<_, Failure>(())
         };

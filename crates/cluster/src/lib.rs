@@ -13,7 +13,7 @@ pub mod reads;
 mod replica;
 mod touched;
 
-pub use hopcheck_gate::{EditId, Moment, Spots, entangle};
+pub use hopcheck_gate::{BlindSpots, EditId, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
 pub use interfaces::InterfaceIndex;
 pub use leader::{

@@ -113,6 +113,11 @@ impl Missing {
 }
 
 impl BlindSpots {
+    /// The last generation of the log whose blind spots have been noted.
+    pub fn generation(blobs: &Blobs) -> u64 {
+        blobs::read(blobs, BLOB).unwrap_or_default()
+    }
+
     /// `generation` rises with each restore or recovery of the log.
     pub fn new<T>(
         blobs: &Blobs,

@@ -60,6 +60,8 @@ function markOutOfDate(since, why) {
   for (const it of byId("nodes").querySelectorAll(".badge")) it.replaceWith(badge("unknown", "doubt"));
 }
 
+const logOf = (status) => `${status.founded_us} ${status.restores.at(-1)?.unix_s}`;
+
 /** Nothing that the page has shown holds for another log, or for one that was restored. */
 function startAgain() {
   history.replaceState(null, "", location.pathname);
@@ -72,7 +74,7 @@ export function startHealth() {
   const refresh = async () => {
     const [status] = await get("status", {}, 8000);
     const before = last?.status ?? status;
-    if (status.founded_us !== before.founded_us || status.stored < before.stored) return startAgain();
+    if (logOf(status) !== logOf(before)) return startAgain();
     const now = { status, ms: performance.now(), time: new Date() };
     const rate = last ? (1000 * (status.position - before.position)) / (now.ms - last.ms) : 0;
     [last, problem] = [now, ""];

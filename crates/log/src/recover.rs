@@ -17,7 +17,7 @@ use crate::host::{LastJobs, RealHost};
 use crate::raft::{Entry, GENERATION_SHIFT, LogId, Members, Payload, Vote, generation, node_id};
 use crate::snapshot::Manifest;
 use crate::store::Record;
-use crate::{Condition, Index, LogError};
+use crate::{Condition, Index, LogError, Machine};
 
 /// What a stopped node's disk holds. Of two logs, the one with the greater value is more complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +54,7 @@ impl StoppedNode {
     }
 
     /// Makes this node's log the cluster's. Whatever only other nodes had is given up.
-    pub fn recover(self) -> Result<Holdings, LogError> {
+    pub fn recover(&mut self) -> Result<Holdings, LogError> {
         let Some(holdings) = self.holdings() else {
             let name = &self.folder.owner.name;
             return Err(LogError::Refused(format!("`{name}` has no data to recover from")));
@@ -63,7 +63,7 @@ impl StoppedNode {
     }
 
     /// Makes a backup the cluster's log. The node must have no data. Returns the last index.
-    pub fn restore(self, backup: &Path) -> Result<Index, LogError> {
+    pub fn restore(&mut self, backup: &Path) -> Result<Index, LogError> {
         if self.holdings().is_some() {
             return Err(LogError::Refused(format!(
                 "{} holds a log already; move it away to restore a backup in its place",
@@ -84,7 +84,23 @@ impl StoppedNode {
         self.choose(vec![Record::Truncate(0), Record::Purge(last)]).map(|()| last.index)
     }
 
-    fn choose(mut self, mut records: Vec<Record>) -> Result<(), LogError> {
+    /// Gives `machine` the snapshot and every entry since, as they will be committed if this node
+    /// is chosen.
+    pub fn replay(&self, machine: &mut impl Machine) -> Result<(), LogError> {
+        let snapshot = self.opened.snapshots.current();
+        let first = snapshot.as_ref().and_then(|it| it.manifest.covers.last).next_index();
+        let mut replay = || {
+            machine.restore(snapshot.as_ref().map(|it| it.files()).as_deref())?;
+            let mut entries = self.opened.contents.entries.range(first..);
+            entries.try_for_each(|(index, entry)| match &entry.payload {
+                Payload::Data(bytes) => machine.apply(*index, bytes.clone()),
+                Payload::Blank | Payload::Members(_) => Ok(()),
+            })
+        };
+        replay().map_err(LogError::disk(self.folder.root()))
+    }
+
+    fn choose(&mut self, mut records: Vec<Record>) -> Result<(), LogError> {
         let contents = &mut self.opened.contents;
         records.iter().for_each(|record| drop(contents.apply(record)));
         let last = contents.last_id();

@@ -3,6 +3,7 @@
 //! Nodes of two releases run side by side during an upgrade, and postcard has no field names, so
 //! new variants go last and fields keep their order.
 
+mod ancestry;
 mod gateway;
 mod inquiry;
 mod packed;
@@ -11,6 +12,7 @@ mod sent;
 mod status;
 mod submission;
 
+pub use ancestry::*;
 pub use gateway::*;
 pub use inquiry::*;
 pub use request::*;

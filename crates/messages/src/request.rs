@@ -94,6 +94,8 @@ pub enum Reply {
     /// Where the watch starts: its own `from`, or the oldest position retained.
     Watching {
         from: Position,
+        log: super::Ancestry,
+        latest: Position,
     },
     Verdicts(Vec<Watched>),
     Late(Notice),

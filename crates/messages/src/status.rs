@@ -11,6 +11,9 @@ pub struct Status {
     /// When the log was founded, which tells a cluster from an earlier one at the same address.
     #[serde(default)]
     pub founded_us: u64,
+    /// Each restore or recovery that the log has come through, the oldest first.
+    #[serde(default)]
+    pub restores: Vec<crate::Restore>,
     /// The last position that is acknowledged.
     pub position: Position,
     /// Every verdict through this position is on disk.

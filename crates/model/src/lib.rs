@@ -50,7 +50,7 @@ pub use interface::{
 };
 pub use local::{Local, LocalPrefixes};
 pub use network::{Edit, EditError, Network, Port, Switch};
-pub use notice::Notice;
+pub use notice::{Notice, Restored, Resume};
 pub use outline::Outline;
 pub use pattern::fits_pattern;
 pub use ports::PortSet;

@@ -44,5 +44,26 @@ pub struct Notice {
     /// How many more changes that is true of, which have no line of their own.
     #[serde(skip_serializing_if = "is_default")]
     pub others: usize,
+    /// The log has been replaced by one that is the same only through `position`. This is about no
+    /// change, and is never stored.
+    #[serde(skip_serializing_if = "is_default")]
+    pub restored: Option<Box<Restored>>,
 }
 json_even_in_binary!(Notice);
+
+/// What a restore, a recovery or a new log means for one watch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restored {
+    /// The watch had got this far in the old log, if that is past what was kept.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub void_through: Option<Position>,
+    pub resume: Resume,
+}
+
+/// The parameters with which a watch goes on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume {
+    pub from: Position,
+    pub skip: u64,
+    pub log: String,
+}

@@ -8,6 +8,8 @@ mod presence;
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -22,6 +24,8 @@ use tokio::time::{sleep, timeout};
 
 pub use presence::{PRESENCE_SERVICE, Presence};
 
+/// Takes a [`Lineage`] that has been replaced, and the last position that it is known to have had.
+pub const LOSS_SERVICE: &str = "loss";
 /// How often a log node says that it is there.
 pub const BEAT: Duration = Duration::from_millis(40);
 /// A link that has been silent this long is opened again.
@@ -55,6 +59,8 @@ pub enum Downward<T> {
     Members(Vec<Node>),
     /// Comes before `Lead`, and whenever there are more.
     Revoked(Revoked),
+    /// The last position in the log, which may be all that is left of it after a restore.
+    Reached(u64),
 }
 
 /// What an [`Uplink`] reports.
@@ -78,6 +84,7 @@ enum Heard<Up, Down> {
         members: Vec<Node>,
         sender: mpsc::Sender<Up>,
         keep: oneshot::Sender<()>,
+        reached: Arc<AtomicU64>,
     },
     Message(Down),
     Members(Vec<Node>),
@@ -105,6 +112,8 @@ pub struct Uplink<Up, Down> {
     tell: mpsc::Sender<(usize, Heard<Up, Down>)>,
     heard: mpsc::Receiver<(usize, Heard<Up, Down>)>,
     followed: Option<Followed>,
+    /// The last position that the last leader followed has told of.
+    reached: Arc<AtomicU64>,
     whereabouts: watch::Sender<Whereabouts>,
 }
 
@@ -126,6 +135,7 @@ where
             tell,
             heard,
             followed: None,
+            reached: Arc::default(),
             whereabouts: watch::Sender::default(),
         };
         uplink.learn_members(config.nodes_with(Role::Log).cloned().collect());
@@ -159,13 +169,17 @@ where
             .await;
             let is_followed = self.followed.as_ref().is_some_and(|it| it.dialer == dialer);
             match heard {
-                Heard::Lead { term, lineage, members, sender, keep }
+                Heard::Lead { term, lineage, members, sender, keep, reached }
                     if self.followed.as_ref().is_none_or(|it| it.term < term) =>
                 {
                     self.followed = Some(Followed { dialer, term, _keep: keep });
                     self.learn_members(members);
                     let leader = self.nodes[dialer].clone();
                     tracing::info!(leader = leader.name, term, "following");
+                    let before = std::mem::replace(&mut self.reached, reached).load(Relaxed);
+                    if before > 0 && lineage != self.lineage() {
+                        self.tell_of_loss(leader.clone(), before);
+                    }
                     self.whereabouts.send_modify(|it| {
                         (it.leader, it.lineage, it.refusal) = (Some(leader), lineage, None);
                         it.changes += 1;
@@ -186,6 +200,14 @@ where
                 _ => {}
             }
         }
+    }
+
+    /// Tries once. The other gateways and verifiers know nearly the same.
+    fn tell_of_loss(&self, leader: Node, reached: u64) {
+        let (transport, old) = (self.transport.clone(), self.lineage());
+        tokio::spawn(async move {
+            transport.connect(&leader, LOSS_SERVICE).await?.sender.send(&(old, reached)).await
+        });
     }
 
     fn learn_members(&mut self, members: Vec<Node>) {
@@ -255,13 +277,16 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                 Downward::Lead { term, lineage, members } => break (term, lineage, members),
                 Downward::Members(members) => self.pass(Heard::Members(members)).await,
                 Downward::Revoked(more) => self.transport.revocations().extend(more),
-                Downward::Beat | Downward::Message(_) => {}
+                Downward::Beat | Downward::Message(_) | Downward::Reached(_) => {}
             }
         };
         let (keep, mut dropped) = oneshot::channel();
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let mut writing = pin!(sender.drain(queued).fuse());
-        self.pass(Heard::Lead { term, lineage, members, sender: queue, keep }).await;
+        let reached = Arc::<AtomicU64>::default();
+        let lead =
+            Heard::Lead { term, lineage, members, sender: queue, keep, reached: reached.clone() };
+        self.pass(lead).await;
         loop {
             tokio::select! {
                 biased;
@@ -270,6 +295,7 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                 heard = next() => match heard? {
                     Downward::Message(message) => self.pass(Heard::Message(message)).await,
                     Downward::Revoked(more) => self.transport.revocations().extend(more),
+                    Downward::Reached(position) => reached.store(position, Relaxed),
                     Downward::Beat | Downward::Lead { .. } | Downward::Members(_) => self.pass(Heard::Beat).await,
                 },
             }

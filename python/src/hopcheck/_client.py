@@ -293,20 +293,26 @@ class Client:
         """Final verdicts and notices in position order, each once, through any outage.
 
         Both bounds are inclusive. `start=0` is all that is retained, and the default is whatever
-        comes after the iteration has begun.
+        comes after the iteration has begun. After a restore comes a notice that is `restored`, and
+        then the new verdicts from after its `position`.
         """
-        skip = 0
+        skip, log = 0, None
         while True:
-            path = _path("watch", **{"from": start}, until=until, skip=skip)
+            path = _path("watch", **{"from": start}, until=until, skip=skip, log=log)
             try:
                 with self._gateways.open("GET", path, None, math.inf) as response:
                     start = int(response.headers["hopcheck-from"])
+                    log = response.headers["hopcheck-log"]
                     rest = b""
                     while block := response.read1():
                         *lines, rest = (rest + block).split(b"\n")
                         for raw in map(json.loads, lines):
-                            skip = skip + 1 if raw["position"] == start else 1
-                            start = raw["position"]
+                            if "restored" in raw:
+                                resume = raw["restored"]["resume"]
+                                start, skip, log = resume["from"], resume["skip"], resume["log"]
+                            else:
+                                skip = skip + 1 if raw["position"] == start else 1
+                                start = raw["position"]
                             yield (Verdict if "result" in raw else Notice).from_json(raw)
                     return
             except Interrupted:

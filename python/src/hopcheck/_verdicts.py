@@ -130,7 +130,7 @@ class Found:
 
 @dataclass(frozen=True, slots=True)
 class Notice:
-    """A late finding, or the withdrawal of a suspicion, among the verdicts of a watch."""
+    """A late finding, the withdrawal of a suspicion, or news of a restore, in a watch."""
 
     late: bool
     position: int
@@ -145,6 +145,11 @@ class Notice:
         return cls(
             raw.get("late", False), raw["position"], raw["switch"], raw["seq"], witnesses, raw
         )
+
+    @property
+    def restored(self) -> bool:
+        """The log was replaced. Whatever the watch gave for positions after this one is void."""
+        return "restored" in self.raw
 
 
 @dataclass(frozen=True, slots=True)

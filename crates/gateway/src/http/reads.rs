@@ -114,18 +114,19 @@ pub(super) struct Span {
     from: Option<At>,
     until: Option<At>,
     skip: u64,
+    log: String,
     safe_per_second: Option<u32>,
 }
 
 pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> Answer {
-    let Span { from, until, skip, safe_per_second } = span;
+    let Span { from, until, skip, log, safe_per_second } = span;
     let (before, further) = from.map(At::as_start).unzip();
     let from = gateway.locate(before).await?.zip(further).map(|(at, more)| at + more);
     let until = gateway.locate(until).await?;
-    let mut responses = gateway.questions.watch(WatchRequest { from, until, skip });
+    let mut responses = gateway.questions.watch(WatchRequest { from, until, skip, log });
     // The first says where the watch starts, and has no verdicts.
     let first = gateway.patiently(responses.try_next()).await?;
-    let start = first.and_then(|it| it.resume?.from).unwrap_or_default();
+    let start = first.and_then(|it| it.resume).unwrap_or_default();
     let mut next_safe = Instant::now();
     let mut is_shown = move |verdict: &Verdict| match safe_per_second {
         Some(rate) if verdict.result() == Outcome::Safe => {
@@ -140,7 +141,10 @@ pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> A
     let text = responses.map_ok(move |response| {
         text_of(response.verdicts.into_iter().filter(&mut is_shown).map(Verdict::into_json))
     });
-    let headers =
-        [(header::CONTENT_TYPE.as_str(), JSON_LINES.into()), ("hopcheck-from", start.to_string())];
+    let headers = [
+        (header::CONTENT_TYPE.as_str(), JSON_LINES.into()),
+        ("hopcheck-from", start.from.unwrap_or_default().to_string()),
+        ("hopcheck-log", start.log),
+    ];
     Ok((headers, Body::from_stream(text.boxed())).into_response())
 }

@@ -145,7 +145,7 @@ impl Printer {
     pub fn late_finding(&mut self, finding: &Notice) -> io::Result<()> {
         if finding.late && !finding.expected {
             self.raise(Exit::Unsafe);
-        } else if finding.unchecked || finding.expired {
+        } else if finding.unchecked || finding.expired || finding.restored.is_some() {
             self.raise(Exit::Unknown);
         }
         self.either(finding, Plain(finding))

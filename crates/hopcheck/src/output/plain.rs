@@ -63,6 +63,16 @@ impl Display for Plain<'_, Notice> {
         let change = format_args!("{} #{seq}", Escaped(switch));
         let kinds = withdrawn.iter().map(Kind::to_string).collect::<Vec<_>>().join(" or ");
         match self.0 {
+            Notice { restored: Some(restored), .. } => {
+                write!(
+                    f,
+                    "RESTORE the log was replaced, and is the same only through position {position}"
+                )?;
+                let mut void = restored.void_through.iter();
+                void.try_for_each(|last| {
+                    write!(f, ": verdicts {} to {last} are void", position.next())
+                })
+            }
             Notice { expired: true, .. } => {
                 write!(f, "expired {change}: no proof either way of the suspected {kinds}")
             }

@@ -3,6 +3,7 @@
 mod access;
 mod outages;
 mod relays;
+mod restores;
 mod revocation;
 
 use crate::harness::{
@@ -89,7 +90,8 @@ fn a_cluster_comes_back_from_two_lost_disks_and_from_a_backup() {
     cluster.stop();
     lost.iter().for_each(|name| wipe(&cluster, name));
     assert!(upkeep(&cluster, &recover).exits(2).stderr.contains("may have a more complete log"));
-    upkeep(&cluster, &format!("{recover} --give-up {}", lost.join(","))).exits(0);
+    let recovered = upkeep(&cluster, &format!("{recover} --give-up {}", lost.join(","))).exits(0);
+    assert!(recovered.stdout.contains("through position 20,"), "{recovered:?}");
     cluster.resume();
     assert_eq!(history(&cluster), all);
 

@@ -109,6 +109,7 @@ async fn write<T: Serialize>(
     mut queued: mpsc::Receiver<T>,
 ) -> Result<(), LinkError> {
     let mut revoked = follow_revocations(node);
+    let (progress, mut told) = (node.ledger.progress(), None);
     let mut beat = interval(BEAT);
     beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -122,6 +123,10 @@ async fn write<T: Serialize>(
             && let Ok(next) = queued.try_recv()
         {
             sender.feed(&Downward::Message(next));
+        }
+        let position = progress.borrow().position;
+        if told.replace(position) != Some(position) {
+            sender.feed(&Downward::<()>::Reached(position.0));
         }
         sender.flush().await?;
     }

@@ -17,6 +17,7 @@ mod office;
 mod past;
 mod plan;
 mod requests;
+mod restores;
 mod revocations;
 mod status;
 mod supply;
@@ -24,7 +25,7 @@ mod term;
 mod waivers;
 mod watch;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
@@ -35,12 +36,13 @@ use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
 use hopcheck_net::{Config, Link, REVOKE_SERVICE, STANDING_SERVICE, Transport};
-use hopcheck_uplink::{PRESENCE_SERVICE, Presence};
+use hopcheck_uplink::{LOSS_SERVICE, PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 
 use self::hub::Hub;
 use self::office::Office;
+pub use self::restores::{Kept, kept_by};
 use crate::process::stop_signal;
 
 /// What the tasks of a log node share.
@@ -55,6 +57,8 @@ struct LogNode {
     /// Set while this node leads.
     office: Sender<Option<Office>>,
     hub: Hub,
+    /// Held while the record of a restore is read and written again.
+    noting_loss: tokio::sync::Mutex<()>,
 }
 
 /// Runs the log node `name` until SIGTERM or SIGINT.
@@ -80,9 +84,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     let mut listener = transport.listen(own).await?;
     // The file matters only until the log has the network, so a node that has run may lack it.
     let network = json::read_network(&config.network).map(Arc::new).map_err(anyhow::Error::from);
-    let folder = data_dir.join("ledger");
-    let machine = LedgerMachine::open(&folder, hopcheck_ledger::Settings::of(&config))
-        .with_context(|| format!("can't use {}", folder.display()))?;
+    let machine = open_ledger(&config, &data_dir)?;
     let ledger = machine.ledger();
     let log = open(machine).await?;
     let (hub, _running) = Hub::start(&config)?;
@@ -97,6 +99,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         ledger,
         office,
         hub,
+        noting_loss: Default::default(),
     });
 
     let accept = async {
@@ -132,6 +135,12 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     ended
 }
 
+fn open_ledger(config: &Config, data_dir: &Path) -> anyhow::Result<LedgerMachine> {
+    let folder = data_dir.join("ledger");
+    LedgerMachine::open(&folder, hopcheck_ledger::Settings::of(config))
+        .with_context(|| format!("can't use {}", folder.display()))
+}
+
 impl LogNode {
     fn serve(self: Arc<Self>, link: Link) {
         match link.service.as_str() {
@@ -141,6 +150,7 @@ impl LogNode {
             VERIFIER_SERVICE => self.hub.serve(links::serve_verifier(self.clone(), link)),
             REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
             STANDING_SERVICE => drop(tokio::spawn(revocations::serve_standing(self, link))),
+            LOSS_SERVICE => drop(tokio::spawn(restores::serve_loss(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
             // Until then its ledger may be old, or about to be set aside.
             SUPPLY_SERVICE if !self.log.status().has_recovered => {}

@@ -12,7 +12,8 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
     let mut status = office.call(|leader| leader.status()).await?;
     status.leader = node.name.clone();
     status.open_faults = office.desk.tracking.open_count();
-    status.founded_us = super::lineage::of(node).founded_us;
+    let ancestry = super::restores::ancestry(node);
+    (status.founded_us, status.restores) = (ancestry.founded_us, ancestry.restores);
     status.retained_from = node.ledger.oldest();
     let log = node.log.status();
     status.redundant &= log.members.iter().all(|member| member.caught_up || !member.voter);

@@ -53,6 +53,9 @@ pub async fn lead(
             }
         }
     }
+    if super::restores::note(node, term).await.is_err() {
+        return Ok(());
+    }
     match Driver::run(node, term).await {
         // Either the files are being replaced, which happens only to a follower, or the node stops.
         Err(Ended::Ledger(Error::Interrupted | Error::Damaged { .. }) | Ended::Deposed(_)) => {

@@ -26,7 +26,8 @@ pub async fn serve(
     let mut progress = ledger.progress();
     let from = if from == Position(0) { ledger.oldest().next() } else { from };
     let until = until.unwrap_or(Position(u64::MAX));
-    serving.send(Reply::Watching { from }).await?;
+    let (log, latest) = (super::restores::ancestry(serving.node), progress.borrow().position);
+    serving.send(Reply::Watching { from, log, latest }).await?;
     let mut place = Place { after: Position(from.0 - 1), notices: 0 };
     let mut named = None;
     if from > until {

@@ -4,7 +4,7 @@ use super::Server;
 use crate::output::{Escaped, Plain, Printer};
 use comfy_table::{Table, presets};
 use hopcheck_cluster::message::{
-    BaseStatus, BlindCause, HeldStatus, NodeStatus, ReplicaStatus, Status,
+    BaseStatus, BlindCause, HeldStatus, NodeStatus, ReplicaStatus, Restore, Status,
 };
 use hopcheck_model::{Name, Seq};
 use indicatif::{HumanBytes, HumanCount};
@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Longer lists are cut short for people. `--json` has more.
 const LISTED: usize = 5;
@@ -50,6 +51,14 @@ impl Display for Overview<'_> {
         };
         writeln!(f, "{health} The leader is {leader}.")?;
         writeln!(f, "Position {position}, lag {lag}, retained from {retained_from}.")?;
+        if let Some(Restore { unix_s, kept_through, lost_through }) = self.0.restores.last() {
+            let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*unix_s));
+            let lost = match lost_through {
+                Some(last) => format!("positions {} to {last}", kept_through.next()),
+                None => format!("any positions after {kept_through}"),
+            };
+            writeln!(f, "The log was restored or recovered at {time}, and lost {lost}.")?;
+        }
         writeln!(f, "{} rules, {} classes.", HumanCount(self.0.rules), HumanCount(self.0.classes))?;
         let nodes = self.0.nodes.iter().map(node_row);
         writeln!(f, "\n{}", table(["node", "role", "address", "state", "memory", ""], nodes))?;

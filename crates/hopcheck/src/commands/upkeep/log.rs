@@ -1,10 +1,12 @@
 //! `hopcheck log`: the state of the log nodes, replacing one, backups, and recovery.
 
 use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use hopcheck_log::{Admin, Condition, Holdings, LogStatus, StoppedNode};
 use hopcheck_net::{Config, Role};
+use hopcheck_node::Kept;
 use serde_json::json;
 
 use super::certs::ADMIN;
@@ -75,8 +77,13 @@ struct Source {
     give_up: Vec<String>,
 }
 
-const AFTERWARDS: &str = "Start it and the other log nodes. If any change may be lost, have each \
-                          switch send its tables again with `resync`.";
+const LOSS: &str = "changes, edits of the network, intents, waivers, where alerts go, and the gate's \
+                    keys. Later positions will be given out again.";
+const AFTERWARDS: &str = "Start it and the other log nodes, and have each switch send its tables again \
+                          with `resync`. If a gateway or a verifier has kept running, `hopcheck \
+                          status` will then say how many positions were lost.";
+const REVOCATIONS: &str = "Revocations are kept if any node still has them. If none may, run `hopcheck log \
+                           status` where you ran `certs --revoke`, once the log has a leader.";
 
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
@@ -168,16 +175,17 @@ async fn backup(cluster: &Cluster, folder: PathBuf, printer: &mut Printer) -> an
 
 impl Source {
     async fn restore(self, backup: PathBuf, printer: &mut Printer) -> anyhow::Result<()> {
-        let node = self.open_unless_outdone(false).await?;
+        let mut node = self.open_unless_outdone(false).await?;
         let spinner = progress::spinner("checking and copying the backup");
         let index = node.restore(&backup)?;
         spinner.finish_and_clear();
-        self.report(index, printer)
+        self.report(&node, index, "Everything acknowledged since the backup is lost", printer)
     }
 
     async fn recover(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let holdings = self.open_unless_outdone(true).await?.recover()?;
-        self.report(holdings.last_index, printer)
+        let mut node = self.open_unless_outdone(true).await?;
+        let index = node.recover()?.last_index;
+        self.report(&node, index, "Anything later that only other nodes had is lost", printer)
     }
 
     /// Refuses while another node has more, or with `needs_all` can't be asked, unless given up.
@@ -215,10 +223,25 @@ impl Source {
         Ok(node)
     }
 
-    fn report(&self, index: u64, printer: &mut Printer) -> anyhow::Result<()> {
-        let name = &self.name;
+    fn report(
+        &self,
+        node: &StoppedNode,
+        index: u64,
+        lost: &str,
+        printer: &mut Printer,
+    ) -> anyhow::Result<()> {
+        let (name, config) = (&self.name, Config::load(&self.config)?);
+        let done = format!("`{name}` is now the source of the log");
+        let Kept { position, unix_us } = hopcheck_node::kept_by(&config, name, node)
+            .with_context(|| format!("{done}, but that can't be read"))?;
+        let time = unix_us.map(|us| UNIX_EPOCH + Duration::from_micros(us));
+        let time = time.map(|it| humantime::format_rfc3339_seconds(it).to_string());
+        let when = time.as_ref().map(|it| format!(", logged at {it}")).unwrap_or_default();
+        let json =
+            json!({"name": name, "last_index": index, "kept_through": position, "kept_time": time});
         let plain =
-            format!("`{name}` is now the source of the log, through entry {index}.\n{AFTERWARDS}");
-        Ok(printer.either(&json!({"name": name, "last_index": index}), plain)?)
+            format!("{done}, through position {position}{when}.\n{lost}: {LOSS}\n{AFTERWARDS}");
+        printer.either(&json, plain)?;
+        Ok(config.tls.iter().try_for_each(|_| printer.text(REVOCATIONS))?)
     }
 }
