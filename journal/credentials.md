@@ -24,7 +24,8 @@ These were weighed on paper.
 
 The list only grows, so a gateway takes it from any log node, in any order. A leader sends it before it takes changes, and each change
 is checked against it, so a gateway that was cut off or has just started passes nothing on for a revoked client. The check is one atomic
-read until something is revoked. A restore loses later revocations, as it loses later changes.
+read until something is revoked.
+[Restarts, restores and revoked gateways](revocations.md) needed more.
 
 ## Blanket expects
 

@@ -1,13 +1,15 @@
 """Searches of the history, and times for positions: in Python, over HTTP and in the command."""
 
+import itertools
 import json
+import shutil
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 from conftest import Cluster, call, route
 
-from hopcheck import Change, Client, Op
+from hopcheck import Change, Client, Notice, Op
 
 
 def names(client: Client, **query: Any) -> list[str]:
@@ -115,3 +117,33 @@ def test_a_filter_is_found_by_the_destinations_that_it_matches(client: Client) -
     client.submit([{"switch": "tor1", "seq": 1, "ops": [even]}])
     assert [names(client, prefix=f"10.1.{n}.0/24") for n in (1, 2)] == [[], ["tor1 1"]]
     assert names(client, prefix="10.0.0.0/8", exact=True) == []
+
+
+def test_a_watch_says_what_a_restore_has_voided_and_goes_on(tmp_path: Path) -> None:
+    cluster, config = Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
+
+    def record(switch: str, *seqs: int) -> None:
+        client.submit({"switch": switch, "seq": seq, "ops": []} for seq in seqs)
+
+    def brief(count: int) -> list[object]:
+        return [(it.position, it.switch) for it in itertools.islice(watch, count)]
+
+    with Client(cluster.server) as client:
+        watch = client.watch(0)
+        with cluster.running():
+            cluster.load()
+            record("tor1", 1)
+            cluster.run("log", "backup", *config, "saved")
+            record("tor1", 2, 3)
+            assert brief(3) == [(1, "tor1"), (2, "tor1"), (3, "tor1")]
+        shutil.rmtree(tmp_path / "cluster/log1")
+        cluster.run("log", "restore", *config, "--name", "log1", "saved")
+        with cluster.running():
+            record("tor2", 1, 2, 3)
+            notice = next(watch)
+            assert isinstance(notice, Notice)
+            assert (notice.restored, notice.position) == (True, 1)
+            assert brief(3) == [(2, "tor2"), (3, "tor2"), (4, "tor2")]
+        with cluster.running():
+            record("tor1", 2)
+            assert brief(1) == [(5, "tor1")]

@@ -141,7 +141,12 @@ class Gateways:
             self._current = self._addresses[following % len(self._addresses)]
 
     def _watch_over(
-        self, address: str, sock: socket.socket, holder: Holder | None, until: float, done: threading.Event
+        self,
+        address: str,
+        sock: socket.socket,
+        holder: Holder | None,
+        until: float,
+        done: threading.Event,
     ) -> None:
         while not done.wait(_CHECK_S):
             better = self._better_than(address)

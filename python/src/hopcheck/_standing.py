@@ -6,6 +6,7 @@ protocol, which the leader picks only if the credential stands.
 """
 
 import os
+import socket
 import ssl
 from typing import Any, NamedTuple
 
@@ -34,7 +35,7 @@ class Holder(NamedTuple):
         return cls(name, access, int(ssl.cert_time_to_seconds(certificate["notBefore"])))
 
 
-def check(gateway: Holder, sock: ssl.SSLSocket, credential: str | os.PathLike[str]) -> None:
+def check(gateway: Holder, sock: socket.socket, credential: str | os.PathLike[str]) -> None:
     """Asks about `gateway` on a new connection, which is then used up."""
     # A log node's credential could speak for itself.
     if gateway.access != '{"node":"gateway"}':

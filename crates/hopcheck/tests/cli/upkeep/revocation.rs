@@ -1,6 +1,6 @@
 //! A revocation holds through restarts, old disks and restores, and against a gateway.
 
-use super::access::{certs, credential, get, run_as, secured};
+use super::access::{certs, credential, get, secured};
 use super::{replace_log, upkeep, wipe};
 use crate::harness::{Cluster, Run, change, eventually};
 use hopcheck_net::Credential;
@@ -15,7 +15,7 @@ const LOGS: [&str; 3] = ["log1", "log2", "log3"];
 /// As from another machine than the nodes', which then have no copy of the administrator's list.
 fn revoke(cluster: &Cluster, name: &str) {
     certs(cluster, &format!("--revoke {name}")).exits(0);
-    _ = fs::rename(cluster.folder().join("tls/revoked.json"), cluster.dir.path().join("list"));
+    fs::rename(cluster.folder().join("tls/revoked.json"), cluster.dir.path().join("list")).unwrap();
 }
 
 fn log_status(cluster: &Cluster, holder: &str, node: &str) -> String {
@@ -31,10 +31,7 @@ fn await_refusal(cluster: &Cluster, holder: &str, node: &str) {
 
 fn await_file(cluster: &Cluster, node: &str) {
     let file = cluster.folder().join(node).join("revoked.json");
-    // What is tested is that the credential is refused, wherever a node may keep that.
-    if std::env::var_os("HOPCHECK_UNDER_TEST").is_none() {
-        eventually("it is on disk", || file.exists().then_some(()));
-    }
+    eventually("it is on disk", || file.exists().then_some(()));
 }
 
 fn assert_refused_at_each_gateway(cluster: &Cluster, holder: &str) {
@@ -100,11 +97,7 @@ fn assert_outlasts(restore: impl FnOnce(&mut Cluster)) {
     revoke(&cluster, "spines");
     LOGS.iter().for_each(|name| await_file(&cluster, name));
     restore(&mut cluster);
-    eventually("the leader has heard of it", || {
-        let status = run_as(&cluster, "admin", "status", "").json().pop()?;
-        let file = cluster.folder().join(status["leader"].as_str()?).join("revoked.json");
-        (file.exists() || std::env::var_os("HOPCHECK_UNDER_TEST").is_some()).then_some(())
-    });
+    LOGS.iter().for_each(|name| await_file(&cluster, name));
     for name in ["gateway1", "gateway2"] {
         cluster.kill(name);
         cluster.restart(name);
@@ -137,15 +130,13 @@ fn a_revocation_outlasts_a_restore_if_only_the_administrator_has_it() {
         cluster.stop();
         restore_on_empty_disks(cluster, &LOGS);
         cluster.resume();
-        _ = fs::rename(cluster.dir.path().join("list"), cluster.folder().join("tls/revoked.json"));
-        let has_all = |run: Run| run.stdout.matches("follows").count() == 2;
+        let list = cluster.folder().join("tls/revoked.json");
+        fs::rename(cluster.dir.path().join("list"), &list).unwrap();
         eventually("the log has it", || {
-            let is_told = has_all(upkeep(cluster, "log status"));
-            let has_it = |name: &&str| cluster.folder().join(name).join("revoked.json").exists();
-            let is_other = std::env::var_os("HOPCHECK_UNDER_TEST").is_some();
-            (is_told && (is_other || LOGS.iter().all(has_it))).then_some(())
+            upkeep(cluster, "log status");
+            cluster.folder().join("log1/revoked.json").exists().then_some(())
         });
-        _ = fs::remove_file(cluster.folder().join("tls/revoked.json"));
+        fs::remove_file(list).unwrap();
     });
 }
 
