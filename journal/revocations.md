@@ -50,4 +50,7 @@ first flight has its certificate, its choice of protocol and a signature over bo
 certificate must be a gateway's and the signer's a log node's, so one stolen credential can't play both parts.
 
 An answer lasts 30 s by the client's own timer, counted from the question, and is renewed at about half of that. An honest gateway that is revoked
-loses its leader at once, so the 30 s matter only for a thief who already has the connection. MEASURED
+loses its leader at once, so the 30 s matter only for a thief who already has the connection.
+
+A question cost the leader 0.6 ms of CPU, in a debug build on a busy machine. It costs the gateway one TLS handshake. With 6,000 agents and two gateways that
+is 800 a second, which hasn't been run.
