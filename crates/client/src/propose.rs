@@ -29,7 +29,14 @@ impl Client {
         lines: &[(u64, Bytes)],
     ) -> Result<Vec<(u64, Verdict)>, Error> {
         let (attempt, key) = (rand::random(), key.map(String::from).unwrap_or_default());
-        let options = ProposeOptions { dry_run, atomic, attempt, key, deadline_ms: None };
+        let options = ProposeOptions {
+            dry_run,
+            atomic,
+            attempt,
+            key,
+            deadline_ms: None,
+            sending: rand::random(),
+        };
         let mut requests = vec![ProposeRequest { options: Some(options), ..Default::default() }];
         let mut bytes = 0;
         for (id, line) in lines {

@@ -13,9 +13,6 @@ use crate::round::must_settle;
 use crate::walks::is_worth_it;
 use crate::{Action, Asker, Gate, View};
 
-/// Held lines don't count toward a gateway's window, so the gate bounds them.
-const MOST_PARKED: usize = 200_000;
-
 impl<T: Clone> Gate<T> {
     /// Up to `most` candidates that could be placed one after another behind the line, if all passed.
     /// An edit goes alone.
@@ -138,12 +135,15 @@ impl<T: Clone> Gate<T> {
             Obstacle::Repeat if !is_used((switch, seq)) && assumed.get(&switch) >= Some(&seq) => {
                 self.queue.add_rival(candidate, (switch, seq));
             }
-            Obstacle::Repeat => self.out.refuse(
-                candidate.asker,
-                format!(
+            // A failover may lose the step that has the `seq`, and a late copy mustn't pass then.
+            Obstacle::Repeat => {
+                let why = format!(
                     "{name} seq {seq} is used up or comes twice, so none of this step is judged"
-                ),
-            ),
+                );
+                let refusal =
+                    Verdict { recorded: Some(false), ..Verdict::refused(None, None, why) };
+                self.turn_down(candidate, refusal, view);
+            }
             Obstacle::Refused(refusal) => self.out.refuse(candidate.asker, refusal),
             Obstacle::Taken => {
                 let why =
@@ -158,9 +158,6 @@ impl<T: Clone> Gate<T> {
         let Asker::Changes(tags) = &candidate.asker else {
             return self.out.refuse(candidate.asker, format!("one of its changes {why}"));
         };
-        if self.queue.parked_count() >= MOST_PARKED {
-            return self.out.refuse(candidate.asker, Refusal::TooManyHeld);
-        }
         let held = tags.iter().map(|tag| Action::Tell(tag.clone(), Answer::Held(why.clone())));
         self.out.actions.extend(held);
         self.queue.park(candidate, wait);

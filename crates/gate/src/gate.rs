@@ -209,6 +209,10 @@ impl<T: Clone> Gate<T> {
         self.queue.parked().flat_map(|(_, _, it)| it.asker.tags())
     }
 
+    pub fn held_count(&self) -> usize {
+        self.queue.parked_count()
+    }
+
     /// How many steps are held, and what each waits for.
     pub fn held_status(&self, network: &Network) -> (usize, impl Iterator<Item = HeldStatus>) {
         let name = |switch| network.switch_name(switch).clone();

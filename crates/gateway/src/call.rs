@@ -12,7 +12,7 @@ use hopcheck_api::{Change, SubmitRequest, SubmitResponse};
 use hopcheck_model::json::parse_line_of_changes;
 use tonic::Status;
 
-use crate::core::{CallId, Forbidden, Line, Settings};
+use crate::core::{CallId, Failure, Forbidden, Line, Settings};
 use crate::worker::Worker;
 
 /// A request past this size is parsed on another thread, so that it delays no other client.
@@ -37,6 +37,7 @@ impl Drop for Call {
 enum Happened {
     Request(Option<Result<SubmitRequest, Status>>),
     Response(Option<SubmitResponse>),
+    Failure(Failure),
 }
 
 /// Answers `requests`. The stream ends after they have, once every change has its verdict.
@@ -58,6 +59,10 @@ where
                     Happened::Response(response) => {
                         return Ok(response.map(|it| (it, (call, requests))));
                     }
+                    Happened::Failure(it @ Failure::Stuck) => {
+                        return Err(Status::unavailable(it.to_string()));
+                    }
+                    Happened::Failure(it) => return Err(Status::unauthenticated(it.to_string())),
                     Happened::Request(Some(request)) => call.take(request?).await?,
                     Happened::Request(None) => {
                         requests = None;
@@ -77,6 +82,9 @@ impl Call {
         context: &mut Context,
     ) -> Poll<Happened> {
         let mut state = self.worker.state.lock();
+        if let Some(failure) = state.core.failure(self.id) {
+            return Poll::Ready(Happened::Failure(failure.clone()));
+        }
         let response = state.core.poll_response(self.id);
         if response.is_some() || state.core.is_done(self.id) {
             return Poll::Ready(Happened::Response(response));

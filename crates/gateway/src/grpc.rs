@@ -11,7 +11,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tokio_stream::wrappers::IntervalStream;
 use tonic::{Request, Response, Status, Streaming};
 
-use crate::core::{Mode, Settings};
+use crate::core::{Mode, Sendings, Settings};
 use crate::questions::{Lines, json};
 use crate::server::Peer;
 use crate::{Gateway, call};
@@ -41,10 +41,11 @@ impl Peer {
     ) -> impl Stream<Item = Result<SubmitResponse, Status>> + Send {
         let opened = requests.into_future().map(move |(first, rest)| {
             let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options.clone());
-            let SubmitOptions { if_safe, attempt, deadline_ms, acks, key } =
+            let SubmitOptions { if_safe, attempt, deadline_ms, acks, key, sending } =
                 options.unwrap_or_default();
             let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
-            let settings = Settings { acks, ..self.settings(mode, attempt, &key, deadline_ms) };
+            let settings =
+                Settings { acks, ..self.settings(mode, attempt, &key, sending, deadline_ms) };
             call::answer(self.worker, settings, stream::iter(first).chain(rest))
         });
         opened.flatten_stream()
@@ -55,6 +56,7 @@ impl Peer {
         mode: Mode,
         attempt: u64,
         key: &str,
+        sending: u64,
         deadline_ms: Option<u64>,
     ) -> Settings {
         let deadline_us = deadline_ms.map(|ms| ms.saturating_mul(1000));
@@ -63,7 +65,19 @@ impl Peer {
         // Two clients that give no number are not making the same attempt.
         let submission = if is_keyed { attempt } else { rand::random() };
         let attempt = hopcheck_messages::Attempt { submission, line: 0, has_key: !key.is_empty() };
-        Settings { mode, caller: self.caller.clone(), attempt, is_keyed, deadline_us, acks: false }
+        let sending =
+            if sending == 0 { Sendings::Own(rand::random()) } else { Sendings::Given(sending) };
+        let caller = self.caller.clone();
+        Settings {
+            mode,
+            caller,
+            attempt,
+            is_keyed,
+            sending,
+            deadline_us,
+            acks: false,
+            is_in_hand: false,
+        }
     }
 
     pub fn must_be_admin(&self, deed: &str) -> Result<(), Status> {
@@ -130,14 +144,14 @@ impl Hopcheck for Service {
                 break;
             }
         }
-        let ProposeOptions { dry_run, atomic, attempt, deadline_ms, key } =
+        let ProposeOptions { dry_run, atomic, attempt, deadline_ms, key, sending } =
             options.unwrap_or_default();
         let mode = match (dry_run, atomic) {
             (true, atomic) => Mode::DryRun { atomic },
             (false, true) => Mode::Atomic,
             (false, false) => return Err(Status::invalid_argument("set `dry_run` or `atomic`")),
         };
-        let settings = peer.settings(mode, attempt, &key, deadline_ms);
+        let settings = peer.settings(mode, attempt, &key, sending, deadline_ms);
         let file = stream::iter([Ok(SubmitRequest { changes, ..SubmitRequest::default() })]);
         let keep_counting = move |_: &_| {
             let _file = &peer.upload;

@@ -65,6 +65,9 @@ fn measure_traffic(stats: &Stats, readings: &mut Readings) {
     readings.counter("resent_changes", "Changes sent again to a new leader", stats.resent);
     readings.gauge("gateway_calls", "Open streams of changes", stats.calls);
     readings.gauge("gateway_unanswered", "Changes waiting for their verdict", stats.unanswered);
+    readings.gauge("gateway_held", "Those of them that wait for another change", stats.held);
+    let help = "Calls ended to make room for what their held changes wait for";
+    readings.counter("stuck_calls", help, stats.stuck_calls);
 }
 
 fn measure_cluster(status: &Status, readings: &mut Readings) {

@@ -37,7 +37,6 @@ pub(crate) struct Worker {
     leader_trusted_until_us: AtomicU64,
 }
 
-#[derive(Default)]
 pub(crate) struct State {
     pub core: Core,
     pub wakers: HashMap<CallId, Waker>,
@@ -73,7 +72,8 @@ impl Worker {
     ) -> (Arc<Self>, Uplink<ToLeader, ToGateway>) {
         let uplink = Uplink::open(transport, config, GATEWAY_SERVICE);
         let worker = Arc::new(Self {
-            state: Mutex::default(),
+            state: State { core: Core::new(config.held_changes.get()), wakers: HashMap::default() }
+                .into(),
             stirred: Notify::new(),
             runtime: runtime.clone(),
             directory: uplink.directory(),

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{Change, Network, Position, Verdict};
+use hopcheck_model::{Change, Network, Position, Seq, SwitchId, Verdict};
 use hopcheck_order::Progress;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,13 @@ pub const GATEWAY_SERVICE: &str = "gateway";
 /// A gateway's own number for something that it wants answered.
 pub type Ticket = u64;
 
+/// Names one sending of one line. The copies that failures make of it have the same, on any gateway,
+/// while a line that its sender chooses to send again has another.
+pub type Sending = u64;
+
+/// A line that has been sent, and the change that it is.
+pub type Named = (Ticket, SwitchId, Seq);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToLeader {
     /// Records these changes. A repeat gets the answer of the original.
@@ -21,14 +28,28 @@ pub enum ToLeader {
     /// Asks for [`ToGateway::Barrier`] once everything sent before has been dealt with.
     Barrier(Ticket),
     Gate(Gate),
-    /// Drops gated changes that are still held. Recorded changes stay held without their sender.
+    /// Drops gated changes that are still held.
     Withdraw(Vec<Ticket>),
     Progress(Vec<Progress>),
-    /// A report of this switch was malformed, so its tables are no longer known. The refusal comes
-    /// back as its answer, once that is logged.
-    Malformed(Ticket, hopcheck_model::SwitchId, Box<Verdict>),
+    /// Each refusal comes back as its line's answer, once what it implies is logged.
+    Refuse(Vec<Refused>),
     /// Gated changes that are each a step of their own.
-    IfSafe(#[serde(with = "super::sent")] Vec<(Ticket, Attempt, Change)>),
+    IfSafe(#[serde(with = "super::sent")] Vec<((Ticket, Sending), Attempt, Change)>),
+    /// The sender of these reports has gone. They stay held without it, while there is room.
+    Abandon(Vec<Named>),
+    /// A barrier whose answer says which of these lines are held.
+    WhichAreHeld(Ticket, Vec<Named>),
+}
+
+/// A line that a gateway has found bad.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refused {
+    pub ticket: Ticket,
+    /// It was this switch's report, so the switch's tables are no longer known.
+    pub reporter: Option<SwitchId>,
+    /// Set if a copy of it could pass after an edit of the network.
+    pub sending: Option<Sending>,
+    pub verdict: Box<Verdict>,
 }
 
 /// Changes to be judged before they are recorded, if at all.
@@ -39,7 +60,7 @@ pub struct Gate {
     pub atomic: bool,
     pub attempt: Attempt,
     #[serde(with = "super::sent")]
-    pub changes: Vec<(Ticket, Change)>,
+    pub changes: Vec<((Ticket, Sending), Change)>,
 }
 
 /// Tells a copy of a gated step from a new one.
@@ -65,12 +86,14 @@ pub enum ToGateway {
     Network(#[serde(with = "super::packed")] Arc<Network>),
     /// Different tickets' answers come in any order, even those of one switch.
     Answers(Vec<(Ticket, Answer)>),
-    /// `held` are this link's tickets that wait for a `seq` or an `after`.
+    /// For [`ToLeader::WhichAreHeld`], `held` has those that wait for a `seq` or an `after`.
     Barrier { ticket: Ticket, held: Vec<Ticket> },
     /// The leader is busy, so gather changes for this many microseconds, unless they fill a message.
     Spacing(u64),
     /// Whether a base is loaded. It follows the first network, and comes again when that changes.
     HasBase(bool),
+    /// Whether so much is held that those who send more of it should be slowed. At first it isn't.
+    Crowded(bool),
 }
 
 /// A ticket gets exactly one final answer, perhaps after `Held` and `Acked`.
@@ -86,5 +109,5 @@ pub enum Answer {
     Judged(Box<Verdict>),
     Refused(String),
     /// Not final. The gate has given the change this `seq`, which holds if it is then recorded.
-    Numbered(hopcheck_model::Seq),
+    Numbered(Seq),
 }

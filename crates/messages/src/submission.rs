@@ -4,12 +4,12 @@ use bytes::Bytes;
 use hopcheck_model::{Change, Name, Senders, Step};
 use serde::{Deserialize, Serialize};
 
-use crate::Ticket;
+use crate::{Sending, Ticket};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Submission {
     /// Each with the length of its step.
-    tickets: Vec<(Ticket, usize)>,
+    tickets: Vec<((Ticket, Sending), usize)>,
     senders: Senders,
     steps: Bytes,
 }
@@ -18,6 +18,7 @@ pub struct Submission {
 #[derive(Clone, Copy)]
 pub struct Submitted<'a> {
     pub ticket: Ticket,
+    pub sending: Sending,
     pub sender: Option<&'a Name>,
     /// A [`Step`] in postcard, unless the message is garbled.
     pub step: &'a [u8],
@@ -34,20 +35,25 @@ impl Submission {
 
     pub fn iter(&self) -> impl Iterator<Item = Submitted<'_>> {
         let mut rest = &self.steps[..];
-        self.tickets.iter().zip(self.senders.iter()).map(move |(&(ticket, length), sender)| {
-            Submitted { ticket, sender, step: rest.split_off(..length).unwrap_or_default() }
-        })
+        self.tickets.iter().zip(self.senders.iter()).map(
+            move |(&((ticket, sending), length), sender)| Submitted {
+                ticket,
+                sending,
+                sender,
+                step: rest.split_off(..length).unwrap_or_default(),
+            },
+        )
     }
 }
 
-impl FromIterator<(Ticket, Change)> for Submission {
-    fn from_iter<I: IntoIterator<Item = (Ticket, Change)>>(changes: I) -> Self {
+impl FromIterator<((Ticket, Sending), Change)> for Submission {
+    fn from_iter<I: IntoIterator<Item = ((Ticket, Sending), Change)>>(changes: I) -> Self {
         let (mut all, mut steps) = (Self::default(), Vec::new());
-        for (ticket, change) in changes {
+        for (line, change) in changes {
             let start = steps.len();
             all.senders.push(change.sender.as_ref());
             postcard::to_io(&Step::from(change), &mut steps).expect("a step is plain data");
-            all.tickets.push((ticket, steps.len() - start));
+            all.tickets.push((line, steps.len() - start));
         }
         Self { steps: steps.into(), ..all }
     }

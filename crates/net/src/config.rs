@@ -1,6 +1,7 @@
 //! The cluster file: one TOML file that every node of a cluster is started from.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
@@ -20,6 +21,9 @@ pub struct Config {
     /// How many ranges the addresses are first cut into. By default the leader chooses.
     #[serde(default)]
     pub shards: Option<usize>,
+    /// With this many changes held, their senders are slowed.
+    #[serde(default = "default_held_changes")]
+    pub held_changes: NonZeroUsize,
     /// The folder made by `hopcheck certs`. Without it, nodes listen on loopback only.
     #[serde(default)]
     pub tls: Option<PathBuf>,
@@ -34,6 +38,10 @@ pub struct Config {
 
 fn default_replicas() -> usize {
     2
+}
+
+fn default_held_changes() -> NonZeroUsize {
+    NonZeroUsize::new(2_000_000).expect("it isn't 0")
 }
 
 /// How timed changes are put in order.
@@ -166,6 +174,7 @@ impl Config {
             network: network.into(),
             replicas: default_replicas(),
             shards: None,
+            held_changes: default_held_changes(),
             tls: None,
             time: TimeSettings::default(),
             retention: Retention::default(),

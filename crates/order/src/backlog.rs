@@ -33,7 +33,7 @@ struct Source {
 pub(crate) struct Backlog {
     /// Reports aren't being read.
     pub is_deaf: bool,
-    /// So many changes wait that more would soon be refused.
+    /// So many changes wait that no more should.
     pub is_too_large: bool,
     steady_us: u64,
     /// The time for which they have been. All the times below are on this clock.

@@ -17,7 +17,7 @@ mod stamper;
 mod status;
 
 pub use progress::{Marks, Progress};
-pub use refusal::{MAX_HELD, MAX_HELD_OPS, MAX_HELD_PER_SWITCH, Obstacle, Refusal};
+pub use refusal::{Obstacle, Refusal};
 pub use roster::{Enrolment, Roster, Trust};
 pub use sequencer::{Event, Sequencer};
 pub use settings::Settings;

@@ -4,13 +4,6 @@ use thiserror::Error;
 
 use crate::Wait;
 
-/// The most changes that may be held at once.
-pub const MAX_HELD: usize = 2_000_000;
-/// The most changes of one switch that may be held, so that one gap can't crowd out the rest.
-pub const MAX_HELD_PER_SWITCH: usize = 500_000;
-/// The most operations in all held changes.
-pub const MAX_HELD_OPS: usize = 10_000_000;
-
 /// Why a change is refused. Its `seq` isn't used up by that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum Refusal {
@@ -24,11 +17,6 @@ pub enum Refusal {
     Skipped,
     #[error("its `after` would close a cycle of held changes, each waiting for the next")]
     Cycle,
-    #[error(
-        "too many changes are held (the limits are {MAX_HELD} changes, {MAX_HELD_PER_SWITCH} of one \
-         switch, and {MAX_HELD_OPS} operations); send what they wait for, then send this one again"
-    )]
-    TooManyHeld,
 }
 
 /// Why a change couldn't take a position at once.

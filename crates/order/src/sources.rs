@@ -182,6 +182,12 @@ impl Sources {
         }
     }
 
+    /// A change of this time is missing again.
+    pub fn handle_dropped(&mut self, switch: SwitchId, time_us: u64) {
+        let reported = self.reported_us.get_mut(switch.index()).filter(|it| **it != NOT_A_SOURCE);
+        reported.into_iter().for_each(|it| *it = time_us.saturating_sub(1).min(*it));
+    }
+
     /// Signs a switch off as of now, whatever changes it has told of and never sent.
     pub fn dismiss(&mut self, switch: SwitchId, received: Seq) {
         let early = self.sources.get(switch.index()).into_iter().flat_map(|it| it.early).flatten();

@@ -1,7 +1,7 @@
 //! `seq`, `after` and `resync`, in scripts and against a plain rescan of the held changes.
 
 use hopcheck_model::{Change, Op, Position, Seq, SwitchId};
-use hopcheck_order::{Event, MAX_HELD_PER_SWITCH, Obstacle, Refusal, Sequencer, Wait};
+use hopcheck_order::{Event, Obstacle, Refusal, Sequencer, Wait};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -155,17 +155,52 @@ fn a_copy_of_a_held_change_is_answered_with_it() {
 }
 
 #[test]
-fn a_full_hold_still_takes_the_change_that_empties_it() {
+fn no_number_of_held_changes_is_a_ground_for_a_refusal() {
     let mut sequencer = Sequencer::without_clock([], Position(0));
-    let last = MAX_HELD_PER_SWITCH as u64 + 2;
-    for seq in (1..=last).rev() {
+    for seq in (1..=600_000).rev() {
         sequencer.handle_change(Change::new(SwitchId(0), Seq(seq), vec![]), (), 0);
     }
-    assert!(matches!(
-        sequencer.poll(0),
-        Some(Event::Refused { refusal: Refusal::TooManyHeld, .. })
-    ));
-    assert_eq!(drain(&mut sequencer), ["a1"]);
+    assert!(drain(&mut sequencer).into_iter().eq((1..=600_000).map(|seq| format!("a{seq}"))));
+}
+
+/// Each change is tagged with its place in the script.
+fn holding(script: &str) -> Sequencer<usize> {
+    let mut sequencer = Sequencer::without_clock([], Position(0));
+    for (tag, text) in script.split(' ').enumerate() {
+        assert!(sequencer.handle_change(change(text), tag, 0).is_some());
+    }
+    sequencer
+}
+
+fn held_tags(sequencer: &Sequencer<usize>) -> Vec<usize> {
+    sequencer.held().map(|(_, tag, _)| *tag).collect()
+}
+
+#[test]
+fn copies_weigh_nothing_and_go_with_their_senders() {
+    let mut sequencer = holding("a2 a2 a2 a2");
+    assert_eq!(sequencer.held_weight(), 1);
+    sequencer.abandon(SwitchId(0), Seq(2), &0);
+    sequencer.abandon_all(|&tag| tag == 2);
+    assert_eq!((held_tags(&sequencer), sequencer.shed(0)), (vec![1, 3], 0));
+    sequencer.abandon_all(|_| true);
+    sequencer.handle_change(change("a2"), 4, 0);
+    assert_eq!((held_tags(&sequencer), sequencer.shed(0)), (vec![4], 0));
+    sequencer.abandon_all(|_| true);
+    sequencer.handle_change(change("a1"), 5, 0);
+    assert_eq!(drain(&mut sequencer), ["a1", "a2"]);
+}
+
+#[test]
+fn room_is_made_from_the_end_of_the_longest_abandoned_run() {
+    let mut sequencer = holding("a1>c1 a2 a3 a4 a5!>c1 b2 d2 d3 d4");
+    sequencer.abandon_all(|&tag| tag < 6);
+    assert_eq!((sequencer.shed(6), held_tags(&sequencer)), (3, vec![0, 1, 5, 6, 7, 8]));
+    assert_eq!(sequencer.received_seq(SwitchId(0)), Seq(2));
+    let wait = sequencer.handle_change(change("a4"), 9, 0);
+    assert_eq!(wait, Some(Wait { switch: SwitchId(0), seq: Seq(3) }));
+    ["c1", "a3"].into_iter().for_each(|it| _ = sequencer.handle_change(change(it), 10, 0));
+    assert_eq!(drain(&mut sequencer), ["c1", "a1", "a2", "a3", "a4"]);
 }
 
 #[test]

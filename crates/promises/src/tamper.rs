@@ -77,6 +77,18 @@ const LIES: &[(&str, Promise, Lie)] = &[
     ("a good change is refused", Promise::Refusal, |record| {
         alter(record, is_orderly, |it| is_safe(it).then(|| it.result = Outcome::Refused))
     }),
+    ("a refused change is in the history", Promise::Unrecorded, |record| {
+        alter(
+            record,
+            |it| it.client == "gate3",
+            |it| (it.recorded == Some(true)).then(|| it.result = Outcome::Refused),
+        )
+    }),
+    ("a change of a flood is refused", Promise::Refusal, |record| {
+        let is_flood =
+            |it: &Request| it.client == "disorderly" && it.lines[0].contains(r#""ops":[]"#);
+        alter(record, is_flood, |it| is_safe(it).then(|| it.result = Outcome::Refused))
+    }),
     ("a repeat with other operations is accepted", Promise::Refusal, |record| {
         alter_request(record, "repeater", |line| line["ops"] = json!([{"op": "clear"}]))
     }),

@@ -26,6 +26,8 @@ pub enum Scenario {
     Log,
     /// Log nodes, verifiers and gateways, with every answer decided again from scratch
     Cluster,
+    /// The same, with floods of changes that wait for each other, and room to hold only a few
+    Overload,
 }
 
 /// A bug to plant, to show that the simulation finds it. None needs a hook in the product's code.
@@ -83,7 +85,8 @@ impl Outcome {
 pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
     let run = || match scenario {
         Scenario::Log => log::run(seed, bug),
-        Scenario::Cluster => cluster::run(seed, bug),
+        Scenario::Cluster => cluster::run(seed, bug, false),
+        Scenario::Overload => cluster::run(seed, bug, true),
     };
     let outcome = std::panic::catch_unwind(run).unwrap_or_else(|_| Err("a node panicked".into()));
     outcome.map_err(|failure| format!("seed {seed}: {failure}"))

@@ -31,6 +31,12 @@ fn the_cluster_keeps_its_promises() {
     );
 }
 
+/// A refusal fails a run, as does a change that is never answered.
+#[test]
+fn a_cluster_with_no_room_to_hold_changes_records_them_all() {
+    assert_reached(&pass(Scenario::Overload, 0..6), "safe unsafe crowds");
+}
+
 /// The limit is in simulated time, so the machine's speed doesn't matter.
 fn assert_rides_out(outage: Drill, seeds: std::ops::Range<u64>, most_ms: u64) {
     let waits = in_parallel(seeds, |seed| drill(outage, seed).unwrap());

@@ -101,7 +101,7 @@ class Client:
         changes = list(changes)
         flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
         once = {"key": key} if key else {"attempt": _attempt()}
-        path = _path("changes", **flags, deadline_ms=deadline_ms, **once)
+        path = _path("changes", **flags, deadline_ms=deadline_ms, sending=_attempt(), **once)
         wait_s = math.inf if deadline_ms is None else deadline_ms / 1000 + _DEADLINE_GRACE_S
         try:
             lines = self._lines("POST", path, _body(changes), wait_s)

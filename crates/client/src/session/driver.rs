@@ -28,6 +28,7 @@ pub(super) struct Driver<F> {
     shared: Arc<Shared>,
     options: SessionOptions,
     attempt: u64,
+    sending: u64,
     report: Mutex<F>,
 }
 
@@ -38,7 +39,14 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
         options: SessionOptions,
         report: F,
     ) -> Self {
-        Self { gateways, shared, options, attempt: rand::random(), report: Mutex::new(report) }
+        Self {
+            gateways,
+            shared,
+            options,
+            attempt: rand::random(),
+            sending: rand::random(),
+            report: Mutex::new(report),
+        }
     }
 
     pub async fn run(self) -> Result<(), Error> {
@@ -151,12 +159,15 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
             state.outbox.restart();
             state.call
         };
+        // There may be room now.
+        shared.changed.notify_waiters();
         let SessionOptions { if_safe, acks, deadline, .. } = self.options;
         let acks = acks || deadline.is_some();
         let mut options = Some(SubmitOptions {
             if_safe,
             attempt: self.attempt,
             key: self.options.key.clone().map(String::from).unwrap_or_default(),
+            sending: self.sending,
             acks,
             ..SubmitOptions::default()
         });

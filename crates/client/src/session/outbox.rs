@@ -8,7 +8,7 @@ use hopcheck_api::{SubmitRequest, SubmitResponse};
 use hopcheck_model::{Name, Position, Seq};
 use tokio::time::Instant;
 
-use super::Event;
+use super::{Event, resend};
 use crate::Error;
 use crate::error::Failure;
 
@@ -33,7 +33,8 @@ struct Pending {
     id: u64,
     line: Bytes,
     position: Option<Position>,
-    waits_for: Option<String>,
+    /// What it was last told that it waits for, and in which call.
+    hold: Option<(String, u64)>,
     /// Its deadline has been reported. It is still delivered, or later changes would be held.
     is_overdue: bool,
     /// Held and overdue lines leave the window: what they wait for may be further on in the input.
@@ -51,6 +52,11 @@ pub(super) struct Outbox {
     overdue: usize,
     window_lines: usize,
     window_bytes: usize,
+    /// So much more may be queued outside the window, in search of what held lines wait for.
+    search_bytes: usize,
+    calls: u64,
+    /// The highest number when the last call began.
+    last_at_restart: u64,
     marks: BTreeMap<Name, (Mark, bool)>,
     has_unsent_marks: bool,
     /// One of those had no line to go with, and might have gone as a datagram.
@@ -66,11 +72,14 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn push(&mut self, id: u64, line: Bytes, deadline: Option<Instant>) {
-        self.window_lines += 1;
-        self.window_bytes += line.len();
-        let (position, waits_for) = (None, None);
+        let is_in_window = self.search_bytes == 0;
+        self.search_bytes = self.search_bytes.saturating_sub(line.len());
+        if is_in_window {
+            self.window_lines += 1;
+            self.window_bytes += line.len();
+        }
         let pending =
-            Pending { id, line, position, waits_for, is_overdue: false, is_in_window: true };
+            Pending { id, line, position: None, hold: None, is_overdue: false, is_in_window };
         let number = self.pending.push(pending);
         self.unsent.push_back(number);
         self.deadlines.extend(deadline.map(|deadline| (deadline, number)));
@@ -104,7 +113,8 @@ impl Outbox {
     }
 
     pub fn has_room(&self) -> bool {
-        self.window_lines < WINDOW_LINES && self.window_bytes < WINDOW_BYTES
+        self.search_bytes > 0
+            || self.window_lines < WINDOW_LINES && self.window_bytes < WINDOW_BYTES
     }
 
     pub fn is_synced(&self) -> bool {
@@ -123,7 +133,7 @@ impl Outbox {
 
     /// The cluster has every line that is still without a verdict.
     pub fn is_delivered(&self) -> bool {
-        self.pending.iter().all(|(_, it)| it.position.is_some() || it.waits_for.is_some())
+        self.pending.iter().all(|(_, it)| it.position.is_some() || it.hold.is_some())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -132,26 +142,29 @@ impl Outbox {
 
     /// Prepares to say everything again, to a gateway that knows nothing of this session.
     ///
-    /// Lines keep their order, except that one goes after all lower `seq`s of its switch, where
-    /// holding would put it anyway. If both were recorded, its verdict would otherwise come first.
-    /// Those that never went out stay as they are, so that a resync skips what follows it.
+    /// Lines that never went out stay as they are, so that a resync skips what follows it. But if any
+    /// were held, the gateway may have stopped reading for that, so all are put in order.
     pub fn restart(&mut self) {
+        let held_in =
+            |it: &Pending| it.hold.as_ref().filter(|_| it.position.is_none()).map(|it| it.1);
+        let held = self.pending.iter().filter(|(_, it)| held_in(it) == Some(self.calls));
+        let held_bytes: usize = held.map(|(_, it)| it.line.len()).sum();
+        let last = self.pending.iter().last().map_or(0, |(number, _)| number);
+        if held_bytes > 0 {
+            self.search_bytes = held_bytes;
+            self.last_sent = self.last_sent.max(last);
+        }
         let (sent, fresh): (Vec<_>, Vec<_>) =
             self.pending.iter().partition(|(number, _)| *number <= self.last_sent);
-        let headings = sent.into_iter().map(|(number, it)| (Heading::of(&it.line), number));
-        let mut lines: Vec<_> = headings.map(|(it, number)| (it.switch, it.seq, number)).collect();
-        lines.sort_unstable();
-        let mut order = Vec::with_capacity(lines.len());
-        for switch in lines.chunk_by(|a, b| a.0 == b.0) {
-            let mut slot = 0;
-            for &(_, seq, number) in switch {
-                slot = slot.max(number);
-                order.push((slot, seq, number));
-            }
-        }
-        order.sort_unstable();
-        let fresh = fresh.into_iter().map(|(number, _)| number);
-        self.unsent = order.into_iter().map(|(.., number)| number).chain(fresh).collect();
+        let sent = sent.into_iter().map(|(number, it)| resend::Line {
+            number,
+            text: &it.line,
+            held_in: held_in(it),
+            is_old: number <= self.last_at_restart,
+        });
+        self.unsent = resend::order(&Vec::from_iter(sent)).into();
+        self.unsent.extend(fresh.into_iter().map(|(number, _)| number));
+        (self.calls, self.last_at_restart) = (self.calls + 1, last);
         self.marks.values_mut().for_each(|(_, is_sent)| *is_sent = false);
         self.has_unsent_marks = !self.marks.is_empty();
         self.sync = self.sync.map(|_| false);
@@ -201,9 +214,10 @@ impl Outbox {
         response: SubmitResponse,
         events: &mut Vec<Event>,
     ) -> Result<(), Failure> {
+        let call = self.calls;
         for hold in response.holds {
             if let Some(pending) = self.leave_window(hold.id) {
-                pending.waits_for = Some(hold.waits_for.clone());
+                pending.hold = Some((hold.waits_for.clone(), call));
                 if !pending.is_overdue {
                     events.push(Event::Held { id: pending.id, waits_for: hold.waits_for });
                 }
@@ -244,7 +258,8 @@ impl Outbox {
             self.deadlines.pop_front();
             if let Some(pending) = self.leave_window(number) {
                 pending.is_overdue = true;
-                let (position, waits_for) = (pending.position, pending.waits_for.as_deref());
+                let (position, waits_for) =
+                    (pending.position, pending.hold.as_ref().map(|it| &*it.0));
                 let verdict = Heading::past_deadline(&pending.line, position, waits_for, needs_seq);
                 events.push(Event::Answered { id: pending.id, verdict });
                 self.overdue += 1;
@@ -300,6 +315,21 @@ mod tests {
         answer(&mut outbox, 1);
         outbox.restart();
         assert_eq!(sent(&mut outbox), [3, 4, 2, 5]);
+    }
+
+    #[test]
+    fn after_a_call_with_held_lines_the_input_is_read_further_and_unsent_lines_go_first() {
+        let mut outbox = outbox(&[("a", 2), ("a", 3)], None);
+        assert_eq!(sent(&mut outbox), [1, 2]);
+        let holds = [1, 2].map(|id| hopcheck_api::Hold { id, waits_for: "a1".into() }).into();
+        let response = SubmitResponse { holds, ..SubmitResponse::default() };
+        outbox.handle_response(response, &mut Vec::new()).unwrap();
+        while outbox.has_room() {
+            outbox.push(9, r#"{"switch": "b", "ops": []}"#.into(), None);
+        }
+        outbox.restart();
+        assert!(outbox.has_room());
+        assert_eq!(outbox.unsent, Vec::from_iter((3..3 + WINDOW_LINES as u64).chain([1, 2])));
     }
 
     #[test]

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use hopcheck_gate::{
     Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, LookedUp, Lookup, Moment, Pace,
-    Repeat, Spots, TrialId, View,
+    RefusedLines, Repeat, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Judgement, Position, Seq, Step, SwitchId, Verdict};
 
 use super::batches::Proposed;
 use super::fleet::Lane;
-use super::intake::stray;
+use super::holding::Barrier;
 use super::{Leader, LinkId, Output, QuestionId, Responses, Tag};
 use crate::message::{
     self, Answer, EditFile, GateMode, Question, Response, Status, Ticket, ToGateway,
@@ -35,19 +35,20 @@ pub enum EditOutcome {
 /// An answer that waits for the log.
 pub enum Reply {
     Verdicts(Asker<Tag>, Vec<Verdict>),
-    Barrier(Tag),
+    Barrier(Barrier),
     LookUp(Lookup),
 }
 
 pub struct Gating {
     pub gate: Gate<Tag>,
     pub blind: BlindSpots,
+    pub refused: RefusedLines,
     trials: BTreeMap<TrialId, Asked>,
     /// The replies that wait for the next entry, and a list for each entry that is proposed.
     pub untold: Vec<Reply>,
     unlogged: VecDeque<Vec<Reply>>,
-    /// Barriers that wait for a reservation to end, since it makes reports seem held.
-    pub barriers: Vec<Tag>,
+    /// Barriers that wait while reports only seem held.
+    pub barriers: Vec<Barrier>,
     /// Reports with used `seq`s that the ledger is being asked about.
     pub repeats: BTreeMap<(LinkId, Ticket), Repeat>,
     edits: BTreeMap<EditId, EditOutcome>,
@@ -65,7 +66,24 @@ impl Gating {
     pub fn new(head: &Head, turned_down: u64, blind: BlindSpots) -> Self {
         let (trials, untold, unlogged, barriers, repeats, edits) = Default::default();
         let gate = Gate::new(&head.blobs, head.position, turned_down);
-        Self { gate, blind, trials, untold, unlogged, barriers, repeats, edits, last_edit: 0 }
+        let refused = RefusedLines::new(&head.blobs);
+        Self {
+            gate,
+            blind,
+            refused,
+            trials,
+            untold,
+            unlogged,
+            barriers,
+            repeats,
+            edits,
+            last_edit: 0,
+        }
+    }
+
+    /// Whether any reply waits for the log.
+    pub fn has_untold(&self) -> bool {
+        !self.untold.is_empty() || self.unlogged.iter().any(|it| !it.is_empty())
     }
 }
 
@@ -101,14 +119,26 @@ impl Leader {
 
     pub(super) fn handle_gate(&mut self, link: LinkId, gate: message::Gate) {
         let message::Gate { mode, atomic, attempt, changes } = gate;
-        let changes = changes.into_iter().map(|(ticket, change)| (Tag { link, ticket }, change));
-        let changes: Vec<_> = changes.collect();
-        let strays = || changes.iter().find_map(|(_, change)| stray(change, &self.network));
-        match self.refusal_without_base().or_else(strays) {
-            Some(why) => self.refuse(Asker::Changes(changes.iter().map(|it| it.0).collect()), why),
+        let records = mode == GateMode::IfSafe;
+        let earlier = changes.iter().find_map(|((_, sending), _)| self.earlier_refusal(*sending));
+        let refusal = earlier.or_else(|| {
+            let problem = |((_, sending), it): &(_, Change)| {
+                self.problem_with(it, records).map(|problem| (*sending, problem))
+            };
+            let (sending, (ground, why)) = changes.iter().find_map(problem)?;
+            records.then(|| self.gating.refused.insert(sending, ground));
+            Some(Verdict::refused(None, None, why))
+        });
+        let changes =
+            changes.into_iter().map(|((ticket, _), change)| (Tag { link, ticket }, change));
+        match refusal {
+            Some(refusal) => {
+                let asker = Asker::Changes(changes.map(|it| it.0).collect());
+                self.gating.untold.push(Reply::Verdicts(asker, vec![refusal]));
+            }
             None => self.with_gate(|gate, view| match mode {
-                GateMode::DryRun => gate.handle_dry_run(changes, atomic, view),
-                GateMode::IfSafe => gate.handle_step(changes, attempt, view),
+                GateMode::DryRun => gate.handle_dry_run(changes.collect(), atomic, view),
+                GateMode::IfSafe => gate.handle_step(changes.collect(), attempt, view),
             }),
         }
     }
@@ -126,7 +156,7 @@ impl Leader {
         self.hand_in_trials();
         loop {
             self.take_sequenced();
-            if !self.sequencer.is_reserving() {
+            if !self.has_unplaced() {
                 std::mem::take(&mut self.gating.barriers)
                     .into_iter()
                     .for_each(|it| self.take_barrier(it));
@@ -137,6 +167,7 @@ impl Leader {
             }
             actions.into_iter().for_each(|action| self.obey(action));
         }
+        self.gating.refused.take_blobs().into_iter().for_each(|blob| self.log(&entry_of(blob)));
         let untold = std::mem::take(&mut self.gating.untold);
         let blob = self.gating.blind.poll_blob(!untold.is_empty(), self.now_us);
         if blob.is_some() || !untold.is_empty() {
@@ -165,7 +196,7 @@ impl Leader {
         for reply in self.gating.unlogged.pop_front().expect("the gate proposed it") {
             match reply {
                 Reply::Verdicts(asker, verdicts) => self.tell(asker, verdicts),
-                Reply::Barrier(tag) => self.answer_barrier(tag),
+                Reply::Barrier(barrier) => self.answer_barrier(barrier),
                 Reply::LookUp(lookup) => self.outbox.push(Output::ReadForGate(lookup)),
             }
         }

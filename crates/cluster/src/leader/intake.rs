@@ -3,41 +3,67 @@
 //! A gateway sends each change encoded as the log will hold it. Most are placed by their [`Outline`]
 //! and copied. One is decoded only if something has to hold it, alter it or look into it.
 
+use hopcheck_gate::Ground;
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Change, Network, Op, Outline, Target, Verdict};
+use hopcheck_model::{Change, Name, Network, Op, Outline, Target, Verdict, VrfId};
 use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
 
-use super::gating::Reply;
+use super::holding::Barrier;
 use super::window::{Placing, Whereabouts};
 use super::{Leader, LinkId, Output, Tag, verdicts};
-use crate::message::{Answer, Gate, GateMode, HeldStatus, Status, Submitted, ToGateway, ToLeader};
+use crate::message::{Answer, Gate, GateMode, HeldStatus, Sending, Status, Submitted, ToLeader};
 
 /// Past these, gateways are no longer read. Between them they bound the leader's memory.
 const UNSTORED_STEPS: usize = 1_000_000;
 const UNSTORED_BYTES: usize = 64 << 20;
 const UNCOMMITTED_STEPS: u64 = 32_000;
 const LOOK_UPS: usize = 100_000;
+/// One change may release millions, which are placed in runs of this many, with other work between.
+const RELEASED_AT_ONCE: usize = 2048;
 
 impl Leader {
     /// Whether there is room for another message from a gateway.
     pub fn wants_changes(&self) -> bool {
-        let uncommitted = self.window.last().0.saturating_sub(self.committed().0);
         let has_room = self.window.len() < UNSTORED_STEPS
             && self.window.bytes() < UNSTORED_BYTES
-            && uncommitted < UNCOMMITTED_STEPS
+            && self.log_has_room()
+            && !self.sequencer.has_released()
             && self.looking_up < LOOK_UPS;
         has_room && !self.sequencer.is_backed_up() && (self.can_place() || !self.has_base())
     }
 
+    fn log_has_room(&self) -> bool {
+        self.window.last().0.saturating_sub(self.committed().0) < UNCOMMITTED_STEPS
+    }
+
+    pub(super) fn next_release_us(&self) -> Option<u64> {
+        (self.sequencer.has_released() && self.can_place() && self.log_has_room())
+            .then_some(self.now_us)
+    }
+
     /// Call this only while [`Self::wants_changes`].
     pub fn handle_gateway(&mut self, link: LinkId, message: ToLeader) {
+        // Whoever still wants what a closed link had on its way sends that again.
+        if !self.gateways.contains_key(&link) {
+            return;
+        }
         match message {
             ToLeader::Submit(changes) => {
                 changes.iter().for_each(|submitted| self.take_change(link, submitted));
                 self.take_sequenced();
             }
-            ToLeader::Barrier(ticket) => self.take_barrier(Tag { link, ticket }),
+            ToLeader::Barrier(ticket) => {
+                self.take_barrier(Barrier(Tag { link, ticket }, Vec::new()))
+            }
+            ToLeader::WhichAreHeld(ticket, lines) => {
+                self.take_barrier(Barrier(Tag { link, ticket }, lines));
+            }
+            ToLeader::Abandon(lines) => {
+                for (ticket, switch, seq) in lines {
+                    self.sequencer.abandon(switch, seq, &Tag { link, ticket });
+                }
+            }
             ToLeader::Progress(reports) => {
                 let known = |it: &hopcheck_order::Progress| self.network.has_switch(it.switch);
                 let reports: Vec<_> = reports.into_iter().filter(known).collect();
@@ -45,35 +71,14 @@ impl Leader {
             }
             ToLeader::Gate(gate) => self.handle_gate(link, gate),
             ToLeader::Withdraw(tickets) => self.withdraw(link, Some(tickets)),
-            ToLeader::Malformed(ticket, switch, refusal) => {
-                self.refuse_report(Tag { link, ticket }, switch, *refusal);
-            }
+            ToLeader::Refuse(lines) => lines.into_iter().for_each(|it| self.take_refused(link, it)),
             ToLeader::IfSafe(changes) => {
-                for (ticket, attempt, change) in changes {
-                    let (mode, changes) = (GateMode::IfSafe, vec![(ticket, change)]);
+                for (line, attempt, change) in changes {
+                    let (mode, changes) = (GateMode::IfSafe, vec![(line, change)]);
                     self.handle_gate(link, Gate { mode, atomic: true, attempt, changes });
                 }
             }
         }
-    }
-
-    /// A sender may give up on a held report, so its blind spot is committed first.
-    pub(super) fn take_barrier(&mut self, tag: Tag) {
-        self.take_sequenced();
-        if self.sequencer.is_reserving() {
-            self.gating.barriers.push(tag);
-        } else if self.sequencer.held().any(|(_, held, _)| held.link == tag.link) {
-            self.gating.untold.push(Reply::Barrier(tag));
-        } else {
-            self.answer_barrier(tag);
-        }
-    }
-
-    pub(super) fn answer_barrier(&mut self, Tag { link, ticket }: Tag) {
-        let reports = self.sequencer.held().map(|(_, tag, _)| tag);
-        let all = reports.chain(self.gating.gate.held(&self.sequencer));
-        let held = all.filter(|tag| tag.link == link).map(|tag| tag.ticket).collect();
-        self.outbox.tell_gateway(link, ToGateway::Barrier { ticket, held });
     }
 
     /// Answers [`Output::LookUp`].
@@ -89,6 +94,9 @@ impl Leader {
 
     fn take_change(&mut self, link: LinkId, submitted: Submitted) {
         let tag = Tag { link, ticket: submitted.ticket };
+        if let Some(refusal) = self.earlier_refusal(submitted.sending) {
+            return self.answer_once_logged(tag, refusal);
+        }
         if let Some((outline, [])) = Outline::read(submitted.step)
             && self.needs_no_more(&outline)
             && let Some(position) =
@@ -97,7 +105,7 @@ impl Leader {
             return self.place_outlined(position, &outline, submitted, tag);
         }
         match submitted.decode() {
-            Some(change) => self.submit(tag, change),
+            Some(change) => self.submit(tag, submitted.sending, change),
             None => self.outbox.answer(tag, Answer::Refused("its gateway garbled it".into())),
         }
         // Timed changes wait for the whole message, to be sorted.
@@ -120,20 +128,48 @@ impl Leader {
             && !self.gating.blind.concerns(outline.switch)
     }
 
-    fn submit(&mut self, tag: Tag, change: Change) {
-        let problem = self.refusal_without_base().or_else(|| stray(&change, &self.network));
+    fn submit(&mut self, tag: Tag, sending: Sending, change: Change) {
         let (switch, seq) = (change.switch, change.seq);
-        if let Some(problem) = problem {
+        if let Some((ground, problem)) = self.problem_with(&change, true) {
+            self.gating.refused.insert(sending, ground);
             self.refuse_report(tag, switch, Verdict::refused(None, Some(seq), problem));
         } else if let Some(wait) = self.sequencer.handle_change(change, tag, self.now_us) {
             self.gating.blind.handle_held(switch, seq, self.now_us);
+            self.holding.has_unlogged = true;
             self.outbox.answer(tag, Answer::Held(wait.describe(&self.network)));
+        } else if let Some(Event::Refused { refusal, tag: refused, .. }) =
+            self.sequencer.last_decided()
+            && let Some(ground) = Ground::of(*refusal).filter(|_| *refused == tag)
+        {
+            self.gating.refused.insert(sending, ground);
         }
     }
 
-    /// Acts on everything that the sequencer has decided.
+    /// Why a change can't be taken. A copy of one that is recorded or held can, whatever an edit has
+    /// removed since, unless it is only to be judged.
+    pub(super) fn problem_with(
+        &self,
+        change: &Change,
+        may_repeat: bool,
+    ) -> Option<(Ground, String)> {
+        if let Some(problem) = self.refusal_without_base() {
+            return Some((Ground::NoBase, problem.into()));
+        }
+        let problem = stray(change, &self.network)?;
+        let is_repeat = may_repeat && self.sequencer.has_taken(change.switch, change.seq);
+        (!is_repeat).then_some((Ground::Names, problem))
+    }
+
+    /// Acts on what the sequencer has decided, which is all of it unless much has been released.
     pub(super) fn take_sequenced(&mut self) {
-        self.take_events(Sequencer::poll);
+        let mut room = if self.log_has_room() { RELEASED_AT_ONCE } else { 0 };
+        self.take_events(|sequencer, now_us| {
+            if room == 0 && sequencer.has_released() {
+                return sequencer.poll_decided();
+            }
+            room = room.saturating_sub(1);
+            sequencer.poll(now_us)
+        });
     }
 
     /// The same, but no further change is given a position.
@@ -141,7 +177,10 @@ impl Leader {
         self.take_events(|sequencer, _| sequencer.poll_decided());
     }
 
-    fn take_events(&mut self, poll: impl Fn(&mut Sequencer<Tag>, u64) -> Option<Event<Tag>>) {
+    fn take_events(
+        &mut self,
+        mut poll: impl FnMut(&mut Sequencer<Tag>, u64) -> Option<Event<Tag>>,
+    ) {
         let mut look_ups = Vec::new();
         while self.can_place()
             && let Some(event) = poll(&mut self.sequencer, self.now_us)
@@ -219,12 +258,30 @@ impl Leader {
 }
 
 /// A gateway checks a change against the network that it has, which an edit may have overtaken.
-pub(super) fn stray(change: &Change, network: &Network) -> Option<&'static str> {
+fn stray(change: &Change, network: &Network) -> Option<String> {
     let mut switches = change.after.iter().map(|(switch, _)| *switch).chain([change.switch]);
-    if !switches.all(|switch| network.has_switch(switch)) {
-        return Some("it names a switch that the network no longer has");
+    if let Some(switch) = switches.find(|&it| !network.has_switch(it)) {
+        let name = (switch.index() < network.switch_slots()).then(|| network.switch_name(switch));
+        return Some(removed("switch", name));
     }
-    let mut vrfs = change.ops.iter().filter_map(Op::route).map(|(vrf, _)| vrf);
-    (!vrfs.all(|vrf| network.has_vrf(vrf)))
-        .then_some("it names a VRF that the network no longer has")
+    let expected = change.expect.iter().filter_map(|it| it.matching.vrf);
+    let mut vrfs = change.ops.iter().flat_map(vrfs_of).chain(expected);
+    let vrf = vrfs.find(|&it| !network.has_vrf(it))?;
+    Some(removed("VRF", (vrf.index() < network.vrf_slots()).then(|| network.vrf_name(vrf))))
+}
+
+fn vrfs_of(op: &Op) -> impl Iterator<Item = VrfId> {
+    let own = match op {
+        Op::SetFilter(filter) => filter.matching.vrf,
+        Op::SetUnmodelled(rule) => rule.matching.vrf,
+        Op::SetLocal(local) => Some(local.vrf),
+        _ => op.route().map(|(vrf, _)| vrf),
+    };
+    let rewrite = op.rewrite().into_iter();
+    let led_to = rewrite.flat_map(|it| it.encap.iter().map(|outer| outer.vrf).chain(it.set.vrf));
+    own.into_iter().chain(led_to)
+}
+
+fn removed(what: &str, name: Option<&Name>) -> String {
+    format!("the network no longer has the {what} {:?}", name.map_or("", Name::as_str))
 }

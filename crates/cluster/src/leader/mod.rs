@@ -14,6 +14,7 @@ mod entangle;
 mod filters;
 mod fleet;
 mod gating;
+mod holding;
 mod intake;
 mod outbox;
 mod refusals;
@@ -41,6 +42,7 @@ use self::fleet::Fleet;
 pub use self::fleet::{Bucket, QuestionId, Responses, weight};
 pub use self::gating::EditOutcome;
 use self::gating::Gating;
+use self::holding::Holding;
 use self::outbox::Outbox;
 pub use self::outbox::{LinkId, Output, Tag};
 pub(crate) use self::time::{check_time_state, memory_in};
@@ -61,6 +63,8 @@ pub struct Settings {
     pub replicas: usize,
     /// How many shards to have, if the leader isn't to choose.
     pub shards: Option<usize>,
+    /// With this many changes held, their senders are slowed.
+    pub held_changes: usize,
     /// Verifiers to wait a little for before placing anything. Others may join at any time.
     pub verifiers: Vec<Name>,
     pub time: hopcheck_order::Settings,
@@ -110,6 +114,7 @@ pub struct Leader {
     acks: Acks,
     fleet: Fleet,
     gating: Gating,
+    holding: Holding,
     storing: Storing,
     gateways: BTreeMap<LinkId, Name>,
     /// Repeats that the shell is looking up.
@@ -136,6 +141,7 @@ impl Leader {
             unannounced: VecDeque::new(),
             network,
             gating: Gating::new(&head, turned_down, blind),
+            holding: Holding::new(settings.held_changes),
             base: head.base,
             committed_base: head.base,
             reviewer: Reviewer::new(settings.time, seqs, memory.clone()),
@@ -174,6 +180,7 @@ impl Leader {
         self.outbox.tell_gateway(link, ToGateway::Network(self.announced.clone()));
         self.outbox.tell_gateway(link, ToGateway::Spacing(self.fleet.pace.spacing_us()));
         self.outbox.tell_gateway(link, ToGateway::HasBase(self.has_committed_base()));
+        self.outbox.tell_gateway(link, ToGateway::Crowded(self.holding.is_crowded));
     }
 
     pub fn handle_verifier_connected(&mut self, link: LinkId, name: Name, report: Report) {
@@ -181,8 +188,10 @@ impl Leader {
     }
 
     pub fn handle_closed(&mut self, link: LinkId) {
-        self.gateways.remove(&link);
-        self.withdraw(link, None);
+        if self.gateways.remove(&link).is_some() {
+            self.sequencer.abandon_all(|tag| tag.link == link);
+            self.withdraw(link, None);
+        }
         self.fleet.handle_closed(link);
     }
 
@@ -222,6 +231,7 @@ impl Leader {
         self.note_dry_run_cuts();
         self.route_inherited();
         self.take_sequenced();
+        self.bound_holds();
         self.review();
         self.send_acks();
         self.store_verdicts(self.batch_is_due());
@@ -241,6 +251,7 @@ impl Leader {
         let wakes = [
             self.sequencer.next_wake_us(self.now_us),
             self.reviewer.next_wake_us(self.now_us),
+            self.next_release_us(),
             self.next_batch_us(),
             self.next_store_us(),
             self.next_ack_us(),

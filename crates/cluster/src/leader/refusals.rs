@@ -1,16 +1,32 @@
-//! Reports that get no position. Each may leave its switch blind, so it is answered only once that
-//! is committed.
+//! Changes that get no position. A refusal may leave its switch blind, and must hold for copies that
+//! are still on their way, so it is answered only once both are committed.
 
-use hopcheck_gate::{Asker, Repeat};
+use hopcheck_gate::{Asker, Ground, Repeat};
 use hopcheck_model::{Change, SwitchId, Verdict};
 use hopcheck_order::Refusal;
 use smallvec::smallvec;
 
 use super::gating::Reply;
-use super::{Leader, Tag};
-use crate::message::Answer;
+use super::{Leader, LinkId, Tag};
+use crate::message::{Answer, Refused, Sending};
 
 impl Leader {
+    /// The answer to a copy of a line that has been refused.
+    pub(super) fn earlier_refusal(&self, sending: Sending) -> Option<Verdict> {
+        let ground = self.gating.refused.ground(sending)?;
+        let reason = self.refusal_without_base().map_or_else(|| ground.reason(), str::to_owned);
+        Some(Verdict::refused(None, None, reason))
+    }
+
+    pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
+        let Refused { ticket, reporter, sending, verdict } = line;
+        sending.into_iter().for_each(|it| self.gating.refused.insert(it, Ground::Names));
+        match reporter {
+            Some(switch) => self.refuse_report(Tag { link, ticket }, switch, *verdict),
+            None => self.answer_once_logged(Tag { link, ticket }, *verdict),
+        }
+    }
+
     /// Refuses a report that leaves a gap.
     pub(super) fn refuse_report(&mut self, tag: Tag, switch: SwitchId, why: Verdict) {
         if self.network.has_switch(switch) {
@@ -60,7 +76,7 @@ impl Leader {
         self.answer_once_logged(tag, why);
     }
 
-    fn answer_once_logged(&mut self, tag: Tag, verdict: Verdict) {
+    pub(super) fn answer_once_logged(&mut self, tag: Tag, verdict: Verdict) {
         self.gating.untold.push(Reply::Verdicts(Asker::Changes(smallvec![tag]), vec![verdict]));
     }
 }

@@ -4,6 +4,7 @@
 mod filters;
 mod gate;
 mod gate_queue;
+mod holding;
 mod retries;
 mod ring;
 mod sign_offs;

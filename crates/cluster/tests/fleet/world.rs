@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const TICK_US: u64 = 10_000;
+pub const HELD_CHANGES: usize = 50_000;
 pub const GATEWAY: LinkId = LinkId(0);
 
 pub struct Verifier {
@@ -48,6 +49,8 @@ pub struct World {
     pub sent: Vec<(Change, Vec<Answer>)>,
     /// What each was last told that it waits for.
     pub holds: BTreeMap<Ticket, String>,
+    /// As the gateway was last told.
+    pub is_crowded: bool,
     /// Those of them that go through the gate.
     pub gated: BTreeSet<Ticket>,
     /// For the engines of verifiers that start from now on. With 0, every step that needs a look is
@@ -88,6 +91,7 @@ impl World {
             generation: 0,
             replicas: 2,
             shards,
+            held_changes: HELD_CHANGES,
             verifiers: Vec::new(),
             time: Default::default(),
         };
@@ -100,6 +104,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             sent: Vec::new(),
             holds: BTreeMap::new(),
+            is_crowded: false,
             gated: BTreeSet::new(),
             quick_visits: 0,
             work_limit: hopcheck_engine::Settings::default().work_limit,
@@ -214,7 +219,7 @@ impl World {
     pub fn submit_step(&mut self, mode: GateMode, changes: Vec<Change>) {
         let attempt = self.sent.len() as Ticket;
         self.sent.extend(changes.iter().map(|change| (change.clone(), Vec::new())));
-        let changes = (attempt..).zip(changes).collect();
+        let changes = (attempt..).map(|ticket| (ticket, ticket)).zip(changes).collect();
         let gate = Gate { mode, atomic: true, attempt: self.attempt_of(attempt), changes };
         self.leader.handle_gateway(GATEWAY, ToLeader::Gate(gate));
     }
@@ -254,12 +259,13 @@ impl World {
         self.leader.handle_time(self.now_us);
         while !self.waiting.is_empty() && self.leader.wants_changes() {
             let tickets = self.waiting.drain(..self.waiting.len().min(1000));
-            let changes = tickets.map(|ticket| (ticket, self.sent[ticket as usize].0.clone()));
+            let changes =
+                tickets.map(|ticket| ((ticket, ticket), self.sent[ticket as usize].0.clone()));
             let (gated, reports): (Vec<_>, Vec<_>) =
-                changes.partition(|it| self.gated.contains(&it.0));
+                changes.partition(|it| self.gated.contains(&it.0.0));
             self.leader.handle_gateway(GATEWAY, ToLeader::Submit(Submission::from_iter(reports)));
             let attempts =
-                gated.into_iter().map(|(ticket, change)| (ticket, self.attempt_of(ticket), change));
+                gated.into_iter().map(|(line, change)| (line, self.attempt_of(line.0), change));
             let attempts = attempts.collect();
             self.leader.handle_gateway(GATEWAY, ToLeader::IfSafe(attempts));
         }
@@ -296,6 +302,7 @@ impl World {
                     }
                 }
             }
+            Output::Gateway(_, ToGateway::Crowded(is_crowded)) => self.is_crowded = is_crowded,
             Output::Verifier(_, ToVerifier::Replica(shard, _)) if self.stuck == Some(shard) => {
                 self.withheld.push(output);
             }

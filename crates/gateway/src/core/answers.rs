@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hopcheck_api::{self as api, Heading, Hold};
-use hopcheck_messages::{Answer, Ticket, ToGateway, ToLeader};
+use hopcheck_messages::{Answer, Ticket, ToGateway};
 use hopcheck_model::{Judgement, Network, Position, Reason, Seq, Verdict};
 
 use super::call::Ask;
@@ -30,6 +30,7 @@ impl Core {
             ToGateway::Network(network) => self.handle_network(network),
             ToGateway::HasBase(has_base) => self.has_base = has_base,
             ToGateway::Barrier { ticket, held } => self.handle_barrier(ticket, held, now_us),
+            ToGateway::Crowded(is_crowded) => self.crowding.is_leader_crowded = is_crowded,
             ToGateway::Spacing(spacing_us) => self.spacing_us = spacing_us,
             ToGateway::Answers(answers) => {
                 for (ticket, answer) in answers {
@@ -56,6 +57,7 @@ impl Core {
     /// Answers the lines whose deadline has passed. They are still delivered while their call
     /// lasts, or its later lines would be held behind them.
     pub fn handle_time(&mut self, now_us: u64) {
+        self.tend_crowd(now_us);
         while let Some(&(due_us, ticket)) = self.deadlines.first()
             && due_us <= now_us
         {
@@ -80,13 +82,11 @@ impl Core {
     }
 
     fn handle_network(&mut self, network: Arc<Network>) {
-        self.is_linked = true;
+        (self.is_linked, self.past_network) = (true, None);
         if self.network.replace(network).is_some() {
             return;
         }
-        let mut ids: Vec<CallId> = self.calls.keys().copied().collect();
-        ids.sort_unstable();
-        for id in ids {
+        for id in self.calls_where(|_| true) {
             let reports = std::mem::take(&mut self.call(id).early_reports);
             self.handle_progress(id, reports).expect("they were allowed when they came");
             self.wake(id);
@@ -96,13 +96,15 @@ impl Core {
     fn hold(&mut self, ticket: Ticket, waits_for: String) {
         // The line's call has gone. Withdrawing does nothing unless the line was gated.
         let Some(entry) = self.entries.get_mut(ticket) else {
-            return self.to_leader.push_back(ToLeader::Withdraw(vec![ticket]));
+            return self.withdraw([ticket]);
         };
         let id = entry.call;
         let call = self.calls.get_mut(&id).expect("an open line has its call");
         if call.held.insert(ticket) {
             call.load -= entry.load();
             self.load -= entry.load();
+            call.held_bytes += entry.load().bytes;
+            self.crowding.held += entry.load();
         }
         if !entry.is_overdue {
             call.holds.push(Hold { id: entry.line.id, waits_for: waits_for.clone() });
@@ -120,17 +122,20 @@ impl Core {
         if entry.waits_for.take().is_some() {
             let call = self.calls.get_mut(&entry.call).expect("an open line has its call");
             call.held.remove(&ticket);
+            (call.held_bytes, call.has_moved) = (call.held_bytes - entry.load().bytes, true);
+            self.crowding.held -= entry.load();
             call.load += entry.load();
             self.load += entry.load();
         }
     }
 
     fn acknowledge(&mut self, ticket: Ticket, position: Position) {
+        let was_held = self.entries.get(ticket).is_some_and(|it| it.waits_for.is_some());
         self.unhold(ticket);
         let Some(entry) = self.entries.get_mut(ticket) else { return };
         let id = entry.call;
-        if self.calls.get_mut(&id).expect("an open line has its call").acknowledge(entry, position)
-        {
+        let call = self.calls.get_mut(&id).expect("an open line has its call");
+        if call.acknowledge(entry, position) || was_held {
             self.wake(id);
         }
     }
@@ -192,7 +197,10 @@ impl Core {
                 lane.answer(seq, ticket, verdict);
                 lane.release(|ticket| call.held.contains(&ticket), &mut call.verdicts);
             }
-            None => call.verdicts.extend(verdict),
+            None => {
+                call.laneless.remove(&ticket);
+                call.verdicts.extend(verdict);
+            }
         }
         self.wake(entry.call);
         self.schedule(entry.call);
@@ -224,14 +232,13 @@ impl Core {
     }
 
     fn give_up(&mut self, id: CallId, tickets: Vec<Ticket>, now_us: u64) {
-        for &ticket in &tickets {
+        let lines = tickets.iter().filter_map(|&it| self.entry(it).named(it)).collect();
+        for ticket in tickets {
             let detail = self.entry(ticket).waits_for.clone();
             let verdict =
                 Verdict { reason: Some(Reason::Held.to_string()), detail, ..Verdict::default() };
             self.settle(ticket, Final::Other(verdict.into()), now_us);
         }
-        if self.call(id).settings.mode != Mode::Record {
-            self.to_leader.push_back(ToLeader::Withdraw(tickets));
-        }
+        self.let_go(self.calls[&id].settings.mode, lines);
     }
 }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hopcheck_api::{Ack, BATCH_BYTES, Hold, Progress, SubmitResponse, Verdict};
-use hopcheck_messages::Ticket;
+use hopcheck_messages::{Named, Sending, Ticket};
 use hopcheck_model::json::Refusal;
 use hopcheck_model::{Change, Meta, Position, Seq, SwitchId};
-use hopcheck_net::Caller;
+use hopcheck_net::{Caller, Lapse};
 
 use super::lane::Lane;
 
@@ -44,8 +44,42 @@ pub struct Settings {
     pub attempt: hopcheck_messages::Attempt,
     /// The client chose `attempt`, and so can send a copy.
     pub is_keyed: bool,
+    pub sending: Sendings,
     pub deadline_us: Option<u64>,
     pub acks: bool,
+    /// The gateway has its whole input in memory, so to read on costs little more.
+    pub is_in_hand: bool,
+}
+
+/// The number from which a call's lines get their [`Sending`]s.
+#[derive(Clone, Copy, Debug)]
+pub enum Sendings {
+    /// By the client, who keeps it and the lines' ids in its next call.
+    Given(u64),
+    /// By the gateway, so that it covers only the copies which the gateway makes.
+    Own(u64),
+}
+
+impl Sendings {
+    pub(super) fn of(self, ticket: Ticket, line: &Line) -> Sending {
+        match self {
+            // Or clients that count their calls 1, 2, 3 would share their lines' numbers.
+            Self::Given(base) => base.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(line.id),
+            Self::Own(base) => base.wrapping_add(ticket),
+        }
+    }
+}
+
+/// Why a call has been ended. It leaves the outcome of its unanswered lines open.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error(
+        "the cluster holds too many changes to read this call further, and its own held ones haven't \
+         moved; send the unanswered changes again, each after those that it waits for"
+    )]
+    Stuck,
+    #[error(transparent)]
+    Lapsed(Lapse),
 }
 
 impl Settings {
@@ -131,6 +165,10 @@ impl Entry {
         }
     }
 
+    pub fn named(&self, ticket: Ticket) -> Option<Named> {
+        self.change.map(|(switch, seq)| (ticket, switch, seq))
+    }
+
     pub fn load(&self) -> Load {
         Load { lines: 1, bytes: self.line.json.len() }
     }
@@ -152,9 +190,18 @@ pub(super) enum Ask {
 pub(super) struct Call {
     pub settings: Settings,
     pub unsent: VecDeque<Ticket>,
-    /// Every line that has been sent is in its switch's lane.
+    /// Every line that has been sent is in its switch's lane, or if it names none, in `laneless`.
     pub lanes: HashMap<SwitchId, Lane>,
+    pub laneless: BTreeSet<Ticket>,
     pub held: BTreeSet<Ticket>,
+    pub held_bytes: usize,
+    /// Since the last search for stuck calls, it has been read or a held line has been released.
+    pub has_moved: bool,
+    /// It is read however much it has held.
+    pub is_excused: bool,
+    /// A line of its atomic step has been refused.
+    pub is_broken: bool,
+    pub failure: Option<Failure>,
     /// How many lines have no final answer, and how many of those are overdue.
     pub open: usize,
     pub overdue: usize,
@@ -193,7 +240,13 @@ impl Call {
             settings,
             unsent: VecDeque::new(),
             lanes: HashMap::default(),
+            laneless: BTreeSet::new(),
             held: BTreeSet::new(),
+            held_bytes: 0,
+            has_moved: true,
+            is_excused: false,
+            is_broken: false,
+            failure: None,
             open: 0,
             overdue: 0,
             load: Load::default(),
@@ -224,7 +277,8 @@ impl Call {
 
     /// The tickets of all its open lines, in no order, and some twice.
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        self.unsent.iter().copied().chain(self.lanes.values().flat_map(Lane::open_tickets))
+        let laned = self.lanes.values().flat_map(Lane::open_tickets);
+        self.unsent.iter().chain(&self.laneless).copied().chain(laned)
     }
 
     pub fn has_lines_to_send(&self) -> bool {

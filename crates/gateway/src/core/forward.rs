@@ -1,14 +1,13 @@
-//! The way to the leader: parsing, credentials, and taking turns.
+//! The way to the leader: calls take turns.
 
 use hopcheck_api::Numbered;
-use hopcheck_messages::{Attempt, Gate, GateMode, Ticket, ToLeader};
-use hopcheck_model::json::parse_line_of_changes;
+use hopcheck_messages::{Attempt, Gate, GateMode, Refused, Sending, Ticket, ToLeader};
 use hopcheck_model::{Change, Network, Seq, SwitchId, Verdict, limits};
 use hopcheck_order::Progress;
 
 use super::answers::Final;
-use super::call::Ask;
-use super::{CallId, Core, Mode};
+use super::call::{Ask, Failure};
+use super::{CallId, Core, Mode, Settings};
 
 /// A message to the leader has about this many lines at most, and one call gives it half.
 const MESSAGE_LINES: usize = 512;
@@ -17,6 +16,8 @@ const TURN_LINES: usize = MESSAGE_LINES / 2;
 const BYTES_A_LINE: usize = 1 << 10;
 /// Progress reports are gathered for this long, as there may be 300,000 a second.
 const MARKS_EVERY_US: u64 = 1000;
+
+type Lines = Vec<((Ticket, Sending), Change)>;
 
 pub(super) fn resolve(report: &hopcheck_api::Progress, network: &Network) -> Option<Progress> {
     Some(progress(network.switch_id(&report.switch)?, report.time_us, report.seq, report.sign_off))
@@ -36,9 +37,8 @@ impl Core {
         self.barriers = Numbered::default();
         self.marks.resend_all();
         self.has_new_marks = true;
-        let mut ids: Vec<CallId> = self.calls.keys().copied().collect();
-        ids.sort_unstable();
-        for id in ids {
+        self.crowding.is_leader_crowded = false;
+        for id in self.calls_where(|_| true) {
             for ticket in self.call(id).held.clone() {
                 self.unhold(ticket);
             }
@@ -72,7 +72,7 @@ impl Core {
         let deadline = self.deadlines.first().map(|(due_us, _)| *due_us);
         let turns =
             Some(self.turns_due_us).filter(|&due_us| !self.turns.is_empty() && due_us > now_us);
-        [marks, deadline, turns].into_iter().flatten().min()
+        [marks, deadline, turns, self.crowding.next_wake_us()].into_iter().flatten().min()
     }
 
     /// The next message for the leader. It may answer malformed lines on the way.
@@ -101,21 +101,30 @@ impl Core {
             if let Some(ask) = call.next_ask() {
                 call.asked = Some(ask);
                 call.wants_sync &= ask != Ask::Sync;
-                barriers.push(ToLeader::Barrier(self.barriers.push((id, ask))));
+                let ticket = self.barriers.push((id, ask));
+                let held = self.calls[&id].held.iter().filter_map(|&it| self.entry(it).named(it));
+                barriers.push(match ask {
+                    Ask::Held => ToLeader::WhichAreHeld(ticket, held.collect()),
+                    _ => ToLeader::Barrier(ticket),
+                });
             }
             self.schedule(id);
         }
         if self.turns.is_empty() {
             self.turns_due_us = now_us + self.spacing_us;
         }
-        if !records.is_empty() {
-            self.to_leader.push_back(ToLeader::Submit(records.into_iter().collect()));
-        }
+        self.send_records(&mut records);
         if self.has_new_marks && (self.marks_due_us <= now_us || !barriers.is_empty()) {
             (self.has_new_marks, self.marks_due_us) = (false, now_us + MARKS_EVERY_US);
             self.to_leader.push_back(ToLeader::Progress(self.marks.take()));
         }
         self.to_leader.extend(barriers);
+    }
+
+    fn send_records(&mut self, records: &mut Lines) {
+        if !records.is_empty() {
+            self.to_leader.push_back(ToLeader::Submit(records.drain(..).collect()));
+        }
     }
 
     /// A timed change makes its switch a source. A call that reports no progress for it, such as a
@@ -134,14 +143,9 @@ impl Core {
     }
 
     /// Takes one call's turn, and returns how many lines that counts as.
-    fn send_lines(
-        &mut self,
-        id: CallId,
-        records: &mut Vec<(Ticket, Change)>,
-        now_us: u64,
-    ) -> usize {
+    fn send_lines(&mut self, id: CallId, records: &mut Lines, now_us: u64) -> usize {
         let call = self.call(id);
-        let (mode, attempt) = (call.settings.mode, call.settings.attempt);
+        let Settings { mode, attempt, sending, .. } = call.settings;
         let most = if mode.takes_whole_input() { usize::MAX } else { TURN_LINES };
         let (mut count, mut weight) = (0, 0);
         for &ticket in &self.calls[&id].unsent {
@@ -151,105 +155,77 @@ impl Core {
                 break;
             }
         }
-        let (mut whole, mut is_broken) = (Vec::new(), false);
+        let (mut whole, mut bad) = (Lines::new(), Vec::<Refused>::new());
         for _ in 0..count {
             let ticket = self.call(id).unsent.pop_front().expect("it has that many");
+            let line = (ticket, sending.of(ticket, &self.entry(ticket).line));
             match (self.parse(ticket), mode) {
+                // An earlier copy may have been recorded, so this is no ground for a refusal.
+                (Err(_), _)
+                    if let Err(lapse) = self.calls[&id].settings.caller.check_revocation() =>
+                {
+                    self.send_records(records);
+                    self.fail(id, Failure::Lapsed(lapse));
+                    return weight;
+                }
                 (Err(_), _) if !self.call(id).may_refuse(ticket) => {
                     let call = self.call(id);
-                    let taken = whole.iter().map(|(ticket, _)| *ticket).chain([ticket]);
-                    taken.rev().for_each(|ticket| call.unsent.push_front(ticket));
+                    let taken = whole.iter().map(|((ticket, _), _)| *ticket);
+                    let mut taken: Vec<_> = taken.chain(bad.iter().map(|it| it.ticket)).collect();
+                    taken.sort_unstable();
+                    taken
+                        .into_iter()
+                        .chain([ticket])
+                        .rev()
+                        .for_each(|it| call.unsent.push_front(it));
                     call.doubts_network = true;
                     return weight;
                 }
-                (Err(refusal), Mode::Record) if let Some(switch) = self.reporter(id, &refusal) => {
+                (Err(refusal), Mode::Record | Mode::IfSafe) => {
                     // The leader must have the switch's earlier lines first.
-                    self.to_leader.push_back(ToLeader::Submit(records.drain(..).collect()));
-                    self.to_leader.push_back(ToLeader::Malformed(ticket, switch, refusal));
+                    self.send_records(records);
+                    let refused = self.refused(ticket, refusal);
+                    match self.to_leader.back_mut() {
+                        Some(ToLeader::Refuse(earlier)) => earlier.push(refused),
+                        _ => self.to_leader.push_back(ToLeader::Refuse(vec![refused])),
+                    }
                 }
-                (Err(refusal), _) => {
-                    is_broken = true;
-                    self.settle(ticket, Final::Other(refusal), now_us);
-                }
-                (Ok(change), Mode::Record) => records.push((ticket, change)),
+                (Err(refusal), _) => bad.push(self.refused(ticket, refusal)),
+                (Ok(change), Mode::Record) => records.push((line, change)),
                 (Ok(change), Mode::IfSafe) => {
                     let attempt = Attempt { line: self.entry(ticket).line.id, ..attempt };
                     match self.to_leader.back_mut() {
-                        Some(ToLeader::IfSafe(gated)) => gated.push((ticket, attempt, change)),
+                        Some(ToLeader::IfSafe(gated)) => gated.push((line, attempt, change)),
                         _ => self
                             .to_leader
-                            .push_back(ToLeader::IfSafe(vec![(ticket, attempt, change)])),
+                            .push_back(ToLeader::IfSafe(vec![(line, attempt, change)])),
                     }
                 }
-                (Ok(change), _) => whole.push((ticket, change)),
+                (Ok(change), _) => whole.push((line, change)),
             }
         }
         let (mode, atomic) = match mode {
             Mode::DryRun { atomic } => (GateMode::DryRun, atomic),
             _ => (GateMode::IfSafe, true),
         };
-        if atomic && is_broken {
-            for (ticket, _) in whole {
-                let reason = "another line of this atomic step is refused, so none is judged";
-                self.refuse(ticket, reason, now_us);
-            }
-        } else if !whole.is_empty() {
+        // Some refusals may have come before a failover, and the rest must not pass as a smaller step.
+        self.call(id).is_broken |= atomic && !bad.is_empty();
+        if self.call(id).is_broken {
+            let reason = "another line of this atomic step is refused, so none is judged";
+            bad.extend(whole.drain(..).map(|((ticket, _), _)| {
+                let verdict = Verdict::refused(None, None, reason).into();
+                Refused { ticket, reporter: None, sending: None, verdict }
+            }));
+        }
+        if mode == GateMode::DryRun {
+            bad.into_iter().for_each(|it| self.settle(it.ticket, Final::Other(it.verdict), now_us));
+        } else if !bad.is_empty() {
+            self.to_leader.push_back(ToLeader::Refuse(bad));
+        }
+        if !whole.is_empty() {
             let gate = Gate { mode, atomic, attempt, changes: whole };
             self.to_leader.push_back(ToLeader::Gate(gate));
         }
         weight
-    }
-
-    /// The switch that a refused line is a report of, if its sender may speak for one.
-    fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<SwitchId> {
-        let caller = &self.calls[&id].settings.caller;
-        let access = caller.check_revocation().is_ok().then_some(&caller.access)?;
-        self.network
-            .as_ref()?
-            .switch_id(refusal.switch.as_ref().filter(|it| access.may_change(it))?)
-    }
-
-    /// Reads a line, and gives it its place in its switch's lane if it has none yet.
-    fn parse(&mut self, ticket: Ticket) -> Result<Change, Box<Verdict>> {
-        let network = self.network.as_ref().expect("a linked core has a network");
-        let entry = self.entries.get_mut(ticket).expect("an unsent line is open");
-        let call = self.calls.get_mut(&entry.call).expect("an open line has its call");
-        let parsed = match entry.line.parsed.take() {
-            // A failure may have come from an older network.
-            Some(parsed) if parsed.is_ok() || !call.may_refuse(ticket) => *parsed,
-            _ => parse_line_of_changes(network, &entry.line.json, call.settings.needs_seq()),
-        };
-        let identity = match &parsed {
-            Ok(change) => Some((change.switch, change.seq)),
-            Err(bad) => bad.switch.as_ref().and_then(|name| network.switch_id(name)).zip(bad.seq),
-        };
-        if entry.change.is_none()
-            && let Some((switch, seq)) = identity
-        {
-            entry.change = identity;
-            call.lanes.entry(switch).or_default().join(seq, ticket);
-        }
-        let mut change = parsed.map_err(|bad| Verdict::refused(bad.switch, bad.seq, bad.error))?;
-        let name = network.switch_name(change.switch);
-        let is_dry = matches!(call.settings.mode, Mode::DryRun { .. });
-        if !is_dry && let Err(reason) = call.settings.caller.may_record(name, &change) {
-            return Err(Verdict::refused(Some(name.clone()), Some(change.seq), reason).into());
-        }
-        if call.settings.mode != Mode::Record
-            && let Err(typo) = change.check_ranges()
-        {
-            return Err(Verdict::refused(Some(name.clone()), Some(change.seq), typo).into());
-        }
-        if change.time_us.is_some() && call.settings.mode == Mode::Record {
-            let last = call.timed.entry(change.switch).or_default();
-            *last = change.seq.max(*last);
-        }
-        let limit = limits::COUNTER as i64;
-        let shift =
-            |time_us: i64| time_us.saturating_add(entry.time_offset_us).clamp(-limit, limit);
-        (change.time_us, change.at_us) = (change.time_us.map(shift), None);
-        change.sender = call.settings.caller.name();
-        entry.meta.clone_from(&change.meta);
-        Ok(change)
     }
 }

@@ -9,8 +9,10 @@
 mod answers;
 mod beacons;
 mod call;
+mod crowding;
 mod forward;
 mod lane;
+mod parse;
 mod stats;
 #[cfg(test)]
 mod tests;
@@ -20,22 +22,22 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_api::{Numbered, Progress, SubmitResponse};
-use hopcheck_messages::{Ticket, ToLeader};
+use hopcheck_messages::{Named, Ticket, ToLeader};
 use hopcheck_model::Network;
 use hopcheck_order::Marks;
 
 pub use self::beacons::{CORE_BITS, Inlet};
 use self::call::{Ask, Call, Entry, Load};
-pub use self::call::{CallId, Line, Mode, Settings};
+pub use self::call::{CallId, Failure, Line, Mode, Sendings, Settings};
+use self::crowding::Crowding;
 pub use self::stats::{Stats, WAIT_BOUNDS_US};
 
-/// What one call may have unanswered or unread. Held lines don't count: what they wait for may
-/// come further on in the same call, and the leader bounds them.
+/// What one call may have unanswered or unread. Held lines don't count: see [`crowding`].
 const CALL_WINDOW: Load = Load { lines: 16 << 10, bytes: 32 << 20 };
 /// Past this in all, a call may only have [`LEAST_WINDOW`].
 const CORE_WINDOW: Load = Load { lines: 64 << 10, bytes: 64 << 20 };
 const LEAST_WINDOW: Load = Load { lines: 4, bytes: 4 << 10 };
-/// With this many verdicts unread in all, a call may only have [`WARY_WINDOW`]. It is wide enough
+/// With this many verdicts unread in all, or in a crowd, a call may only have [`WARY_WINDOW`]. It is wide enough
 /// to work with, since those who have stopped reading may never go on.
 const CORE_UNREAD: usize = 256 << 10;
 const WARY_WINDOW: Load = Load { lines: 256, bytes: 1 << 20 };
@@ -44,10 +46,11 @@ const WARY_WINDOW: Load = Load { lines: 256, bytes: 1 << 20 };
 #[derive(Debug, PartialEq, Eq)]
 pub struct Forbidden(pub String);
 
-#[derive(Default)]
 pub struct Core {
     /// The last that any leader has told of.
     network: Option<Arc<Network>>,
+    /// The same with what edits have removed put back, once a line has needed it.
+    past_network: Option<Network>,
     /// The current leader has sent its network.
     is_linked: bool,
     /// As the last leader said.
@@ -70,12 +73,42 @@ pub struct Core {
     spacing_us: u64,
     turns_due_us: u64,
     load: Load,
+    crowding: Crowding,
     /// The verdicts that have been made and not yet taken.
     unread: usize,
     stats: Stats,
 }
 
 impl Core {
+    /// For a cluster that slows senders with this many changes held.
+    pub fn new(held_changes: usize) -> Self {
+        let (calls, entries, barriers, turns, to_leader, woken, deadlines) = Default::default();
+        Self {
+            network: None,
+            past_network: None,
+            is_linked: false,
+            has_base: false,
+            calls,
+            last_call: 0,
+            entries,
+            barriers,
+            turns,
+            to_leader,
+            woken,
+            deadlines,
+            inlet: None,
+            marks: Marks::default(),
+            has_new_marks: false,
+            marks_due_us: 0,
+            spacing_us: 0,
+            turns_due_us: 0,
+            load: Load::default(),
+            crowding: Crowding::new(held_changes),
+            unread: 0,
+            stats: Stats::default(),
+        }
+    }
+
     pub fn open(&mut self, settings: Settings) -> CallId {
         self.last_call += 1;
         self.calls.insert(CallId(self.last_call), Call::new(settings));
@@ -89,9 +122,11 @@ impl Core {
         if call.settings.mode.takes_whole_input() {
             return true;
         }
+        let is_crowded = self.crowding.is_crowded();
         let window = match () {
+            () if is_crowded && call.gives_way() => return false,
             () if !self.load.is_within(CORE_WINDOW) => LEAST_WINDOW,
-            () if self.unread >= CORE_UNREAD => WARY_WINDOW,
+            () if is_crowded || self.unread >= CORE_UNREAD => WARY_WINDOW,
             () => CALL_WINDOW,
         };
         call.load.is_within(window) && call.unread() < window.lines
@@ -111,6 +146,7 @@ impl Core {
             call.load += entry.load();
             self.load += entry.load();
             call.open += 1;
+            call.has_moved = true;
             let due_us = call.deadline_of(&entry);
             let ticket = self.entries.push(entry);
             call.unsent.push_back(ticket);
@@ -164,13 +200,45 @@ impl Core {
         self.load -= call.load;
         self.unread -= call.untaken;
         call.sources.iter().for_each(|&switch| self.marks.forget(switch));
-        if call.settings.mode != Mode::Record && !call.held.is_empty() {
-            self.to_leader.push_back(ToLeader::Withdraw(call.held.iter().copied().collect()));
-        }
+        self.crowding.held -= Load { lines: call.held.len(), bytes: call.held_bytes };
+        let mut unplaced = Vec::new();
         for ticket in call.tickets() {
-            if let Some(due) = self.entries.remove(ticket).and_then(|it| call.deadline_of(&it)) {
+            let Some(entry) = self.entries.remove(ticket) else { continue };
+            if let Some(due) = call.deadline_of(&entry) {
                 self.deadlines.remove(&(due, ticket));
             }
+            unplaced.extend(entry.named(ticket).filter(|_| entry.position.is_none()));
+        }
+        self.let_go(call.settings.mode, unplaced);
+    }
+
+    /// Set once the gateway has ended the call, which must still be closed.
+    pub fn failure(&self, id: CallId) -> Option<&Failure> {
+        self.calls[&id].failure.as_ref()
+    }
+
+    /// Its lines go at once, since a client that has stopped reading may never hear of it.
+    fn fail(&mut self, id: CallId, failure: Failure) {
+        let ended = Call { failure: Some(failure), ..Call::new(self.call(id).settings.clone()) };
+        self.close(id);
+        self.calls.insert(id, ended);
+        self.wake(id);
+    }
+
+    /// Tells the leader that nobody waits for these lines any more.
+    fn let_go(&mut self, mode: Mode, mut lines: Vec<Named>) {
+        lines.sort_unstable();
+        match mode {
+            _ if lines.is_empty() => {}
+            Mode::Record => self.to_leader.push_back(ToLeader::Abandon(lines)),
+            _ => self.withdraw(lines.into_iter().map(|it| it.0)),
+        }
+    }
+
+    fn withdraw(&mut self, tickets: impl IntoIterator<Item = Ticket>) {
+        match self.to_leader.back_mut() {
+            Some(ToLeader::Withdraw(earlier)) => earlier.extend(tickets),
+            _ => self.to_leader.push_back(ToLeader::Withdraw(tickets.into_iter().collect())),
         }
     }
 
@@ -207,7 +275,7 @@ impl Core {
 
     pub fn stats(&self) -> Stats {
         let (calls, unanswered) = (self.calls.len() as u64, self.entries.len() as u64);
-        Stats { calls, unanswered, ..self.stats.clone() }
+        Stats { calls, unanswered, held: self.crowding.held.lines as u64, ..self.stats.clone() }
     }
 
     fn call(&mut self, id: CallId) -> &mut Call {

@@ -22,8 +22,11 @@ pub struct Stats {
     pub progress_datagrams: u64,
     /// Lines sent again to a new leader.
     pub resent: u64,
+    /// Calls that were ended because their held lines were stuck.
+    pub stuck_calls: u64,
     pub calls: u64,
     pub unanswered: u64,
+    pub held: u64,
 }
 
 impl Stats {
@@ -51,6 +54,8 @@ impl std::iter::Sum for Stats {
             progress_datagrams: a.progress_datagrams + b.progress_datagrams,
             progress_reports: a.progress_reports + b.progress_reports,
             resent: a.resent + b.resent,
+            stuck_calls: a.stuck_calls + b.stuck_calls,
+            held: a.held + b.held,
             calls: a.calls + b.calls,
             unanswered: a.unanswered + b.unanswered,
         })

@@ -6,9 +6,13 @@ use hopcheck_model::json::parse_network;
 use hopcheck_model::{Position, Seq};
 use hopcheck_net::Access;
 
+use super::crowding::SEARCH_EVERY_US;
 use super::*;
 
 const NETWORK: &[u8] = br#"{"switches": [{"name": "a"}, {"name": "b"}], "links": []}"#;
+
+/// A core may hold a quarter of these.
+const HELD_CHANGES: usize = 400;
 
 struct Script {
     core: Core,
@@ -17,7 +21,7 @@ struct Script {
 
 impl Script {
     fn new() -> Self {
-        let mut script = Self { core: Core::default(), now_us: 0 };
+        let mut script = Self { core: Core::new(HELD_CHANGES), now_us: 0 };
         script.new_leader();
         script
     }
@@ -36,6 +40,8 @@ impl Script {
             is_keyed: true,
             deadline_us: None,
             acks: false,
+            sending: Sendings::Own(0),
+            is_in_hand: false,
         };
         adjust(&mut settings);
         self.core.open(settings)
@@ -64,10 +70,14 @@ impl Script {
                 ToLeader::Submit(more) => {
                     changes.extend(more.iter().map(|it| (it.ticket, it.decode().unwrap())))
                 }
-                ToLeader::Gate(gate) => changes.extend(gate.changes),
-                ToLeader::IfSafe(more) => changes.extend(more.into_iter().map(|it| (it.0, it.2))),
-                ToLeader::Malformed(ticket, _, refusal) => {
-                    self.tell(ToGateway::Answers(vec![(ticket, Answer::Judged(refusal))]));
+                ToLeader::Gate(gate) => {
+                    changes.extend(gate.changes.into_iter().map(|it| (it.0.0, it.1)))
+                }
+                ToLeader::IfSafe(more) => changes.extend(more.into_iter().map(|it| (it.0.0, it.2))),
+                ToLeader::Refuse(lines) => {
+                    let answers =
+                        lines.into_iter().map(|it| (it.ticket, Answer::Judged(it.verdict)));
+                    self.tell(ToGateway::Answers(answers.collect()));
                 }
                 ToLeader::Barrier(ticket) => {
                     if let Some((_, Ask::Network(_))) = self.core.barriers.get(ticket) {
@@ -81,7 +91,8 @@ impl Script {
     }
 
     fn barrier(&mut self) -> Option<Ticket> {
-        let ticket = |it| if let ToLeader::Barrier(ticket) = it { Some(ticket) } else { None };
+        let ticket =
+            |it| if let ToLeader::WhichAreHeld(ticket, _) = it { Some(ticket) } else { None };
         self.messages().into_iter().find_map(ticket)
     }
 
@@ -174,7 +185,7 @@ fn an_early_line_is_waited_for_and_a_refusal_behind_it_is_not() {
 
 #[test]
 fn a_deadline_is_kept_with_no_leader_and_the_line_is_still_delivered() {
-    let mut script = Script { core: Core::default(), now_us: 0 };
+    let mut script = Script { core: Core::new(HELD_CHANGES), now_us: 0 };
     let call = script.open(|settings| settings.deadline_us = Some(50));
     script.send(call, "a1");
     assert_eq!(script.core.next_wake_us(0), Some(50));
@@ -243,7 +254,7 @@ fn a_closed_call_leaves_nothing_behind_and_withdraws_its_gated_lines() {
     script.held(a2);
     script.send(call, "b2");
     script.core.close(call);
-    assert!(matches!(&script.messages()[..], [ToLeader::Withdraw(it)] if *it == [a2]));
+    assert!(matches!(&script.messages()[..], [ToLeader::Withdraw(it)] if *it == [a2, b1]));
     script.safe(b1);
     let core = &script.core;
     assert_eq!((core.entries.len(), core.deadlines.len(), core.load.lines), (0, 0, 0));
@@ -300,4 +311,78 @@ fn a_beacon_takes_only_new_genuine_datagrams_and_ends_with_the_sign_off() {
     assert!(!report(&mut script, 2_000_000, false).unwrap().is_heard);
     assert_eq!(report(&mut script, 2_020_000, true), None);
     assert!(!is_taken(&mut script, 2_010_000, &beacon.key));
+}
+
+impl Script {
+    /// Sends a switch's lines from `seq` 2 for as long as the call is read, and has each held.
+    fn crowd(&mut self, call: CallId, switch: char) -> Vec<Ticket> {
+        let mut held = Vec::new();
+        while self.core.has_room(call) {
+            assert!(held.len() < HELD_CHANGES, "the call is read for ever");
+            self.send(call, &format!("{switch}{}", held.len() + 2));
+            held.extend(self.forwarded());
+            self.held(*held.last().unwrap());
+            self.core.handle_time(self.now_us);
+            self.read(call);
+        }
+        held
+    }
+
+    fn search_for_stuck_calls(&mut self) {
+        self.now_us += SEARCH_EVERY_US;
+        self.core.handle_time(self.now_us);
+    }
+}
+
+#[test]
+fn held_lines_slow_their_senders_and_never_the_line_that_they_wait_for() {
+    let mut script = Script::new();
+    let [first, second, awaited] = [(); 3].map(|()| script.open(|_| {}));
+    let held = script.crowd(first, 'a');
+    assert_eq!((held.len(), script.crowd(second, 'b').len()), (101, LEAST_WINDOW.lines));
+    assert!(script.core.has_room(awaited));
+    held.into_iter().for_each(|ticket| script.safe(ticket));
+    while script.core.poll_woken().is_some() {}
+    script.core.handle_time(0);
+    assert_eq!((script.core.poll_woken(), script.core.has_room(second)), (Some(second), true));
+    script.tell(ToGateway::Crowded(true));
+    assert!(!script.core.has_room(second) && script.core.has_room(awaited));
+}
+
+#[test]
+fn a_call_that_is_stuck_is_ended_with_nothing_refused_and_one_that_moves_is_not() {
+    let mut script = Script::new();
+    let [stuck, moving, file] =
+        [false, false, true].map(|has| script.open(|it| it.is_in_hand = has));
+    let held = script.crowd(stuck, 'a');
+    let released = script.crowd(moving, 'b');
+    script.crowd(file, 'a');
+    assert_eq!(script.core.failure(stuck), None);
+    script.search_for_stuck_calls();
+    let [ToLeader::Abandon(lines), ..] = &script.messages()[..] else { panic!() };
+    assert!(lines.iter().map(|it| it.0).eq(held));
+    script.tell(ToGateway::Crowded(true));
+    script.safe(released[0]);
+    script.crowd(moving, 'b');
+    script.search_for_stuck_calls();
+    let failures = [stuck, moving, file].map(|call| script.core.failure(call).cloned());
+    assert_eq!((failures, script.read(stuck).as_str()), ([Some(Failure::Stuck), None, None], ""));
+    assert!(script.core.has_room(file) && !script.core.has_room(moving));
+    [stuck, moving, file].into_iter().for_each(|call| script.core.close(call));
+    assert_eq!((script.core.crowding.held.lines, script.core.crowding.held.bytes), (0, 0));
+}
+
+#[test]
+fn a_refusal_waits_for_a_leader_and_names_its_sending_if_an_edit_could_undo_it() {
+    let mut script = Script::new();
+    let call = script.open(|it| it.sending = Sendings::Given(0));
+    script.send(call, "c1 a1!");
+    let [.., ToLeader::Barrier(ticket)] = script.messages()[..] else { panic!() };
+    script.tell(ToGateway::Barrier { ticket, held: Vec::new() });
+    for _leader in 0..2 {
+        let [ToLeader::Refuse(lines), ..] = &script.messages()[..] else { panic!() };
+        let told: Vec<_> = lines.iter().map(|it| (it.sending, it.reporter.is_some())).collect();
+        assert_eq!((told, script.read(call).as_str()), (vec![(Some(0), false), (None, true)], ""));
+        script.new_leader();
+    }
 }

@@ -15,7 +15,7 @@ use tonic::Status;
 
 use super::{Answer, Problem, Query, Shared, lines, object};
 use crate::call;
-use crate::core::Mode;
+use crate::core::{Mode, Settings};
 use crate::grpc::check_file;
 use crate::questions::json;
 use crate::server::Peer;
@@ -32,6 +32,7 @@ pub(super) struct Options {
     deadline_ms: Option<u64>,
     attempt: u64,
     key: String,
+    sending: u64,
 }
 
 pub(super) async fn submit(
@@ -52,7 +53,9 @@ pub(super) async fn submit(
     let part = |part: &[Change]| Ok(SubmitRequest { changes: part.to_vec(), ..Default::default() });
     let parts: Vec<_> =
         changes.chunks(if is_whole { usize::MAX } else { PART_LINES }).map(part).collect();
-    let settings = peer.settings(mode, options.attempt, &options.key, options.deadline_ms);
+    let Options { attempt, key, sending, deadline_ms, .. } = options;
+    let settings =
+        Settings { is_in_hand: true, ..peer.settings(mode, attempt, &key, sending, deadline_ms) };
     let responses = call::answer(peer.worker, settings, stream::iter(parts));
     let mut verdicts: Vec<Verdict> = responses.map_ok(|it| it.verdicts).try_concat().await?;
     let is_long = verdicts.len() > PART_LINES;
@@ -91,7 +94,7 @@ pub(super) async fn progress(
     }
     let names: Vec<String> = progress.iter().map(|it| it.switch.clone()).collect();
     let request = SubmitRequest { progress, sync: true, ..SubmitRequest::default() };
-    let settings = peer.settings(Mode::Record, 0, "", None);
+    let settings = peer.settings(Mode::Record, 0, "", 0, None);
     let responses = call::answer(peer.worker.clone(), settings, stream::iter([Ok(request)]));
     gateway.patiently(responses.try_collect::<Vec<_>>()).await?;
     let network = peer.worker.state.lock().core.network().cloned().unwrap_or_default();

@@ -284,6 +284,7 @@ fn settings(node: &LogNode, term: Term) -> Settings {
         generation: node.log.status().generation(),
         replicas: config.replicas,
         shards: config.shards,
+        held_changes: config.held_changes.get(),
         verifiers: config.nodes_with(Role::Verifier).map(|it| it.name.as_str().into()).collect(),
         time: hopcheck_order::Settings::new(time.clock_error_us, time.max_wait_ms, time.rewind_s),
     }

@@ -35,7 +35,7 @@ struct Side<'a, T> {
 
 impl<T> Holds<T> {
     /// A rank for a change that is about to be held, unless it would close a cycle.
-    pub(super) fn rank(&mut self, change: &Change) -> Option<Rank> {
+    pub fn rank(&mut self, change: &Change) -> Option<Rank> {
         let Reordering { earlier, later, next } = self.reordering(change)?;
         earlier.into_iter().for_each(|it| self.ranks.move_before(it, next));
         let rank = self.ranks.insert_before(next);

@@ -3,6 +3,7 @@
 //! A change is **released** once those rules let it go. It stays here until it is taken, which for
 //! a timed change is when its time has come. The changes held never wait for each other in a cycle.
 
+mod abandoned;
 mod cycles;
 mod ranks;
 
@@ -12,7 +13,7 @@ use hopcheck_model::{Change, Op, Seq, SwitchId};
 
 use self::ranks::{Rank, Ranks};
 use crate::sources::Moment;
-use crate::{MAX_HELD, MAX_HELD_OPS, MAX_HELD_PER_SWITCH, Obstacle, Refusal, Wait};
+use crate::{Obstacle, Refusal, Wait};
 
 const LAST_SWITCH: SwitchId = SwitchId(u32::MAX);
 
@@ -26,7 +27,7 @@ pub(crate) struct Waiting<T> {
     pub arrival: u64,
     pub moment: Option<Moment>,
     pub released: bool,
-    /// From [`Holds::admit`].
+    /// From [`Holds::rank`].
     pub rank: Rank,
 }
 
@@ -54,6 +55,8 @@ struct Lane<T> {
     put_off: Vec<Seq>,
     /// (a `seq` of this switch, a change that has it in its `after`).
     waiters: BTreeSet<(Seq, SwitchId, Seq)>,
+    /// Those in `queue` whose senders have all gone.
+    abandoned: BTreeSet<Seq>,
 }
 
 impl<T> Lane<T> {
@@ -65,6 +68,7 @@ impl<T> Lane<T> {
             bound_resyncs: BTreeSet::new(),
             put_off: Vec::new(),
             waiters: BTreeSet::new(),
+            abandoned: BTreeSet::new(),
         }
     }
 
@@ -87,9 +91,9 @@ impl<T> Lane<T> {
 #[derive(Debug)]
 pub(crate) struct Holds<T> {
     lanes: Vec<Lane<T>>,
-    /// Copies count too.
+    /// Copies count toward neither.
     count: usize,
-    ops: usize,
+    size: usize,
     newly_released: Vec<(SwitchId, Seq)>,
     ranks: Ranks,
 }
@@ -99,7 +103,7 @@ impl<T> Holds<T> {
         Self {
             lanes: seqs.into_iter().map(Lane::new).collect(),
             count: 0,
-            ops: 0,
+            size: 0,
             newly_released: Vec::new(),
             ranks: Ranks::new(),
         }
@@ -166,16 +170,9 @@ impl<T> Holds<T> {
         wait_of(change, |switch| self.placed(switch))
     }
 
-    /// Makes a place for a change, if it may be held. One that `must_wait` counts toward the limits.
-    pub fn admit(&mut self, change: &Change, must_wait: bool) -> Result<Rank, Refusal> {
-        let of_switch = self.lanes.get(change.switch.index()).map_or(0, |lane| lane.queue.len());
-        let is_full = self.count >= MAX_HELD
-            || of_switch >= MAX_HELD_PER_SWITCH
-            || self.ops + change.ops.len() > MAX_HELD_OPS;
-        if must_wait && is_full {
-            return Err(Refusal::TooManyHeld);
-        }
-        self.rank(change).ok_or(Refusal::Cycle)
+    /// How many changes of a switch are here.
+    pub fn count_of(&self, switch: SwitchId) -> usize {
+        self.lanes.get(switch.index()).map_or(0, |lane| lane.queue.len())
     }
 
     /// Which of these would close a cycle, if they were held here one after another.
@@ -204,12 +201,9 @@ impl<T> Holds<T> {
             }
         }
         self.count += 1;
-        self.ops += waiting.change.ops.len();
+        self.size += abandoned::size_of(&waiting.change);
         let lane = self.lane(switch);
-        if waiting.change.may_skip() {
-            let own = afters(&waiting.change).filter(|it| it.0 == switch).map(|it| it.1).max();
-            lane.bound_resyncs.insert((own.unwrap_or_default(), seq));
-        }
+        lane.bound_resyncs.extend(bound_resync(&waiting.change));
         lane.queue.insert(seq, Box::new(waiting));
         lane.extend_received(Seq(0));
         self.consider(switch, seq);
@@ -217,30 +211,29 @@ impl<T> Holds<T> {
 
     /// Adds a copy of a change that is here already.
     pub fn insert_twin(&mut self, change: &Change, tag: T) -> Result<(), (Refusal, T)> {
-        let waiting = self.lanes[change.switch.index()]
-            .queue
-            .get_mut(&change.seq)
-            .expect("the first copy is here");
+        let lane = &mut self.lanes[change.switch.index()];
+        let waiting = lane.queue.get_mut(&change.seq).expect("the first copy is here");
         if waiting.change.ops != change.ops {
             return Err((Refusal::OtherOps, tag));
         }
-        if self.count >= MAX_HELD {
-            return Err((Refusal::TooManyHeld, tag));
+        if lane.abandoned.remove(&change.seq) {
+            waiting.tag = tag;
+        } else {
+            waiting.twins.push(tag);
         }
-        waiting.twins.push(tag);
-        self.count += 1;
         Ok(())
     }
 
     pub fn remove(&mut self, switch: SwitchId, seq: Seq) -> Option<Waiting<T>> {
         let lane = self.lanes.get_mut(switch.index())?;
         let waiting = lane.queue.remove(&seq)?;
+        lane.abandoned.remove(&seq);
         for (other, awaited) in afters(&waiting.change) {
             self.lane(other).waiters.remove(&(awaited, switch, seq));
         }
         self.ranks.remove(waiting.rank);
-        self.count -= 1 + waiting.twins.len();
-        self.ops -= waiting.change.ops.len();
+        self.count -= 1;
+        self.size -= abandoned::size_of(&waiting.change);
         Some(*waiting)
     }
 
@@ -314,6 +307,12 @@ fn wait_of(change: &Change, placed: impl Fn(SwitchId) -> Seq) -> Option<Wait> {
     }
     let unmet = afters(change).find(|&(switch, seq)| seq > placed(switch));
     unmet.map(|(switch, seq)| Wait { switch, seq })
+}
+
+/// A resync's entry in [`Lane::bound_resyncs`].
+fn bound_resync(change: &Change) -> Option<(Seq, Seq)> {
+    let own = afters(change).filter(|it| it.0 == change.switch).map(|it| it.1);
+    change.may_skip().then(|| (own.max().unwrap_or_default(), change.seq))
 }
 
 /// Leaves out those on the change's own switch, if `seq` order meets them.

@@ -1,11 +1,12 @@
 //! Gives changes their positions.
 //!
 //! Hand it changes and progress reports, then call [`Sequencer::poll`] until it returns `None`.
-//! Each tag comes back in exactly one event, unless its change is held for ever. Of the untimed
+//! Each tag comes back in exactly one event, unless it is abandoned or held for ever. Of the untimed
 //! changes that can go, the one that came first goes first. Timed ones go in time order, once no
 //! source is left to wait for.
 
 mod reserved;
+mod senders;
 mod standing;
 
 use std::cmp::Reverse;
@@ -22,6 +23,8 @@ use crate::{Enrolment, Obstacle, Progress, Refusal, Roster, Settings, Stamp, Tru
 
 /// No more timed changes than this are placed in one round, so that a backlog can't hold the leader up.
 const MOST_AT_ONCE: usize = 4096;
+/// With more changes waiting than this, a crowd of late sources is waited for no longer.
+const LARGEST_BACKLOG: usize = 1_000_000;
 const TICK_US: u64 = 1000;
 const IDLE_TICK_US: u64 = 20_000;
 
@@ -162,8 +165,7 @@ impl<T> Sequencer<T> {
                 self.place_change(change, None, tag, Vec::new());
                 return None;
             }
-            None => self.holds.admit(&change, false),
-            Some(Obstacle::Waits(_)) => self.holds.admit(&change, true),
+            None | Some(Obstacle::Waits(_)) => self.holds.rank(&change).ok_or(Refusal::Cycle),
             Some(Obstacle::Refused(refusal)) => Err(refusal),
             Some(Obstacle::Repeat) => {
                 self.events.push_back(Event::Repeat { change, tag });
@@ -257,6 +259,11 @@ impl<T> Sequencer<T> {
         self.events.pop_front()
     }
 
+    /// The last event that has been decided and not yet polled.
+    pub fn last_decided(&self) -> Option<&Event<T>> {
+        self.events.back()
+    }
+
     /// When to poll again, if nothing arrives before.
     pub fn next_wake_us(&self, now_us: u64) -> Option<u64> {
         if self.timed.is_empty() {
@@ -339,7 +346,7 @@ impl<T> Sequencer<T> {
         if self.reserved.has_timed {
             return None;
         }
-        self.sources.backlog.is_too_large = self.holds.len() > crate::MAX_HELD / 2;
+        self.sources.backlog.is_too_large = self.holds.len() > LARGEST_BACKLOG;
         self.sources.advance();
         while self.stamper.awaits_recall(self.timed.peek()?.0.at_us) {
             self.parked.extend(self.timed.pop());

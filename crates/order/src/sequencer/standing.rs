@@ -23,6 +23,11 @@ impl<T> Sequencer<T> {
             .filter(|wait| self.holds.get(wait.switch, wait.seq).is_none_or(|it| !it.released))
     }
 
+    /// Whether this `seq` is used up, or a change with it is waiting.
+    pub fn has_taken(&self, switch: SwitchId, seq: Seq) -> bool {
+        (Seq(1)..=self.holds.placed(switch)).contains(&seq) || self.holds.get(switch, seq).is_some()
+    }
+
     /// The held changes with their tags, by switch and `seq`. A copy is listed like the original.
     pub fn held(&self) -> impl Iterator<Item = (&Change, &T, Wait)> {
         let all = self.holds.switches().flat_map(|switch| self.holds.queue(switch));
@@ -167,21 +172,19 @@ impl<T> Sequencer<T> {
             status.wrong_clocks.push(WrongClock { switch: name(switch), fault });
         }
         for switch in self.holds.switches() {
-            let seqs = self.holds.queue(switch).map(|waiting| waiting.change.seq);
-            for (index, (seq, wait)) in
-                seqs.filter_map(|seq| Some((seq, self.waits_for(switch, seq)?))).enumerate()
-            {
-                status.held_count += 1;
-                if index < LISTED_PER_SWITCH && status.held.len() < LISTED {
-                    let (waits_for_switch, waits_for_seq) = (name(wait.switch), wait.seq);
-                    status.held.push(HeldChange {
-                        switch: name(switch),
-                        seq,
-                        waits_for_switch,
-                        waits_for_seq,
-                    });
-                }
-            }
+            // Those behind a held change are held too, and there may be too many to look at each.
+            let wait = |seq| Some((seq, self.waits_for(switch, seq)?));
+            let seqs = || self.holds.queue(switch).map(|waiting| waiting.change.seq);
+            let Some(first) = seqs().position(|seq| wait(seq).is_some()) else { continue };
+            status.held_count += self.holds.count_of(switch) - first;
+            let room = LISTED_PER_SWITCH.min(LISTED - status.held.len());
+            let listed = seqs().skip(first).take(room).filter_map(wait);
+            status.held.extend(listed.map(|(seq, wait)| HeldChange {
+                switch: name(switch),
+                seq,
+                waits_for_switch: name(wait.switch),
+                waits_for_seq: wait.seq,
+            }));
         }
         status
     }

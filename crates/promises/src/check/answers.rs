@@ -147,9 +147,13 @@ impl Check<'_> {
     }
 
     /// The reason must be one that the history shows: other operations have the `seq`, or a resync
-    /// has skipped it.
+    /// has skipped it. Load is never one.
     fn refusal(&self, verdict: &Verdict) {
         let history = self.history;
+        if let Some(&entry) = history.requests.get(&self.id) {
+            let position = history.entries[entry].position;
+            self.fail(Promise::Unrecorded, format!("refused, yet at position {position}"));
+        }
         let is_due = match (self.change(), history.record.request(self.id).way) {
             (_, Way::Edit(_)) => false,
             _ if self.event < history.record.loaded().0 => true,

@@ -34,6 +34,7 @@ pub enum Promise {
     ClientOrder,
     Repeat,
     Refusal,
+    Unrecorded,
     Unknown,
     Gate,
     Atomic,

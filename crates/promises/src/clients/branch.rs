@@ -89,6 +89,8 @@ impl Actor<'_> {
             self.stage.note(Event::Blind(Seq(far), why.clone()));
             let is_mended = Cell::new(false);
             let mend = async {
+                // Others' audits may all outlast the spells that they begin in.
+                while cause.is_none() && !self.stage.actor("inspector", 1).audit_once().await {}
                 self.stay_blind(Event::Blind(Seq(far), why)).await?;
                 missing.into_iter().for_each(|change| _ = self.send(&mut stream, change));
                 if cause == Some(Cause::Silent) {

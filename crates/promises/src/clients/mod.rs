@@ -31,6 +31,9 @@ use tokio::time::{sleep, timeout};
 /// Whatever takes longer than this on a whole cluster is taken never to end.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+/// A local cluster's limit on held changes, which a flood passes at its gateway.
+pub const HELD_CHANGES: usize = 1200;
+
 /// What the clients share.
 pub struct Stage {
     /// The gateways, in each of their rotations.

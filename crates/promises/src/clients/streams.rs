@@ -1,6 +1,6 @@
 //! Clients that report changes without waiting for each verdict.
 
-use super::{Actor, Stage, Stream};
+use super::{Actor, HELD_CHANGES, Stage, Stream};
 use crate::incident::Incident;
 use crate::record::{Event, Mode, Way};
 use crate::world::{Author, Mix, Switch};
@@ -32,11 +32,16 @@ impl Actor<'_> {
         stream.close().await
     }
 
-    /// Also sends malformed lines, and resyncs that skip numbers.
+    /// Also sends malformed lines, resyncs that skip numbers, and floods.
     pub(super) async fn stream_out_of_order(mut self, switches: &[Switch]) -> Result<(), Error> {
         let mut stream = self.open(Mode::Plain, None);
         let mut authors = self.authors(switches);
+        let mut rounds = 0_u32;
         while self.rest(20..80).await {
+            rounds += 1;
+            if rounds % 1000 == 20 {
+                self.flood(&mut stream, &mut authors[0]).await?;
+            }
             let mut changes: Vec<Value> = (0..5).map(|_| self.next_change(&mut authors)).collect();
             if self.rng.random_ratio(1, 5) {
                 let mut malformed = changes[0].clone();
@@ -56,6 +61,24 @@ impl Actor<'_> {
             stream.until_unanswered(WINDOW).await?;
         }
         stream.close().await
+    }
+
+    /// Sends more early changes than a gateway holds, and what they wait for only once it has
+    /// stopped reading.
+    async fn flood(
+        &mut self,
+        stream: &mut Stream,
+        (author, seq): &mut (Author, u64),
+    ) -> Result<(), Error> {
+        let last = *seq + HELD_CHANGES as u64 / 3;
+        for early in (*seq + 1..=last).rev() {
+            if early <= *seq + 2 {
+                self.rest(100..200).await;
+            }
+            self.send(stream, json!({"switch": author.switch.name(), "seq": early, "ops": []}));
+        }
+        *seq = last;
+        stream.until_unanswered(0).await
     }
 
     /// Skips two numbers, of which one is held by then and the other comes afterwards.

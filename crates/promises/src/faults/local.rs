@@ -2,7 +2,7 @@
 //! in `nodes.json`, behind the proxy.
 
 use super::proxy::Proxy;
-use crate::clients::{PATIENCE, Stage};
+use crate::clients::{HELD_CHANGES, PATIENCE, Stage};
 use crate::record::Event;
 use anyhow::{Context, ensure};
 use hopcheck_net::{Config, Role};
@@ -71,6 +71,7 @@ impl Local {
         // No outage on a slow machine is then long enough to excuse a missed fault.
         config.time.rewind_s = 5 * PATIENCE.as_secs();
         config.shards = Some(FIRST_SHARDS);
+        config.held_changes = HELD_CHANGES.try_into()?;
         config.save(&path)?;
         let mut local = Local { nodes, proxy, hopcheck: hopcheck.into(), config: path };
         local.start_the_dead()?;

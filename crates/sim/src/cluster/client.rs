@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hopcheck_api::{Change, Progress, SubmitRequest, SubmitResponse};
 use hopcheck_gateway::InProcess;
-use hopcheck_gateway::core::{Mode, Settings};
+use hopcheck_gateway::core::{Mode, Sendings, Settings};
 use hopcheck_net::{Access, Config, Frame, Link, Transport};
 use prost::Message;
 use serde_json::json;
@@ -45,8 +45,10 @@ pub async fn gateway(config: Config, environment: Environment) -> Result<()> {
             mode,
             caller,
             attempt: Default::default(),
+            sending: Sendings::Given(1),
             deadline_us: None,
             acks: true,
+            is_in_hand: false,
         };
         let mut responses = gateway.submit(settings, requests.boxed()).boxed();
         tokio::spawn(async move {
@@ -145,7 +147,14 @@ impl Client {
                 self.make(switch);
             }
         } else if is_open && dice.percent(25) {
-            let burst = if dice.percent(5) { 10 } else { 1 };
+            let is_flood = self.run.is_overloaded && dice.percent(10);
+            let burst = if is_flood {
+                50
+            } else if dice.percent(5) {
+                10
+            } else {
+                1
+            };
             (0..burst).for_each(|_| self.make(switch));
         } else if is_open && dice.percent(4) {
             let key = (switch, dice.within(0, self.seqs[&switch]));
@@ -181,7 +190,8 @@ impl Client {
             .range((other, 0)..(other + 1, 0))
             .rev()
             .find(|(_, sent)| !sent.is_gated || sent.position.is_some());
-        if let Some(((_, seq), _)) = latest.filter(|_| other != switch && dice.percent(10)) {
+        let chance = if self.run.is_overloaded { 100 } else { 10 };
+        if let Some(((_, seq), _)) = latest.filter(|_| other != switch && dice.percent(chance)) {
             line["after"] = json!({workload::name(other): seq});
         }
         if self.is_timed() {
@@ -208,6 +218,7 @@ impl Client {
 
     fn handle(&mut self, response: SubmitResponse) -> Result<()> {
         let mut record = self.run.record.lock();
+        record.crowds += u64::from(response.holds.len() > super::HELD_CHANGES.get());
         for ack in response.acks {
             let key =
                 self.unanswered.get(&ack.id).context("an acknowledgement after the verdict")?;

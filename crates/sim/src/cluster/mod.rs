@@ -10,6 +10,7 @@ mod observer;
 mod record;
 mod workload;
 
+use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -30,6 +31,8 @@ const FAULTS_MS: u64 = 10_000;
 const VERIFIERS: [&str; 3] = ["verifier1", "verifier2", "verifier3"];
 const GATEWAYS: [&str; 2] = ["gateway1", "gateway2"];
 const CLIENTS: u64 = 2;
+/// Under overload.
+const HELD_CHANGES: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
 #[derive(Clone)]
 struct Run {
@@ -43,12 +46,17 @@ struct Run {
     has_gate: bool,
     /// Whether some routes are tunnels or NAT, whose targets lie on other shards.
     has_tunnels: bool,
+    is_overloaded: bool,
     bug: Option<Bug>,
 }
 
-pub fn run(seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
+pub fn run(seed: u64, bug: Option<Bug>, is_overloaded: bool) -> Result<Outcome, String> {
     let mut world = World::new(seed);
-    let run = Run { has_tunnels: seed % 4 == 3, ..Run::new(&world, bug, log_nodes(seed)) };
+    let run =
+        Run { has_tunnels: seed % 4 == 3, is_overloaded, ..Run::new(&world, bug, log_nodes(seed)) };
+    if is_overloaded {
+        run.logs.config.lock().held_changes = HELD_CHANGES;
+    }
     let (logs, record) = (&run.logs, &run.record);
     let log_node = run.start_all(&mut world);
 
@@ -124,6 +132,7 @@ impl Run {
             failures,
             bug,
             has_tunnels: false,
+            is_overloaded: false,
             has_gate: world.dice.percent(50),
             is_timed: world.dice.percent(35),
         }

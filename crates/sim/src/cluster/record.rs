@@ -41,6 +41,8 @@ pub struct Record {
     pub redundant_at: Option<Position>,
     /// The changes that the gate found unsafe, by the cut that it judged them on.
     turned_down: BTreeMap<Position, Vec<(String, Verdict)>>,
+    /// Responses that told a client of more held changes than the cluster has room for.
+    pub crowds: u64,
     pub notices: u64,
     pub retirements: u64,
 }
@@ -189,7 +191,7 @@ impl Record {
         Ok(())
     }
 
-    pub fn counts(&self) -> [(&'static str, u64); 10] {
+    pub fn counts(&self) -> [(&'static str, u64); 11] {
         let with = |result| {
             let firsts = self.sent.values().filter_map(|sent| sent.verdicts.first());
             firsts.filter(|verdict| verdict.result == result).count() as u64
@@ -204,6 +206,7 @@ impl Record {
             ("retirements", self.retirements),
             ("cuts", self.cuts.len() as u64),
             ("audits", self.audits.len() as u64),
+            ("crowds", self.crowds),
             ("notices", self.notices),
         ]
     }

@@ -1,0 +1,128 @@
+//! The order in which lines are sent again.
+//!
+//! A line goes after those that it waits for, where holding would put it anyway. So a switch's verdicts
+//! stay in order, and a gateway that takes no more held lines gets those that release them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use hopcheck_model::{Name, Seq};
+use serde::Deserialize;
+
+pub(super) struct Line<'a> {
+    pub number: u64,
+    pub text: &'a [u8],
+    /// The last call in which it was held, if it still may be.
+    pub held_in: Option<u64>,
+    /// It was waiting when the last call began, and all through that.
+    pub is_old: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Waits {
+    switch: Option<Name>,
+    seq: Option<Seq>,
+    after: Option<BTreeMap<Name, Seq>>,
+    resync: Option<bool>,
+}
+
+/// The numbers of `lines`, which are in the order of those. Of the lines that could go next, any
+/// that were held go last, and the others keep their order.
+pub(super) fn order(lines: &[Line]) -> Vec<u64> {
+    let mut followers = vec![Vec::new(); lines.len()];
+    let mut waits = vec![0_usize; lines.len()];
+    for (earlier, later) in pairs(lines) {
+        followers[earlier].push(later);
+        waits[later] += 1;
+    }
+    let turn = |index: usize| Reverse((lines[index].held_in, index));
+    let mut free: BinaryHeap<_> = (0..lines.len()).filter(|&it| waits[it] == 0).map(turn).collect();
+    let mut order = Vec::with_capacity(lines.len());
+    let mut unsent = 0..lines.len();
+    // Lines that wait for each other go as they came, for the cluster to refuse one.
+    while let Some(index) = free.pop().map(|it| it.0.1).or_else(|| unsent.find(|&it| waits[it] > 0))
+    {
+        waits[index] = 0;
+        order.push(lines[index].number);
+        for &later in &followers[index] {
+            free.extend((waits[later] == 1).then(|| turn(later)));
+            waits[later] = waits[later].saturating_sub(1);
+        }
+    }
+    order
+}
+
+/// The indexes of a line, and of one that waits for it.
+fn pairs(lines: &[Line]) -> Vec<(usize, usize)> {
+    let read = |line: &Line| serde_json::from_slice(line.text).unwrap_or_default();
+    let all: Vec<Waits> = lines.iter().map(read).collect();
+    let name = |index: usize| (all[index].switch.as_ref(), all[index].seq);
+    let mut sorted: Vec<usize> = (0..all.len()).collect();
+    sorted.sort_by_key(|&index| name(index));
+    let mut pairs = Vec::new();
+    for switch in sorted.chunk_by(|&a, &b| name(a).0 == name(b).0) {
+        // A resync may be just what its switch's held lines wait for. A recent one may have been
+        // sent after they were released, and mustn't skip them.
+        let is_held = lines[switch[0]].held_in.is_some();
+        let passes =
+            |index: usize| is_held && lines[index].is_old && all[index].resync == Some(true);
+        let waits = |pair: &&[usize]| !passes(pair[1]);
+        pairs.extend(switch.windows(2).filter(waits).map(|pair| (pair[0], pair[1])));
+    }
+    for (later, waits) in all.iter().enumerate() {
+        for (switch, &seq) in waits.after.iter().flatten() {
+            let through = sorted.partition_point(|&it| name(it) <= (Some(switch), Some(seq)));
+            let earlier = sorted[..through].last().filter(|&&it| name(it).0 == Some(switch));
+            pairs.extend(earlier.filter(|&&it| it != later).map(|&it| (it, later)));
+        }
+    }
+    pairs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Lines are like `a3`, then `!` for a resync, `?` for one that was held, `+` for a recent one, and `>b2` for an `after`.
+    fn resent(script: &str) -> String {
+        let words: Vec<&str> = script.split(' ').collect();
+        let text = |word: &&str| {
+            let named = |it: &str| format!(r#""{}": {}"#, &it[..1], &it[1..2]);
+            let after: Vec<_> = word.split('>').skip(1).map(named).collect();
+            let (switch, seq, resync) = (&word[..1], &word[1..2], word.contains('!'));
+            let after = after.join(",");
+            format!(
+                r#"{{"switch": "{switch}", "seq": {seq}, "resync": {resync}, "after": {{{after}}}}}"#
+            )
+        };
+        let texts: Vec<String> = words.iter().map(text).collect();
+        let line = |index: usize| Line {
+            number: index as u64,
+            text: texts[index].as_bytes(),
+            held_in: words[index].contains('?').then_some(1),
+            is_old: !words[index].contains('+'),
+        };
+        let lines: Vec<Line> = (0..words.len()).map(line).collect();
+        order(&lines).into_iter().map(|it| &words[it as usize][..2]).collect::<Vec<_>>().join(" ")
+    }
+
+    #[test]
+    fn what_is_awaited_goes_first() {
+        assert_eq!(resent("a3? a2? a1"), "a1 a2 a3");
+        assert_eq!(resent("a1?>b1 a2?>b2 b2?>a1 b1"), "b1 a1 b2 a2");
+        assert_eq!(resent("a2? a3? a4 b1"), "b1 a2 a3 a4");
+    }
+
+    #[test]
+    fn a_resync_passes_only_lines_that_are_held() {
+        assert_eq!(resent("a2? a3? a4! a5"), "a4 a5 a2 a3");
+        assert_eq!(resent("a2? a3 a4!+"), "a2 a3 a4");
+        assert_eq!(resent("a2? a3? a1 a4!"), "a1 a2 a3 a4");
+    }
+
+    #[test]
+    fn a_cycle_is_sent_whole() {
+        assert_eq!(resent("a1>b1 b1>a1 a2 c1>c1"), "c1 a1 b1 a2");
+    }
+}

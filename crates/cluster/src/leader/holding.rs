@@ -1,0 +1,75 @@
+//! Bounds the held changes, and tells gateways which of theirs those are.
+//!
+//! None is refused for room, and links are read however much is held, since any may bring the change
+//! that the rest wait for. Only a gateway can tell the senders apart, so it is told to slow them.
+
+use super::gating::Reply;
+use super::{Leader, Tag};
+use crate::message::{Named, ToGateway};
+
+/// A gated change costs as much as this many reports to hold.
+const GATED_WEIGHT: usize = 10;
+
+pub struct Holding {
+    most: usize,
+    pub is_crowded: bool,
+    /// A report has been held since a barrier last waited for the log.
+    pub has_unlogged: bool,
+}
+
+/// A gateway's barrier, and the lines that it asks about.
+pub struct Barrier(pub Tag, pub Vec<Named>);
+
+impl Holding {
+    pub fn new(most: usize) -> Self {
+        Self { most, is_crowded: false, has_unlogged: false }
+    }
+}
+
+impl Leader {
+    pub(super) fn bound_holds(&mut self) {
+        let Holding { most, is_crowded: was_crowded, .. } = self.holding;
+        let relieved = most - most / 8;
+        let limit = if was_crowded { relieved } else { most };
+        if self.sequencer.held_weight() > limit {
+            self.sequencer.shed(relieved);
+        }
+        let weight = self.sequencer.held_weight().max(self.gating.gate.held_count() * GATED_WEIGHT);
+        self.holding.is_crowded = weight > limit;
+        if self.holding.is_crowded != was_crowded {
+            for &link in self.gateways.keys() {
+                self.outbox.tell_gateway(link, ToGateway::Crowded(!was_crowded));
+            }
+        }
+    }
+
+    /// Whether changes may seem held that only wait for the leader.
+    pub(super) fn has_unplaced(&self) -> bool {
+        self.sequencer.is_reserving() || self.sequencer.has_released()
+    }
+
+    /// A sender may give up on a held report, so its blind spot is committed first.
+    pub(super) fn take_barrier(&mut self, barrier: Barrier) {
+        self.take_sequenced();
+        if self.has_unplaced() {
+            self.gating.barriers.push(barrier);
+        } else if std::mem::take(&mut self.holding.has_unlogged) || self.gating.has_untold() {
+            self.gating.untold.push(Reply::Barrier(barrier));
+        } else {
+            self.answer_barrier(barrier);
+        }
+    }
+
+    pub(super) fn answer_barrier(&mut self, Barrier(Tag { link, ticket }, lines): Barrier) {
+        if !lines.is_empty() && self.has_unplaced() {
+            return self.gating.barriers.push(Barrier(Tag { link, ticket }, lines));
+        }
+        let is_held = |it: &&Named| self.sequencer.waits_for(it.1, it.2).is_some();
+        let mut held: Vec<_> = lines.iter().filter(is_held).map(|it| it.0).collect();
+        if held.len() < lines.len() {
+            let gated = self.gating.gate.held(&self.sequencer);
+            held.extend(gated.filter(|tag| tag.link == link).map(|tag| tag.ticket));
+        }
+        self.outbox.tell_gateway(link, ToGateway::Barrier { ticket, held });
+    }
+}

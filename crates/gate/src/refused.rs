@@ -1,0 +1,66 @@
+//! Keeps a refusal true.
+//!
+//! A paused gateway may deliver its copy of a line long after the sender was refused through another.
+//! By then the ground may have gone, so the latest such refusals are logged, and hold for every copy.
+
+use hopcheck_messages::Sending;
+use hopcheck_order::Refusal;
+use serde::{Deserialize, Serialize};
+
+use crate::blobs::{Blob, Blobs};
+use crate::ring::Ring;
+
+/// A ground for a refusal that may pass. This is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ground {
+    NoBase,
+    /// It names what the network lacks.
+    Names,
+    /// A held change, which a failover may lose, has its `seq`.
+    OtherOps,
+    Cycle,
+}
+
+impl Ground {
+    pub fn of(refusal: Refusal) -> Option<Self> {
+        match refusal {
+            Refusal::OtherOps => Some(Self::OtherOps),
+            Refusal::Cycle => Some(Self::Cycle),
+            Refusal::NoSeq | Refusal::Skipped => None,
+        }
+    }
+
+    /// What a copy is told.
+    pub fn reason(self) -> String {
+        match self {
+            Self::NoBase => "the cluster had no base when this first came; send it again".into(),
+            Self::Names => {
+                "it named a switch or VRF that the network lacked when it first came; send it again"
+                    .into()
+            }
+            Self::OtherOps => Refusal::OtherOps.to_string(),
+            Self::Cycle => Refusal::Cycle.to_string(),
+        }
+    }
+}
+
+pub struct RefusedLines(Ring<Ground>);
+
+impl RefusedLines {
+    pub fn new(blobs: &Blobs) -> Self {
+        Self(Ring::read(blobs, "gate.refused"))
+    }
+
+    pub fn ground(&self, sending: Sending) -> Option<Ground> {
+        self.0.index.get(&sending).copied()
+    }
+
+    /// Answer the line only once [`Self::take_blobs`] are committed.
+    pub fn insert(&mut self, sending: Sending, ground: Ground) {
+        self.0.insert(sending, ground, 1);
+    }
+
+    pub fn take_blobs(&mut self) -> Vec<Blob> {
+        self.0.take_blobs()
+    }
+}

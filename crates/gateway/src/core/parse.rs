@@ -1,0 +1,92 @@
+//! Reads a line, and says what the leader is to know of a bad one.
+
+use hopcheck_messages::{Refused, Ticket};
+use hopcheck_model::json::{parse_line_of_changes, refusal_anywhere};
+use hopcheck_model::{Change, Edit, Network, SwitchId, Verdict, VrfId, limits};
+
+use super::{CallId, Core, Mode};
+
+impl Core {
+    pub(super) fn refused(&self, ticket: Ticket, verdict: Box<Verdict>) -> Refused {
+        let entry = self.entry(ticket);
+        let settings = &self.calls[&entry.call].settings;
+        let could_pass = refusal_anywhere(&entry.line.json, settings.needs_seq()).is_none();
+        let sending = could_pass.then(|| settings.sending.of(ticket, &entry.line));
+        let reporter =
+            self.reporter(entry.call, &verdict).filter(|_| settings.mode == Mode::Record);
+        Refused { ticket, reporter, sending, verdict }
+    }
+
+    /// The switch that a refused line is a report of, if its sender may speak for one.
+    fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<SwitchId> {
+        let access = &self.calls[&id].settings.caller.access;
+        self.network
+            .as_ref()?
+            .switch_id(refusal.switch.as_ref().filter(|it| access.may_change(it))?)
+    }
+
+    /// Reads a line, and gives it its place in its switch's lane if it has none yet.
+    pub(super) fn parse(&mut self, ticket: Ticket) -> Result<Change, Box<Verdict>> {
+        let network = self.network.as_ref().expect("a linked core has a network");
+        let entry = self.entries.get_mut(ticket).expect("an unsent line is open");
+        let call = self.calls.get_mut(&entry.call).expect("an open line has its call");
+        let parsed = match entry.line.parsed.take() {
+            // A failure may have come from an older network.
+            Some(parsed) if parsed.is_ok() || !call.may_refuse(ticket) => *parsed,
+            _ => parse_line_of_changes(network, &entry.line.json, call.settings.needs_seq()),
+        };
+        // It may be a copy of a change that was taken before an edit, which only the leader can tell.
+        let parsed = parsed.or_else(|bad| {
+            let past = self.past_network.get_or_insert_with(|| with_the_removed(network));
+            parse_line_of_changes(past, &entry.line.json, call.settings.needs_seq())
+                .map_err(|_| bad)
+        });
+        let identity = match &parsed {
+            Ok(change) => Some((change.switch, change.seq)),
+            Err(bad) => bad.switch.as_ref().and_then(|name| network.switch_id(name)).zip(bad.seq),
+        };
+        if entry.change.is_none()
+            && let Some((switch, seq)) = identity
+        {
+            entry.change = identity;
+            call.laneless.remove(&ticket);
+            call.lanes.entry(switch).or_default().join(seq, ticket);
+        }
+        call.laneless.extend(entry.change.is_none().then_some(ticket));
+        let mut change = parsed.map_err(|bad| Verdict::refused(bad.switch, bad.seq, bad.error))?;
+        let name = network.switch_name(change.switch);
+        let is_dry = matches!(call.settings.mode, Mode::DryRun { .. });
+        if !is_dry && let Err(reason) = call.settings.caller.may_record(name, &change) {
+            return Err(Verdict::refused(Some(name.clone()), Some(change.seq), reason).into());
+        }
+        if call.settings.mode != Mode::Record
+            && let Err(typo) = change.check_ranges()
+        {
+            return Err(Verdict::refused(Some(name.clone()), Some(change.seq), typo).into());
+        }
+        if change.time_us.is_some() && call.settings.mode == Mode::Record {
+            let last = call.timed.entry(change.switch).or_default();
+            *last = change.seq.max(*last);
+        }
+        let limit = limits::COUNTER as i64;
+        let shift =
+            |time_us: i64| time_us.saturating_add(entry.time_offset_us).clamp(-limit, limit);
+        (change.time_us, change.at_us) = (change.time_us.map(shift), None);
+        change.sender = call.settings.caller.name();
+        entry.meta.clone_from(&change.meta);
+        Ok(change)
+    }
+}
+
+fn with_the_removed(network: &Network) -> Network {
+    let switches = (0..network.switch_slots() as u32).map(SwitchId).map(|id| {
+        let name = network.switch_name(id).clone();
+        Edit::AddSwitch { id, name, transit: false, u_turns: true }
+    });
+    let vrfs = (0..network.vrf_slots() as u32).map(|id| VrfId(id as _));
+    let vrfs = vrfs.map(|id| Edit::AddVrf { id, name: network.vrf_name(id).clone() });
+    let mut past = network.clone();
+    // Those that are present can't be added.
+    switches.chain(vrfs).for_each(|edit| _ = past.apply(&edit));
+    past
+}
