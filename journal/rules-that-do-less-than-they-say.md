@@ -18,7 +18,7 @@ The source also showed these, which no report had:
 The status word has bits that depend on whether any table has loaded NAT. They are kept as unknown bits, and a test with a few of those
 is tried with each value. So `ct status == dnat` is exactly never, where doubting all whole-word comparisons would have been `unknown`.
 
-Real packets, on 325 random pairs of routers, found two things that the reading had missed. nft puts a `reject`'s hidden condition at the
+Real packets, on 125 random pairs of routers, found two things that the reading had missed. nft puts a `reject`'s hidden condition at the
 head of the rule, so it guards earlier statements too. And Linux 7.3 ends a rule at `ip6 flowlabel set`, for which 6.12's source has no
 cause. Both are now in doubt. One early disagreement was the test's fault: it masqueraded all probes to a single port, where they clash.
 
