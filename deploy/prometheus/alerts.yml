@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can't write its log"
           description: "Free space on its disk. Its /readyz has the error."
+      - alert: HopcheckCannotPage
+        expr: max by (job) (hopcheck_cluster_failing_webhooks) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A webhook isn't taking hopcheck's alerts"
+          description: "Faults may page no one. `hopcheck alerts` names it, and says why."
       - alert: HopcheckNodeDown
         expr: max by (job, node, role) (hopcheck_node_up) == 0
         for: 2m

@@ -2,13 +2,13 @@
 //!
 //! [`Alarms`] follow from verdicts: each unexpected finding is looked at again once it is old enough
 //! to page, and then until it is gone. A [`Tracker`] keeps the history of each root cause in a
-//! [`Register`], and so also knows the faults that no verdict reported. An [`Outbox`] tells a webhook
+//! [`Register`], and so also knows the faults that no verdict reported. An [`Outbox`] tells webhooks
 //! of both. None of them holds large tables. This crate reads files, but has no socket or clock.
 //!
 //! | module | job |
 //! |---|---|
 //! | `alarms` | whether a verdict's findings still stand |
-//! | `alerts` | which alerts fire, in what words, and what the webhook has been told |
+//! | `alerts` | which alerts fire, in what words, and what each webhook is owed |
 //! | `tracker` | chooses between the two ways below, and takes the shards' audits in |
 //! | `exact` | audits small tables after every step |
 //! | `probes` | follows a few headers of each fault |
@@ -32,7 +32,7 @@ use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::Network;
 
 pub use alarms::{Alarms, Retrial};
-pub use alerts::{Notification, Outbox, Situation};
+pub use alerts::{Addressee, Listed, Notification, Outbox, Situation, is_alertmanager};
 pub use register::Register;
 pub use tracker::{Limits, Tracker};
 

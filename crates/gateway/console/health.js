@@ -17,6 +17,7 @@ function summarise(status) {
   if (status.base === "loading") return ["Loading a base", "doubt"];
   if (!status.ready) return ["Not ready", "bad"];
   if (down.length) return [`Ready, with ${down.join(", ")} down`, "doubt"];
+  if (status.webhooks.some((it) => it.failure && !it.former)) return ["Ready, but a webhook isn't taking alerts", "bad"];
   return status.redundant ? ["Healthy", "good"] : ["Ready, short of replicas", "doubt"];
 }
 
@@ -39,6 +40,7 @@ function shardRow(shard) {
 function doubts(status) {
   const waits = (held) => held.waits_for.map(([name, seq]) => `${name} seq ${seq}`).join(", ");
   return [
+    status.webhooks.flatMap((it, index) => (it.failure ? [`${it.former ? "Former webhook" : "Webhook"} ${index + 1} fails: ${it.failure}`] : [])),
     status.stale.map((it) => `${it.switch} is stale`),
     status.held.map((it) => `${it.switch} seq ${it.seq} waits for ${waits(it)}`),
     status.blind_spots.map((it) => `${it.switch}: ${it.why}`),

@@ -100,8 +100,11 @@ impl Questions {
     }
 
     pub async fn alerts(&self, request: api::AlertsRequest) -> Lines {
-        let settings =
-            request.webhook.map(|webhook| AlertSettings { webhook, after_ms: request.after_ms });
+        let api::AlertsRequest { webhook, after_ms, more_webhooks } = request;
+        if webhook.is_none() && !more_webhooks.is_empty() {
+            return Err(Status::invalid_argument("`more_webhooks` needs `webhook`"));
+        }
+        let settings = webhook.map(|webhook| AlertSettings { webhook, after_ms, more_webhooks });
         self.inquire(Inquiry::Alerts(settings)).await
     }
 

@@ -91,6 +91,12 @@ fn measure_cluster(status: &Status, readings: &mut Readings) {
     count("cluster_stale_switches", "Sources that are behind", status.stale.len());
     count("cluster_wrong_clocks", "Switches whose clock is wrong", status.wrong_clocks.len());
     count("cluster_blind_spots", "Switches whose tables are unknown", status.blind_spots.len());
+    let webhooks = || status.webhooks.iter().filter(|it| !it.former);
+    count("cluster_webhooks", "Webhooks that alerts go to", webhooks().count());
+    let failing = webhooks().filter(|it| it.failure.is_some()).count();
+    count("cluster_failing_webhooks", "Those whose last post or probe failed", failing);
+    let unsent = webhooks().map(|it| it.unsent).max().unwrap_or(0);
+    readings.gauge("cluster_unsent_alerts", "The most that one of them has yet to take", unsent);
 }
 
 fn measure_parts(status: &Status, readings: &mut Readings) {

@@ -94,6 +94,17 @@ pub struct AlertSettings {
     pub webhook: String,
     /// How long a fault must have stood.
     pub after_ms: u64,
+    /// Each is sent every alert too, as the instances of an Alertmanager must be.
+    #[serde(default)]
+    pub more_webhooks: Vec<String>,
+}
+
+impl AlertSettings {
+    pub fn urls(&self) -> Vec<String> {
+        let first =
+            Some(&self.webhook).filter(|it| !it.is_empty() || !self.more_webhooks.is_empty());
+        first.into_iter().chain(&self.more_webhooks).cloned().collect()
+    }
 }
 
 /// An administrator's word that the tables of some switches are as reported.

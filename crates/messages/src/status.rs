@@ -62,9 +62,16 @@ pub struct Status {
     pub blind_spots: Vec<BlindSpot>,
     /// How many faults the tracker has open. It may be some seconds behind.
     pub open_faults: u64,
+    /// Where alerts go, in the order of the settings, and then former ones. None if alerts are off.
+    #[serde(default)]
+    pub webhooks: Vec<WebhookStatus>,
 }
 
 impl Status {
+    pub fn has_failing_webhook(&self) -> bool {
+        self.webhooks.iter().any(|it| !it.former && it.failure.is_some())
+    }
+
     /// Releases up to 0.4.0 took changes without a base, and such a cluster has started with no rules.
     pub fn has_base(&self) -> bool {
         self.base == BaseStatus::Loaded || self.position > Position(0)
@@ -149,6 +156,18 @@ pub struct ReplicaStatus {
     pub lag: Option<u64>,
     /// The share of one core that it has lately used.
     pub load: f32,
+}
+
+/// It lacks the URL, which only an administrator may see.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WebhookStatus {
+    /// Why the last post or probe failed, and for how long they have.
+    pub failure: Option<String>,
+    pub failing_s: u64,
+    /// How many alerts' beginnings and ends it has yet to take.
+    pub unsent: u64,
+    /// It is no longer in the settings, and has yet to hear that its alerts are over.
+    pub former: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -73,8 +73,11 @@ struct Mark {
 }
 
 impl Alarms {
+    /// Findings aren't followed meanwhile, so each must be looked at again before it fires.
     pub fn handle_off(&mut self) {
         self.is_off = self.base.is_some();
+        self.alarms.values_mut().for_each(|it| it.alert = None);
+        self.unseen = self.alarms.keys().copied().collect();
     }
 
     /// Notes the time of the verdicts so far.
@@ -142,12 +145,13 @@ impl Alarms {
             let cuts = Cuts::read(ledger, &positions, headers.into_iter().collect(), steps)?;
             let evidence = Evidence { cuts: &cuts, now: &cuts.at[&now.max(oldest)], waivers };
             standing.iter().for_each(|number| self.alarm(*number).look_again(&evidence));
+            self.unseen.retain(|number| due.iter().all(|it| it.number != *number));
             for Due { number, step, lulls } in &due {
                 let retrial = self.alarm(*number).examine(step, lulls, &evidence);
                 self.retrials.extend(retrial.map(|it| (*number, it.into())));
             }
         }
-        naming::name(ledger, now, &mut self.alarms)?;
+        naming::name(ledger, now, &mut self.alarms, &BTreeSet::from_iter(&self.unseen))?;
         let ended =
             self.alarms.extract_if(.., |_, it| matches!(it.phase, Phase::Over | Phase::Unsettled));
         let unsettled = ended.filter(|(_, it)| it.phase == Phase::Unsettled);

@@ -13,10 +13,12 @@ use crate::register::{id_of, tracked};
 use crate::sieve::{Sieve, scope_of};
 
 /// Alarms that fire together for one cause share an alert, and so do later ones for the same header.
+/// Those that are `unseen` may no longer stand.
 pub(super) fn name(
     ledger: &Ledger,
     now: Position,
     alarms: &mut BTreeMap<u64, Alarm>,
+    unseen: &BTreeSet<&u64>,
 ) -> Result<(), Error> {
     let network = crate::network_of(ledger)?;
     let needs_a_cause = |it: &Alarm| match it.phase {
@@ -24,7 +26,8 @@ pub(super) fn name(
         Phase::Waived(_) => !it.is_waived,
         _ => false,
     };
-    let headers = alarms.iter().filter(|(_, it)| needs_a_cause(it));
+    let headers =
+        alarms.iter().filter(|(number, it)| needs_a_cause(it) && !unseen.contains(number));
     let headers: BTreeMap<u64, Header> = headers
         .filter_map(|(&number, it)| Some((number, it.header().resolve(&network)?)))
         .collect();

@@ -1,18 +1,15 @@
 //! One alert, in Alertmanager's words.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, UNIX_EPOCH};
 
 use hopcheck_model::{Kind, TrackedFault};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 
 pub(crate) const SHOWN_ADDRESSES: usize = 8;
-/// Alertmanager's spelling of "no end yet".
-const NEVER: &str = "0001-01-01T00:00:00Z";
-/// Alertmanager resolves an alert at its `endsAt`, or five minutes after it last heard of one with
-/// none. So a firing alert ends this far ahead, and outlasts an outage of this service.
-const VALID_MS: u64 = 30 * 86_400_000;
+const FAULT: &str = "HopcheckFault";
+const BLIND_SPOT: &str = "HopcheckBlindSpot";
+const BACKLOG: &str = "HopcheckBacklog";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Alert {
@@ -28,8 +25,7 @@ impl Alert {
     pub fn of_fault(tracked: &TrackedFault) -> Self {
         let witness = &tracked.fault.witness;
         let severity = if witness.kind == Kind::Inconsistent { "warning" } else { "critical" };
-        let mut alert =
-            Self::new("HopcheckFault", severity, &tracked.fault.cause, tracked.opened.unix_ms);
+        let mut alert = Self::new(FAULT, severity, &tracked.fault.cause, tracked.opened.unix_ms);
         let labels = [
             ("fault", Some(tracked.id.to_string())),
             ("kind", Some(witness.kind.to_string())),
@@ -54,7 +50,7 @@ impl Alert {
 
     pub fn of_blind_spot(switch: &str, why: &str, since_ms: u64) -> Self {
         let summary = format!("the tables of {switch} aren't known");
-        let mut alert = Self::new("HopcheckBlindSpot", "critical", &summary, since_ms);
+        let mut alert = Self::new(BLIND_SPOT, "critical", &summary, since_ms);
         alert.labels.insert("switch".into(), switch.into());
         alert.annotations.insert("why".into(), why.into());
         alert
@@ -62,7 +58,13 @@ impl Alert {
 
     pub fn of_backlog(since_ms: u64) -> Self {
         let summary = "there are more unsafe changes than alerts can keep up with";
-        Self::new("HopcheckBacklog", "critical", summary, since_ms)
+        Self::new(BACKLOG, "critical", summary, since_ms)
+    }
+
+    /// One of each name. Its end carries a post of that whole group, even if nothing in it fires.
+    pub fn of_lost_groups(now_ms: u64) -> [Self; 3] {
+        let summary = "any alert of this name that isn't listed as firing is over";
+        [FAULT, BLIND_SPOT, BACKLOG].map(|name| Self::new(name, "critical", summary, now_ms))
     }
 
     fn new(name: &str, severity: &str, summary: &str, starts_ms: u64) -> Self {
@@ -70,6 +72,22 @@ impl Alert {
             [("alertname", name), ("severity", severity)].map(|(a, b)| (a.into(), b.into()));
         let annotations = [("summary".into(), summary.into())].into();
         Self { labels: labels.into(), annotations, starts_ms, position: None }
+    }
+
+    /// Alerts are grouped by it.
+    pub fn name(&self) -> &str {
+        self.labels.get("alertname").map_or("", String::as_str)
+    }
+
+    /// Says why it ends, although its reason may stand.
+    pub fn closed(mut self, why: &str) -> Self {
+        self.annotations.insert("closed".into(), why.into());
+        self
+    }
+
+    /// Whether it sends its reader to another rule.
+    pub fn blames_otherwise_than(&self, older: &Self) -> bool {
+        self.annotations.get("blame") != older.annotations.get("blame")
     }
 
     /// The id of its root cause.
@@ -87,51 +105,4 @@ impl Alert {
             ),
         }
     }
-}
-
-/// Alerts to send together, each with when it ended.
-pub struct Notification {
-    pub(super) alerts: Vec<(Alert, Option<u64>)>,
-    pub(super) now_ms: u64,
-}
-
-impl Notification {
-    /// As Alertmanager posts to a webhook receiver. All its alerts have one name.
-    pub fn for_receiver(&self) -> Value {
-        let status = |fires| if fires { "firing" } else { "resolved" };
-        let alerts = self.alerts.iter().map(|(alert, ended_ms)| {
-            let mut words = words(alert, ended_ms.map_or(NEVER.into(), time));
-            words["status"] = status(ended_ms.is_none()).into();
-            words["fingerprint"] = alert.fingerprint().into();
-            words["generatorURL"] = "".into();
-            words
-        });
-        let name = &self.alerts[0].0.labels["alertname"];
-        json!({
-            "version": "4",
-            "groupKey": format!("{{}}:{{alertname=\"{name}\"}}"),
-            "truncatedAlerts": 0,
-            "status": status(self.alerts.iter().any(|(_, ended_ms)| ended_ms.is_none())),
-            "receiver": "hopcheck",
-            "groupLabels": {"alertname": name},
-            "commonLabels": {"alertname": name},
-            "commonAnnotations": {},
-            "externalURL": "",
-            "alerts": alerts.collect::<Vec<_>>(),
-        })
-    }
-
-    /// As Alertmanager itself takes them.
-    pub fn for_alertmanager(&self) -> Value {
-        let ends = |ended_ms: Option<u64>| time(ended_ms.unwrap_or(self.now_ms + VALID_MS));
-        self.alerts.iter().map(|(alert, ended_ms)| words(alert, ends(*ended_ms))).collect()
-    }
-}
-
-fn words(Alert { labels, annotations, starts_ms, .. }: &Alert, ends: String) -> Value {
-    json!({"labels": labels, "annotations": annotations, "startsAt": time(*starts_ms), "endsAt": ends})
-}
-
-fn time(unix_ms: u64) -> String {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
 }

@@ -1,96 +1,161 @@
-//! Decides which alerts fire, and keeps what the webhook has been told.
+//! Decides which alerts fire, and keeps what each webhook has yet to be told.
+//!
+//! A webhook that may have heard of an alert is owed its end, even if it is no longer in the settings.
 
 mod alert;
+mod earlier;
+mod notification;
+mod situation;
 #[cfg(test)]
 mod tests;
+mod webhook;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_cluster::message::BlindSpot;
-use hopcheck_model::{Position, Waiver};
+use hopcheck_model::{Moment, Position};
 use serde::{Deserialize, Serialize};
 
-pub use self::alert::Notification;
 pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
-use crate::alarms::Alarms;
+pub use self::notification::{Listed, Notification, is_alertmanager};
+pub use self::situation::Situation;
+use self::webhook::Webhook;
 use crate::register::{Record, Register};
 
-const MOST_IN_A_POST: usize = 500;
-/// A switch that stalls for a moment pages no one, however short `after_ms` is.
-const LEAST_BLIND_MS: u64 = 5000;
-/// It is an alert of its own if verdicts wait this much longer than they should to be looked at.
-const BACKLOG_MS: u64 = 60_000;
 /// An alarm's end waits this long for the tracker to name the change that mended it.
 const NAMING_MS: u64 = 3000;
-/// Alertmanager may take an end for a future one, if its clock is behind. So ends are repeated too.
-const ENDS_REPEATED_MS: u64 = 900_000;
-const MOST_ENDS: usize = 10_000;
-
-/// All that alerts follow from.
-pub struct Situation<'a> {
-    pub register: &'a Register,
-    pub alarms: &'a Alarms,
-    /// Those in force.
-    pub waivers: &'a [Waiver],
-    pub blind_spots: &'a [BlindSpot],
-    /// The last position that has a verdict.
-    pub stored: Position,
-    pub after_ms: u64,
-    pub now_ms: u64,
-}
+/// A former webhook is tried for this long. Past so many, the one that left first is given up.
+const FORMER_MS: u64 = 86_400_000;
+const MOST_FORMER: usize = 32;
+/// A former webhook's ends aren't repeated, so they are dated this far back, for a clock that is behind.
+const BACKDATED_MS: u64 = 10_000;
+const LOST: &str = "hopcheck's log was restored. If this still stands, it fires again once its \
+    switches have sent their tables";
 
 /// Store it before each post, so that a new leader knows every alert that it may have to resolve.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "earlier::Stored")]
 pub struct Outbox {
-    /// Whom it is about.
-    webhook: String,
-    /// By fingerprint.
-    alerts: BTreeMap<String, Entry>,
-    #[serde(skip)]
-    ends: VecDeque<(Alert, u64)>,
+    /// Of the log. In a later one, it may lack alerts that have fired.
+    generation: u64,
+    alerts: Firing,
+    /// By URL.
+    webhooks: BTreeMap<String, Webhook>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// By fingerprint.
+type Firing = BTreeMap<String, Entry>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Entry {
     alert: Alert,
     /// Since when it has had no reason to fire, and where that was seen.
     over: Option<(u64, Position)>,
-    ended_ms: Option<u64>,
-    /// The webhook has yet to take it as it is now.
-    is_due: bool,
+}
+
+/// A webhook that is in the settings, or `is_former` and still owed something.
+pub struct Addressee<'a> {
+    pub url: &'a str,
+    pub is_former: bool,
+    /// How many alerts' beginnings and ends it has yet to take.
+    pub owed: usize,
+    /// It is to be asked which alerts it has. See [`Outbox::handle_listed`].
+    pub must_be_listed: bool,
 }
 
 impl Outbox {
-    /// For a cluster that has stored none. Up to 0.4.0 the register said which alerts fired.
-    pub fn inherited(register: &Register, webhook: &str) -> Self {
-        let firing = register.open.values().chain(&register.cleared).filter(|it| it.firing);
-        let entries =
-            firing.map(|it| Entry { is_due: false, ..Entry::new(Alert::of_fault(&it.tracked)) });
-        let alerts = entries.map(|it| (it.alert.fingerprint(), it)).collect();
-        Self { webhook: webhook.into(), alerts, ..Self::default() }
+    pub fn generation(&self) -> u64 {
+        self.generation
     }
 
     /// Whether storing it would change anything.
     pub fn has_news_for(&self, older: &Self) -> bool {
-        let brief = |(key, it): (&String, &Entry)| (key.clone(), it.ended_ms, it.is_due);
-        self.webhook != older.webhook
-            || !self.alerts.iter().map(brief).eq(older.alerts.iter().map(brief))
+        let mut pairs = self.webhooks.values().zip(older.webhooks.values());
+        self.generation != older.generation
+            || !self.alerts.keys().eq(older.alerts.keys())
+            || !self.webhooks.keys().eq(older.webhooks.keys())
+            || pairs.any(|(own, older)| own.has_news_for(older))
     }
 
-    pub fn handle_off(&mut self) {
-        self.webhook.clear();
+    pub fn addressees(&self) -> impl Iterator<Item = Addressee<'_>> {
+        self.webhooks.iter().map(|(url, it)| Addressee {
+            url,
+            is_former: it.left_ms.is_some(),
+            owed: it.owed(),
+            must_be_listed: it.must_be_listed,
+        })
     }
 
-    /// Begins and ends alerts. A new webhook is told of all that fire.
-    pub fn update(&mut self, webhook: &str, situation: &Situation) {
-        if self.webhook != webhook {
-            self.webhook = webhook.into();
-            self.repeat(u64::MAX);
+    /// A new webhook is told of all that fire, and one that has left that they are over for it. With
+    /// none, nothing fires.
+    pub fn handle_settings(&mut self, urls: &[String], now_ms: u64) {
+        let why = match urls {
+            [] => "hopcheck's alerts were turned off",
+            _ => "hopcheck's alerts now go elsewhere",
+        };
+        let current = self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none());
+        for (_, webhook) in current.filter(|(url, _)| !urls.contains(url)) {
+            webhook.left_ms = Some(now_ms);
+            for Entry { alert, .. } in self.alerts.values() {
+                webhook.owe_end(alert.clone().closed(why), now_ms.saturating_sub(BACKDATED_MS));
+            }
         }
+        for url in urls {
+            if self.webhooks.get(url).is_none_or(|it| it.left_ms.is_some()) {
+                let webhook = self.webhooks.entry(url.clone()).or_default();
+                webhook.left_ms = None;
+                self.alerts.keys().for_each(|key| webhook.owe_firing(key));
+            }
+        }
+        if urls.is_empty() {
+            self.alerts.clear();
+        }
+        let mut left = Vec::from_iter(self.webhooks.values().filter_map(|it| it.left_ms));
+        left.sort_unstable();
+        let first_kept = left.iter().rev().nth(MOST_FORMER - 1).copied().unwrap_or(0);
+        self.webhooks.values_mut().for_each(Webhook::trim);
+        self.webhooks.retain(|_, it| {
+            let is_owed = it.owed() > 0 || it.must_be_listed;
+            it.left_ms.is_none_or(|at| is_owed && at >= first_kept && at + FORMER_MS > now_ms)
+        });
+    }
+
+    /// After a restore or a recovery, what the webhooks were last told is unknown. Each is told all
+    /// that fires. An Alertmanager is asked what else it has, and any other gets every group whole.
+    pub fn handle_generation(&mut self, generation: u64, now_ms: u64) {
+        if std::mem::replace(&mut self.generation, generation) == generation {
+            return;
+        }
+        for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
+            webhook.must_be_listed = is_alertmanager(url);
+            for group in Alert::of_lost_groups(now_ms).into_iter().filter(|_| !is_alertmanager(url))
+            {
+                webhook.owe_end(group.closed(LOST), now_ms);
+            }
+            self.alerts.keys().for_each(|key| webhook.owe_firing(key));
+        }
+    }
+
+    /// Ends what an outbox of an earlier generation had firing or had yet to end, unless it fires.
+    pub fn handle_lost(&mut self, lost: Self, now_ms: u64) {
+        for (url, webhook) in &lost.webhooks {
+            let firing = lost.alerts.values().filter(|_| webhook.left_ms.is_none());
+            let alerts = firing.map(|it| &it.alert).chain(webhook.owed_ends());
+            self.end_lost(url, alerts.cloned(), now_ms);
+        }
+    }
+
+    /// Ends the alerts that an Alertmanager has from `source`, unless they fire.
+    pub fn handle_listed(&mut self, url: &str, listed: Vec<Listed>, source: &str, now_ms: u64) {
+        self.end_lost(url, listed.into_iter().filter_map(|it| it.of(source)), now_ms);
+        self.webhooks.entry(url.into()).and_modify(|it| it.must_be_listed = false);
+    }
+
+    /// Begins and ends alerts.
+    pub fn update(&mut self, situation: &Situation) {
         let Situation { register, alarms, now_ms, .. } = *situation;
         let mut firing = BTreeSet::new();
-        for alert in self.of_causes(situation).into_iter().chain(Self::of_service(situation)) {
+        let of_causes = situation.of_causes(|it| self.has_alert_of(it));
+        for alert in of_causes.into_iter().chain(situation.of_service()) {
             firing.insert(self.fire(alert));
         }
         let of_alarms: BTreeMap<_, _> =
@@ -100,57 +165,50 @@ impl Outbox {
             let mut apart = alert.clone();
             apart.labels.extend(position.map(|it| ("position".into(), it.to_string())));
             let first = self.alerts.get(&alert.fingerprint());
-            let is_taken =
-                first.is_some_and(|it| it.alert.position != position && it.ended_ms.is_none());
+            let is_taken = first.is_some_and(|it| it.alert.position != position);
             let is_apart = is_taken || self.alerts.contains_key(&apart.fingerprint());
             firing.insert(self.fire(if is_apart { apart } else { alert.clone() }));
         }
-        let over = self
-            .alerts
-            .iter_mut()
-            .filter(|(key, it)| !firing.contains(*key) && it.ended_ms.is_none());
-        for (_, entry) in over {
-            let (since_ms, seen) = *entry.over.get_or_insert((now_ms, alarms.looked()));
-            if entry.alert.position.is_none()
-                || register.through >= seen
-                || since_ms + NAMING_MS <= now_ms
-            {
-                entry.end(register, since_ms);
+        let ended = self.alerts.extract_if(.., |key, entry| {
+            !firing.contains(key) && {
+                let (since_ms, seen) = *entry.over.get_or_insert((now_ms, alarms.looked()));
+                entry.alert.position.is_none()
+                    || register.through >= seen
+                    || since_ms + NAMING_MS <= now_ms
+            }
+        });
+        for (_, Entry { mut alert, over }) in ended {
+            let mended = mending_of(&alert, register).map(|at| ("cleared".into(), at.to_string()));
+            alert.annotations.extend(mended);
+            let ended_ms = over.map_or(now_ms, |it| it.0);
+            current(&mut self.webhooks).for_each(|it| it.owe_end(alert.clone(), ended_ms));
+        }
+    }
+
+    /// Has every firing alert sent again to each Alertmanager, which forgets them when it restarts.
+    pub fn repeat(&mut self, now_ms: u64) {
+        let all = self.webhooks.iter_mut().filter(|(url, _)| is_alertmanager(url));
+        for (_, webhook) in all.filter(|(_, it)| it.left_ms.is_none()) {
+            self.alerts.keys().for_each(|key| webhook.owe_firing(key));
+            webhook.repeat_ends(now_ms);
+        }
+    }
+
+    /// The next post to a webhook, which has one under way at most.
+    pub fn poll_notification(&mut self, url: &str, now_ms: u64) -> Option<Notification> {
+        self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), now_ms)
+    }
+
+    /// The webhook has taken its last post.
+    pub fn handle_sent(&mut self, url: &str) {
+        let Some(webhook) = self.webhooks.get_mut(url) else { return };
+        webhook.handle_sent();
+        // It may be a current one under another URL, which must hear last that they still fire.
+        if webhook.left_ms.is_some() {
+            for webhook in current(&mut self.webhooks) {
+                self.alerts.keys().for_each(|key| webhook.owe_firing(key));
             }
         }
-    }
-
-    /// Has every firing alert sent again, and the recent ends.
-    pub fn repeat(&mut self, now_ms: u64) {
-        self.alerts.values_mut().for_each(|it| it.is_due = true);
-        self.ends.retain(|(_, ended_ms)| ended_ms + ENDS_REPEATED_MS > now_ms);
-        for (alert, ended_ms) in std::mem::take(&mut self.ends) {
-            let ended = Entry { ended_ms: Some(ended_ms), ..Entry::new(alert) };
-            self.alerts.entry(ended.alert.fingerprint()).or_insert(ended);
-        }
-    }
-
-    pub fn poll_notification(&self, now_ms: u64) -> Option<Notification> {
-        let due = || self.alerts.values().filter(|it| it.is_due);
-        let name = &due().next()?.alert.labels["alertname"];
-        let alike = due().filter(|it| it.alert.labels["alertname"] == *name).take(MOST_IN_A_POST);
-        Some(Notification {
-            alerts: alike.map(|it| (it.alert.clone(), it.ended_ms)).collect(),
-            now_ms,
-        })
-    }
-
-    /// The webhook has taken it.
-    pub fn handle_sent(&mut self, sent: Notification) {
-        for (alert, ended_ms) in sent.alerts {
-            let Some(ended_ms) = ended_ms else {
-                self.alerts.entry(alert.fingerprint()).and_modify(|it| it.is_due = false);
-                continue;
-            };
-            self.alerts.remove(&alert.fingerprint());
-            self.ends.push_back((alert, ended_ms));
-        }
-        self.ends.drain(..self.ends.len().saturating_sub(MOST_ENDS));
     }
 
     /// Whether an alert waits for an audit, to be resolved.
@@ -159,72 +217,39 @@ impl Outbox {
     }
 
     fn has_alert_of(&self, record: &Record) -> bool {
-        let entry = self.alerts.get(record.tracked.id.as_str());
-        entry.is_some_and(|it| it.alert.position.is_none() && it.ended_ms.is_none())
+        self.alerts.get(record.tracked.id.as_str()).is_some_and(|it| it.alert.position.is_none())
     }
 
     fn fire(&mut self, alert: Alert) -> String {
         let key = alert.fingerprint();
-        match self.alerts.get_mut(&key).filter(|it| it.ended_ms.is_none()) {
+        if self.alerts.get(&key).is_none_or(|it| alert.blames_otherwise_than(&it.alert)) {
+            current(&mut self.webhooks).for_each(|it| it.owe_firing(&key));
+        }
+        match self.alerts.get_mut(&key) {
             Some(entry) => (entry.alert.annotations, entry.over) = (alert.annotations, None),
-            None => _ = self.alerts.insert(key.clone(), Entry::new(alert)),
+            None => _ = self.alerts.insert(key.clone(), Entry { alert, over: None }),
         }
         key
     }
 
-    /// The root causes that no alarm answers for, as those of the base. One is resolved only once
-    /// an audit has confirmed that it cleared.
-    fn of_causes(&self, situation: &Situation) -> Vec<Alert> {
-        let Situation { register, alarms, waivers, stored, after_ms, now_ms, .. } = *situation;
-        // A tracker that is behind may not know yet that a fault has cleared.
-        let known_ms = if register.through >= stored { now_ms } else { register.through_ms };
-        let alarmed: BTreeSet<&str> = alarms.alerts().filter_map(Alert::fault).collect();
-        let begins = |Record { tracked, is_reported, .. }: &Record| {
-            let position = tracked.opened.position;
-            let is_theirs = alarms.awaits(position)
-                || *is_reported && alarms.answers_for(position)
-                || alarmed.contains(tracked.id.as_str());
-            tracked.opened.unix_ms.saturating_add(after_ms) <= known_ms && !is_theirs
-        };
-        let open = register.open.values().filter(|it| self.has_alert_of(it) || begins(it));
-        let unsure = register
-            .cleared
-            .iter()
-            .filter(|it| register.is_unconfirmed(it) && self.has_alert_of(it));
-        let meant = |it: &&Record| it.tracked.expected || it.waiver(waivers).is_some();
-        unsure
-            .chain(open)
-            .filter(|it| !meant(it))
-            .map(|it| Alert::of_fault(&it.shown(&[])))
-            .collect()
-    }
-
-    /// What keeps the service from seeing faults.
-    fn of_service(situation: &Situation) -> Vec<Alert> {
-        let Situation { alarms, blind_spots, after_ms, now_ms, .. } = *situation;
-        let is_old = |since_ms: u64, age_ms: u64| since_ms.saturating_add(age_ms) <= now_ms;
-        let blind = blind_spots.iter().map(|it| (it, it.since_us / 1000));
-        let blind = blind.filter(|it| is_old(it.1, after_ms.max(LEAST_BLIND_MS)));
-        let blind = blind.map(|(it, since_ms)| Alert::of_blind_spot(&it.switch, &it.why, since_ms));
-        let most_ms = after_ms.saturating_add(BACKLOG_MS);
-        let backlog = alarms.waiting_since_ms().filter(|&it| is_old(it, most_ms));
-        blind.chain(backlog.map(Alert::of_backlog)).collect()
+    /// A webhook that isn't known was set after the backup, and is a former one.
+    fn end_lost(&mut self, url: &str, alerts: impl Iterator<Item = Alert>, now_ms: u64) {
+        let webhook = self.webhooks.entry(url.into()).or_insert_with(|| Webhook::former(now_ms));
+        for alert in alerts {
+            if webhook.left_ms.is_some() || !self.alerts.contains_key(&alert.fingerprint()) {
+                webhook.owe_end(alert.closed(LOST), now_ms.saturating_sub(BACKDATED_MS));
+            }
+        }
     }
 }
 
-impl Entry {
-    fn new(alert: Alert) -> Self {
-        Self { alert, over: None, ended_ms: None, is_due: true }
-    }
+fn current(webhooks: &mut BTreeMap<String, Webhook>) -> impl Iterator<Item = &mut Webhook> {
+    webhooks.values_mut().filter(|it| it.left_ms.is_none())
+}
 
-    fn end(&mut self, register: &Register, ended_ms: u64) {
-        let cleared = register.cleared.iter().rev().map(|it| &it.tracked);
-        let mut own = cleared.filter(|it| Some(it.id.as_str()) == self.alert.fault());
-        let is_later = |at: &&hopcheck_model::Moment| Some(at.position.0) > self.alert.position;
-        let is_open = self.alert.fault().is_some_and(|id| register.open.contains_key(id));
-        let mended =
-            own.next().and_then(|it| it.cleared.as_ref()).filter(|at| is_later(at) && !is_open);
-        self.alert.annotations.extend(mended.map(|at| ("cleared".into(), at.to_string())));
-        (self.ended_ms, self.is_due) = (Some(ended_ms.max(self.alert.starts_ms)), true);
-    }
+/// The step that mended an alert's root cause, if one has since the alert's own.
+fn mending_of<'a>(alert: &Alert, register: &'a Register) -> Option<&'a Moment> {
+    let id = alert.fault().filter(|&id| !register.open.contains_key(id))?;
+    let last = register.cleared.iter().rev().find(|it| it.tracked.id == id)?;
+    last.tracked.cleared.as_ref().filter(|at| Some(at.position.0) > alert.position)
 }

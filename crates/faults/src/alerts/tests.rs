@@ -3,7 +3,7 @@ use hopcheck_ledger::{Base, Head};
 use super::*;
 use crate::register::id_of;
 use crate::register::tests::{a_loop, at};
-use crate::stored;
+use crate::{Alarms, stored};
 
 /// Sends what is due at a time, with the log at a position, and returns whether each alert fires.
 fn send(outbox: &mut Outbox, register: &Register, (now_ms, stored): (u64, u64)) -> Vec<bool> {
@@ -11,13 +11,19 @@ fn send(outbox: &mut Outbox, register: &Register, (now_ms, stored): (u64, u64)) 
     let mut alarms = Alarms::default();
     alarms.handle_progress(&Head { stored: Position(1_000_000), ..Head::default() }, now_ms);
     let (alarms, stored, waivers, blind_spots) = (&alarms, Position(stored), &[][..], &[][..]);
-    outbox.update(
-        "w",
-        &Situation { register, alarms, waivers, blind_spots, stored, after_ms: 10, now_ms },
-    );
-    let Some(due) = outbox.poll_notification(now_ms) else { return Vec::new() };
+    outbox.handle_settings(&["w".into()], now_ms);
+    outbox.update(&Situation {
+        register,
+        alarms,
+        waivers,
+        blind_spots,
+        stored,
+        after_ms: 10,
+        now_ms,
+    });
+    let Some(due) = outbox.poll_notification("w", now_ms) else { return Vec::new() };
     let fires = due.alerts.iter().map(|alert| alert.1.is_none()).collect();
-    outbox.handle_sent(due);
+    outbox.handle_sent("w");
     fires
 }
 
@@ -73,10 +79,82 @@ fn an_alert_that_an_older_release_fired_is_not_sent_again_but_is_resolved() {
     record["firing"] = true.into();
     for bytes in [[&[1], old.to_string().as_bytes()].concat(), stored::encode(&old)] {
         let mut register: Register = stored::decode(&bytes).unwrap();
-        let outbox = &mut Outbox::inherited(&register, "w");
+        let outbox = &mut Outbox::inherited(&register, &["w".into()]);
         assert!(send(outbox, &register, LATER).is_empty());
         register.take_audit(&[], true, &at(2), None);
         register.audited = Some(Position(2));
         assert_eq!(send(outbox, &register, LATER), [false]);
     }
+}
+
+fn blind(number: usize) -> Alert {
+    Alert::of_blind_spot(&format!("s{number}"), "", 0)
+}
+
+/// Takes every post that is due, and returns each one's status, alerts and truncated alerts.
+fn drain(outbox: &mut Outbox, url: &str) -> Vec<(bool, usize, usize)> {
+    let post = || {
+        let due = outbox.poll_notification(url, 0)?;
+        outbox.handle_sent(url);
+        Some((due.for_receiver()["status"] == "firing", due.alerts.len(), due.left_out))
+    };
+    std::iter::from_fn(post).collect()
+}
+
+#[test]
+fn a_group_too_large_for_a_post_is_firing_in_each_until_none_of_it_fires() {
+    let outbox = &mut Outbox::default();
+    outbox.handle_settings(&["w".into()], 0);
+    (0..600).for_each(|number| _ = outbox.fire(blind(number)));
+    assert_eq!(drain(outbox, "w"), [(true, 500, 100); 2]);
+    while outbox.alerts.len() > 1 {
+        let (_, Entry { alert, .. }) = outbox.alerts.pop_last().unwrap();
+        current(&mut outbox.webhooks).for_each(|it| it.owe_end(alert.clone(), 0));
+    }
+    assert_eq!(drain(outbox, "w"), [(true, 500, 0), (true, 101, 0)]);
+    outbox.handle_settings(&[], 0);
+    assert_eq!(drain(outbox, "w"), [(false, 1, 0)]);
+}
+
+#[test]
+fn a_receiver_under_a_new_url_hears_last_that_its_alerts_fire() {
+    let outbox = &mut Outbox::default();
+    outbox.handle_settings(&["old".into()], 0);
+    outbox.fire(blind(0));
+    outbox.handle_settings(&["new".into()], 0);
+    assert!(outbox.poll_notification("new", 0).is_some());
+    assert_eq!(drain(outbox, "old"), [(false, 1, 0)]);
+    outbox.handle_sent("new");
+    assert_eq!(drain(outbox, "new"), [(true, 1, 0)]);
+}
+
+#[test]
+fn a_former_webhook_is_owed_its_ends_by_the_next_leader_for_a_day() {
+    let mut outbox = Outbox::default();
+    outbox.handle_settings(&["w".into()], 0);
+    outbox.fire(blind(0));
+    outbox.handle_settings(&[], 0);
+    let mut outbox: Outbox = stored::decode(&stored::encode(&outbox)).unwrap();
+    outbox.handle_settings(&[], FORMER_MS - 1);
+    assert_eq!(drain(&mut outbox.clone(), "w"), [(false, 1, 0)]);
+    outbox.handle_settings(&[], FORMER_MS);
+    assert_eq!(outbox.addressees().count(), 0);
+}
+
+#[test]
+fn the_outbox_of_release_0_5_0_keeps_what_fires_and_what_is_owed() {
+    let entries = [(None, false), (None, true), (Some(7), true)].into_iter().enumerate();
+    let entries = entries.map(|(number, (ended_ms, is_due)): (_, (Option<u64>, _))| {
+        let (alert, over) = (blind(number), ended_ms.map(|it| (it, 3)));
+        let entry =
+            serde_json::json!({"alert": alert, "over": over, "ended_ms": ended_ms, "is_due": is_due});
+        (alert.fingerprint(), entry)
+    });
+    let old = serde_json::json!({"webhook": "w", "alerts": BTreeMap::from_iter(entries)});
+    let mut outbox: Outbox = stored::decode(&stored::encode(&old)).unwrap();
+    outbox.handle_settings(&["w".into()], 8);
+    assert_eq!(Vec::from_iter(outbox.addressees().map(|it| it.owed)), [2]);
+    let mut due = outbox.poll_notification("w", 8).unwrap().alerts;
+    due.sort_by_key(|it| it.0.labels["switch"].clone());
+    assert_eq!(due, [(blind(0), None), (blind(1), None), (blind(2), Some(7))]);
 }

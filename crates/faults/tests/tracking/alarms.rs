@@ -44,19 +44,18 @@ fn settle(ledger: &Ledger, fails_over: bool) -> (Alarms, usize) {
 fn paged_kinds(alarms: &Alarms) -> BTreeSet<String> {
     let (register, mut outbox) = (&Register::default(), Outbox::default());
     let (waivers, blind_spots) = (&[][..], &[][..]);
-    outbox.update(
-        "w",
-        &Situation {
-            register,
-            alarms,
-            waivers,
-            blind_spots,
-            stored: Position(0),
-            after_ms: 0,
-            now_ms: 0,
-        },
-    );
-    let alerts = outbox.poll_notification(0).map(|it| it.for_alertmanager()).unwrap_or_default();
+    outbox.handle_settings(&["w".into()], 0);
+    outbox.update(&Situation {
+        register,
+        alarms,
+        waivers,
+        blind_spots,
+        stored: Position(0),
+        after_ms: 0,
+        now_ms: 0,
+    });
+    let alerts =
+        outbox.poll_notification("w", 0).map(|it| it.for_alertmanager("")).unwrap_or_default();
     let kinds = alerts.as_array().into_iter().flatten().map(|it| it["labels"]["kind"].as_str());
     kinds.map(|kind| kind.unwrap().to_owned()).collect()
 }

@@ -220,3 +220,17 @@ fn columns(hop: &Hop) -> [String; 3] {
     let rule = Escaped(hop.rule.as_deref().unwrap_or_default());
     [format!("{} #{}", Escaped(&hop.switch), hop.seq), ports.join(", "), rule.to_string()]
 }
+
+/// Follows the webhook's name.
+impl Display for Plain<'_, hopcheck_cluster::message::WebhookStatus> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let hopcheck_cluster::message::WebhookStatus { failure, failing_s, unsent, former } =
+            self.0;
+        if *former {
+            f.write_str("(a former one) ")?;
+        }
+        write!(f, "has {unsent} alerts waiting")?;
+        let mut failure = failure.iter().map(Escaped);
+        failure.try_for_each(|why| write!(f, ", and has failed for {failing_s} s: {why}"))
+    }
+}

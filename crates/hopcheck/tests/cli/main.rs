@@ -26,3 +26,4 @@ mod time;
 mod unmodelled;
 mod up;
 mod upkeep;
+mod webhooks;

@@ -59,7 +59,7 @@ pub async fn follow(serving: &Background<'_>) {
 /// Returns how long to pause.
 async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration, Stop> {
     let (head, settings) = (serving.node.ledger.head(), settings(&serving.node.ledger));
-    if settings.webhook.is_empty() || head.is_loading() {
+    if settings.urls().is_empty() || head.is_loading() {
         alarms.handle_off();
         return Ok(Duration::ZERO);
     }

@@ -118,6 +118,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         () = accept => Ok(()),
         () = watch_presence => Ok(()),
         never = revocations::follow(&node) => match never {},
+        never = alerts::lost::follow(&node, &transport) => match never {},
         Err(error) = hopcheck_monitor::serve(&transport, own, node.clone()) => Err(error.into()),
         ended = node.hub.leader().spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,
         error = node.log.failed() => return Err(error.into()),
@@ -127,6 +128,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
             bail!(node.log.failed().await)
         }
     };
+    alerts::lost::keep_copy(&node, &mut None).await;
     // Peers must still be heard while leadership is handed over.
     tokio::select! {
         () = node.log.shutdown() => {}
@@ -151,6 +153,7 @@ impl LogNode {
             REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
             STANDING_SERVICE => drop(tokio::spawn(revocations::serve_standing(self, link))),
             LOSS_SERVICE => drop(tokio::spawn(restores::serve_loss(self, link))),
+            alerts::lost::SERVICE => drop(tokio::spawn(alerts::lost::serve(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
             // Until then its ledger may be old, or about to be set aside.
             SUPPLY_SERVICE if !self.log.status().has_recovered => {}

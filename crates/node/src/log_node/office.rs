@@ -41,8 +41,7 @@ pub struct Desk {
     /// Read when an agent first asks.
     pub interfaces: std::sync::Arc<tokio::sync::Mutex<Option<hopcheck_cluster::InterfaceIndex>>>,
     pub tracking: super::faults::Tracking,
-    /// Why the last post of alerts failed.
-    pub alert_failure: tokio::sync::watch::Sender<Option<String>>,
+    pub delivery: super::alerts::Delivery,
 }
 
 impl Default for Desk {
@@ -53,7 +52,7 @@ impl Default for Desk {
             plans: tokio::sync::Semaphore::new(4),
             interfaces: Default::default(),
             tracking: Default::default(),
-            alert_failure: Default::default(),
+            delivery: Default::default(),
         }
     }
 }

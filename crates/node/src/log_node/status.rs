@@ -14,6 +14,7 @@ pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> 
     status.open_faults = office.desk.tracking.open_count();
     let ancestry = super::restores::ancestry(node);
     (status.founded_us, status.restores) = (ancestry.founded_us, ancestry.restores);
+    status.webhooks = office.desk.delivery.statuses(&node.ledger);
     status.retained_from = node.ledger.oldest();
     let log = node.log.status();
     status.redundant &= log.members.iter().all(|member| member.caught_up || !member.voter);

@@ -1,10 +1,9 @@
-//! `hopcheck faults` and `hopcheck alerts`.
+//! `hopcheck faults`.
 
 use crate::commands::remote::Server;
 use crate::output::{Escaped, Exit, Plain, Printer, progress};
-use hopcheck_api::{AlertsRequest, FaultsRequest};
+use hopcheck_api::FaultsRequest;
 use hopcheck_model::{Moment, TrackedFault};
-use serde_json::Value;
 use std::time::{Duration, UNIX_EPOCH};
 
 /// List the open faults, the widest first, with when each opened and the change to blame
@@ -51,46 +50,4 @@ fn plain(tracked: &TrackedFault) -> String {
     text.extend(tracked.waiver.iter().map(|id| format!("\n  waiver:  {id}")));
     text.extend(tracked.blast.iter().map(|blast| format!("\n  affects: {blast}")));
     format!("{text}\n  {}", Plain(&tracked.fault.witness))
-}
-
-/// Show or set where alerts about faults go
-#[derive(clap::Args)]
-pub struct AlertsArgs {
-    #[command(flatten)]
-    server: Server,
-    /// A receiver of Alertmanager's webhooks, or Alertmanager's own URL ending in /api/v2/alerts
-    #[arg(long, value_name = "URL")]
-    webhook: Option<String>,
-    /// How long a fault must have stood, so that ordinary convergence pages no one
-    #[arg(long, value_name = "DURATION", default_value = "10s", requires = "webhook", value_parser = humantime::parse_duration)]
-    after: Duration,
-    /// Send no more alerts
-    #[arg(long, conflicts_with = "webhook")]
-    off: bool,
-}
-
-impl AlertsArgs {
-    pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let webhook = self.webhook.or(self.off.then(String::new));
-        let request = AlertsRequest { webhook, after_ms: self.after.as_millis().try_into()? };
-        let lines = self
-            .server
-            .connect()?
-            .lines(async |mut stub| stub.alerts(request.clone()).await)
-            .await?;
-        let settings: Value = lines.concat().parse()?;
-        let after = humantime::format_duration(Duration::from_millis(
-            settings["after_ms"].as_u64().unwrap_or(0),
-        ));
-        let mut plain = match settings["webhook"].as_str().unwrap_or_default() {
-            "" => "Alerts are off.".to_owned(),
-            url => format!("A fault that has stood for {after} is posted to {}", Escaped(url)),
-        };
-        plain.extend(
-            settings["failure"]
-                .as_str()
-                .map(|it| format!("\nThe last post failed: {}", Escaped(it))),
-        );
-        Ok(printer.either(&settings, plain)?)
-    }
 }

@@ -1,5 +1,6 @@
 //! The commands about intents, faults and waivers, and questions about any cut.
 
+mod alerts;
 mod diff;
 mod faults;
 mod history;
@@ -22,7 +23,7 @@ use serde::de::DeserializeOwned;
 pub enum Command {
     Intents(intents::Args),
     Faults(faults::Args),
-    Alerts(faults::AlertsArgs),
+    Alerts(alerts::Args),
     Waive(waivers::GrantArgs),
     Waivers(waivers::ListArgs),
     History(history::Args),

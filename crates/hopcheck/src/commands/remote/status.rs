@@ -47,6 +47,7 @@ impl Display for Overview<'_> {
             }
             Status { redundant: false, .. } => "Ready, but a log node or a replica is missing.",
             Status { nodes, .. } if nodes.iter().any(|it| !it.up) => "Ready, but a node is down.",
+            status if status.has_failing_webhook() => "Ready, but a webhook isn't taking alerts.",
             _ => "Ready.",
         };
         writeln!(f, "{health} The leader is {leader}.")?;
@@ -76,11 +77,19 @@ impl Display for Overview<'_> {
         let columns = ["shard", "destinations", "state", "rules", "classes", "replicas"];
         writeln!(f, "\n{}", table(columns, shards))?;
         super::decisions::write(f, self.0)?;
+        self.alerts(f)?;
         self.switches(f)
     }
 }
 
 impl Overview<'_> {
+    fn alerts(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_on = self.0.webhooks.iter().any(|it| !it.former);
+        write!(f, "\nAlerts are {}.", if is_on { "on" } else { "off" })?;
+        let mut troubled = (1..).zip(&self.0.webhooks).filter(|(_, it)| it.failure.is_some());
+        troubled.try_for_each(|(number, it)| write!(f, "\n  webhook {number} {}", Plain(it)))
+    }
+
     fn switches(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Status { sources, stale, wrong_clocks, late_reports, suspicions, .. } = self.0;
         write!(f, "\nStale switches: {} of {sources} sources.", stale.len())?;

@@ -8,10 +8,15 @@ use std::sync::mpsc::{Receiver, channel};
 
 /// A webhook on loopback, which refuses its first post. It passes on the others' bodies.
 pub fn webhook() -> (String, Receiver<Value>) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    webhook_on(TcpListener::bind("127.0.0.1:0").unwrap())
+}
+
+/// It never gives up its port, which a cluster may still post to.
+pub fn webhook_on(listener: TcpListener) -> (String, Receiver<Value>) {
     let (url, (sender, posts)) = (format!("http://{}", listener.local_addr().unwrap()), channel());
     std::thread::spawn(move || {
-        for (number, stream) in listener.incoming().enumerate() {
+        let mut has_refused = false;
+        for stream in listener.incoming() {
             let mut stream = BufReader::new(stream.unwrap());
             let head: Vec<String> = stream
                 .by_ref()
@@ -22,18 +27,18 @@ pub fn webhook() -> (String, Receiver<Value>) {
             let length = head
                 .iter()
                 .find_map(|it| it.to_lowercase().strip_prefix("content-length: ")?.parse().ok());
-            let Ok(body) = serde_json::from_reader(stream.by_ref().take(length.unwrap_or(0)))
-            else {
-                continue;
+            let status = match serde_json::from_reader(stream.by_ref().take(length.unwrap_or(0))) {
+                Err(_) => "405 Only posts",
+                Ok(_) if !std::mem::replace(&mut has_refused, true) => "503 Busy",
+                Ok(body) => {
+                    _ = sender.send(body);
+                    "200 OK"
+                }
             };
-            let status = if number == 0 { "503 Busy" } else { "200 OK" };
             _ = write!(
                 stream.get_mut(),
                 "HTTP/1.1 {status}\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
             );
-            if number > 0 && sender.send(body).is_err() {
-                return;
-            }
         }
     });
     (url, posts)
@@ -43,13 +48,19 @@ pub fn webhook() -> (String, Receiver<Value>) {
 pub struct Pager {
     posts: Receiver<Value>,
     pub alerts: Vec<Value>,
+    /// The post that `until` read last.
+    pub last: Value,
 }
 
 impl Pager {
     pub fn of(cluster: &Cluster, after: &str) -> Pager {
         let (url, posts) = webhook();
         cluster.run("alerts", &["--webhook", &url, "--after", after], "").exits(0);
-        Pager { posts, alerts: Vec::new() }
+        Pager::new(posts)
+    }
+
+    pub fn new(posts: Receiver<Value>) -> Pager {
+        Pager { posts, alerts: Vec::new(), last: Value::Null }
     }
 
     /// Waits for an alert with this status, whose labels or annotations have this text.
@@ -64,6 +75,7 @@ impl Pager {
                 panic!("no {status} alert has {text:?}: {:#?}", self.alerts)
             };
             self.alerts.extend(post["alerts"].as_array().unwrap().iter().cloned());
+            self.last = post;
         }
     }
 

@@ -1,0 +1,97 @@
+//! Alerts on the wire: as Alertmanager takes and lists them, and as it posts them to a receiver.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::Alert;
+
+/// A URL with this ending is Alertmanager itself.
+const ALERTMANAGER_PATH: &str = "/api/v2/alerts";
+/// Alertmanager's spelling of "no end yet".
+const NEVER: &str = "0001-01-01T00:00:00Z";
+/// Alertmanager resolves an alert at its `endsAt`, or five minutes after it last heard of one with
+/// none. So a firing alert ends this far ahead, and outlasts an outage of this service.
+const VALID_MS: u64 = 30 * 86_400_000;
+/// The annotation that tells one cluster's alerts from another's in the same Alertmanager.
+const SOURCE: &str = "source";
+
+pub fn is_alertmanager(url: &str) -> bool {
+    url.ends_with(ALERTMANAGER_PATH)
+}
+
+/// Alerts of one name to send together, each with when it ended.
+pub struct Notification {
+    pub(super) alerts: Vec<(Alert, Option<u64>)>,
+    /// How many more of that name fire.
+    pub(super) left_out: usize,
+    pub(super) now_ms: u64,
+}
+
+impl Notification {
+    /// As Alertmanager posts a group to a webhook receiver: it is resolved only if none of it fires.
+    pub fn for_receiver(&self) -> Value {
+        let status = |fires| if fires { "firing" } else { "resolved" };
+        let alerts = self.alerts.iter().map(|(alert, ended_ms)| {
+            let mut words = words(alert, ended_ms.map_or(NEVER.into(), time));
+            words["status"] = status(ended_ms.is_none()).into();
+            words["fingerprint"] = alert.fingerprint().into();
+            words["generatorURL"] = "".into();
+            words
+        });
+        let name = self.alerts[0].0.name();
+        json!({
+            "version": "4",
+            "groupKey": format!("{{}}:{{alertname=\"{name}\"}}"),
+            "truncatedAlerts": self.left_out,
+            "status": status(self.left_out > 0 || self.alerts.iter().any(|it| it.1.is_none())),
+            "receiver": "hopcheck",
+            "groupLabels": {"alertname": name},
+            "commonLabels": {"alertname": name},
+            "commonAnnotations": {},
+            "externalURL": "",
+            "alerts": alerts.collect::<Vec<_>>(),
+        })
+    }
+
+    /// As Alertmanager itself takes them. `source` names this cluster.
+    pub fn for_alertmanager(&self, source: &str) -> Value {
+        let alerts = self.alerts.iter().map(|(alert, ended_ms)| {
+            let mut words = words(alert, time(ended_ms.unwrap_or(self.now_ms + VALID_MS)));
+            words["annotations"][SOURCE] = source.into();
+            words
+        });
+        alerts.collect()
+    }
+}
+
+/// One of the alerts that an Alertmanager has firing.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub struct Listed {
+    labels: BTreeMap<String, String>,
+    annotations: BTreeMap<String, String>,
+    starts_at: String,
+}
+
+impl Listed {
+    /// `None` if it came from elsewhere.
+    pub(super) fn of(self, source: &str) -> Option<Alert> {
+        let Self { labels, annotations, starts_at } = self;
+        let starts = humantime::parse_rfc3339(&starts_at).ok();
+        let starts = starts.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let starts_ms = starts.unwrap_or_default().as_millis() as u64;
+        let is_own = annotations.get(SOURCE).is_some_and(|it| it == source);
+        is_own.then_some(Alert { labels, annotations, starts_ms, position: None })
+    }
+}
+
+fn words(Alert { labels, annotations, starts_ms, .. }: &Alert, ends: String) -> Value {
+    json!({"labels": labels, "annotations": annotations, "startsAt": time(*starts_ms), "endsAt": ends})
+}
+
+fn time(unix_ms: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
+}

@@ -1,0 +1,67 @@
+//! What gives an alert a reason to fire, beside the alarms.
+
+use std::collections::BTreeSet;
+
+use hopcheck_cluster::message::BlindSpot;
+use hopcheck_model::{Position, Waiver};
+
+use super::Alert;
+use crate::alarms::Alarms;
+use crate::register::{Record, Register};
+
+/// A switch that stalls for a moment pages no one, however short `after_ms` is.
+const LEAST_BLIND_MS: u64 = 5000;
+/// It is an alert of its own if verdicts wait this much longer than they should to be looked at.
+const BACKLOG_MS: u64 = 60_000;
+
+/// All that alerts follow from.
+pub struct Situation<'a> {
+    pub register: &'a Register,
+    pub alarms: &'a Alarms,
+    /// Those in force.
+    pub waivers: &'a [Waiver],
+    pub blind_spots: &'a [BlindSpot],
+    /// The last position that has a verdict.
+    pub stored: Position,
+    pub after_ms: u64,
+    pub now_ms: u64,
+}
+
+impl Situation<'_> {
+    /// The root causes that no alarm answers for, as those of the base. One is resolved only once
+    /// an audit has confirmed that it cleared.
+    pub(super) fn of_causes(&self, has_alert: impl Fn(&Record) -> bool) -> Vec<Alert> {
+        let Situation { register, alarms, waivers, stored, after_ms, now_ms, .. } = *self;
+        // A tracker that is behind may not know yet that a fault has cleared.
+        let known_ms = if register.through >= stored { now_ms } else { register.through_ms };
+        let alarmed: BTreeSet<&str> = alarms.alerts().filter_map(Alert::fault).collect();
+        let begins = |Record { tracked, is_reported, .. }: &Record| {
+            let position = tracked.opened.position;
+            let is_theirs = alarms.awaits(position)
+                || *is_reported && alarms.answers_for(position)
+                || alarmed.contains(tracked.id.as_str());
+            tracked.opened.unix_ms.saturating_add(after_ms) <= known_ms && !is_theirs
+        };
+        let open = register.open.values().filter(|it| has_alert(it) || begins(it));
+        let unsure =
+            register.cleared.iter().filter(|it| register.is_unconfirmed(it) && has_alert(it));
+        let meant = |it: &&Record| it.tracked.expected || it.waiver(waivers).is_some();
+        unsure
+            .chain(open)
+            .filter(|it| !meant(it))
+            .map(|it| Alert::of_fault(&it.shown(&[])))
+            .collect()
+    }
+
+    /// What keeps the service from seeing faults.
+    pub(super) fn of_service(&self) -> Vec<Alert> {
+        let Situation { alarms, blind_spots, after_ms, now_ms, .. } = *self;
+        let is_old = |since_ms: u64, age_ms: u64| since_ms.saturating_add(age_ms) <= now_ms;
+        let blind = blind_spots.iter().map(|it| (it, it.since_us / 1000));
+        let blind = blind.filter(|it| is_old(it.1, after_ms.max(LEAST_BLIND_MS)));
+        let blind = blind.map(|(it, since_ms)| Alert::of_blind_spot(&it.switch, &it.why, since_ms));
+        let most_ms = after_ms.saturating_add(BACKLOG_MS);
+        let backlog = alarms.waiting_since_ms().filter(|&it| is_old(it, most_ms));
+        blind.chain(backlog.map(Alert::of_backlog)).collect()
+    }
+}

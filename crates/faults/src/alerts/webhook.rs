@@ -1,0 +1,115 @@
+//! What one webhook has yet to be told. Each has its own, so a dead one holds up no other.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Alert, Firing, Notification};
+
+const MOST_IN_A_POST: usize = 500;
+/// Alertmanager may take an end for a future one, if its clock is behind. So ends are repeated too.
+const ENDS_REPEATED_MS: u64 = 900_000;
+/// Of those that are repeated, and of those that a dead webhook is owed.
+const MOST_ENDS: usize = 10_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Webhook {
+    /// When it was taken out of the settings. It is kept until it has heard that its alerts are over.
+    pub left_ms: Option<u64>,
+    /// It is an Alertmanager, which may have alerts that were lost with a part of the log.
+    pub must_be_listed: bool,
+    /// By fingerprint.
+    news: BTreeMap<String, News>,
+    #[serde(skip)]
+    sent_ends: VecDeque<(Alert, u64)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct News {
+    /// With none, the alert fires.
+    end: Option<(Alert, u64)>,
+    /// It is in the post that is under way.
+    #[serde(skip)]
+    is_posted: bool,
+}
+
+impl Webhook {
+    pub fn former(left_ms: u64) -> Self {
+        Self { left_ms: Some(left_ms), ..Self::default() }
+    }
+
+    pub fn owe_firing(&mut self, key: &str) {
+        self.news.insert(key.into(), News::default());
+    }
+
+    pub fn owe_end(&mut self, alert: Alert, ended_ms: u64) {
+        let ended_ms = ended_ms.max(alert.starts_ms);
+        self.news
+            .insert(alert.fingerprint(), News { end: Some((alert, ended_ms)), is_posted: false });
+    }
+
+    pub fn owed(&self) -> usize {
+        self.news.len()
+    }
+
+    pub fn owed_ends(&self) -> impl Iterator<Item = &Alert> {
+        self.news.values().filter_map(|it| Some(&it.end.as_ref()?.0))
+    }
+
+    /// Bounds what a dead one is owed. The latest ends go, since it can't have heard of most of those.
+    pub fn trim(&mut self) {
+        if self.news.len() > MOST_ENDS {
+            let ends = self.news.iter().filter_map(|(key, it)| Some((it.end.as_ref()?, key)));
+            let mut ends = Vec::from_iter(ends.map(|(end, key)| (end.0.starts_ms, key.clone())));
+            ends.sort();
+            ends.iter().skip(MOST_ENDS).for_each(|(_, key)| _ = self.news.remove(key));
+        }
+    }
+
+    /// Has the recent ends sent again.
+    pub fn repeat_ends(&mut self, now_ms: u64) {
+        for (alert, ended_ms) in std::mem::take(&mut self.sent_ends) {
+            if ended_ms + ENDS_REPEATED_MS > now_ms && !self.news.contains_key(&alert.fingerprint())
+            {
+                self.owe_end(alert, ended_ms);
+            }
+        }
+    }
+
+    pub fn has_news_for(&self, older: &Self) -> bool {
+        let brief = |(key, it): (&String, &News)| (key.clone(), it.end.as_ref().map(|end| end.1));
+        (self.left_ms, self.must_be_listed) != (older.left_ms, older.must_be_listed)
+            || !self.news.iter().map(brief).eq(older.news.iter().map(brief))
+    }
+
+    /// The news of one name. With `is_grouped`, the others of that name that fire come too.
+    pub fn poll(&mut self, firing: &Firing, is_grouped: bool, now_ms: u64) -> Option<Notification> {
+        let (mut alerts, mut name) = (Vec::new(), None);
+        for (key, news) in &mut self.news {
+            let alert = news.end.as_ref().map_or_else(|| &firing[key].alert, |end| &end.0);
+            // The last place is kept for one that fires, so that a full post of ends shows one.
+            news.is_posted = alerts.len() < MOST_IN_A_POST - 1
+                && name.get_or_insert_with(|| alert.name().to_owned()) == alert.name();
+            if news.is_posted {
+                alerts.push((alert.clone(), news.end.as_ref().map(|end| end.1)));
+            }
+        }
+        let (name, is_grouped) = (name?, is_grouped && self.left_ms.is_none());
+        let mut others = firing.iter().filter(|(key, it)| {
+            is_grouped
+                && it.alert.name() == name
+                && self.news.get(*key).is_none_or(|it| !it.is_posted)
+        });
+        let room = MOST_IN_A_POST - alerts.len();
+        alerts.extend(others.by_ref().take(room).map(|(_, it)| (it.alert.clone(), None)));
+        Some(Notification { alerts, left_out: others.count(), now_ms })
+    }
+
+    /// It has taken the last poll's post. What has changed since then is still owed.
+    pub fn handle_sent(&mut self) {
+        let sent = self.news.extract_if(.., |_, it| it.is_posted);
+        self.sent_ends.extend(sent.filter_map(|(_, it)| it.end));
+        self.sent_ends.drain(..self.sent_ends.len().saturating_sub(MOST_ENDS));
+    }
+}

@@ -1,0 +1,234 @@
+//! How alerts reach their webhooks: in groups, through failures, and across a restore.
+
+use crate::faults::{delete, null};
+use crate::harness::webhook::{Pager, webhook, webhook_on};
+use crate::harness::{Cluster, Run, base, eventually, free_ports};
+use hopcheck_needs::needs;
+use serde_json::{Value, json};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+
+fn get(address: &str, path: &str) -> Option<String> {
+    let (mut socket, mut answer) = (TcpStream::connect(address).ok()?, String::new());
+    write!(socket, "GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").ok()?;
+    socket.read_to_string(&mut answer).ok()?;
+    Some(answer.split_once("\r\n\r\n")?.1.to_owned())
+}
+
+fn until_metric(cluster: &Cluster, name: &str, value: f64) {
+    let (gateway, name) = (cluster.server.split(',').next().unwrap(), format!("hopcheck_{name} "));
+    eventually(&format!("{name}is {value}"), || {
+        let metrics = get(gateway, "/metrics")?;
+        (metrics.lines().find_map(|it| it.strip_prefix(&name))?.parse() == Ok(value)).then_some(())
+    });
+}
+
+fn alert_to(cluster: &Cluster, urls: &[&str]) -> Run {
+    let flags = urls.iter().flat_map(|url| ["--webhook", url]).chain(["--after", "0s"]);
+    cluster.run("alerts", &Vec::from_iter(flags), "")
+}
+
+fn back_up(cluster: &Cluster) {
+    Run::new(cluster.dir.path(), &["log", "backup", "--config=cluster/cluster.toml", "backup"], "")
+        .exits(0);
+}
+
+/// Restores the backup on log1, with the disks of these log nodes lost.
+fn restore(cluster: &mut Cluster, lost: &[&str]) {
+    cluster.stop();
+    lost.iter().for_each(|name| std::fs::remove_dir_all(cluster.folder().join(name)).unwrap());
+    let flags = ["--config=cluster/cluster.toml", "backup", "--name=log1", "--give-up=log2,log3"];
+    Run::new(cluster.dir.path(), &[&["log", "restore"], &flags[..]].concat(), "").exits(0);
+    cluster.resume();
+}
+
+/// spine1 sends its tables again: those of the base, and a null route.
+fn resync_with_null_route(cluster: &Cluster, dst: &str) {
+    let lines = base() + &null("spine1", 0, dst);
+    let lines = lines.lines().map(|it| it.parse::<Value>().unwrap());
+    let own = lines.filter(|it| it["switch"] == "spine1").map(|it| it["ops"][0].clone());
+    let ops = Vec::from_iter([json!({"op": "clear"})].into_iter().chain(own));
+    let resync = json!({"switch": "spine1", "seq": 100, "resync": true, "ops": ops});
+    cluster.submit(&resync.to_string()).exits(1);
+}
+
+#[test]
+fn a_group_is_resolved_only_with_its_last_alert() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    for (seq, dst) in [(1, "10.1.2.1"), (2, "10.1.2.2")] {
+        cluster.submit(&null("spine1", seq, dst)).exits(1);
+        pager.until("firing", dst);
+    }
+    pager.alerts.clear();
+    cluster.submit(&delete("spine1", 3, "10.1.2.1")).exits(0);
+    pager.until("resolved", "10.1.2.1");
+    assert_eq!(pager.last["status"], "firing");
+    let other = pager.until("firing", "10.1.2.2");
+    assert!(pager.last["alerts"].as_array().unwrap().contains(&other));
+    cluster.submit(&delete("spine1", 4, "10.1.2.2")).exits(0);
+    pager.until("resolved", "10.1.2.2");
+    assert_eq!(pager.last["status"], "resolved");
+}
+
+#[test]
+fn a_webhook_that_is_replaced_or_turned_off_hears_that_its_alerts_are_over() {
+    let cluster = Cluster::fabric(&[]);
+    let mut first = Pager::of(&cluster, "0s");
+    cluster.submit(&(null("spine1", 1, "10.1.2.1") + &null("spine1", 2, "10.1.2.2"))).exits(1);
+    let fired = first.until("firing", "10.1.2.1");
+    let mut second = Pager::of(&cluster, "0s");
+    assert_eq!(first.until("resolved", "10.1.2.1")["labels"], fired["labels"]);
+    assert_eq!(first.last["status"], "resolved");
+    second.until("firing", "10.1.2.1");
+    second.until("firing", "10.1.2.2");
+
+    let off = cluster.run("alerts", &["--off"], "").exits(0).json().remove(0);
+    assert_eq!(off["webhooks"], json!([]));
+    for dst in ["10.1.2.1", "10.1.2.2"] {
+        let closed = &second.until("resolved", dst)["annotations"]["closed"];
+        assert_eq!(closed, "hopcheck's alerts were turned off");
+    }
+
+    // What was mended meanwhile doesn't fire when they are turned on again.
+    cluster.submit(&delete("spine1", 3, "10.1.2.1")).exits(0);
+    let mut third = Pager::of(&cluster, "0s");
+    third.until("firing", "10.1.2.2");
+    assert_eq!(third.fired(), ["spine1 has a null route for 10.1.2.2/32 in default"]);
+}
+
+#[test]
+fn a_dead_webhook_shows_before_any_alert_and_holds_up_no_other() {
+    let (mut cluster, (port, _reserved)) = (Cluster::fabric(&[]), free_ports());
+    let (dead, (live, posts)) = (format!("http://127.0.0.1:{port}/secret"), webhook());
+    for refused in [[&*live, &live], [&live, ""], [&live, &format!("{dead},{live}")]] {
+        alert_to(&cluster, &refused).exits(2);
+    }
+    alert_to(&cluster, &[&dead, &live]).exits(0);
+    until_metric(&cluster, "cluster_failing_webhooks", 1.0);
+    let status = Run::new(cluster.dir.path(), &["status", "--server", &cluster.server], "").stdout;
+    assert!(status.contains("webhook 1 has 0 alerts waiting, and has failed for"), "{status}");
+    assert!(!cluster.status().to_string().contains("secret"));
+
+    cluster.submit(&null("spine1", 1, "10.1.2.1")).exits(1);
+    Pager::new(posts).until("firing", "10.1.2.1");
+    cluster.kill(&cluster.leader());
+    until_metric(&cluster, "cluster_failing_webhooks", 1.0);
+    until_metric(&cluster, "cluster_unsent_alerts", 1.0);
+    let (_, posts) = webhook_on(TcpListener::bind(("127.0.0.1", port)).unwrap());
+    Pager::new(posts).until("firing", "10.1.2.1");
+    until_metric(&cluster, "cluster_failing_webhooks", 0.0);
+    until_metric(&cluster, "cluster_unsent_alerts", 0.0);
+}
+
+#[test]
+fn after_a_restore_what_fired_since_the_backup_is_resolved_and_fires_again_if_it_stands() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
+    pager.until("firing", "10.1.1.9");
+    back_up(&cluster);
+    cluster.submit(&(null("spine1", 1, "10.1.2.1") + &null("spine1", 2, "10.1.2.2"))).exits(1);
+    let lost = ["10.1.2.1", "10.1.2.2"].map(|dst| (dst, pager.until("firing", dst)));
+    restore(&mut cluster, &["log1"]);
+    for (dst, fired) in lost {
+        assert_eq!(pager.until("resolved", dst)["fingerprint"], fired["fingerprint"]);
+    }
+    assert_eq!(pager.last["status"], "firing");
+    assert!(
+        pager
+            .alerts
+            .iter()
+            .all(|it| it["status"] == "firing" || !it.to_string().contains("10.1.1.9"))
+    );
+    pager.alerts.clear();
+    resync_with_null_route(&cluster, "10.1.2.2");
+    pager.until("firing", "by spine1 #100");
+}
+
+#[test]
+fn after_a_restore_with_every_disk_lost_each_group_is_posted_whole() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    back_up(&cluster);
+    cluster.submit(&null("spine1", 1, "10.1.2.1")).exits(1);
+    pager.until("firing", "10.1.2.1");
+    let group = pager.last["groupKey"].clone();
+    restore(&mut cluster, &["log1", "log2", "log3"]);
+    pager.until("resolved", "HopcheckFault");
+    assert_eq!((&pager.last["groupKey"], &pager.last["status"]), (&group, &json!("resolved")));
+}
+
+struct Alertmanager {
+    address: String,
+    process: Child,
+    _dir: tempfile::TempDir,
+}
+
+impl Alertmanager {
+    fn start(port: u16) -> Self {
+        let (dir, address) = (tempfile::tempdir().unwrap(), format!("127.0.0.1:{port}"));
+        let config = "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n";
+        std::fs::write(dir.path().join("config.yml"), config).unwrap();
+        let process = Command::new("prometheus-alertmanager")
+            .args(["--config.file=config.yml", "--storage.path=data", "--cluster.listen-address="])
+            .arg(format!("--web.listen-address={address}"))
+            .current_dir(dir.path())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap();
+        Self { address, process, _dir: dir }
+    }
+
+    fn url(&self) -> String {
+        format!("http://{}/api/v2/alerts", self.address)
+    }
+
+    /// Waits until just these destinations' faults fire.
+    #[track_caller]
+    fn until_firing(&self, expected: &[&str]) {
+        eventually(&format!("just {expected:?} fire"), || {
+            let all: Vec<Value> =
+                serde_json::from_str(&get(&self.address, "/api/v2/alerts")?).ok()?;
+            let firing = all.iter().filter_map(|it| it["annotations"]["destinations"].as_str());
+            let mut firing = Vec::from_iter(firing);
+            firing.sort();
+            (firing == expected).then_some(())
+        });
+    }
+}
+
+impl Drop for Alertmanager {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+#[needs("prometheus-alertmanager")]
+#[test]
+fn every_alertmanager_has_what_fires_through_a_restore_until_alerts_are_off() {
+    let (port, _reserved) = free_ports();
+    let managers = [port, port + 1].map(Alertmanager::start);
+    let all_have = |dsts: &[&str]| managers.iter().for_each(|it| it.until_firing(dsts));
+    let [mut cluster, other] = [(); 2].map(|()| Cluster::fabric(&[]));
+    for each in [&cluster, &other] {
+        alert_to(each, &[&managers[0].url(), &managers[1].url()]).exits(0);
+    }
+    other.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
+    cluster.submit(&null("spine1", 1, "10.1.2.1")).exits(1);
+    all_have(&["10.1.1.9/32", "10.1.2.1/32"]);
+    back_up(&cluster);
+    cluster.submit(&(delete("spine1", 2, "10.1.2.1") + &null("spine1", 3, "10.1.2.2"))).exits(1);
+    all_have(&["10.1.1.9/32", "10.1.2.2/32"]);
+    // Stopped, the other cluster can't repeat an alert that is wrongly resolved.
+    drop(other);
+
+    restore(&mut cluster, &["log1", "log2", "log3"]);
+    all_have(&["10.1.1.9/32", "10.1.2.1/32"]);
+    resync_with_null_route(&cluster, "10.1.2.2");
+    all_have(&["10.1.1.9/32", "10.1.2.2/32"]);
+    cluster.run("alerts", &["--off"], "").exits(0);
+    all_have(&["10.1.1.9/32"]);
+}

@@ -1,0 +1,106 @@
+//! Where alerts go, and how the webhooks are doing.
+
+pub mod lost;
+mod sender;
+mod web;
+
+use std::time::Duration;
+
+use hopcheck_cluster::message::{AlertSettings, WebhookStatus};
+use hopcheck_ledger::{Entry, Ledger};
+use serde_json::json;
+use tokio::sync::watch;
+
+pub use self::sender::send;
+use super::faults;
+use super::inquiries::line;
+use super::requests::{Serving, Stop};
+
+const BLOB: &str = "alerts";
+const OUTBOX_BLOB: &str = "outbox";
+const MOST_WEBHOOKS: usize = 16;
+/// A change of the settings waits this long for former webhooks to be tried: for a post that is
+/// under way, and the next.
+const FAREWELL: Duration = Duration::from_secs(21);
+
+/// What one term's sender shares with its requests.
+#[derive(Default)]
+pub struct Delivery {
+    /// The URLs of the settings that it follows, and every webhook that it posts to.
+    webhooks: watch::Sender<(Vec<String>, Vec<(String, WebhookStatus)>)>,
+    lost: parking_lot::Mutex<Vec<lost::Handover>>,
+}
+
+impl Delivery {
+    /// Without their URLs, which may hold secrets. Those of the settings come first, in their order.
+    pub fn statuses(&self, ledger: &Ledger) -> Vec<WebhookStatus> {
+        self.of(&settings(ledger).urls()).into_iter().map(|it| it.1).collect()
+    }
+
+    fn of(&self, urls: &[String]) -> Vec<(String, WebhookStatus)> {
+        let known = &self.webhooks.borrow().1;
+        let current = urls.iter().map(|url| {
+            let status = known.iter().find(|it| it.0 == *url).map(|it| it.1.clone());
+            (url.clone(), WebhookStatus { former: false, ..status.unwrap_or_default() })
+        });
+        let former = known.iter().filter(|(url, it)| it.former && !urls.contains(url));
+        current.chain(former.cloned()).collect()
+    }
+}
+
+pub fn settings(ledger: &Ledger) -> AlertSettings {
+    // Up to release 0.4.0 they were JSON alone, which no format byte can be taken for.
+    let bare = ledger.head().blobs.get(BLOB).and_then(|it| serde_json::from_slice(it).ok());
+    bare.or_else(|| faults::load(ledger, BLOB)).unwrap_or_default()
+}
+
+pub async fn serve(serving: &Serving<'_>, new: Option<AlertSettings>) -> Result<Vec<String>, Stop> {
+    let delivery = &serving.office.desk.delivery;
+    if let Some(new) = new {
+        let urls = new.urls();
+        check(&urls)?;
+        let entry = Entry::Blob {
+            name: BLOB.into(),
+            value: Some(hopcheck_faults::stored::encode(&new).into()),
+        };
+        serving.node.log.propose(serving.office.term, entry.encode()).await?;
+        // Whoever turns alerts off may stop the cluster next.
+        let mut webhooks = delivery.webhooks.subscribe();
+        let are_tried = webhooks.wait_for(|(followed, all)| {
+            *followed == urls && all.iter().all(|(_, it)| !it.former || it.failure.is_some())
+        });
+        _ = tokio::time::timeout(FAREWELL, are_tried).await;
+    }
+    let settings = settings(&serving.node.ledger);
+    let all = delivery.of(&settings.urls());
+    let failure = all.iter().filter(|it| !it.1.former).find_map(|it| it.1.failure.as_ref());
+    let webhooks = all.iter().map(|(url, status)| {
+        let mut described = json!(status);
+        described["url"] = json!(url);
+        described
+    });
+    Ok(vec![line(&json!({
+        "webhook": settings.webhook,
+        "after_ms": settings.after_ms,
+        "failure": failure,
+        "webhooks": Vec::from_iter(webhooks),
+    }))])
+}
+
+fn check(urls: &[String]) -> Result<(), String> {
+    if urls.len() > MOST_WEBHOOKS {
+        return Err(format!("alerts can go to {MOST_WEBHOOKS} webhooks at most"));
+    }
+    for (index, url) in urls.iter().enumerate() {
+        if !web::is_url(url) {
+            return Err("the webhook must be a URL that begins with http:// or https://".into());
+        }
+        if url.contains(",http://") || url.contains(",https://") {
+            return Err("a webhook is one URL; give --webhook once for each".into());
+        }
+        if urls[..index].contains(url) {
+            return Err(format!("the webhook {url} is given twice"));
+        }
+    }
+    Ok(())
+}

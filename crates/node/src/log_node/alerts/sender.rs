@@ -1,0 +1,224 @@
+//! Runs the outbox through one term. Each webhook has its own calls, so one that hangs holds up no
+//! other. An alert is sent until it has been taken, so one may come twice.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
+use hopcheck_faults::{Listed, Outbox, Situation, is_alertmanager};
+use tokio::time::{Instant, sleep};
+
+use super::{OUTBOX_BLOB, settings, web};
+use crate::log_node::faults::{self, Background};
+use crate::log_node::inquiries::line;
+use crate::log_node::lineage;
+use crate::log_node::requests::Stop;
+use crate::process::blocking;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// How often the leader is asked for its blind spots.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_secs(2);
+/// A former webhook is tried ever more seldom, down to this.
+const LONGEST_RETRY: Duration = Duration::from_secs(60);
+/// A webhook with nothing to take is probed, so that it isn't first found dead in an outage.
+const PROBE_EVERY: Duration = Duration::from_secs(15);
+const REPEAT: Duration = Duration::from_secs(60);
+
+/// Never returns.
+pub async fn send(serving: &Background<'_>) {
+    let stored: Option<Outbox> = faults::load(&serving.node.ledger, OUTBOX_BLOB);
+    let inherited = async || {
+        let register = &faults::lock(serving).await.1;
+        Outbox::inherited(register, &settings(&serving.node.ledger).urls())
+    };
+    let outbox = if let Some(stored) = &stored { stored.clone() } else { inherited().await };
+    let (stored, now) = (Arc::new(stored.unwrap_or_default()), Instant::now());
+    let (contacts, calls, blind_spots) = Default::default();
+    let mut sender =
+        Sender { outbox, stored, contacts, calls, blind_spots, ask_at: now, repeat_at: now };
+    loop {
+        let ended = tokio::select! {
+            biased;
+            Some(ended) = sender.calls.next() => Some(ended),
+            () = sleep(LOOK_EVERY) => None,
+        };
+        if let Err(Stop::Failed(reason)) = sender.round(serving, ended).await {
+            tracing::warn!(reason, "alerts couldn't be sent, and will be tried again");
+            sleep(RETRY).await;
+        }
+    }
+}
+
+struct Sender {
+    outbox: Outbox,
+    /// As the log has it.
+    stored: Arc<Outbox>,
+    /// By URL.
+    contacts: BTreeMap<String, Contact>,
+    calls: FuturesUnordered<BoxFuture<'static, Ended>>,
+    blind_spots: Vec<BlindSpot>,
+    ask_at: Instant,
+    repeat_at: Instant,
+}
+
+/// How the calls to one webhook have gone.
+#[derive(Default)]
+struct Contact {
+    is_busy: bool,
+    /// When the last one ended.
+    called: Option<Instant>,
+    /// Why that failed, and since when they have.
+    failure: Option<(String, Instant)>,
+}
+
+enum Answer {
+    Taken,
+    Listed(Option<Vec<Listed>>),
+    Alive,
+}
+
+/// A webhook's URL, and how its call ended.
+type Ended = (String, Result<Answer, String>);
+type Call = Box<dyn FnOnce(&str) -> Result<Answer, String> + Send>;
+
+impl Sender {
+    async fn round(&mut self, serving: &Background<'_>, ended: Option<Ended>) -> Result<(), Stop> {
+        let (settings, lineage) = (settings(&serving.node.ledger), lineage::of(serving.node));
+        let (urls, source) = (settings.urls(), format!("hopcheck {:x}", lineage.founded_us));
+        let (waivers, now_ms) = faults::in_force(serving).await?;
+        ended.into_iter().for_each(|ended| self.handle_ended(ended, &source, now_ms));
+        self.outbox.handle_settings(&urls, now_ms);
+        self.outbox.handle_generation(lineage.generation, now_ms);
+
+        // Neither a round of the tracker nor an audit holds up a page.
+        let (tracking, delivery) = (&serving.office.desk.tracking, &serving.office.desk.delivery);
+        let known = tracking.latest().zip(tracking.alarms.borrow().clone());
+        if let Some((register, alarms)) = known.filter(|_| !urls.is_empty()) {
+            if self.ask_at <= Instant::now() {
+                self.blind_spots =
+                    serving.office.call(|it| it.blind_spots().statuses(it.network())).await?;
+                self.ask_at = Instant::now() + ASK_EVERY;
+            }
+            self.outbox.update(&Situation {
+                register: &register,
+                alarms: &alarms,
+                waivers: &waivers,
+                blind_spots: &self.blind_spots,
+                stored: serving.node.ledger.head().stored,
+                after_ms: settings.after_ms,
+                now_ms,
+            });
+            tracking.is_awaited.store(self.outbox.awaits_an_audit(&register), Ordering::Relaxed);
+        }
+        let (lost, givers): (Vec<_>, Vec<_>) = delivery.lost.lock().drain(..).unzip();
+        lost.into_iter().for_each(|lost| self.outbox.handle_lost(lost, now_ms));
+        if self.outbox.has_news_for(&self.stored) {
+            let copy = Arc::new(self.outbox.clone());
+            faults::store(serving, OUTBOX_BLOB, copy.clone()).await?;
+            self.stored = copy;
+        }
+        givers.into_iter().for_each(|giver| _ = giver.send(()));
+        if self.repeat_at <= Instant::now() {
+            self.outbox.repeat(now_ms);
+            self.repeat_at = Instant::now() + REPEAT;
+        }
+        delivery.webhooks.send_replace((urls, self.statuses()));
+
+        let calls = self.poll_calls(&source, now_ms);
+        if !calls.is_empty() {
+            // A leader that has been cut off must not go on speaking for the cluster.
+            serving.node.log.read_index(serving.office.term).await?;
+        }
+        for (url, call) in calls {
+            self.contacts.entry(url.clone()).or_default().is_busy = true;
+            let own = url.clone();
+            let ended = |it: Result<_, _>| it.unwrap_or_else(|_| Err("the call broke off".into()));
+            self.calls.push(blocking(move || call(&own)).map(move |it| (url, ended(it))).boxed());
+        }
+        Ok(())
+    }
+
+    fn poll_calls(&mut self, source: &str, now_ms: u64) -> Vec<(String, Call)> {
+        let all = self.outbox.addressees();
+        let all =
+            Vec::from_iter(all.map(|it| (it.url.to_owned(), it.is_former, it.must_be_listed)));
+        self.contacts.retain(|url, it| it.is_busy || all.iter().any(|own| own.0 == *url));
+        let mut calls = Vec::<(String, Call)>::new();
+        for (url, is_former, must_be_listed) in all {
+            let contact = self.contacts.entry(url.clone()).or_default();
+            if !contact.is_ready(is_former) {
+                continue;
+            }
+            if let Some(due) = self.outbox.poll_notification(&url, now_ms) {
+                let body = match is_alertmanager(&url) {
+                    true => line(&due.for_alertmanager(source)),
+                    false => line(&due.for_receiver()),
+                };
+                calls.push((url, Box::new(|url| web::post(url, body).map(|()| Answer::Taken))));
+            } else if must_be_listed {
+                calls.push((url, Box::new(|url| web::list(url).map(Answer::Listed))));
+            } else if !is_former && (contact.failure.is_some() || contact.has_rested(PROBE_EVERY)) {
+                calls.push((url, Box::new(|url| web::probe(url).map(|()| Answer::Alive))));
+            }
+        }
+        calls
+    }
+
+    fn handle_ended(&mut self, (url, answer): Ended, source: &str, now_ms: u64) {
+        let (contact, now) = (self.contacts.entry(url.clone()).or_default(), Instant::now());
+        let before = contact.failure.take();
+        (contact.is_busy, contact.called) = (false, Some(now));
+        match answer {
+            Ok(Answer::Taken) => self.outbox.handle_sent(&url),
+            Ok(Answer::Listed(listed)) => {
+                if listed.is_none() {
+                    tracing::warn!("an Alertmanager won't list its alerts, so lost ones may stay");
+                }
+                self.outbox.handle_listed(&url, listed.unwrap_or_default(), source, now_ms);
+            }
+            Ok(Answer::Alive) => {}
+            Err(reason) => {
+                if before.as_ref().is_none_or(|it| it.0 != reason) {
+                    tracing::warn!(reason, "a webhook isn't taking alerts");
+                }
+                contact.failure = Some((reason, before.map_or(now, |it| it.1)));
+            }
+        }
+    }
+
+    fn statuses(&self) -> Vec<(String, WebhookStatus)> {
+        let owed = self.outbox.addressees().filter(|it| !it.is_former || it.owed > 0);
+        let statuses = owed.map(|it| {
+            let failure = self.contacts.get(it.url).and_then(|it| it.failure.as_ref());
+            let status = WebhookStatus {
+                failure: failure.map(|it| it.0.clone()),
+                failing_s: failure.map_or(0, |it| it.1.elapsed().as_secs()),
+                unsent: it.owed as u64,
+                former: it.is_former,
+            };
+            (it.url.to_owned(), status)
+        });
+        statuses.collect()
+    }
+}
+
+impl Contact {
+    fn is_ready(&self, is_former: bool) -> bool {
+        let pause = match self.failure.as_ref().zip(self.called) {
+            Some(((_, since), last)) if is_former => (last - *since).clamp(RETRY, LONGEST_RETRY),
+            Some(_) => RETRY,
+            None => Duration::ZERO,
+        };
+        !self.is_busy && self.has_rested(pause)
+    }
+
+    fn has_rested(&self, pause: Duration) -> bool {
+        self.called.is_none_or(|at| at.elapsed() >= pause)
+    }
+}

@@ -1,0 +1,55 @@
+//! The HTTP calls to a webhook. They block, and their errors don't name the URL.
+
+use std::time::Duration;
+
+use hopcheck_faults::Listed;
+use ureq::http::{Response, StatusCode, Uri};
+use ureq::{Agent, Body};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const MOST_LISTED_BYTES: u64 = 64 << 20;
+
+pub fn is_url(text: &str) -> bool {
+    let is_web =
+        |uri: Uri| matches!(uri.scheme_str(), Some("http" | "https")) && uri.host().is_some();
+    text.parse().is_ok_and(is_web)
+}
+
+pub fn post(url: &str, body: String) -> Result<(), String> {
+    let status = reached(agent().post(url).content_type("application/json").send(body))?.status();
+    status.is_success().then_some(()).ok_or_else(|| answered(status))
+}
+
+/// Whether it is there. Most take only posts, so any answer of its own will do.
+pub fn probe(url: &str) -> Result<(), String> {
+    reached(agent().head(url).call()).map(drop)
+}
+
+/// The alerts that an Alertmanager has firing, silenced ones too. `None` if it won't say.
+pub fn list(url: &str) -> Result<Option<Vec<Listed>>, String> {
+    let request = agent().get(url).query("filter", r#"alertname=~"Hopcheck.*""#);
+    let mut response = reached(request.call())?;
+    if !response.status().is_success() {
+        return Ok(None);
+    }
+    let body = response.body_mut().with_config().limit(MOST_LISTED_BYTES).read_to_vec();
+    Ok(serde_json::from_slice(&body.map_err(|it| it.to_string())?).ok())
+}
+
+fn agent() -> Agent {
+    let config = Agent::config_builder().timeout_global(Some(TIMEOUT)).max_redirects(0);
+    config.http_status_as_error(false).build().into()
+}
+
+/// A proxy answers 502 to 504 for a server that it can't reach.
+fn reached(outcome: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>, String> {
+    let response = outcome.map_err(|it| it.to_string())?;
+    match response.status().as_u16() {
+        502..=504 => Err(answered(response.status())),
+        _ => Ok(response),
+    }
+}
+
+fn answered(status: StatusCode) -> String {
+    format!("it answered {status}")
+}
