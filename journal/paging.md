@@ -55,3 +55,20 @@ Small tables are still audited after every step. Large ones have only probes. [`
 
 The third ran out of its budget half-way through a round. The wave's faults last about a second, so they suit the last rule: an older one's clearing is
 "at or before" the end of a busy round. All these moments are marked `unsure`, where the survey's were sure.
+
+## Faults that outlast a waiver
+
+A waiver is written into each step as an `expect`, so that verdicts follow from the log. Alerts took that for the change's own word, and a rack that never came back from maintenance never paged.
+The step's own entries and the waivers' can be told apart without a new stored form: a change keeps its own, and the step has the rest. An edit has both in one list, so there they are matched against the waivers of that time.
+
+| option | why not |
+|---|---|
+| Page for any root cause that is open when its waiver ends | It has the silences of paging by root cause, above. It stays as the fallback |
+| Read the window's verdicts again when a waiver ends | Costs nothing meanwhile, but a waiver may last a year, and the history is gone by then |
+| Treat a waived verdict like an unexpected one | A drain's thousands of waived verdicts would queue ahead of real ones, and fill the 10,000 places |
+| **Follow them with a cursor and a quota of their own** | Chosen. One that is followed keeps its findings, and so needs no history at the end |
+
+None of the others was built, and the quotas weren't tuned.
+
+A prefix that is lost everywhere may be an outage or a retirement, and the tables can't say which. Any waiver used to retire it. Now only one that comes after its page does, so a window that is made longer
+doesn't hide the rack for good. The price is one page for a retirement that was planned with a waiver instead of an `expect`.

@@ -12,7 +12,8 @@
 //! | `tracker` | chooses between the two ways below, and takes the shards' audits in |
 //! | `exact` | audits small tables after every step |
 //! | `probes` | follows a few headers of each fault |
-//! | `register`, `moments`, `waivers` | the faults' histories |
+//! | `register`, `moments` | the faults' histories |
+//! | `waivers` | what waivers cover, and for how long |
 //! | `sieve`, `stored` | keep replays short; the stored form |
 
 mod alarms;
@@ -28,8 +29,8 @@ mod waivers;
 
 use std::sync::Arc;
 
-use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::Network;
+use hopcheck_ledger::{Error, Ledger, Placed};
+use hopcheck_model::{Network, Position};
 
 pub use alarms::{Alarms, Retrial};
 pub use alerts::{Addressee, Listed, Notification, Outbox, Situation, is_alertmanager};
@@ -38,4 +39,8 @@ pub use tracker::{Limits, Tracker};
 
 fn network_of(ledger: &Ledger) -> Result<Arc<Network>, Error> {
     Ok(ledger.head().setup.ok_or(Error::NoNetwork)?.network)
+}
+
+fn step_at(ledger: &Ledger, position: Position) -> Result<Placed, Error> {
+    ledger.steps(Position(position.0 - 1)).next().ok_or(Error::Interrupted)?
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopcheck_ledger::Base;
 use hopcheck_model::{
-    Fault, Header, Judgement, Kind, Moment, Name, Position, TrackedFault, Waiver,
+    Expect, Fault, Header, Judgement, Kind, Moment, Name, Position, TrackedFault, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,9 @@ pub(crate) struct Record {
     /// What that witness said to look at first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub blame: Option<String>,
+    /// If it is expected: the waivers' entries that made it so. `None` until they have been looked up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waived: Option<Vec<Expect>>,
     /// Only a register from 0.4.0 or before says here that its alert fires.
     #[serde(default)]
     pub firing: bool,
@@ -149,6 +152,7 @@ impl Register {
                 probes: BTreeSet::new(),
                 is_reported: own.is_some(),
                 blame: own.and_then(|it| it.blame.clone()),
+                waived: None,
                 firing: false,
             }
         };
@@ -218,7 +222,7 @@ impl Register {
         let first = first.filter(|it| it.tracked.opened.position <= since.opened.position);
         let Record { tracked, is_reported, blame, .. } = first.unwrap_or(earlier).clone();
         (record.tracked.opened, record.tracked.expected) = (tracked.opened, tracked.expected);
-        (record.is_reported, record.blame) = (is_reported, blame);
+        (record.is_reported, record.blame, record.waived) = (is_reported, blame, None);
         self.cleared.retain(|it| !is_false(it));
     }
 }
@@ -227,7 +231,8 @@ impl Record {
     /// `waivers` are those in force.
     pub fn shown(&self, waivers: &[Waiver]) -> TrackedFault {
         let fault = self.blamed(self.tracked.fault.clone());
-        TrackedFault { fault, waiver: self.waiver(waivers), ..self.tracked.clone() }
+        let (expected, waiver) = (self.is_expected(waivers), self.waiver(waivers));
+        TrackedFault { fault, expected, waiver, ..self.tracked.clone() }
     }
 
     /// Every rule on a cycle is alike to an audit, but a verdict knows which one changed.

@@ -105,7 +105,7 @@ impl Tracker {
         for record in self.register.open.values_mut() {
             record.tracked.fault.witness.fill_seqs(|name| seq_of(name).unwrap_or_default());
         }
-        Ok(())
+        self.register.note_waivers(ledger)
     }
 
     fn follow_exactly(
@@ -158,6 +158,7 @@ impl Tracker {
         let is_complete = audit.too_complex.is_empty();
         self.register.take_audit(&audit.faults, is_complete, &before(to, now_ms), None);
         self.register.audited = Some(to);
-        date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)
+        date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)?;
+        self.register.note_waivers(ledger)
     }
 }

@@ -1,14 +1,83 @@
-//! Whether waivers silence a fault that no verdict has called expected.
+//! What waivers silence. A change's own `expect` holds for good, but a waiver only while it lasts.
 //!
 //! A verdict's `expected` is exact. Of a fault only some headers and destinations are known, so it is
 //! waived only if those leave no room for more. In doubt, it pages.
 
-use hopcheck_model::{Header, Kind, Match, Name, Prefix, Waiver};
+use hopcheck_ledger::{Error, Ledger, Placed};
+use hopcheck_model::{Expect, Header, Kind, Match, Name, Prefix, Waiver};
 
 use crate::probes::listed_prefixes;
-use crate::register::{Record, STORED_ADDRESSES};
+use crate::register::{Record, Register, STORED_ADDRESSES};
+
+/// A step that was placed under a waiver is logged no later than this after its end.
+const LOGGING_US: u64 = 1_000_000;
+
+/// What is expected of a step.
+#[derive(Default)]
+pub(crate) struct Given {
+    pub own: Vec<Expect>,
+    pub waived: Vec<Expect>,
+}
+
+impl Given {
+    pub fn to(ledger: &Ledger, Placed { position, step, .. }: &Placed) -> Result<Self, Error> {
+        let mut own = Vec::from_iter(step.changes.iter().flat_map(|it| it.expect.iter().cloned()));
+        if step.edits.is_empty() {
+            return Ok(Self { own, waived: step.expect.clone() });
+        }
+        // An edit has its own entries there too.
+        let (mut rest, mut waived) = (step.expect.clone(), Vec::new());
+        for waiver in hopcheck_cluster::waivers_in(&ledger.head()) {
+            let at = rest.iter().rposition(|it| *it == waiver.expect);
+            let Some(at) = at.filter(|_| waiver.after < *position) else { continue };
+            match ledger.position_at(waiver.expires_us + LOGGING_US) {
+                Ok(last) if last >= *position => waived.push(rest.remove(at)),
+                Ok(_) | Err(Error::TimeNotRetained { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        own.append(&mut rest);
+        Ok(Self { own, waived })
+    }
+}
+
+/// Whether a waiver in force has each of these entries.
+pub(crate) fn still_hold(entries: &[Expect], in_force: &[Waiver]) -> bool {
+    entries.iter().all(|entry| in_force.iter().any(|it| it.expect == *entry))
+}
+
+impl Register {
+    /// Looks up which of the faults that opened as expected did so under waivers.
+    pub(crate) fn note_waivers(&mut self, ledger: &Ledger) -> Result<(), Error> {
+        let network = crate::network_of(ledger)?;
+        let unknown =
+            self.open.values_mut().filter(|it| it.tracked.expected && it.waived.is_none());
+        for Record { tracked, waived, .. } in unknown {
+            let (position, witness) = (tracked.opened.position, &tracked.fault.witness);
+            let mut given = match position > ledger.oldest() {
+                true => Given::to(ledger, &crate::step_at(ledger, position)?)?,
+                false => Given::default(),
+            };
+            let header = witness.header.resolve(&network);
+            let is_meant = crate::alarms::covers(given.own.iter(), witness, header);
+            given.waived.retain(|it| it.kind == witness.kind && !is_meant);
+            *waived = Some(given.waived);
+        }
+        Ok(())
+    }
+}
 
 impl Record {
+    /// Whether it opened as expected, but only because of waivers.
+    pub fn is_deferred(&self) -> bool {
+        self.tracked.expected && self.waived.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    /// Whether it is expected, and no waiver that made it so has ended.
+    pub fn is_expected(&self, in_force: &[Waiver]) -> bool {
+        self.tracked.expected && still_hold(self.waived.as_deref().unwrap_or_default(), in_force)
+    }
+
     /// One of the waivers that between them cover it.
     pub fn waiver(&self, waivers: &[Waiver]) -> Option<Name> {
         let (fault, witness) = (&self.tracked.fault, &self.tracked.fault.witness);

@@ -48,6 +48,7 @@ pub use self::outbox::{LinkId, Output, Tag};
 pub(crate) use self::time::{check_time_state, memory_in};
 use self::verdicts::Storing;
 pub(crate) use self::verdicts::answer_of;
+pub use self::waivers::waivers_in;
 use self::window::Window;
 use crate::map::{MAP_BLOB, ShardMap};
 use crate::message::{BaseStatus, FromVerifier, NodeStatus, Question, Report, Status, ToGateway};

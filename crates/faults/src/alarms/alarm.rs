@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::cuts::{Cut, Cuts};
 use crate::alerts::Alert;
 use crate::probes::listed_prefixes;
+use crate::waivers::{Given, still_hold};
 
 /// An alarm gives up after this many retrials whose witnesses were none of its step's.
 const MOST_IN_VAIN: usize = 4;
@@ -27,13 +28,20 @@ pub(crate) struct Alarm {
     pub witness: Violation,
     /// Where the paths began.
     pub starts: Vec<Name>,
-    /// What the step brought for the witness's header, from those switches.
+    /// What the step brought for the witness's header, from those switches. Empty if that is gone, and
+    /// waivers cover what is left.
     pub findings: Vec<Place>,
     pub phase: Phase,
     /// Once it has stood long enough.
     pub alert: Option<Alert>,
     /// The last look found it covered by waivers, so its alert doesn't fire.
     pub is_waived: bool,
+    /// Its verdict was expected, perhaps only because of waivers.
+    #[serde(default)]
+    pub is_deferred: bool,
+    /// More than waivers cover its witness.
+    #[serde(default)]
+    is_meant: bool,
     /// Witnesses that are gone, or that retrials gave in vain.
     misled: Vec<Match>,
 }
@@ -71,6 +79,8 @@ pub(super) struct Evidence<'a> {
     pub cuts: &'a Cuts,
     pub now: &'a Cut,
     pub waivers: &'a [Waiver],
+    /// The first position that the ledger has.
+    pub oldest: Position,
 }
 
 impl Alarm {
@@ -79,9 +89,23 @@ impl Alarm {
             witness.paths.iter().filter_map(|path| Some(path.hops.first()?.switch.clone()));
         let mut witness = Violation { paths: Vec::new(), ..witness.clone() };
         witness.addresses.truncate(crate::alerts::SHOWN_ADDRESSES);
-        let (findings, alert, is_waived, misled) = Default::default();
-        let (starts, phase) = (starts.collect(), Phase::Due);
-        Self { opened, is_late, witness, starts, findings, phase, alert, is_waived, misled }
+        Self {
+            opened,
+            is_late,
+            witness,
+            starts: starts.collect(),
+            findings: Vec::new(),
+            phase: Phase::Due,
+            alert: None,
+            is_waived: false,
+            is_deferred: false,
+            is_meant: false,
+            misled: Vec::new(),
+        }
+    }
+
+    pub fn deferred(self) -> Self {
+        Self { is_deferred: true, ..self }
     }
 
     pub fn header(&self) -> &NamedHeader {
@@ -104,12 +128,18 @@ impl Alarm {
 
     /// Looks at an alarm that was standing or waived.
     pub(super) fn look_again(&mut self, evidence: &Evidence) {
-        let is_alike = match &self.phase {
-            Phase::Waived(ids) => *ids == evidence.waiver_ids(),
-            _ => !self.is_excused_by(evidence.waivers.iter().map(|it| &it.expect), evidence.now),
-        };
-        if !(is_alike && self.stands(evidence.now)) {
-            self.phase = Phase::Due;
+        let is_waived =
+            self.is_excused_by(evidence.waivers.iter().map(|it| &it.expect), evidence.now);
+        let stands = self.stands(evidence.now);
+        // A waiver may outlast the history, without which the step can't be examined.
+        let is_all_it_has = stands && !self.is_meant && self.before() < evidence.oldest;
+        match &self.phase {
+            Phase::Waived(ids)
+                if *ids == evidence.waiver_ids() && (stands || self.findings.is_empty()) => {}
+            Phase::Waived(_) if is_all_it_has && is_waived => _ = self.excuse(evidence.waivers),
+            Phase::Waived(_) if is_all_it_has => _ = self.end(Phase::Standing),
+            Phase::Standing if stands && !is_waived => {}
+            _ => self.phase = Phase::Due,
         }
     }
 
@@ -117,7 +147,7 @@ impl Alarm {
     /// have had its finding anew.
     pub(super) fn examine(
         &mut self,
-        step: &Step,
+        (step, given): (&Step, &Given),
         lulls: &[Position],
         evidence: &Evidence,
     ) -> Option<Retrial> {
@@ -132,7 +162,10 @@ impl Alarm {
         let stands = |cut: &Cut| self.findings_at(cut).iter().any(|it| findings.contains(it));
         let gone = lulls.iter().map(|lull| &at[lull]).chain([now]).filter(|cut| !stands(cut));
         let gone: Vec<&Cut> = gone.collect();
-        let excuses = self.excuses(step, evidence);
+        let mut excuses = self.lasting_excuses(step, given, evidence);
+        self.is_meant = self.is_excused_by(excuses.iter(), now);
+        let waivers = evidence.waivers.iter().map(|it| &it.expect);
+        excuses.extend(waivers.filter(|it| is_about(it, &self.witness)).cloned());
         let is_excused = self.is_excused_by(excuses.iter(), now);
         let was_undone = gone.iter().any(|cut| is_undone(cut));
         let is_all_excused = step.ops().all(|(_, op)| {
@@ -140,17 +173,22 @@ impl Alarm {
             route.is_some_and(|route| excuses.iter().any(|it| it.matching.covers(&route)))
         });
         let is_left = !is_undone(now);
-        if gone.is_empty() {
-            self.findings = findings;
-        }
+        // Its verdict was exact about what these waivers cover, so the shards needn't be asked.
+        let is_covered =
+            self.is_deferred && !self.is_late && still_hold(&given.waived, evidence.waivers);
+        self.findings = if gone.is_empty() { findings } else { Vec::new() };
+        let own = self.own_destinations(now.oracle.network());
         match (gone.is_empty(), is_excused) {
             (true, false) => return self.end(Phase::Standing),
+            (true, true) if is_covered => return self.excuse(evidence.waivers),
             _ if !step.edits.is_empty() && !self.is_late => return self.end(Phase::Unsettled),
             (true, true) if !is_left || is_all_excused => return self.excuse(evidence.waivers),
             (false, _) if was_undone || !is_left => return self.end(Phase::Over),
             (true, true) => {}
+            (false, _) if is_covered => return self.excuse(evidence.waivers),
+            (false, _) if own.is_some_and(|it| self.misled.contains(&it)) => {}
             (false, _) if self.misled.len() == MOST_IN_VAIN => return self.end(Phase::Unsettled),
-            (false, _) => self.misled.extend(self.own_destinations(now.oracle.network())),
+            (false, _) => self.misled.extend(own),
         }
         self.phase = Phase::Retried { is_excused: gone.is_empty() };
         let others = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent, Kind::Intent].into_iter();
@@ -177,7 +215,11 @@ impl Alarm {
             witness.topic() == self.witness.topic()
                 && !covers(retrial.redo.expect.iter(), witness, witness.header.resolve(network))
         };
-        match judgement.violations.iter().chain(&judgement.suspected).find(is_open) {
+        let witnesses = || judgement.violations.iter().chain(&judgement.suspected);
+        // What is left may be covered by no more than waivers.
+        let is_excused = self.phase == (Phase::Retried { is_excused: true })
+            || witnesses().any(|it| it.topic() == self.witness.topic());
+        match witnesses().find(is_open) {
             Some(witness) => {
                 let Self { witness, starts, .. } = Self::new(Moment::default(), witness, false);
                 let blame = self.witness.blame.take();
@@ -187,7 +229,7 @@ impl Alarm {
             None if judgement.doubt == Some(hopcheck_model::Reason::TooComplex) => {
                 self.phase = Phase::Unsettled;
             }
-            None if self.phase == (Phase::Retried { is_excused: true }) => _ = self.excuse(waivers),
+            None if is_excused => _ = self.excuse(waivers),
             None => self.phase = Phase::Over,
         }
     }
@@ -195,7 +237,9 @@ impl Alarm {
     fn end(&mut self, phase: Phase) -> Option<Retrial> {
         if phase == Phase::Standing {
             self.misled.clear();
-            self.is_waived = false;
+            if std::mem::take(&mut self.is_waived) {
+                self.alert = None;
+            }
         }
         self.phase = phase;
         None
@@ -246,8 +290,13 @@ impl Alarm {
             .collect()
     }
 
-    /// All that may cover a finding of its kind.
-    fn excuses(&self, step: &Step, Evidence { cuts, now, waivers }: &Evidence) -> Vec<Expect> {
+    /// All but waivers that may cover a finding of its kind.
+    fn lasting_excuses(
+        &self,
+        step: &Step,
+        given: &Given,
+        Evidence { cuts, now, .. }: &Evidence,
+    ) -> Vec<Expect> {
         let header = self.header().resolve(now.oracle.network());
         let is_changed = |switch| step.changes.iter().any(|it| it.switch == switch);
         let own = cuts.local.iter().filter(|(switch, _)| is_changed(*switch)).map(|it| it.1);
@@ -255,8 +304,7 @@ impl Alarm {
         let local = (header.iter().flat_map(|header| cuts.local.holding(header)))
             .chain(routed.flat_map(|(vrf, dst)| cuts.local.overlapping(vrf, dst).take(1)))
             .chain(own);
-        let given = step.expectations().chain(waivers.iter().map(|it| &it.expect)).cloned();
-        let all = given.chain(local.filter_map(|it| it.expectation()));
+        let all = given.own.iter().cloned().chain(local.filter_map(|it| it.expectation()));
         all.filter(|it| is_about(it, &self.witness)).collect()
     }
 
@@ -285,7 +333,7 @@ fn is_about(expect: &Expect, witness: &Violation) -> bool {
     expect.kind == witness.kind && (expect.intent.is_none() || expect.intent == witness.intent)
 }
 
-fn covers<'a>(
+pub(crate) fn covers<'a>(
     mut excuses: impl Iterator<Item = &'a Expect>,
     witness: &Violation,
     header: Option<Header>,

@@ -2,10 +2,12 @@
 //!
 //! Young ones wait in the ledger and cost nothing. Once one is old enough to page, its witness is
 //! held against the latest tables. A verdict has one witness of each kind, so if that is gone while
-//! some of the step is left, a [`Retrial`] on the shards looks for another.
+//! some of the step is left, a [`Retrial`] on the shards looks for another. One that waivers
+//! cover is followed too, and pages when they end.
 
 mod alarm;
 mod cuts;
+mod deferred;
 mod naming;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,11 +18,14 @@ use hopcheck_model::{Judgement, Moment, Network, Position, Step, Waiver};
 use serde::{Deserialize, Serialize};
 
 pub use self::alarm::Retrial;
+pub(crate) use self::alarm::covers;
 use self::alarm::{Alarm, Evidence, Phase};
 use self::cuts::{Cuts, MOST_REPLAYED};
+use self::deferred::{Deferred, MOST_DEFERRED, ROUND_DEFERRED};
 use crate::alerts::Alert;
 use crate::moments::moment_of;
-use crate::network_of;
+use crate::waivers::Given;
+use crate::{network_of, step_at};
 
 /// With this many alarms, further ones wait in the ledger.
 const MOST_ALARMS: usize = 10_000;
@@ -48,6 +53,7 @@ pub struct Alarms {
     notices: u64,
     /// When the service had the verdicts and notices that haven't, oldest first.
     marks: VecDeque<Mark>,
+    deferred: Deferred,
     /// By number.
     alarms: BTreeMap<u64, Alarm>,
     count: u64,
@@ -116,6 +122,7 @@ impl Alarms {
     pub fn has_work(&self, head: &Head, waivers: &[Waiver], old_ms: u64) -> bool {
         let has_moved = self.looked.0 != head.stored || self.looked.1 != waivers;
         self.marks.front().is_some_and(|it| it.unix_ms <= old_ms)
+            || self.deferred.through < self.through
             || !self.unseen.is_empty()
             || self.alarms.iter().any(|(&number, it)| has_moved || self.is_due(number, it))
     }
@@ -123,6 +130,7 @@ impl Alarms {
     /// Takes in the verdicts that are old enough, and looks at a bounded number of alarms. After an
     /// error it is in no known state.
     pub fn round(&mut self, ledger: &Ledger, waivers: &[Waiver], old_ms: u64) -> Result<(), Error> {
+        self.take_deferred(ledger, waivers, old_ms)?;
         self.take_verdicts(ledger, old_ms)?;
         let (now, network, oldest) = (ledger.head().stored, network_of(ledger)?, ledger.oldest());
         if self.unseen.is_empty() && (self.looked.0 != now || self.looked.1 != waivers) {
@@ -143,11 +151,12 @@ impl Alarms {
             let positions = around.chain(lulls).chain([now.max(oldest)]).collect();
             let steps = due.iter().map(|it| &*it.step);
             let cuts = Cuts::read(ledger, &positions, headers.into_iter().collect(), steps)?;
-            let evidence = Evidence { cuts: &cuts, now: &cuts.at[&now.max(oldest)], waivers };
+            let evidence =
+                Evidence { cuts: &cuts, now: &cuts.at[&now.max(oldest)], waivers, oldest };
             standing.iter().for_each(|number| self.alarm(*number).look_again(&evidence));
             self.unseen.retain(|number| due.iter().all(|it| it.number != *number));
-            for Due { number, step, lulls } in &due {
-                let retrial = self.alarm(*number).examine(step, lulls, &evidence);
+            for Due { number, step, given, lulls } in &due {
+                let retrial = self.alarm(*number).examine((step, given), lulls, &evidence);
                 self.retrials.extend(retrial.map(|it| (*number, it.into())));
             }
         }
@@ -190,6 +199,7 @@ impl Alarms {
         (self.base, self.is_off) != (older.base, older.is_off)
             || !self.alerts().eq(older.alerts())
             || self.unsettled != older.unsettled
+            || self.deferred.through.0 >= older.deferred.through.0 + STEPS
             || self.through.0 >= older.through.0 + STEPS
             || has_waited
     }
@@ -200,14 +210,17 @@ impl Alarms {
         unwaived.filter_map(|it| it.alert.as_ref())
     }
 
-    /// Whether the verdict at a position is yet to be taken in or settled.
-    pub(crate) fn awaits(&self, position: Position) -> bool {
-        self.base.is_none() || position > self.through
+    /// Whether the verdict at a position is yet to be taken in or settled. It `is_deferred` if
+    /// waivers made it expected.
+    pub(crate) fn awaits(&self, position: Position, is_deferred: bool) -> bool {
+        let through = if is_deferred { self.deferred.through } else { self.through };
+        self.base.is_none() || position > through
     }
 
     /// Whether the findings of the verdict at a position have been followed.
-    pub(crate) fn answers_for(&self, position: Position) -> bool {
-        position > self.began && !self.unsettled.contains(&position)
+    pub(crate) fn answers_for(&self, position: Position, is_deferred: bool) -> bool {
+        let is_passed_over = is_deferred && position <= self.deferred.passed_over;
+        position > self.began && !self.unsettled.contains(&position) && !is_passed_over
     }
 
     pub(crate) fn looked(&self) -> Position {
@@ -227,6 +240,30 @@ impl Alarms {
     fn is_due(&self, number: u64, alarm: &Alarm) -> bool {
         matches!(alarm.phase, Phase::Due | Phase::Retried { .. })
             && !self.retrials.contains_key(&number)
+    }
+
+    /// These get lower numbers than the round's other alarms, which are therefore examined first.
+    fn take_deferred(
+        &mut self,
+        ledger: &Ledger,
+        waivers: &[Waiver],
+        old_ms: u64,
+    ) -> Result<(), Error> {
+        let due =
+            self.alarms.iter().filter(|&(&number, it)| it.is_deferred && self.is_due(number, it));
+        let limits = (ROUND_DEFERRED.saturating_sub(due.count()), self.deferred_room());
+        self.deferred.through = self.deferred.through.max(self.began);
+        let taken = self.deferred.take(ledger, (self.through, waivers), limits, old_ms)?;
+        taken.into_iter().for_each(|alarm| self.add(alarm));
+        Ok(())
+    }
+
+    fn deferred_room(&self) -> usize {
+        let waiting =
+            self.alarms.values().filter(|it| it.is_deferred && it.phase != Phase::Standing);
+        MOST_DEFERRED
+            .saturating_sub(waiting.count())
+            .min(MOST_ALARMS.saturating_sub(self.alarms.len()))
     }
 
     fn take_verdicts(&mut self, ledger: &Ledger, old_ms: u64) -> Result<(), Error> {
@@ -251,16 +288,17 @@ impl Alarms {
                 let most = ((mark.notices - self.notices) as usize).min(ROUND_ALARMS);
                 let noted = ledger.notices(ledger.oldest().next(), self.notices, most)?;
                 self.notices = noted.last().map_or(mark.notices, |it| it.number);
-                for notice in
-                    noted.into_iter().map(|it| it.notice).filter(|it| it.late && !it.expected)
-                {
-                    let (switch, seq) = (Some(notice.switch), Some(notice.seq));
+                for notice in noted.into_iter().map(|it| it.notice).filter(|it| it.late) {
+                    let (switch, seq) = (Some(notice.switch.clone()), Some(notice.seq));
                     let (position, unix_ms) = (notice.position.min(mark.stored), mark.unix_ms);
                     let opened = Moment { position, switch, seq, unix_ms, ..Moment::default() };
-                    notice
-                        .violations
-                        .iter()
-                        .for_each(|it| self.add(Alarm::new(opened.clone(), it, true)));
+                    let alarm = |witness| Alarm::new(opened.clone(), witness, true);
+                    if !notice.expected {
+                        notice.violations.iter().for_each(|it| self.add(alarm(it)));
+                    } else if self.deferred_room() > 0 {
+                        let waived = deferred::waived_in(ledger, &notice, &network)?;
+                        waived.into_iter().for_each(|it| self.add(alarm(it).deferred()));
+                    }
                 }
             } else {
                 self.marks.pop_front();
@@ -279,8 +317,7 @@ impl Alarms {
     ) -> Result<(), Error> {
         let unexpected = judgement.violations.iter().filter(|_| judgement.unexpected);
         for witness in unexpected.chain(&judgement.suspected) {
-            let placed =
-                ledger.steps(Position(position.0 - 1)).next().ok_or(Error::Interrupted)??;
+            let placed = step_at(ledger, position)?;
             self.add(Alarm::new(moment_of(&placed, network, unix_ms), witness, false));
         }
         self.through = position;
@@ -305,10 +342,13 @@ impl Alarms {
             if alarm.before() < ledger.oldest() || position == Position(0) {
                 alarm.phase = Phase::Unsettled;
             } else if newest.get_or_insert(position).0.abs_diff(position.0) <= MOST_REPLAYED {
-                let own = ledger.steps(alarm.before()).next().ok_or(Error::Interrupted)??.step;
+                let own = step_at(ledger, position)?;
                 first = first.min(if alarm.alert.is_none() { position } else { now });
-                let step = if alarm.is_late { Arc::default() } else { own };
-                chosen.push(Due { number, step, lulls: Vec::new() });
+                let (given, step) = match alarm.is_late {
+                    true => Default::default(),
+                    false => (Given::to(ledger, &own)?, own.step),
+                };
+                chosen.push(Due { number, step, given, lulls: Vec::new() });
             }
         }
         let later = later_witnesses(ledger, first, now)?;
@@ -327,6 +367,7 @@ struct Due {
     number: u64,
     /// Empty for a late finding.
     step: Arc<Step>,
+    given: Given,
     lulls: Vec<Position>,
 }
 

@@ -23,7 +23,7 @@ pub(super) fn name(
     let network = crate::network_of(ledger)?;
     let needs_a_cause = |it: &Alarm| match it.phase {
         Phase::Standing => it.alert.is_none(),
-        Phase::Waived(_) => !it.is_waived,
+        Phase::Waived(_) => it.alert.is_some() && !it.is_waived,
         _ => false,
     };
     let headers =
@@ -49,8 +49,8 @@ pub(super) fn name(
         let known = alarms.values().find(alike).and_then(|it| it.alert.clone());
         let alarm = alarms.get_mut(&number).expect("it was listed");
         match (&alarm.phase, cause) {
-            // A prefix that is gone, and meant to be, mustn't page when its waiver ends.
-            (Phase::Waived(_), None) => alarm.phase = Phase::Over,
+            // Whoever waives a prefix that has paged for being gone means it to be.
+            (Phase::Waived(_), None) if !alarm.findings.is_empty() => alarm.phase = Phase::Over,
             (Phase::Waived(_), _) => alarm.is_waived = true,
             _ if known.is_some() => alarm.alert = known,
             (_, cause) => {

@@ -35,17 +35,17 @@ impl Situation<'_> {
         // A tracker that is behind may not know yet that a fault has cleared.
         let known_ms = if register.through >= stored { now_ms } else { register.through_ms };
         let alarmed: BTreeSet<&str> = alarms.alerts().filter_map(Alert::fault).collect();
-        let begins = |Record { tracked, is_reported, .. }: &Record| {
-            let position = tracked.opened.position;
-            let is_theirs = alarms.awaits(position)
-                || *is_reported && alarms.answers_for(position)
+        let begins = |record @ Record { tracked, is_reported, .. }: &Record| {
+            let (position, is_deferred) = (tracked.opened.position, record.is_deferred());
+            let is_theirs = alarms.awaits(position, is_deferred)
+                || *is_reported && alarms.answers_for(position, is_deferred)
                 || alarmed.contains(tracked.id.as_str());
             tracked.opened.unix_ms.saturating_add(after_ms) <= known_ms && !is_theirs
         };
         let open = register.open.values().filter(|it| has_alert(it) || begins(it));
         let unsure =
             register.cleared.iter().filter(|it| register.is_unconfirmed(it) && has_alert(it));
-        let meant = |it: &&Record| it.tracked.expected || it.waiver(waivers).is_some();
+        let meant = |it: &&Record| it.is_expected(waivers) || it.waiver(waivers).is_some();
         unsure
             .chain(open)
             .filter(|it| !meant(it))

@@ -18,14 +18,15 @@ fn deliver(switch: &str, dst: &str) -> String {
     change(switch, 0, &[json!({"op": "set_route", "dst": dst, "action": "deliver"})])
 }
 
-fn waive_black_hole(cluster: &Cluster, dst: &str) {
+/// Returns the waiver's id.
+pub fn waive_black_hole(cluster: &Cluster, dst: &str) -> String {
     let matching = json!({ "dst": dst }).to_string();
     let flags = ["--kind", "black_hole", "--match", &matching, "--reason", "known", "--for", "1h"];
-    cluster.run("waive", &flags, "").exits(0);
+    cluster.run("waive", &flags, "").exits(0).json()[0]["id"].as_str().unwrap().to_owned()
 }
 
 /// Makes a fault that pages after all earlier ones would have, and returns the others that did.
-fn others_that_paged(cluster: &Cluster, pager: &mut Pager) -> Vec<String> {
+pub fn others_that_paged(cluster: &Cluster, pager: &mut Pager) -> Vec<String> {
     // An alarm may need a few rounds, and each of these takes at least one.
     for seq in 1..=4 {
         cluster.submit(&null("spine2", seq, &format!("10.1.1.20{seq}"))).exits(1);

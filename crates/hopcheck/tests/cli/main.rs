@@ -26,4 +26,5 @@ mod time;
 mod unmodelled;
 mod up;
 mod upkeep;
+mod waivers;
 mod webhooks;
