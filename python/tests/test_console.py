@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import ODD_SPINE, Cluster, eventually, route
+from conftest import ODD_SPINE, Cluster, eventually, healthy_base, route
 from selenium.webdriver import Chrome, ChromeOptions, ChromeService
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
@@ -58,6 +58,11 @@ class Page:
 
     def open(self, cluster: Cluster) -> None:
         self.browser.get(f"http://{cluster.gateways[0]}/")
+
+    def follow(self, link: str) -> None:
+        """As someone does who was sent it."""
+        self.browser.get("about:blank")
+        self.browser.get(link)
 
 
 @pytest.fixture
@@ -347,3 +352,89 @@ def test_a_late_finding_is_listed_once_and_has_an_address(page: Page, client: Cl
     page.browser.refresh()
     page.shows("#witness-title", "late finding spine1 seq 1")
     page.shows("#drawing .end", "loop")
+
+
+def test_a_fault_that_reopens_gets_its_new_witness_and_a_link_keeps_the_old(
+    page: Page, client: Client
+) -> None:
+    def shows_life(badge: str, change: str, rule: str) -> None:
+        page.shows("#witness-title", f"{badge} packets go round spine1, tor1, since {change}")
+        eventually(lambda: rule in page.facts().get("Look first at", ""))
+        assert rule in page.texts("#hops td")
+
+    client.submit([route("spine1", 1, 2, "t1")])
+    page.shows("#faults li", "loop")
+    page.click("#faults button")
+    shows_life("open", "spine1 seq 1", "route 10.1.2.0/24")
+    first = page.browser.current_url
+    client.submit([route("spine1", 2, 2, "t2")])
+    client.submit([route("tor1", 1, 1, "up1")])
+    shows_life("open", "tor1 seq 1", "route 10.1.1.0/24")
+    assert page.browser.current_url != first
+
+    page.follow(first)
+    shows_life("cleared", "spine1 seq 1", "route 10.1.2.0/24")
+    page.click("#came-back")
+    shows_life("open", "tor1 seq 1", "route 10.1.1.0/24")
+
+
+@pytest.mark.parametrize("position", ["", "0s ago"])
+def test_a_link_to_a_trace_opens_the_cut_that_was_shared(
+    page: Page, client: Client, position: str
+) -> None:
+    client.submit(idle("tor1", 1, 1))
+    page.type(position=position, switch="tor1", dst="10.1.2.9\n")
+    page.shows("#witness-title", "at position 1: 2 of 2 paths delivered")
+    link = page.browser.current_url
+    client.submit([route("spine1", 1, 2, "nowhere")])
+    page.follow(link)
+    page.shows("#witness-title", "paths delivered")
+    assert "at position 1: 2 of 2" in page.texts("#witness-title")[0]
+    page.click("#trace button")
+    page.shows("#witness-title", "at position 2: 1 of 2 paths delivered")
+
+
+def test_a_link_to_a_trace_through_a_blind_switch_stays_unknown(page: Page, client: Client) -> None:
+    assert client.submit([route("spine1", 1, 999)])[0].result == "refused"
+    page.type(switch="tor1", dst="10.1.2.9\n")
+    page.shows("#witness-title .badge", "unknown")
+    link, title = page.browser.current_url, page.texts("#witness-title")
+    client.submit([route("spine1", 1, 2, "nowhere")])
+    page.follow(link)
+    page.shows("#witness-title", "at position")
+    assert page.texts("#witness-title") == title
+
+
+def test_a_large_base_has_no_count_of_faults_until_it_is_audited(
+    blank_page: Page, cluster: Cluster, client: Client
+) -> None:
+    def setting(switch: str, action: str, dsts: list[str]) -> dict[str, Any]:
+        return {
+            "switch": switch,
+            "ops": [{"op": "set_route", "dst": dst, "action": action} for dst in dsts],
+        }
+
+    ballast = [
+        setting(switch, "deliver", [f"2001:db8:{block:x}:{n:x}::/64" for n in range(1000)])
+        for switch in ["tor1", "tor2"]
+        for block in range(126)
+    ]
+    faults = setting("spine1", "discard", [f"10.1.2.{n}" for n in range(100)])
+    base = "".join(json.dumps(line) + "\n" for line in [*healthy_base(), *ballast, faults])
+    cluster.run("load", "--server", cluster.server, "-", stdin=base)
+    verifiers = [it["name"] for it in cluster.nodes() if it["role"] == "verifier"]
+    try:
+        for name in verifiers:
+            cluster.signal(name, signal.SIGSTOP)
+        assert client.status()["open_faults"] is None
+        assert client.faults(quick=True) == [{"incomplete": True, "unaudited": True}]
+        page = blank_page
+        page.open(cluster)
+        page.shows("#faults-note", "the base hasn't been audited yet")
+        page.shows("#figures div", "Open faultsnot known")
+        assert page.run("return document.getElementById('faults').dataset.empty") == ""
+    finally:
+        for name in verifiers:
+            cluster.signal(name, signal.SIGCONT)
+    page.shows("#figures div", "Open faults100")
+    eventually(lambda: len(page.texts("#faults li")) == 100 and page.texts("#faults-note") == [""])

@@ -58,6 +58,7 @@ impl Exact {
                 let moment = moment_of(&placed, self.engine.network(), now_ms);
                 let moment = Moment { unsure: !is_sure, ..moment };
                 register.take_audit(&faults, is_sure, &moment, Some(&judgement));
+                register.too_complex = too_complex;
             }
             if judgement.unexpected && register.has_expected() {
                 let (network, kinds) = (self.engine.network().clone(), judgement.kinds());

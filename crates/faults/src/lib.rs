@@ -12,12 +12,13 @@
 //! | `tracker` | chooses between the two ways below, and takes the shards' audits in |
 //! | `exact` | audits small tables after every step |
 //! | `probes` | follows a few headers of each fault |
-//! | `register`, `moments` | the faults' histories |
+//! | `register`, `moments`, `blames` | the faults' histories |
 //! | `waivers` | what waivers cover, and for how long |
 //! | `sieve`, `stored` | keep replays short; the stored form |
 
 mod alarms;
 mod alerts;
+mod blames;
 mod exact;
 mod moments;
 mod probes;

@@ -8,6 +8,7 @@ use hopcheck_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::blames::Blames;
 use crate::moments::before;
 
 const MOST_CLEARED: usize = 1000;
@@ -20,7 +21,7 @@ pub(crate) const STORED_ADDRESSES: usize = 32;
 #[serde(default)]
 pub struct Register {
     /// The base that it is about.
-    pub(crate) base: Base,
+    pub base: Base,
     /// Every step through here has been followed.
     pub through: Position,
     /// When that was the latest step.
@@ -28,6 +29,8 @@ pub struct Register {
     pub(crate) through_ms: u64,
     /// Where it last agreed with an audit.
     pub audited: Option<Position>,
+    /// The destinations that were too complex for the last audit.
+    pub too_complex: Vec<String>,
     pub(crate) open: BTreeMap<Name, Record>,
     /// Oldest first.
     pub(crate) cleared: VecDeque<Record>,
@@ -41,9 +44,11 @@ pub(crate) struct Record {
     /// The verdict of the step that opened it had a witness of its kind.
     #[serde(default)]
     pub is_reported: bool,
-    /// What that witness said to look at first.
+    #[serde(default, skip_serializing_if = "Blames::is_empty")]
+    pub blames: Blames,
+    /// Up to 0.5.0 a record had one blame, whatever its cycle.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub blame: Option<String>,
+    blame: Option<String>,
     /// If it is expected: the waivers' entries that made it so. `None` until they have been looked up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waived: Option<Vec<Expect>>,
@@ -68,7 +73,7 @@ impl Register {
     pub fn encode(&self) -> Vec<u8> {
         let mut stored = self.clone();
         for record in stored.open.values_mut().chain(&mut stored.cleared) {
-            record.tracked.fault.witness.paths.clear();
+            record.drop_paths();
             let fault = &mut record.tracked.fault;
             let count = fault.prefix_count();
             fault.witness.addresses.truncate(STORED_ADDRESSES);
@@ -98,7 +103,14 @@ impl Register {
             (it.tracked.opened.clone(), it.tracked.cleared.clone(), it.tracked.expected)
         };
         let keys = |it: &Self| it.open.values().chain(&it.cleared).map(key).collect::<Vec<_>>();
-        self.base != older.base || keys(self) != keys(older)
+        (self.base, self.audited.is_some()) != (older.base, older.audited.is_some())
+            || self.too_complex != older.too_complex
+            || keys(self) != keys(older)
+    }
+
+    /// Whether this base has been audited. Until then its faults are unknown, however few are open.
+    pub fn knows(&self, base: Base) -> bool {
+        self.base == base && self.audited.is_some()
     }
 
     pub fn open_count(&self) -> usize {
@@ -146,17 +158,19 @@ impl Register {
         let open = || {
             let mut witnesses =
                 judgement.iter().flat_map(|it| it.violations.iter().chain(&it.suspected));
-            let own = witnesses.find(|it| it.topic() == fault.witness.topic());
             Record {
                 tracked: tracked(fault, moment, judgement.is_some_and(Judgement::is_expected)),
                 probes: BTreeSet::new(),
-                is_reported: own.is_some(),
-                blame: own.and_then(|it| it.blame.clone()),
+                is_reported: witnesses.any(|it| it.topic() == fault.witness.topic()),
+                blames: Blames::default(),
+                blame: None,
                 waived: None,
                 firing: false,
             }
         };
-        Some(self.open.entry(id.clone()).or_insert_with(open))
+        let record = self.open.entry(id.clone()).or_insert_with(open);
+        judgement.into_iter().for_each(|it| record.blames.note(fault, moment, it));
+        Some(record)
     }
 
     pub(crate) fn has_expected(&self) -> bool {
@@ -181,7 +195,8 @@ impl Register {
     pub(crate) fn clear(&mut self, id: &Name, moment: &Moment) {
         let Some(mut record) = self.open.remove(id) else { return };
         record.tracked.cleared = Some(moment.clone());
-        record.tracked.fault.witness.paths.clear();
+        record.drop_paths();
+        record.blames = Blames::default();
         record.probes.clear();
         self.cleared.push_back(record);
         if self.cleared.len() > MOST_CLEARED {
@@ -220,9 +235,10 @@ impl Register {
         };
         let first = self.cleared.iter().find(|it| is_false(it));
         let first = first.filter(|it| it.tracked.opened.position <= since.opened.position);
-        let Record { tracked, is_reported, blame, .. } = first.unwrap_or(earlier).clone();
+        let Record { tracked, is_reported, .. } = first.unwrap_or(earlier).clone();
         (record.tracked.opened, record.tracked.expected) = (tracked.opened, tracked.expected);
-        (record.is_reported, record.blame, record.waived) = (is_reported, blame, None);
+        (record.is_reported, record.waived) = (is_reported, None);
+        record.blames.add_earlier(&earlier.blames);
         self.cleared.retain(|it| !is_false(it));
     }
 }
@@ -235,12 +251,16 @@ impl Record {
         TrackedFault { fault, expected, waiver, ..self.tracked.clone() }
     }
 
-    /// Every rule on a cycle is alike to an audit, but a verdict knows which one changed.
     fn blamed(&self, mut fault: Fault) -> Fault {
         if fault.witness.kind == Kind::Loop && self.blame.is_some() {
             fault.witness.blame.clone_from(&self.blame);
         }
-        fault
+        self.blames.given_to(fault)
+    }
+
+    fn drop_paths(&mut self) {
+        self.tracked.fault = self.blamed(self.tracked.fault.clone());
+        self.tracked.fault.witness.paths.clear();
     }
 
     fn is_of_another_base(&self) -> bool {

@@ -135,6 +135,7 @@ impl Tracker {
             self.take_audit(ledger, audit, now_ms)?;
             return self.probes.choose(ledger, &mut self.register, now_ms);
         }
+        self.register.too_complex.clone_from(&audit.too_complex);
         // It can differ only where something was too complex.
         let moment = before(self.register.through, now_ms);
         self.register.take_audit(&audit.faults, audit.too_complex.is_empty(), &moment, None);
@@ -158,6 +159,7 @@ impl Tracker {
         let is_complete = audit.too_complex.is_empty();
         self.register.take_audit(&audit.faults, is_complete, &before(to, now_ms), None);
         self.register.audited = Some(to);
+        self.register.too_complex.clone_from(&audit.too_complex);
         date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)?;
         self.register.note_waivers(ledger)
     }

@@ -1,8 +1,8 @@
-// The open faults, as the cluster tracks them. Asking for them starts no audit.
+// The open faults, as the cluster tracks them. Asking for them waits for no audit.
 
-import { onShow, show } from "./address.js";
-import { get, keep, sleep } from "./api.js";
-import { badge, byId, count, listRow, words } from "./dom.js";
+import { onShow, pin, show } from "./address.js";
+import { get, keep, search, sleep } from "./api.js";
+import { badge, byId, count, html, listRow, words } from "./dom.js";
 import { showHeading, showWitnesses } from "./panel.js";
 
 const PAGE = 500;
@@ -17,14 +17,15 @@ function age(unixMs) {
 
 function gapsIn(lines) {
   const why = (gap) =>
-    gap.blind_spots ? "the tables of some switches aren't known"
+    gap.unaudited ? "the base hasn't been audited yet"
+    : gap.blind_spots ? "the tables of some switches aren't known"
     : gap.unmodelled_switches ? "some rules are unmodelled" : "some destinations weren't looked at";
   return lines.filter((line) => line.incomplete).map(why).join(", and ");
 }
 
 function row({ id, kind, expected, opened, cause }) {
   const label = badge(words(kind), expected ? "doubt" : "bad");
-  return listRow(label, cause, opened?.unix_ms ? age(opened.unix_ms) : "", () => show("fault", { id }));
+  return listRow(label, cause, opened.unix_ms ? age(opened.unix_ms) : "", () => show("fault", { id, at: opened.position }));
 }
 
 function when({ position, or_before, unsure, unix_ms, meta, ...change }) {
@@ -34,7 +35,13 @@ function when({ position, or_before, unsure, unix_ms, meta, ...change }) {
   return `${new Date(unix_ms).toLocaleString()}, ${unsure ? "perhaps " : ""}${step} ${meta ?? ""}`;
 }
 
-function heading({ id, cause, opened, cleared, blast, waiver, expected }, state) {
+function linkTo({ id, opened }) {
+  const button = html("button", { id: "came-back" }, when(opened));
+  button.onclick = () => show("fault", { id, at: opened.position });
+  return button;
+}
+
+function heading({ id, cause, opened, cleared, blast, waiver, expected }, state, next) {
   const { switch: name, seq, unsure } = opened;
   const radius = blast && [
     `prefixes: ${count(blast.prefixes)}`,
@@ -45,29 +52,61 @@ function heading({ id, cause, opened, cleared, blast, waiver, expected }, state)
     ["Id", id],
     ["Opened", when(opened) + (expected ? ", as expected" : "")],
     ["Cleared", cleared && when(cleared)],
+    ["Came back", next && linkTo(next)],
     ["Blast radius", radius?.join(", ")],
     ["Waiver", waiver],
   ]);
 }
 
-/** Follows one fault for as long as the panel shows it. */
-onShow("fault", async ({ id }, isWanted) => {
-  const find = async (cleared) => (await get("faults", { quick: true, cleared, id }, 8000)).find((it) => it.id);
-  let [last, drawn] = [null, ""];
+/** Every time that a fault has been open, the latest first. In this order, one that clears meanwhile isn't missed. */
+async function livesOf(id) {
+  const lives = [];
+  for (const cleared of [false, true]) lives.push(...(await get("faults", { quick: true, cleared, id }, 8000)));
+  return lives.filter((it) => it.id);
+}
+
+/** An audit may move an opening back, so a life is named by any position in it. */
+const stoodAt = (at) => (it) => it.opened.position <= at && !(it.cleared?.position <= at);
+
+/** A fault that has cleared keeps no paths, but the verdict that opened it does. */
+async function witnessesOf(fault) {
+  const { position, switch: name } = fault.opened;
+  if (fault.paths.length || !name) return [fault];
+  const { found } = await search({ from: position, until: position, switch: name }).catch(() => ({ found: [] }));
+  const all = found.flatMap((it) => [...(it.violations ?? []), ...(it.suspected ?? [])]);
+  const isOwn = (it) => it.kind === fault.kind && it.intent === fault.intent && it.header.dst === fault.header.dst;
+  return all.filter(isOwn).slice(0, 1);
+}
+
+const withoutSeqs = (key, value) => (key === "seq" ? undefined : value);
+
+/** Shows the life of a fault that holds position `at`. If that is open, it follows the fault on into later ones. */
+onShow("fault", async ({ id, at }, isWanted) => {
+  let [last, follows, drawn, drawnPaths] = [null, at === undefined, "", ""];
   while (isWanted()) {
-    const fault = await find(false).then((open) => open ?? find(true)).catch((error) => {
+    const lives = await livesOf(id).catch((error) => {
       if (!last) throw error;
-      return { ...last, isOld: true };
     });
+    const fault = follows ? lives?.[0] : lives?.find(stoodAt(Number(at)));
     if (!isWanted()) return;
-    if (!fault && !last) throw new Error(`No fault ${id} is open, or among the last that cleared.`);
-    const isOpen = fault && !fault.cleared;
-    const state = fault?.isOld ? ["out of date", "doubt"] : isOpen ? ["open", "bad"] : ["cleared", "good"];
+    if (!fault && !last) {
+      const since = at === undefined ? "" : ` from position ${at}`;
+      throw new Error(`No fault ${id}${since} is open, or among the last that cleared.`);
+    }
+    const state = !lives ? ["out of date", "doubt"] : fault && !fault.cleared ? ["open", "bad"] : ["cleared", "good"];
+    const next = fault && lives[0].opened.position > fault.opened.position && lives[0];
     // Drawing the same text again would undo a selection in it.
-    const drawing = JSON.stringify([fault, state]);
-    if (drawing !== drawn) heading(fault ?? last, state);
-    if (!last) showWitnesses([fault]);
-    [last, drawn] = [fault ?? last, drawing];
+    const drawing = JSON.stringify([fault, state, next && next.opened]);
+    const shown = fault && [fault.opened.position, fault.header, fault.addresses, fault.blame, fault.paths];
+    const paths = JSON.stringify(shown, withoutSeqs);
+    const isNewLife = fault && fault.opened.position !== last?.opened.position;
+    const witnesses = (isNewLife || (fault?.paths.length && paths !== drawnPaths)) && (await witnessesOf(fault));
+    if (!isWanted()) return;
+    if (drawing !== drawn) heading(fault ?? last, state, next);
+    if (isNewLife) pin("fault", { id, at: fault.opened.position });
+    if (witnesses) showWitnesses(witnesses, fault.cleared && fault.opened.position, !last);
+    [last, drawn, drawnPaths] = [fault ?? last, drawing, witnesses ? paths : drawnPaths];
+    follows ||= !last.cleared;
     do await sleep(REFRESH_MS);
     while (document.hidden);
   }
@@ -80,13 +119,16 @@ export function startFaults() {
     const lines = await get("faults", { quick: true, limit: limit + 1 });
     const faults = lines.filter((line) => !line.incomplete);
     const isWhole = faults.length === lines.length;
-    note.textContent = isWhole ? "" : `There may be more, since ${gapsIn(lines)}.`;
-    list.dataset.empty = isWhole ? "None." : "";
+    note.textContent = isWhole ? "" : `There may be ${faults.length ? "more" : "some"}, since ${gapsIn(lines)}.`;
+    list.dataset.empty = isWhole && !faults.length ? "None." : "";
     if (!isAsked && list.matches(":hover, :has(:focus-visible)")) return;
     list.replaceChildren(...faults.slice(0, limit).map(row));
     if (faults.length > limit) list.append(listRow(badge("more", "doubt"), "List narrower ones", "", more));
   };
-  const complain = (error) => (note.textContent = `Out of date: ${error.message}`);
+  const complain = (error) => {
+    note.textContent = `Out of date: ${error.message}`;
+    list.dataset.empty = "";
+  };
   const more = () => {
     limit += PAGE;
     refresh(true).catch(complain);

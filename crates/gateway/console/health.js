@@ -86,7 +86,7 @@ export function startHealth() {
     showFigure("Changes a second", count(Math.round(rate)));
     showFigure("Position", count(status.position));
     showFigure("Rules", count(status.rules));
-    showFigure("Open faults", count(status.open_faults));
+    showFigure("Open faults", status.open_faults === null ? "not known" : count(status.open_faults));
     showFigure("Stale", count(status.stale.length));
     showFigure("Held", count(status.held_count));
     const nodes = status.nodes.map((node) => nodeRow(node, status.leader));

@@ -82,7 +82,7 @@ export function showHeading(title, [word, tone], facts = []) {
 }
 
 /** Shows the first witness, and offers the others. `position` is where to trace them again. */
-export function showWitnesses(all, position) {
+export function showWitnesses(all, position, mayScroll = true) {
   const witnesses = all.filter((it) => it.paths.length);
   const choose = (index) => showWitness(witnesses[index], position).catch(() => {});
   const names = witnesses.map((it) => it.name ?? [words(it.kind), it.intent].filter(Boolean).join(" "));
@@ -92,7 +92,7 @@ export function showWitnesses(all, position) {
   showings++;
   if (witnesses.length) choose(0);
   const { top } = byId("witness").getBoundingClientRect();
-  if (top < 0 || top > innerHeight / 2) byId("witness").scrollIntoView();
+  if (mayScroll && (top < 0 || top > innerHeight / 2)) byId("witness").scrollIntoView();
 }
 
 export function showProblem(error) {

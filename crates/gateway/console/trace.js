@@ -45,17 +45,18 @@ export function startTrace() {
     show("trace", { ...fields, position: withZone(fields.position) });
   };
   onRetrace((fields) => show("trace", fields));
-  onShow("trace", async ({ pinned, ...query }, isWanted) => {
+  onShow("trace", async ({ pinned, blind, ...query }, isWanted) => {
     for (const input of form.querySelectorAll("input")) input.value = query[input.name] ?? "";
     problem.textContent = "";
-    const [trace] = await get("trace", { position: pinned, ...query }).catch((error) => {
+    const [trace] = await get("trace", { ...query, position: pinned ?? query.position }).catch((error) => {
       if (isWanted()) problem.textContent = error.message;
       throw error;
     });
     if (!isWanted()) return;
-    // The address names this very cut, while the form goes on asking for the latest. Only a trace of
-    // the present knows of blind switches, so one that met any is made afresh.
-    if (!trace.blind_spots) pin("trace", { ...query, pinned: trace.position });
+    // The address names this very cut, while the form goes on asking for the latest, or for "5s ago".
+    // Only a trace of the present knows of blind switches, so the address carries them too.
+    if (blind) trace.blind_spots = [blind];
+    pin("trace", { ...query, pinned: trace.position, blind: trace.blind_spots?.join("; ") });
     showTrace(trace, query.switch);
   });
 }

@@ -84,7 +84,10 @@ fn measure_cluster(status: &Status, readings: &mut Readings) {
     gauge("cluster_lag", "Acknowledged steps that have no verdict yet", status.lag);
     gauge("cluster_rules", "Rules, summed over the shards", status.rules);
     gauge("cluster_classes", "Classes, summed over the shards", status.classes);
-    gauge("cluster_open_faults", "Faults that stand", status.open_faults);
+    status
+        .open_faults
+        .into_iter()
+        .for_each(|it| gauge("cluster_open_faults", "Faults that stand", it));
     gauge("cluster_held_changes", "Changes that wait for another", status.held_count);
     gauge("cluster_sources", "Switches that report their progress", status.sources);
     let mut count = |name, help, value: usize| readings.gauge(name, help, value);

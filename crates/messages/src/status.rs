@@ -60,8 +60,9 @@ pub struct Status {
     pub suspicions: u64,
     /// The switches whose tables aren't known, past which the gate lets nothing.
     pub blind_spots: Vec<BlindSpot>,
-    /// How many faults the tracker has open. It may be some seconds behind.
-    pub open_faults: u64,
+    /// How many faults the tracker has open. It may be some seconds behind. `None` until the base has
+    /// been audited.
+    pub open_faults: Option<u64>,
     /// Where alerts go, in the order of the settings, and then former ones. None if alerts are off.
     #[serde(default)]
     pub webhooks: Vec<WebhookStatus>,

@@ -253,7 +253,8 @@ class Client:
         """The open faults, the widest first, each with its id and the change that opened it.
 
         `quick` answers from what is tracked, without an audit. Last lines with `incomplete` say
-        that there may be more, and why: `too_complex`, `blind_spots` or `unmodelled_switches`.
+        that there may be more, and why: `unaudited`, `too_complex`, `blind_spots` or
+        `unmodelled_switches`.
         """
         return self._get("faults", quick=quick)
 

@@ -46,7 +46,17 @@ pub(super) fn name(
             (it.header() == alarms[&number].header() || alarms[&number].is_late)
                 && it.alert.as_ref().is_some_and(|alert| alert.fault() == id.as_deref())
         };
-        let known = alarms.values().find(alike).and_then(|it| it.alert.clone());
+        // A finding that is new again has gone and come back, perhaps by another rule.
+        let own = &alarms[&number];
+        let has_lapsed = |it: &Alarm| {
+            !own.is_late
+                && it.opened.position < own.opened.position
+                && it.findings.iter().any(|finding| own.findings.contains(finding))
+        };
+        let (lapsed, others): (Vec<_>, Vec<_>) =
+            alarms.iter().filter(|(_, it)| alike(it)).partition(|(_, it)| has_lapsed(it));
+        let lapsed = Vec::from_iter(lapsed.into_iter().map(|it| *it.0));
+        let known = others.first().filter(|_| lapsed.is_empty()).and_then(|it| it.1.alert.clone());
         let alarm = alarms.get_mut(&number).expect("it was listed");
         match (&alarm.phase, cause) {
             // Whoever waives a prefix that has paged for being gone means it to be.
@@ -65,7 +75,7 @@ pub(super) fn name(
                         known.push(address);
                     }
                 }
-                numbers.insert(number);
+                numbers.extend(lapsed.into_iter().chain([number]));
             }
         }
     }

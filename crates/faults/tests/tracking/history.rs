@@ -196,3 +196,19 @@ fn probes_keep_no_fault_expected_that_an_alarm_has_added_to() {
     }
     assert!(compared > 10, "{compared}");
 }
+
+#[test]
+fn the_next_leader_knows_whether_the_base_was_audited_and_what_that_left_out() {
+    let (_dir, machine) = store(play(&random_case(0, Features::default())).0);
+    let (ledger, limits) = (machine.ledger(), Limits { whole: 0, ..Limits::default() });
+    let (base, mut tracker) = (ledger.head().base, Tracker::new(Register::default(), limits));
+    tracker.advance(&ledger, Position(0), 0, &|| false).unwrap();
+    assert!(!tracker.register.knows(base));
+    for too_complex in [vec![], vec!["::/0 in default".to_owned()]] {
+        let (before, audit) = (tracker.register.clone(), Audit { faults: Vec::new(), too_complex });
+        tracker.reconcile(&ledger, &audit, 0).unwrap();
+        assert!(tracker.register.has_news_for(&before));
+        let next: Register = stored::decode(&tracker.register.encode()).unwrap();
+        assert!(next.knows(base) && next.too_complex == audit.too_complex);
+    }
+}

@@ -228,3 +228,19 @@ fn a_switch_that_stays_blind_pages_until_it_is_known_again() {
     cluster.submit(&change("spine1", 1, &[])).exits(0);
     assert_eq!(pager.until("resolved", "")["labels"], alert["labels"]);
 }
+
+#[test]
+fn a_loop_that_another_rule_brings_back_at_once_pages_with_that_rule() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&change("spine1", 1, &[route("10.1.2.0/24", &["t1"])])).exits(1);
+    let first = pager.until("firing", "by spine1 #1");
+    let script = [
+        change("spine1", 2, &[route("10.1.2.0/24", &["t2"])]),
+        change("spine1", 3, &[route("10.1.2.0/25", &["t1"])]),
+    ];
+    cluster.submit(&script.concat()).exits(1);
+    let second = pager.until("firing", "by spine1 #3");
+    assert_eq!(second["annotations"]["blame"], "spine1 set route 10.1.2.0/25: ports [t1]");
+    assert_eq!(pager.until("resolved", "by spine1 #1")["labels"], first["labels"]);
+}

@@ -46,6 +46,11 @@ fn faults_keep_their_history(ballast: u32) {
         }
     }
     cluster.run("load", &["-"], &base).exits(0);
+    // The base's fault is listed, or the list says that it may lack some.
+    let quick = ["faults", "--quick", "--server", &cluster.server];
+    let quick = Run::new(cluster.dir.path(), &quick, "");
+    let last = (quick.code, quick.stdout.lines().last().unwrap());
+    assert!([(1, "Open faults: 1."), (3, "Open faults: not known.")].contains(&last), "{quick:?}");
     let script = [
         null("spine1", 1, "10.1.2.1"),
         change("spine1", 2, &[]),
@@ -100,6 +105,28 @@ fn faults_in_small_tables_keep_their_history_through_failures() {
 #[test]
 fn faults_in_large_tables_keep_their_history_through_failures() {
     faults_keep_their_history(126_000);
+}
+
+#[test]
+fn a_loop_blames_the_rule_that_makes_it_now() {
+    let cluster = Cluster::fabric(&[]);
+    let blames = || {
+        let mut all = cluster.run("faults", &[], "").json();
+        all.retain(|it| it["kind"] == "loop");
+        all.sort_by_key(|it| it["cause"].to_string());
+        Vec::from_iter(all.iter().map(|it| it["blame"].as_str().unwrap().to_owned()))
+    };
+    cluster.submit(&change("spine1", 1, &[route("10.1.2.0/24", &["t1"])])).exits(1);
+    cluster.submit(&change("tor1", 1, &[route("10.1.1.0/24", &["up1"])])).exits(1);
+    cluster.submit(&change("spine1", 2, &[route("10.1.2.0/24", &["t2"])])).exits(0);
+    assert_eq!(blames(), ["tor1 set route 10.1.1.0/24: ports [up1]"]);
+    cluster.submit(&change("tor1", 2, &[route("10.1.1.0/24", &["h"])])).exits(0);
+
+    // One change makes two loops, and its verdict has a witness of one.
+    let both = [route("10.1.1.1", &["up1"]), route("10.1.1.2", &["up2"])];
+    cluster.submit(&change("tor1", 3, &both)).exits(1);
+    let blames = blames();
+    assert!(blames[0].contains("10.1.1.1/32") && blames[1].contains("10.1.1.2/32"), "{blames:?}");
 }
 
 #[test]

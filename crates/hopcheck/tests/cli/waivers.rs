@@ -83,8 +83,8 @@ fn what_a_waiver_covered_of_a_change_pages_at_its_end_although_the_witness_was_m
 fn an_edit_that_outlasts_its_waiver_pages() {
     let cluster = Cluster::fabric(&[]);
     let mut pager = Pager::of(&cluster, "0s");
-    let waiver = waive_black_hole(&cluster, "10.1.0.0/16");
-    let edit = json!({"op": "remove_link", "link": ["tor2", "up1", "spine1", "t2"]});
+    let waiver = waive_black_hole(&cluster, "10.1.2.0/24");
+    let edit = json!({"op": "remove_edge_port", "switch": "tor2", "port": "h"});
     cluster.run("edit", &["-"], &json!({"edits": [edit]}).to_string()).exits(0);
     assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
     withdraw(&cluster, &waiver);

@@ -11,7 +11,7 @@ use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_engine::Audit;
 use hopcheck_faults::{Alarms, Limits, Register, Tracker, stored};
-use hopcheck_ledger::{Entry, Error, Ledger};
+use hopcheck_ledger::{Base, Entry, Error, Ledger};
 use hopcheck_model::{Position, Waiver};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +23,7 @@ use super::requests::{Serving, Stop};
 use crate::process::{in_background, thread_time};
 
 const BLOB: &str = "faults";
+const UNAUDITED: &str = r#"{"incomplete":true,"unaudited":true}"#;
 /// A round has one thread, and is followed by a pause this many times its processor time.
 const PAUSE_FACTOR: u32 = 4;
 const LEAST_PAUSE: Duration = Duration::from_millis(200);
@@ -50,6 +51,8 @@ pub struct Tracking {
     pub alarms: watch::Sender<Option<Arc<Alarms>>>,
     /// Whether an alert waits for an audit.
     pub is_awaited: AtomicBool,
+    /// Whether someone has been told that the base has yet to be audited.
+    is_missed: AtomicBool,
 }
 
 pub type Locked<'a> = MappedMutexGuard<'a, (Tracker, Register)>;
@@ -57,8 +60,9 @@ pub type Locked<'a> = MappedMutexGuard<'a, (Tracker, Register)>;
 pub type Background<'a> = Serving<'a, ()>;
 
 impl Tracking {
-    pub fn open_count(&self) -> u64 {
-        self.latest().map_or(0, |register| register.open_count() as u64)
+    /// `None` until the base has been audited.
+    pub fn open_count(&self, base: Base) -> Option<u64> {
+        self.latest().filter(|it| it.knows(base)).map(|it| it.open_count() as u64)
     }
 
     pub fn latest(&self) -> Option<Arc<Register>> {
@@ -134,8 +138,14 @@ async fn track(serving: &Background<'_>) {
         let can_wait =
             tracker.is_large() && !serving.office.desk.tracking.is_awaited.load(Ordering::Relaxed);
         let is_calm = started - calm_since >= CALM[usize::from(can_wait)];
-        let is_due = started - audited_at
-            >= if is_calm { audit_time * AUDIT_PAUSE_FACTOR } else { AUDIT_EVERY };
+        // The faults of a large base are unknown until then, so whoever wants them doesn't wait for calm.
+        let is_urgent = tracker.is_large()
+            && tracker.register.audited.is_none()
+            && (serving.office.desk.tracking.is_missed.swap(false, Ordering::Relaxed)
+                || !super::alerts::settings(&serving.node.ledger).urls().is_empty());
+        let is_due = is_urgent
+            || started - audited_at
+                >= if is_calm { audit_time * AUDIT_PAUSE_FACTOR } else { AUDIT_EVERY };
         let round = match tracker.is_behind(&head) {
             _ if head.is_loading() => Ok(Duration::ZERO),
             _ if tracker.is_in_doubt() && is_due => audit(serving, &mut state).await.map(|it| {
@@ -166,7 +176,16 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
         }
     };
     let (waivers, now_ms) = in_force(serving).await?;
-    let unaudited = audit.as_ref().and_then(|audit| too_complex(&audit.too_complex));
+    let base = serving.node.ledger.head().base;
+    let gap = match &audit {
+        Some(audit) => too_complex(&audit.too_complex),
+        None if cleared => None,
+        None if register.knows(base) => too_complex(&register.too_complex),
+        None => {
+            serving.office.desk.tracking.is_missed.store(true, Ordering::Relaxed);
+            Some(UNAUDITED.into())
+        }
+    };
     let through = register.through;
     let switches = match &audit {
         _ if cleared => 0,
@@ -176,9 +195,10 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
     let faults = match audit {
         _ if cleared => register.cleared_faults(),
         Some(audit) => register.annotate(audit.faults, &waivers, now_ms),
+        None if register.base != base => Vec::new(),
         None => register.open_faults(&waivers),
     };
-    Ok(faults.iter().map(line).chain(unaudited).chain(unmodelled(switches)).collect())
+    Ok(faults.iter().map(line).chain(gap).chain(unmodelled(switches)).collect())
 }
 
 /// The waivers in force, and the Unix time in milliseconds.

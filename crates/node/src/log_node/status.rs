@@ -11,9 +11,9 @@ use crate::process::memory_bytes;
 pub async fn gather(node: &LogNode, office: &Office) -> Result<Status, Deposed> {
     let mut status = office.call(|leader| leader.status()).await?;
     status.leader = node.name.clone();
-    status.open_faults = office.desk.tracking.open_count();
     let ancestry = super::restores::ancestry(node);
     (status.founded_us, status.restores) = (ancestry.founded_us, ancestry.restores);
+    status.open_faults = office.desk.tracking.open_count(node.ledger.head().base);
     status.webhooks = office.desk.delivery.statuses(&node.ledger);
     status.retained_from = node.ledger.oldest();
     let log = node.log.status();

@@ -26,13 +26,19 @@ impl Args {
         let lines =
             self.server.connect()?.lines(async |mut stub| stub.faults(request).await).await?;
         drop(spinner);
+        let is_whole = !lines.iter().any(|line| hopcheck_api::tells_of_a_gap(line));
         let faults: Vec<TrackedFault> = super::parse_faults(lines, printer)?;
         faults.iter().try_for_each(|fault| printer.either(fault, plain(fault)))?;
         if !self.cleared && !faults.is_empty() {
             printer.raise(Exit::Unsafe);
         }
         let state = if self.cleared { "Cleared" } else { "Open" };
-        Ok(printer.text(format_args!("{state} faults: {}.", faults.len()))?)
+        let count = match faults.len() {
+            count if is_whole => count.to_string(),
+            0 => "not known".into(),
+            count => format!("at least {count}"),
+        };
+        Ok(printer.text(format_args!("{state} faults: {count}."))?)
     }
 }
 

@@ -61,6 +61,7 @@ struct Gap {
     unmodelled_switches: usize,
     blind_spots: Vec<BlindSpot>,
     blind_count: usize,
+    unaudited: bool,
 }
 
 /// Parses an answer, and admits what its last lines say that it lacks. Returns false with it if it was
@@ -71,13 +72,20 @@ pub fn parse_lines<T: DeserializeOwned>(
 ) -> anyhow::Result<(Vec<T>, bool)> {
     let mut is_complete = true;
     while let Some(line) = lines.pop_if(|line| hopcheck_api::tells_of_a_gap(line)) {
-        let Gap { too_complex, unmodelled_switches, blind_spots, blind_count } =
+        let Gap { too_complex, unmodelled_switches, blind_spots, blind_count, unaudited } =
             serde_json::from_str(&line)?;
         printer.admit_too_complex(&too_complex);
         printer.admit_unmodelled(unmodelled_switches);
         let blind_spots = blind_spots.iter().map(|it| format!("{}: {}", it.switch, it.why));
         printer.admit_blind(blind_count, blind_spots);
-        is_complete &= !too_complex.is_empty() || unmodelled_switches > 0 || blind_count > 0;
+        if unaudited {
+            admit_incomplete(
+                printer,
+                "the base hasn't been audited yet; leave out --quick to wait for that",
+            );
+        }
+        is_complete &=
+            unaudited || !too_complex.is_empty() || unmodelled_switches > 0 || blind_count > 0;
     }
     let parsed = lines.iter().map(|line| serde_json::from_str(line));
     Ok((parsed.collect::<Result<_, _>>()?, is_complete))
