@@ -23,11 +23,13 @@ const MOST_WEBHOOKS: usize = 16;
 /// under way, and the next.
 const FAREWELL: Duration = Duration::from_secs(21);
 
+type ByUrl = Vec<(String, WebhookStatus)>;
+
 /// What one term's sender shares with its requests.
 #[derive(Default)]
 pub struct Delivery {
     /// The URLs of the settings that it follows, and every webhook that it posts to.
-    webhooks: watch::Sender<(Vec<String>, Vec<(String, WebhookStatus)>)>,
+    webhooks: watch::Sender<(Vec<String>, ByUrl)>,
     lost: parking_lot::Mutex<Vec<lost::Handover>>,
 }
 
@@ -37,7 +39,7 @@ impl Delivery {
         self.of(&settings(ledger).urls()).into_iter().map(|it| it.1).collect()
     }
 
-    fn of(&self, urls: &[String]) -> Vec<(String, WebhookStatus)> {
+    fn of(&self, urls: &[String]) -> ByUrl {
         let known = &self.webhooks.borrow().1;
         let current = urls.iter().map(|url| {
             let status = known.iter().find(|it| it.0 == *url).map(|it| it.1.clone());

@@ -13,7 +13,7 @@ use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
 use hopcheck_faults::{Listed, Outbox, Situation, is_alertmanager};
 use tokio::time::{Instant, sleep};
 
-use super::{OUTBOX_BLOB, settings, web};
+use super::{ByUrl, OUTBOX_BLOB, settings, web};
 use crate::log_node::faults::{self, Background};
 use crate::log_node::inquiries::line;
 use crate::log_node::lineage;
@@ -192,7 +192,7 @@ impl Sender {
         }
     }
 
-    fn statuses(&self) -> Vec<(String, WebhookStatus)> {
+    fn statuses(&self) -> ByUrl {
         let owed = self.outbox.addressees().filter(|it| !it.is_former || it.owed > 0);
         let statuses = owed.map(|it| {
             let failure = self.contacts.get(it.url).and_then(|it| it.failure.as_ref());
