@@ -119,7 +119,7 @@ async fn take(node: &LogNode, bytes: Bytes) -> anyhow::Result<()> {
 
 /// The node's folder and the log's generation. `None` while its ledger may be behind or set aside.
 fn whereabouts(node: &LogNode) -> Option<(PathBuf, u64)> {
-    let status = Some(node.log.status()).filter(|it| it.caught_up)?;
+    let status = Some(node.log.status()).filter(|it| it.has_recovered)?;
     Some((node.config.node(&node.name).ok()?.data_dir.clone()?, status.generation()))
 }
 
