@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopcheck_api::{AuditRequest, ClockRequest, CutRequest, JsonLines, NetworkRequest, Outcome};
 use hopcheck_api::{StatusRequest, WatchRequest, unix_us};
-use hopcheck_model::{At, Fault, Notice, Position, Verdict};
+use hopcheck_model::{At, Fault, InterfacesHeading, Notice, Position, SwitchInterfaces, Verdict};
 use tonic::{Response, Status, Streaming};
 
 use crate::error::Failure;
@@ -70,6 +70,19 @@ impl Client {
         Ok(self.lines(async |mut stub| stub.network(NetworkRequest {}).await).await?.concat())
     }
 
+    /// The switches whose interfaces have changed since the answer that gave `after`, or all if that
+    /// is empty.
+    pub async fn interfaces(
+        &self,
+        after: &str,
+    ) -> Result<(InterfacesHeading, Vec<SwitchInterfaces>), Error> {
+        let request = hopcheck_api::InterfacesRequest { after: after.into() };
+        let lines = self.lines(async |mut stub| stub.interfaces(request.clone()).await).await?;
+        let heading = serde_json::from_str(lines.first().map_or("", String::as_str))?;
+        let switches = lines[1..].iter().map(|line| serde_json::from_str(line));
+        Ok((heading, switches.collect::<Result<_, _>>()?))
+    }
+
     /// The faults that stand, on a cut with every acknowledged change. It fails if there may be others.
     pub async fn audit(&self) -> Result<Vec<Fault>, Error> {
         let lines = self.lines(async |mut stub| stub.audit(AuditRequest {}).await).await?;
@@ -80,7 +93,8 @@ impl Client {
     }
 
     /// Reports final verdicts and notices in position order, each once, through any outage.
-    /// Both bounds are inclusive. Without `from`, it starts after the latest verdict.
+    /// Both bounds are inclusive. Without `from`, it starts after the latest verdict. After a
+    /// restore it reports a notice with `restored`, and goes back to where the log was cut.
     pub async fn watch(
         &self,
         from: Option<Position>,
@@ -88,9 +102,9 @@ impl Client {
         mut report: impl FnMut(Vec<Watched>) -> std::io::Result<()>,
     ) -> Result<(), Error> {
         let (from, until) = (from.map(|it| it.0), until.map(|it| it.0));
-        let mut request = WatchRequest { from, until, skip: 0 };
+        let mut request = WatchRequest { from, until, ..WatchRequest::default() };
         let attempt = async |mut route: Route| {
-            let mut responses = route.stub.watch(request).await?.into_inner();
+            let mut responses = route.stub.watch(request.clone()).await?.into_inner();
             while let Some(response) = responses.message().await? {
                 let entries = response.verdicts.into_iter().map(|entry| match entry.result() {
                     Outcome::Notice => serde_json::from_str(&entry.json).map(Watched::Notice),
@@ -98,7 +112,9 @@ impl Client {
                 });
                 let entries = entries.collect::<Result<_, _>>().map_err(Error::from)?;
                 report(entries).map_err(Error::from)?;
-                request = response.resume.unwrap_or(request);
+                if let Some(resume) = response.resume {
+                    request = resume;
+                }
             }
             Ok::<_, Failure>(())
         };

@@ -3,7 +3,9 @@
 //! [`Leader`] and [`Replica`] touch no socket, disk, clock or thread: events and the time come in
 //! through `handle_*`, and what to do comes out. What they need from a ledger is in [`reads`].
 
+mod interfaces;
 mod leader;
+mod lookups;
 mod map;
 pub mod message;
 mod parts;
@@ -11,11 +13,12 @@ pub mod reads;
 mod replica;
 mod touched;
 
-pub use hopcheck_gate::{EditId, Moment, Spots, entangle};
+pub use hopcheck_gate::{BlindSpots, EditId, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
+pub use interfaces::InterfaceIndex;
 pub use leader::{
     Bucket, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Output, QuestionId,
-    Responses, Settings, Tag, Weights, has_base,
+    Responses, Settings, Tag, Weights, has_base, waivers_in,
 };
 pub use map::ShardId;
 pub use replica::{Clock, Lack, Replica, Totals};

@@ -17,6 +17,7 @@ function summarise(status) {
   if (status.base === "loading") return ["Loading a base", "doubt"];
   if (!status.ready) return ["Not ready", "bad"];
   if (down.length) return [`Ready, with ${down.join(", ")} down`, "doubt"];
+  if (status.webhooks.some((it) => it.failure && !it.former)) return ["Ready, but a webhook isn't taking alerts", "bad"];
   return status.redundant ? ["Healthy", "good"] : ["Ready, short of replicas", "doubt"];
 }
 
@@ -39,10 +40,12 @@ function shardRow(shard) {
 function doubts(status) {
   const waits = (held) => held.waits_for.map(([name, seq]) => `${name} seq ${seq}`).join(", ");
   return [
+    status.webhooks.flatMap((it, index) => (it.failure ? [`${it.former ? "Former webhook" : "Webhook"} ${index + 1} fails: ${it.failure}`] : [])),
     status.stale.map((it) => `${it.switch} is stale`),
     status.held.map((it) => `${it.switch} seq ${it.seq} waits for ${waits(it)}`),
     status.blind_spots.map((it) => `${it.switch}: ${it.why}`),
     status.trusted.map((it) => `${it.switch} is ${it.trust.until_us ? "vouched for" : "retired"}: ${it.trust.reason}`),
+    status.agentless.map((it) => `${it.switch} needs no agent: ${it.trust.reason}`),
     status.wrong_clocks.map((it) => `${it.switch} has a wrong clock`),
   ].flatMap((lines) => {
     const more = lines.length - LISTED;
@@ -59,6 +62,8 @@ function markOutOfDate(since, why) {
   for (const it of byId("nodes").querySelectorAll(".badge")) it.replaceWith(badge("unknown", "doubt"));
 }
 
+const logOf = (status) => `${status.founded_us} ${status.restores.at(-1)?.unix_s}`;
+
 /** Nothing that the page has shown holds for another log, or for one that was restored. */
 function startAgain() {
   history.replaceState(null, "", location.pathname);
@@ -71,7 +76,7 @@ export function startHealth() {
   const refresh = async () => {
     const [status] = await get("status", {}, 8000);
     const before = last?.status ?? status;
-    if (status.founded_us !== before.founded_us || status.stored < before.stored) return startAgain();
+    if (logOf(status) !== logOf(before)) return startAgain();
     const now = { status, ms: performance.now(), time: new Date() };
     const rate = last ? (1000 * (status.position - before.position)) / (now.ms - last.ms) : 0;
     [last, problem] = [now, ""];
@@ -81,7 +86,7 @@ export function startHealth() {
     showFigure("Changes a second", count(Math.round(rate)));
     showFigure("Position", count(status.position));
     showFigure("Rules", count(status.rules));
-    showFigure("Open faults", count(status.open_faults));
+    showFigure("Open faults", status.open_faults === null ? "not known" : count(status.open_faults));
     showFigure("Stale", count(status.stale.length));
     showFigure("Held", count(status.held_count));
     const nodes = status.nodes.map((node) => nodeRow(node, status.leader));

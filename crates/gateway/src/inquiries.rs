@@ -27,6 +27,7 @@ impl Questions {
         let attempt = or_random(request.attempt);
         self.inquire(request.file.map_or(Inquiry::Intents, |file| Inquiry::Declare {
             attempt,
+            allow_empty: request.allow_empty,
             file,
             sender: self.sender(),
         }))
@@ -59,6 +60,10 @@ impl Questions {
         .await
     }
 
+    pub async fn interfaces(&self, request: api::InterfacesRequest) -> Lines {
+        self.inquire(Inquiry::Interfaces { after: request.after }).await
+    }
+
     pub async fn faults(&self, request: api::FaultsRequest) -> Lines {
         self.inquire(Inquiry::Faults { cleared: request.cleared, quick: request.quick }).await
     }
@@ -76,10 +81,11 @@ impl Questions {
         let term = match request.term {
             Some(Term::Retire(true)) => TrustTerm::Retired,
             Some(Term::Seconds(seconds)) => TrustTerm::Seconds(seconds),
+            Some(Term::Agentless(true)) => TrustTerm::Agentless,
             Some(Term::Withdraw(true)) => TrustTerm::Withdrawn,
             _ => {
                 return Err(Status::invalid_argument(
-                    "give one of `retire`, `seconds` and `withdraw`",
+                    "give one of `retire`, `seconds`, `agentless` and `withdraw`",
                 ));
             }
         };
@@ -94,8 +100,11 @@ impl Questions {
     }
 
     pub async fn alerts(&self, request: api::AlertsRequest) -> Lines {
-        let settings =
-            request.webhook.map(|webhook| AlertSettings { webhook, after_ms: request.after_ms });
+        let api::AlertsRequest { webhook, after_ms, more_webhooks } = request;
+        if webhook.is_none() && !more_webhooks.is_empty() {
+            return Err(Status::invalid_argument("`more_webhooks` needs `webhook`"));
+        }
+        let settings = webhook.map(|webhook| AlertSettings { webhook, after_ms, more_webhooks });
         self.inquire(Inquiry::Alerts(settings)).await
     }
 

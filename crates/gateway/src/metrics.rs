@@ -22,7 +22,7 @@ impl Monitored for Gateway {
     fn obstacle(&self) -> Option<String> {
         let has_base = || self.workers.iter().any(|worker| worker.state.lock().core.has_base);
         match self.has_leader() {
-            false => Some("this gateway can't reach a leader of the log".into()),
+            false => Some(self.why_leaderless()),
             true => (!has_base()).then(|| "no base is loaded".into()),
         }
     }
@@ -65,6 +65,9 @@ fn measure_traffic(stats: &Stats, readings: &mut Readings) {
     readings.counter("resent_changes", "Changes sent again to a new leader", stats.resent);
     readings.gauge("gateway_calls", "Open streams of changes", stats.calls);
     readings.gauge("gateway_unanswered", "Changes waiting for their verdict", stats.unanswered);
+    readings.gauge("gateway_held", "Those of them that wait for another change", stats.held);
+    let help = "Calls ended to make room for what their held changes wait for";
+    readings.counter("stuck_calls", help, stats.stuck_calls);
 }
 
 fn measure_cluster(status: &Status, readings: &mut Readings) {
@@ -81,13 +84,22 @@ fn measure_cluster(status: &Status, readings: &mut Readings) {
     gauge("cluster_lag", "Acknowledged steps that have no verdict yet", status.lag);
     gauge("cluster_rules", "Rules, summed over the shards", status.rules);
     gauge("cluster_classes", "Classes, summed over the shards", status.classes);
-    gauge("cluster_open_faults", "Faults that stand", status.open_faults);
+    status
+        .open_faults
+        .into_iter()
+        .for_each(|it| gauge("cluster_open_faults", "Faults that stand", it));
     gauge("cluster_held_changes", "Changes that wait for another", status.held_count);
     gauge("cluster_sources", "Switches that report their progress", status.sources);
     let mut count = |name, help, value: usize| readings.gauge(name, help, value);
     count("cluster_stale_switches", "Sources that are behind", status.stale.len());
     count("cluster_wrong_clocks", "Switches whose clock is wrong", status.wrong_clocks.len());
     count("cluster_blind_spots", "Switches whose tables are unknown", status.blind_spots.len());
+    let webhooks = || status.webhooks.iter().filter(|it| !it.former);
+    count("cluster_webhooks", "Webhooks that alerts go to", webhooks().count());
+    let failing = webhooks().filter(|it| it.failure.is_some()).count();
+    count("cluster_failing_webhooks", "Those whose last post or probe failed", failing);
+    let unsent = webhooks().map(|it| it.unsent).max().unwrap_or(0);
+    readings.gauge("cluster_unsent_alerts", "The most that one of them has yet to take", unsent);
 }
 
 fn measure_parts(status: &Status, readings: &mut Readings) {

@@ -14,6 +14,8 @@ pub enum Inquiry {
     /// Replaces the set with a file's, and gets a line for each intent that is already broken.
     Declare {
         attempt: u64,
+        /// Whether a file with no intents may remove them all.
+        allow_empty: bool,
         file: Bytes,
         sender: Option<Name>,
     },
@@ -49,6 +51,10 @@ pub enum Inquiry {
     Plan {
         changes: Vec<(u64, Bytes)>,
         effort: Option<u64>,
+    },
+    /// A heading, and a line for each switch whose interfaces have changed since this cursor.
+    Interfaces {
+        after: String,
     },
 }
 
@@ -88,6 +94,17 @@ pub struct AlertSettings {
     pub webhook: String,
     /// How long a fault must have stood.
     pub after_ms: u64,
+    /// Each is sent every alert too, as the instances of an Alertmanager must be.
+    #[serde(default)]
+    pub more_webhooks: Vec<String>,
+}
+
+impl AlertSettings {
+    pub fn urls(&self) -> Vec<String> {
+        let first =
+            Some(&self.webhook).filter(|it| !it.is_empty() || !self.more_webhooks.is_empty());
+        first.into_iter().chain(&self.more_webhooks).cloned().collect()
+    }
 }
 
 /// An administrator's word that the tables of some switches are as reported.
@@ -105,4 +122,6 @@ pub enum TrustTerm {
     Retired,
     Seconds(u64),
     Withdrawn,
+    /// They need no agent.
+    Agentless,
 }

@@ -11,6 +11,9 @@ pub struct Status {
     /// When the log was founded, which tells a cluster from an earlier one at the same address.
     #[serde(default)]
     pub founded_us: u64,
+    /// Each restore or recovery that the log has come through, the oldest first.
+    #[serde(default)]
+    pub restores: Vec<crate::Restore>,
     /// The last position that is acknowledged.
     pub position: Position,
     /// Every verdict through this position is on disk.
@@ -45,6 +48,9 @@ pub struct Status {
     pub stale: Vec<StaleSwitch>,
     /// The switches that an administrator has retired, or vouches for.
     pub trusted: Vec<TrustedSwitch>,
+    /// Those that an administrator says need no agent.
+    #[serde(default)]
+    pub agentless: Vec<TrustedSwitch>,
     pub wrong_clocks: Vec<WrongClock>,
     /// Late reports for which the past has yet to be judged again.
     pub late_reports: u64,
@@ -54,11 +60,19 @@ pub struct Status {
     pub suspicions: u64,
     /// The switches whose tables aren't known, past which the gate lets nothing.
     pub blind_spots: Vec<BlindSpot>,
-    /// How many faults the tracker has open. It may be some seconds behind.
-    pub open_faults: u64,
+    /// How many faults the tracker has open. It may be some seconds behind. `None` until the base has
+    /// been audited.
+    pub open_faults: Option<u64>,
+    /// Where alerts go, in the order of the settings, and then former ones. None if alerts are off.
+    #[serde(default)]
+    pub webhooks: Vec<WebhookStatus>,
 }
 
 impl Status {
+    pub fn has_failing_webhook(&self) -> bool {
+        self.webhooks.iter().any(|it| !it.former && it.failure.is_some())
+    }
+
     /// Releases up to 0.4.0 took changes without a base, and such a cluster has started with no rules.
     pub fn has_base(&self) -> bool {
         self.base == BaseStatus::Loaded || self.position > Position(0)
@@ -143,6 +157,18 @@ pub struct ReplicaStatus {
     pub load: f32,
 }
 
+/// It lacks the URL, which only an administrator may see.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WebhookStatus {
+    /// Why the last post or probe failed, and for how long they have.
+    pub failure: Option<String>,
+    pub failing_s: u64,
+    /// How many alerts' beginnings and ends it has yet to take.
+    pub unsent: u64,
+    /// It is no longer in the settings, and has yet to hear that its alerts are over.
+    pub former: bool,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HeldStatus {
     pub switch: Name,
@@ -172,4 +198,6 @@ pub enum BlindCause {
     Restored,
     Held,
     Stale,
+    /// The cluster has agents, and this switch has never had one.
+    NoAgent,
 }

@@ -145,7 +145,7 @@ impl Tables {
             }
             Op::Clear => self.clear(switch),
             Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => {}
-            Op::SetLocal(_) | Op::DeleteLocal { .. } => {}
+            Op::SetLocal(_) | Op::DeleteLocal { .. } | Op::SetInterfaces(_) => {}
         }
     }
 

@@ -93,12 +93,15 @@ class Client:
 
         A gated change may leave out its `seq`, and its verdict then has the one that it got. This
         call records it once, whatever fails. To make the call again, as after a deadline or a
-        crash, give both the same `key`, and the same changes in the same order.
+        crash, give both the same `key`, and the same changes in the same order. Each then gets
+        its first verdict, or is refused if a later change has undone it.
         """
+        if key == "":
+            raise ValueError("a key can't be empty; give text that is unique to this submission")
         changes = list(changes)
         flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
         once = {"key": key} if key else {"attempt": _attempt()}
-        path = _path("changes", **flags, deadline_ms=deadline_ms, **once)
+        path = _path("changes", **flags, deadline_ms=deadline_ms, sending=_attempt(), **once)
         wait_s = math.inf if deadline_ms is None else deadline_ms / 1000 + _DEADLINE_GRACE_S
         try:
             lines = self._lines("POST", path, _body(changes), wait_s)
@@ -206,8 +209,12 @@ class Client:
         """Likewise, but only for a while."""
         self._trust(switches, reason=reason, seconds=_seconds(duration))
 
+    def agentless(self, *switches: str, reason: str) -> None:
+        """Says that they need no agent, in a cluster where other switches have one."""
+        self._trust(switches, reason=reason, agentless=True)
+
     def unvouch(self, *switches: str) -> None:
-        """Ends a `vouch` now."""
+        """Ends a `vouch` or an `agentless` now."""
         self._trust(switches, withdraw=True)
 
     def _trust(self, switches: Iterable[str], **term: object) -> None:
@@ -246,7 +253,8 @@ class Client:
         """The open faults, the widest first, each with its id and the change that opened it.
 
         `quick` answers from what is tracked, without an audit. Last lines with `incomplete` say
-        that there may be more, and why: `too_complex`, `blind_spots` or `unmodelled_switches`.
+        that there may be more, and why: `unaudited`, `too_complex`, `blind_spots` or
+        `unmodelled_switches`.
         """
         return self._get("faults", quick=quick)
 
@@ -266,9 +274,15 @@ class Client:
     def intents(self) -> list[Json]:
         return self._get("intents")
 
-    def set_intents(self, intents: Iterable[Mapping[str, Any]]) -> list[Json]:
-        """Replaces the intents, and returns a witness for each that is already broken."""
-        return self._lines("PUT", _path("intents", attempt=_attempt()), _body(intents), math.inf)
+    def set_intents(
+        self, intents: Iterable[Mapping[str, Any]], *, allow_empty: bool = False
+    ) -> list[Json]:
+        """Replaces the intents, and returns a witness for each that is already broken.
+
+        An empty set is rejected, unless `allow_empty` asks to remove them all.
+        """
+        path = _path("intents", attempt=_attempt(), allow_empty=allow_empty)
+        return self._lines("PUT", path, _body(intents), math.inf)
 
     def status(self) -> Json:
         return self._get("status")[0]
@@ -280,20 +294,26 @@ class Client:
         """Final verdicts and notices in position order, each once, through any outage.
 
         Both bounds are inclusive. `start=0` is all that is retained, and the default is whatever
-        comes after the iteration has begun.
+        comes after the iteration has begun. After a restore comes a notice that is `restored`, and
+        then the new verdicts from after its `position`.
         """
-        skip = 0
+        skip, log = 0, None
         while True:
-            path = _path("watch", **{"from": start}, until=until, skip=skip)
+            path = _path("watch", **{"from": start}, until=until, skip=skip, log=log)
             try:
                 with self._gateways.open("GET", path, None, math.inf) as response:
                     start = int(response.headers["hopcheck-from"])
+                    log = response.headers["hopcheck-log"]
                     rest = b""
                     while block := response.read1():
                         *lines, rest = (rest + block).split(b"\n")
                         for raw in map(json.loads, lines):
-                            skip = skip + 1 if raw["position"] == start else 1
-                            start = raw["position"]
+                            if "restored" in raw:
+                                resume = raw["restored"]["resume"]
+                                start, skip, log = resume["from"], resume["skip"], resume["log"]
+                            else:
+                                skip = skip + 1 if raw["position"] == start else 1
+                                start = raw["position"]
                             yield (Verdict if "result" in raw else Notice).from_json(raw)
                     return
             except Interrupted:

@@ -28,6 +28,7 @@ pub(super) struct Driver<F> {
     shared: Arc<Shared>,
     options: SessionOptions,
     attempt: u64,
+    sending: u64,
     report: Mutex<F>,
 }
 
@@ -42,7 +43,8 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
             gateways,
             shared,
             options,
-            attempt: options.key.map_or_else(rand::random, hopcheck_api::Key::attempt),
+            attempt: rand::random(),
+            sending: rand::random(),
             report: Mutex::new(report),
         }
     }
@@ -157,11 +159,15 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
             state.outbox.restart();
             state.call
         };
+        // There may be room now.
+        shared.changed.notify_waiters();
         let SessionOptions { if_safe, acks, deadline, .. } = self.options;
         let acks = acks || deadline.is_some();
         let mut options = Some(SubmitOptions {
             if_safe,
             attempt: self.attempt,
+            key: self.options.key.clone().map(String::from).unwrap_or_default(),
+            sending: self.sending,
             acks,
             ..SubmitOptions::default()
         });

@@ -1,17 +1,18 @@
 //! Shows the [`Gate`] the leader's state, and carries out what it decides.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use hopcheck_gate::{
-    Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, Moment, Pace, Repeat, Spots, TrialId,
-    View,
+    Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, LookedUp, Lookup, Moment, Pace,
+    RefusedLines, Repeat, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Judgement, Position, Seq, Step, SwitchId, Verdict};
 
 use super::batches::Proposed;
 use super::fleet::Lane;
-use super::intake::stray;
+use super::holding::Barrier;
 use super::{Leader, LinkId, Output, QuestionId, Responses, Tag};
 use crate::message::{
     self, Answer, EditFile, GateMode, Question, Response, Status, Ticket, ToGateway,
@@ -34,20 +35,20 @@ pub enum EditOutcome {
 /// An answer that waits for the log.
 pub enum Reply {
     Verdicts(Asker<Tag>, Vec<Verdict>),
-    Barrier(Tag),
+    Barrier(Barrier),
+    LookUp(Lookup),
 }
 
 pub struct Gating {
     pub gate: Gate<Tag>,
     pub blind: BlindSpots,
+    pub refused: RefusedLines,
     trials: BTreeMap<TrialId, Asked>,
     /// The replies that wait for the next entry, and a list for each entry that is proposed.
     pub untold: Vec<Reply>,
     unlogged: VecDeque<Vec<Reply>>,
-    /// To be logged ahead of their replies.
-    turned_down: Vec<TurnedDown>,
-    /// Barriers that wait for a reservation to end, since it makes reports seem held.
-    pub barriers: Vec<Tag>,
+    /// Barriers that wait while reports only seem held.
+    pub barriers: Vec<Barrier>,
     /// Reports with used `seq`s that the ledger is being asked about.
     pub repeats: BTreeMap<(LinkId, Ticket), Repeat>,
     edits: BTreeMap<EditId, EditOutcome>,
@@ -62,21 +63,27 @@ struct Asked {
 }
 
 impl Gating {
-    pub fn new(head: &Head, blind: BlindSpots) -> Self {
-        let (trials, untold, unlogged, turned_down, barriers, repeats, edits) = Default::default();
-        let gate = Gate::new(&head.blobs, head.position);
+    pub fn new(head: &Head, turned_down: u64, blind: BlindSpots) -> Self {
+        let (trials, untold, unlogged, barriers, repeats, edits) = Default::default();
+        let gate = Gate::new(&head.blobs, head.position, turned_down);
+        let refused = RefusedLines::new(&head.blobs);
         Self {
             gate,
             blind,
+            refused,
             trials,
             untold,
             unlogged,
-            turned_down,
             barriers,
             repeats,
             edits,
             last_edit: 0,
         }
+    }
+
+    /// Whether any reply waits for the log.
+    pub fn has_untold(&self) -> bool {
+        !self.untold.is_empty() || self.unlogged.iter().any(|it| !it.is_empty())
     }
 }
 
@@ -95,6 +102,11 @@ impl Leader {
         self.gating.edits.remove(&id)
     }
 
+    /// Answers [`Output::ReadForGate`].
+    pub fn handle_read_for_gate(&mut self, looked_up: LookedUp) {
+        self.with_gate(|gate, view| gate.handle_looked_up(looked_up, view));
+    }
+
     /// For a question that is asked now.
     pub fn moment(&self) -> Moment {
         Moment::new(&self.sequencer, self.now_us)
@@ -107,14 +119,26 @@ impl Leader {
 
     pub(super) fn handle_gate(&mut self, link: LinkId, gate: message::Gate) {
         let message::Gate { mode, atomic, attempt, changes } = gate;
-        let changes = changes.into_iter().map(|(ticket, change)| (Tag { link, ticket }, change));
-        let changes: Vec<_> = changes.collect();
-        let strays = || changes.iter().find_map(|(_, change)| stray(change, &self.network));
-        match self.refusal_without_base().or_else(strays) {
-            Some(why) => self.refuse(Asker::Changes(changes.iter().map(|it| it.0).collect()), why),
+        let records = mode == GateMode::IfSafe;
+        let earlier = changes.iter().find_map(|((_, sending), _)| self.earlier_refusal(*sending));
+        let refusal = earlier.or_else(|| {
+            let problem = |((_, sending), it): &(_, Change)| {
+                self.problem_with(it, records).map(|problem| (*sending, problem))
+            };
+            let (sending, (ground, why)) = changes.iter().find_map(problem)?;
+            records.then(|| self.gating.refused.insert(sending, ground));
+            Some(Verdict::refused(None, None, why))
+        });
+        let changes =
+            changes.into_iter().map(|((ticket, _), change)| (Tag { link, ticket }, change));
+        match refusal {
+            Some(refusal) => {
+                let asker = Asker::Changes(changes.map(|it| it.0).collect());
+                self.gating.untold.push(Reply::Verdicts(asker, vec![refusal]));
+            }
             None => self.with_gate(|gate, view| match mode {
-                GateMode::DryRun => gate.handle_dry_run(changes, atomic, view),
-                GateMode::IfSafe => gate.handle_step(changes, attempt, view),
+                GateMode::DryRun => gate.handle_dry_run(changes.collect(), atomic, view),
+                GateMode::IfSafe => gate.handle_step(changes.collect(), attempt, view),
             }),
         }
     }
@@ -132,7 +156,7 @@ impl Leader {
         self.hand_in_trials();
         loop {
             self.take_sequenced();
-            if !self.sequencer.is_reserving() {
+            if !self.has_unplaced() {
                 std::mem::take(&mut self.gating.barriers)
                     .into_iter()
                     .for_each(|it| self.take_barrier(it));
@@ -143,9 +167,7 @@ impl Leader {
             }
             actions.into_iter().for_each(|action| self.obey(action));
         }
-        for some in std::mem::take(&mut self.gating.turned_down).chunks(TURNED_DOWN_AN_ENTRY) {
-            self.log(&Entry::TurnedDown(some.to_vec()));
-        }
+        self.gating.refused.take_blobs().into_iter().for_each(|blob| self.log(&entry_of(blob)));
         let untold = std::mem::take(&mut self.gating.untold);
         let blob = self.gating.blind.poll_blob(!untold.is_empty(), self.now_us);
         if blob.is_some() || !untold.is_empty() {
@@ -174,7 +196,8 @@ impl Leader {
         for reply in self.gating.unlogged.pop_front().expect("the gate proposed it") {
             match reply {
                 Reply::Verdicts(asker, verdicts) => self.tell(asker, verdicts),
-                Reply::Barrier(tag) => self.answer_barrier(tag),
+                Reply::Barrier(barrier) => self.answer_barrier(barrier),
+                Reply::LookUp(lookup) => self.outbox.push(Output::ReadForGate(lookup)),
             }
         }
     }
@@ -196,6 +219,14 @@ impl Leader {
         status.held.extend(held.take(MOST_LISTED));
         status.held_count += count as u64;
         status.blind_spots = self.blind_spots().statuses(&self.network);
+        status.agentless = self.gating.blind.agents.exempt(&self.network);
+    }
+
+    /// Ahead of the steps that wait for their batch, so that no agent is acknowledged and then forgotten.
+    pub(super) fn log_agents(&mut self) {
+        while let Some(blob) = self.gating.blind.agents.poll_blob() {
+            self.propose(entry_of(blob).encode(), Proposed::Other);
+        }
     }
 
     fn with_gate<R>(&mut self, call: impl FnOnce(&mut Gate<Tag>, &View<Tag>) -> R) -> R {
@@ -275,15 +306,21 @@ impl Leader {
                 self.gating.untold.extend(replies);
             }
             Action::Answer(asker, verdict) => self.tell(asker, vec![verdict]),
-            Action::TurnedDown(step, verdict) => {
-                let (unix_us, sender) = (self.now_us, step.sender().cloned());
-                self.gating.turned_down.push(TurnedDown {
+            Action::TurnedDown(steps) => {
+                let unix_us = self.now_us;
+                let record = |(step, verdict): (Arc<Step>, _)| TurnedDown {
                     unix_us,
-                    sender,
+                    sender: step.sender().cloned(),
                     step,
-                    verdict: *verdict,
-                });
+                    verdict,
+                };
+                for some in
+                    Vec::from_iter(steps.into_iter().map(record)).chunks(TURNED_DOWN_AN_ENTRY)
+                {
+                    self.log(&Entry::TurnedDown(some.to_vec()));
+                }
             }
+            Action::LookUp(lookup) => self.gating.untold.push(Reply::LookUp(lookup)),
             Action::Tell(tag, answer) => self.outbox.answer(tag, answer),
             Action::Repeat(tags, step) => self.repeat_gated(&tags, &step),
             Action::EditRepeats(id, position) => self.end_edit(id, EditOutcome::Placed(position)),

@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const TICK_US: u64 = 10_000;
+pub const HELD_CHANGES: usize = 50_000;
 pub const GATEWAY: LinkId = LinkId(0);
 
 pub struct Verifier {
@@ -48,6 +49,8 @@ pub struct World {
     pub sent: Vec<(Change, Vec<Answer>)>,
     /// What each was last told that it waits for.
     pub holds: BTreeMap<Ticket, String>,
+    /// As the gateway was last told.
+    pub is_crowded: bool,
     /// Those of them that go through the gate.
     pub gated: BTreeSet<Ticket>,
     /// For the engines of verifiers that start from now on. With 0, every step that needs a look is
@@ -67,6 +70,7 @@ pub struct World {
     pub waiting: VecDeque<Ticket>,
     /// Given to the leader some ticks later, as if another thread had read it.
     filters_read: Option<hopcheck_cluster::FilterTable>,
+    keys: BTreeMap<Ticket, Attempt>,
     settings: Settings,
     machine: LedgerMachine,
     uncommitted: VecDeque<Bytes>,
@@ -87,6 +91,7 @@ impl World {
             generation: 0,
             replicas: 2,
             shards,
+            held_changes: HELD_CHANGES,
             verifiers: Vec::new(),
             time: Default::default(),
         };
@@ -99,6 +104,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             sent: Vec::new(),
             holds: BTreeMap::new(),
+            is_crowded: false,
             gated: BTreeSet::new(),
             quick_visits: 0,
             work_limit: hopcheck_engine::Settings::default().work_limit,
@@ -109,6 +115,7 @@ impl World {
             log_is_stalled: false,
             waiting: VecDeque::new(),
             filters_read: None,
+            keys: BTreeMap::new(),
             settings,
             machine,
             uncommitted: VecDeque::new(),
@@ -191,6 +198,19 @@ impl World {
         self.submit(change);
     }
 
+    /// As one line of a submission that has a key. Returns its ticket.
+    pub fn submit_under(&mut self, key: u64, line: u64, change: Change) -> usize {
+        let attempt = Attempt { submission: key << 32, line, has_key: true };
+        self.keys.insert(self.sent.len() as Ticket, attempt);
+        self.submit_if_safe(change);
+        self.sent.len() - 1
+    }
+
+    fn attempt_of(&self, ticket: Ticket) -> Attempt {
+        let unkeyed = Attempt { submission: ticket, ..Attempt::default() };
+        self.keys.get(&ticket).copied().unwrap_or(unkeyed)
+    }
+
     pub fn submit_atomic(&mut self, changes: Vec<Change>) {
         self.submit_step(GateMode::IfSafe, changes);
     }
@@ -199,8 +219,8 @@ impl World {
     pub fn submit_step(&mut self, mode: GateMode, changes: Vec<Change>) {
         let attempt = self.sent.len() as Ticket;
         self.sent.extend(changes.iter().map(|change| (change.clone(), Vec::new())));
-        let changes = (attempt..).zip(changes).collect();
-        let gate = Gate { mode, atomic: true, attempt, changes };
+        let changes = (attempt..).map(|ticket| (ticket, ticket)).zip(changes).collect();
+        let gate = Gate { mode, atomic: true, attempt: self.attempt_of(attempt), changes };
         self.leader.handle_gateway(GATEWAY, ToLeader::Gate(gate));
     }
 
@@ -239,12 +259,15 @@ impl World {
         self.leader.handle_time(self.now_us);
         while !self.waiting.is_empty() && self.leader.wants_changes() {
             let tickets = self.waiting.drain(..self.waiting.len().min(1000));
-            let changes = tickets.map(|ticket| (ticket, self.sent[ticket as usize].0.clone()));
+            let changes =
+                tickets.map(|ticket| ((ticket, ticket), self.sent[ticket as usize].0.clone()));
             let (gated, reports): (Vec<_>, Vec<_>) =
-                changes.partition(|it| self.gated.contains(&it.0));
+                changes.partition(|it| self.gated.contains(&it.0.0));
             self.leader.handle_gateway(GATEWAY, ToLeader::Submit(Submission::from_iter(reports)));
-            let attempts = gated.into_iter().map(|(ticket, change)| (ticket, ticket, change));
-            self.leader.handle_gateway(GATEWAY, ToLeader::IfSafe(attempts.collect()));
+            let attempts =
+                gated.into_iter().map(|(line, change)| (line, self.attempt_of(line.0), change));
+            let attempts = attempts.collect();
+            self.leader.handle_gateway(GATEWAY, ToLeader::IfSafe(attempts));
         }
         while !self.log_is_stalled
             && self.rng.random_bool(0.8)
@@ -279,6 +302,7 @@ impl World {
                     }
                 }
             }
+            Output::Gateway(_, ToGateway::Crowded(is_crowded)) => self.is_crowded = is_crowded,
             Output::Verifier(_, ToVerifier::Replica(shard, _)) if self.stuck == Some(shard) => {
                 self.withheld.push(output);
             }
@@ -294,6 +318,9 @@ impl World {
             }
             Output::LookUp(repeats) => {
                 self.leader.handle_looked_up(reads::repeats(&self.ledger, &repeats).unwrap());
+            }
+            Output::ReadForGate(lookup) => {
+                self.leader.handle_read_for_gate(reads::for_gate(&self.ledger, lookup).unwrap());
             }
             Output::ReadFilters(at) => {
                 self.filters_read = Some(reads::filters(&self.ledger, at).unwrap());

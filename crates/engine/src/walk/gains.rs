@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_core::{KINDS, Kinds};
+use hopcheck_core::KINDS;
 use hopcheck_model::{Kind, Stage, SwitchId};
 use smallvec::SmallVec;
 
@@ -22,9 +22,6 @@ pub(crate) type Pair = Sided<Vertex>;
 /// cheaper to suspect them all.
 const MOST_PAIRS_FOR_CAUSES: usize = 8;
 
-/// Each takes a walk, and one witness is enough.
-const MOST_TRIED_AT_A_SWITCH: usize = 2;
-
 /// For each kind, headers outside which it has no new finding.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Suspects {
@@ -32,22 +29,6 @@ pub(crate) struct Suspects {
     pub from_entries: [Set; 3],
     /// In the rows `on`, `at` and `dead end`.
     pub causes: [Set; 3],
-}
-
-impl Suspects {
-    pub const ALL: Self =
-        Self { from_entries: [Set::ALL; 3], causes: [Set::ALL, Set::ALL, Set::NONE] };
-
-    pub fn of_kinds(self, kinds: Kinds) -> Self {
-        let keep = |sets: [Set; 3]| {
-            std::array::from_fn(|kind| if kinds.has(KINDS[kind]) { sets[kind] } else { Set::NONE })
-        };
-        Self { from_entries: keep(self.from_entries), causes: keep(self.causes) }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.from_entries.iter().chain(&self.causes).all(|set| set.is_empty())
-    }
 }
 
 /// Every other state of these switches takes the same steps on both sides, up to its `Routes`.
@@ -184,32 +165,4 @@ pub(crate) fn causes(
         Kind::BlackHole => analysis.losses(&mut walker.bdd, roots),
         Kind::Inconsistent | Kind::Intent => BTreeMap::new(),
     }
-}
-
-/// Of findings that name a changed switch, the headers for which no state of that switch had them
-/// before the step. No start had them then, however far away.
-pub(crate) fn had_by_no_state(
-    walker: &mut Walker,
-    class: &Class,
-    found: &[(Finding, Set)],
-) -> Vec<(Finding, Set)> {
-    if found.is_empty() || !class.plane.rewrites.is_empty() {
-        return Vec::new();
-    }
-    let (view, changed) = (class.plane.view(Side::Before), changed_switches(class));
-    let own = found.iter().filter_map(|(finding, set)| match *finding {
-        Finding::On(switch, _) | Finding::At(switch) => Some((switch, finding, *set)),
-        _ => None,
-    });
-    let own = own.filter(|(switch, ..)| changed.contains(switch)).take(MOST_TRIED_AT_A_SWITCH);
-    own.map(|(switch, finding, set)| {
-        let indexes = 0..view.config(switch).arrivals.ways.len() as u32;
-        let doors = indexes.map(|index| Vertex::Door(Door { switch, index }));
-        let before = Analysis::new(walker, view, class, doors.clone());
-        let roots: Vec<VertexId> = doors.map(|door| before.graph.id(door)).collect();
-        let had = causes(walker, &before, finding.kind(), &roots).remove(finding);
-        (finding.clone(), walker.bdd.minus(set, had.unwrap_or_default()))
-    })
-    .filter(|(_, set)| !set.is_empty())
-    .collect()
 }

@@ -13,18 +13,21 @@ use crate::register::{id_of, tracked};
 use crate::sieve::{Sieve, scope_of};
 
 /// Alarms that fire together for one cause share an alert, and so do later ones for the same header.
+/// Those that are `unseen` may no longer stand.
 pub(super) fn name(
     ledger: &Ledger,
     now: Position,
     alarms: &mut BTreeMap<u64, Alarm>,
+    unseen: &BTreeSet<&u64>,
 ) -> Result<(), Error> {
     let network = crate::network_of(ledger)?;
     let needs_a_cause = |it: &Alarm| match it.phase {
         Phase::Standing => it.alert.is_none(),
-        Phase::Waived(_) => !it.is_waived,
+        Phase::Waived(_) => it.alert.is_some() && !it.is_waived,
         _ => false,
     };
-    let headers = alarms.iter().filter(|(_, it)| needs_a_cause(it));
+    let headers =
+        alarms.iter().filter(|(number, it)| needs_a_cause(it) && !unseen.contains(number));
     let headers: BTreeMap<u64, Header> = headers
         .filter_map(|(&number, it)| Some((number, it.header().resolve(&network)?)))
         .collect();
@@ -43,11 +46,21 @@ pub(super) fn name(
             (it.header() == alarms[&number].header() || alarms[&number].is_late)
                 && it.alert.as_ref().is_some_and(|alert| alert.fault() == id.as_deref())
         };
-        let known = alarms.values().find(alike).and_then(|it| it.alert.clone());
+        // A finding that is new again has gone and come back, perhaps by another rule.
+        let own = &alarms[&number];
+        let has_lapsed = |it: &Alarm| {
+            !own.is_late
+                && it.opened.position < own.opened.position
+                && it.findings.iter().any(|finding| own.findings.contains(finding))
+        };
+        let (lapsed, others): (Vec<_>, Vec<_>) =
+            alarms.iter().filter(|(_, it)| alike(it)).partition(|(_, it)| has_lapsed(it));
+        let lapsed = Vec::from_iter(lapsed.into_iter().map(|it| *it.0));
+        let known = others.first().filter(|_| lapsed.is_empty()).and_then(|it| it.1.alert.clone());
         let alarm = alarms.get_mut(&number).expect("it was listed");
         match (&alarm.phase, cause) {
-            // A prefix that is gone, and meant to be, mustn't page when its waiver ends.
-            (Phase::Waived(_), None) => alarm.phase = Phase::Over,
+            // Whoever waives a prefix that has paged for being gone means it to be.
+            (Phase::Waived(_), None) if !alarm.findings.is_empty() => alarm.phase = Phase::Over,
             (Phase::Waived(_), _) => alarm.is_waived = true,
             _ if known.is_some() => alarm.alert = known,
             (_, cause) => {
@@ -62,7 +75,7 @@ pub(super) fn name(
                         known.push(address);
                     }
                 }
-                numbers.insert(number);
+                numbers.extend(lapsed.into_iter().chain([number]));
             }
         }
     }

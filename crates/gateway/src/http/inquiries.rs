@@ -153,6 +153,13 @@ pub(super) struct Once {
     attempt: u64,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Replacing {
+    attempt: u64,
+    allow_empty: bool,
+}
+
 pub(super) async fn intents(State(gateway): Shared) -> Answer {
     Ok(lines(gateway.patiently(gateway.questions.intents(IntentsRequest::default())).await?))
 }
@@ -160,11 +167,11 @@ pub(super) async fn intents(State(gateway): Shared) -> Answer {
 pub(super) async fn set_intents(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
-    Query(Once { attempt }): Query<Once>,
+    Query(Replacing { attempt, allow_empty }): Query<Replacing>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     peer.must_be_admin("replace the intents")?;
-    let request = IntentsRequest { file: Some(body?), attempt };
+    let request = IntentsRequest { file: Some(body?), attempt, allow_empty };
     Ok(lines(gateway.questions.of(&peer).intents(request).await?))
 }
 
@@ -220,6 +227,7 @@ struct Trust {
     reason: String,
     retire: bool,
     seconds: Option<u64>,
+    agentless: bool,
     withdraw: bool,
 }
 
@@ -230,12 +238,14 @@ pub(super) async fn trust(
 ) -> Answer {
     use hopcheck_api::trust_request::Term;
     peer.must_be_admin("retire a switch or vouch for it")?;
-    let Trust { switches, reason, retire, seconds, withdraw } = serde_json::from_slice(&body?)
-        .map_err(|error| Status::invalid_argument(error.to_string()))?;
-    let term = match (retire, seconds, withdraw) {
-        (true, None, false) => Some(Term::Retire(true)),
-        (false, Some(seconds), false) => Some(Term::Seconds(seconds)),
-        (false, None, true) => Some(Term::Withdraw(true)),
+    let Trust { switches, reason, retire, seconds, agentless, withdraw } =
+        serde_json::from_slice(&body?)
+            .map_err(|error| Status::invalid_argument(error.to_string()))?;
+    let term = match (retire, seconds, agentless, withdraw) {
+        (true, None, false, false) => Some(Term::Retire(true)),
+        (false, Some(seconds), false, false) => Some(Term::Seconds(seconds)),
+        (false, None, true, false) => Some(Term::Agentless(true)),
+        (false, None, false, true) => Some(Term::Withdraw(true)),
         _ => None,
     };
     let request = hopcheck_api::TrustRequest { switches, reason, term };

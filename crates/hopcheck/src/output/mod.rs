@@ -6,7 +6,7 @@ pub mod progress;
 mod report;
 
 pub use folder::Folder;
-pub use plain::{Escaped, Plain};
+pub use plain::{Agentless, Escaped, Plain};
 pub use report::ReportFiles;
 
 use hopcheck_model::{Fault, Notice, Outcome, Verdict};
@@ -145,7 +145,7 @@ impl Printer {
     pub fn late_finding(&mut self, finding: &Notice) -> io::Result<()> {
         if finding.late && !finding.expected {
             self.raise(Exit::Unsafe);
-        } else if finding.unchecked || finding.expired {
+        } else if finding.unchecked || finding.expired || finding.restored.is_some() {
             self.raise(Exit::Unknown);
         }
         self.either(finding, Plain(finding))

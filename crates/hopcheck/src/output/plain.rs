@@ -63,6 +63,16 @@ impl Display for Plain<'_, Notice> {
         let change = format_args!("{} #{seq}", Escaped(switch));
         let kinds = withdrawn.iter().map(Kind::to_string).collect::<Vec<_>>().join(" or ");
         match self.0 {
+            Notice { restored: Some(restored), .. } => {
+                write!(
+                    f,
+                    "RESTORE the log was replaced, and is the same only through position {position}"
+                )?;
+                let mut void = restored.void_through.iter();
+                void.try_for_each(|last| {
+                    write!(f, ": verdicts {} to {last} are void", position.next())
+                })
+            }
             Notice { expired: true, .. } => {
                 write!(f, "expired {change}: no proof either way of the suspected {kinds}")
             }
@@ -90,15 +100,29 @@ impl Display for Plain<'_, Notice> {
 
 impl Display for Plain<'_, TrustedSwitch> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let TrustedSwitch { switch, trust: Trust { reason, by, since_us, until_us } } = self.0;
+        let TrustedSwitch { switch, trust: trust @ Trust { since_us, until_us, .. } } = self.0;
         let time = |us| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(us));
         match *until_us {
             Some(us) => write!(f, "{} is vouched for until {}", Escaped(switch), time(us)),
             None => write!(f, "{} was retired at {}", Escaped(switch), time(*since_us)),
         }?;
-        by.iter().try_for_each(|by| write!(f, " by {}", Escaped(by)))?;
-        write!(f, ": {}", Escaped(reason))
+        write_grounds(f, trust)
     }
+}
+
+/// An administrator's word that a switch needs no agent.
+pub struct Agentless<'a>(pub &'a TrustedSwitch);
+
+impl Display for Agentless<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{} is said to need no agent", Escaped(&self.0.switch))?;
+        write_grounds(f, &self.0.trust)
+    }
+}
+
+fn write_grounds(f: &mut Formatter<'_>, Trust { reason, by, .. }: &Trust) -> fmt::Result {
+    by.iter().try_for_each(|by| write!(f, " by {}", Escaped(by)))?;
+    write!(f, ": {}", Escaped(reason))
 }
 
 impl Display for Plain<'_, Fault> {
@@ -195,4 +219,18 @@ fn columns(hop: &Hop) -> [String; 3] {
         .collect();
     let rule = Escaped(hop.rule.as_deref().unwrap_or_default());
     [format!("{} #{}", Escaped(&hop.switch), hop.seq), ports.join(", "), rule.to_string()]
+}
+
+/// Follows the webhook's name.
+impl Display for Plain<'_, hopcheck_cluster::message::WebhookStatus> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let hopcheck_cluster::message::WebhookStatus { failure, failing_s, unsent, former } =
+            self.0;
+        if *former {
+            f.write_str("(a former one) ")?;
+        }
+        write!(f, "has {unsent} alerts waiting")?;
+        let mut failure = failure.iter().map(Escaped);
+        failure.try_for_each(|why| write!(f, ", and has failed for {failing_s} s: {why}"))
+    }
 }

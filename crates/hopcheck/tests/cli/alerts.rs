@@ -18,14 +18,15 @@ fn deliver(switch: &str, dst: &str) -> String {
     change(switch, 0, &[json!({"op": "set_route", "dst": dst, "action": "deliver"})])
 }
 
-fn waive_black_hole(cluster: &Cluster, dst: &str) {
+/// Returns the waiver's id.
+pub fn waive_black_hole(cluster: &Cluster, dst: &str) -> String {
     let matching = json!({ "dst": dst }).to_string();
     let flags = ["--kind", "black_hole", "--match", &matching, "--reason", "known", "--for", "1h"];
-    cluster.run("waive", &flags, "").exits(0);
+    cluster.run("waive", &flags, "").exits(0).json()[0]["id"].as_str().unwrap().to_owned()
 }
 
 /// Makes a fault that pages after all earlier ones would have, and returns the others that did.
-fn others_that_paged(cluster: &Cluster, pager: &mut Pager) -> Vec<String> {
+pub fn others_that_paged(cluster: &Cluster, pager: &mut Pager) -> Vec<String> {
     // An alarm may need a few rounds, and each of these takes at least one.
     for seq in 1..=4 {
         cluster.submit(&null("spine2", seq, &format!("10.1.1.20{seq}"))).exits(1);
@@ -226,4 +227,20 @@ fn a_switch_that_stays_blind_pages_until_it_is_known_again() {
     assert_eq!(alert["labels"]["switch"], "spine1");
     cluster.submit(&change("spine1", 1, &[])).exits(0);
     assert_eq!(pager.until("resolved", "")["labels"], alert["labels"]);
+}
+
+#[test]
+fn a_loop_that_another_rule_brings_back_at_once_pages_with_that_rule() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&change("spine1", 1, &[route("10.1.2.0/24", &["t1"])])).exits(1);
+    let first = pager.until("firing", "by spine1 #1");
+    let script = [
+        change("spine1", 2, &[route("10.1.2.0/24", &["t2"])]),
+        change("spine1", 3, &[route("10.1.2.0/25", &["t1"])]),
+    ];
+    cluster.submit(&script.concat()).exits(1);
+    let second = pager.until("firing", "by spine1 #3");
+    assert_eq!(second["annotations"]["blame"], "spine1 set route 10.1.2.0/25: ports [t1]");
+    assert_eq!(pager.until("resolved", "by spine1 #1")["labels"], first["labels"]);
 }

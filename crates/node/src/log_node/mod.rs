@@ -8,6 +8,7 @@ mod faults;
 mod history;
 mod hub;
 mod inquiries;
+mod interfaces;
 mod lineage;
 mod links;
 mod load;
@@ -16,6 +17,7 @@ mod office;
 mod past;
 mod plan;
 mod requests;
+mod restores;
 mod revocations;
 mod status;
 mod supply;
@@ -23,6 +25,7 @@ mod term;
 mod waivers;
 mod watch;
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
@@ -32,13 +35,14 @@ use hopcheck_cluster::message::{
 use hopcheck_ledger::{Ledger, LedgerMachine};
 use hopcheck_log::{Leadership, Log, LogError};
 use hopcheck_model::{Network, json};
-use hopcheck_net::{Config, Link, REVOKE_SERVICE, Revocations, Transport};
-use hopcheck_uplink::{PRESENCE_SERVICE, Presence};
+use hopcheck_net::{Config, Link, REVOKE_SERVICE, STANDING_SERVICE, Transport};
+use hopcheck_uplink::{LOSS_SERVICE, PRESENCE_SERVICE, Presence};
 use tokio::runtime::Handle;
 use tokio::sync::watch::Sender;
 
 use self::hub::Hub;
 use self::office::Office;
+pub use self::restores::{Kept, kept_by};
 use crate::process::stop_signal;
 
 /// What the tasks of a log node share.
@@ -47,11 +51,14 @@ struct LogNode {
     name: String,
     log: Log,
     ledger: Ledger,
-    revocations: Revocations,
+    transport: Transport,
+    data_dir: PathBuf,
     presence: Presence,
     /// Set while this node leads.
     office: Sender<Option<Office>>,
     hub: Hub,
+    /// Held while the record of a restore is read and written again.
+    noting_loss: tokio::sync::Mutex<()>,
 }
 
 /// Runs the log node `name` until SIGTERM or SIGINT.
@@ -70,19 +77,21 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     let stop = stop_signal()?;
     let name = transport.name();
     let own = &config.node(name)?.clone();
+    let data_dir = own.data_dir.clone().context("a log node needs a `data_dir`")?;
+    if let Err(error) = transport.revocations().load(&data_dir) {
+        tracing::error!(%error, "the revocations will come from peers");
+    }
     let mut listener = transport.listen(own).await?;
     // The file matters only until the log has the network, so a node that has run may lack it.
     let network = json::read_network(&config.network).map(Arc::new).map_err(anyhow::Error::from);
-    let folder = own.data_dir.as_ref().context("a log node needs a `data_dir`")?.join("ledger");
-    let machine = LedgerMachine::open(&folder, hopcheck_ledger::Settings::of(&config))
-        .with_context(|| format!("can't use {}", folder.display()))?;
+    let machine = open_ledger(&config, &data_dir)?;
     let ledger = machine.ledger();
     let log = open(machine).await?;
     let (hub, _running) = Hub::start(&config)?;
     let office = Sender::default();
-    let revocations = transport.revocations().clone();
     let node = Arc::new(LogNode {
-        revocations,
+        transport: transport.clone(),
+        data_dir,
         presence: Presence::default(),
         config,
         name: name.into(),
@@ -90,6 +99,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         ledger,
         office,
         hub,
+        noting_loss: Default::default(),
     });
 
     let accept = async {
@@ -108,6 +118,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         () = accept => Ok(()),
         () = watch_presence => Ok(()),
         never = revocations::follow(&node) => match never {},
+        never = alerts::lost::follow(&node, &transport) => match never {},
         Err(error) = hopcheck_monitor::serve(&transport, own, node.clone()) => Err(error.into()),
         ended = node.hub.leader().spawn(node.clone().lead_when_elected(network, Handle::current())) => ended?,
         error = node.log.failed() => return Err(error.into()),
@@ -117,12 +128,19 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
             bail!(node.log.failed().await)
         }
     };
+    alerts::lost::keep_copy(&node, &mut None).await;
     // Peers must still be heard while leadership is handed over.
     tokio::select! {
         () = node.log.shutdown() => {}
         () = async { loop { node.clone().serve(listener.accept().await) } } => {}
     }
     ended
+}
+
+fn open_ledger(config: &Config, data_dir: &Path) -> anyhow::Result<LedgerMachine> {
+    let folder = data_dir.join("ledger");
+    LedgerMachine::open(&folder, hopcheck_ledger::Settings::of(config))
+        .with_context(|| format!("can't use {}", folder.display()))
 }
 
 impl LogNode {
@@ -133,9 +151,12 @@ impl LogNode {
             GATEWAY_SERVICE => self.hub.serve(links::serve_gateway(self.clone(), link)),
             VERIFIER_SERVICE => self.hub.serve(links::serve_verifier(self.clone(), link)),
             REVOKE_SERVICE => drop(tokio::spawn(revocations::serve(self, link))),
+            STANDING_SERVICE => drop(tokio::spawn(revocations::serve_standing(self, link))),
+            LOSS_SERVICE => drop(tokio::spawn(restores::serve_loss(self, link))),
+            alerts::lost::SERVICE => drop(tokio::spawn(alerts::lost::serve(self, link))),
             REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
-            // Until it has heard its peers, its ledger may be about to be set aside.
-            SUPPLY_SERVICE if !self.log.status().caught_up => {}
+            // Until then its ledger may be old, or about to be set aside.
+            SUPPLY_SERVICE if !self.log.status().has_recovered => {}
             SUPPLY_SERVICE => drop(tokio::spawn(supply::serve(self, link))),
             service => tracing::warn!(peer = link.peer, service, "no such service"),
         }
@@ -150,6 +171,7 @@ impl LogNode {
         loop {
             let seen = leadership.borrow_and_update().clone();
             if let Leadership::Leading(term) = seen {
+                revocations::refresh(&self);
                 let tracking = aside.spawn(faults::run(self.clone()));
                 let _tracking = tokio_util::task::AbortOnDropHandle::new(tracking);
                 tokio::select! {

@@ -53,6 +53,9 @@ pub async fn lead(
             }
         }
     }
+    if super::restores::note(node, term).await.is_err() {
+        return Ok(());
+    }
     match Driver::run(node, term).await {
         // Either the files are being replaced, which happens only to a follower, or the node stops.
         Err(Ended::Ledger(Error::Interrupted | Error::Damaged { .. }) | Ended::Deposed(_)) => {
@@ -204,6 +207,10 @@ impl<'a> Driver<'a> {
                 }
                 Output::Close(link) => self.close(link),
                 Output::LookUp(repeats) => _ = self.repeats.send(repeats),
+                Output::ReadForGate(lookup) => self.read(
+                    move |ledger| reads::for_gate(ledger, lookup),
+                    Leader::handle_read_for_gate,
+                ),
                 Output::ReadFilters(at) => {
                     self.read(move |ledger| reads::filters(ledger, at), Leader::handle_filters);
                 }
@@ -277,6 +284,7 @@ fn settings(node: &LogNode, term: Term) -> Settings {
         generation: node.log.status().generation(),
         replicas: config.replicas,
         shards: config.shards,
+        held_changes: config.held_changes.get(),
         verifiers: config.nodes_with(Role::Verifier).map(|it| it.name.as_str().into()).collect(),
         time: hopcheck_order::Settings::new(time.clock_error_us, time.max_wait_ms, time.rewind_s),
     }

@@ -4,7 +4,7 @@ use super::Server;
 use crate::output::{Escaped, Plain, Printer};
 use comfy_table::{Table, presets};
 use hopcheck_cluster::message::{
-    BaseStatus, BlindCause, HeldStatus, NodeStatus, ReplicaStatus, Status,
+    BaseStatus, BlindCause, HeldStatus, NodeStatus, ReplicaStatus, Restore, Status,
 };
 use hopcheck_model::{Name, Seq};
 use indicatif::{HumanBytes, HumanCount};
@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Longer lists are cut short for people. `--json` has more.
 const LISTED: usize = 5;
@@ -46,10 +47,19 @@ impl Display for Overview<'_> {
             }
             Status { redundant: false, .. } => "Ready, but a log node or a replica is missing.",
             Status { nodes, .. } if nodes.iter().any(|it| !it.up) => "Ready, but a node is down.",
+            status if status.has_failing_webhook() => "Ready, but a webhook isn't taking alerts.",
             _ => "Ready.",
         };
         writeln!(f, "{health} The leader is {leader}.")?;
         writeln!(f, "Position {position}, lag {lag}, retained from {retained_from}.")?;
+        if let Some(Restore { unix_s, kept_through, lost_through }) = self.0.restores.last() {
+            let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*unix_s));
+            let lost = match lost_through {
+                Some(last) => format!("positions {} to {last}", kept_through.next()),
+                None => format!("any positions after {kept_through}"),
+            };
+            writeln!(f, "The log was restored or recovered at {time}, and lost {lost}.")?;
+        }
         writeln!(f, "{} rules, {} classes.", HumanCount(self.0.rules), HumanCount(self.0.classes))?;
         let nodes = self.0.nodes.iter().map(node_row);
         writeln!(f, "\n{}", table(["node", "role", "address", "state", "memory", ""], nodes))?;
@@ -67,11 +77,19 @@ impl Display for Overview<'_> {
         let columns = ["shard", "destinations", "state", "rules", "classes", "replicas"];
         writeln!(f, "\n{}", table(columns, shards))?;
         super::decisions::write(f, self.0)?;
+        self.alerts(f)?;
         self.switches(f)
     }
 }
 
 impl Overview<'_> {
+    fn alerts(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_on = self.0.webhooks.iter().any(|it| !it.former);
+        write!(f, "\nAlerts are {}.", if is_on { "on" } else { "off" })?;
+        let mut troubled = (1..).zip(&self.0.webhooks).filter(|(_, it)| it.failure.is_some());
+        troubled.try_for_each(|(number, it)| write!(f, "\n  webhook {number} {}", Plain(it)))
+    }
+
     fn switches(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Status { sources, stale, wrong_clocks, late_reports, suspicions, .. } = self.0;
         write!(f, "\nStale switches: {} of {sources} sources.", stale.len())?;
@@ -84,6 +102,10 @@ impl Overview<'_> {
             write!(f, "\nTrusted on an administrator's word: {}.", self.0.trusted.len())?;
         }
         list(f, self.0.trusted.iter().map(Plain))?;
+        if !self.0.agentless.is_empty() {
+            write!(f, "\nSwitches that need no agent: {}.", self.0.agentless.len())?;
+        }
+        list(f, self.0.agentless.iter().map(crate::output::Agentless))?;
         // Those that somebody has to mend come first.
         let mut blind =
             Vec::from_iter(self.0.blind_spots.iter().filter(|it| it.cause != BlindCause::Stale));
