@@ -5,7 +5,6 @@ use hopcheck_model::input::Input;
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Change, Intent, Key, Network, Step};
 use hopcheck_oracle::Oracle;
-use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -103,35 +102,20 @@ impl Case {
         self.turns.iter().map(after).collect()
     }
 
-    /// What a change file can't say is in `turns.txt`.
+    /// Those that `hopcheck check` reads, and the whole case as text.
     fn files(&self) -> [(&'static str, String); 5] {
-        let network = &*self.network;
-        let (mut changes, mut turns) = (String::new(), format!("cuts {:?}\n", self.cuts));
-        let networks = self.networks().unwrap_or_default();
-        for (number, (Turn { way, step }, network)) in self.turns.iter().zip(&networks).enumerate()
-        {
-            changes.extend(step.changes.iter().map(|it| format!("{}\n", Json(network, it))));
-            let (count, edits) = (step.changes.len(), &step.edits);
-            turns += &format!("turn {number}: {way:?}, {count} changes, edits {edits:?}\n");
-            for intent in step.intents.iter().flat_map(|intents| intents.iter()) {
-                turns += &format!("  then intent {}\n", Json(network, intent));
-            }
-        }
+        let (network, networks) = (&*self.network, self.networks().unwrap_or_default());
+        let changes = self.turns.iter().zip(&networks).flat_map(|(turn, network)| {
+            turn.step.changes.iter().map(move |it| format!("{}\n", Json(network, it)))
+        });
         let base = self.base.iter().map(|line| format!("{}\n", Json(network, line)));
         let intents = self.intents.iter().map(|intent| format!("{}\n", Json(network, intent)));
         [
             ("network.json", format!("{}\n", Json(network, network))),
             ("base.jsonl", base.collect()),
             ("intents.jsonl", intents.collect()),
-            ("changes.jsonl", changes),
-            ("turns.txt", turns),
+            ("changes.jsonl", changes.collect()),
+            ("case.txt", self.to_string()),
         ]
-    }
-}
-
-impl fmt::Display for Case {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut files = self.files().into_iter().filter(|(_, text)| !text.is_empty());
-        files.try_for_each(|(name, text)| write!(f, "--- {name}\n{text}"))
     }
 }

@@ -9,10 +9,11 @@ mod run;
 mod shards;
 mod shrink;
 mod tally;
+mod text;
 
 pub use case::{Case, Turn, Way, shared_folder};
 pub use random::{Features, random_case};
-pub use run::{Mismatch, compare};
+pub use run::{Mismatch, compare, compare_verdicts};
 pub use shards::Shards;
 pub use shrink::shrink;
 pub use tally::Tally;
@@ -29,12 +30,13 @@ pub struct Failure {
 
 impl std::fmt::Display for Failure {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}\nseed {}: {}", self.case, self.seed, self.mismatch)
+        write!(f, "{}seed {}: {}", self.case, self.seed, self.mismatch)
     }
 }
 
 /// Compares the cases of these seeds, on all cores. A mismatch is printed at once, and then shrunk.
 pub fn compare_seeds(seeds: Range<u64>, features: Features) -> Result<Tally, Box<Failure>> {
+    let compare = if features.verdicts_only { compare_verdicts } else { compare };
     let outcomes = seeds.into_par_iter().map(|seed| {
         let case = random_case(seed, features);
         compare(&case).map_err(|mismatch| Box::new(Failure { seed, case, mismatch }))

@@ -24,7 +24,15 @@ impl fmt::Display for Mismatch {
 }
 
 pub fn compare(case: &Case) -> Result<Tally, Mismatch> {
-    let mut run = Run::default();
+    outcome(case, Run { has_audits: true, ..Run::default() })
+}
+
+/// Likewise, with no audits.
+pub fn compare_verdicts(case: &Case) -> Result<Tally, Mismatch> {
+    outcome(case, Run::default())
+}
+
+fn outcome(case: &Case, mut run: Run) -> Result<Tally, Mismatch> {
     let outcome = catch_unwind(AssertUnwindSafe(|| run.all_turns(case))).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         Err(format!("panic: {}", text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("")))
@@ -39,6 +47,7 @@ pub fn compare(case: &Case) -> Result<Tally, Mismatch> {
 struct Run {
     place: Mismatch,
     tally: Tally,
+    has_audits: bool,
 }
 
 const CHECKER: &str = "the checker itself";
@@ -105,6 +114,7 @@ impl Run {
     fn count(&mut self, truth: &Judgement) {
         let outcome =
             if truth.is_expected() { "expected".into() } else { truth.outcome().to_string() };
+        self.tally.add("steps", 1);
         self.tally.add(format!("verdicts: {outcome}"), 1);
         for witness in &truth.violations {
             self.tally.add(format!("new: {}", witness.kind), 1);
@@ -115,6 +125,9 @@ impl Run {
     }
 
     fn audit(&mut self, oracle: &Oracle, set_ups: &mut [Shards]) -> Result<(), String> {
+        if !self.has_audits {
+            return Ok(());
+        }
         self.place.set_up = CHECKER;
         let standing = oracle.standing(&Scope::everything(), |_| true);
         let truth: Topics = standing.into_keys().map(|it| (it.kind, it.intent)).collect();
@@ -161,6 +174,7 @@ fn set_ups(case: &Case) -> Vec<Shards> {
             &[],
         ),
         Shards::new("default settings", case, default, &[]),
+        Shards::new("every cube broad", case, Settings { fewest_broad: 1, ..default }, &[]),
         Shards::new("tiny settings", case, tiny, &[]),
         Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
     ]

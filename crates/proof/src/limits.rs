@@ -22,6 +22,8 @@ pub struct Limits {
     pub zones_in_a_colour: usize,
     /// How many VRFs and families a filter that forwards is checked in.
     pub spaces: usize,
+    /// A flow with more filters than this isn't gone through again for a change that plainly keeps it closed.
+    pub few_hops: usize,
     /// How deeply marks that overlap in part are intersected.
     pub overlaps: usize,
 }
@@ -39,6 +41,7 @@ impl Default for Limits {
             short_acl: 8,
             zones_in_a_colour: 6,
             spaces: 4096,
+            few_hops: 32,
             overlaps: 5,
         }
     }
@@ -58,6 +61,7 @@ impl Limits {
             short_acl: 1,
             zones_in_a_colour: 2,
             spaces: 3,
+            few_hops: 1,
             overlaps: 2,
         }
     }

@@ -10,6 +10,7 @@ mod kept;
 mod large;
 mod marks;
 mod rewrites;
+mod rollouts;
 mod routed;
 mod tenants;
 mod tiers;
@@ -58,6 +59,15 @@ pub struct Features {
     /// Use 200 to 500 switches and hundreds of prefixes, and the engine's settings in service
     #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants"])]
     pub large: bool,
+    /// Start from a network that works, and roll out ACLs, flows, detours and the like, change by change
+    #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants", "large", "probing"])]
+    pub rollouts: bool,
+    /// Take this many times as many steps
+    #[arg(long, value_name = "TIMES")]
+    pub longer: Option<usize>,
+    /// Compare no audits
+    #[arg(long)]
+    pub verdicts_only: bool,
 }
 
 const PROBES: usize = 4;
@@ -120,7 +130,11 @@ pub fn random_case(seed: u64, features: Features) -> Case {
         intending && !features.no_intents && !features.tiers,
         editing && !features.no_edits && !features.tiers && !features.tenants,
     );
-    if features.large {
+    let mut rollouts = None;
+    if features.rollouts {
+        draw.rewriting &= features.only_rewrites || seed % 3 == 0;
+        rollouts = Some(rollouts::Rollouts::new(&mut draw));
+    } else if features.large {
         (draw.chaos, draw.has_tiers) = (draw.chaos.min(0.3), draw.chance(0.5));
         draw.rewriting &= features.only_rewrites;
         draw.large();
@@ -143,7 +157,11 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     let (network, base) = (draw.network.clone().into(), base.collect());
     let intents = if intending { draw.intents() } else { Vec::new() };
     let mut turns: Vec<Turn> = Vec::new();
-    for _ in 0..if features.large { 60 } else { 30 } {
+    for _ in 0..features.longer.unwrap_or(1) * if features.large { 60 } else { 30 } {
+        if let Some(rollouts) = &mut rollouts {
+            turns.extend((0..rollouts::TURNS).map(|_| rollouts.turn(&mut draw, editing)));
+            continue;
+        }
         turns.extend((0..if features.probing { PROBES } else { 0 }).map(|_| draw.probe()));
         turns.push(draw.turn(intending, editing));
     }

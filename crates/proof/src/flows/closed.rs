@@ -11,9 +11,6 @@ use super::{FilterId, Flow, FlowProver, Hop};
 use crate::marks::{Flaws, Owner};
 use crate::routes::local_flaws;
 
-/// A flow with more filters than this isn't gone through again for a change that plainly keeps it closed.
-const FEW_HOPS: usize = 32;
-
 fn identity(tables: &Tables, (id, slot): FilterId) -> (Cube, i64) {
     let filters = &tables.switch(id).filters;
     (filters.cube(slot), filters.entry(slot).priority)
@@ -192,7 +189,7 @@ impl FlowProver<'_, '_> {
         stale.extend(edited.iter().copied().filter(exists));
         // One filter takes the place of another, for the same ports, and leads no further.
         let ports = |hop: &Hop| &tables.switch(switch).filters.list_of(hop.filter.1).ports;
-        let is_swap = flow.hops.len() > FEW_HOPS
+        let is_swap = flow.hops.len() > self.prover.limits.few_hops
             && edited.iter().all(|it| it.0 == switch)
             && flow.at(switch).len() == 1
             && old.len() <= 2

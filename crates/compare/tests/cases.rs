@@ -1,0 +1,26 @@
+//! Shrunk cases that the engine once got wrong. Each file opens by saying what it shows.
+
+use hopcheck_compare::{Case, Features, compare, random_case};
+use std::path::Path;
+
+#[test]
+fn cases_that_once_failed_get_the_same_answers() {
+    let folder = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases"));
+    let failures = folder.unwrap().filter_map(|entry| {
+        let path = entry.unwrap().path();
+        let case: Case = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        assert!(!case.turns.is_empty(), "{}", path.display());
+        compare(&case).err().map(|mismatch| format!("{}: {mismatch}\n", path.display()))
+    });
+    let failures: String = failures.collect();
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
+fn a_case_is_read_back_as_it_was_printed() {
+    for seed in 0..20 {
+        let text = random_case(seed, Features { rollouts: true, no_edits: true, ..Features::default() });
+        let text = text.to_string();
+        assert_eq!(text.parse::<Case>().unwrap().to_string(), text);
+    }
+}
