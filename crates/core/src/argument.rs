@@ -49,6 +49,11 @@ pub(crate) struct Argument {
 }
 
 impl Argument {
+    /// One that takes no claims.
+    pub fn idle() -> Self {
+        Self { is_idle: true, ..Self::default() }
+    }
+
     pub fn reset(&mut self, is_idle: bool) {
         self.premises.clear();
         self.settled.iter_mut().flatten().for_each(Seen::clear);

@@ -45,6 +45,9 @@ impl Given<'_> {
 
 /// With more sites than this, it is quicker to see which of them the change leads to.
 const MOST_SITES: usize = 4;
+/// A search goes back from the faults, and not from the change, if that looks at no more links.
+const MOST_LINKS_BEFORE_SITES: usize = 24;
+const FEWEST_BEFORE_SITES: usize = 16;
 
 type Nodes = SmallVec<[NodeId; 4]>;
 
@@ -129,8 +132,18 @@ impl Examiner<'_, '_> {
         if self.given.is_undelivered {
             return None;
         }
+        if self.changed.losing.is_empty() {
+            return None;
+        }
+        let faults = self.few_nodes_before_the_sites(fault);
+        let had_delivery =
+            |reach: &mut Reach, &node: &NodeId| reach.ask(Before, node, Goal::Delivered);
+        let is_apart = faults.as_ref().is_some_and(|(_, all)| {
+            all.len() <= FEWEST_BEFORE_SITES
+                && !all.iter().any(|node| had_delivery(self.reach, node))
+        });
         let mut seeds = Nodes::new();
-        for &node in &self.changed.losing {
+        for &node in self.changed.losing.iter().filter(|_| !is_apart) {
             if self.is_handled_as_before(node) {
                 continue;
             }
@@ -141,6 +154,9 @@ impl Examiner<'_, '_> {
             } else {
                 self.rely(Before, node, Goal::Delivered);
             }
+        }
+        if let Some((sites, _)) = faults.filter(|_| is_apart || !seeds.is_empty()) {
+            return self.cut_off_before(&sites, fault);
         }
         // An entry may lead to a seed only since the step. It then had no delivery to lose.
         let turn = |reach: &mut Reach, argument: &mut Argument, node, is_root| {
@@ -157,6 +173,43 @@ impl Examiner<'_, '_> {
             if is_entry && !is_sure(After, fault, false, reach) { Turn::Found } else { Turn::GoOn }
         };
         Some(upstream((self.reach, self.argument), After, &seeds, turn)?.first())
+    }
+
+    /// The nodes of the sites of a fault, and all that lead to them, if those are few.
+    fn few_nodes_before_the_sites(&mut self, fault: Goal) -> Option<(Vec<NodeId>, Vec<NodeId>)> {
+        let kinds = if fault == Goal::Loop { Kinds::LOOP } else { Kinds::BLACK_HOLE };
+        let sites = self.given.sites.filter(|_| !self.changed.has_rewrites)?;
+        let sites = sites.iter().filter(|site| site.kinds.contains(kinds));
+        (sites.clone().count() <= MOST_SITES).then_some(())?;
+        let seeds: Vec<_> = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch)).collect();
+        let (mut all, mut links) = (Vec::new(), 0);
+        let turn = |reach: &mut Reach, _: &mut Argument, node, _| {
+            let wiring = reach.graph.switch(node).wiring(After);
+            let is_arrival = reach.graph.node(node).crossed;
+            links += if is_arrival { wiring.links.minus(&wiring.dead).len() as usize } else { 0 };
+            all.push(node);
+            if links > MOST_LINKS_BEFORE_SITES { Turn::Found } else { Turn::GoOn }
+        };
+        let is_small = upstream((self.reach, &mut Argument::idle()), After, &seeds, turn).is_none();
+        is_small.then_some((seeds, all))
+    }
+
+    /// Likewise among the entries that lead to some nodes.
+    fn cut_off_before(&mut self, seeds: &[NodeId], fault: Goal) -> Option<NodeId> {
+        let turn = |reach: &mut Reach, argument: &mut Argument, node, _| {
+            let tests = [
+                (Before, Goal::Delivered, false),
+                (After, Goal::Delivered, true),
+                (After, fault, false),
+            ];
+            let is_spared = reach.graph.entry(After, node).is_none()
+                || tests.into_iter().any(|(side, goal, answer)| {
+                    reach.ask(side, node, goal) == answer
+                        && argument.rely(reach, side, node, goal, false) == answer
+                });
+            if is_spared { Turn::GoOn } else { Turn::Found }
+        };
+        Some(upstream((self.reach, self.argument), After, seeds, turn)?.first())
     }
 
     /// Whether a node still delivers all that it did. Where it denies the same headers as before, any

@@ -24,6 +24,8 @@ pub struct Limits {
     pub spaces: usize,
     /// How deeply marks that overlap in part are intersected.
     pub overlaps: usize,
+    /// For how many leaks of one touch all the denies inside the fence are looked through.
+    pub leaks: usize,
 }
 
 impl Default for Limits {
@@ -40,6 +42,7 @@ impl Default for Limits {
             zones_in_a_colour: 6,
             spaces: 4096,
             overlaps: 5,
+            leaks: 4,
         }
     }
 }
@@ -59,6 +62,7 @@ impl Limits {
             zones_in_a_colour: 2,
             spaces: 3,
             overlaps: 2,
+            leaks: 2,
         }
     }
 }

@@ -20,7 +20,7 @@ bitflags::bitflags! {
         const DEAD_END = 4;
         /// Paths through here may deny otherwise than others.
         const UNEVEN = 8;
-        /// It delivers headers that are inside the fence.
+        /// It delivers headers that are inside the fence. Whether that is uneven is left to the sifter.
         const LEAK = 16;
         const REWRITE = 32;
         /// The faults that it causes may lie at other switches.
@@ -29,6 +29,8 @@ bitflags::bitflags! {
         const QUIET = 128;
         /// Only the switch's own entries come to it.
         const AT_ENTRIES = 256;
+        /// All of the leak's class is delivered inside switches, so its exits don't differ.
+        const EVEN = 512;
 
         const STUCK = 2 | 4;
         const ANYTHING = 1 | 2 | 4 | 8 | 16 | 64;
@@ -39,7 +41,11 @@ impl Flaws {
     pub fn kinds(self) -> Kinds {
         Kinds::LOOP.when(self.contains(Self::UPHILL))
             | Kinds::BLACK_HOLE.when(self.contains(Self::LOSS))
-            | Kinds::INCONSISTENT.when(self.intersects(Self::UNEVEN | Self::LEAK))
+            | Kinds::INCONSISTENT.when(self.contains(Self::UNEVEN))
+    }
+
+    pub fn is_only_a_leak(self) -> bool {
+        self - Self::EVEN == Self::LEAK
     }
 
     pub fn when(self, holds: bool) -> Self {

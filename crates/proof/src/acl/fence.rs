@@ -68,6 +68,22 @@ impl Fence {
         !self.cubes.is_empty() && ports.is_none_or(|ports| self.leaks[switch.index()].meets(ports))
     }
 
+    /// Whether a packet of the cube can meet a deny of [`Shelf::Fenced`] on some link. It looks at all.
+    pub fn hides_a_deny_on_the_way(&self, tables: &Tables, cube: &Cube) -> bool {
+        let probe = Probe::from(*cube);
+        tables.switch_ids().map(|id| tables.switch(id)).any(|switch| {
+            let (filters, mut is_met) = (&switch.filters, false);
+            let stages = [Stage::In, Stage::Out].into_iter();
+            let stages = stages.filter(|&stage| filters.count(stage, Shelf::Fenced) > 0);
+            for list in stages.flat_map(|stage| filters.lists(stage)) {
+                if list.binds_any(&switch.wiring(Side::After).links) {
+                    filters.overlapping((list, Shelf::Fenced), &probe, |_, _| is_met = true);
+                }
+            }
+            is_met
+        })
+    }
+
     /// Looks at a switch's edge ports again, whose filters have changed only inside a cube. Says whether
     /// others leak than before.
     pub fn find_leaks(&mut self, tables: &Tables, id: SwitchId, changed: &Cube) -> bool {
@@ -146,7 +162,7 @@ fn permits_above(filters: &Filters, slot: Slot, probe: &Probe) -> Vec<Cube> {
 }
 
 fn denies_all(gate: &Sieve, fence: &Sieve, within: &Cube, work: u64) -> bool {
-    differences([&[gate, fence], &[gate]], (within, &[]), (work, 0)).is_empty()
+    differences([&[gate, fence], &[gate]], within, (work, 0)).is_empty()
 }
 
 fn has_denies_on_the_way(tables: &Tables) -> bool {

@@ -33,7 +33,7 @@ impl Acls {
         has_short_zones: bool,
     ) -> Self {
         let fence = Fence::new(tables, limits);
-        let zones = Zones::new(tables, marks, (&fence, limits), has_short_zones);
+        let zones = Zones::new(tables, marks, limits, has_short_zones);
         Self { fence, zones, colours: Colours::new(limits.zones_in_a_colour) }
     }
 }

@@ -99,13 +99,12 @@ impl FromIterator<(Cube, bool)> for Sieve {
 /// That an entry of a sieve acts, or with its length that none does.
 type Choice<'a> = (&'a Sieve, usize);
 
-struct Comparison<'a> {
-    outside: &'a [Cube],
+struct Comparison {
     budget: Budget,
     found: Vec<Cube>,
 }
 
-impl Comparison<'_> {
+impl Comparison {
     /// Finds the parts of a cube on which the choices hold, and the other sieves permit.
     fn permitted<'s>(
         &mut self,
@@ -115,8 +114,7 @@ impl Comparison<'_> {
     ) -> Result<(), Spent> {
         let probe = Probe::from(cube);
         let Some((&sieve, others)) = others.split_first() else {
-            let mut holes: Vec<Cube> =
-                self.outside.iter().filter(|it| it.overlaps(&cube)).copied().collect();
+            let mut holes = Vec::new();
             for &(sieve, chosen) in choices.iter() {
                 let denies = sieve.entries.get(chosen).is_some_and(|it| it.1);
                 let unlike = |place: usize| {
@@ -144,14 +142,14 @@ impl Comparison<'_> {
     }
 }
 
-/// Cubes that hold all the headers of `within`, outside some others, that a packet can pass all the
+/// Cubes that hold all the headers of `within` that a packet can pass all the
 /// sieves of one side with and not all those of the other. It stops once it has more than `most`.
 pub(crate) fn differences(
     sides: [&[&Sieve]; 2],
-    (within, outside): (&Cube, &[Cube]),
+    within: &Cube,
     (work, most): (u64, usize),
 ) -> Vec<Cube> {
-    let mut comparison = Comparison { outside, budget: Budget(0), found: Vec::new() };
+    let mut comparison = Comparison { budget: Budget(0), found: Vec::new() };
     for [own, others] in [sides, [sides[1], sides[0]]] {
         for &sieve in own.iter().filter(|sieve| !others.contains(sieve)) {
             for (place, _) in sieve.entries.iter().enumerate().filter(|it| it.1.1) {

@@ -1,6 +1,6 @@
 //! Sorts the ACLs on links into zones of those that mean the same.
 //!
-//! One gate of each zone is its *model*. Where another denies otherwise, outside the fence, that is
+//! One gate of each zone is its *model*. Where another denies otherwise, that is
 //! marked. The links of no zone are held against an ACL that denies nothing. Any sorting is sound.
 
 use std::hash::BuildHasher;
@@ -11,7 +11,7 @@ use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{Cube, PortId, PortMask, Probe, Shelf, Side, Tables};
 use smallvec::SmallVec;
 
-use super::{Fence, Gate, Sieve, differences};
+use super::{Gate, Sieve, differences};
 use crate::Limits;
 use crate::marks::{Flaws, Mark, Marks, Owner};
 
@@ -46,6 +46,8 @@ struct Candidate {
     gate: Gate,
     ports: PortMask,
     is_short: bool,
+    /// Whether it denies more than single hosts.
+    is_wide: bool,
     /// Another that means about the same, or itself. At first it is the first with the very same entries.
     twin: usize,
     /// How many it has been found unlike.
@@ -57,18 +59,14 @@ fn sieve(tables: &Tables, gate: Gate, probe: &Probe) -> Sieve {
 }
 
 impl Zones {
-    pub fn new(
-        tables: &Tables,
-        marks: &mut Marks,
-        (fence, limits): (&Fence, &Limits),
-        allows_short: bool,
-    ) -> Self {
+    pub fn new(tables: &Tables, marks: &mut Marks, limits: &Limits, allows_short: bool) -> Self {
         let (mut zones, mut all) = (Self::default(), candidates(tables, limits));
         let mut twins = vec![0; all.len()];
         all.iter().for_each(|it| twins[it.twin] += 1);
-        let is_kept = |it: &Candidate| !it.is_short || allows_short && twins[it.twin] > 1;
+        let is_kept =
+            |it: &Candidate| !it.is_short || allows_short && it.is_wide && twins[it.twin] > 1;
         let kept: Vec<usize> = (0..all.len()).filter(|&it| is_kept(&all[it])).collect();
-        join_neighbours(tables, &mut all, &kept, (fence, limits));
+        join_neighbours(tables, &mut all, &kept, limits);
         let mut numbers = HashMap::<usize, ZoneId>::default();
         for place in kept {
             let first = first_alike(&all, place);
@@ -83,7 +81,7 @@ impl Zones {
         for Gate { switch, stage, .. } in
             all.iter().map(|it| it.gate).filter(|it| marked.insert((it.switch, it.stage)))
         {
-            zones.compare(tables, marks, (fence, limits), (switch, stage), &Cube::ALL);
+            zones.compare(tables, marks, limits, (switch, stage), &Cube::ALL);
         }
         zones
     }
@@ -146,7 +144,7 @@ impl Zones {
         &mut self,
         tables: &Tables,
         marks: &mut Marks,
-        known: (&Fence, &Limits),
+        limits: &Limits,
         (switch, stage): (SwitchId, Stage),
         cube: &Cube,
     ) {
@@ -176,10 +174,10 @@ impl Zones {
                 None => members
                     .iter()
                     .filter(|&&it| it != (switch, stage))
-                    .for_each(|&it| self.compare(tables, marks, known, it, cube)),
+                    .for_each(|&it| self.compare(tables, marks, limits, it, cube)),
             }
         }
-        self.compare(tables, marks, known, (switch, stage), cube);
+        self.compare(tables, marks, limits, (switch, stage), cube);
     }
 
     /// Marks where a switch's links differ from their models, given that only a cube may have changed.
@@ -187,7 +185,7 @@ impl Zones {
         &self,
         tables: &Tables,
         marks: &mut Marks,
-        known: (&Fence, &Limits),
+        limits: &Limits,
         (switch, stage): (SwitchId, Stage),
         cube: &Cube,
     ) {
@@ -196,9 +194,9 @@ impl Zones {
         cubes.retain(|old| {
             !old.overlaps(cube)
                 || !cube.covers(old)
-                    && !self.differing(tables, known, (switch, stage), old, 0).is_empty()
+                    && !self.differing(tables, limits, (switch, stage), old, 0).is_empty()
         });
-        for new in self.differing(tables, known, (switch, stage), cube, MOST_DIFFERENCES) {
+        for new in self.differing(tables, limits, (switch, stage), cube, MOST_DIFFERENCES) {
             if !cubes.iter().any(|old| old.covers(&new)) {
                 cubes.push(new);
             }
@@ -210,7 +208,7 @@ impl Zones {
     fn differing(
         &self,
         tables: &Tables,
-        (fence, limits): (&Fence, &Limits),
+        limits: &Limits,
         (id, stage): (SwitchId, Stage),
         cube: &Cube,
         most: usize,
@@ -230,7 +228,7 @@ impl Zones {
                     let model = model.map(|it| sieve(tables, it, &probe)).unwrap_or_default();
                     found.extend(differences(
                         [&[&*own], &[&model]],
-                        (cube, fence.cubes()),
+                        cube,
                         (limits.comparison, most),
                     ));
                 }
@@ -259,7 +257,7 @@ fn candidates(tables: &Tables, limits: &Limits) -> Vec<Candidate> {
                 let twin = *by_content
                     .entry(FixedState::default().hash_one(own.entries()))
                     .or_insert(all.len());
-                all.push(Candidate { gate, ports, is_short, twin, failures: 0 });
+                all.push(Candidate { gate, ports, is_short, is_wide: wide > 0, twin, failures: 0 });
             }
         }
     }
@@ -275,12 +273,7 @@ fn first_alike(all: &[Candidate], mut place: usize) -> usize {
 
 /// The ACLs that one switch's links lead to are those that are likely to lie on parallel paths, and the
 /// more so the fewer links it has.
-fn join_neighbours(
-    tables: &Tables,
-    all: &mut [Candidate],
-    kept: &[usize],
-    (fence, limits): (&Fence, &Limits),
-) {
+fn join_neighbours(tables: &Tables, all: &mut [Candidate], kept: &[usize], limits: &Limits) {
     let mut places = HashMap::<(SwitchId, Stage), SmallVec<[usize; 1]>>::default();
     kept.iter().for_each(|&it| {
         places.entry((all[it].gate.switch, all[it].gate.stage)).or_default().push(it)
@@ -313,12 +306,8 @@ fn join_neighbours(
                     let model = sieve(tables, all[other].gate, &everything);
                     let most = entries.denies().count().min(model.denies().count()).min(128) / 4;
                     all[own].failures += 1;
-                    differences(
-                        [&[&*entries], &[&model]],
-                        (&Cube::ALL, fence.cubes()),
-                        (limits.comparison, most),
-                    )
-                    .len()
+                    differences([&[&*entries], &[&model]], &Cube::ALL, (limits.comparison, most))
+                        .len()
                         <= most
                 }
             });

@@ -187,14 +187,15 @@ impl Prover<'_> {
             }
         }
         drop(view);
+        let is_even = exits.iter().all(|exit| exit.edge.is_none());
+        marks.iter_mut().for_each(|leak| leak.1.flaws |= Flaws::EVEN.when(is_even));
         marks.extend(quiet.into_iter().filter(|_| may_deliver));
         exits.dedup();
         let mut switches: SmallVec<[SwitchId; 4]> = exits.iter().map(|it| it.switch).collect();
         switches.dedup();
         for &other in exits.iter().skip(1) {
-            let known = (&self.acls.fence, self.limits);
             for differing in
-                self.routes.ends.promises.differences(tables, known, [exits[0], other], dest)
+                self.routes.ends.promises.differences(tables, self.limits, [exits[0], other], dest)
             {
                 marks.extend(
                     switches.iter().map(|&switch| (differing, mark(switch, Flaws::UNEVEN))),

@@ -5,7 +5,7 @@ use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{Cube, Dest, PortId, Probe, Shelf, Tables};
 
 use crate::Limits;
-use crate::acl::{Fence, Gate, Sieve, differences};
+use crate::acl::{Gate, Sieve, differences};
 
 /// Two exits that differ in more places than this in a whole VRF are compared prefix by prefix.
 const MOST_IN_A_VRF: usize = 32;
@@ -44,13 +44,13 @@ pub(crate) struct Promises {
 
 fn compare(
     tables: &Tables,
-    (fence, limits): (&Fence, &Limits),
+    limits: &Limits,
     exits: [Exit; 2],
     cube: &Cube,
     most: usize,
 ) -> Vec<Cube> {
     let [[a, b], [c, d]] = exits.map(|exit| exit.sieves(tables, &Probe::from(*cube)));
-    differences([&[&a, &b], &[&c, &d]], (cube, fence.cubes()), (limits.comparison, most))
+    differences([&[&a, &b], &[&c, &d]], cube, (limits.comparison, most))
 }
 
 impl Promises {
@@ -63,7 +63,7 @@ impl Promises {
     pub fn differences(
         &mut self,
         tables: &Tables,
-        known: (&Fence, &Limits),
+        limits: &Limits,
         mut exits: [Exit; 2],
         dest: Dest,
     ) -> Vec<Cube> {
@@ -81,43 +81,37 @@ impl Promises {
         // Two ports of one switch differ only for as long as some passing fault lasts.
         if exits[0].switch != exits[1].switch {
             let most_in_root = if dest.is_root() { MOST_IN_A_PREFIX } else { MOST_IN_A_VRF };
-            if let Some(cubes) = self.known(tables, known, (exits, root), most_in_root) {
+            if let Some(cubes) = self.known(tables, limits, (exits, root), most_in_root) {
                 return cubes.iter().filter_map(|it| it.and(&cube)).collect();
             }
         }
-        let cubes = compare(tables, known, exits, &cube, MOST_IN_A_PREFIX);
+        let cubes = compare(tables, limits, exits, &cube, MOST_IN_A_PREFIX);
         if cubes.len() > MOST_IN_A_PREFIX { vec![cube] } else { cubes }
     }
 
     fn known(
         &mut self,
         tables: &Tables,
-        known: (&Fence, &Limits),
+        limits: &Limits,
         key: Key,
         most: usize,
     ) -> &Option<Vec<Cube>> {
         self.differing.entry(key).or_insert_with(|| {
             key.0.iter().for_each(|exit| self.by_switch.entry(exit.switch).or_default().push(key));
-            Some(compare(tables, known, key.0, &key.1.into(), most)).filter(|it| it.len() <= most)
+            Some(compare(tables, limits, key.0, &key.1.into(), most)).filter(|it| it.len() <= most)
         })
     }
 
     /// Takes up a change of a switch's filters inside a cube.
-    pub fn note_edit(
-        &mut self,
-        tables: &Tables,
-        known: (&Fence, &Limits),
-        switch: SwitchId,
-        cube: &Cube,
-    ) {
+    pub fn note_edit(&mut self, tables: &Tables, limits: &Limits, switch: SwitchId, cube: &Cube) {
         for key in self.by_switch.get(&switch).into_iter().flatten() {
             let Some(part) = cube.and(&key.1.into()) else { continue };
             let Some(Some(cubes)) = self.differing.get_mut(key) else { continue };
             cubes.retain(|old| {
                 !old.overlaps(&part)
-                    || !part.covers(old) && !compare(tables, known, key.0, old, 0).is_empty()
+                    || !part.covers(old) && !compare(tables, limits, key.0, old, 0).is_empty()
             });
-            let mut new = compare(tables, known, key.0, &part, MOST_IN_A_PREFIX);
+            let mut new = compare(tables, limits, key.0, &part, MOST_IN_A_PREFIX);
             let is_too_many = new.len() + cubes.len() > MOST_IN_A_PREFIX;
             new.retain(|new| !cubes.iter().any(|old| old.covers(new)));
             cubes.append(&mut new);

@@ -285,9 +285,9 @@ impl Upkeep<'_> {
     /// Takes up a change, inside a cube, of what a switch's filters of one stage deny on the way.
     pub(super) fn note_acl(&mut self, id: SwitchId, stage: Stage, cube: &Cube) {
         let prover = &mut self.prover;
-        let known = (&prover.acls.fence, prover.limits);
-        prover.acls.zones.note_edit(prover.tables, prover.marks, known, (id, stage), cube);
-        prover.routes.ends.promises.note_edit(prover.tables, known, id, cube);
+        let limits = prover.limits;
+        prover.acls.zones.note_edit(prover.tables, prover.marks, limits, (id, stage), cube);
+        prover.routes.ends.promises.note_edit(prover.tables, limits, id, cube);
         let switch = prover.tables.switch(id);
         let edges = &switch.wiring(Side::After).edges;
         let splits =

@@ -1,83 +1,17 @@
 //! Holds the headers that a step touched against the marks.
 
-use foldhash::HashSet;
+mod riders;
+mod touches;
+
 use hopcheck_core::{Bounds, Site, Suspect};
 use hopcheck_model::{Scope, SwitchId};
 use hopcheck_tables::{Chain, Cube, Dest, Side, Tables};
 
 use crate::Proof;
 use crate::marks::{Flaws, Mark, Owner};
-use crate::routes::{Ends, flag};
-
-/// What a step may have done to some headers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Effect {
-    Any,
-    /// It only denies more of those that are inside the fence.
-    InsideTheFence,
-    /// It only has entries deny more.
-    Harmless,
-}
-
-#[derive(Default)]
-pub(crate) struct Touches {
-    cubes: Vec<(Cube, Effect)>,
-    /// The headers that a changed switch may lose as they enter. That has no standing mark, since only a
-    /// change of the switch itself can make it new.
-    losses: Vec<(Cube, SwitchId)>,
-    /// Whether the marks did for the state before the step too, and no state's colour or end has changed.
-    pub is_steady: bool,
-    /// Whether a header may have been wanted before the step that no rule delivers now.
-    pub took_delivery: bool,
-}
-
-impl Touches {
-    pub fn reset(&mut self) {
-        self.cubes.clear();
-        self.losses.clear();
-        (self.is_steady, self.took_delivery) = (true, false);
-    }
-
-    pub fn cubes(&self) -> impl Iterator<Item = &Cube> {
-        self.cubes.iter().map(|it| &it.0)
-    }
-
-    pub fn touch(&mut self, cube: Cube) {
-        self.cubes.push((cube, Effect::Any));
-    }
-
-    pub fn touch_inside_the_fence(&mut self, cube: Cube) {
-        self.cubes.push((cube, Effect::InsideTheFence));
-    }
-
-    pub fn touch_harmlessly(&mut self, cube: Cube) {
-        self.cubes.push((cube, Effect::Harmless));
-    }
-
-    pub fn lose_at_entries(&mut self, tables: &Tables, switch: SwitchId, cube: Cube) {
-        if tables.switch(switch).wiring(Side::After).has_entries() {
-            self.losses.push((cube, switch));
-            self.is_steady = false;
-        }
-    }
-
-    /// Notes that a switch's routes may now act on headers that a filter took. It may have none.
-    pub fn bare_the_routes(&mut self, tables: &Tables, switch: SwitchId, cube: Cube) {
-        let layers = &tables.layers;
-        for dest in cube.dests(layers.vrf_slots()).filter(|&it| tables.holds(it.into())) {
-            let has_route = |layer| tables.route(Side::After, layer, switch).is_some();
-            if !has_route(layers.root(dest.vrf, dest.family()))
-                && !layers.outward(layers.over(dest)).any(has_route)
-            {
-                self.lose_at_entries(
-                    tables,
-                    switch,
-                    cube.and(&dest.into()).expect("it is one of its own"),
-                );
-            }
-        }
-    }
-}
+use crate::routes::Ends;
+use touches::Effect;
+pub(crate) use touches::Touches;
 
 #[derive(Clone, Copy)]
 struct Met {
@@ -190,7 +124,7 @@ impl<'a> Sifter<'a> {
         });
         let mut add = |owner, cube: &Cube, &mark: &Mark| {
             let met = Met { cube: cube.and(touch).expect("they overlap"), mark, owner };
-            let is_idle = mark.flaws == Flaws::LEAK && !proof.acls.fence.overlaps(&met.cube);
+            let is_idle = mark.flaws.is_only_a_leak() && !proof.acls.fence.overlaps(&met.cube);
             if !is_idle
                 && self.is_within_reach(&mark)
                 && !(mark.length.is_some() && met.site().is_hidden(self.tables, &chain))
@@ -231,6 +165,7 @@ impl<'a> Sifter<'a> {
             return;
         }
         self.has_met_a_mark = true;
+        self.judge_leaks(&mut all);
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
         self.split(&mut Vec::new(), &all, 0);
@@ -246,6 +181,18 @@ impl<'a> Sifter<'a> {
             proof.doubtful.borrow_mut().extend(doubtful.filter_map(|it| {
                 if let Some(Owner::Member(layer, _)) = it.owner { Some(layer) } else { None }
             }));
+        }
+    }
+
+    /// A leak is uneven unless none of the denies that the fence hides can act on its headers.
+    fn judge_leaks(&self, all: &mut [Met]) {
+        let leaks = all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::LEAK));
+        for (place, Met { cube, mark, .. }) in leaks.enumerate() {
+            let is_even = mark.flaws.contains(Flaws::EVEN)
+                && place < self.proof.limits.leaks
+                && !self.proof.flows.ends.meets(cube)
+                && !self.proof.acls.fence.hides_a_deny_on_the_way(self.tables, cube);
+            mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
     }
 
@@ -292,7 +239,7 @@ impl<'a> Sifter<'a> {
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
-        if sites.is_empty() {
+        if flaws.kinds().is_empty() {
             return;
         }
         let is_bounded = all_cover_it && !flaws.contains(Flaws::UNBOUNDED);
@@ -322,68 +269,5 @@ impl<'a> Sifter<'a> {
         for part in self.parts(cube) {
             self.suspects.push(Suspect::whole(part, self.rewriters(&part)));
         }
-    }
-
-    /// Whether every changed state ends all of a cube's packets as it did, and where it did.
-    fn is_idle(&self, cube: &Cube, is_tunnel: bool) -> bool {
-        let (tables, marks, mut is_idle) =
-            (self.tables, &self.proof.marks, self.proof.touches.is_steady);
-        let chain = std::cell::LazyCell::new(|| {
-            cube.dest().map_or_else(Chain::new, |it| tables.layers.chain(tables.layers.over(it)))
-        });
-        for index in
-            [&marks.loud, &marks.quiet].into_iter().filter(|_| self.proof.touches.is_steady)
-        {
-            index.overlapping(cube, |_, _, &mark| {
-                is_idle &= !self.is_within_reach(&mark)
-                    || mark.flaws == Flaws::LEAK && !self.proof.acls.fence.overlaps(cube)
-                    || Met { cube: *cube, mark, owner: None }.site().is_hidden(tables, &chain);
-            });
-        }
-        // A tunnel may be ended by one exit and not by another.
-        let has_one_exit = || {
-            let ending = chain.iter().find(|&&it| Ends::has_any(tables, it));
-            !chain.is_empty()
-                && ending.is_none_or(|&it| tables.layers[it].notes.flags & flag::MANY_EXITS == 0)
-                && !self.proof.flows.ends.meets(cube)
-        };
-        is_idle && (!is_tunnel || has_one_exit())
-    }
-
-    /// Adds the headers that rewrites turn into touched ones, and those that they turn into these.
-    fn add_riders(&mut self, touches: &[(Cube, Effect)]) {
-        let mut open: Vec<(Cube, bool)> = touches.iter().map(|it| (it.0, true)).collect();
-        let (mut seen, mut riding) = (HashSet::default(), Vec::new());
-        while let Some((touch, is_direct)) = open.pop() {
-            let mut last = None;
-            self.proof.marks.riders.overlapping(&touch, |_, target, rider| {
-                let met = target.and(&touch).expect("they overlap");
-                if is_direct {
-                    let known = last.filter(|&(cube, _)| cube == met);
-                    last = known.or_else(|| {
-                        Some((
-                            met,
-                            self.is_idle(
-                                &met,
-                                rider.set.is_none()
-                                    || self.proof.marks.riders.meets(&rider.source)
-                                        && self.proof.marks.has_tunnels,
-                            ),
-                        ))
-                    });
-                    if last.is_some_and(|it| it.1) {
-                        return;
-                    }
-                }
-                let source = rider
-                    .set
-                    .map_or(Some(rider.source), |set| met.with_unset(&set).and(&rider.source));
-                if let Some(source) = source.filter(|&it| seen.insert(it)) {
-                    open.push((source, false));
-                    riding.push(source);
-                }
-            });
-        }
-        riding.into_iter().for_each(|source| self.add_whole(source));
     }
 }
