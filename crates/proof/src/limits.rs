@@ -26,6 +26,8 @@ pub struct Limits {
     pub few_hops: usize,
     /// How deeply marks that overlap in part are intersected.
     pub overlaps: usize,
+    /// For how many leaks of one touch all the denies inside the fence are looked through.
+    pub leaks: usize,
 }
 
 impl Default for Limits {
@@ -43,6 +45,7 @@ impl Default for Limits {
             spaces: 4096,
             few_hops: 32,
             overlaps: 5,
+            leaks: 4,
         }
     }
 }
@@ -63,6 +66,7 @@ impl Limits {
             spaces: 3,
             few_hops: 1,
             overlaps: 2,
+            leaks: 2,
         }
     }
 }
