@@ -136,7 +136,7 @@ impl Prover<'_> {
             (Vec::new(), SmallVec::<[Exit; 2]>::new(), Vec::new());
         let (mut may_deliver, mark) =
             (false, |switch, flaws| Mark { switch, flaws, length: Some(dest.prefix.length()) });
-        let chain = tables.layers.chain(layer);
+        let (chain, mut forks) = (tables.layers.chain(layer), Vec::new());
         for (depth, &own) in chain.iter().enumerate().filter(|_| Ends::has_any(tables, layer)) {
             let is_left = |&switch: &SwitchId| {
                 chain[..depth].iter().all(|&it| tables.layers[it].get(switch).is_none())
@@ -176,6 +176,7 @@ impl Prover<'_> {
                     });
                     is_met
                 };
+                let first = exits.len();
                 match edges {
                     None => exits.push(Exit { switch: id, link, edge: None }),
                     Some(edges) => exits.extend(
@@ -183,6 +184,11 @@ impl Prover<'_> {
                             .iter()
                             .map(|class| Exit { switch: id, link, edge: class.first() }),
                     ),
+                }
+                // The switch's own packets pass no link's ACL.
+                for &other in exits[first..].iter().skip(1).filter(|_| link.is_some()) {
+                    let pair = [exits[first], other].map(|it| Exit { link: None, ..it });
+                    forks.push(pair);
                 }
             }
         }
@@ -193,9 +199,8 @@ impl Prover<'_> {
         exits.dedup();
         let mut switches: SmallVec<[SwitchId; 4]> = exits.iter().map(|it| it.switch).collect();
         switches.dedup();
-        for &other in exits.iter().skip(1) {
-            for differing in
-                self.routes.ends.promises.differences(tables, self.limits, [exits[0], other], dest)
+        for pair in exits.iter().skip(1).map(|&other| [exits[0], other]).chain(forks) {
+            for differing in self.routes.ends.promises.differences(tables, self.limits, pair, dest)
             {
                 marks.extend(
                     switches.iter().map(|&switch| (differing, mark(switch, Flaws::UNEVEN))),
