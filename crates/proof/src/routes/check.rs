@@ -73,13 +73,16 @@ impl View<'_> {
             stranding: SmallVec::new(),
         };
         let (has_colours, mut last) = (self.has_colours(acls), None);
+        // The way back may be downhill too, to another state, so no check of the peer would mark it.
+        let has_steers = self.steers_at(id).next().is_some();
         for port in act.ports.iter().filter(|_| act.does == Does::Forward) {
             let Some((peer, far)) = wiring.face(port).peer() else { continue };
             let (steer, label) = self.state((peer, far));
             onward.highest = onward.highest.max(Some(label.height));
-            if label.height >= required || self.flags & flag::STEERS != 0 {
+            if label.height >= required || has_steers {
                 let other = self.tables.switch(peer);
-                let leads_back = || other.actions.get(self.action(peer, steer)).ports.has(far);
+                let leads_back =
+                    || has_steers || other.actions.get(self.action(peer, steer)).ports.has(far);
                 onward
                     .stranding
                     .extend((!other.wiring(Side::After).u_turns && leads_back()).then_some(peer));

@@ -62,7 +62,7 @@ impl<'a> View<'a> {
         })
     }
 
-    fn steers_at(&self, switch: SwitchId) -> impl Iterator<Item = &'a Steer> + Clone {
+    pub fn steers_at(&self, switch: SwitchId) -> impl Iterator<Item = &'a Steer> + Clone {
         self.steers.iter().flat_map(move |steers| Steers::at(steers, switch))
     }
 
