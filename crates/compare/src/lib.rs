@@ -13,7 +13,7 @@ mod text;
 
 pub use case::{Case, Turn, Way, shared_folder};
 pub use random::{Features, random_case};
-pub use run::{Mismatch, compare, compare_verdicts};
+pub use run::{Mismatch, compare};
 pub use shards::Shards;
 pub use shrink::shrink;
 pub use tally::Tally;
@@ -36,16 +36,21 @@ impl std::fmt::Display for Failure {
 
 /// Compares the cases of these seeds, on all cores. A mismatch is printed at once, and then shrunk.
 pub fn compare_seeds(seeds: Range<u64>, features: Features) -> Result<Tally, Box<Failure>> {
-    let compare = if features.verdicts_only { compare_verdicts } else { compare };
+    let compare = |case: &Case, seed| match features.verdicts_only {
+        true => run::compare_verdicts(case, seed),
+        false => compare(case),
+    };
     let outcomes = seeds.into_par_iter().map(|seed| {
         let case = random_case(seed, features);
-        compare(&case).map_err(|mismatch| Box::new(Failure { seed, case, mismatch }))
+        compare(&case, seed).map_err(|mismatch| Box::new(Failure { seed, case, mismatch }))
     });
     outcomes.try_reduce(Tally::default, |a, b| Ok(a.merge(b))).map_err(|failure| {
-        let Failure { seed, case, mismatch } = *failure;
+        let Failure { seed, mut case, mismatch } = *failure;
+        case.turns.truncate(mismatch.turn + 1);
         eprintln!("seed {seed}: {mismatch}\nshrinking its case, which can take minutes");
-        let case = shrink(case, |case| compare(case).is_err());
-        let mismatch = compare(&case).expect_err("the engine and the checker are deterministic");
+        let case = shrink(case, |case| compare(case, seed).is_err());
+        let mismatch =
+            compare(&case, seed).expect_err("the engine and the checker are deterministic");
         Box::new(Failure { seed, case, mismatch })
     })
 }

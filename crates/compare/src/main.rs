@@ -1,7 +1,7 @@
 //! Runs the random comparison for as long as asked.
 
 use clap::Parser;
-use hopcheck_compare::{Features, Tally, compare, compare_seeds, compare_verdicts};
+use hopcheck_compare::{Features, Tally, compare, compare_seeds};
 use rayon::prelude::*;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -35,7 +35,6 @@ struct Args {
 fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
     if let Some(path) = args.case {
-        let compare = if args.features.verdicts_only { compare_verdicts } else { compare };
         let tally = compare(&std::fs::read_to_string(path)?.parse()?);
         print!("{}", tally.map_err(|mismatch| anyhow::anyhow!("{mismatch}"))?);
         return Ok(ExitCode::SUCCESS);

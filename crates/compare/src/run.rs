@@ -24,12 +24,12 @@ impl fmt::Display for Mismatch {
 }
 
 pub fn compare(case: &Case) -> Result<Tally, Mismatch> {
-    outcome(case, Run { has_audits: true, ..Run::default() })
+    outcome(case, Run::default())
 }
 
-/// Likewise, with no audits.
-pub fn compare_verdicts(case: &Case) -> Result<Tally, Mismatch> {
-    outcome(case, Run::default())
+/// Likewise, with no audits, and with fewer set-ups for most lots.
+pub fn compare_verdicts(case: &Case, lot: u64) -> Result<Tally, Mismatch> {
+    outcome(case, Run { lot: Some(lot), ..Run::default() })
 }
 
 fn outcome(case: &Case, mut run: Run) -> Result<Tally, Mismatch> {
@@ -47,9 +47,11 @@ fn outcome(case: &Case, mut run: Run) -> Result<Tally, Mismatch> {
 struct Run {
     place: Mismatch,
     tally: Tally,
-    has_audits: bool,
+    /// Without one, there are audits and all the set-ups.
+    lot: Option<u64>,
 }
 
+const NO_SHORTCUTS: &str = "no shortcuts";
 const CHECKER: &str = "the checker itself";
 
 impl Run {
@@ -57,6 +59,7 @@ impl Run {
         let mut oracle = case.oracle();
         self.place.set_up = "loading";
         let mut set_ups = set_ups(case);
+        self.lot.inspect(|&lot| thin_out(&mut set_ups, lot));
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             self.place.turn = number;
             // The last set-up judges every step, since those that set a scene can be the hardest.
@@ -125,7 +128,7 @@ impl Run {
     }
 
     fn audit(&mut self, oracle: &Oracle, set_ups: &mut [Shards]) -> Result<(), String> {
-        if !self.has_audits {
+        if self.lot.is_some() {
             return Ok(());
         }
         self.place.set_up = CHECKER;
@@ -167,17 +170,18 @@ fn set_ups(case: &Case) -> Vec<Shards> {
     }
     let tiny = Settings::tiny();
     vec![
-        Shards::new(
-            "no shortcuts",
-            case,
-            Settings { proof: None, shortcuts: false, ..default },
-            &[],
-        ),
+        Shards::new(NO_SHORTCUTS, case, Settings { proof: None, shortcuts: false, ..default }, &[]),
         Shards::new("default settings", case, default, &[]),
         Shards::new("every cube broad", case, Settings { fewest_broad: 1, ..default }, &[]),
         Shards::new("tiny settings", case, tiny, &[]),
         Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
     ]
+}
+
+/// Keeps the costliest ways of judging for one lot in eight each.
+fn thin_out(set_ups: &mut Vec<Shards>, lot: u64) {
+    set_ups.iter_mut().for_each(|shards| shards.hurries &= lot.is_multiple_of(8));
+    set_ups.retain(|shards| shards.name != NO_SHORTCUTS || lot % 8 == 1);
 }
 
 type Topics = BTreeSet<(Kind, Option<Name>)>;

@@ -8,12 +8,14 @@ use std::sync::Arc;
 /// Makes the `n`th simplification of one kind. `None` if there are no more than `n`.
 type Simplify = fn(&mut Case, usize) -> Option<()>;
 
-const SIMPLIFICATIONS: [Simplify; 12] = [
-    |case, n| (n + 1 < case.turns.len()).then(|| case.turns.truncate(n + 1)),
+const SIMPLIFICATIONS: [Simplify; 14] = [
+    |case, n| remove_turns(case, 16 * n, 16),
+    |case, n| remove_turns(case, 4 * n, 4),
     |case, n| remove([&mut case.turns], n),
     |case, n| move_first_turn_to_the_base(case).filter(|()| n == 0),
     remove_routes_inside_a_prefix,
     |case, n| remove([&mut case.base], n),
+    remove_a_change,
     |case, n| remove(changes(case).map(|change| &mut change.ops), n),
     |case, n| remove(changes(case).map(|change| &mut change.expect), n),
     |case, n| remove(case.turns.iter_mut().map(|turn| &mut turn.step.edits), n),
@@ -58,6 +60,19 @@ fn remove<'a, T: 'a>(lists: impl IntoIterator<Item = &'a mut Vec<T>>, mut n: usi
         n -= list.len();
     }
     None
+}
+
+/// The last turn stays.
+fn remove_turns(case: &mut Case, first: usize, count: usize) -> Option<()> {
+    (first + count < case.turns.len()).then(|| drop(case.turns.drain(first..first + count)))
+}
+
+fn remove_a_change(case: &mut Case, n: usize) -> Option<()> {
+    let turns = case.turns.iter().enumerate();
+    let mut all = turns.flat_map(|(turn, it)| (0..it.step.changes.len()).map(move |it| (turn, it)));
+    let (turn, place) = all.nth(n)?;
+    case.turns[turn].step.changes.remove(place);
+    Some(())
 }
 
 fn move_first_turn_to_the_base(case: &mut Case) -> Option<()> {

@@ -95,12 +95,13 @@ impl Reader {
                 *kept = (way == Way::DryRun).then(|| network.clone());
                 case.turns.push(Turn { way, step: Step::default() });
             }
-            ("change", Some(step)) => {
-                step.changes.push(json::parse_change(network, text).map_err(|it| anyhow!(it.error))?)
-            }
+            ("change", Some(step)) => step
+                .changes
+                .push(json::parse_change(network, text).map_err(|it| anyhow!(it.error))?),
             ("intents", Some(step)) => step.intents = Some([].into()),
             ("intent", Some(Step { intents: Some(all), .. })) => {
-                *all = all.iter().cloned().chain([json::parse_held_intent(network, text)?]).collect()
+                *all =
+                    all.iter().cloned().chain([json::parse_held_intent(network, text)?]).collect()
             }
             _ => bail!("{word:?} can't stand here"),
         }

@@ -71,10 +71,9 @@ impl Draw {
         };
         let (own, other): (_, Name) = (filter.id.clone(), format!("{}+", filter.id).into());
         match self.below(3) {
-            0 if first < last => vec![
-                with(own, Interval::only(first)),
-                with(other, Interval::new(first + 1, last)),
-            ],
+            0 if first < last => {
+                vec![with(own, Interval::only(first)), with(other, Interval::new(first + 1, last))]
+            }
             1 => {
                 let action = self.one_of(&[Action::Permit, Action::Deny]);
                 vec![Filter { action, ..with(other, Interval::only(last)) }, filter]
@@ -90,7 +89,8 @@ impl Rollouts {
         if draw.chance(0.35) {
             let binding = draw.one_of(&[Binding::Edges, Binding::Edges, Binding::Unbound]);
             let is_respelled = draw.chance(0.3);
-            let policy = Policy { switches: draw.exits(), stage: Stage::Out, binding, is_respelled };
+            let policy =
+                Policy { switches: draw.exits(), stage: Stage::Out, binding, is_respelled };
             let entries: &[_] = match draw.chance(0.35) {
                 true => &[(SERVED, 31, Action::Permit), (Interval::ANY_PORT, 30, Action::Deny)],
                 false => &[(FENCED, 30, Action::Deny)],
@@ -164,7 +164,8 @@ impl Rollouts {
         let entries = match draw.below(6) {
             0 => {
                 let binding = draw.one_of(&[Binding::Edges, Binding::FirstEdge]);
-                policy = Policy { switches: draw.owners(None), stage: Stage::Out, binding, ..policy };
+                policy =
+                    Policy { switches: draw.owners(None), stage: Stage::Out, binding, ..policy };
                 vec![(Match { dport, ..own }, 40, Action::Permit)]
             }
             1 => vec![

@@ -32,7 +32,8 @@ impl Rollouts {
                 None if draw.chance(0.1) => Action::Discard,
                 None => self.exit(draw, at),
             };
-            let id = if is_bound { format!("{}.{place}", pattern.id) } else { pattern.id.to_string() };
+            let id =
+                if is_bound { format!("{}.{place}", pattern.id) } else { pattern.id.to_string() };
             job.push_front(set(at, Filter { id: id.into(), ports, action, ..pattern.clone() }));
             let Some((_, peer, arrival)) = next else { break };
             (at, ports) = (peer, is_bound.then(|| PortSet::from_iter([arrival])));
