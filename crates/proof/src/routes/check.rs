@@ -118,6 +118,8 @@ impl View<'_> {
         !self.has_colours(acls)
             || onward.is_even
                 && match (onward.colour, colour) {
+                    // Its ACL would be neither in a colour nor an exit's.
+                    (None, Colour::EXIT) => false,
                     (None, _) | (_, Colour::OPAQUE) => true,
                     (Some(_), Colour::EXIT) => {
                         onward.highest.is_none()
