@@ -26,6 +26,13 @@ impl Upkeep<'_> {
             edits.iter().for_each(|&edit| self.shelve_denies(edit, &mut loud));
             loud.iter().for_each(|&deny| self.flows().note_deny(deny));
             let mut changed: [SmallVec<[Cube; 2]>; 2] = Default::default();
+            // One that has left the fence counts on all its headers, and not only on its permit's.
+            let filters = &self.prover.tables.switch(switch).filters;
+            for &(_, slot) in &loud {
+                let exists = filters.entry(slot).exists;
+                let stage = filters.list_of(slot).stage as usize;
+                changed[stage].extend((exists.before && exists.after).then(|| filters.cube(slot)));
+            }
             let forwards = |edit: &FilterEdit| {
                 self.prover.tables.switch(switch).filters.entry(edit.slot).shelf != Shelf::Permit
             };
