@@ -131,7 +131,7 @@ impl Exceptions<'_, '_> {
         };
         let more = live.minus(&own.unwrap_or_default());
         // A packet that comes by the only port has none left.
-        let may_strand = does == Does::Forward && !makes_u_turns(switch) && live.len() == 1;
+        let may_strand = does == Does::Forward && !makes_u_turns(switch) && live.len() <= 1;
         let may_lose =
             ends.intersects(Ends::LOST) || !more.minus(&wiring.links).is_within(&wiring.edges);
         match *claim {
