@@ -5,7 +5,11 @@ use hopcheck_compare::{Features, Tally, compare, compare_seeds};
 use rayon::prelude::*;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+const REPORT_S: u64 = 5;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -39,35 +43,33 @@ fn main() -> anyhow::Result<ExitCode> {
         print!("{}", tally.map_err(|mismatch| anyhow::anyhow!("{mismatch}"))?);
         return Ok(ExitCode::SUCCESS);
     }
-    let batch = if args.features.large { 40 } else { 2000 };
     // A panic of the engine is reported with its shrunk case, not for each try on the way there.
     std::panic::set_hook(Box::new(|panic| {
         static FIRST: std::sync::Once = std::sync::Once::new();
         FIRST.call_once(|| eprintln!("{panic}"));
     }));
-    let (mut tally, end) = (Tally::default(), args.from + args.seeds);
-    let failures = AtomicUsize::new(0);
-    let compare = |seed| {
-        if failures.load(Relaxed) >= args.failures {
-            return Ok(Tally::default());
+    let (failures, started) = (AtomicUsize::new(0), Instant::now());
+    let total = Mutex::new((Tally::default(), 0));
+    let seeds = (args.from..args.from + args.seeds).par_bridge();
+    seeds.take_any_while(|_| failures.load(Relaxed) < args.failures).try_for_each(|seed| {
+        match compare_seeds(seed..seed + 1, args.features) {
+            Ok(more) => {
+                let (tally, reported_s) = &mut *total.lock().expect("no holder panics");
+                *tally = std::mem::take(tally).merge(more);
+                if started.elapsed().as_secs() >= *reported_s + REPORT_S {
+                    *reported_s = started.elapsed().as_secs();
+                    eprintln!("at seed {seed}: {} steps agree", tally.get("steps"));
+                }
+            }
+            Err(failure) => {
+                failures.fetch_add(1, Relaxed);
+                println!("{failure}");
+                let folder = args.out.as_ref().map(|out| out.join(seed.to_string()));
+                folder.map(|folder| failure.case.write(&folder)).transpose()?;
+            }
         }
-        compare_seeds(seed..seed + 1, args.features).or_else(|failure| {
-            failures.fetch_add(1, Relaxed);
-            println!("{failure}");
-            let folder = args.out.as_ref().map(|out| out.join(seed.to_string()));
-            folder.map(|folder| failure.case.write(&folder)).transpose()?;
-            anyhow::Ok(Tally::default())
-        })
-    };
-    for first in (args.from..end).step_by(batch as usize) {
-        let last = end.min(first + batch);
-        let all = (first..last).into_par_iter().map(compare);
-        tally = tally.merge(all.try_reduce(Tally::default, |a, b| Ok(a.merge(b)))?);
-        if failures.load(Relaxed) >= args.failures {
-            break;
-        }
-        eprintln!("seeds below {last}: {} steps agree", tally.get("steps"));
-    }
-    print!("{tally}");
+        anyhow::Ok(())
+    })?;
+    print!("{}", total.into_inner().expect("no holder panics").0);
     Ok(if failures.into_inner() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
