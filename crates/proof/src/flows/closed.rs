@@ -189,10 +189,13 @@ impl FlowProver<'_, '_> {
         stale.extend(edited.iter().copied().filter(exists));
         // One filter takes the place of another, for the same ports, and leads no further.
         let ports = |hop: &Hop| &tables.switch(switch).filters.list_of(hop.filter.1).ports;
+        let existed = |hop: &Hop| tables.switch(switch).filters.entry(hop.filter.1).exists.before;
         let is_swap = flow.hops.len() > self.prover.limits.few_hops
             && edited.iter().all(|it| it.0 == switch)
             && flow.at(switch).len() == 1
             && old.len() <= 2
+            && old.iter().filter(|hop| existed(hop)).count() == 1
+            && tables.switch(switch).wiring(Side::After).u_turns
             && ports(&old[0]) == ports(&old[old.len() - 1]);
         let (place, known) =
             (flow.at(switch).start, old.iter().map(|hop| hop.depth).max().unwrap_or(0));
