@@ -14,7 +14,7 @@ use crate::Limits;
 
 const SAMPLES: usize = 32;
 const MOST_CUBES: usize = 256;
-const DENIES: &[Shelf] = &[Shelf::Deny, Shelf::Fenced];
+pub(super) const DENIES: &[Shelf] = &[Shelf::Deny, Shelf::Fenced];
 
 #[derive(Default)]
 pub(crate) struct Fence {
@@ -68,20 +68,20 @@ impl Fence {
         !self.cubes.is_empty() && ports.is_none_or(|ports| self.leaks[switch.index()].meets(ports))
     }
 
-    /// Whether a packet of the cube can meet a deny of [`Shelf::Fenced`] on some link. It looks at all.
-    pub fn hides_a_deny_on_the_way(&self, tables: &Tables, cube: &Cube) -> bool {
+    /// The places where a packet of the cube can meet a deny of [`Shelf::Fenced`] on a link. It looks at all.
+    pub fn hidden_denies(tables: &Tables, cube: &Cube) -> Vec<(SwitchId, Stage)> {
         let probe = Probe::from(*cube);
-        tables.switch_ids().map(|id| tables.switch(id)).any(|switch| {
-            let (filters, mut is_met) = (&switch.filters, false);
-            let stages = [Stage::In, Stage::Out].into_iter();
-            let stages = stages.filter(|&stage| filters.count(stage, Shelf::Fenced) > 0);
-            for list in stages.flat_map(|stage| filters.lists(stage)) {
+        let places = tables.switch_ids().flat_map(|id| [(id, Stage::In), (id, Stage::Out)]);
+        let has_one = |&(id, stage): &(SwitchId, Stage)| {
+            let (switch, mut is_met) = (tables.switch(id), false);
+            for list in switch.filters.lists(stage).filter(|list| list.has(Shelf::Fenced)) {
                 if list.binds_any(&switch.wiring(Side::After).links) {
-                    filters.overlapping((list, Shelf::Fenced), &probe, |_, _| is_met = true);
+                    switch.filters.overlapping((list, Shelf::Fenced), &probe, |_, _| is_met = true);
                 }
             }
             is_met
-        })
+        };
+        places.filter(has_one).collect()
     }
 
     /// Looks at a switch's edge ports again, whose filters have changed only inside a cube. Says whether

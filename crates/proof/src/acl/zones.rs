@@ -11,13 +11,15 @@ use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{Cube, PortId, PortMask, Probe, Shelf, Side, Tables};
 use smallvec::SmallVec;
 
-use super::{Gate, Sieve, differences};
+use super::fence::DENIES;
+use super::{Fence, Gate, Sieve, differences};
 use crate::Limits;
 use crate::marks::{Flaws, Mark, Marks, Owner};
 
 pub(crate) type ZoneId = u32;
 pub(crate) const NO_ZONE: ZoneId = 0;
 
+const LOUD: &[Shelf] = &[Shelf::Deny];
 const STAGES: [Stage; 2] = [Stage::In, Stage::Out];
 /// How many zones of its neighbourhood an ACL is held against.
 const MOST_TRIES: usize = 4;
@@ -55,7 +57,7 @@ struct Candidate {
 }
 
 fn sieve(tables: &Tables, gate: Gate, probe: &Probe) -> Sieve {
-    Sieve::of(tables, gate, probe, &[Shelf::Deny])
+    Sieve::of(tables, gate, probe, LOUD)
 }
 
 impl Zones {
@@ -194,9 +196,9 @@ impl Zones {
         cubes.retain(|old| {
             !old.overlaps(cube)
                 || !cube.covers(old)
-                    && !self.differing(tables, limits, (switch, stage), old, 0).is_empty()
+                    && !self.differing(tables, limits, (switch, stage), (old, LOUD), 0).is_empty()
         });
-        for new in self.differing(tables, limits, (switch, stage), cube, MOST_DIFFERENCES) {
+        for new in self.differing(tables, limits, (switch, stage), (cube, LOUD), MOST_DIFFERENCES) {
             if !cubes.iter().any(|old| old.covers(&new)) {
                 cubes.push(new);
             }
@@ -205,12 +207,23 @@ impl Zones {
         marks.set(owner, &cubes.into_iter().map(|cube| (cube, mark)).collect::<Vec<_>>());
     }
 
+    /// Whether the zones hold for a cube even with the denies that the fence hides.
+    pub fn hold_inside_the_fence(&self, tables: &Tables, limits: &Limits, cube: &Cube) -> bool {
+        let mut places = Fence::hidden_denies(tables, cube);
+        let ids = places.iter().flat_map(|&(id, stage)| Some(&self.ids.get(id.index())?[stage as usize]));
+        let zones: HashSet<ZoneId> = ids.flatten().copied().filter(|&it| it != NO_ZONE).collect();
+        places.extend(zones.into_iter().flat_map(|it| &self.zones[it as usize - 1].members));
+        places.sort_unstable();
+        places.dedup();
+        places.into_iter().all(|it| self.differing(tables, limits, it, (cube, DENIES), 0).is_empty())
+    }
+
     fn differing(
         &self,
         tables: &Tables,
         limits: &Limits,
         (id, stage): (SwitchId, Stage),
-        cube: &Cube,
+        (cube, shelves): (&Cube, &[Shelf]),
         most: usize,
     ) -> Vec<Cube> {
         let (switch, probe, mut found) = (tables.switch(id), Probe::from(*cube), Vec::new());
@@ -219,13 +232,13 @@ impl Zones {
             let mut zones: SmallVec<[ZoneId; 2]> =
                 class.iter().map(|port| self.of(id, stage, port)).collect();
             zones.dedup();
-            let own = std::cell::LazyCell::new(|| sieve(tables, gate, &probe));
+            let own = std::cell::LazyCell::new(|| Sieve::of(tables, gate, &probe, shelves));
             for zone in zones {
                 let model = zone.checked_sub(1).map(|place| self.zones[place as usize].model);
                 if !model
                     .is_some_and(|it| (it.switch, it.stage) == (id, stage) && class.has(it.port))
                 {
-                    let model = model.map(|it| sieve(tables, it, &probe)).unwrap_or_default();
+                    let model = model.map(|it| Sieve::of(tables, it, &probe, shelves)).unwrap_or_default();
                     found.extend(differences(
                         [&[&*own], &[&model]],
                         cube,

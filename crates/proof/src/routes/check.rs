@@ -232,6 +232,7 @@ impl Prover<'_> {
                     && !it.1.flaws.intersects(Flaws::QUIET | Flaws::REWRITE)
             }) {
                 self.routes.charge(layer, 1);
+                self.routes.marked.push(layer);
             }
         }
         self.routes.ends.note(self.tables, (layer, switch), is_end, cause);

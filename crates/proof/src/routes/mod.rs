@@ -63,6 +63,8 @@ pub(crate) struct Routes {
     /// The work that each layer's marks and ghosts have caused since it was last proved afresh.
     debts: HashMap<LayerId, Debt>,
     indebted: Vec<LayerId>,
+    /// Those of them that have just got a mark which other labels might not need.
+    marked: Vec<LayerId>,
     /// How many more ghosts the colours of large layers may take.
     spare_ghosts: usize,
     /// Whether a label or an end has changed since this was last reset.
@@ -83,6 +85,7 @@ impl Routes {
             relabelled,
             debts,
             indebted,
+            marked: Vec::new(),
             spare_ghosts: tables.route_count() / 2,
             has_moved: false,
         }
@@ -98,7 +101,7 @@ impl Routes {
     }
 
     pub fn forget_debts(&mut self) {
-        (self.debts, self.indebted) = Default::default();
+        (self.debts, self.indebted, self.marked) = Default::default();
     }
 
     pub fn queue(&mut self, layer: LayerId, switch: SwitchId, cause: Cause) {

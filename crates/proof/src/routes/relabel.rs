@@ -41,9 +41,13 @@ impl Scratch {
 }
 
 impl Prover<'_> {
-    /// Proves afresh the layers whose marks and ghosts have cost about as much as that does.
-    pub fn pay_debts(&mut self) {
-        let mut layers = std::mem::take(&mut self.routes.indebted);
+    /// Proves afresh the layers whose marks and ghosts have cost about as much as that does. While a step
+    /// is open, that is only for the small ones in which it has made a mark.
+    pub fn pay_debts(&mut self, is_in_a_step: bool) {
+        let mut layers = std::mem::take(&mut self.routes.marked);
+        if !is_in_a_step {
+            layers.append(&mut self.routes.indebted);
+        }
         layers.sort_unstable();
         layers.dedup();
         for id in layers {
@@ -55,7 +59,8 @@ impl Prover<'_> {
             let cost = layer.len() + layer.inner as usize * 8;
             let is_due = cost <= self.limits.small_layer && debt.failures == 0
                 || debt.owed >> debt.failures.min(30) >= cost;
-            if is_due && cost <= self.limits.large_layer {
+            let most = if is_in_a_step { self.limits.small_layer } else { self.limits.large_layer };
+            if is_due && cost <= most {
                 self.relabel_family(id);
                 let is_flawed = |it: hopcheck_tables::Member| {
                     self.marks
@@ -71,7 +76,10 @@ impl Prover<'_> {
                 };
             }
         }
-        self.routes.indebted.clear();
+        self.routes.marked.clear();
+        if !is_in_a_step {
+            self.routes.indebted.clear();
+        }
     }
 
     /// Notes that one of a layer's rules has changed, so that its labels may no longer be needed.
@@ -79,6 +87,7 @@ impl Prover<'_> {
         let flags = self.tables.layers[id].notes.flags;
         if flags & flag::MARKS != 0 || is_deletion && flags & flag::LABELS != 0 {
             self.routes.charge(id, 1);
+            self.routes.marked.extend((flags & flag::MARKS != 0).then_some(id));
             self.routes
                 .debts
                 .entry(id)
@@ -246,7 +255,10 @@ impl Prover<'_> {
             let view = View::new(self.tables, &self.routes.steers, Some(id));
             let (label, onward) =
                 (view.label(switch), view.onward(self.acls, switch, view.route(switch), u32::MAX));
-            let is_last = onward.highest.is_none()
+            // Paths through a switch that only relays have its ACL in their colours already.
+            let relays = Colour::of(label) == Colour::PLAIN
+                && self.tables.switch(switch).wiring(Side::After).edges.is_empty();
+            let is_last = onward.highest.is_none() && (is_root || !relays)
                 && self.acls.zones.has_one_arrival_zone(self.tables, switch);
             // A null route takes the colour that longer routes there are likely to have.
             let colour =

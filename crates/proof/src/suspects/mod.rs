@@ -8,6 +8,7 @@ use hopcheck_model::{Scope, SwitchId};
 use hopcheck_tables::{Chain, Cube, Dest, Side, Tables};
 
 use crate::Proof;
+use crate::acl::Acls;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
 use touches::Effect;
@@ -184,14 +185,17 @@ impl<'a> Sifter<'a> {
         }
     }
 
-    /// A leak is uneven unless none of the denies that the fence hides can act on its headers.
+    /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
     fn judge_leaks(&self, all: &mut [Met]) {
+        let Acls { fence, zones, .. } = &self.proof.acls;
         let leaks = all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::LEAK));
         for (place, Met { cube, mark, .. }) in leaks.enumerate() {
             let is_even = mark.flaws.contains(Flaws::EVEN)
                 && place < self.proof.limits.leaks
                 && !self.proof.flows.ends.meets(cube)
-                && !self.proof.acls.fence.hides_a_deny_on_the_way(self.tables, cube);
+                && fence.cubes().iter().filter_map(|it| it.and(cube)).reduce(|a, b| a.hull(&b)).is_none_or(|part| {
+    zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part)
+});
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
     }

@@ -118,6 +118,10 @@ impl<'a> Upkeep<'a> {
             self.flows().note_for_breaches(filter);
         }
         self.check_pending();
+        if self.prover.routes.has_debts_to_pay() {
+            self.prover.pay_debts(true);
+            self.check_pending();
+        }
         let has_moved = self.prover.marks.has_lost_one || self.prover.routes.has_moved;
         self.touches.is_steady &= !has_moved && !self.prover.acls.colours.has_opaque;
         self.touches.took_delivery |= self.flows.has_lost_an_exit;
@@ -125,7 +129,7 @@ impl<'a> Upkeep<'a> {
 
     pub fn settle(mut self) {
         if self.prover.routes.has_debts_to_pay() {
-            self.prover.pay_debts();
+            self.prover.pay_debts(false);
             self.check_pending();
         }
         self.prover.routes.ends.promises.tidy(FEWEST_PROMISES);
