@@ -24,7 +24,15 @@ impl fmt::Display for Mismatch {
 }
 
 pub fn compare(case: &Case) -> Result<Tally, Mismatch> {
-    let mut run = Run::default();
+    outcome(case, Run::default())
+}
+
+/// Likewise, with no audits, and with fewer set-ups for most lots.
+pub fn compare_verdicts(case: &Case, lot: u64) -> Result<Tally, Mismatch> {
+    outcome(case, Run { lot: Some(lot), ..Run::default() })
+}
+
+fn outcome(case: &Case, mut run: Run) -> Result<Tally, Mismatch> {
     let outcome = catch_unwind(AssertUnwindSafe(|| run.all_turns(case))).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         Err(format!("panic: {}", text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("")))
@@ -39,8 +47,11 @@ pub fn compare(case: &Case) -> Result<Tally, Mismatch> {
 struct Run {
     place: Mismatch,
     tally: Tally,
+    /// Without one, there are audits and all the set-ups.
+    lot: Option<u64>,
 }
 
+const NO_SHORTCUTS: &str = "no shortcuts";
 const CHECKER: &str = "the checker itself";
 
 impl Run {
@@ -48,6 +59,7 @@ impl Run {
         let mut oracle = case.oracle();
         self.place.set_up = "loading";
         let mut set_ups = set_ups(case);
+        self.lot.inspect(|&lot| thin_out(&mut set_ups, lot));
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             self.place.turn = number;
             // The last set-up judges every step, since those that set a scene can be the hardest.
@@ -105,6 +117,7 @@ impl Run {
     fn count(&mut self, truth: &Judgement) {
         let outcome =
             if truth.is_expected() { "expected".into() } else { truth.outcome().to_string() };
+        self.tally.add("steps", 1);
         self.tally.add(format!("verdicts: {outcome}"), 1);
         for witness in &truth.violations {
             self.tally.add(format!("new: {}", witness.kind), 1);
@@ -115,6 +128,9 @@ impl Run {
     }
 
     fn audit(&mut self, oracle: &Oracle, set_ups: &mut [Shards]) -> Result<(), String> {
+        if self.lot.is_some() {
+            return Ok(());
+        }
         self.place.set_up = CHECKER;
         let standing = oracle.standing(&Scope::everything(), |_| true);
         let truth: Topics = standing.into_keys().map(|it| (it.kind, it.intent)).collect();
@@ -154,16 +170,18 @@ fn set_ups(case: &Case) -> Vec<Shards> {
     }
     let tiny = Settings::tiny();
     vec![
-        Shards::new(
-            "no shortcuts",
-            case,
-            Settings { proof: None, shortcuts: false, ..default },
-            &[],
-        ),
+        Shards::new(NO_SHORTCUTS, case, Settings { proof: None, shortcuts: false, ..default }, &[]),
         Shards::new("default settings", case, default, &[]),
+        Shards::new("every cube broad", case, Settings { fewest_broad: 1, ..default }, &[]),
         Shards::new("tiny settings", case, tiny, &[]),
         Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
     ]
+}
+
+/// Keeps the costliest ways of judging for one lot in eight each.
+fn thin_out(set_ups: &mut Vec<Shards>, lot: u64) {
+    set_ups.iter_mut().for_each(|shards| shards.hurries &= lot.is_multiple_of(8));
+    set_ups.retain(|shards| shards.name != NO_SHORTCUTS || lot % 8 == 1);
 }
 
 type Topics = BTreeSet<(Kind, Option<Name>)>;
