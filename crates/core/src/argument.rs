@@ -1,6 +1,8 @@
 //! What the answer "no new finding" rests on: claims about single nodes, which hold for the cube's
 //! packet, and for each real header that meets no rule that breaks one.
 
+use std::mem::{Discriminant, discriminant};
+
 use foldhash::HashMap;
 use hopcheck_tables::{Does, PortId, PortMask, Side};
 
@@ -21,6 +23,8 @@ pub(crate) enum Claim {
     Misses(Goal),
     /// It sends the packet on through none of these ports.
     Avoids(PortMask),
+    /// No route of its switch names one of these ports. The switch has no filter that forwards.
+    RoutesAvoid(PortMask),
     /// It gains no arc and no end.
     GainsNothing,
     /// It does just what it does.
@@ -45,13 +49,16 @@ pub(crate) struct Argument {
     /// A single header meets no other rule, so it needs no premises.
     is_idle: bool,
     settled: [[Seen; Goal::COUNT]; 2],
-    avoiding: HashMap<(NodeId, Side), usize>,
+    avoiding: HashMap<(NodeId, Side, Discriminant<Claim>), usize>,
 }
 
 impl Argument {
-    /// One that takes no claims.
-    pub fn idle() -> Self {
-        Self { is_idle: true, ..Self::default() }
+    /// Forgets all claims but those that no node's hop stands for.
+    pub fn keep_only_those_of_routes(&mut self) {
+        let mut kept = std::mem::take(&mut self.premises);
+        kept.retain(|it| matches!(it.claim, Claim::RoutesAvoid(_)));
+        self.reset(false);
+        self.premises = kept;
     }
 
     pub fn reset(&mut self, is_idle: bool) {
@@ -73,14 +80,24 @@ impl Argument {
         }
     }
 
-    pub fn claim_to_avoid(&mut self, side: Side, node: NodeId, port: PortId) {
+    pub fn claim_to_avoid(
+        &mut self,
+        side: Side,
+        node: NodeId,
+        port: PortId,
+        claim: fn(PortMask) -> Claim,
+    ) {
         if self.is_idle {
             return;
         }
-        let place = *self.avoiding.entry((node, side)).or_insert(self.premises.len());
+        let claim = claim(PortMask::only(port));
+        let place =
+            *self.avoiding.entry((node, side, discriminant(&claim))).or_insert(self.premises.len());
         match self.premises.get_mut(place) {
-            Some(Premise { claim: Claim::Avoids(ports), .. }) => ports.insert(port),
-            _ => self.claim(side, node, Claim::Avoids(PortMask::only(port))),
+            Some(Premise { claim: Claim::Avoids(ports) | Claim::RoutesAvoid(ports), .. }) => {
+                ports.insert(port)
+            }
+            _ => self.claim(side, node, claim),
         }
     }
 

@@ -12,8 +12,9 @@ use crate::argument::{Argument, Claim};
 use crate::changed::Changed;
 use crate::cycles::{CycleStep, cycle_steps};
 use crate::graph::{Ends, NodeId};
-use crate::reach::{Goal, Reach, Visit, Way};
-use crate::upstream::{Turn, upstream};
+use crate::reach::{Goal, Reach, Seen, Visit, Way};
+use crate::sites::Regions;
+use crate::upstream::{Region, Turn, upstream};
 use crate::{Kinds, Site};
 use Side::{After, Before};
 
@@ -45,9 +46,8 @@ impl Given<'_> {
 
 /// With more sites than this, it is quicker to see which of them the change leads to.
 const MOST_SITES: usize = 4;
-/// A search goes back from the faults, and not from the change, if that looks at no more links.
-const MOST_LINKS_BEFORE_SITES: usize = 24;
-const FEWEST_BEFORE_SITES: usize = 16;
+/// As many links as a switch at the edge has.
+const FEW_LINKS: usize = 32;
 
 type Nodes = SmallVec<[NodeId; 4]>;
 
@@ -56,6 +56,7 @@ pub(crate) struct Examiner<'a, 'r> {
     pub argument: &'a mut Argument,
     pub changed: &'a Changed,
     pub given: Given<'a>,
+    pub regions: Regions,
 }
 
 impl Examiner<'_, '_> {
@@ -71,18 +72,26 @@ impl Examiner<'_, '_> {
         self.argument.rely(self.reach, side, node, goal, true)
     }
 
-    /// Whether a changed node reaches a fault after the step. If not, that is claimed.
-    fn may_reach(&mut self, node: NodeId, fault: Goal) -> bool {
-        let by_sites = self.given.is_broad && self.given.sites.is_some();
-        if by_sites && !self.reach.ask(After, node, Goal::Site) {
-            return self.rely(After, node, Goal::Site);
+    /// Whether a node reaches a fault after the step. If not, that is claimed.
+    fn may_reach(&mut self, node: NodeId, fault: Goal, is_root: bool) -> bool {
+        if self.is_outside(After, node, kinds_of(fault)) {
+            return false;
         }
-        self.reach.ask(After, node, fault) || self.rely(After, node, fault)
+        let by_sites = self.given.is_broad && self.given.sites.is_some();
+        let goal =
+            if by_sites && !self.reach.ask(After, node, Goal::Site) { Goal::Site } else { fault };
+        self.reach.ask(After, node, goal)
+            || self.argument.rely(self.reach, After, node, goal, is_root)
     }
 
     /// The gaining nodes that reach a fault.
     fn gaining_with(&mut self, fault: Goal) -> Nodes {
-        self.changed.gaining.iter().copied().filter(|&node| self.may_reach(node, fault)).collect()
+        self.changed
+            .gaining
+            .iter()
+            .copied()
+            .filter(|&node| self.may_reach(node, fault, true))
+            .collect()
     }
 
     /// An entry upstream of the seeds that doesn't reach `lacked` on that side, but reaches `needed`
@@ -132,18 +141,8 @@ impl Examiner<'_, '_> {
         if self.given.is_undelivered {
             return None;
         }
-        if self.changed.losing.is_empty() {
-            return None;
-        }
-        let faults = self.few_nodes_before_the_sites(fault);
-        let had_delivery =
-            |reach: &mut Reach, &node: &NodeId| reach.ask(Before, node, Goal::Delivered);
-        let is_apart = faults.as_ref().is_some_and(|(_, all)| {
-            all.len() <= FEWEST_BEFORE_SITES
-                && !all.iter().any(|node| had_delivery(self.reach, node))
-        });
         let mut seeds = Nodes::new();
-        for &node in self.changed.losing.iter().filter(|_| !is_apart) {
+        for &node in &self.changed.losing {
             if self.is_handled_as_before(node) {
                 continue;
             }
@@ -155,8 +154,12 @@ impl Examiner<'_, '_> {
                 self.rely(Before, node, Goal::Delivered);
             }
         }
-        if let Some((sites, _)) = faults.filter(|_| is_apart || !seeds.is_empty()) {
-            return self.cut_off_before(&sites, fault);
+        if seeds.is_empty() || self.are_entries_spared(&seeds, fault) {
+            return None;
+        }
+        if let Some(place) = self.region(After, kinds_of(fault)) {
+            let nodes: Vec<NodeId> = self.claim_region(place).nodes().collect();
+            return nodes.into_iter().find(|&node| self.is_cut_off(node, fault));
         }
         // An entry may lead to a seed only since the step. It then had no delivery to lose.
         let turn = |reach: &mut Reach, argument: &mut Argument, node, is_root| {
@@ -175,41 +178,32 @@ impl Examiner<'_, '_> {
         Some(upstream((self.reach, self.argument), After, &seeds, turn)?.first())
     }
 
-    /// The nodes of the sites of a fault, and all that lead to them, if those are few.
-    fn few_nodes_before_the_sites(&mut self, fault: Goal) -> Option<(Vec<NodeId>, Vec<NodeId>)> {
-        let kinds = if fault == Goal::Loop { Kinds::LOOP } else { Kinds::BLACK_HOLE };
-        let sites = self.given.sites.filter(|_| !self.changed.has_rewrites)?;
-        let sites = sites.iter().filter(|site| site.kinds.contains(kinds));
-        (sites.clone().count() <= MOST_SITES).then_some(())?;
-        let seeds: Vec<_> = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch)).collect();
-        let (mut all, mut links) = (Vec::new(), 0);
-        let turn = |reach: &mut Reach, _: &mut Argument, node, _| {
-            let wiring = reach.graph.switch(node).wiring(After);
-            let is_arrival = reach.graph.node(node).crossed;
-            links += if is_arrival { wiring.links.minus(&wiring.dead).len() as usize } else { 0 };
-            all.push(node);
-            if links > MOST_LINKS_BEFORE_SITES { Turn::Found } else { Turn::GoOn }
-        };
-        let is_small = upstream((self.reach, &mut Argument::idle()), After, &seeds, turn).is_none();
-        is_small.then_some((seeds, all))
+    /// Whether few nodes lead to the seeds, and no entry among them reaches a fault.
+    fn are_entries_spared(&mut self, seeds: &[NodeId], fault: Goal) -> bool {
+        let region =
+            self.given.sites.and_then(|_| Region::before(self.reach, After, seeds, FEW_LINKS));
+        let Some(mut region) = region else { return false };
+        let are_spared = region.nodes().all(|node| {
+            self.reach.graph.entry(After, node).is_none() || !self.may_reach(node, fault, false)
+        });
+        if are_spared {
+            region.claim(&mut self.reach.graph, self.argument);
+        }
+        are_spared
     }
 
-    /// Likewise among the entries that lead to some nodes.
-    fn cut_off_before(&mut self, seeds: &[NodeId], fault: Goal) -> Option<NodeId> {
-        let turn = |reach: &mut Reach, argument: &mut Argument, node, _| {
-            let tests = [
-                (Before, Goal::Delivered, false),
-                (After, Goal::Delivered, true),
-                (After, fault, false),
-            ];
-            let is_spared = reach.graph.entry(After, node).is_none()
-                || tests.into_iter().any(|(side, goal, answer)| {
-                    reach.ask(side, node, goal) == answer
-                        && argument.rely(reach, side, node, goal, false) == answer
-                });
-            if is_spared { Turn::GoOn } else { Turn::Found }
-        };
-        Some(upstream((self.reach, self.argument), After, seeds, turn)?.first())
+    /// If it isn't, that is claimed.
+    fn is_cut_off(&mut self, node: NodeId, fault: Goal) -> bool {
+        let tests = [
+            (After, Goal::Delivered, true),
+            (Before, Goal::Delivered, false),
+            (After, fault, false),
+        ];
+        self.reach.graph.entry(After, node).is_some()
+            && !tests.into_iter().any(|(side, goal, answer)| {
+                self.reach.ask(side, node, goal) == answer
+                    && self.argument.rely(self.reach, side, node, goal, false) == answer
+            })
     }
 
     /// Whether a node still delivers all that it did. Where it denies the same headers as before, any
@@ -220,39 +214,28 @@ impl Examiner<'_, '_> {
         if !self.given.is_steady || !self.given.sites.is_some_and(is_even) {
             return false;
         }
-        if self.given.is_broad
-            && let Some(way) = self.way_past_the_sites(node)
-        {
-            for (place, &(node, port)) in way.steps.iter().enumerate() {
-                let claim = port.map_or(Claim::Exactly, Claim::PassesOrHandles);
-                self.argument.claim_as(After, node, claim, place == 0);
-            }
-            return !self.argument.rely(
-                self.reach,
-                After,
-                way.last,
-                Goal::Site,
-                way.steps.is_empty(),
-            );
-        }
-        self.reach.ask(After, node, Goal::Handled) && self.rely(After, node, Goal::Handled)
+        self.given.is_broad && self.has_a_way_past_the_sites(node)
+            || self.reach.ask(After, node, Goal::Handled) && self.rely(After, node, Goal::Handled)
     }
 
-    /// A shortest way to a node that reaches no site.
-    fn way_past_the_sites(&mut self, root: NodeId) -> Option<Way> {
-        let (mut visits, mut seen) =
-            (vec![Visit { node: root, from: None }], crate::reach::Seen::default());
+    /// Whether a node leads to one that reaches no site. If so, a shortest way is claimed.
+    fn has_a_way_past_the_sites(&mut self, root: NodeId) -> bool {
+        let (mut visits, mut seen) = (vec![Visit { node: root, from: None }], Seen::default());
         let mut place = 0;
         while let Some(&Visit { node, .. }) = visits.get(place) {
-            if !self.reach.ask(After, node, Goal::Site) {
-                return Some(Way::to(&visits, place));
+            if self.misses_the_sites(After, node, place == 0) {
+                for (place, &(node, port)) in Way::to(&visits, place).steps.iter().enumerate() {
+                    let claim = port.map_or(Claim::Exactly, Claim::PassesOrHandles);
+                    self.argument.claim_as(After, node, claim, place == 0);
+                }
+                return true;
             }
             let arcs =
                 self.reach.graph.arcs(After, node).into_iter().filter(|it| seen.insert(it.to));
             visits.extend(arcs.map(|arc| Visit { node: arc.to, from: Some((place, arc.port)) }));
             place += 1;
         }
-        None
+        false
     }
 
     fn inconsistency(&mut self) -> Option<Finding> {
@@ -264,9 +247,8 @@ impl Examiner<'_, '_> {
         }
         let mut gaining = self.changed.gaining.clone();
         gaining.retain(|&mut node| {
-            let is_clear = self.given.is_steady
-                && Side::BOTH.into_iter().all(|side| !self.reach.ask(side, node, Goal::Site));
-            !is_clear || Side::BOTH.into_iter().any(|side| self.rely(side, node, Goal::Site))
+            !(self.given.is_steady
+                && Side::BOTH.into_iter().all(|side| self.misses_the_sites(side, node, true)))
         });
         let node =
             [goals, [Goal::Denied, Goal::Delivered]].into_iter().find_map(|[gained, other]| {
@@ -500,4 +482,8 @@ impl Examiner<'_, '_> {
 fn ends_in(reach: &mut Reach, side: Side, node: NodeId, goal: Goal) -> bool {
     let ends: Ends = goal.ends(reach.graph.node(node));
     reach.graph.hop(side, node).ends.intersects(ends)
+}
+
+fn kinds_of(fault: Goal) -> Kinds {
+    if fault == Goal::Loop { Kinds::LOOP } else { Kinds::BLACK_HOLE }
 }

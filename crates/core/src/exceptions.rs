@@ -37,7 +37,8 @@ impl Exceptions<'_, '_> {
     pub fn of_premises(&mut self) {
         let mut place = 0;
         while let Some(premise) = self.argument.premises.get(place) {
-            if !self.reach.graph.switch(premise.node).filters.is_empty() {
+            let is_of_routes = matches!(premise.claim, Claim::RoutesAvoid(_));
+            if !is_of_routes && !self.reach.graph.switch(premise.node).filters.is_empty() {
                 self.of_premise(&premise.clone(), Further::Argued);
             }
             place += 1;
@@ -109,6 +110,11 @@ impl Exceptions<'_, '_> {
     /// Whether the claim may fail if this action took the place of the node's own.
     pub fn breaks(&mut self, premise: &Premise, action: ActionId, further: Further) -> bool {
         let (&Premise { node: id, side, ref claim, .. }, graph) = (premise, &mut self.reach.graph);
+        if let Claim::RoutesAvoid(ports) = claim {
+            let switch = graph.node(id).switch;
+            return graph.tables.ports(side, switch, action).meets(ports)
+                || !self.is_bounded && graph.switch(id).actions.get(action).does == Does::Rewrite;
+        }
         if action == graph.hop(side, id).action {
             return false;
         }
@@ -141,7 +147,7 @@ impl Exceptions<'_, '_> {
                     && (does != Does::Forward || !live.has(port))
             }
             Claim::Acts | Claim::Exactly => true,
-            Claim::Avoids(ref ports) => more.meets(ports),
+            Claim::Avoids(ref ports) | Claim::RoutesAvoid(ref ports) => more.meets(ports),
             Claim::GainsNothing => {
                 more.meets(&wiring.links) || may_strand || may_lose && !self.is_bounded
             }
@@ -194,7 +200,7 @@ impl Exceptions<'_, '_> {
             let (open, shut) = match *claim {
                 Claim::Passes(port) => (PortMask::only(port), PortMask::NONE),
                 Claim::DeniesAt(port) => (PortMask::NONE, PortMask::only(port)),
-                Claim::PassesOrHandles(_) | Claim::Acts => return,
+                Claim::PassesOrHandles(_) | Claim::Acts | Claim::RoutesAvoid(_) => return,
                 Claim::Avoids(ref ports) => (PortMask::NONE, leg.denied.and(ports)),
                 Claim::Misses(Goal::Denied | Goal::Handled) | Claim::Exactly => {
                     (leg.live, leg.denied)

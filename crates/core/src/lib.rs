@@ -29,6 +29,7 @@ mod packet;
 mod pick;
 mod reach;
 mod search;
+mod sites;
 mod suspect;
 mod upstream;
 mod verdict;

@@ -100,7 +100,8 @@ impl Longer<'_, '_, '_> {
         let is_routed = |it: &&Premise| {
             !it.is_root
                 && graph.node(it.node).packet == packet
-                && !matches!(graph.hop(it.side, it.node).rule, Rule::Filter(_))
+                && (matches!(it.claim, Claim::RoutesAvoid(_))
+                    || !matches!(graph.hop(it.side, it.node).rule, Rule::Filter(_)))
         };
         let premises: Vec<Premise> = argument.premises.iter().filter(is_routed).cloned().collect();
         let (tables, own) = (graph.tables, graph.packet(packet));

@@ -244,8 +244,13 @@ impl Search<'_> {
         self.reach.reset(given.sites.unwrap_or_default());
         self.argument.reset(is_one_header);
         let changed = Changed::of(&mut self.reach.graph, &self.query.suspect.rewriters);
-        let mut examiner =
-            Examiner { reach: &mut self.reach, argument: self.argument, changed: &changed, given };
+        let mut examiner = Examiner {
+            reach: &mut self.reach,
+            argument: self.argument,
+            changed: &changed,
+            given,
+            regions: Default::default(),
+        };
         let finding = examiner.finding(self.query.kind);
         self.budget.spend(std::mem::take(&mut self.reach.graph.store.work))?;
         Ok((changed, finding))
@@ -253,7 +258,7 @@ impl Search<'_> {
 
     /// Makes the argument "a header fares as the cube's packet does", wherever that has been looked at.
     fn claim_everything(&mut self) {
-        self.argument.reset(false);
+        self.argument.keep_only_those_of_routes();
         for node in 0..self.reach.graph.len() as u32 {
             let sides = Side::BOTH.into_iter().filter(|&side| self.reach.graph.has_hop(side, node));
             sides.for_each(|side| self.argument.claim(side, node, Claim::Exactly));

@@ -1,10 +1,11 @@
 //! Follows the plain packet's arcs backward.
 
-use hopcheck_tables::{PortId, Side};
+use hopcheck_model::{Stage, SwitchId};
+use hopcheck_tables::{PortId, Shelf, Side};
 use smallvec::SmallVec;
 
-use crate::argument::Argument;
-use crate::graph::NodeId;
+use crate::argument::{Argument, Claim};
+use crate::graph::{Graph, NodeId};
 use crate::packet::PLAIN;
 use crate::reach::{Reach, Seen, Way};
 
@@ -16,6 +17,58 @@ pub(crate) enum Turn {
     Found,
 }
 
+/// Some nodes, and the arcs into them that the packet doesn't take.
+pub(crate) struct Region {
+    side: Side,
+    /// Each node, with the place of the one that it leads to, and the port.
+    queue: Vec<(NodeId, Option<(usize, PortId)>)>,
+    members: Seen,
+    avoided: Vec<(NodeId, PortId)>,
+    /// Likewise for switches at which only routes forward, and theirs doesn't name the port.
+    unrouted: Vec<(SwitchId, PortId)>,
+}
+
+impl Region {
+    /// All that lead to the seeds, unless they have more than `most` links.
+    pub fn before(reach: &mut Reach, side: Side, seeds: &[NodeId], most: usize) -> Option<Self> {
+        let mut links = 0;
+        let turn = |reach: &mut Reach, node, _| {
+            let wiring = reach.graph.switch(node).wiring(side);
+            let is_open = reach.graph.node(node).crossed && !wiring.links.is_within(&wiring.dead);
+            links += if is_open { wiring.links.len() } else { 0 };
+            if links > most { Turn::Found } else { Turn::GoOn }
+        };
+        walk(reach, side, seeds, turn).ok()
+    }
+
+    pub fn has(&self, node: NodeId) -> bool {
+        self.members.has(node)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.queue.iter().map(|it| it.0)
+    }
+
+    /// Claims that no other node leads into it. A second call adds nothing.
+    pub fn claim(&mut self, graph: &mut Graph, argument: &mut Argument) {
+        for (node, port) in self.avoided.drain(..) {
+            argument.claim_to_avoid(self.side, node, port, Claim::Avoids);
+        }
+        for (switch, port) in self.unrouted.drain(..) {
+            argument.claim_to_avoid(self.side, graph.origin(switch), port, Claim::RoutesAvoid);
+        }
+    }
+
+    fn way_from(&self, mut last: NodeId, mut onward: Option<(usize, PortId)>) -> Way {
+        let mut steps = Vec::new();
+        while let Some((place, port)) = onward {
+            steps.push((last, Some(port)));
+            (last, onward) = self.queue[place];
+        }
+        Way { steps, last }
+    }
+}
+
 /// Goes back from the seeds, nearest first, and returns the way to one of them from the first node
 /// that is found. If there is none, it claims that no other node leads to those that it went on from.
 pub(crate) fn upstream(
@@ -24,56 +77,65 @@ pub(crate) fn upstream(
     seeds: &[NodeId],
     mut turn: impl FnMut(&mut Reach, &mut Argument, NodeId, bool) -> Turn,
 ) -> Option<Way> {
-    let (mut seen, mut avoided) = (Seen::default(), Vec::new());
-    // Each node, with the place of the one that it leads to, and the port.
-    let mut queue: Vec<(NodeId, Option<(usize, PortId)>)> = Vec::new();
-    let mut met: SmallVec<[_; 8]> = seeds.iter().map(|&seed| (seed, None)).collect();
+    let walked =
+        walk(reach, side, seeds, |reach, node, is_root| turn(reach, argument, node, is_root));
+    walked.map(|mut region| region.claim(&mut reach.graph, argument)).err()
+}
+
+fn walk(
+    reach: &mut Reach,
+    side: Side,
+    seeds: &[NodeId],
+    mut turn: impl FnMut(&mut Reach, NodeId, bool) -> Turn,
+) -> Result<Region, Way> {
+    let (queue, members, avoided, unrouted) = Default::default();
+    let (mut region, mut seen) =
+        (Region { side, queue, members, avoided, unrouted }, Seen::default());
+    let mut met: SmallVec<[_; 16]> = seeds.iter().map(|&seed| (seed, None)).collect();
+    let (tables, own) = (reach.graph.tables, reach.graph.packet(PLAIN));
+    let (chain, has_longer) =
+        (own.chain.clone(), tables.layers.count_inside(own.dest, own.chain[0], 1) > 0);
     for place in 0.. {
         // For some headers a seed is unchanged, and only leads to another.
         for (node, onward) in met.drain(..).filter(|it| it.1.is_none() || seen.insert(it.0)) {
-            match turn(reach, argument, node, onward.is_none()) {
+            match turn(reach, node, onward.is_none()) {
                 Turn::Stop => {}
-                Turn::GoOn => queue.push((node, onward)),
-                Turn::Found => return Some(way_from(&queue, node, onward)),
+                Turn::GoOn => {
+                    region.queue.extend(region.members.insert(node).then_some((node, onward)))
+                }
+                Turn::Found => return Err(region.way_from(node, onward)),
             }
         }
-        let Some(&(id, _)) = queue.get(place) else { break };
+        let Some(&(id, _)) = region.queue.get(place) else { break };
         let graph = &mut reach.graph;
         let (node, wiring) = (graph.node(id), graph.switch(id).wiring(side));
+        if !node.crossed {
+            continue;
+        }
         let links = wiring.links.minus(&wiring.dead);
-        let links =
-            links.iter().filter(|&port| node.crossed && node.barred.is_none_or(|it| it == port));
-        for link in links {
+        for link in links.iter().filter(|&port| node.barred.is_none_or(|it| it == port)) {
             if graph.across(PLAIN, (node.switch, link)) != id {
                 continue;
             }
             let (peer, port) = wiring.peer(link);
+            let filters = &tables.switch(peer).filters;
+            let is_routed = Shelf::FORWARDING.iter().all(|&it| filters.count(Stage::In, it) == 0);
+            let names_it = |(_, action)| tables.ports(side, peer, action).has(port);
+            if is_routed && !tables.longest(side, &chain, peer).is_some_and(names_it) {
+                region.unrouted.extend(has_longer.then_some((peer, port)));
+                continue;
+            }
             for from in graph.nodes_at(peer) {
                 let mut legs = graph.legs(side, from).iter();
                 if legs.any(|leg| leg.packet == PLAIN && leg.onward.has(port)) {
                     met.push((from, Some((place, port))));
                 } else {
-                    avoided.push((from, port));
+                    region.avoided.push((from, port));
                 }
             }
         }
-        graph.store.work += met.len();
+        graph.store.work += met.len() + links.len();
     }
-    for (node, port) in avoided.into_iter().filter(|it| !seen.has(it.0)) {
-        argument.claim_to_avoid(side, node, port);
-    }
-    None
-}
-
-fn way_from(
-    queue: &[(NodeId, Option<(usize, PortId)>)],
-    mut last: NodeId,
-    mut onward: Option<(usize, PortId)>,
-) -> Way {
-    let mut steps = Vec::new();
-    while let Some((place, port)) = onward {
-        steps.push((last, Some(port)));
-        (last, onward) = queue[place];
-    }
-    Way { steps, last }
+    region.avoided.retain(|it| !seen.has(it.0));
+    Ok(region)
 }

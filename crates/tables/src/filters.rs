@@ -34,6 +34,7 @@ pub enum Shelf {
 
 impl Shelf {
     pub const ALL: [Self; 5] = [Self::Permit, Self::Deny, Self::Fenced, Self::Steer, Self::Closed];
+    pub const FORWARDING: [Self; 2] = [Self::Steer, Self::Closed];
 }
 
 /// Numbers up to this are prefix lengths, and later ones the switch's masks with gaps.

@@ -210,12 +210,15 @@ impl Zones {
     /// Whether the zones hold for a cube even with the denies that the fence hides.
     pub fn hold_inside_the_fence(&self, tables: &Tables, limits: &Limits, cube: &Cube) -> bool {
         let mut places = Fence::hidden_denies(tables, cube);
-        let ids = places.iter().flat_map(|&(id, stage)| Some(&self.ids.get(id.index())?[stage as usize]));
+        let ids =
+            places.iter().flat_map(|&(id, stage)| Some(&self.ids.get(id.index())?[stage as usize]));
         let zones: HashSet<ZoneId> = ids.flatten().copied().filter(|&it| it != NO_ZONE).collect();
         places.extend(zones.into_iter().flat_map(|it| &self.zones[it as usize - 1].members));
         places.sort_unstable();
         places.dedup();
-        places.into_iter().all(|it| self.differing(tables, limits, it, (cube, DENIES), 0).is_empty())
+        places
+            .into_iter()
+            .all(|it| self.differing(tables, limits, it, (cube, DENIES), 0).is_empty())
     }
 
     fn differing(
@@ -238,7 +241,8 @@ impl Zones {
                 if !model
                     .is_some_and(|it| (it.switch, it.stage) == (id, stage) && class.has(it.port))
                 {
-                    let model = model.map(|it| Sieve::of(tables, it, &probe, shelves)).unwrap_or_default();
+                    let model =
+                        model.map(|it| Sieve::of(tables, it, &probe, shelves)).unwrap_or_default();
                     found.extend(differences(
                         [&[&*own], &[&model]],
                         cube,

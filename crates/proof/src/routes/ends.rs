@@ -193,7 +193,8 @@ impl Prover<'_> {
             }
         }
         drop(view);
-        let is_even = exits.iter().all(|it| it.edge.is_none() && (it.link.is_none() || exits.len() == 1));
+        let is_even =
+            exits.iter().all(|it| it.edge.is_none() && (it.link.is_none() || exits.len() == 1));
         marks.iter_mut().for_each(|leak| leak.1.flaws |= Flaws::EVEN.when(is_even));
         marks.extend(quiet.into_iter().filter(|_| may_deliver));
         exits.dedup();

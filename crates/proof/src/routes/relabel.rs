@@ -258,7 +258,8 @@ impl Prover<'_> {
             // Paths through a switch that only relays have its ACL in their colours already.
             let relays = Colour::of(label) == Colour::PLAIN
                 && self.tables.switch(switch).wiring(Side::After).edges.is_empty();
-            let is_last = onward.highest.is_none() && (is_root || !relays)
+            let is_last = onward.highest.is_none()
+                && (is_root || !relays)
                 && self.acls.zones.has_one_arrival_zone(self.tables, switch);
             // A null route takes the colour that longer routes there are likely to have.
             let colour =

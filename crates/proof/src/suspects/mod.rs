@@ -193,9 +193,14 @@ impl<'a> Sifter<'a> {
             let is_even = mark.flaws.contains(Flaws::EVEN)
                 && place < self.proof.limits.leaks
                 && !self.proof.flows.ends.meets(cube)
-                && fence.cubes().iter().filter_map(|it| it.and(cube)).reduce(|a, b| a.hull(&b)).is_none_or(|part| {
-    zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part)
-});
+                && fence
+                    .cubes()
+                    .iter()
+                    .filter_map(|it| it.and(cube))
+                    .reduce(|a, b| a.hull(&b))
+                    .is_none_or(|part| {
+                        zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part)
+                    });
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
     }

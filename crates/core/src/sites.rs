@@ -1,0 +1,85 @@
+//! Shows that a node reaches no site: forward from the node, or backward from the sites.
+//!
+//! Paths fan out, and longer prefixes lead everywhere, so a change far from a fault is best shown to be
+//! so by the few nodes that lead to the fault.
+
+use hopcheck_tables::Side;
+use smallvec::SmallVec;
+
+use crate::Kinds;
+use crate::examine::Examiner;
+use crate::graph::NodeId;
+use crate::reach::{Goal, Seen};
+use crate::upstream::Region;
+
+/// A node of a narrow cube that leads over no more links than this is followed forward.
+const MOST_LINKS_AHEAD: usize = 48;
+/// How many links the nodes that lead to the sites may have, for a narrow cube and for a broad one.
+const MOST_LINKS_BEHIND: [usize; 2] = [1_500, 12_000];
+
+/// The regions that have been sought, by their side and their sites' kinds.
+pub(crate) type Regions = SmallVec<[(Side, Kinds, Option<Region>); 2]>;
+
+impl Examiner<'_, '_> {
+    /// The place of the region of all that lead to a site of these kinds, if it is small.
+    pub(crate) fn region(&mut self, side: Side, kinds: Kinds) -> Option<usize> {
+        let sites = self.given.sites.filter(|_| !self.changed.has_rewrites)?;
+        let sites = sites.iter().filter(|site| site.kinds.intersects(kinds));
+        let kinds = sites.clone().fold(Kinds::empty(), |all, site| all | site.kinds) & kinds;
+        let known = self.regions.iter().position(|it| (it.0, it.1) == (side, kinds));
+        let place = known.unwrap_or_else(|| {
+            let most = MOST_LINKS_BEHIND[usize::from(self.given.is_broad)];
+            let region = (sites.clone().count() * 16 <= most).then(|| {
+                let seeds = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch));
+                let seeds: SmallVec<[NodeId; 8]> = seeds.collect();
+                Region::before(self.reach, side, &seeds, most)
+            });
+            self.regions.push((side, kinds, region.flatten()));
+            self.regions.len() - 1
+        });
+        self.regions[place].2.is_some().then_some(place)
+    }
+
+    /// The nodes of a region, with the claim that no others lead into it.
+    pub(crate) fn claim_region(&mut self, place: usize) -> &Region {
+        let region = self.regions[place].2.as_mut().expect("it was found to be small");
+        region.claim(&mut self.reach.graph, self.argument);
+        region
+    }
+
+    /// Whether a node reaches no site of these kinds, where that is best shown from the sites. If so,
+    /// that is claimed.
+    pub(crate) fn is_outside(&mut self, side: Side, node: NodeId, kinds: Kinds) -> bool {
+        if self.given.sites.is_none() || !self.given.is_broad && self.leads_to_few(side, node) {
+            return false;
+        }
+        let Some(place) = self.region(side, kinds) else { return false };
+        let is_outside = self.regions[place].2.as_ref().is_some_and(|it| !it.has(node));
+        if is_outside {
+            self.claim_region(place);
+        }
+        is_outside
+    }
+
+    /// Whether a node reaches no site at all. If so, that is claimed.
+    pub(crate) fn misses_the_sites(&mut self, side: Side, node: NodeId, is_root: bool) -> bool {
+        self.is_outside(side, node, Kinds::all())
+            || !self.reach.ask(side, node, Goal::Site)
+                && !self.argument.rely(self.reach, side, node, Goal::Site, is_root)
+    }
+
+    fn leads_to_few(&mut self, side: Side, root: NodeId) -> bool {
+        let (graph, mut seen) = (&mut self.reach.graph, Seen::default());
+        let (mut open, mut links) = (SmallVec::<[NodeId; 16]>::from_slice(&[root]), 0);
+        while let Some(node) = open.pop() {
+            links += graph.legs(side, node).iter().map(|leg| leg.onward.len()).sum::<usize>();
+            if links > MOST_LINKS_AHEAD {
+                return false;
+            }
+            open.extend(
+                graph.arcs(side, node).iter().map(|it| it.to).filter(|&it| seen.insert(it)),
+            );
+        }
+        true
+    }
+}
