@@ -27,7 +27,7 @@ bitflags::bitflags! {
         const UNBOUNDED = 64;
         /// It counts only for a header that something may deliver, and no route of its class does.
         const QUIET = 128;
-        /// Only the switch's own entries come to it.
+        /// Only the switch's own entries come to it, and it sends them over no link as they are.
         const AT_ENTRIES = 256;
         /// All of the leak's class is delivered inside switches, so its exits don't differ.
         const EVEN = 512;

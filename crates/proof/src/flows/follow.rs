@@ -34,7 +34,8 @@ impl FlowProver<'_, '_> {
         }
         let mark = |switch, flaws| (cube, Mark { switch, flaws, length: None });
         let mut marks = MarkList::from_iter(
-            (!flaws.is_empty()).then(|| mark(id, flaws | Flaws::AT_ENTRIES.when(is_for_entries))),
+            (!flaws.is_empty())
+                .then(|| mark(id, flaws | Flaws::AT_ENTRIES.when(is_for_entries && !goes_on))),
         );
         stranding.sort_unstable();
         stranding.dedup();
