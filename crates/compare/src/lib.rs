@@ -10,6 +10,7 @@ mod shards;
 mod shrink;
 mod tally;
 mod text;
+mod waves;
 
 pub use case::{Case, Turn, Way, shared_folder};
 pub use random::{Features, random_case};
@@ -17,6 +18,7 @@ pub use run::{Mismatch, compare};
 pub use shards::Shards;
 pub use shrink::shrink;
 pub use tally::Tally;
+pub use waves::{Waves, compare_wave};
 
 use rayon::prelude::*;
 use std::ops::Range;

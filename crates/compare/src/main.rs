@@ -1,7 +1,7 @@
 //! Runs the random comparison for as long as asked.
 
 use clap::Parser;
-use hopcheck_compare::{Features, Tally, compare, compare_seeds};
+use hopcheck_compare::{Features, Tally, Waves, compare, compare_seeds, compare_wave};
 use rayon::prelude::*;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -34,6 +34,8 @@ struct Args {
     case: Option<PathBuf>,
     #[command(flatten)]
     features: Features,
+    #[command(flatten)]
+    waves: Option<Waves>,
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -52,7 +54,14 @@ fn main() -> anyhow::Result<ExitCode> {
     let total = Mutex::new((Tally::default(), 0));
     let seeds = (args.from..args.from + args.seeds).par_bridge();
     seeds.take_any_while(|_| failures.load(Relaxed) < args.failures).try_for_each(|seed| {
-        match compare_seeds(seed..seed + 1, args.features) {
+        let outcome = match args.waves {
+            Some(waves) => {
+                compare_wave(seed, waves).map_err(|it| (format!("seed {seed}: {it}"), None))
+            }
+            None => compare_seeds(seed..seed + 1, args.features)
+                .map_err(|failure| (failure.to_string(), Some(failure.case))),
+        };
+        match outcome {
             Ok(more) => {
                 let (tally, reported_s) = &mut *total.lock().expect("no holder panics");
                 *tally = std::mem::take(tally).merge(more);
@@ -61,11 +70,11 @@ fn main() -> anyhow::Result<ExitCode> {
                     eprintln!("at seed {seed}: {} steps agree", tally.get("steps"));
                 }
             }
-            Err(failure) => {
+            Err((failure, case)) => {
                 failures.fetch_add(1, Relaxed);
                 println!("{failure}");
                 let folder = args.out.as_ref().map(|out| out.join(seed.to_string()));
-                folder.map(|folder| failure.case.write(&folder)).transpose()?;
+                folder.zip(case).map(|(folder, case)| case.write(&folder)).transpose()?;
             }
         }
         anyhow::Ok(())

@@ -27,7 +27,7 @@ pub fn compare(case: &Case) -> Result<Tally, Mismatch> {
     outcome(case, Run::default())
 }
 
-/// Likewise, with no audits, and with fewer set-ups for most lots.
+/// Likewise, with no audits, and in the one set-up that the lot draws.
 pub fn compare_verdicts(case: &Case, lot: u64) -> Result<Tally, Mismatch> {
     outcome(case, Run { lot: Some(lot), ..Run::default() })
 }
@@ -51,15 +51,13 @@ struct Run {
     lot: Option<u64>,
 }
 
-const NO_SHORTCUTS: &str = "no shortcuts";
 const CHECKER: &str = "the checker itself";
 
 impl Run {
     fn all_turns(&mut self, case: &Case) -> Result<(), String> {
         let mut oracle = case.oracle();
         self.place.set_up = "loading";
-        let mut set_ups = set_ups(case);
-        self.lot.inspect(|&lot| thin_out(&mut set_ups, lot));
+        let mut set_ups = set_ups(case, self.lot);
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             self.place.turn = number;
             // The last set-up judges every step, since those that set a scene can be the hardest.
@@ -160,28 +158,26 @@ impl Run {
     }
 }
 
-fn set_ups(case: &Case) -> Vec<Shards> {
-    let (default, switches) = (Settings::default(), case.network.switch_slots());
-    if switches >= 200 {
-        return vec![
-            Shards::new("default settings", case, default, &[]),
-            Shards::new("default settings, in shards", case, default, &case.cuts),
-        ];
-    }
-    let tiny = Settings::tiny();
-    vec![
-        Shards::new(NO_SHORTCUTS, case, Settings { proof: None, shortcuts: false, ..default }, &[]),
-        Shards::new("default settings", case, default, &[]),
-        Shards::new("every cube broad", case, Settings { fewest_broad: 1, ..default }, &[]),
-        Shards::new("tiny settings", case, tiny, &[]),
-        Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
-    ]
-}
-
-/// Keeps the costliest ways of judging for one lot in eight each.
-fn thin_out(set_ups: &mut Vec<Shards>, lot: u64) {
-    set_ups.iter_mut().for_each(|shards| shards.hurries &= lot.is_multiple_of(8));
-    set_ups.retain(|shards| shards.name != NO_SHORTCUTS || lot % 8 == 1);
+fn set_ups(case: &Case, lot: Option<u64>) -> Vec<Shards> {
+    let (default, tiny) = (Settings::default(), Settings::tiny());
+    // Each with how many of the lots it gets.
+    let all: &[(_, _, &[_], _)] = match case.network.switch_slots() {
+        200.. => &[
+            ("default settings", default, &[], 1),
+            ("default settings, in shards", default, &case.cuts, 1),
+        ],
+        _ => &[
+            ("no shortcuts", Settings { proof: None, shortcuts: false, ..default }, &[], 1),
+            ("default settings", default, &[], 5),
+            ("every cube broad", Settings { fewest_broad: 1, ..default }, &[], 5),
+            ("tiny settings", tiny, &[], 5),
+            ("tiny settings, in shards", tiny, &case.cuts, 1),
+        ],
+    };
+    let lots = Vec::from_iter(all.iter().flat_map(|it| std::iter::repeat_n(it.0, it.3)));
+    let drawn = lot.map(|lot| lots[(lot % lots.len() as u64) as usize]);
+    let own = all.iter().filter(|it| drawn.is_none_or(|name| name == it.0));
+    own.map(|&(name, settings, cuts, _)| Shards::new(name, case, settings, cuts)).collect()
 }
 
 type Topics = BTreeSet<(Kind, Option<Name>)>;

@@ -9,8 +9,6 @@ use std::collections::BTreeMap;
 
 pub struct Shards {
     pub name: &'static str,
-    /// Whether each step is also screened, judged in parts and left for later.
-    pub hurries: bool,
     engines: Vec<Engine>,
     /// What the log would know.
     tables: BTreeMap<SwitchId, Tables>,
@@ -38,7 +36,7 @@ impl Shards {
             targets.note(&line.ops);
             line.ops.iter().for_each(|op| tables.entry(line.switch).or_default().apply(op));
         }
-        Shards { name, hurries: count > 1, engines: engines.collect(), tables, targets }
+        Shards { name, engines: engines.collect(), tables, targets }
     }
 
     fn catch_up(&self) -> Step {
@@ -53,7 +51,7 @@ impl Shards {
 
     pub fn judge(&mut self, step: &Step, take_back: bool) -> Judgement {
         let mut judgement = Judgement::default();
-        let hurries = self.hurries && step.edits.is_empty() && step.intents.is_none();
+        let hurries = self.engines.len() > 1 && step.edits.is_empty() && step.intents.is_none();
         let judge = if hurries { judge_in_a_hurry } else { Engine::judge };
         self.send(step, take_back, |engine| judgement.merge(judge(engine, step)));
         judgement

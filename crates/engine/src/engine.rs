@@ -108,6 +108,17 @@ impl Engine {
         Stats { symbolic_nodes: self.walker.bdd.node_count() as u64, ..self.plane.stats() }
     }
 
+    /// How many marks the proof has, and how many ghosts.
+    pub fn proof_size(&self) -> (usize, usize) {
+        let (tables, proof) = (&self.plane.tables, self.plane.proof.as_ref());
+        let ghosts = |id| tables.layers_with(id, hopcheck_tables::ActionId::GHOST).count();
+        let marks = proof.map(|it| it.mark_counts()).unwrap_or_default();
+        (
+            marks.routes + marks.ends + marks.acls + marks.flows + marks.quiet,
+            tables.switch_ids().map(ghosts).sum(),
+        )
+    }
+
     pub fn hits(&self) -> Hits {
         self.walker.hits
     }

@@ -65,7 +65,7 @@ pub struct Features {
     /// Take this many times as many steps
     #[arg(long, value_name = "TIMES")]
     pub longer: Option<usize>,
-    /// Compare no audits
+    /// Compare no audits, and give each network only one of the engine's set-ups
     #[arg(long)]
     pub verdicts_only: bool,
 }
