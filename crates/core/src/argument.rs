@@ -25,6 +25,21 @@ pub(crate) enum Claim {
     GainsNothing,
     /// It does just what it does.
     Exactly,
+    /// No other rule than its own ends a path here in one of these ways.
+    Lacks(Endings),
+}
+
+bitflags::bitflags! {
+    /// The ways to end a path that an audit tells apart, and that a narrower rule can bring.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub(crate) struct Endings: u8 {
+        const DISCARD = 1;
+        const NO_LIVE_PORT = 2;
+        const UNLINKED = 4;
+        const IN_DENY = 8;
+        const ROUTE_DENY = 16;
+        const OUT_DENY = 32;
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -25,6 +25,8 @@ pub(crate) enum Finding {
     Loss { row: Row, way: Way, goal: Goal },
     /// The way leads from a start to the step.
     On { way: Way, step: CycleStep },
+    /// The way leads from an entry that delivers to a node that denies.
+    Denial { way: Way },
 }
 
 /// What may be taken for granted of the headers that are sought.

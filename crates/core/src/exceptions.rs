@@ -7,7 +7,7 @@ use hopcheck_model::Stage;
 use hopcheck_tables::{ActionId, Cube, Does, PortMask, Shelf, Side, Sided, Slot, Switch};
 use smallvec::SmallVec;
 
-use crate::argument::{Argument, Claim, Premise};
+use crate::argument::{Argument, Claim, Endings, Premise};
 use crate::graph::{Ends, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
 use crate::packet::PacketId;
 use crate::reach::{Goal, Reach};
@@ -88,6 +88,7 @@ impl Exceptions<'_, '_> {
             Claim::Misses(_) | Claim::GainsNothing => (false, !self.is_bounded),
             Claim::PassesOrHandles(_) => (false, false),
             Claim::Avoids(_) => (false, true),
+            Claim::Lacks(sought) => (sought.contains(Endings::IN_DENY), true),
             _ => (true, true),
         };
         let mut shelves = SmallVec::<[Shelf; 5]>::from_slice(&[Shelf::Steer]);
@@ -109,6 +110,9 @@ impl Exceptions<'_, '_> {
     /// Whether the claim may fail if this action took the place of the node's own.
     pub fn breaks(&mut self, premise: &Premise, action: ActionId, further: Further) -> bool {
         let (&Premise { node: id, side, ref claim, .. }, graph) = (premise, &mut self.reach.graph);
+        if let Claim::Lacks(sought) = *claim {
+            return self.may_end(id, action, sought);
+        }
         if action == graph.hop(side, id).action {
             return false;
         }
@@ -140,7 +144,7 @@ impl Exceptions<'_, '_> {
                 !ends.intersects(Ends::DELIVERED | Ends::DENIED)
                     && (does != Does::Forward || !live.has(port))
             }
-            Claim::Acts | Claim::Exactly => true,
+            Claim::Acts | Claim::Exactly | Claim::Lacks(_) => true,
             Claim::Avoids(ref ports) => more.meets(ports),
             Claim::GainsNothing => {
                 more.meets(&wiring.links) || may_strand || may_lose && !self.is_bounded
@@ -179,6 +183,27 @@ impl Exceptions<'_, '_> {
         }
     }
 
+    /// Whether a path may end at a node in one of these ways, if a rule with this action took it over.
+    fn may_end(&mut self, id: NodeId, action: ActionId, sought: Endings) -> bool {
+        let (graph, side) = (&mut self.reach.graph, Side::After);
+        let (node, switch) = (graph.node(id), graph.switch(id));
+        match switch.actions.get(action).does {
+            Does::Permit => true,
+            Does::Discard => sought.contains(Endings::DISCARD),
+            Does::Deny => sought.intersects(Endings::IN_DENY | Endings::ROUTE_DENY),
+            Does::Forward if action != graph.hop(side, id).action => {
+                let (live, wiring) = (graph.live_ports(side, node, action), switch.wiring(side));
+                let is_stuck = live.len() <= usize::from(!makes_u_turns(switch));
+                let is_unlinked = !live.minus(&wiring.links).is_within(&wiring.edges);
+                sought.contains(Endings::NO_LIVE_PORT) && is_stuck
+                    || sought.contains(Endings::UNLINKED) && is_unlinked
+                    || sought.contains(Endings::OUT_DENY)
+                        && switch.filters.lists(Stage::Out).any(|list| list.binds_any(&live))
+            }
+            _ => false,
+        }
+    }
+
     fn is_site(&self, id: NodeId) -> bool {
         self.reach.is_site(self.reach.graph.node(id).switch)
     }
@@ -195,6 +220,12 @@ impl Exceptions<'_, '_> {
                 Claim::Passes(port) => (PortMask::only(port), PortMask::NONE),
                 Claim::DeniesAt(port) => (PortMask::NONE, PortMask::only(port)),
                 Claim::PassesOrHandles(_) | Claim::Acts => return,
+                Claim::Lacks(sought) => {
+                    let keep = |ports, way| if sought.contains(way) { ports } else { PortMask::NONE };
+                    let wiring = switch.wiring(side);
+                    let unlinked = leg.denied.minus(&wiring.links).minus(&wiring.edges);
+                    (keep(leg.live, Endings::OUT_DENY), keep(unlinked, Endings::UNLINKED))
+                }
                 Claim::Avoids(ref ports) => (PortMask::NONE, leg.denied.and(ports)),
                 Claim::Misses(Goal::Denied | Goal::Handled) | Claim::Exactly => {
                     (leg.live, leg.denied)

@@ -16,8 +16,10 @@
 //! | `exceptions`, `longer` | the filters and the longer prefixes that may break that argument |
 //! | `search`, `pick` | the recursion, and real headers |
 //! | `witness`, `verdict` | a finding's paths; a witness for each kind, and `expect` |
+//! | `audit` | the root causes that stand, by the same means |
 
 mod argument;
+mod audit;
 mod changed;
 mod cycles;
 mod examine;
@@ -34,6 +36,7 @@ mod upstream;
 mod verdict;
 mod witness;
 
+pub use audit::{Cause, Causes, Denier, Exits, Ground, Inquiry, Place};
 pub use kinds::{KINDS, Kinds};
 pub use search::{Core, Counts, Query};
 pub use suspect::{Bounds, Site, Suspect};

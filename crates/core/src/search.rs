@@ -20,9 +20,9 @@ const MOST_SITES_TO_HIDE: usize = 16;
 /// Scratch space. It holds nothing that a later search depends on.
 #[derive(Default)]
 pub struct Core {
-    graph: graph::Store,
-    reach: reach::Store,
-    argument: Argument,
+    pub(crate) graph: graph::Store,
+    pub(crate) reach: reach::Store,
+    pub(crate) argument: Argument,
     pub counts: Counts,
 }
 
@@ -105,23 +105,27 @@ impl Core {
 
 /// The cubes that have been searched, or needn't be.
 #[derive(Default)]
-struct Done {
+pub(crate) struct Done {
     cubes: Vec<Cube>,
     signatures: Vec<Signature>,
 }
 
 impl Done {
-    fn push(&mut self, cube: Cube) {
+    pub fn len(&self) -> usize {
+        self.cubes.len()
+    }
+
+    pub fn push(&mut self, cube: Cube) {
         self.signatures.push(Signature::of(&cube));
         self.cubes.push(cube);
     }
 
-    fn truncate(&mut self, count: usize) {
+    pub fn truncate(&mut self, count: usize) {
         self.signatures.truncate(count);
         self.cubes.truncate(count);
     }
 
-    fn covers(&self, cube: &Cube) -> bool {
+    pub fn covers(&self, cube: &Cube) -> bool {
         if self.cubes.len() < 32 {
             return self.cubes.iter().any(|it| it.covers(cube));
         }
@@ -131,7 +135,7 @@ impl Done {
         is_covered
     }
 
-    fn overlapping(&self, cube: &Cube) -> Vec<Cube> {
+    pub fn overlapping(&self, cube: &Cube) -> Vec<Cube> {
         self.cubes.iter().filter(|it| it.overlaps(cube)).copied().collect()
     }
 }

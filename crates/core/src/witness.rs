@@ -34,6 +34,11 @@ pub(crate) fn witness(
             let port = speller.reach.graph.entry(After, way.first()).expect("it is an entry");
             (row, vec![speller.path(port, &way, goal)])
         }
+        Finding::Denial { way } => {
+            let port = speller.reach.graph.entry(After, way.first()).expect("it is an entry");
+            let delivered = speller.path_from(way.first(), port, Goal::Delivered);
+            (Row::From, vec![delivered, speller.path(port, &way, Goal::Denied)])
+        }
         Finding::On { way, step } => {
             let port = speller.reach.graph.start(After, way.first()).expect("it is a start");
             let way = speller.round(way, step);

@@ -11,6 +11,7 @@
 //! | `marks` | Where one of those fails: the headers, the switch and the kinds that it can cause |
 //! | `upkeep` | What a step makes stale |
 //! | `suspects` | Which marks a step's headers meet, directly or after a rewrite |
+//! | `standing` | Where an audit has to look |
 //!
 //! Every limit on work errs towards a mark.
 
@@ -20,6 +21,7 @@ mod index;
 mod limits;
 mod marks;
 mod routes;
+mod standing;
 mod suspects;
 mod upkeep;
 
@@ -31,6 +33,7 @@ use hopcheck_tables::{Cube, LayerId, Tables};
 
 pub use limits::Limits;
 pub use marks::MarkCounts;
+pub use standing::Inquirer;
 pub use suspects::Suspects;
 
 use acl::Acls;

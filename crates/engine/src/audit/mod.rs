@@ -1,22 +1,17 @@
-//! The faults that stand, by root cause.
+//! The faults that stand, by root cause: the proof says where they can lie, and the core lists them.
 
 mod causes;
 mod header;
+mod old;
 
-use std::collections::BTreeMap;
-
-use foldhash::HashSet;
-use hopcheck_model::{Fault, Violation};
+use hopcheck_core::{Causes, Core, Ground, Inquiry, KINDS};
+use hopcheck_model::Fault;
+use hopcheck_proof::Inquirer;
+use hopcheck_tables::{Budget, Cube};
 use serde::{Deserialize, Serialize};
 
-use crate::sets::Set;
-use crate::store::{LayerId, Plane};
-use crate::suspects;
-use crate::walk::{Class, Walker};
-use causes::{Cause, Standing};
-
-/// A fault lists at most this many of its prefixes.
-const MOST_ADDRESSES: usize = 32;
+use crate::store::Plane;
+use crate::walk::Walker;
 
 /// What stands in a scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,82 +23,65 @@ pub struct Audit {
 }
 
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
-    let mut auditor = Auditor { plane, walker, found: BTreeMap::new(), too_complex: Vec::new() };
-    for area in suspects::standing(plane) {
-        area.classes(plane).for_each(|class| auditor.class(&class));
+    if !plane.settings.shortcuts {
+        return old::audit(plane, walker);
     }
-    auditor.finish()
+    let mut auditor = Auditor::new(plane, &mut walker.core);
+    match &plane.proof {
+        Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut auditor),
+        None => {
+            let roots = Cube::ALL.dests(plane.tables.layers.vrf_slots());
+            roots.for_each(|root| auditor.ask_all_of(root.into()));
+        }
+    }
+    let mut audit = auditor.finish();
+    crate::intents::audit(plane, walker, &mut audit);
+    audit
 }
 
 struct Auditor<'a> {
     plane: &'a Plane,
-    walker: &'a mut Walker,
-    found: BTreeMap<Cause, Found>,
+    core: &'a mut Core,
+    known: Causes,
     too_complex: Vec<String>,
 }
 
-struct Found {
-    witness: Violation,
-    /// The classes that have the cause. One that several shards share counts in one of them.
-    classes: HashSet<LayerId>,
+impl<'a> Auditor<'a> {
+    fn new(plane: &'a Plane, core: &'a mut Core) -> Self {
+        Self { plane, core, known: Causes::default(), too_complex: Vec::new() }
+    }
+
+    fn ask_all_of(&mut self, cube: Cube) {
+        KINDS.into_iter().for_each(|kind| self.ask(Inquiry::whole(cube, kind)));
+    }
+
+    fn finish(mut self) -> Audit {
+        let (network, found) = (self.plane.network(), self.known.into_witnesses());
+        let faults = found.map(|(cause, witness)| Fault::new(witness, cause.describe(network)));
+        self.too_complex.sort_unstable();
+        self.too_complex.dedup();
+        Audit { faults: Fault::merge(faults), too_complex: self.too_complex }
+    }
 }
 
-impl Auditor<'_> {
-    /// What it has found, and the broken intents.
-    fn finish(self) -> Audit {
-        let Auditor { plane, walker, found, mut too_complex } = self;
-        let faults = found.into_iter().map(|(cause, Found { witness, classes })| {
-            let listed = witness.addresses.len();
-            let is_cut_short = listed >= MOST_ADDRESSES && classes.len() > listed;
-            let prefixes = is_cut_short.then_some(classes.len() as u64);
-            Fault { prefixes, ..Fault::new(witness, cause.describe(plane.network())) }
-        });
-        too_complex.dedup();
-        let mut audit = Audit { faults: Fault::merge(faults), too_complex };
-        crate::intents::audit(plane, walker, &mut audit);
-        audit
-    }
-
-    /// A cause stands in a class just if it does in one of its pieces.
-    fn class(&mut self, class: &Class) {
-        match class.in_pieces(1, |piece, steps| self.attempt(piece, steps)) {
-            Some(cuts) => self.walker.hits.audited_in_halves += cuts as u64,
-            None => {
-                let vrf = self.plane.network().vrf_name(class.dest.vrf);
-                self.too_complex.push(format!("{} in {vrf}", class.dest.prefix));
-            }
+impl Inquirer for Auditor<'_> {
+    fn ask(&mut self, inquiry: Inquiry) {
+        let (plane, settings) = (self.plane, &self.plane.settings);
+        let ground = Ground {
+            scope: plane.scope(),
+            local: &plane.local,
+            exits: plane.proof.as_ref().map(|proof| proof as _),
+            fence: plane.fence(),
+            fewest_broad: settings.fewest_broad,
+        };
+        let budget = &mut Budget(settings.search_limit);
+        if self.core.audit(&plane.tables, (ground, inquiry), &mut self.known, budget).is_err() {
+            let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
+            self.too_complex.push(format!("{} in {}", dest.prefix, plane.network().vrf_name(dest.vrf)));
         }
     }
 
-    /// Records every cause that stands, and says whether that took no more than these steps.
-    fn attempt(&mut self, class: &Class, steps: u64) -> bool {
-        self.walker.tidy(&self.plane.settings);
-        self.walker.bdd.allow(steps);
-        if class.pick(&mut self.walker.bdd, Set::ALL).is_some() {
-            let standing = Standing::new(self.walker, class);
-            if !self.walker.bdd.exhausted() {
-                let causes = standing.causes(self.walker);
-                self.record(&standing, causes);
-            }
-        }
-        !self.walker.bdd.exhausted()
-    }
-
-    fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>) {
-        let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
-        let counts = self.plane.scope().holds(self.plane.dest_of(class.id).first());
-        for (cause, set) in causes {
-            let Some(header) = class.pick(bdd, set) else { continue };
-            let Found { witness, classes } = self.found.entry(cause).or_insert_with_key(|cause| {
-                Found { witness: standing.witness(bdd, cause, header), classes: HashSet::default() }
-            });
-            classes.extend(counts.then_some(class.id));
-            if witness.addresses.len() < MOST_ADDRESSES {
-                let addresses = class.addresses(bdd, set, &header);
-                if !witness.addresses.contains(&addresses) {
-                    witness.addresses.push(addresses);
-                }
-            }
-        }
+    fn known(&self) -> &Causes {
+        &self.known
     }
 }

@@ -27,7 +27,7 @@ pub(crate) struct Ends {
 
 impl Ends {
     /// A layer's members whose rule may end a path otherwise than by a fault.
-    fn of<'a>(
+    pub fn of<'a>(
         &'a self,
         tables: &Tables,
         layer: LayerId,

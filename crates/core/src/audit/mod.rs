@@ -1,0 +1,314 @@
+//! Lists the root causes that stand, with no step open.
+//!
+//! It goes through cubes as a search does. The argument for a cube is that its headers have no cause
+//! that isn't listed yet, so each witness makes the rest of the work smaller.
+
+mod cause;
+mod survey;
+
+use hopcheck_model::{Header, Kind, LocalPrefixes, Scope, SwitchId};
+use hopcheck_tables::{Budget, Cube, Dest, LayerId, Side, Spent, Tables, header_outside};
+
+pub use cause::{Cause, Causes, Denier};
+
+use crate::argument::{Argument, Claim};
+use crate::exceptions::Exceptions;
+use crate::graph::Graph;
+use crate::longer::Longer;
+use crate::reach::Reach;
+use crate::search::Done;
+use crate::{Core, Counts, Kinds, Site, pick};
+use survey::{Survey, Surveyor};
+
+/// Headers that are tried at random, before one is worked out.
+const GUESSES: u128 = 3;
+
+/// Where the causes lie that are sought.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    /// At a switch or on a cycle through it, for packets that nothing has rewritten. Of the routes that
+    /// end a path there, only the longest that holds the whole cube counts.
+    At(SwitchId),
+    /// Wherever a switch sends packets that it is the first to rewrite, by a rule that covers the cube.
+    Rewritten(SwitchId),
+    /// At a switch, or wherever it sends packets that nothing has rewritten before.
+    From(SwitchId),
+    Anywhere,
+}
+
+impl Place {
+    fn switch(self) -> Option<SwitchId> {
+        match self {
+            Self::At(switch) | Self::Rewritten(switch) | Self::From(switch) => Some(switch),
+            Self::Anywhere => None,
+        }
+    }
+}
+
+/// What is sought.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Inquiry {
+    /// It has one VRF and one family.
+    pub cube: Cube,
+    pub kind: Kind,
+    pub place: Place,
+    /// It isn't for the headers of a longer prefix than this that has a member at the place's switch.
+    pub length: Option<u8>,
+    /// Whether it is for the headers outside the fence, and for those inside.
+    pub is_outside: bool,
+    pub is_inside: bool,
+}
+
+impl Inquiry {
+    /// For all of a cube's causes of one kind.
+    pub fn whole(cube: Cube, kind: Kind) -> Self {
+        Self { cube, kind, place: Place::Anywhere, length: None, is_outside: true, is_inside: true }
+    }
+}
+
+/// Tells where packets may be delivered or rewritten.
+pub trait Exits {
+    /// The switches that may do so for a cube, unless a longer prefix has exits of its own. `chain` has
+    /// the layers that hold the cube.
+    fn of(&self, tables: &Tables, cube: &Cube, chain: &[LayerId]) -> Vec<SwitchId>;
+
+    fn has_own(&self, tables: &Tables, layer: LayerId) -> bool;
+}
+
+/// What all the inquiries of an audit share.
+#[derive(Clone, Copy)]
+pub struct Ground<'a> {
+    pub scope: &'a Scope,
+    pub local: &'a LocalPrefixes,
+    /// With `None`, any switch may be one.
+    pub exits: Option<&'a dyn Exits>,
+    /// As in a [`Query`](crate::Query).
+    pub fence: &'a [Cube],
+    pub fewest_broad: usize,
+}
+
+impl Core {
+    /// Adds every cause that the inquiry is for. It may add others that stand too.
+    pub fn audit(
+        &mut self,
+        tables: &Tables,
+        (ground, inquiry): (Ground, Inquiry),
+        known: &mut Causes,
+        budget: &mut Budget,
+    ) -> Result<(), Spent> {
+        let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
+        if !tables.network(Side::After).has_vrf(dest.vrf) {
+            return Ok(());
+        }
+        let site = |switch| Site {
+            switch,
+            kinds: Kinds::only(inquiry.kind),
+            is_dead_end: true,
+            length: inquiry.length,
+        };
+        let mut auditor = Auditor {
+            reach: Reach { graph: Graph { tables, store: &mut self.graph }, store: &mut self.reach },
+            argument: &mut self.argument,
+            counts: &mut self.counts,
+            site: inquiry.place.switch().map(site),
+            done: Done::default(),
+            is_fenced: false,
+            denies_may_matter: inquiry.kind == Kind::Inconsistent || !inquiry.is_outside,
+            ground,
+            inquiry,
+            known,
+            budget,
+        };
+        auditor.reach.begin();
+        let layer = tables.layers.over(dest);
+        if inquiry.is_outside {
+            auditor.cube(&inquiry.cube, layer, true)?;
+        }
+        if inquiry.is_inside && auditor.denies_may_matter {
+            auditor.is_fenced = true;
+            auditor.cube(&inquiry.cube, layer, true)?;
+        }
+        Ok(())
+    }
+}
+
+struct Auditor<'a> {
+    reach: Reach<'a>,
+    argument: &'a mut Argument,
+    counts: &'a mut Counts,
+    ground: Ground<'a>,
+    inquiry: Inquiry,
+    site: Option<Site>,
+    known: &'a mut Causes,
+    budget: &'a mut Budget,
+    done: Done,
+    /// Whether the headers inside the fence are being searched, or the others.
+    is_fenced: bool,
+    /// Whether the arguments for the others might fail where more is denied.
+    denies_may_matter: bool,
+}
+
+impl Auditor<'_> {
+    fn cube(&mut self, cube: &Cube, layer: LayerId, is_whole: bool) -> Result<(), Spent> {
+        let (tables, Ground { scope, fence, .. }) = (self.reach.graph.tables, self.ground);
+        let dest = cube.dest().expect("a part of an inquiry has one VRF and one family");
+        self.budget.spend(self.done.len() / 8 + 16)?;
+        if !scope.touches(dest.vrf, dest.prefix)
+            || self.is_fenced && !fence.iter().any(|it| it.overlaps(cube))
+            || self.site.is_some_and(|it| it.is_hidden(tables, &tables.layers.chain(layer)))
+            || self.done.covers(cube)
+        {
+            return Ok(());
+        }
+        if !self.is_fenced && fence.iter().any(|it| it.covers(cube)) {
+            self.denies_may_matter = true;
+            return Ok(());
+        }
+        let (first_done, first_known) = (self.done.len(), self.known.len());
+        let mut survey = self.survey(cube, layer, self.is_fenced, false)?;
+        if !survey.sightings.is_empty() || is_whole && survey.has_room {
+            for header in self.guesses(cube, if survey.sightings.is_empty() { 0 } else { GUESSES }) {
+                self.header(&header, cube)?;
+                if survey.sightings.iter().all(|it| self.known.has(&it.cause)) {
+                    break;
+                }
+            }
+            survey = self.survey(cube, layer, self.is_fenced, false)?;
+        }
+        // The layers up to this one are done. New causes leave fewer exceptions, so it then looks again.
+        let mut passed: Option<Dest> = None;
+        let holes = 'argued: loop {
+            let is_exact = !survey.sightings.is_empty();
+            let enough = self.known.len() * 2 - first_known + 1;
+            let (cubes, layers) = self.exceptions(survey)?;
+            let inner = cubes.iter().map(|&it| (it, None));
+            let longer = layers.iter().map(|&id| (tables.layers[id].dest, id));
+            let longer = longer.filter_map(|(own, id)| Some((cube.and(&own.into())?, Some(id))));
+            let mut longer_done = Vec::new();
+            for (part, id) in inner.chain(longer) {
+                let own = id.map(|id| tables.layers[id].dest);
+                longer_done.extend((is_exact && id.is_some()).then_some(part));
+                if own.zip(passed).is_some_and(|(own, passed)| passed.contains(own)) {
+                    continue;
+                }
+                let over = match (id, part.dest()) {
+                    (Some(id), _) if !cube.has_gaps() => id,
+                    (_, Some(own)) if own != dest => tables.layers.over(own),
+                    _ => layer,
+                };
+                self.cube(&part, over, false)?;
+                match own {
+                    Some(_) => passed = own,
+                    None => self.done.push(part),
+                }
+                if self.known.len() >= enough {
+                    survey = self.survey(cube, layer, self.is_fenced, false)?;
+                    continue 'argued;
+                }
+            }
+            break is_exact.then(|| [self.done.overlapping(cube), longer_done].concat());
+        };
+        self.done.truncate(first_done);
+        holes.map_or(Ok(()), |holes| self.rest(cube, holes))
+    }
+
+    /// The headers of a cube outside its exceptions fare just as its packet does.
+    fn rest(&mut self, cube: &Cube, mut holes: Vec<Cube>) -> Result<(), Spent> {
+        let Ground { scope, fence, .. } = self.ground;
+        holes.extend(fence.iter().filter(|_| !self.is_fenced));
+        let parts = if self.is_fenced { fence } else { &[Cube::ALL] };
+        for part in parts.iter().filter_map(|it| it.and(cube)) {
+            if let Some(header) = pick::first_outside(&part, scope, &mut holes, self.budget)? {
+                return self.header(&header, cube);
+            }
+        }
+        Ok(())
+    }
+
+    fn survey(
+        &mut self,
+        cube: &Cube,
+        layer: LayerId,
+        is_fenced: bool,
+        is_one_header: bool,
+    ) -> Result<Survey, Spent> {
+        self.counts.cubes += 1;
+        self.reach.graph.reset(cube, layer, is_fenced);
+        self.reach.reset(self.site.as_slice());
+        self.argument.reset(is_one_header);
+        let surveyor = Surveyor {
+            reach: &mut self.reach,
+            argument: self.argument,
+            ground: self.ground,
+            inquiry: self.inquiry,
+            known: self.known,
+            is_greedy: is_one_header,
+            survey: Survey::default(),
+        };
+        let survey = surveyor.run();
+        self.budget.spend(std::mem::take(&mut self.reach.graph.store.work))?;
+        Ok(survey)
+    }
+
+    /// The narrower cubes and the longer prefixes for which the latest survey's argument may fail.
+    fn exceptions(&mut self, survey: Survey) -> Result<(Vec<Cube>, Vec<LayerId>), Spent> {
+        let (graph, mut cubes) = (&self.reach.graph, survey.cubes);
+        let (tables, packet) = (graph.tables, graph.packet(crate::packet::PLAIN));
+        let (cube, dest, is_exact) = (packet.inner, packet.dest, !survey.sightings.is_empty());
+        self.denies_may_matter |= is_exact || survey.denies_may_matter;
+        if is_exact {
+            for node in (0..graph.len() as u32).filter(|&it| graph.has_hop(Side::After, it)) {
+                self.argument.claim(Side::After, node, Claim::Exactly);
+            }
+            let local = self.ground.local.overlapping(dest.vrf, dest.prefix);
+            let local = local.filter_map(|it| Cube::of(&it.matching())?.and(&cube));
+            cubes.extend(local.filter(|it| *it != cube));
+        }
+        let mut exceptions =
+            Exceptions { reach: &mut self.reach, argument: self.argument, is_bounded: false, cubes };
+        exceptions.of_premises();
+        if matches!(self.inquiry.place, Place::At(_)) && !is_exact {
+            exceptions.argument.premises.retain(|it| !matches!(it.claim, Claim::Lacks(_)));
+        }
+        let (sites, fewest_tested) = (self.site.as_slice(), self.ground.fewest_broad);
+        let mut layers = Longer { exceptions: &mut exceptions, sites, fewest_tested }.layers(&[]);
+        let mut cubes = exceptions.cubes;
+        if let Some(exits) = self.ground.exits.filter(|_| survey.rests_on_the_exits) {
+            tables.layers.visit_inside(dest, |id| {
+                let has_own = exits.has_own(tables, id);
+                layers.extend(has_own.then_some(id));
+                self.budget.spend(1).map(|()| !has_own)
+            })?;
+            layers.sort_by_key(|&id| tables.layers[id].dest);
+            layers.dedup_by(|inner, outer| {
+                tables.layers[*outer].dest.contains(tables.layers[*inner].dest)
+            });
+        }
+        let mut seen = foldhash::HashSet::default();
+        cubes.retain(|cube| seen.insert(*cube));
+        self.budget.spend(std::mem::take(&mut self.reach.graph.store.work) + cubes.len() * 4)?;
+        Ok((cubes, layers))
+    }
+
+    /// The cube's first header of its own, and then some at random.
+    fn guesses(&self, cube: &Cube, count: u128) -> impl Iterator<Item = Header> + use<> {
+        let (tables, Ground { scope, fence, .. }) = (self.reach.graph.tables, self.ground);
+        let own = pick::own_part(tables, cube, scope).or_else(|| pick::parts(cube, scope).next());
+        let inside = own.and_then(|own| fence.iter().find_map(|it| it.and(&own)));
+        let own = inside.filter(|_| self.is_fenced).or(own);
+        let mut holes = if self.is_fenced { Vec::new() } else { fence.to_vec() };
+        let first = own.and_then(|own| header_outside(&own, &mut holes, &mut Budget(20_000)).ok()?);
+        let others = (1..=count).filter_map(move |seed| Some(own?.pick(pick::noise(seed))));
+        first.into_iter().chain(others)
+    }
+
+    /// Lists the causes of one header of a cube, and takes nothing for granted of the fence.
+    fn header(&mut self, header: &Header, around: &Cube) -> Result<(), Spent> {
+        let (tables, cube) = (self.reach.graph.tables, Cube::from(header));
+        let layer = tables.layers.over(cube.dest().expect("a header has a destination"));
+        let is_fenced = self.ground.fence.iter().any(|it| it.covers(&cube));
+        let survey = self.survey(&cube, layer, is_fenced, true)?;
+        survey.record(&mut self.reach, (header, around), self.known);
+        Ok(())
+    }
+}

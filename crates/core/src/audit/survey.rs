@@ -1,0 +1,332 @@
+//! Finds the causes that one cube's packet has at a place, and argues that it has no others.
+//!
+//! A path that shows one comes from a start to a *seed*, a node at the place, before any rewrite. Its
+//! end or its cycle lies in the seed's *region*: the seed itself, or what it leads to.
+
+use foldhash::HashMap;
+use hopcheck_model::{End, Header, Kind, Row, SwitchId, Violation};
+use hopcheck_tables::{Cube, Dest, Does, LayerId, Side::After};
+use smallvec::SmallVec;
+
+use super::cause::{Cause, Causes, Denier};
+use super::{Ground, Inquiry, Place};
+use crate::argument::{Argument, Claim, Endings};
+use crate::cycles::{CycleStep, components, depth};
+use crate::examine::Finding;
+use crate::graph::{Ends, NodeId};
+use crate::packet::PLAIN;
+use crate::reach::{Goal, Reach, Seen, Visit, Way};
+use crate::upstream::{Turn, upstream};
+use crate::witness;
+
+/// A cause of the packet.
+pub(super) struct Sighting {
+    pub cause: Cause,
+    /// The place among the region's visits of the node that shows it.
+    visit: usize,
+    step: Option<CycleStep>,
+    is_wanted: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Survey {
+    pub sightings: Vec<Sighting>,
+    /// The way from a start to each seed of the region.
+    ways: Vec<Way>,
+    region: Vec<Visit>,
+    /// Headers that may fare otherwise although they break no premise.
+    pub cubes: Vec<Cube>,
+    /// Whether it holds only for the classes with no other exits than the cube's own.
+    pub rests_on_the_exits: bool,
+    /// Whether a header that meets more denies may have a cause that the packet lacks.
+    pub denies_may_matter: bool,
+    /// Whether a cause was passed over that has room for more addresses.
+    pub has_room: bool,
+}
+
+pub(super) struct Surveyor<'a, 'r> {
+    pub reach: &'a mut Reach<'r>,
+    pub argument: &'a mut Argument,
+    pub ground: Ground<'a>,
+    pub inquiry: Inquiry,
+    pub known: &'a Causes,
+    /// Whether a known cause is sought too, while it has room for more addresses.
+    pub is_greedy: bool,
+    pub survey: Survey,
+}
+
+type Nodes = SmallVec<[NodeId; 4]>;
+
+impl Surveyor<'_, '_> {
+    pub fn run(mut self) -> Survey {
+        let mut seeds = self.seeds();
+        let mut region = self.region(&seeds);
+        let mut sightings = self.sightings(&region);
+        if !sightings.is_empty() && self.drop_those_that_need_a_delivery(&mut sightings, &region) {
+            let ways: Vec<Way> = seeds.iter().filter_map(|&seed| self.way_to(seed)).collect();
+            if ways.len() < seeds.len() {
+                seeds = ways.iter().map(|way| way.last).collect();
+                region = self.region(&seeds);
+                sightings = self.sightings(&region);
+                self.drop_those_that_need_a_delivery(&mut sightings, &region);
+            }
+            self.survey.ways = ways;
+        }
+        self.claim(&region);
+        Survey { sightings, region, ..self.survey }
+    }
+
+    fn seeds(&mut self) -> Nodes {
+        let graph = &mut self.reach.graph;
+        let Some(switch) = self.inquiry.place.switch() else {
+            let all: Nodes = graph.tables.switch_ids().flat_map(|it| graph.nodes_at(it)).collect();
+            return all.into_iter().filter(|&node| !graph.node(node).crossed).collect();
+        };
+        let mut seeds = graph.nodes_at(switch);
+        if let Place::Rewritten(_) = self.inquiry.place {
+            seeds.retain(|&mut node| {
+                let rewrites = graph.hop(After, node).does == Does::Rewrite;
+                if !rewrites {
+                    self.argument.claim(After, node, Claim::Lacks(Endings::empty()));
+                }
+                rewrites
+            });
+        }
+        seeds
+    }
+
+    /// The seeds come first.
+    fn region(&mut self, seeds: &[NodeId]) -> Vec<Visit> {
+        let Place::At(_) = self.inquiry.place else {
+            return self.reach.flood(After, seeds.iter().copied());
+        };
+        let mut visits: Vec<_> = seeds.iter().map(|&node| Visit { node, from: None }).collect();
+        let (mut seen, mut place) = (Seen::default(), 0);
+        seeds.iter().for_each(|&node| _ = seen.insert(node));
+        // A cycle through the switch has only nodes that lead back to it.
+        while self.inquiry.kind == Kind::Loop && place < visits.len() {
+            for arc in self.reach.graph.arcs(After, visits[place].node) {
+                if seen.insert(arc.to) && self.reach.ask(After, arc.to, Goal::Site) {
+                    visits.push(Visit { node: arc.to, from: Some((place, arc.port)) });
+                }
+            }
+            place += 1;
+        }
+        visits
+    }
+
+    fn is_sought(&mut self, cause: &Cause) -> bool {
+        let has_room = self.known.has_room_for(cause);
+        self.survey.has_room |= has_room;
+        has_room && (self.is_greedy || !self.known.has(cause))
+    }
+
+    fn sightings(&mut self, region: &[Visit]) -> Vec<Sighting> {
+        let mut all = Vec::new();
+        for (visit, &Visit { node, .. }) in region.iter().enumerate() {
+            let cause = Cause::at(&mut self.reach.graph, node, self.inquiry.kind);
+            let step = Some(CycleStep { from: node, arc: None });
+            all.extend(cause.map(|cause| Sighting { cause, visit, step, is_wanted: false }));
+        }
+        if self.inquiry.kind == Kind::Loop {
+            self.add_cycles(region, &mut all);
+        }
+        all.retain(|it| self.is_sought(&it.cause));
+        all
+    }
+
+    fn add_cycles(&mut self, region: &[Visit], all: &mut Vec<Sighting>) {
+        let graph = &mut self.reach.graph;
+        let mut places = vec![usize::MAX; graph.len()];
+        region.iter().enumerate().for_each(|(place, it)| places[it.node as usize] = place);
+        let arcs: Vec<_> = region.iter().map(|it| graph.arcs(After, it.node)).collect();
+        let next = |place: usize| {
+            let all = arcs[place].iter().map(|arc| (places[arc.to as usize], *arc));
+            all.filter(|it| it.0 != usize::MAX)
+        };
+        let component = components(region.len(), |place| next(place).map(|it| it.0));
+        let component = &component;
+        let round = |place: usize| next(place).filter(move |it| component[it.0] == component[place]);
+        let mut knots = HashMap::<usize, Vec<usize>>::default();
+        for place in (0..region.len()).filter(|&place| round(place).next().is_some()) {
+            knots.entry(component[place]).or_default().push(place);
+        }
+        for members in knots.into_values() {
+            let switch = |place: usize| graph.node(region[place].node).switch;
+            let mut switches: Vec<SwitchId> = members.iter().map(|&it| switch(it)).collect();
+            switches.sort_unstable();
+            switches.dedup();
+            // A header with fewer arcs may go round fewer of the switches.
+            let has_one_way = |&place: &usize| round(place).all(|a| round(place).all(|b| a.0 == b.0));
+            let alternates = |&place: &usize| round(place).all(|it| switch(it.0) != switch(place));
+            if !(switches.len() == 2 && members.iter().all(alternates)
+                || members.iter().all(has_one_way))
+            {
+                self.survey.denies_may_matter = true;
+                members.iter().for_each(|&it| {
+                    self.argument.claim(After, region[it].node, Claim::Exactly);
+                });
+            }
+            let lowest = members.iter().min_by_key(|&&it| depth(graph, region[it].node));
+            let visit = *lowest.expect("a knot has members");
+            let arc = round(visit).next().map(|it| it.1);
+            let step = Some(CycleStep { from: region[visit].node, arc });
+            all.push(Sighting { cause: Cause::Cycle(switches), visit, step, is_wanted: false });
+        }
+    }
+
+    /// Says whether any are left.
+    fn drop_those_that_need_a_delivery(
+        &mut self,
+        sightings: &mut Vec<Sighting>,
+        region: &[Visit],
+    ) -> bool {
+        if self.inquiry.kind == Kind::Loop {
+            return true;
+        }
+        let is_wanted = std::cell::OnceCell::new();
+        sightings.retain_mut(|it| {
+            let node = region[it.visit].node;
+            let dead_ends = Goal::DeadEnd.ends(self.reach.graph.node(node));
+            let is_dead_end = self.inquiry.kind == Kind::BlackHole
+                && self.reach.graph.hop(After, node).ends.intersects(dead_ends);
+            // Only a witness says which of the two it is.
+            it.is_wanted = (self.is_greedy || !is_dead_end)
+                && !self.is_excused(it.cause.end())
+                && *is_wanted.get_or_init(|| self.is_wanted());
+            it.is_wanted || is_dead_end
+        });
+        !sightings.is_empty()
+    }
+
+    /// Whether a loss of the packet counts only at a dead end, since its prefix is local.
+    fn is_excused(&self, end: End) -> bool {
+        let Dest { vrf, prefix } = self.reach.graph.packet(PLAIN).dest;
+        let mut local = self.ground.local.overlapping(vrf, prefix);
+        end.is_lost() && local.any(|it| it.excuses(end) && it.dst.covers(prefix))
+    }
+
+    /// If it isn't, that is claimed.
+    fn is_wanted(&mut self) -> bool {
+        let graph = &mut self.reach.graph;
+        let (tables, packet) = (graph.tables, graph.packet(PLAIN));
+        let switches = match self.ground.exits {
+            Some(exits) => exits.of(tables, &packet.probe.cube, &packet.chain),
+            None => tables.switch_ids().collect(),
+        };
+        let delivers = |reach: &mut Reach, node| reach.ask(After, node, Goal::Delivered);
+        if switches.iter().any(|&switch| {
+            let origin = self.reach.graph.origin(switch);
+            delivers(self.reach, origin) && self.reach.graph.start(After, origin).is_some()
+        }) {
+            return true;
+        }
+        self.survey.rests_on_the_exits = true;
+        let mut exits = Nodes::new();
+        for node in Vec::from_iter(switches.into_iter().flat_map(|it| self.reach.graph.nodes_at(it))) {
+            match delivers(self.reach, node) {
+                true => exits.push(node),
+                false => _ = self.argument.rely(self.reach, After, node, Goal::Delivered, false),
+            }
+        }
+        let turn = |reach: &mut Reach, _: &mut Argument, node, _| {
+            if reach.graph.start(After, node).is_some() { Turn::Found } else { Turn::GoOn }
+        };
+        upstream((self.reach, self.argument), After, &exits, turn).is_some()
+    }
+
+    /// A way to a seed from a start whose paths count. If there is none, that is claimed.
+    fn way_to(&mut self, seed: NodeId) -> Option<Way> {
+        let kind = self.inquiry.kind;
+        let turn = |reach: &mut Reach, argument: &mut Argument, node, _| {
+            let is_found = match kind {
+                Kind::Loop => reach.graph.start(After, node).is_some(),
+                Kind::BlackHole => reach.graph.entry(After, node).is_some(),
+                _ => {
+                    reach.graph.entry(After, node).is_some()
+                        && (reach.ask(After, node, Goal::Delivered)
+                            || argument.rely(reach, After, node, Goal::Delivered, false))
+                }
+            };
+            if is_found { Turn::Found } else { Turn::GoOn }
+        };
+        upstream((self.reach, self.argument), After, &[seed], turn)
+    }
+
+    /// Claims that the region gets no larger, and that its nodes have no other causes.
+    fn claim(&mut self, region: &[Visit]) {
+        let Inquiry { kind, place, .. } = self.inquiry;
+        let is_local = matches!(place, Place::At(_));
+        for &Visit { node: id, .. } in region {
+            let (node, switch) = (self.reach.graph.node(id), self.reach.graph.switch(id));
+            if kind == Kind::Loop || !is_local {
+                self.argument.claim(After, id, Claim::Avoids(switch.wiring(After).links.clone()));
+            }
+            if kind == Kind::Loop && is_local {
+                for arc in self.reach.graph.arcs(After, id) {
+                    if !self.reach.ask(After, arc.to, Goal::Site) {
+                        self.argument.rely(self.reach, After, arc.to, Goal::Site, false);
+                    }
+                }
+            }
+            let is_new = |cause| !self.known.has(&cause);
+            let loss = |end| is_new(Cause::Loss(node.switch, end, None));
+            let deny = |denier| is_new(Cause::Deny(node.switch, denier));
+            let mut sought = Endings::empty();
+            match kind {
+                Kind::Loop => continue,
+                Kind::BlackHole => {
+                    sought.insert(Endings::DISCARD);
+                    sought.set(Endings::NO_LIVE_PORT, loss(End::NoLivePort));
+                    sought.set(Endings::UNLINKED, loss(End::UnlinkedPort));
+                }
+                _ => {
+                    sought.set(Endings::IN_DENY, node.crossed && deny(Denier::InFilter));
+                    sought.set(Endings::ROUTE_DENY, !is_local && deny(Denier::Route));
+                    sought.set(Endings::OUT_DENY, deny(Denier::OutFilter));
+                }
+            }
+            self.argument.claim(After, id, Claim::Lacks(sought));
+            // A header whose `dst` is the one that was set has only been leaked.
+            let graph = &mut self.reach.graph;
+            if graph.hop(After, id).ends.contains(Ends::DISCARD) {
+                let (own, plain) = (graph.packet(node.packet), graph.packet(PLAIN));
+                let same = Cube::from(Dest { vrf: plain.dest.vrf, ..own.dest }).and(&plain.inner);
+                let is_moved = own.outer.is_empty() && own.dest.vrf != plain.dest.vrf;
+                self.survey.cubes.extend(same.filter(|it| is_moved && *it != plain.inner));
+            }
+        }
+    }
+}
+
+impl Survey {
+    /// Lists its sightings. It must be of this header alone, which is in the layer's class.
+    pub fn record(self, reach: &mut Reach, (header, around): (&Header, &Cube), known: &mut Causes) {
+        let layer: LayerId = reach.graph.packet(PLAIN).chain[0];
+        for sighting in &self.sightings {
+            let addresses = witness::addresses(reach.graph.tables, around, layer);
+            known.add(sighting.cause.clone(), addresses, || self.witness(reach, header, sighting));
+        }
+    }
+
+    fn witness(&self, reach: &mut Reach, header: &Header, sighting: &Sighting) -> Violation {
+        let rest = Way::to(&self.region, sighting.visit);
+        let first = self.ways.iter().find(|way| way.last == rest.first());
+        let steps = [&first.expect("each seed has its way").steps[..], &rest.steps].concat();
+        let way = Way { steps, last: rest.last };
+        let row = if sighting.is_wanted { Row::At } else { Row::DeadEnd };
+        let (kind, finding) = match (sighting.cause.end(), sighting.step) {
+            (End::Loop, Some(step)) => (Kind::Loop, Finding::On { way, step }),
+            (End::Denied, _) => (Kind::Inconsistent, Finding::Denial { way }),
+            _ => (Kind::BlackHole, Finding::Loss { row, way, goal: Goal::Lost }),
+        };
+        let mut witness = witness::witness(reach, header, kind, finding);
+        let last_acting = witness.paths.last().and_then(|path| match path.end {
+            End::Loop => path.most_specific_hop_of_its_cycle(),
+            _ => path.hops.last(),
+        });
+        witness.blame = last_acting
+            .map(|hop| format!("{} {}", hop.switch, hop.rule.as_deref().unwrap_or("has no route")));
+        witness
+    }
+}
