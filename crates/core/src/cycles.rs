@@ -49,7 +49,10 @@ pub(crate) fn cycle_steps(graph: &mut Graph, side: Side, nodes: &[NodeId]) -> Ve
 }
 
 /// Tarjan's strongly connected components: for each vertex, one that names its component.
-pub(crate) fn components<I: Iterator<Item = usize>>(count: usize, next: impl Fn(usize) -> I) -> Vec<usize> {
+pub(crate) fn components<I: Iterator<Item = usize>>(
+    count: usize,
+    next: impl Fn(usize) -> I,
+) -> Vec<usize> {
     const UNSET: usize = usize::MAX;
     let (mut order, mut low, mut component) =
         (vec![UNSET; count], vec![0; count], vec![UNSET; count]);

@@ -221,7 +221,8 @@ impl Exceptions<'_, '_> {
                 Claim::DeniesAt(port) => (PortMask::NONE, PortMask::only(port)),
                 Claim::PassesOrHandles(_) | Claim::Acts => return,
                 Claim::Lacks(sought) => {
-                    let keep = |ports, way| if sought.contains(way) { ports } else { PortMask::NONE };
+                    let keep =
+                        |ports, way| if sought.contains(way) { ports } else { PortMask::NONE };
                     let wiring = switch.wiring(side);
                     let unlinked = leg.denied.minus(&wiring.links).minus(&wiring.edges);
                     (keep(leg.live, Endings::OUT_DENY), keep(unlinked, Endings::UNLINKED))

@@ -192,7 +192,8 @@ impl<'a> Audit<'a> {
             for part in steered {
                 let over = tables.layers.over(part.dest().expect("it lies in the root"));
                 let chain = tables.layers.chain(over);
-                let lacking = chain.iter().fold(lacking.clone(), |rest, &it| self.lacking(&rest, it));
+                let lacking =
+                    chain.iter().fold(lacking.clone(), |rest, &it| self.lacking(&rest, it));
                 lacking.into_iter().for_each(|it| self.inquirer.ask(at(it, part, Kind::BlackHole)));
             }
             self.of_routes_missing_in(root, &lacking);

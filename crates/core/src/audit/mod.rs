@@ -26,8 +26,7 @@ const GUESSES: u128 = 3;
 /// Where the causes lie that are sought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
-    /// At a switch or on a cycle through it, for packets that nothing has rewritten. Of the routes that
-    /// end a path there, only the longest that holds the whole cube counts.
+    /// At a switch or on a cycle through it, for packets that nothing has rewritten.
     At(SwitchId),
     /// Wherever a switch sends packets that it is the first to rewrite, by a rule that covers the cube.
     Rewritten(SwitchId),
@@ -107,7 +106,10 @@ impl Core {
             length: inquiry.length,
         };
         let mut auditor = Auditor {
-            reach: Reach { graph: Graph { tables, store: &mut self.graph }, store: &mut self.reach },
+            reach: Reach {
+                graph: Graph { tables, store: &mut self.graph },
+                store: &mut self.reach,
+            },
             argument: &mut self.argument,
             counts: &mut self.counts,
             site: inquiry.place.switch().map(site),
@@ -167,7 +169,8 @@ impl Auditor<'_> {
         let (first_done, first_known) = (self.done.len(), self.known.len());
         let mut survey = self.survey(cube, layer, self.is_fenced, false)?;
         if !survey.sightings.is_empty() || is_whole && survey.has_room {
-            for header in self.guesses(cube, if survey.sightings.is_empty() { 0 } else { GUESSES }) {
+            for header in self.guesses(cube, if survey.sightings.is_empty() { 0 } else { GUESSES })
+            {
                 self.header(&header, cube)?;
                 if survey.sightings.iter().all(|it| self.known.has(&it.cause)) {
                     break;
@@ -244,6 +247,7 @@ impl Auditor<'_> {
             known: self.known,
             is_greedy: is_one_header,
             survey: Survey::default(),
+            fellows: None,
         };
         let survey = surveyor.run();
         self.budget.spend(std::mem::take(&mut self.reach.graph.store.work))?;
@@ -264,10 +268,15 @@ impl Auditor<'_> {
             let local = local.filter_map(|it| Cube::of(&it.matching())?.and(&cube));
             cubes.extend(local.filter(|it| *it != cube));
         }
-        let mut exceptions =
-            Exceptions { reach: &mut self.reach, argument: self.argument, is_bounded: false, cubes };
+        let mut exceptions = Exceptions {
+            reach: &mut self.reach,
+            argument: self.argument,
+            is_bounded: false,
+            cubes,
+        };
         exceptions.of_premises();
-        if matches!(self.inquiry.place, Place::At(_)) && !is_exact {
+        // The switch's longer routes are no part of such an inquiry.
+        if let Inquiry { place: Place::At(_), length: Some(_), .. } = self.inquiry {
             exceptions.argument.premises.retain(|it| !matches!(it.claim, Claim::Lacks(_)));
         }
         let (sites, fewest_tested) = (self.site.as_slice(), self.ground.fewest_broad);
@@ -297,7 +306,8 @@ impl Auditor<'_> {
         let inside = own.and_then(|own| fence.iter().find_map(|it| it.and(&own)));
         let own = inside.filter(|_| self.is_fenced).or(own);
         let mut holes = if self.is_fenced { Vec::new() } else { fence.to_vec() };
-        let first = own.and_then(|own| header_outside(&own, &mut holes, &mut Budget(20_000)).ok()?);
+        let first =
+            own.and_then(|own| header_outside(&own, &mut holes, &mut Budget(20_000)).ok()?);
         let others = (1..=count).filter_map(move |seed| Some(own?.pick(pick::noise(seed))));
         first.into_iter().chain(others)
     }

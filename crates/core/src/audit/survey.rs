@@ -53,6 +53,15 @@ pub(super) struct Surveyor<'a, 'r> {
     /// Whether a known cause is sought too, while it has room for more addresses.
     pub is_greedy: bool,
     pub survey: Survey,
+    /// All that the entries that deliver lead to, once that has been claimed.
+    pub fellows: Option<Seen>,
+}
+
+enum Back {
+    Found(Way),
+    /// No node passes. These are the entries that lead there, and it is claimed that no others do.
+    Entries(Vec<NodeId>),
+    TooFar,
 }
 
 type Nodes = SmallVec<[NodeId; 4]>;
@@ -146,7 +155,8 @@ impl Surveyor<'_, '_> {
         };
         let component = components(region.len(), |place| next(place).map(|it| it.0));
         let component = &component;
-        let round = |place: usize| next(place).filter(move |it| component[it.0] == component[place]);
+        let round =
+            |place: usize| next(place).filter(move |it| component[it.0] == component[place]);
         let mut knots = HashMap::<usize, Vec<usize>>::default();
         for place in (0..region.len()).filter(|&place| round(place).next().is_some()) {
             knots.entry(component[place]).or_default().push(place);
@@ -157,7 +167,8 @@ impl Surveyor<'_, '_> {
             switches.sort_unstable();
             switches.dedup();
             // A header with fewer arcs may go round fewer of the switches.
-            let has_one_way = |&place: &usize| round(place).all(|a| round(place).all(|b| a.0 == b.0));
+            let has_one_way =
+                |&place: &usize| round(place).all(|a| round(place).all(|b| a.0 == b.0));
             let alternates = |&place: &usize| round(place).all(|it| switch(it.0) != switch(place));
             if !(switches.len() == 2 && members.iter().all(alternates)
                 || members.iter().all(has_one_way))
@@ -206,51 +217,112 @@ impl Surveyor<'_, '_> {
         end.is_lost() && local.any(|it| it.excuses(end) && it.dst.covers(prefix))
     }
 
-    /// If it isn't, that is claimed.
-    fn is_wanted(&mut self) -> bool {
-        let graph = &mut self.reach.graph;
-        let (tables, packet) = (graph.tables, graph.packet(PLAIN));
-        let switches = match self.ground.exits {
+    fn exit_switches(&self) -> Vec<SwitchId> {
+        let (tables, packet) = (self.reach.graph.tables, self.reach.graph.packet(PLAIN));
+        match self.ground.exits {
             Some(exits) => exits.of(tables, &packet.probe.cube, &packet.chain),
             None => tables.switch_ids().collect(),
-        };
-        let delivers = |reach: &mut Reach, node| reach.ask(After, node, Goal::Delivered);
-        if switches.iter().any(|&switch| {
+        }
+    }
+
+    /// The nodes of those switches that deliver, and the others. Every path that delivers has one of the first.
+    fn exits(&mut self) -> (Nodes, Nodes) {
+        let switches = self.exit_switches().into_iter();
+        let nodes = Vec::from_iter(switches.flat_map(|it| self.reach.graph.nodes_at(it)));
+        nodes.into_iter().partition(|&node| self.reach.ask(After, node, Goal::Delivered))
+    }
+
+    fn claim_no_delivery(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.argument.rely(self.reach, After, node, Goal::Delivered, false);
+        }
+    }
+
+    /// If it isn't, that is claimed.
+    fn is_wanted(&mut self) -> bool {
+        let is_start = |reach: &mut Reach, node| reach.graph.start(After, node).is_some();
+        if self.exit_switches().into_iter().any(|switch| {
             let origin = self.reach.graph.origin(switch);
-            delivers(self.reach, origin) && self.reach.graph.start(After, origin).is_some()
+            self.reach.ask(After, origin, Goal::Delivered) && is_start(self.reach, origin)
         }) {
             return true;
         }
+        let (exits, others) = self.exits();
         self.survey.rests_on_the_exits = true;
-        let mut exits = Nodes::new();
-        for node in Vec::from_iter(switches.into_iter().flat_map(|it| self.reach.graph.nodes_at(it))) {
-            match delivers(self.reach, node) {
-                true => exits.push(node),
-                false => _ = self.argument.rely(self.reach, After, node, Goal::Delivered, false),
+        self.claim_no_delivery(&others);
+        matches!(self.back(&exits, usize::MAX, is_start), Back::Found(_))
+    }
+
+    /// Goes back from some nodes to one that passes a test, and looks at no more than `most`.
+    fn back(
+        &mut self,
+        from: &[NodeId],
+        most: usize,
+        mut test: impl FnMut(&mut Reach, NodeId) -> bool,
+    ) -> Back {
+        let mut met = Vec::new();
+        let turn = |reach: &mut Reach, _: &mut Argument, node, _| {
+            met.push(node);
+            if met.len() > most || test(reach, node) { Turn::Found } else { Turn::GoOn }
+        };
+        match upstream((self.reach, self.argument), After, from, turn) {
+            Some(_) if met.len() > most => Back::TooFar,
+            Some(way) => Back::Found(way),
+            None => {
+                met.retain(|&node| self.reach.graph.entry(After, node).is_some());
+                Back::Entries(met)
             }
         }
-        let turn = |reach: &mut Reach, _: &mut Argument, node, _| {
-            if reach.graph.start(After, node).is_some() { Turn::Found } else { Turn::GoOn }
-        };
-        upstream((self.reach, self.argument), After, &exits, turn).is_some()
     }
 
     /// A way to a seed from a start whose paths count. If there is none, that is claimed.
     fn way_to(&mut self, seed: NodeId) -> Option<Way> {
         let kind = self.inquiry.kind;
-        let turn = |reach: &mut Reach, argument: &mut Argument, node, _| {
-            let is_found = match kind {
-                Kind::Loop => reach.graph.start(After, node).is_some(),
-                Kind::BlackHole => reach.graph.entry(After, node).is_some(),
-                _ => {
-                    reach.graph.entry(After, node).is_some()
-                        && (reach.ask(After, node, Goal::Delivered)
-                            || argument.rely(reach, After, node, Goal::Delivered, false))
-                }
-            };
-            if is_found { Turn::Found } else { Turn::GoOn }
+        let counts = |reach: &mut Reach, node| match kind {
+            Kind::Loop => reach.graph.start(After, node).is_some(),
+            _ => {
+                reach.graph.entry(After, node).is_some()
+                    && (kind == Kind::BlackHole || reach.ask(After, node, Goal::Delivered))
+            }
         };
-        upstream((self.reach, self.argument), After, &[seed], turn)
+        // Where no entry both delivers and comes to a deny, mostly few do one or the other.
+        let mut most =
+            if kind == Kind::Inconsistent { self.ground.fewest_broad } else { usize::MAX };
+        loop {
+            match self.back(&[seed], most, counts) {
+                Back::Found(way) => return Some(way),
+                Back::Entries(entries) => {
+                    self.claim_no_delivery(&entries);
+                    return None;
+                }
+                Back::TooFar if self.is_apart_from_deliveries(seed, most * 4) => return None,
+                Back::TooFar => most = most * 4 + 1,
+            }
+        }
+    }
+
+    /// Whether few nodes deliver, and no entry among them leads to the seed. If so, that is claimed.
+    fn is_apart_from_deliveries(&mut self, seed: NodeId, most: usize) -> bool {
+        if self.fellows.is_none() {
+            let (exits, others) = self.exits();
+            let Back::Entries(entries) = self.back(&exits, most, |_, _| false) else {
+                return false;
+            };
+            self.survey.rests_on_the_exits = true;
+            self.claim_no_delivery(&others);
+            let mut fellows = Seen::default();
+            for Visit { node, .. } in self.reach.flood(After, entries) {
+                fellows.insert(node);
+                self.claim_no_more_arcs(node);
+            }
+            self.fellows = Some(fellows);
+        }
+        self.fellows.as_ref().is_some_and(|it| !it.has(seed))
+    }
+
+    fn claim_no_more_arcs(&mut self, node: NodeId) {
+        let links = self.reach.graph.switch(node).wiring(After).links.clone();
+        self.argument.claim(After, node, Claim::Avoids(links));
     }
 
     /// Claims that the region gets no larger, and that its nodes have no other causes.
@@ -258,9 +330,9 @@ impl Surveyor<'_, '_> {
         let Inquiry { kind, place, .. } = self.inquiry;
         let is_local = matches!(place, Place::At(_));
         for &Visit { node: id, .. } in region {
-            let (node, switch) = (self.reach.graph.node(id), self.reach.graph.switch(id));
+            let node = self.reach.graph.node(id);
             if kind == Kind::Loop || !is_local {
-                self.argument.claim(After, id, Claim::Avoids(switch.wiring(After).links.clone()));
+                self.claim_no_more_arcs(id);
             }
             if kind == Kind::Loop && is_local {
                 for arc in self.reach.graph.arcs(After, id) {

@@ -77,7 +77,11 @@ impl Inquirer for Auditor<'_> {
         let budget = &mut Budget(settings.search_limit);
         if self.core.audit(&plane.tables, (ground, inquiry), &mut self.known, budget).is_err() {
             let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
-            self.too_complex.push(format!("{} in {}", dest.prefix, plane.network().vrf_name(dest.vrf)));
+            self.too_complex.push(format!(
+                "{} in {}",
+                dest.prefix,
+                plane.network().vrf_name(dest.vrf)
+            ));
         }
     }
 

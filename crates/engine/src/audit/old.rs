@@ -1,21 +1,19 @@
 //! The faults that stand, by root cause.
 
-
 use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 use hopcheck_model::{Fault, Violation};
 
+use super::Audit;
+use super::causes::{Cause, Standing};
 use crate::sets::Set;
 use crate::store::{LayerId, Plane};
 use crate::suspects;
 use crate::walk::{Class, Walker};
-use super::Audit;
-use super::causes::{Cause, Standing};
 
 /// A fault lists at most this many of its prefixes.
 const MOST_ADDRESSES: usize = 32;
-
 
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
     let mut auditor = Auditor { plane, walker, found: BTreeMap::new(), too_complex: Vec::new() };
