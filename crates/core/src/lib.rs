@@ -31,6 +31,7 @@ mod packet;
 mod pick;
 mod reach;
 mod search;
+mod sites;
 mod suspect;
 mod upstream;
 mod verdict;

@@ -276,7 +276,9 @@ impl Auditor<'_> {
         };
         exceptions.of_premises();
         // The switch's longer routes are no part of such an inquiry.
-        if let Inquiry { place: Place::At(_), length: Some(_), .. } = self.inquiry {
+        if let Inquiry { place: Place::At(_), length: Some(_), .. } = self.inquiry
+            && !is_exact
+        {
             exceptions.argument.premises.retain(|it| !matches!(it.claim, Claim::Lacks(_)));
         }
         let (sites, fewest_tested) = (self.site.as_slice(), self.ground.fewest_broad);
