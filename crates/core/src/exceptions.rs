@@ -128,6 +128,8 @@ impl Exceptions<'_, '_> {
         let ends = match does {
             Does::Permit => return true,
             Does::Rewrite if !self.is_bounded => return true,
+            // The others have suspects of their own.
+            Does::Rewrite if switch.actions.rewrite(action).only_decaps() => Ends::DELIVERED,
             Does::Nothing | Does::Rewrite => Ends::empty(),
             Does::Deliver => Ends::DELIVERED,
             Does::Deny => Ends::DENIED,
