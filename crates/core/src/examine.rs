@@ -46,8 +46,9 @@ impl Given<'_> {
 
 /// With more sites than this, it is quicker to see which of them the change leads to.
 const MOST_SITES: usize = 4;
-/// As many links as a switch at the edge has.
-const FEW_LINKS: usize = 32;
+/// How many links may lead to a change for its entries to be gone through, for a narrow cube and for a
+/// broad one.
+const FEW_LINKS: [usize; 2] = [32, 1_500];
 
 type Nodes = SmallVec<[NodeId; 4]>;
 
@@ -141,11 +142,13 @@ impl Examiner<'_, '_> {
         if self.given.is_undelivered {
             return None;
         }
+        let mut losing = self.changed.losing.clone();
+        losing.retain(|&mut node| !self.is_handled_as_before(node, true));
+        if losing.is_empty() || self.are_entries_spared(&losing, fault) {
+            return None;
+        }
         let mut seeds = Nodes::new();
-        for &node in &self.changed.losing {
-            if self.is_handled_as_before(node) {
-                continue;
-            }
+        for node in losing {
             if self.reach.ask(After, node, Goal::Delivered)
                 || self.reach.ask(Before, node, Goal::Delivered)
             {
@@ -154,7 +157,7 @@ impl Examiner<'_, '_> {
                 self.rely(Before, node, Goal::Delivered);
             }
         }
-        if seeds.is_empty() || self.are_entries_spared(&seeds, fault) {
+        if seeds.is_empty() {
             return None;
         }
         if let Some(place) = self.region(After, kinds_of(fault)) {
@@ -180,8 +183,8 @@ impl Examiner<'_, '_> {
 
     /// Whether few nodes lead to the seeds, and no entry among them reaches a fault.
     fn are_entries_spared(&mut self, seeds: &[NodeId], fault: Goal) -> bool {
-        let region =
-            self.given.sites.and_then(|_| Region::before(self.reach, After, seeds, FEW_LINKS));
+        let most = FEW_LINKS[usize::from(self.given.is_broad)];
+        let region = self.given.sites.and_then(|_| Region::before(self.reach, After, seeds, most));
         let Some(mut region) = region else { return false };
         let are_spared = region.nodes().all(|node| {
             self.reach.graph.entry(After, node).is_none() || !self.may_reach(node, fault, false)
@@ -200,6 +203,7 @@ impl Examiner<'_, '_> {
             (After, fault, false),
         ];
         self.reach.graph.entry(After, node).is_some()
+            && !self.is_handled_as_before(node, false)
             && !tests.into_iter().any(|(side, goal, answer)| {
                 self.reach.ask(side, node, goal) == answer
                     && self.argument.rely(self.reach, side, node, goal, false) == answer
@@ -208,25 +212,28 @@ impl Examiner<'_, '_> {
 
     /// Whether a node still delivers all that it did. Where it denies the same headers as before, any
     /// path that meets no fault shows that.
-    fn is_handled_as_before(&mut self, node: NodeId) -> bool {
-        let is_even =
-            |sites: &[Site]| !sites.iter().any(|it| it.kinds.contains(Kinds::INCONSISTENT));
-        if !self.given.is_steady || !self.given.sites.is_some_and(is_even) {
-            return false;
-        }
-        self.given.is_broad && self.has_a_way_past_the_sites(node)
-            || self.reach.ask(After, node, Goal::Handled) && self.rely(After, node, Goal::Handled)
+    fn is_handled_as_before(&mut self, node: NodeId, is_root: bool) -> bool {
+        let Some(sites) = self.given.sites.filter(|_| self.given.is_steady) else { return false };
+        let is_even = !sites.iter().any(|it| it.kinds.contains(Kinds::INCONSISTENT))
+            || self.given.is_broad
+                && Side::BOTH
+                    .into_iter()
+                    .all(|side| self.is_outside(side, node, Kinds::INCONSISTENT));
+        is_even
+            && (self.given.is_broad && self.has_a_way_past_the_sites(node, is_root)
+                || self.reach.ask(After, node, Goal::Handled)
+                    && self.argument.rely(self.reach, After, node, Goal::Handled, is_root))
     }
 
     /// Whether a node leads to one that reaches no site. If so, a shortest way is claimed.
-    fn has_a_way_past_the_sites(&mut self, root: NodeId) -> bool {
+    fn has_a_way_past_the_sites(&mut self, root: NodeId, is_root: bool) -> bool {
         let (mut visits, mut seen) = (vec![Visit { node: root, from: None }], Seen::default());
         let mut place = 0;
         while let Some(&Visit { node, .. }) = visits.get(place) {
-            if self.misses_the_sites(After, node, place == 0) {
+            if self.misses_the_sites(After, node, is_root && place == 0) {
                 for (place, &(node, port)) in Way::to(&visits, place).steps.iter().enumerate() {
                     let claim = port.map_or(Claim::Exactly, Claim::PassesOrHandles);
-                    self.argument.claim_as(After, node, claim, place == 0);
+                    self.argument.claim_as(After, node, claim, is_root && place == 0);
                 }
                 return true;
             }

@@ -85,7 +85,9 @@ impl Exceptions<'_, '_> {
         let (packet, filters) = (graph.node(id).packet, &graph.switch(id).filters);
         let (minds_denies, minds_closed) = match claim {
             Claim::Misses(Goal::Delivered) => (false, true),
-            Claim::Misses(Goal::Denied | Goal::Handled) => (true, true),
+            // An entry that denies a header has no finding for it.
+            Claim::Misses(Goal::Denied) => (graph.node(id).crossed, true),
+            Claim::Misses(Goal::Handled) => (true, true),
             Claim::Misses(_) | Claim::GainsNothing => (false, !self.is_bounded),
             Claim::PassesOrHandles(_) => (false, false),
             Claim::Avoids(_) => (false, true),

@@ -70,16 +70,18 @@ impl Examiner<'_, '_> {
 
     fn leads_to_few(&mut self, side: Side, root: NodeId) -> bool {
         let (graph, mut seen) = (&mut self.reach.graph, Seen::default());
-        let (mut open, mut links) = (SmallVec::<[NodeId; 16]>::from_slice(&[root]), 0);
-        while let Some(node) = open.pop() {
-            links += graph.legs(side, node).iter().map(|leg| leg.onward.len()).sum::<usize>();
-            if links > MOST_LINKS_AHEAD {
-                return false;
+        let (mut open, mut links) = (SmallVec::<[NodeId; 16]>::new(), 0);
+        let mut met = SmallVec::<[NodeId; 8]>::from_slice(&[root]);
+        loop {
+            for node in met.drain(..).filter(|&it| seen.insert(it)) {
+                links += graph.legs(side, node).iter().map(|leg| leg.onward.len()).sum::<usize>();
+                if links > MOST_LINKS_AHEAD {
+                    return false;
+                }
+                open.push(node);
             }
-            open.extend(
-                graph.arcs(side, node).iter().map(|it| it.to).filter(|&it| seen.insert(it)),
-            );
+            let Some(node) = open.pop() else { return true };
+            met.extend(graph.arcs(side, node).iter().map(|it| it.to));
         }
-        true
     }
 }

@@ -4,6 +4,8 @@
 pub struct Limits {
     /// How many switches may be lowered to make one rule downhill.
     pub lowered: usize,
+    /// How many ghosts the colours of a small layer may take.
+    pub watchers: usize,
     /// A layer with more rules than this that leave the routes around it gets heights of its own.
     pub few_rules: usize,
     /// A layer is proved afresh at each chance if it has this many members at most, those inside it included.
@@ -34,6 +36,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             lowered: 512,
+            watchers: 2048,
             few_rules: 32,
             small_layer: 128,
             large_layer: 200_000,
@@ -55,6 +58,7 @@ impl Limits {
     pub fn tiny() -> Self {
         Self {
             lowered: 3,
+            watchers: 6,
             few_rules: 2,
             small_layer: 4,
             large_layer: 60,

@@ -57,10 +57,14 @@ impl Prover<'_> {
                 continue;
             };
             let cost = layer.len() + layer.inner as usize * 8;
-            let is_due = cost <= self.limits.small_layer && debt.failures == 0
-                || debt.owed >> debt.failures.min(30) >= cost;
-            let most = if is_in_a_step { self.limits.small_layer } else { self.limits.large_layer };
-            if is_due && cost <= most {
+            // Ghosts come with a passing fault, and should go with it.
+            let rules = || layer.members().filter(|it| it.route().is_some()).count();
+            let is_small = cost <= self.limits.small_layer
+                || cost <= self.limits.watchers
+                    && rules() + layer.inner as usize * 8 <= self.limits.small_layer;
+            let is_due =
+                is_small && debt.failures == 0 || debt.owed >> debt.failures.min(30) >= cost;
+            if is_due && cost <= self.limits.large_layer && (is_small || !is_in_a_step) {
                 self.relabel_family(id);
                 let is_flawed = |it: hopcheck_tables::Member| {
                     self.marks
@@ -249,7 +253,7 @@ impl Prover<'_> {
             seen.iter().map(|&it| Reverse((view.label(it).height, it))).collect();
         let spare = if layer.len() > self.limits.few_rules { self.routes.spare_ghosts } else { 0 };
         let (members, is_root, mut to_check) = (layer.len(), layer.parent.is_none(), Vec::new());
-        let most = members * 2 + self.limits.lowered + spare;
+        let most = members * 2 + self.limits.watchers + spare;
         drop(view);
         while let Some(Reverse((_, switch))) = open.pop() {
             let view = View::new(self.tables, &self.routes.steers, Some(id));
