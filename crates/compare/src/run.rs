@@ -170,7 +170,7 @@ fn set_ups(case: &Case, lot: Option<u64>) -> Vec<Shards> {
             ("no shortcuts", Settings { proof: None, shortcuts: false, ..default }, &[], 1),
             ("default settings", default, &[], 5),
             ("every cube broad", Settings { fewest_broad: 1, ..default }, &[], 5),
-            ("tiny settings", tiny, &[], 5),
+            ("tiny settings", Settings { fewest_broad: 4, ..tiny }, &[], 5),
             ("tiny settings, in shards", tiny, &case.cuts, 1),
         ],
     };

@@ -39,11 +39,23 @@ pub(crate) struct Given<'a> {
     pub is_undelivered: bool,
     /// The cube holds so many longer prefixes that an argument should keep clear of them.
     pub is_broad: bool,
+    /// As in a [`Query`](crate::Query).
+    pub fewest_broad: usize,
 }
 
 impl Given<'_> {
-    pub const NOTHING: Self =
-        Self { sites: None, is_steady: false, is_undelivered: false, is_broad: false };
+    pub const NOTHING: Self = Self {
+        sites: None,
+        is_steady: false,
+        is_undelivered: false,
+        is_broad: false,
+        fewest_broad: USUAL_FEWEST_BROAD,
+    };
+
+    /// A limit on work, lowered along with `fewest_broad`, so that small networks take every path.
+    pub fn scaled(&self, limit: usize) -> usize {
+        limit * self.fewest_broad / USUAL_FEWEST_BROAD
+    }
 }
 
 /// With more sites than this, it is quicker to see which of them the change leads to.
@@ -51,6 +63,8 @@ const MOST_SITES: usize = 4;
 /// How many links may lead to a change for its entries to be gone through, for a narrow cube and for a
 /// broad one.
 const FEW_LINKS: [usize; 2] = [32, 1_500];
+
+const USUAL_FEWEST_BROAD: usize = 64;
 
 type Nodes = SmallVec<[NodeId; 4]>;
 
@@ -185,7 +199,7 @@ impl Examiner<'_, '_> {
 
     /// Whether few nodes lead to the seeds, and no entry among them reaches a fault.
     fn are_entries_spared(&mut self, seeds: &[NodeId], fault: Goal) -> bool {
-        let most = FEW_LINKS[usize::from(self.given.is_broad)];
+        let most = self.given.scaled(FEW_LINKS[usize::from(self.given.is_broad)]);
         let region = self.given.sites.and_then(|_| Region::before(self.reach, After, seeds, most));
         let Some(mut region) = region else { return false };
         let are_spared = region.nodes().all(|node| {
@@ -386,7 +400,10 @@ impl Examiner<'_, '_> {
         let is_lossy = |site: &&Site| site.kinds.contains(Kinds::BLACK_HOLE);
         let sites = self.given.sites.map(|all| all.iter().filter(is_lossy).map(|it| it.switch));
         let mut places: Vec<SwitchId> = match sites {
-            Some(sites) if self.given.is_broad || sites.clone().count() <= MOST_SITES => {
+            Some(sites)
+                if self.given.is_broad
+                    || sites.clone().count() <= self.given.scaled(MOST_SITES) =>
+            {
                 sites.collect()
             }
             _ => {

@@ -187,6 +187,7 @@ impl Search<'_> {
                 && self.query.suspect.bounds.as_ref().is_some_and(|it| it.is_steady),
             is_undelivered: self.is_fenced && !self.query.suspect.leaks,
             is_broad: tables.layers.count_inside(dest, layer, fewest) >= fewest,
+            fewest_broad: fewest,
         };
         let (mut changed, finding) = self.examine((cube, layer), self.is_fenced, given, false)?;
         if finding.is_some() {

@@ -28,7 +28,7 @@ impl Examiner<'_, '_> {
         let kinds = sites.clone().fold(Kinds::empty(), |all, site| all | site.kinds) & kinds;
         let known = self.regions.iter().position(|it| (it.0, it.1) == (side, kinds));
         let place = known.unwrap_or_else(|| {
-            let most = MOST_LINKS_BEHIND[usize::from(self.given.is_broad)];
+            let most = self.given.scaled(MOST_LINKS_BEHIND[usize::from(self.given.is_broad)]);
             let region = (sites.clone().count() * 16 <= most).then(|| {
                 let seeds = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch));
                 let seeds: SmallVec<[NodeId; 8]> = seeds.collect();
@@ -75,7 +75,7 @@ impl Examiner<'_, '_> {
         loop {
             for node in met.drain(..).filter(|&it| seen.insert(it)) {
                 links += graph.legs(side, node).iter().map(|leg| leg.onward.len()).sum::<usize>();
-                if links > MOST_LINKS_AHEAD {
+                if links > self.given.scaled(MOST_LINKS_AHEAD) {
                     return false;
                 }
                 open.push(node);
