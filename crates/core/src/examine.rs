@@ -267,9 +267,34 @@ impl Examiner<'_, '_> {
                         || self.reach.ask(After, node, gained)
                         || self.rely(After, node, gained)
                 });
-                self.entry_upstream(&seeds, (Before, gained), other)
+                match self.few_uneven_nodes(&seeds, gained) {
+                    Some(nodes) => nodes.into_iter().find(|&node| self.is_newly_inconsistent(node)),
+                    None => self.entry_upstream(&seeds, (Before, gained), other),
+                }
             })?;
         Some(Finding::Entry { row: Row::From, node, port: None })
+    }
+
+    /// The nodes that lead to an inconsistent site, if they are few and many may have gained an end.
+    fn few_uneven_nodes(&mut self, seeds: &[NodeId], gained: Goal) -> Option<Vec<NodeId>> {
+        self.given.sites?;
+        let mut lacking = Nodes::from_slice(seeds);
+        lacking.retain(|&mut node| !self.reach.ask(Before, node, gained));
+        Region::before(self.reach, After, &lacking, FEW_LINKS[0]).is_none().then_some(())?;
+        let place = self.region(After, Kinds::INCONSISTENT)?;
+        Some(self.claim_region(place).nodes().collect())
+    }
+
+    /// If it isn't, that is claimed.
+    fn is_newly_inconsistent(&mut self, node: NodeId) -> bool {
+        let goals = [Goal::Delivered, Goal::Denied];
+        if self.reach.graph.entry(After, node).is_none() {
+            return false;
+        }
+        if let Some(goal) = goals.into_iter().find(|&goal| !self.reach.ask(After, node, goal)) {
+            return self.argument.rely(self.reach, After, node, goal, false);
+        }
+        !goals.into_iter().all(|goal| self.argument.rely(self.reach, Before, node, goal, false))
     }
 
     fn wanted_loss(&mut self) -> Option<Finding> {

@@ -31,6 +31,8 @@ bitflags::bitflags! {
         const AT_ENTRIES = 256;
         /// All of the leak's class is delivered inside switches, so its exits don't differ.
         const EVEN = 512;
+        /// It sends to a port that leads nowhere, whose `out` filters no zone or exit has.
+        const UNLINKED = 1 << 15;
 
         const STUCK = 2 | 4;
         const ANYTHING = 1 | 2 | 4 | 8 | 16 | 64;

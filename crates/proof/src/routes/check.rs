@@ -31,9 +31,8 @@ pub(crate) fn local_flaws(switch: &Switch, action: ActionId) -> Flaws {
         Does::Forward => {
             let is_unlinked = !act.ports.is_within(&wiring.links)
                 && !act.ports.minus(&wiring.links).is_within(&wiring.edges);
-            // No zone or exit has the `out` filters of a port that leads nowhere.
             Flaws::STUCK.when(is_unlinked || act.ports.is_within(&wiring.dead))
-                | Flaws::UNEVEN.when(is_unlinked)
+                | Flaws::UNLINKED.when(is_unlinked)
         }
     }
 }

@@ -4,8 +4,8 @@ mod riders;
 mod touches;
 
 use hopcheck_core::{Bounds, Site, Suspect};
-use hopcheck_model::{Scope, SwitchId};
-use hopcheck_tables::{Chain, Cube, Dest, Side, Tables};
+use hopcheck_model::{Scope, Stage, SwitchId};
+use hopcheck_tables::{Chain, Cube, Dest, PortMask, Side, Switch, Tables};
 
 use crate::Proof;
 use crate::acl::Acls;
@@ -167,6 +167,11 @@ impl<'a> Sifter<'a> {
         }
         self.has_met_a_mark = true;
         self.judge_leaks(&mut all);
+        for Met { mark, .. } in all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::UNLINKED))
+        {
+            mark.flaws |=
+                Flaws::UNEVEN.when(filters_unlinked_ports(self.tables.switch(mark.switch)));
+        }
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
         self.split(&mut Vec::new(), &all, 0);
@@ -279,4 +284,10 @@ impl<'a> Sifter<'a> {
             self.suspects.push(Suspect::whole(part, self.rewriters(&part)));
         }
     }
+}
+
+fn filters_unlinked_ports(switch: &Switch) -> bool {
+    let wiring = switch.wiring(Side::After);
+    let is_wired = |ports: &PortMask| ports.minus(&wiring.links).is_within(&wiring.edges);
+    switch.filters.lists(Stage::Out).any(|list| !list.ports.as_ref().is_some_and(is_wired))
 }
