@@ -1,9 +1,10 @@
 //! The nodes that the step changed.
 
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{Does, PortId, PortMask, Side, Sided};
+use hopcheck_tables::{Cube, Does, PortId, PortMask, Side, Sided};
 use smallvec::SmallVec;
 
+use crate::Suspect;
 use crate::graph::{Ends, Graph, Leg, NodeId};
 use crate::packet::PLAIN;
 
@@ -26,12 +27,12 @@ pub(crate) struct Changed {
 }
 
 impl Changed {
-    pub fn of(graph: &mut Graph, rewriters: &[SwitchId]) -> Self {
+    pub fn of(graph: &mut Graph, suspect: &Suspect) -> Self {
         let (mut changed, tables) = (Self::default(), graph.tables);
         let is_new_vrf = !graph.store.packets.exist(Side::Before);
         let others = tables.switch_ids().filter(|_| is_new_vrf);
         let others = others.take(if is_new_vrf { usize::MAX } else { 0 });
-        let others = others.chain(rewriters.iter().copied().filter(|_| !is_new_vrf));
+        let others = others.chain(rewriters(graph, suspect).into_iter().filter(|_| !is_new_vrf));
         let others = others.filter(|&it| !tables.switch(it).is_touched);
         for switch in tables.delta.switches.iter().copied().chain(others) {
             let nodes = graph.nodes_at(switch);
@@ -94,4 +95,26 @@ impl Changed {
             self.new_starts.push(id);
         }
     }
+}
+
+/// The switches at which the plain packet may be rewritten. With bounds, a rule for only some of its
+/// headers is another suspect's concern.
+fn rewriters(graph: &Graph, suspect: &Suspect) -> Vec<SwitchId> {
+    let (tables, packet, is_bounded) = (graph.tables, graph.packet(PLAIN), suspect.bounds.is_some());
+    let acts = |own: &Cube| match is_bounded {
+        true => own.covers(&packet.inner),
+        false => own.overlaps(&packet.inner),
+    };
+    let listed = suspect.rewriters.iter().filter(|it| acts(&it.0));
+    let mut switches: Vec<SwitchId> = listed.flat_map(|it| &it.1).copied().collect();
+    let layers = packet.chain.iter().map(|&id| &tables.layers[id]);
+    for layer in layers.filter(|it| is_bounded && it.notes.has_rewrites) {
+        if !Cube::from(layer.dest).covers(&suspect.cube) {
+            let members = layer.members().map(|it| it.switch());
+            switches.extend(members.filter(|&it| tables.switch(it).actions.rewrites().next().is_some()));
+        }
+    }
+    switches.sort_unstable();
+    switches.dedup();
+    switches
 }

@@ -512,7 +512,8 @@ impl Examiner<'_, '_> {
     /// Whether every cycle keeps clear of the changed switches, and is reached from a start whatever they
     /// do. Such a cycle has no new step.
     fn are_cycles_apart(&mut self) -> bool {
-        let Some(sites) = self.given.sites.filter(|_| !self.reach.graph.tables.delta.edited) else {
+        let is_plain = !self.reach.graph.tables.delta.edited && !self.changed.has_rewrites;
+        let Some(sites) = self.given.sites.filter(|_| is_plain) else {
             return false;
         };
         let sites = sites.iter().filter(|site| site.kinds.contains(Kinds::LOOP));

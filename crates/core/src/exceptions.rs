@@ -132,7 +132,8 @@ impl Exceptions<'_, '_> {
             Does::Rewrite if !self.is_bounded => return true,
             // The others have suspects of their own.
             Does::Rewrite if switch.actions.rewrite(action).only_decaps() => Ends::DELIVERED,
-            Does::Nothing | Does::Rewrite => Ends::empty(),
+            Does::Nothing => Ends::empty(),
+            Does::Rewrite => Ends::DELIVERED | Ends::DENIED,
             Does::Deliver => Ends::DELIVERED,
             Does::Deny => Ends::DENIED,
             Does::Discard => Ends::DISCARD,
@@ -151,8 +152,7 @@ impl Exceptions<'_, '_> {
         match *claim {
             Claim::Passes(port) | Claim::DeniesAt(port) => does != Does::Forward || !live.has(port),
             Claim::PassesOrHandles(port) => {
-                !ends.intersects(Ends::DELIVERED | Ends::DENIED)
-                    && (does != Does::Forward || !live.has(port))
+                !matches!(does, Does::Deliver | Does::Deny) && (does != Does::Forward || !live.has(port))
             }
             Claim::Acts | Claim::Exactly | Claim::Lacks(_) => true,
             Claim::Avoids(ref ports) | Claim::RoutesAvoid(ref ports) => more.meets(ports),

@@ -248,7 +248,7 @@ impl Search<'_> {
         self.reach.graph.reset(cube, layer, is_fenced);
         self.reach.reset(given.sites.unwrap_or_default());
         self.argument.reset(is_one_header);
-        let changed = Changed::of(&mut self.reach.graph, &self.query.suspect.rewriters);
+        let changed = Changed::of(&mut self.reach.graph, self.query.suspect);
         let mut examiner = Examiner {
             reach: &mut self.reach,
             argument: self.argument,

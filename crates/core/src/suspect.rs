@@ -11,8 +11,9 @@ pub struct Suspect {
     /// It has one VRF and one family.
     pub cube: Cube,
     pub kinds: Kinds,
-    /// Every switch at which a rule may rewrite these headers, on either side of the step.
-    pub rewriters: Vec<SwitchId>,
+    /// Every switch that the step didn't change and at which a rule rewrites some of these headers, by the
+    /// headers that it acts on. With bounds, the routes of longer prefixes are left out.
+    pub rewriters: Vec<(Cube, Vec<SwitchId>)>,
     /// Whether some of these headers may be delivered although they are inside the fence.
     pub leaks: bool,
     /// Whether the step itself seems to have made a fault, so that a real header is worth trying first.
@@ -23,6 +24,7 @@ pub struct Suspect {
 impl Suspect {
     /// All that a cube can have, with nothing taken for granted.
     pub fn whole(cube: Cube, rewriters: Vec<SwitchId>) -> Self {
+        let rewriters = vec![(cube, rewriters)];
         Self { cube, kinds: Kinds::all(), rewriters, leaks: true, is_fresh: false, bounds: None }
     }
 }

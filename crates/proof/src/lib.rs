@@ -8,6 +8,7 @@
 //! | `routes` | Every hop of a route leads downhill, so no path loops. All of a rule's next hops pass the same ACLs, and so do all of a class's exits |
 //! | `acl` | Which denies can't matter, and which ACLs mean the same |
 //! | `flows` | A filter that forwards leads downhill too, or only to others of its own match |
+//! | `rewrites` | A rule that rewrites is an exit, whose packets are another class's from then on |
 //! | `marks` | Where one of those fails: the headers, the switch and the kinds that it can cause |
 //! | `upkeep` | What a step makes stale |
 //! | `suspects` | Which marks a step's headers meet, directly or after a rewrite |
@@ -20,6 +21,7 @@ mod flows;
 mod index;
 mod limits;
 mod marks;
+mod rewrites;
 mod routes;
 mod standing;
 mod suspects;
@@ -133,6 +135,16 @@ impl Proof {
                 )
             })
             .collect()
+    }
+
+    /// Whether a filter may deliver some of a cube, or rewrite it into what is delivered.
+    fn is_steered_out(&self, cube: &Cube) -> bool {
+        let delivers = |cube: &Cube| {
+            let mut delivers = false;
+            self.flows.ends.overlapping(cube, |_, _, own| delivers |= own);
+            delivers
+        };
+        delivers(cube) || self.marks.rewrites.may_steer_out(cube, delivers)
     }
 
     pub fn mark_counts(&self) -> MarkCounts {

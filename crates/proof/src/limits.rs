@@ -30,6 +30,8 @@ pub struct Limits {
     pub overlaps: usize,
     /// For how many leaks of one touch all the denies inside the fence are looked through.
     pub leaks: usize,
+    /// How many rules that rewrite are followed beyond the first that a header meets.
+    pub rewrites: usize,
 }
 
 impl Default for Limits {
@@ -49,6 +51,7 @@ impl Default for Limits {
             few_hops: 32,
             overlaps: 5,
             leaks: 4,
+ rewrites: 32,
         }
     }
 }
@@ -71,6 +74,7 @@ impl Limits {
             few_hops: 1,
             overlaps: 2,
             leaks: 2,
+ rewrites: 3,
         }
     }
 }

@@ -1,13 +1,12 @@
 //! Where the proof fails. A header that meets no mark has no finding, but for a loss at its entry.
 
-use std::sync::Arc;
-
 use hopcheck_core::Kinds;
-use hopcheck_model::{Fields, Rewrite, Stage, SwitchId};
+use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{Cube, LayerId, Slot};
 use smallvec::SmallVec;
 
 use crate::index::Index;
+use crate::rewrites::Rewrites;
 
 bitflags::bitflags! {
     /// What may happen at a mark's switch.
@@ -22,6 +21,7 @@ bitflags::bitflags! {
         const UNEVEN = 8;
         /// It delivers headers that are inside the fence. Whether that is uneven is left to the sifter.
         const LEAK = 16;
+        /// It comes of a rule that rewrites, or lies beyond one. No standing mark has this.
         const REWRITE = 32;
         /// The faults that it causes may lie at other switches.
         const UNBOUNDED = 64;
@@ -82,25 +82,12 @@ pub(crate) enum Owner {
     Crossing([(SwitchId, Slot); 2]),
 }
 
-/// A rule that rewrites packets into a cube.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Rider {
-    /// The headers that it acts on.
-    pub source: Cube,
-    /// What it sets, if the other fields stay as they were.
-    pub set: Option<Fields>,
-}
-
 #[derive(Default)]
 pub(crate) struct Marks {
     pub loud: Index<Owner, Mark>,
     /// Those with [`Flaws::QUIET`], which most steps needn't look at.
     pub quiet: Index<Owner, Mark>,
-    pub riders: Index<Owner, Rider>,
-    /// The switch of each rule that rewrites, by the headers that it acts on.
-    pub rewriters: Index<Owner, SwitchId>,
-    /// Whether a rule has ever put on an outer header.
-    pub has_tunnels: bool,
+    pub rewrites: Rewrites,
     /// By switch, how many of its routes and filters that forward have loud marks.
     flawed: Vec<u32>,
     /// Whether a mark has gone since this was last reset.
@@ -145,27 +132,6 @@ impl Marks {
             (self.flaws(owner).contains(Flaws::LEAK), self.loud.set(owner, &loud));
         self.has_lost_a_leak |= leaked && has_lost_one;
         self.has_lost_one |= has_lost_one | self.quiet.set(owner, &quiet);
-    }
-
-    /// Notes where an owner's rewrites send the headers of a cube.
-    pub fn set_rewrites(&mut self, owner: Owner, source: &Cube, rewrites: &[Arc<Rewrite>]) {
-        let mut riders = Vec::new();
-        for rewrite in rewrites {
-            let whole = Rider { source: *source, set: None };
-            riders.extend(rewrite.encap.iter().map(|outer| (Cube::from(outer), whole.clone())));
-            // Any header may lie under one that is taken off.
-            let (from, set) =
-                if rewrite.decap { (&Cube::ALL, None) } else { (source, Some(rewrite.set)) };
-            let parts = from.families().filter_map(|family| from.in_family(family));
-            let moved = parts.filter(|_| rewrite.set != Fields::default());
-            riders.extend(moved.map(|it| (it.with_set(&rewrite.set), Rider { set, ..whole })));
-        }
-        self.has_tunnels |= rewrites.iter().any(|rewrite| !rewrite.encap.is_empty());
-        self.riders.set(owner, &riders);
-        if let Owner::Member(_, switch) | Owner::Flow(switch, _) = owner {
-            self.rewriters
-                .set(owner, (!rewrites.is_empty()).then_some((*source, switch)).as_slice());
-        }
     }
 
     pub fn counts(&self) -> MarkCounts {

@@ -13,6 +13,8 @@ impl Exits for Proof {
         let ends = chain.iter().flat_map(|&layer| self.routes.ends.of(tables, layer));
         let mut switches: Vec<SwitchId> = ends.collect();
         self.flows.ends.overlapping(cube, |end, _, &own| switches.extend(own.then_some(end.0)));
+ let rewrites = &self.marks.rewrites;
+ rewrites.filters.overlapping(cube, |id, _, _| switches.extend(rewrites.group(id).switches()));
         switches
     }
 
@@ -61,14 +63,13 @@ impl<'a> Audit<'a> {
 
     /// Those that may count, in address order and each before those inside it.
     fn marks(&self) -> Vec<(Cube, Mark)> {
-        let (marks, ends) = (&self.proof.marks, &self.proof.flows.ends);
-        let is_steered_out = |cube: &Cube| {
-            let mut delivers = false;
-            ends.overlapping(cube, |_, _, own| delivers |= own);
-            delivers
-        };
-        let all = marks.loud.iter().chain(marks.quiet.iter());
-        let parts = all.flat_map(|&(_, cube, mark)| self.parts(cube).map(move |it| (it, mark)));
+        let (marks, is_steered_out) = (&self.proof.marks, |it: &Cube| self.proof.is_steered_out(it));
+        let all = marks.loud.iter().chain(marks.quiet.iter()).map(|it| (it.1, it.2));
+        let rewriting = marks.rewrites.groups().flat_map(|group| {
+            let (flaws, length) = (Flaws::ANYTHING | Flaws::REWRITE, group.length);
+            group.switches().map(move |switch| (group.source, Mark { switch, flaws, length }))
+        });
+        let parts = all.chain(rewriting).flat_map(|(cube, mark)| self.parts(cube).map(move |it| (it, mark)));
         let mut all = Vec::from_iter(
             parts.filter(|(cube, mark)| !mark.flaws.contains(Flaws::QUIET) || is_steered_out(cube)),
         );
@@ -102,6 +103,7 @@ impl<'a> Audit<'a> {
         if self.proof.acls.fence.overlaps(cube) {
             let note = |_, _: &Cube, mark: &Mark| leaks |= mark.flaws.contains(Flaws::LEAK);
             self.proof.marks.loud.overlapping(cube, note);
+ self.proof.marks.rewrites.overlapping(cube, |_| leaks = true);
         }
         leaks
     }
@@ -187,6 +189,8 @@ impl<'a> Audit<'a> {
             self.proof.flows.ends.overlapping(&cube, |_, own, &delivers| {
                 steered.extend(own.and(&cube).filter(|_| delivers));
             });
+            let rewriting = &self.proof.marks.rewrites.filters;
+ rewriting.overlapping(&cube, |_, own, _| steered.extend(own.and(&cube)));
             steered.sort_unstable();
             steered.dedup();
             for part in steered {

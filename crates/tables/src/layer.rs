@@ -25,6 +25,8 @@ pub struct Notes {
     pub flags: u8,
     /// The layer stays while this is set, even with no members.
     pub is_pinned: bool,
+    /// Whether a member's rule rewrites.
+    pub has_rewrites: bool,
 }
 
 const SWITCH_BITS: u32 = 22;

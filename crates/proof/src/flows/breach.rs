@@ -108,7 +108,7 @@ impl FlowProver<'_, '_> {
             .map(|link| wiring.peer(link).0)
             .chain([id]);
         let may_strand = { near }.any(|it| !tables.switch(it).wiring(Side::After).u_turns);
-        let flaws = Flaws::UPHILL
+        let flaws = Flaws::UPHILL | Flaws::UNEVEN.when(is_permit)
             | Flaws::STUCK.when(is_permit || may_strand)
             | Flaws::UNBOUNDED.when(may_strand);
         let cubes = lower

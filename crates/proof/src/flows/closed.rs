@@ -137,7 +137,7 @@ impl FlowProver<'_, '_> {
         let mut edits = SmallVec::<[(u64, FilterId); 4]>::new();
         for &filter in gone {
             self.prover.marks.set(Owner::Flow(filter.0, filter.1), &[]);
-            self.prover.marks.set_rewrites(Owner::Flow(filter.0, filter.1), &Cube::ALL, &[]);
+            self.set_rewrite(filter, None);
             self.set_end(filter, None);
             let key = key(self.prover.tables, filter);
             edits.extend(self.flows.flows.contains_key(&key).then_some((key, filter)));

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::{FilterId, FlowProver};
 use crate::acl::Colour;
 use crate::marks::{Flaws, Mark, MarkList, Owner};
+use crate::rewrites::{Access, Key};
 use crate::routes::{View, flag, follows, inner_members, is_exit, local_flaws};
 
 impl FlowProver<'_, '_> {
@@ -18,12 +19,11 @@ impl FlowProver<'_, '_> {
         let (action, is_closed, list) =
             (entry.action, entry.shelf == Shelf::Closed, switch.filters.list_of(slot));
         let mut flaws = local_flaws(switch, action) - Flaws::QUIET;
-        let rewrites = Vec::from_iter(
-            flaws.contains(Flaws::REWRITE).then(|| switch.actions.rewrite(action).clone()),
-        );
+        let rewrites = flaws.contains(Flaws::REWRITE);
+ flaws -= Flaws::REWRITE;
         let (exits, act) = (is_exit(switch, action), switch.actions.get(action));
         let edges = (act.does == Does::Forward).then(|| act.ports.and(&wiring.edges));
-        flaws |= Flaws::LEAK.when(exits && self.prover.acls.fence.leaks(id, edges.as_ref()));
+        flaws |= Flaws::LEAK.when(exits && !rewrites && self.prover.acls.fence.leaks(id, edges.as_ref()));
         let is_for_entries = list.ports.is_some() && !list.binds_any(&wiring.links);
         let goes_on = act.does == Does::Forward && act.ports.meets(&wiring.links);
         let mut stranding = SmallVec::new();
@@ -41,9 +41,20 @@ impl FlowProver<'_, '_> {
         stranding.dedup();
         marks.extend(stranding.into_iter().map(|peer| mark(peer, Flaws::STUCK)));
         self.prover.marks.set(Owner::Flow(id, slot), &marks);
-        self.prover.marks.set_rewrites(Owner::Flow(id, slot), &cube, &rewrites);
+        let access = if is_for_entries { Access::Entries } else { Access::Steered };
+        self.set_rewrite(filter, rewrites.then_some((action, access)));
+        let exits = exits && !(rewrites && is_for_entries);
         self.set_end(filter, (exits || is_closed && !goes_on).then_some(exits));
         marks.is_empty()
+    }
+
+    pub(super) fn set_rewrite(&mut self, (id, slot): FilterId, new: Option<(ActionId, Access)>) {
+        let (tables, rewrites) = (&mut *self.prover.tables, &mut self.prover.marks.rewrites);
+        if new.is_some() || !rewrites.is_empty() {
+            let cube = tables.switch(id).filters.cube(slot);
+            rewrites.set(tables, (Key::Match(cube), id, Some(slot)), new.as_slice());
+            rewrites.note_ends(cube, id);
+        }
     }
 
     /// A packet can come to a closed filter from a switch that it leads to only if that switch's is bound.

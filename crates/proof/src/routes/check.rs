@@ -8,6 +8,7 @@ use super::view::Part;
 use super::{Prover, View, flag};
 use crate::acl::{Acls, Colour};
 use crate::marks::{Flaws, Mark, MarkList, Owner};
+use crate::rewrites::Key;
 
 /// Why a member is checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,7 +28,7 @@ pub(crate) fn local_flaws(switch: &Switch, action: ActionId) -> Flaws {
         Does::Deny => Flaws::UNEVEN | Flaws::QUIET,
         Does::Discard => Flaws::LOSS | Flaws::QUIET,
         Does::Rewrite if switch.actions.rewrite(action).only_decaps() => Flaws::empty(),
-        Does::Rewrite => Flaws::ANYTHING | Flaws::REWRITE,
+        Does::Rewrite => Flaws::REWRITE,
         Does::Forward => {
             let is_unlinked = !act.ports.is_within(&wiring.links)
                 && !act.ports.minus(&wiring.links).is_within(&wiring.edges);
@@ -207,16 +208,15 @@ impl Prover<'_> {
             let mut place = 0;
             while let Some(part) = self.part(layer, switch, place) {
                 let own = self.tables.switch(switch);
-                let local = local_flaws(own, part.action);
+                let has_height = part.label.height != Label::NONE.height;
+                // A deny that no link leads to comes before any fork.
+                let local = local_flaws(own, part.action).when(has_height || part.action != ActionId::DENY);
                 is_end |= is_exit(own, part.action) || local.contains(Flaws::QUIET);
-                rewrites.extend(
-                    local
-                        .contains(Flaws::REWRITE)
-                        .then(|| own.actions.rewrite(part.action).clone()),
-                );
+                rewrites.extend(local.contains(Flaws::REWRITE).then(|| (part.action, part.access())));
+ let local = local - Flaws::REWRITE;
                 // A packet that comes to no rule is lost only if it can come.
                 let is_reached =
-                    part.action != ActionId::GHOST || part.label.height != Label::NONE.height;
+                    part.action != ActionId::GHOST || has_height;
                 let (flaws, stranding) = self.check_part(layer, switch, &part);
                 let mark =
                     |switch, flaws, length| (Cube::from(dest), Mark { switch, flaws, length });
@@ -230,14 +230,16 @@ impl Prover<'_> {
         notes.flags |= if marks.is_empty() { 0 } else { flag::MARKS };
         if notes.flags & flag::MARKS != 0 {
             self.marks.set(Owner::Member(layer, switch), &marks);
-            self.marks.set_rewrites(Owner::Member(layer, switch), &dest.into(), &rewrites);
             if marks.iter().any(|it| {
                 it.1.flaws.intersects(Flaws::UPHILL | Flaws::UNEVEN)
-                    && !it.1.flaws.intersects(Flaws::QUIET | Flaws::REWRITE)
+                    && !it.1.flaws.contains(Flaws::QUIET)
             }) {
                 self.routes.charge(layer, 1);
                 self.routes.marked.push(layer);
             }
+        }
+        if !rewrites.is_empty() || self.tables.layers[layer].notes.has_rewrites {
+            self.marks.rewrites.set(self.tables, (Key::Layer(layer), switch, None), &rewrites);
         }
         self.routes.ends.note(self.tables, (layer, switch), is_end, cause);
     }

@@ -111,6 +111,7 @@ impl Prover<'_> {
         self.routes.ends.stale.dedup();
         for (layer, switch) in self.routes.ends.stale.drain(..) {
             stale.push(layer);
+            switch.into_iter().for_each(|it| self.marks.rewrites.note_ends(layers[layer].dest, it));
             let Some(switch) =
                 switch.filter(|_| layers[layer].inner > 0 && !self.routes.scratch.is_relabelling)
             else {
@@ -137,6 +138,7 @@ impl Prover<'_> {
         let (mut may_deliver, mark) =
             (false, |switch, flaws| Mark { switch, flaws, length: Some(dest.prefix.length()) });
         let (chain, mut forks) = (tables.layers.chain(layer), Vec::new());
+        let mut rewriting = Vec::new();
         for (depth, &own) in chain.iter().enumerate().filter(|_| Ends::has_any(tables, layer)) {
             let is_left = |&switch: &SwitchId| {
                 chain[..depth].iter().all(|&it| tables.layers[it].get(switch).is_none())
@@ -158,6 +160,11 @@ impl Prover<'_> {
                     flaws.contains(Flaws::QUIET).then(|| (cube, mark(id, flaws - Flaws::QUIET))),
                 );
                 may_deliver |= is_exit(switch, part.action);
+                if flaws.contains(Flaws::REWRITE) && part.access().is_by_links() {
+                    let link = wiring.links.first().filter(|_| Colour::of(part.label) == Colour::EXIT);
+                    let zone = link.map(|link| self.acls.zones.of(id, Stage::In, link));
+                    rewriting.push((id, (own, part.access(), zone, switch.actions.rewrite(part.action))));
+                }
                 if !is_exit(switch, part.action) || flaws.contains(Flaws::REWRITE) {
                     continue;
                 }
@@ -196,6 +203,10 @@ impl Prover<'_> {
         let is_even =
             exits.iter().all(|it| it.edge.is_none() && (it.link.is_none() || exits.len() == 1));
         marks.iter_mut().for_each(|leak| leak.1.flaws |= Flaws::EVEN.when(is_even));
+        // Whether the new headers of one rewrite fare alike from all its switches is left to the sifter.
+        if !exits.is_empty() || rewriting.iter().any(|it| it.1 != rewriting[0].1) {
+            marks.extend(rewriting.iter().map(|it| (cube, mark(it.0, Flaws::UNEVEN))));
+        }
         marks.extend(quiet.into_iter().filter(|_| may_deliver));
         exits.dedup();
         let mut switches: SmallVec<[SwitchId; 4]> = exits.iter().map(|it| it.switch).collect();

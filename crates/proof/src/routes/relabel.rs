@@ -8,13 +8,15 @@ use std::collections::BinaryHeap;
 
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{Label, LayerId, Side};
+use hopcheck_tables::{Does, Label, LayerId, Side};
 use smallvec::SmallVec;
 
 use super::lower::Holder;
+use super::view::Part;
 use super::{Cause, Prover, View, flag};
 use crate::acl::Colour;
 use crate::marks::{Flaws, Mark, Owner};
+use crate::rewrites::Key;
 
 /// How far apart the longest paths' heights are. Lowering goes by ones, so it seldom has to go far.
 const LEVEL: u32 = 256;
@@ -172,11 +174,6 @@ impl Prover<'_> {
         for member in layer.members() {
             if layer.notes.flags & flag::MARKS != 0 {
                 self.marks.set(Owner::Member(id, member.switch()), &[]);
-                self.marks.set_rewrites(
-                    Owner::Member(id, member.switch()),
-                    &Default::default(),
-                    &[],
-                );
             }
             labelled.extend((member.label() != Label::NONE).then_some(member.switch()));
         }
@@ -184,6 +181,10 @@ impl Prover<'_> {
             self.marks.set(Owner::Colours(id), &[]);
         }
         let members = layer.len();
+        let rewriting = self.marks.rewrites.of_layer(id).into_iter().flat_map(|it| it.switches());
+        for switch in rewriting.collect::<Vec<_>>() {
+            self.marks.rewrites.set(self.tables, (Key::Layer(id), switch, None), &[]);
+        }
         labelled.into_iter().for_each(|switch| self.tables.set_label(id, switch, Label::NONE));
         self.routes.spare_ghosts += members - self.tables.layers[id].len();
         self.tables.layers.notes_mut(id).flags &= flag::STEERS | flag::RELIED_ON | flag::END_MARKS;
@@ -198,7 +199,12 @@ impl Prover<'_> {
             (View::new(self.tables, &self.routes.steers, Some(id)), &mut self.routes.scratch);
         scratch.depths.resize(self.tables.switch_ids().len(), 0);
         let roots = from.iter().flat_map(|&switch| {
-            view.parts(switch).into_iter().map(move |part| (switch, part.steer))
+            // A route that denies or rewrites is better off with no height, unless something leads to it.
+            let actions = &view.tables.switch(switch).actions;
+            let needs_one = move |part: &Part| {
+                part.steer.is_some() || !matches!(actions.get(part.action).does, Does::Deny | Does::Rewrite)
+            };
+            view.parts(switch).into_iter().filter(needs_one).map(move |part| (switch, part.steer))
         });
         let (mut seen, mut path) =
             (Vec::<Holder>::new(), Vec::<(Holder, SmallVec<[Holder; 8]>, u32)>::new());
@@ -302,7 +308,7 @@ impl Prover<'_> {
             } else {
                 Flaws::empty()
             };
-            forks += usize::from(flaws.contains(Flaws::UNEVEN) && !flaws.contains(Flaws::REWRITE));
+            forks += usize::from(flaws.contains(Flaws::UNEVEN));
         }
         if forks > self.limits.uneven_forks {
             self.tables.layers.notes_mut(id).flags |= flag::NO_COLOURS;

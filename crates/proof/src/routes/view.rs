@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::steers::Steer;
 use super::{Steers, flag};
+use crate::rewrites::Access;
 
 /// Some states of one switch that have one rule and one label.
 #[derive(Clone, Debug)]
@@ -19,6 +20,16 @@ pub(crate) struct Part {
     pub label: Label,
     /// The links by which packets come to it. `None` is all.
     pub links: Option<PortMask>,
+}
+
+impl Part {
+    pub fn access(&self) -> Access {
+        match self.steer {
+            Some(_) => Access::Steered,
+            None if self.label.height == Label::NONE.height => Access::Switch,
+            None => Access::Links,
+        }
+    }
 }
 
 pub(crate) struct View<'a> {

@@ -1,16 +1,20 @@
 //! Holds the headers that a step touched against the marks.
 
+mod rewritten;
 mod riders;
 mod touches;
 
+use std::cell::Cell;
+
 use hopcheck_core::{Bounds, Site, Suspect};
-use hopcheck_model::{Scope, Stage, SwitchId};
+use hopcheck_model::{Scope, Stage};
 use hopcheck_tables::{Chain, Cube, Dest, PortMask, Side, Switch, Tables};
 
 use crate::Proof;
 use crate::acl::Acls;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
+use rewritten::Among;
 use touches::Effect;
 pub(crate) use touches::Touches;
 
@@ -25,6 +29,11 @@ struct Met {
 impl Met {
     fn dest(&self) -> Dest {
         self.cube.dest().expect("it has one VRF and one family")
+    }
+
+    /// Whether its suspect takes nothing for granted, so that other marks add nothing there.
+    fn is_whole(&self) -> bool {
+        self.mark.flaws.contains(Flaws::ANYTHING) && self.mark.length.is_none()
     }
 
     fn site(&self) -> Site {
@@ -50,16 +59,19 @@ pub(crate) struct Sifter<'a> {
     has_met_a_mark: bool,
     /// Whether every fault is sought, and not only those that the open step can have a part in.
     is_audit: bool,
+    /// How many more rules may be followed beyond the one at hand.
+    fuel: Cell<usize>,
 }
 
 impl<'a> Sifter<'a> {
     pub fn new(proof: &'a Proof, tables: &'a Tables, scope: &'a Scope) -> Self {
-        Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_audit: false }
+        let (suspects, fuel) = Default::default();
+ Self { proof, tables, scope, suspects, has_met_a_mark: false, is_audit: false, fuel }
     }
 
     pub fn standing(mut self) -> Vec<Suspect> {
         self.is_audit = true;
-        self.sift(&Cube::ALL, Effect::Any);
+        self.sift(&Cube::ALL, Effect::Any, Among::All);
         self.suspects
     }
 
@@ -73,8 +85,8 @@ impl<'a> Sifter<'a> {
             });
             touches.dedup_by(|later, kept| kept.1 <= later.1 && kept.0.covers(&later.0));
         }
-        touches.iter().for_each(|(cube, effect)| self.sift(cube, *effect));
-        if !self.proof.marks.riders.is_empty() {
+        touches.iter().for_each(|(cube, effect)| self.sift(cube, *effect, self.among_touched()));
+        if !self.proof.marks.rewrites.aims.is_empty() {
             self.add_riders(&touches);
         }
         if self.tables.delta.edited {
@@ -95,29 +107,30 @@ impl<'a> Sifter<'a> {
             .filter_map(move |dest| cube.and(&dest.into()))
     }
 
+    /// Likewise in those that the tables hold, for rewritten packets too.
+    fn held_parts(&self, cube: Cube) -> impl Iterator<Item = Cube> + use<'a> {
+        let (tables, dests) = (self.tables, cube.dests(self.tables.layers.vrf_slots()));
+        dests.filter(|&it| tables.holds(it.into())).filter_map(move |dest| cube.and(&dest.into()))
+    }
+
     /// Whether a changed switch's packets may come to a mark, or share an entry with those that do.
     fn is_within_reach(&self, mark: &Mark) -> bool {
         let switch = self.tables.switch(mark.switch);
-        // What becomes of a rewritten packet is looked at from where it is sent to.
-        let is_here = mark.flaws.contains(Flaws::REWRITE) || !mark.flaws.contains(Flaws::UNBOUNDED);
-        let is_apart = is_here
+        let is_apart = !mark.flaws.contains(Flaws::UNBOUNDED)
             && (mark.flaws.contains(Flaws::AT_ENTRIES) || switch.wiring(Side::After).is_cut_off());
         // A leak anywhere makes headers wanted.
-        self.is_audit
-            || switch.is_touched
-            || !is_apart
-            || mark.flaws.contains(Flaws::LEAK) && !mark.flaws.contains(Flaws::REWRITE)
+        self.is_audit || switch.is_touched || !is_apart || mark.flaws.contains(Flaws::LEAK)
     }
 
-    /// Whether a filter may deliver some of a cube.
-    fn is_steered_out(&self, cube: &Cube) -> bool {
-        let mut delivers = false;
-        self.proof.flows.ends.overlapping(cube, |_, _, own| delivers |= own);
-        delivers
+    /// Whether a mark of [`Flaws::QUIET`] may count anywhere.
+    fn minds_quiet_marks(&self) -> bool {
+        let Proof { touches, flows, marks, .. } = self.proof;
+        touches.took_delivery || !flows.ends.is_empty() || marks.rewrites.has_moving_filters()
     }
 
-    fn sift(&mut self, touch: &Cube, effect: Effect) {
-        let (proof, mut all) = (self.proof, Vec::new());
+    /// Adds the marks that a cube's headers meet as they are.
+    fn marks_on(&self, touch: &Cube, with_quiet: bool, all: &mut Vec<Met>) {
+        let proof = self.proof;
         let chain = std::cell::LazyCell::new(|| {
             touch
                 .dest()
@@ -130,42 +143,45 @@ impl<'a> Sifter<'a> {
                 && self.is_within_reach(&mark)
                 && !(mark.length.is_some() && met.site().is_hidden(self.tables, &chain))
             {
-                let parts = self.parts(met.cube).map(|cube| Met { cube, ..met });
-                let took_delivery = proof.touches.took_delivery && !self.is_audit;
-                all.extend(parts.filter(|it| {
-                    !mark.flaws.contains(Flaws::QUIET)
-                        || took_delivery
-                        || self.is_steered_out(&it.cube)
-                }));
+                all.push(met);
             }
         };
         proof.marks.loud.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
-        if proof.touches.took_delivery || !proof.flows.ends.is_empty() {
+        if with_quiet {
             proof.marks.quiet.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
         }
         for (cube, switch) in
             proof.touches.losses.iter().filter(|it| !self.is_audit && it.0.overlaps(touch))
         {
-            for part in self.parts(cube.and(touch).expect("they overlap")) {
+            for part in self.held_parts(cube.and(touch).expect("they overlap")) {
                 let (layers, dest) =
                     (&self.tables.layers, part.dest().expect("it has one VRF and one family"));
                 let root = layers.root(dest.vrf, dest.family());
                 let is_unused = layers[root].inner == 0 && !Ends::has_any(self.tables, root);
-                add(
-                    None,
-                    &part,
-                    &Mark {
-                        switch: *switch,
-                        flaws: Flaws::LOSS | Flaws::QUIET.when(is_unused),
-                        length: None,
-                    },
-                );
+                let flaws = Flaws::LOSS | Flaws::QUIET.when(is_unused);
+                add(None, &part, &Mark { switch: *switch, flaws, length: None });
             }
         }
-        if all.is_empty() {
+    }
+
+    fn sift(&mut self, touch: &Cube, effect: Effect, among: Among) {
+        let (proof, mut met) = (self.proof, Vec::new());
+        self.meet(touch, among, self.minds_quiet_marks(), &mut met);
+        if met.is_empty() {
+            return;
+        }
+        let took_delivery = proof.touches.took_delivery && !self.is_audit;
+        let parts = met.iter().flat_map(|&met| self.parts(met.cube).map(move |cube| Met { cube, ..met }));
+        let mut all = Vec::from_iter(parts.filter(|it| {
+            !it.mark.flaws.contains(Flaws::QUIET) || took_delivery || proof.is_steered_out(&it.cube)
+        }));
+        if all.iter().all(|it| it.mark.flaws == Flaws::REWRITE) {
             return;
         }
         self.has_met_a_mark = true;
+        if all.iter().any(|it| it.mark.flaws.contains(Flaws::REWRITE)) {
+            rewritten::thin_out(&mut all);
+        }
         self.judge_leaks(&mut all);
         for Met { mark, .. } in all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::UNLINKED))
         {
@@ -257,31 +273,22 @@ impl<'a> Sifter<'a> {
             return;
         }
         let is_bounded = all_cover_it && !flaws.contains(Flaws::UNBOUNDED);
-        let rewriters = self.rewriters(&cube);
+        let is_steady = self.proof.touches.is_steady && !flaws.contains(Flaws::REWRITE);
         self.suspects.push(Suspect {
             cube,
             kinds: flaws.kinds(),
             leaks: flaws.contains(Flaws::LEAK)
-                || !rewriters.is_empty()
-                || self.proof.marks.has_lost_a_leak,
-            rewriters,
+                || self.proof.marks.has_lost_a_leak || self.may_leak_by_a_rewrite(&cube),
+            rewriters: self.rewriters(&cube, is_bounded),
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-            bounds: is_bounded.then(|| Bounds { sites, is_steady: self.proof.touches.is_steady }),
+            bounds: is_bounded.then(|| Bounds { sites, is_steady }),
         });
-    }
-
-    /// Those that the step changed are the core's to find.
-    fn rewriters(&self, cube: &Cube) -> Vec<SwitchId> {
-        let mut switches = Vec::new();
-        self.proof.marks.rewriters.overlapping(cube, |_, _, &switch| switches.push(switch));
-        switches.sort_unstable();
-        switches.dedup();
-        switches
     }
 
     fn add_whole(&mut self, cube: Cube) {
         for part in self.parts(cube) {
-            self.suspects.push(Suspect::whole(part, self.rewriters(&part)));
+            let rewriters = self.rewriters(&part, false);
+self.suspects.push(Suspect { rewriters, ..Suspect::whole(part, Vec::new()) });
         }
     }
 }

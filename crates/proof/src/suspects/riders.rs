@@ -1,72 +1,96 @@
-//! Finds the headers that come to a step's changes only after a rewrite.
+//! Finds a step's *riders*: the headers that come to its changes only after a rewrite.
 
 use foldhash::HashSet;
-use hopcheck_tables::{Chain, Cube};
+use hopcheck_tables::Cube;
 
-use super::{Effect, Met, Sifter};
-use crate::routes::{Ends, flag};
+use super::rewritten::{Among, marked_cubes, outermost};
+use super::{Effect, Sifter};
+use crate::rewrites::{Access, Aim, Batch, Group, end_of};
+
+/// The riders that have been found.
+#[derive(Default)]
+struct Riders {
+    seen: HashSet<(Cube, bool)>,
+    to_sift: Vec<Cube>,
+    /// Those that other headers may ride on in their turn.
+    open: Vec<Cube>,
+}
+
+impl Riders {
+    fn add(&mut self, cube: Cube, may_be_ridden: bool) {
+        if self.seen.insert((cube, may_be_ridden)) {
+            self.to_sift.push(cube);
+            self.open.extend(may_be_ridden.then_some(cube));
+        }
+    }
+}
 
 impl Sifter<'_> {
-    /// Whether every changed state ends all of a cube's packets as it did, and where it did.
-    fn is_idle(&self, cube: &Cube, is_tunnel: bool) -> bool {
-        let (tables, marks, mut is_idle) =
-            (self.tables, &self.proof.marks, self.proof.touches.is_steady);
-        let chain = std::cell::LazyCell::new(|| {
-            cube.dest().map_or_else(Chain::new, |it| tables.layers.chain(tables.layers.over(it)))
-        });
-        for index in
-            [&marks.loud, &marks.quiet].into_iter().filter(|_| self.proof.touches.is_steady)
-        {
-            index.overlapping(cube, |_, _, &mark| {
-                is_idle &= !self.is_within_reach(&mark)
-                    || mark.flaws.is_only_a_leak() && !self.proof.acls.fence.overlaps(cube)
-                    || Met { cube: *cube, mark, owner: None }.site().is_hidden(tables, &chain);
-            });
+    pub(super) fn add_riders(&mut self, touches: &[(Cube, Effect)]) {
+        let mut riders = Riders::default();
+        touches.iter().for_each(|it| self.find_riders(&it.0, self.among_touched(), &mut riders));
+        while let Some(cube) = riders.open.pop() {
+            self.find_riders(&cube, Among::All, &mut riders);
         }
-        // A tunnel may be ended by one exit and not by another.
-        let has_one_exit = || {
-            let ending = chain.iter().find(|&&it| Ends::has_any(tables, it));
-            !chain.is_empty()
-                && ending.is_none_or(|&it| tables.layers[it].notes.flags & flag::MANY_EXITS == 0)
-                && !self.proof.flows.ends.meets(cube)
-        };
-        is_idle && (!is_tunnel || has_one_exit())
+        for cube in outermost(riders.to_sift) {
+            self.has_met_a_mark |= self.parts(cube).next().is_some();
+            self.sift(&cube, Effect::Any, Among::All);
+        }
     }
 
-    /// Adds the headers that rewrites turn into touched ones, and those that they turn into these.
-    pub(super) fn add_riders(&mut self, touches: &[(Cube, Effect)]) {
-        let mut open: Vec<(Cube, bool)> = touches.iter().map(|it| (it.0, true)).collect();
-        let (mut seen, mut riding) = (HashSet::default(), Vec::new());
-        while let Some((touch, is_direct)) = open.pop() {
-            let mut last = None;
-            self.proof.marks.riders.overlapping(&touch, |_, target, rider| {
-                let met = target.and(&touch).expect("they overlap");
-                if is_direct {
-                    let known = last.filter(|&(cube, _)| cube == met);
-                    last = known.or_else(|| {
-                        Some((
-                            met,
-                            self.is_idle(
-                                &met,
-                                rider.set.is_none()
-                                    || self.proof.marks.riders.meets(&rider.source)
-                                        && self.proof.marks.has_tunnels,
-                            ),
-                        ))
-                    });
-                    if last.is_some_and(|it| it.1) {
-                        return;
+    /// Adds those that one rewrite turns into some of a cube. Where that meets no mark, its paths may now
+    /// end otherwise, but only in a delivery or a deny, and in a steady step not even that.
+    fn find_riders(&self, cube: &Cube, among: Among, riders: &mut Riders) {
+        let (rewrites, mut aims) = (&self.proof.marks.rewrites, smallvec::SmallVec::<[_; 2]>::new());
+        rewrites.aims.overlapping(cube, |aim, own, _| {
+            aims.push((aim, own.and(cube).expect("they overlap"), rewrites.target(aim)));
+        });
+        let count: usize = aims.iter().map(|it| it.2.groups.len()).sum();
+        let (is_steady, mut met) = (matches!(among, Among::Steady), Vec::new());
+        let is_crowded = count > self.proof.limits.lowered;
+        for (aim, part, target) in aims {
+            let is_stirred = !is_steady || !target.landing.is_sure();
+            let groups = || target.groups.iter().map(|&id| rewrites.group(id));
+            let only_marks = groups().all(|it| it.batches.iter().all(Batch::only_marks));
+            met.clear();
+            self.meet(&part, among, !only_marks || self.minds_quiet_marks(), &mut met);
+            let marked = outermost(marked_cubes(&met));
+            for group in groups().take_while(|_| is_stirred || !marked.is_empty()) {
+                let is_left = is_crowded && group.is_apart && group.length.is_some();
+                for batch in group.batches.iter().take_while(|_| !is_left || !marked.is_empty()) {
+                    // The headers of a mark at an entry have no findings there but those of the new ones.
+                    let all = is_stirred && !is_left && !batch.only_marks();
+                    for cube in if all { std::slice::from_ref(&part) } else { &marked[..] } {
+                        if let Some(source) = self.source(group, batch, aim, cube) {
+                            riders.add(source, batch.access != Access::Entries);
+                        }
                     }
                 }
-                let source = rider
-                    .set
-                    .map_or(Some(rider.source), |set| met.with_unset(&set).and(&rider.source));
-                if let Some(source) = source.filter(|&it| seen.insert(it)) {
-                    open.push((source, false));
-                    riding.push(source);
-                }
-            });
+            }
         }
-        riding.into_iter().for_each(|source| self.add_whole(source));
+        // The routes that were left are too many to look at, and few have a mark of their own.
+        for &root in rewrites.roots.iter().filter(|_| is_crowded && !is_steady) {
+            if riders.seen.insert((root.into(), true)) {
+                riders.open.push(root.into());
+                met.clear();
+                self.meet(&root.into(), Among::Stirred, self.minds_quiet_marks(), &mut met);
+                riders.to_sift.extend(marked_cubes(&met));
+            }
+        }
+    }
+
+    /// The headers that a batch turns into those of a cube, which lies in one of its group's targets.
+    fn source(&self, group: &Group, batch: &Batch, aim: Aim, cube: &Cube) -> Option<Cube> {
+        let rewrite = &batch.rewrite;
+        let source = match aim {
+            Aim::Tunnel(end) => {
+                let is_met = rewrite.encap.iter().any(|it| end_of(it) == end && cube.holds(it));
+                is_met.then_some(group.source)
+            }
+            Aim::Image(image) if !batch.images(&group.source).any(|it| it == image) => None,
+            Aim::Image(_) if rewrite.decap => Some(group.source),
+            Aim::Image(_) => cube.with_unset(&rewrite.set).and(&group.source),
+        };
+        source.filter(|it| group.length.is_none() || !self.acting(group, batch, it).is_empty())
     }
 }

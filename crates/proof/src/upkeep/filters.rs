@@ -1,7 +1,7 @@
 //! Takes up changes of filters.
 
 use hopcheck_model::{Stage, SwitchId};
-use hopcheck_tables::{ActionId, Cube, FilterEdit, Label, LayerId, Probe, Shelf, Side, Slot};
+use hopcheck_tables::{ActionId, Cube, Does, FilterEdit, Label, LayerId, Probe, Shelf, Side, Slot};
 use smallvec::SmallVec;
 
 use super::Upkeep;
@@ -120,7 +120,7 @@ impl Upkeep<'_> {
         let is_for_entries = stage == Stage::In && !is_on_the_way;
         self.touches.is_steady &=
             !changes_denies && !is_for_entries && (stage == Stage::In || is_deny);
-        let may_bare_the_routes = if entry.action == ActionId::PERMIT { came } else { !came };
+        let may_bare_the_routes = match switch.actions.get(entry.action).does { Does::Permit => came, Does::Rewrite => true, _ => !came };
         let wiring = switch.wiring(Side::After);
         if stage == Stage::In
             && wiring.has_entries()

@@ -85,7 +85,7 @@ impl Upkeep<'_> {
             self.touches.took_delivery |=
                 count > 0 && edit.before.meets(&own.wiring(Side::Before).edges);
             let is_broad =
-                count > 4 && count > self.prover.marks.loud.len() + self.prover.marks.riders.len();
+                count > 4 && count > self.prover.marks.loud.len() + self.prover.marks.rewrites.aims.len();
             if is_broad {
                 self.touches.touch(Cube::ALL);
             }

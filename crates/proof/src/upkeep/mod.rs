@@ -86,6 +86,7 @@ impl<'a> Upkeep<'a> {
             }
         }
         self.check_pending();
+        self.settle_rewrites();
         self.prover.routes.forget_debts();
         self.prover.routes.ends.promises.tidy(FEWEST_PROMISES);
         true
@@ -98,7 +99,13 @@ impl<'a> Upkeep<'a> {
         }
     }
 
+    fn settle_rewrites(&mut self) {
+        let Prover { tables, routes, marks, .. } = &mut self.prover;
+        marks.rewrites.settle(tables, (routes, self.flows));
+    }
+
     pub fn note_step(mut self) {
+        self.prover.marks.rewrites.has_lost_one = false;
         (self.prover.marks.has_lost_one, self.prover.routes.has_moved) = (false, false);
         (self.prover.marks.has_lost_a_leak, self.flows.has_lost_an_exit) = (false, false);
         self.touches.reset();
@@ -122,6 +129,11 @@ impl<'a> Upkeep<'a> {
             self.prover.pay_debts(true);
             self.check_pending();
         }
+        self.settle_rewrites();
+        if self.prover.marks.rewrites.has_lost_one {
+            (self.prover.marks.has_lost_one, self.prover.marks.has_lost_a_leak) = (true, true);
+            self.touches.took_delivery = true;
+        }
         let has_moved = self.prover.marks.has_lost_one || self.prover.routes.has_moved;
         self.touches.is_steady &= !has_moved && !self.prover.acls.colours.has_opaque;
         self.touches.took_delivery |= self.flows.has_lost_an_exit;
@@ -131,6 +143,7 @@ impl<'a> Upkeep<'a> {
         if self.prover.routes.has_debts_to_pay() {
             self.prover.pay_debts(false);
             self.check_pending();
+            self.settle_rewrites();
         }
         self.prover.routes.ends.promises.tidy(FEWEST_PROMISES);
     }

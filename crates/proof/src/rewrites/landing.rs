@@ -1,0 +1,69 @@
+//! Where a tunnel ends.
+
+use hopcheck_model::SwitchId;
+use hopcheck_tables::{Cube, Dest, Does, Side, Tables};
+use smallvec::SmallVec;
+
+use crate::flows::Flows;
+use crate::routes::{Routes, View, inner_members, is_exit};
+
+/// The parts of the proof that know the exits.
+pub(crate) type Ends<'a> = (&'a Routes, &'a Flows);
+
+/// The exits of the outer headers that have one destination.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Landing {
+    /// Those that take the header off, and hand the packet to their routes.
+    pub switches: SmallVec<[SwitchId; 2]>,
+    /// Whether one delivers the packet as it is.
+    pub delivers: bool,
+    /// Whether one rewrites it otherwise, or is a filter that takes the header off.
+    pub is_unknown: bool,
+}
+
+impl Landing {
+    pub(super) fn of(tables: &Tables, (routes, flows): Ends, end: Dest) -> Self {
+        let (over, mut landing) = (tables.layers.over(end), Self::default());
+        flows.ends.overlapping(&end.into(), |(id, slot), _, &delivers| {
+            let switch = tables.switch(id);
+            let action = switch.filters.entry(slot).action;
+            let rewrites = switch.actions.get(action).does == Does::Rewrite;
+            landing.is_unknown |= rewrites;
+            landing.delivers |= delivers;
+        });
+        let view = View::new(tables, &routes.steers, Some(over));
+        for id in tables.layers.outward(over).flat_map(|it| routes.ends.of(tables, it)) {
+            let switch = tables.switch(id);
+            for action in view.parts(id).into_iter().map(|it| it.action) {
+                match switch.actions.get(action).does {
+                    Does::Rewrite if switch.actions.rewrite(action).only_decaps() => {
+                        landing.switches.push(id);
+                    }
+                    Does::Rewrite => landing.is_unknown = true,
+                    _ => landing.delivers |= is_exit(switch, action),
+                }
+            }
+        }
+        landing.switches.sort_unstable();
+        landing.switches.dedup();
+        landing
+    }
+
+    /// Whether it is all one which exit a packet comes to.
+    pub fn is_sure(&self) -> bool {
+        !self.is_unknown && self.switches.len() + usize::from(self.delivers) <= 1
+    }
+}
+
+/// Whether a switch has one route for all of a cube, which takes it to no link and doesn't rewrite it.
+pub(crate) fn only_exits(tables: &Tables, cube: &Cube, id: SwitchId) -> bool {
+    let Some(dest) = cube.dest() else { return false };
+    let (over, switch) = (tables.layers.over(dest), tables.switch(id));
+    tables.longest(Side::After, &tables.layers.chain(over), id).is_some_and(|(_, action)| {
+        let act = switch.actions.get(action);
+        act.does != Does::Rewrite
+            && is_exit(switch, action)
+            && !act.ports.meets(&switch.wiring(Side::After).links)
+            && inner_members(tables, (dest, over), id, false).is_empty()
+    })
+}
