@@ -14,6 +14,12 @@ impl FlowProver<'_, '_> {
             || self.prover.routes.steers.has_any_at(id)
     }
 
+    fn may_strand_near(&self, id: SwitchId) -> bool {
+        let wiring = |id| self.prover.tables.switch(id).wiring(Side::After);
+        let mut near = wiring(id).links.iter().map(|link| wiring(id).peer(link).0).chain([id]);
+        near.any(|it| !wiring(it).u_turns)
+    }
+
     /// The filters on some shelves that overlap one on a link, after the step.
     fn rivals(
         &self,
@@ -23,10 +29,13 @@ impl FlowProver<'_, '_> {
     ) -> SmallVec<[Slot; 4]> {
         let switch = self.prover.tables.switch(id);
         let (filters, mut rivals) = (&switch.filters, SmallVec::new());
-        let (links, probe) = (
-            filters.list_of(slot).bound(&switch.wiring(Side::After).links),
-            Probe::from(filters.cube(slot)),
-        );
+        // An entry's packet that escapes a flow may meet it again at a neighbour, and be turned back.
+        let (list, wiring) = (filters.list_of(slot), switch.wiring(Side::After));
+        let mut links = list.bound(&wiring.links);
+        if list.binds_any(&wiring.edges) && self.may_strand_near(id) {
+            links = links.or(&list.bound(&wiring.edges));
+        }
+        let probe = Probe::from(filters.cube(slot));
         for list in filters.lists(Stage::In).filter(|list| list.binds_any(&links)) {
             for &shelf in shelves {
                 filters.overlapping((list, shelf), &probe, |other, _| {
@@ -99,15 +108,9 @@ impl FlowProver<'_, '_> {
             return;
         }
         let (tables, lower) = (&*self.prover.tables, self.overridden(filter));
-        let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
+        let switch = tables.switch(id);
         let is_permit = switch.filters.entry(slot).action == ActionId::PERMIT;
-        let near = wiring
-            .links
-            .iter()
-            .filter(|_| !lower.is_empty())
-            .map(|link| wiring.peer(link).0)
-            .chain([id]);
-        let may_strand = { near }.any(|it| !tables.switch(it).wiring(Side::After).u_turns);
+        let may_strand = !lower.is_empty() && self.may_strand_near(id);
         let flaws = Flaws::UPHILL
             | Flaws::STUCK.when(is_permit || may_strand)
             | Flaws::UNBOUNDED.when(may_strand);
