@@ -119,6 +119,12 @@ impl Draw {
         Prefix::new(prefix.family(), prefix.bits() | tail, length)
     }
 
+    /// A new link, already added.
+    pub(super) fn cable(&mut self) -> Option<Edit> {
+        let (a, b) = (self.switch(), self.switch());
+        Some(self.new_link(a, b)).filter(|edit| self.network.apply(edit).is_ok())
+    }
+
     /// An edit, already applied, or `None` if the one that was drawn doesn't fit.
     pub(super) fn edit(&mut self) -> Option<Edit> {
         let (a, b) = (self.switch(), self.switch());

@@ -1,6 +1,6 @@
 //! ACLs that a tier shares however each switch spells them, and denies that every edge port has.
 
-use super::{Draw, Job, Rollouts, carry_out, single};
+use super::{Draw, Job, Rollouts, Theme, carry_out, single};
 use hopcheck_model::{Action, Filter, Interval, Match, Name, Op, PortSet, Stage, SwitchId};
 use rand::prelude::*;
 
@@ -114,6 +114,19 @@ impl Rollouts {
                 jobs.push(roll_out(draw, &policy, id, (matching, 15, Action::Deny)));
             }
             self.policies.push(policy);
+        }
+        // Lists of single switches, so that a path passes more zones than a colour can name.
+        let share = if self.theme == Theme::Zones { draw.one_of(&[0.0, 0.3, 0.9]) } else { 0.0 };
+        for switch in draw.switches() {
+            for (stage, binding) in [(Stage::In, draw.binding()), (Stage::Out, Binding::Links)] {
+                let policy = Policy { switches: vec![switch], stage, binding, is_respelled: false };
+                let first = 600 + 2 * draw.below(8) as u16;
+                for port in first..first + if draw.chance(share) { 2 } else { 0 } {
+                    let matching = Match { dport: Interval::only(port), ..Match::ANY };
+                    let id = format!("own{stage:?}{port}").into();
+                    jobs.push(roll_out(draw, &policy, id, (matching, 15, Action::Deny)));
+                }
+            }
         }
         jobs.iter().flatten().for_each(|change| _ = carry_out(draw, change));
     }

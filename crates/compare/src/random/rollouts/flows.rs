@@ -1,7 +1,7 @@
 //! Filters that forward: pinned flows, service chains, and second tables for some arrivals.
 
 use super::routes::downstream;
-use super::{Draw, Job, Rollouts, single};
+use super::{Draw, Job, Rollouts, Theme, single};
 use hopcheck_model::{Action, Filter, Match, Name, Op, PortSet, Stage, SwitchId};
 use rand::prelude::*;
 
@@ -11,7 +11,9 @@ fn set(switch: SwitchId, filter: Filter) -> (SwitchId, Vec<Op>) {
 
 impl Rollouts {
     fn pattern(&mut self, draw: &mut Draw, matching: Match) -> Filter {
-        let (id, priority) = (self.name(draw), draw.one_of(&[5, 10, 10, 10, 20]));
+        let is_tied = self.theme == Theme::Flows && draw.chance(0.6);
+        let (id, priority) =
+            (self.name(draw), if is_tied { 10 } else { draw.one_of(&[5, 10, 10, 10, 20]) });
         Filter { id, stage: Stage::In, priority, ports: None, matching, action: Action::Permit }
     }
 
@@ -52,12 +54,30 @@ impl Rollouts {
         let (matching, owners, from) = (draw.usual_match(), draw.owners(None), draw.switch());
         let (pattern, tree) = (self.pattern(draw, matching), draw.tree(&owners, true));
         let tree = if draw.chance(0.5) { downstream(draw, tree, from) } else { tree };
+        // Ties between flows then go otherwise from switch to switch.
+        let has_local_names = draw.chance(0.4);
         let changes = tree.iter().map(|branch| {
             let (action, mut ops) = self.hop(draw, branch);
-            ops.push(Op::SetFilter(Filter { action, ..pattern.clone() }.into()));
+            let id = if has_local_names { self.name(draw) } else { pattern.id.clone() };
+            ops.push(Op::SetFilter(Filter { id, action, ..pattern.clone() }.into()));
             (branch.0, ops)
         });
         changes.collect()
+    }
+
+    /// A filter that forwards leads over another link, under its own name or a new one.
+    pub(super) fn repoint(&mut self, draw: &mut Draw) -> Job {
+        let switch = draw.switch();
+        let filters = draw.tables.entry(switch).or_default().filters.values();
+        let forwarding = filters.filter(|it| !matches!(it.action, Action::Permit | Action::Deny));
+        let old = forwarding.choose(&mut draw.rng).cloned();
+        let Some((old, link)) = old.zip(draw.links(switch).choose(&mut draw.rng).cloned()) else {
+            return self.flow_tree(draw);
+        };
+        let id = if draw.chance(0.3) { self.name(draw) } else { old.id.clone() };
+        let action = Action::Ports(PortSet::from_iter([link.0]));
+        let new = Op::SetFilter(Filter { id, action, ..Filter::clone(&old) }.into());
+        [(switch, vec![Op::DeleteFilter { id: old.id.clone() }, new])].into()
     }
 
     /// One filter that sends some packets about where the routes would.

@@ -41,8 +41,35 @@ const JOBS: [(MakeJob, f64); 14] = [
     (Rollouts::blind, 0.1),
 ];
 
+/// What a case is about. One with a theme has that theme's jobs, and few others.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Theme {
+    #[default]
+    Any,
+    Zones,
+    Flows,
+    Ends,
+    Prefixes,
+}
+
+impl Theme {
+    fn jobs(self) -> Vec<MakeJob> {
+        use Rollouts as R;
+        match self {
+            Self::Any => vec![R::stray_route],
+            Self::Zones => vec![R::acl, R::reroute, R::specific, R::stray_route, R::stray_route],
+            Self::Flows => vec![R::flow, R::flow_tree, R::repoint, R::repoint, R::tweak],
+            Self::Ends => vec![R::aggregate, R::specific, R::stray_end, R::stray_end, R::exit_acl],
+            Self::Prefixes => {
+                vec![R::specific, R::follower, R::flow, R::stray_route, R::stray_route, R::ports]
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Rollouts {
+    theme: Theme,
     kinds: Vec<MakeJob>,
     /// Switches that lie on parallel paths.
     tiers: Vec<Vec<SwitchId>>,
@@ -62,9 +89,12 @@ impl Rollouts {
     /// Also lays the base.
     pub(super) fn new(draw: &mut Draw) -> Self {
         (draw.chaos, draw.has_few_u_turns) = (0.0, draw.has_few_u_turns || draw.chance(0.15));
-        let mut kinds = vec![Self::stray_route as MakeJob];
-        kinds.extend(JOBS.into_iter().filter(|it| draw.chance(it.1)).map(|it| it.0));
+        use Theme::*;
+        let theme = draw.one_of(&[Any, Any, Zones, Flows, Ends, Prefixes]);
+        let (mut kinds, others) = (theme.jobs(), if theme == Any { 1.0 } else { 0.25 });
+        kinds.extend(JOBS.into_iter().filter(|it| draw.chance(it.1 * others)).map(|it| it.0));
         let mut own = Self {
+            theme,
             kinds,
             tiers: draw.shape(),
             grouping: draw.one_of(&[0.0, 0.3, 0.9]),
@@ -73,7 +103,9 @@ impl Rollouts {
             ..Self::default()
         };
         own.lay_routes(draw);
-        own.lay_acls(draw);
+        if matches!(theme, Any | Zones) || draw.chance(0.3) {
+            own.lay_acls(draw);
+        }
         if draw.rewriting {
             draw.lay_overlay();
             own.kinds.push(|_, draw| single(draw, Draw::overlay_op));
@@ -110,8 +142,9 @@ impl Rollouts {
         let kept = (way == Way::DryRun)
             .then(|| (draw.network.clone(), draw.tables.clone(), draw.destinations.clone()));
         let mut step = Step::default();
-        if editing && draw.chance(if way == Way::DryRun { 0.25 } else { 0.04 }) {
-            step.edits = draw.several(1, 2, Draw::edit).into_iter().flatten().collect();
+        if editing && draw.chance(if way == Way::DryRun { 0.2 } else { 0.06 }) {
+            let edit = |draw: &mut Draw| if draw.chance(0.5) { draw.cable() } else { draw.edit() };
+            step.edits = draw.several(1, 2, edit).into_iter().flatten().collect();
         }
         if step.edits.is_empty() || draw.chance(0.3) {
             let count = draw.one_of(&[1, 1, 1, 1, 1, 1, 1, 2, 3, 20]);

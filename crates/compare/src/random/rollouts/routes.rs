@@ -1,6 +1,6 @@
 //! Routes: trees of shortest paths, detours, longer prefixes, groups and ports.
 
-use super::{Draw, Job, Rollouts, carry_out, single};
+use super::{Draw, Job, Rollouts, Theme, carry_out, single};
 use crate::random::Destination;
 use hopcheck_model::{Action, Family, Name, Op, PortSet, Prefix, SwitchId, VrfId};
 use rand::prelude::*;
@@ -76,6 +76,17 @@ impl Rollouts {
             let tree = draw.tree(&owners, false);
             self.along(draw, root, tree).iter().for_each(|it| _ = carry_out(draw, it));
         }
+        // Many that lie side by side, and that few switches have.
+        for _ in 0..if self.theme == Theme::Prefixes { 6 } else { 0 } {
+            let (root, from, tail) = (draw.destinations[0], draw.switch(), draw.below(256) as u128);
+            let owners = if draw.chance(0.5) { vec![root.owner] } else { draw.owners(None) };
+            let prefix = Prefix::new(family, 10 << 120 | tail << 112, 16);
+            let own = Destination { prefix, owner: owners[0], ..root };
+            let tree = draw.tree(&owners, true);
+            let tree = downstream(draw, tree, from);
+            self.along(draw, own, tree).iter().for_each(|it| _ = carry_out(draw, it));
+            draw.destinations.push(own);
+        }
         for _ in 0..draw.one_of(&[0, 1, 3, 6]) {
             self.specific(draw).iter().for_each(|it| _ = carry_out(draw, it));
         }
@@ -147,6 +158,28 @@ impl Rollouts {
             ops.push(Op::SetRoute { vrf: own.vrf, dst: own.prefix, action });
         }
         job
+    }
+
+    /// A prefix that its owners drop, for the sake of longer ones.
+    pub(super) fn aggregate(&mut self, draw: &mut Draw) -> Job {
+        let (destination, from) = (draw.destination(), draw.switch());
+        let owners = if draw.chance(0.5) { vec![from] } else { draw.owners(None) };
+        let (tree, end) =
+            (draw.tree(&owners, false), draw.one_of(&[Action::Discard, Action::Deny]));
+        let mut job = self.along(draw, destination, tree);
+        for (_, ops) in job.iter_mut().filter(|it| owners.contains(&it.0)) {
+            let Destination { vrf, prefix: dst, .. } = destination;
+            ops.push(Op::SetRoute { vrf, dst, action: end.clone() });
+        }
+        job
+    }
+
+    pub(super) fn stray_end(&mut self, draw: &mut Draw) -> Job {
+        single(draw, |draw, switch| {
+            let Destination { vrf, prefix: dst, .. } = draw.destination();
+            let ends = [Action::Discard, Action::Deny, self.exit(draw, switch)];
+            Op::SetRoute { vrf, dst, action: draw.one_of(&ends) }
+        })
     }
 
     /// Often right, and otherwise a little wrong.
