@@ -51,9 +51,17 @@ pub(crate) struct Premise {
     pub node: NodeId,
     pub side: Side,
     pub claim: Claim,
-    /// Whether the node counts only as one that the step changed. A header for which it is unchanged
-    /// then needs no claim.
-    pub is_root: bool,
+    pub role: Role,
+}
+
+/// Which headers need a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The node counts only as one that the step changed. A header for which it is unchanged needs none.
+    Root,
+    /// It counts only as a way to the change, or as an entry. A header that it denies on both sides needs none.
+    Way,
+    Any,
 }
 
 #[derive(Default)]
@@ -84,14 +92,14 @@ impl Argument {
     }
 
     pub fn claim(&mut self, side: Side, node: NodeId, claim: Claim) {
-        self.claim_as(side, node, claim, false);
+        self.claim_as(side, node, claim, Role::Any);
     }
 
-    pub fn claim_as(&mut self, side: Side, node: NodeId, claim: Claim, is_root: bool) {
+    pub fn claim_as(&mut self, side: Side, node: NodeId, claim: Claim, role: Role) {
         if !self.is_idle {
             self.rests_on_a_path |=
                 matches!(claim, Claim::Passes(_) | Claim::Acts | Claim::Exactly);
-            self.premises.push(Premise { node, side, claim, is_root });
+            self.premises.push(Premise { node, side, claim, role });
         }
     }
 
@@ -143,31 +151,31 @@ impl Argument {
         side: Side,
         node: NodeId,
         goal: Goal,
-        is_root: bool,
+        role: Role,
     ) -> bool {
         let reaches = reach.ask(side, node, goal);
         if self.is_idle {
             return reaches;
         }
         if reaches {
-            self.rely_on_path(reach, side, (node, is_root), goal);
+            self.rely_on_path(reach, side, (node, role), goal);
             return true;
         }
-        let mut rest = vec![(node, is_root)];
-        while let Some((node, is_root)) = rest.pop() {
-            if is_root || self.settled[side as usize][goal as usize].insert(node) {
-                self.claim_as(side, node, Claim::Misses(goal), is_root);
+        let mut rest = vec![(node, role)];
+        while let Some((node, role)) = rest.pop() {
+            if role != Role::Any || self.settled[side as usize][goal as usize].insert(node) {
+                self.claim_as(side, node, Claim::Misses(goal), role);
                 let settled = &self.settled[side as usize][goal as usize];
                 let arcs = reach.graph.arcs(side, node).into_iter();
-                rest.extend(arcs.filter(|arc| !settled.has(arc.to)).map(|arc| (arc.to, false)));
+                rest.extend(arcs.filter(|arc| !settled.has(arc.to)).map(|arc| (arc.to, Role::Any)));
             }
         }
         false
     }
 
-    fn rely_on_path(&mut self, reach: &mut Reach, side: Side, mut at: (NodeId, bool), goal: Goal) {
-        while at.1 || self.settled[side as usize][goal as usize].insert(at.0) {
-            let (node, is_root) = at;
+    fn rely_on_path(&mut self, reach: &mut Reach, side: Side, mut at: (NodeId, Role), goal: Goal) {
+        while at.1 != Role::Any || self.settled[side as usize][goal as usize].insert(at.0) {
+            let (node, role) = at;
             let Answer::By(arc) = reach.answer(side, node, goal) else {
                 return self.claim_end(reach, side, at, goal);
             };
@@ -177,8 +185,8 @@ impl Argument {
                 Some(port) => Claim::Passes(port),
                 None => Claim::Exactly,
             };
-            self.claim_as(side, node, claim, is_root);
-            at = (arc.to, false);
+            self.claim_as(side, node, claim, role);
+            at = (arc.to, Role::Any);
         }
     }
 
@@ -187,7 +195,7 @@ impl Argument {
         &mut self,
         reach: &mut Reach,
         side: Side,
-        (node, is_root): (NodeId, bool),
+        (node, role): (NodeId, Role),
         goal: Goal,
     ) {
         let graph = &mut reach.graph;
@@ -211,6 +219,6 @@ impl Argument {
             }
             _ => Claim::Exactly,
         };
-        self.claim_as(side, node, claim, is_root);
+        self.claim_as(side, node, claim, role);
     }
 }

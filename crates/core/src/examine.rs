@@ -8,7 +8,7 @@ use hopcheck_model::{Kind, Row, SwitchId};
 use hopcheck_tables::{PortId, Side};
 use smallvec::SmallVec;
 
-use crate::argument::{Argument, Claim};
+use crate::argument::{Argument, Claim, Role};
 use crate::changed::Changed;
 use crate::cycles::{CycleStep, cycle_steps};
 use crate::graph::{Ends, NodeId};
@@ -72,19 +72,18 @@ impl Examiner<'_, '_> {
     }
 
     fn rely(&mut self, side: Side, node: NodeId, goal: Goal) -> bool {
-        self.argument.rely(self.reach, side, node, goal, true)
+        self.argument.rely(self.reach, side, node, goal, Role::Root)
     }
 
     /// Whether a node reaches a fault after the step. If not, that is claimed.
-    fn may_reach(&mut self, node: NodeId, fault: Goal, is_root: bool) -> bool {
+    fn may_reach(&mut self, node: NodeId, fault: Goal, role: Role) -> bool {
         if self.is_outside(After, node, kinds_of(fault)) {
             return false;
         }
         let by_sites = self.given.is_broad && self.given.sites.is_some();
         let goal =
             if by_sites && !self.reach.ask(After, node, Goal::Site) { Goal::Site } else { fault };
-        self.reach.ask(After, node, goal)
-            || self.argument.rely(self.reach, After, node, goal, is_root)
+        self.reach.ask(After, node, goal) || self.argument.rely(self.reach, After, node, goal, role)
     }
 
     /// The gaining nodes that reach a fault.
@@ -93,7 +92,7 @@ impl Examiner<'_, '_> {
             .gaining
             .iter()
             .copied()
-            .filter(|&node| self.may_reach(node, fault, true))
+            .filter(|&node| self.may_reach(node, fault, Role::Root))
             .collect()
     }
 
@@ -106,15 +105,15 @@ impl Examiner<'_, '_> {
         needed: Goal,
     ) -> Option<NodeId> {
         let (side, lacked) = lacked;
-        let turn = |reach: &mut Reach, argument: &mut Argument, node, is_root| {
+        let turn = |reach: &mut Reach, argument: &mut Argument, node, role| {
             if reach.ask(side, node, lacked) {
-                argument.rely(reach, side, node, lacked, is_root);
+                argument.rely(reach, side, node, lacked, role);
                 return Turn::Stop;
             }
             let is_entry = reach.graph.entry(After, node).is_some();
             match is_entry
                 && (reach.ask(After, node, needed)
-                    || argument.rely(reach, After, node, needed, is_root))
+                    || argument.rely(reach, After, node, needed, role))
             {
                 true => Turn::Found,
                 false => Turn::GoOn,
@@ -145,7 +144,7 @@ impl Examiner<'_, '_> {
             return None;
         }
         let mut losing = self.changed.losing.clone();
-        losing.retain(|&mut node| !self.is_handled_as_before(node, true));
+        losing.retain(|&mut node| !self.is_handled_as_before(node, Role::Root));
         if losing.is_empty() || self.are_entries_spared(&losing, fault) {
             return None;
         }
@@ -167,10 +166,10 @@ impl Examiner<'_, '_> {
             return nodes.into_iter().find(|&node| self.is_cut_off(node, fault));
         }
         // An entry may lead to a seed only since the step. It then had no delivery to lose.
-        let turn = |reach: &mut Reach, argument: &mut Argument, node, is_root| {
+        let turn = |reach: &mut Reach, argument: &mut Argument, node, role| {
             let mut is_sure = |side, goal, answer: bool, reach: &mut Reach| {
                 reach.ask(side, node, goal) == answer
-                    && argument.rely(reach, side, node, goal, is_root) == answer
+                    && argument.rely(reach, side, node, goal, role) == answer
             };
             if is_sure(After, Goal::Delivered, true, reach)
                 || is_sure(Before, Goal::Delivered, false, reach)
@@ -189,7 +188,7 @@ impl Examiner<'_, '_> {
         let region = self.given.sites.and_then(|_| Region::before(self.reach, After, seeds, most));
         let Some(mut region) = region else { return false };
         let are_spared = region.nodes().all(|node| {
-            self.reach.graph.entry(After, node).is_none() || !self.may_reach(node, fault, false)
+            self.reach.graph.entry(After, node).is_none() || !self.may_reach(node, fault, Role::Way)
         });
         if are_spared {
             region.claim(&mut self.reach.graph, self.argument);
@@ -205,16 +204,16 @@ impl Examiner<'_, '_> {
             (After, fault, false),
         ];
         self.reach.graph.entry(After, node).is_some()
-            && !self.is_handled_as_before(node, false)
+            && !self.is_handled_as_before(node, Role::Way)
             && !tests.into_iter().any(|(side, goal, answer)| {
                 self.reach.ask(side, node, goal) == answer
-                    && self.argument.rely(self.reach, side, node, goal, false) == answer
+                    && self.argument.rely(self.reach, side, node, goal, Role::Way) == answer
             })
     }
 
     /// Whether a node still delivers all that it did. Where it denies the same headers as before, any
     /// path that meets no fault shows that.
-    fn is_handled_as_before(&mut self, node: NodeId, is_root: bool) -> bool {
+    fn is_handled_as_before(&mut self, node: NodeId, role: Role) -> bool {
         let Some(sites) = self.given.sites.filter(|_| self.given.is_steady) else { return false };
         let is_even = !sites.iter().any(|it| it.kinds.contains(Kinds::INCONSISTENT))
             || self.given.is_broad
@@ -222,20 +221,25 @@ impl Examiner<'_, '_> {
                     .into_iter()
                     .all(|side| self.is_outside(side, node, Kinds::INCONSISTENT));
         is_even
-            && (self.given.is_broad && self.has_a_way_past_the_sites(node, is_root)
+            && (self.given.is_broad && self.has_a_way_past_the_sites(node, role)
                 || self.reach.ask(After, node, Goal::Handled)
-                    && self.argument.rely(self.reach, After, node, Goal::Handled, is_root))
+                    && self.argument.rely(self.reach, After, node, Goal::Handled, role))
     }
 
     /// Whether a node leads to one that reaches no site. If so, a shortest way is claimed.
-    fn has_a_way_past_the_sites(&mut self, root: NodeId, is_root: bool) -> bool {
+    fn has_a_way_past_the_sites(&mut self, root: NodeId, role: Role) -> bool {
         let (mut visits, mut seen) = (vec![Visit { node: root, from: None }], Seen::default());
         let mut place = 0;
         while let Some(&Visit { node, .. }) = visits.get(place) {
-            if self.misses_the_sites(After, node, is_root && place == 0) {
+            if self.misses_the_sites(After, node, if place == 0 { role } else { Role::Any }) {
                 for (place, &(node, port)) in Way::to(&visits, place).steps.iter().enumerate() {
                     let claim = port.map_or(Claim::Exactly, Claim::PassesOrHandles);
-                    self.argument.claim_as(After, node, claim, is_root && place == 0);
+                    self.argument.claim_as(
+                        After,
+                        node,
+                        claim,
+                        if place == 0 { role } else { Role::Any },
+                    );
                 }
                 return true;
             }
@@ -257,7 +261,7 @@ impl Examiner<'_, '_> {
         let mut gaining = self.changed.gaining.clone();
         gaining.retain(|&mut node| {
             !(self.given.is_steady
-                && Side::BOTH.into_iter().all(|side| self.misses_the_sites(side, node, true)))
+                && Side::BOTH.into_iter().all(|side| self.misses_the_sites(side, node, Role::Root)))
         });
         let node =
             [goals, [Goal::Denied, Goal::Delivered]].into_iter().find_map(|[gained, other]| {
@@ -292,9 +296,9 @@ impl Examiner<'_, '_> {
             return false;
         }
         if let Some(goal) = goals.into_iter().find(|&goal| !self.reach.ask(After, node, goal)) {
-            return self.argument.rely(self.reach, After, node, goal, false);
+            return self.argument.rely(self.reach, After, node, goal, Role::Way);
         }
-        !goals.into_iter().all(|goal| self.argument.rely(self.reach, Before, node, goal, false))
+        !goals.into_iter().all(|goal| self.argument.rely(self.reach, Before, node, goal, Role::Way))
     }
 
     fn wanted_loss(&mut self) -> Option<Finding> {
@@ -324,7 +328,7 @@ impl Examiner<'_, '_> {
             starts.iter().flat_map(|(side, nodes)| nodes.iter().map(|&node| (*side, node)));
         all.clone().any(|(side, node)| self.reach.ask(side, node, Goal::Delivered))
             || all.any(|(side, node)| {
-                self.argument.rely(self.reach, side, node, Goal::Delivered, false)
+                self.argument.rely(self.reach, side, node, Goal::Delivered, Role::Any)
             })
     }
 
@@ -430,7 +434,7 @@ impl Examiner<'_, '_> {
     fn loss_at(&mut self, side: Side, switch: SwitchId, goal: Goal) -> Option<Way> {
         let way =
             self.way_to(side, (switch, false), |reach, node| ends_in(reach, side, node, goal))?;
-        self.argument.claim_end(self.reach, side, (way.last, false), goal);
+        self.argument.claim_end(self.reach, side, (way.last, Role::Any), goal);
         Some(way)
     }
 
@@ -453,7 +457,7 @@ impl Examiner<'_, '_> {
         }
         let way = places.into_iter().find_map(|switch| self.loss_at(After, switch, goal))?;
         match self.way_forward(Before, false, |reach, node| ends_in(reach, Before, node, goal)) {
-            Some(old) => self.argument.claim_end(self.reach, Before, (old.last, false), goal),
+            Some(old) => self.argument.claim_end(self.reach, Before, (old.last, Role::Any), goal),
             None => return Some(Finding::Loss { row: Row::DeadEnd, way, goal }),
         }
         None
@@ -509,7 +513,7 @@ impl Examiner<'_, '_> {
         is_apart
             && !nodes
                 .into_iter()
-                .any(|id| self.argument.rely(self.reach, After, id, Goal::Change, false))
+                .any(|id| self.argument.rely(self.reach, After, id, Goal::Change, Role::Any))
     }
 }
 

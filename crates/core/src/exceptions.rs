@@ -46,7 +46,7 @@ impl Exceptions<'_, '_> {
     }
 
     pub fn of_premise(&mut self, premise: &Premise, further: Further) {
-        if !premise.is_root {
+        if premise.role != Role::Root {
             self.of_in_filters(premise, further);
         }
         self.of_out_filters(premise);
@@ -94,6 +94,8 @@ impl Exceptions<'_, '_> {
             Claim::Lacks(sought) => (sought.contains(Endings::IN_DENY), true),
             _ => (true, true),
         };
+        let minds_denies =
+            minds_denies && (premise.role == Role::Any || graph.switch(id).is_touched);
         let mut shelves = SmallVec::<[Shelf; 5]>::from_slice(&[Shelf::Steer]);
         shelves.extend(minds_closed.then_some(Shelf::Closed));
         shelves.extend_from_slice(if minds_denies {
@@ -184,7 +186,7 @@ impl Exceptions<'_, '_> {
                             }
                             Further::Argued => {
                                 self.reach.ask(side, to, goal)
-                                    || self.argument.rely(self.reach, side, to, goal, false)
+                                    || self.argument.rely(self.reach, side, to, goal, Role::Any)
                             }
                             Further::Asked => self.reach.ask(side, to, goal),
                         }

@@ -6,7 +6,7 @@ use hopcheck_tables::{ActionId, Cube, Dest, Does, LayerId, Probe, Shelf, Side, S
 use smallvec::SmallVec;
 
 use crate::Site;
-use crate::argument::{Claim, Premise};
+use crate::argument::{Claim, Premise, Role};
 use crate::exceptions::{Exceptions, Further};
 use crate::graph::{NodeId, Rule};
 use crate::packet::{PLAIN, PacketId};
@@ -98,7 +98,7 @@ impl Longer<'_, '_, '_> {
         let Exceptions { reach, argument, .. } = &mut *self.exceptions;
         let graph = &mut reach.graph;
         let is_routed = |it: &&Premise| {
-            !it.is_root
+            it.role != Role::Root
                 && graph.node(it.node).packet == packet
                 && (matches!(it.claim, Claim::RoutesAvoid(_))
                     || !matches!(graph.hop(it.side, it.node).rule, Rule::Filter(_)))
@@ -244,7 +244,7 @@ impl Longer<'_, '_, '_> {
                     && !self.exceptions.reach.ask(side, node, goal)
                 {
                     let premise =
-                        Premise { node, side, claim: Claim::Misses(goal), is_root: false };
+                        Premise { node, side, claim: Claim::Misses(goal), role: Role::Any };
                     self.exceptions.of_premise(&premise, Further::Asked);
                 }
             }

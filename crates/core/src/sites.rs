@@ -7,6 +7,7 @@ use hopcheck_tables::Side;
 use smallvec::SmallVec;
 
 use crate::Kinds;
+use crate::argument::Role;
 use crate::examine::Examiner;
 use crate::graph::NodeId;
 use crate::reach::{Goal, Seen};
@@ -62,10 +63,10 @@ impl Examiner<'_, '_> {
     }
 
     /// Whether a node reaches no site at all. If so, that is claimed.
-    pub(crate) fn misses_the_sites(&mut self, side: Side, node: NodeId, is_root: bool) -> bool {
+    pub(crate) fn misses_the_sites(&mut self, side: Side, node: NodeId, role: Role) -> bool {
         self.is_outside(side, node, Kinds::all())
             || !self.reach.ask(side, node, Goal::Site)
-                && !self.argument.rely(self.reach, side, node, Goal::Site, is_root)
+                && !self.argument.rely(self.reach, side, node, Goal::Site, role)
     }
 
     fn leads_to_few(&mut self, side: Side, root: NodeId) -> bool {

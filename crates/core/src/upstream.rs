@@ -4,7 +4,7 @@ use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{PortId, Shelf, Side};
 use smallvec::SmallVec;
 
-use crate::argument::{Argument, Claim};
+use crate::argument::{Argument, Claim, Role};
 use crate::graph::{Graph, NodeId};
 use crate::packet::PLAIN;
 use crate::reach::{Reach, Seen, Way};
@@ -75,10 +75,9 @@ pub(crate) fn upstream(
     (reach, argument): (&mut Reach, &mut Argument),
     side: Side,
     seeds: &[NodeId],
-    mut turn: impl FnMut(&mut Reach, &mut Argument, NodeId, bool) -> Turn,
+    mut turn: impl FnMut(&mut Reach, &mut Argument, NodeId, Role) -> Turn,
 ) -> Option<Way> {
-    let walked =
-        walk(reach, side, seeds, |reach, node, is_root| turn(reach, argument, node, is_root));
+    let walked = walk(reach, side, seeds, |reach, node, role| turn(reach, argument, node, role));
     walked.map(|mut region| region.claim(&mut reach.graph, argument)).err()
 }
 
@@ -86,7 +85,7 @@ fn walk(
     reach: &mut Reach,
     side: Side,
     seeds: &[NodeId],
-    mut turn: impl FnMut(&mut Reach, NodeId, bool) -> Turn,
+    mut turn: impl FnMut(&mut Reach, NodeId, Role) -> Turn,
 ) -> Result<Region, Way> {
     let (queue, members, avoided, unrouted) = Default::default();
     let (mut region, mut seen) =
@@ -98,7 +97,7 @@ fn walk(
     for place in 0.. {
         // For some headers a seed is unchanged, and only leads to another.
         for (node, onward) in met.drain(..).filter(|it| it.1.is_none() || seen.insert(it.0)) {
-            match turn(reach, node, onward.is_none()) {
+            match turn(reach, node, if onward.is_none() { Role::Root } else { Role::Way }) {
                 Turn::Stop => {}
                 Turn::GoOn => {
                     region.queue.extend(region.members.insert(node).then_some((node, onward)))

@@ -40,7 +40,7 @@ impl Default for Limits {
             few_rules: 32,
             small_layer: 128,
             large_layer: 200_000,
-            suspect_debt: 200,
+            suspect_debt: 16,
             uneven_forks: 256,
             comparison: 200_000,
             short_acl: 8,

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::cause::{Cause, Causes, Denier};
 use super::{Ground, Inquiry, Place};
-use crate::argument::{Argument, Claim, Endings};
+use crate::argument::{Argument, Claim, Endings, Role};
 use crate::cycles::{CycleStep, components, depth};
 use crate::examine::Finding;
 use crate::graph::{Ends, NodeId};
@@ -234,7 +234,7 @@ impl Surveyor<'_, '_> {
 
     fn claim_no_delivery(&mut self, nodes: &[NodeId]) {
         for &node in nodes {
-            self.argument.rely(self.reach, After, node, Goal::Delivered, false);
+            self.argument.rely(self.reach, After, node, Goal::Delivered, Role::Any);
         }
     }
 
@@ -337,7 +337,7 @@ impl Surveyor<'_, '_> {
             if kind == Kind::Loop && is_local {
                 for arc in self.reach.graph.arcs(After, id) {
                     if !self.reach.ask(After, arc.to, Goal::Site) {
-                        self.argument.rely(self.reach, After, arc.to, Goal::Site, false);
+                        self.argument.rely(self.reach, After, arc.to, Goal::Site, Role::Any);
                     }
                 }
             }

@@ -58,10 +58,10 @@ impl Prover<'_> {
             };
             let cost = layer.len() + layer.inner as usize * 8;
             // Ghosts come with a passing fault, and should go with it.
-            let rules = || layer.members().filter(|it| it.route().is_some()).count();
-            let is_small = cost <= self.limits.small_layer
-                || cost <= self.limits.watchers
-                    && rules() + layer.inner as usize * 8 <= self.limits.small_layer;
+            let room = self.limits.small_layer.checked_sub(layer.inner as usize * 8);
+            let is_small = room.is_some_and(|room| {
+                layer.members().filter(|it| it.route().is_some()).nth(room).is_none()
+            });
             let is_due =
                 is_small && debt.failures == 0 || debt.owed >> debt.failures.min(30) >= cost;
             if is_due && cost <= self.limits.large_layer && (is_small || !is_in_a_step) {

@@ -57,7 +57,7 @@ impl Upkeep<'_> {
                 && ports(Side::After)
                     .zip(ports(Side::Before))
                     .is_some_and(|(new, old)| new.is_within(old));
-            if !is_narrower {
+            if !is_narrower || self.prover.marks.has_any_at(switch) {
                 self.queue_ghosts(layer, switch);
             }
             self.prover.routes.queue(layer, switch, Cause::Rule);
