@@ -146,11 +146,15 @@ impl Layer {
         self.choose_form(switch_slots);
     }
 
+    /// With room for the members of a load.
+    pub(crate) fn sized(dest: Dest, members: usize) -> Self {
+        Self { dest, members: Vec::with_capacity(members), ..Self::default() }
+    }
+
     /// Takes up `members`, which the load has left sorted and distinct.
     pub(crate) fn finish_load(&mut self, switch_slots: usize) {
         self.len = self.members.len() as u32;
         self.choose_form(switch_slots);
-        self.members.shrink_to_fit();
     }
 
     fn choose_form(&mut self, switch_slots: usize) {

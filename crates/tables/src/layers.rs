@@ -35,6 +35,11 @@ impl Index<LayerId> for Layers {
 }
 
 impl Layers {
+    /// Moving millions of layers to make room for one more would stall a step.
+    pub(crate) fn room_for(layers: usize) -> usize {
+        layers + layers / 2
+    }
+
     /// The layers are sorted by prefix, and have every /0 among them.
     pub(crate) fn from_sorted(mut layers: Vec<Layer>) -> Self {
         let (mut around, mut roots) = (Vec::<usize>::new(), Vec::new());
@@ -47,8 +52,6 @@ impl Layers {
             roots.extend(dest.is_root().then_some(LayerId(id as u32)));
         }
         let order = layers.iter().zip(0..).map(|(layer, id)| (layer.dest, LayerId(id))).collect();
-        // Moving millions of layers to make room for one more would stall a step.
-        layers.reserve_exact(layers.len() / 2);
         Self { slab: layers.into(), order, roots: roots.as_chunks().0.to_vec() }
     }
 

@@ -6,28 +6,44 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use hopcheck_model::{Action, Family, Network, Op, PortSet, Scope, SwitchId, Targets, VrfId};
 
-use crate::{ActionId, Delta, Dest, Label, Layer, Layers, Member, Sided, Tables, User};
+use crate::numbering::Numbering;
+use crate::{ActionId, Delta, Dest, Label, Layer, LayerId, Layers, Member, Sided, Tables, User};
 
 const RECENT_ACTIONS: usize = 1 << 12;
+/// About how many routes are laid out at a time. Their layers fit in the cache.
+const BLOCK_ROUTES: usize = 1 << 16;
+
+/// A prefix's number, and the action that a switch gave it. A ghost deletes.
+type Write = (u32, ActionId);
 
 pub(crate) struct Loading {
-    numbers: HashMap<Dest, u32>,
-    /// For each switch, the prefixes that it wrote, in order. A ghost deletes.
-    writes: Vec<Vec<(u32, ActionId)>>,
+    numbering: Numbering,
+    /// By switch, in order.
+    writes: Vec<Vec<Write>>,
+    /// The prefixes of the last writes of the switch at hand, which have no numbers yet.
+    unnumbered: Vec<Dest>,
     /// Reading a set of ports name by name is most of the work, and most sets repeat.
     recent: Vec<Option<(SwitchId, PortSet, ActionId)>>,
+}
+
+impl Loading {
+    fn number_writes(&mut self, switch: SwitchId) {
+        let writes = &mut self.writes[switch.index()];
+        let first = writes.len() - self.unnumbered.len();
+        self.numbering.number(&self.unnumbered, |place, number| writes[first + place].0 = number);
+        self.unnumbered.clear();
+    }
 }
 
 impl Tables {
     pub fn new(network: Arc<Network>, scope: Scope) -> Self {
         let slots = network.switch_slots();
         let recent = vec![None; RECENT_ACTIONS.min(slots.next_power_of_two() * 4)];
-        let loading =
-            Loading { numbers: HashMap::default(), writes: vec![Vec::new(); slots], recent };
+        let (numbering, unnumbered) = Default::default();
+        let loading = Loading { numbering, writes: vec![Vec::new(); slots], unnumbered, recent };
         let mut tables = Self {
             scope,
             mirrored: Targets::default(),
@@ -67,6 +83,7 @@ impl Tables {
                     self.note_route(&mut loading, switch, Dest { vrf, prefix: dst }, None);
                 }
                 Op::Clear => {
+                    loading.unnumbered.clear();
                     let writes = loading.writes[switch.index()].drain(..);
                     self.delta.released.extend(writes.map(|(_, action)| (switch, action)));
                     self.write(switch, op);
@@ -74,6 +91,7 @@ impl Tables {
                 _ => self.write(switch, op),
             }
         }
+        loading.number_writes(switch);
         // `recent` may name any action, so none is released yet.
         for edit in std::mem::take(&mut self.delta.filters) {
             let gone = self.settle_filter(edit);
@@ -112,59 +130,76 @@ impl Tables {
                 ActionId::GHOST
             }
         };
-        let next = loading.numbers.len() as u32;
-        loading.writes[id.index()].push((*loading.numbers.entry(dest).or_insert(next), action));
+        loading.writes[id.index()].push((0, action));
+        loading.unnumbered.push(dest);
     }
 
     /// Ends loading. Call it once before any step, even if nothing was loaded.
     pub fn finish_load(&mut self) {
-        let Some(Loading { mut numbers, writes, .. }) = self.loading.take() else { return };
-        for vrf in (0..self.networks.after.vrf_slots() as u32).map(VrfId) {
-            for family in Family::ALL {
-                let next = numbers.len() as u32;
-                numbers.entry(Dest::root(vrf, family)).or_insert(next);
-            }
-        }
-        let mut dests: Vec<(Dest, u32)> = numbers.into_iter().collect();
-        dests.sort_unstable();
+        let Some(Loading { mut numbering, mut writes, .. }) = self.loading.take() else { return };
+        let vrfs = (0..self.networks.after.vrf_slots() as u32).map(VrfId);
+        let roots = vrfs.flat_map(|vrf| Family::ALL.map(|family| Dest::root(vrf, family)));
+        numbering.number(&Vec::from_iter(roots), |_, _| ());
+        let (dests, ranks) = numbering.into_sorted();
         let mut sizes = vec![0u32; dests.len()];
-        writes.iter().flatten().for_each(|&(number, _)| sizes[number as usize] += 1);
-        let mut members: Vec<Vec<Member>> = vec![Vec::new(); dests.len()];
-        for &(_, number) in &dests {
-            members[number as usize].reserve_exact(sizes[number as usize] as usize);
+        for (switch, writes) in self.switch_ids().zip(&mut writes) {
+            writes.iter_mut().for_each(|write| write.0 = ranks[write.0 as usize]);
+            keep_last(writes, |action| self.delta.released.push((switch, action)));
+            writes.iter().for_each(|write| sizes[write.0 as usize] += 1);
+            self.route_count += writes.len();
         }
-        for (switch, writes) in self.switch_ids().zip(writes) {
-            for (number, action) in writes {
-                let members = &mut members[number as usize];
-                let replaced = members.pop_if(|last| last.switch() == switch).map(Member::action);
-                let is_route = action != ActionId::GHOST;
-                members.extend(is_route.then(|| Member::new(switch, action, Label::NONE)));
-                let gone = replaced.into_iter().chain((!is_route).then_some(action));
-                self.delta.released.extend(gone.map(|action| (switch, action)));
-            }
-        }
-        let slots = self.switches.len();
-        let layers = dests.into_iter().map(|(dest, number)| {
-            let mut layer = Layer::default();
-            (layer.dest, layer.members) = (dest, std::mem::take(&mut members[number as usize]));
-            layer.finish_load(slots);
-            layer
-        });
-        let kept = layers.filter(|layer| layer.dest.is_root() || !layer.is_empty());
-        self.layers = Layers::from_sorted(kept.collect());
         self.delta.switches = self.switch_ids().collect();
         self.close();
-        for switch in &mut self.switches {
+        self.delta = Delta::default();
+
+        let mut layers = Vec::with_capacity(Layers::room_for(dests.len()));
+        let mut ids = ranks;
+        for ((dest, size), id) in dests.into_iter().zip(sizes).zip(&mut ids) {
+            *id = layers.len() as u32;
+            layers.extend((size > 0 || dest.is_root()).then(|| Layer::sized(dest, size as usize)));
+        }
+        for (switch, writes) in self.switches.iter_mut().zip(&mut writes) {
             switch.actions.reserve_users();
             switch.filters.shrink_to_fit();
-        }
-        for (_, id) in self.layers.iter() {
-            for member in self.layers[id].members() {
-                let actions = &mut self.switches[member.switch().index()].actions;
-                actions.list_user(member.action(), User::Route(id));
+            for (layer, action) in writes {
+                *layer = ids[*layer as usize];
+                switch.actions.list_user(*action, User::Route(LayerId(*layer)));
             }
-            self.route_count += self.layers[id].len();
         }
-        self.delta = Delta::default();
+        lay_out(&writes, &mut layers);
+        self.layers = Layers::from_sorted(layers);
+    }
+}
+
+/// Sorts a switch's writes, and keeps only the routes that they leave.
+fn keep_last(writes: &mut Vec<Write>, mut release: impl FnMut(ActionId)) {
+    writes.sort_by_key(|write| write.0);
+    writes.dedup_by(|later, kept| {
+        later.0 == kept.0 && {
+            release(std::mem::replace(&mut kept.1, later.1));
+            true
+        }
+    });
+    writes.extract_if(.., |write| write.1 == ActionId::GHOST).for_each(|write| release(write.1));
+}
+
+/// Gives the layers, which have just the room for them, the switches' sorted routes.
+fn lay_out(writes: &[Vec<Write>], layers: &mut [Layer]) {
+    let mut rests: Vec<&[Write]> = writes.iter().map(Vec::as_slice).collect();
+    // Each block has a look at every switch.
+    let (most, mut first) = (BLOCK_ROUTES.max(writes.len() * 32), 0);
+    while first < layers.len() {
+        let (mut end, mut routes) = (first, 0);
+        while end < layers.len() && routes < most {
+            (end, routes) = (end + 1, routes + layers[end].members.capacity());
+        }
+        for (switch, rest) in (0..).map(SwitchId).zip(&mut rests) {
+            while let Some(&(layer, action)) = rest.first().filter(|it| (it.0 as usize) < end) {
+                layers[layer as usize].members.push(Member::new(switch, action, Label::NONE));
+                *rest = &rest[1..];
+            }
+        }
+        layers[first..end].iter_mut().for_each(|layer| layer.finish_load(writes.len()));
+        first = end;
     }
 }
