@@ -68,6 +68,7 @@ pub struct Prefix {
 
 impl Prefix {
     /// Clears the host bits. Panics if `length` is too long for the family.
+    #[inline]
     pub fn new(family: Family, bits: u128, length: u8) -> Prefix {
         assert!(length <= family.width(), "a /{length} does not fit {family:?}");
         let bits = bits & Prefix::mask_of(length);
@@ -79,11 +80,13 @@ impl Prefix {
         Prefix::new(family, 0, 0)
     }
 
+    #[inline]
     pub fn host(family: Family, bits: u128) -> Prefix {
         Prefix::new(family, bits, family.width())
     }
 
     /// The top `length` bits set.
+    #[inline]
     pub const fn mask_of(length: u8) -> u128 {
         if length == 0 { 0 } else { u128::MAX << (128 - length as u32) }
     }
@@ -100,24 +103,29 @@ impl Prefix {
         self.length
     }
 
+    #[inline]
     pub fn mask(self) -> u128 {
         Prefix::mask_of(self.length)
     }
 
     /// The bits with all that follow the prefix set, IPv4's unused 96 included.
+    #[inline]
     pub fn last(self) -> u128 {
         self.bits() | !self.mask()
     }
 
+    #[inline]
     pub fn holds(self, family: Family, address: u128) -> bool {
         self.family == family && address & self.mask() == self.bits()
     }
 
     /// Whether `other` is this prefix or lies inside it.
+    #[inline]
     pub fn covers(self, other: Prefix) -> bool {
         self.length <= other.length && self.holds(other.family, other.bits())
     }
 
+    #[inline]
     pub fn overlaps(self, other: Prefix) -> bool {
         self.covers(other) || other.covers(self)
     }
@@ -205,10 +213,12 @@ impl Masked {
         Masked { family, bits: bits & mask, mask }
     }
 
+    #[inline]
     pub fn holds(self, family: Family, address: u128) -> bool {
         self.family == family && address & self.mask == self.bits
     }
 
+    #[inline]
     pub fn overlaps(self, other: Masked) -> bool {
         self.family == other.family && (self.bits ^ other.bits) & self.mask & other.mask == 0
     }

@@ -95,6 +95,7 @@ impl Interval {
         self.first <= value && value <= self.last
     }
 
+    #[inline]
     pub fn overlaps(self, other: Interval) -> bool {
         self.first.max(other.first) <= self.last.min(other.last)
     }

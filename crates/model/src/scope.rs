@@ -16,6 +16,7 @@ impl Key {
     pub const MAX: Key = Key { vrf: VrfId(u32::MAX), family: Family::V6, dst: u128::MAX };
 
     /// The first key of a prefix. Ranges are cut only at such keys, so none splits an IPv4 address.
+    #[inline]
     pub fn first_of(vrf: VrfId, prefix: Prefix) -> Key {
         Key { vrf, family: prefix.family(), dst: prefix.bits() }
     }
@@ -53,6 +54,7 @@ pub struct KeyRange {
 impl KeyRange {
     pub const ALL: KeyRange = KeyRange { first: Key::MIN, last: Key::MAX };
 
+    #[inline]
     pub fn of(vrf: VrfId, prefix: Prefix) -> KeyRange {
         let first = Key::first_of(vrf, prefix);
         KeyRange { first, last: Key { dst: prefix.last(), ..first } }
@@ -75,6 +77,7 @@ impl KeyRange {
         self.first <= other.first && other.last <= self.last
     }
 
+    #[inline]
     pub fn intersection(&self, other: &KeyRange) -> Option<KeyRange> {
         let (first, last) = (self.first.max(other.first), self.last.min(other.last));
         (first <= last).then_some(KeyRange { first, last })
@@ -95,6 +98,7 @@ impl Scope {
     }
 
     /// The scope's parts that lie in `range`.
+    #[inline]
     pub fn within(&self, range: KeyRange) -> impl Iterator<Item = KeyRange> {
         let start = self.0.partition_point(|own| own.last < range.first);
         self.0[start..].iter().map_while(move |own| own.intersection(&range))
@@ -105,6 +109,7 @@ impl Scope {
     }
 
     /// Whether a route for this prefix can act on a header in the scope.
+    #[inline]
     pub fn touches(&self, vrf: VrfId, prefix: Prefix) -> bool {
         self.within(KeyRange::of(vrf, prefix)).next().is_some()
     }

@@ -86,6 +86,12 @@ impl Act {
         self.users.len()
     }
 
+    /// A number for which all that a check needs of it is read.
+    #[inline]
+    pub(crate) fn footprint(&self) -> usize {
+        self.does as usize ^ usize::from(self.ports.is_empty())
+    }
+
     pub(crate) fn listed_users(&self) -> impl Iterator<Item = User> {
         self.users.iter().copied().map(User::unpacked)
     }

@@ -30,14 +30,17 @@ impl Dest {
         Self { vrf: key.vrf, prefix: Prefix::host(key.family, key.dst) }
     }
 
+    #[inline]
     pub fn family(self) -> Family {
         self.prefix.family()
     }
 
+    #[inline]
     pub fn is_root(self) -> bool {
         self.prefix.length() == 0
     }
 
+    #[inline]
     pub fn is_host(self) -> bool {
         self.prefix.length() == self.family().width()
     }

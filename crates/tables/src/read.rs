@@ -1,5 +1,6 @@
 //! Looks rules up, on either side of the open step.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use hopcheck_model::{Family, KeyRange, Match, Name, Op, Prefix, Scope, SwitchId, Target, VrfId};
@@ -50,8 +51,17 @@ impl Tables {
         chain.iter().find_map(|&layer| Some((layer, self.route(side, layer, switch)?)))
     }
 
+    #[inline]
     pub fn label(&self, layer: LayerId, switch: SwitchId) -> Label {
         self.layers[layer].get(switch).map_or(Label::NONE, Member::label)
+    }
+
+    /// Brings the actions of a layer's members into the cache, in a loop that waits for none of them.
+    pub fn fetch_actions(&self, layer: LayerId) {
+        let members = self.layers[layer].members();
+        black_box(members.fold(0, |all, it| {
+            all ^ self.switch(it.switch()).actions.get(it.action()).footprint()
+        }));
     }
 
     /// The ports that an action names, whether they are up or not.

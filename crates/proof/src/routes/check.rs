@@ -14,6 +14,8 @@ use crate::marks::{Flaws, Mark, MarkList, Owner};
 pub(crate) enum Cause {
     /// Its rule has changed, or it has come or gone.
     Rule,
+    /// It was a member and still is, but its action leads elsewhere.
+    Action,
     /// Only labels have, or the ports that are up.
     Label,
 }
@@ -45,6 +47,23 @@ pub(crate) fn is_exit(switch: &Switch, action: ActionId) -> bool {
         || act.ports.meets(&switch.wiring(Side::After).edges)
 }
 
+/// Whether an action only sends packets over links, and has one that is up.
+#[inline]
+pub(crate) fn only_relays(
+    tables: &Tables,
+    side: Side,
+    id: SwitchId,
+    action: Option<ActionId>,
+) -> bool {
+    let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(side));
+    action.is_some_and(|action| {
+        let ports = tables.ports(side, id, action);
+        switch.actions.get(action).does == Does::Forward
+            && ports.is_within(&wiring.links)
+            && !ports.is_within(&wiring.dead)
+    })
+}
+
 /// What a look at an action's next hops shows.
 pub(crate) struct Onward {
     /// The greatest of their heights, if it has any.
@@ -74,7 +93,7 @@ impl View<'_> {
         };
         let (has_colours, mut last) = (self.has_colours(acls), None);
         // The way back may be downhill too, to another state, so no check of the peer would mark it.
-        let has_steers = self.steers_at(id).next().is_some();
+        let has_steers = self.has_steers_at(id);
         for port in act.ports.iter().filter(|_| act.does == Does::Forward) {
             let Some((peer, far)) = wiring.face(port).peer() else { continue };
             let (steer, label) = self.state((peer, far));
@@ -83,9 +102,9 @@ impl View<'_> {
                 let other = self.tables.switch(peer);
                 let leads_back =
                     || has_steers || other.actions.get(self.action(peer, steer)).ports.has(far);
-                onward
-                    .stranding
-                    .extend((!other.wiring(Side::After).u_turns && leads_back()).then_some(peer));
+                if !other.wiring(Side::After).u_turns && leads_back() {
+                    onward.stranding.push(peer);
+                }
             }
             if has_colours {
                 let way = (
@@ -192,12 +211,9 @@ impl Prover<'_> {
 
     /// A member takes over its switch's ends, so none of those may be a filter's.
     fn has_plain_steers(&self, layer: LayerId, switch: SwitchId) -> bool {
-        !self
-            .tables
-            .layers
-            .outward(layer)
-            .skip(1)
-            .any(|it| self.routes.ends.has(self.tables, it, switch))
+        let layers = &self.tables.layers;
+        let nearest = layers.outward(layer).skip(1).find(|&it| layers[it].get(switch).is_some());
+        !nearest.is_some_and(|it| self.routes.ends.has(self.tables, it, switch))
     }
 
     pub(super) fn check(&mut self, layer: LayerId, switch: SwitchId, cause: Cause) {
@@ -205,26 +221,27 @@ impl Prover<'_> {
         let dest = self.tables.layers[layer].dest;
         if !self.is_plain(layer, switch) {
             self.keep_under_the_layers_around(layer, switch);
-            let mut place = 0;
-            while let Some(part) = self.part(layer, switch, place) {
+            // If one part's check lowers another, the switch is queued again.
+            let parts = View::new(self.tables, &self.routes.steers, Some(layer)).parts(switch);
+            for part in &parts {
                 let own = self.tables.switch(switch);
                 let local = local_flaws(own, part.action);
                 is_end |= is_exit(own, part.action) || local.contains(Flaws::QUIET);
-                rewrites.extend(
-                    local
-                        .contains(Flaws::REWRITE)
-                        .then(|| own.actions.rewrite(part.action).clone()),
-                );
+                if local.contains(Flaws::REWRITE) {
+                    rewrites.push(own.actions.rewrite(part.action).clone());
+                }
                 // A packet that comes to no rule is lost only if it can come.
                 let is_reached =
                     part.action != ActionId::GHOST || part.label.height != Label::NONE.height;
-                let (flaws, stranding) = self.check_part(layer, switch, &part);
+                let (flaws, stranding) = self.check_part(layer, switch, part);
+                if (local | flaws).is_empty() && stranding.is_empty() {
+                    continue;
+                }
                 let mark =
                     |switch, flaws, length| (Cube::from(dest), Mark { switch, flaws, length });
                 let flaws = [local.when(is_reached), flaws].into_iter().filter(|it| !it.is_empty());
                 marks.extend(flaws.map(|flaws| mark(switch, flaws, Some(dest.prefix.length()))));
                 marks.extend(stranding.into_iter().map(|peer| mark(peer, Flaws::STUCK, None)));
-                place += 1;
             }
         }
         let notes = self.tables.layers.notes_mut(layer);
@@ -243,16 +260,6 @@ impl Prover<'_> {
         self.routes.ends.note(self.tables, (layer, switch), is_end, cause);
     }
 
-    fn part(&self, layer: LayerId, switch: SwitchId, place: usize) -> Option<Part> {
-        if place > 0 && !self.routes.steers.has_any_at(switch) {
-            return None;
-        }
-        View::new(self.tables, &self.routes.steers, Some(layer))
-            .parts(switch)
-            .into_iter()
-            .nth(place)
-    }
-
     /// Returns the flaws that its next hops give a part, and the switches at which it may be stranded.
     fn check_part(
         &mut self,
@@ -262,23 +269,18 @@ impl Prover<'_> {
     ) -> (Flaws, SmallVec<[SwitchId; 1]>) {
         let required = part.label.height;
         let look = |prover: &mut Self| {
-            View::new(prover.tables, &prover.routes.steers, Some(layer)).onward(
-                prover.acls,
-                switch,
-                part.action,
-                required,
-            )
+            let view = View::new(prover.tables, &prover.routes.steers, Some(layer));
+            let onward = view.onward(prover.acls, switch, part.action, required);
+            (!view.fits_colour(prover.acls, switch, &onward, Colour::of(part.label)), onward)
         };
-        let mut onward = look(self);
+        let (mut is_uneven, mut onward) = look(self);
         if onward.highest >= Some(required)
             && (self.lower_below(layer, switch, part)
                 || self.give_heights(layer, switch, part.action))
         {
-            onward = look(self);
+            (is_uneven, onward) = look(self);
         }
         let is_uphill = onward.highest >= Some(required);
-        let view = View::new(self.tables, &self.routes.steers, Some(layer));
-        let is_uneven = !view.fits_colour(self.acls, switch, &onward, Colour::of(part.label));
         let is_stranded = is_uphill && !self.tables.switch(switch).wiring(Side::After).u_turns;
         if is_uphill {
             // Another layer's rule there may lead back too.

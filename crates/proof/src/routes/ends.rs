@@ -92,6 +92,7 @@ impl Ends {
             };
         }
         if was_end != is_end
+            || cause == Cause::Action && is_end
             || cause == Cause::Rule
                 && tables.layers.outward(layer).any(|it| self.has(tables, it, switch))
         {
@@ -138,6 +139,9 @@ impl Prover<'_> {
             (false, |switch, flaws| Mark { switch, flaws, length: Some(dest.prefix.length()) });
         let (chain, mut forks) = (tables.layers.chain(layer), Vec::new());
         for (depth, &own) in chain.iter().enumerate().filter(|_| Ends::has_any(tables, layer)) {
+            if depth > 0 && tables.layers[chain[depth - 1]].len() == tables.switch_ids().len() {
+                break;
+            }
             let is_left = |&switch: &SwitchId| {
                 chain[..depth].iter().all(|&it| tables.layers[it].get(switch).is_none())
             };

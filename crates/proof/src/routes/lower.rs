@@ -7,7 +7,6 @@ use std::collections::BinaryHeap;
 
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{ActionId, Does, Label, LayerId, Side, Slot};
-use smallvec::SmallVec;
 
 use super::steers::Steer;
 use super::view::Part;
@@ -21,60 +20,85 @@ pub(super) type Holder = (SwitchId, Option<Slot>);
 /// Where a state that had no height starts. Far more room lies below than any lowering needs.
 const TOP: u32 = u32::MAX - 1;
 
+const FEW_STATES: usize = 16;
+
+/// Room that is used again. It is empty between lowerings.
+#[derive(Default)]
+pub(super) struct Lowering {
+    heights: foldhash::HashMap<Holder, u32>,
+    /// By their old heights, so that each state comes after all that lead to it.
+    open: BinaryHeap<(u32, Holder, u32)>,
+    sorted: Vec<(Holder, u32)>,
+}
+
 impl Prover<'_> {
-    /// The states that an action leads to, with their heights.
-    pub(super) fn next_states(
+    /// Visits the states that an action leads to, with their heights.
+    #[inline]
+    fn visit_next_states(
         view: &View,
         id: SwitchId,
         action: ActionId,
-    ) -> SmallVec<[(Holder, u32); 8]> {
+        mut visit: impl FnMut(Holder, u32),
+    ) {
         let switch = view.tables.switch(id);
         let (act, wiring) = (switch.actions.get(action), switch.wiring(Side::After));
-        let ends = act
-            .ports
-            .iter()
-            .filter(|_| act.does == Does::Forward)
-            .filter_map(|port| wiring.face(port).peer());
-        ends.map(|end| (end.0, view.state(end)))
-            .map(|(peer, (steer, label))| ((peer, steer), label.height))
-            .collect()
+        for port in act.ports.iter().filter(|_| act.does == Does::Forward) {
+            if let Some(end) = wiring.face(port).peer() {
+                let (steer, label) = view.state(end);
+                visit((end.0, steer), label.height);
+            }
+        }
     }
 
     /// Says whether it succeeded. If not, nothing has changed.
     pub(super) fn lower_below(&mut self, layer: LayerId, switch: SwitchId, part: &Part) -> bool {
-        let view = View::new(self.tables, &self.routes.steers, Some(layer));
-        let mut lowered = foldhash::HashMap::<Holder, u32>::default();
-        // By their old heights, so that each state comes after all that lead to it.
-        let mut open = BinaryHeap::from([(u32::MAX, (switch, part.steer), part.label.height)]);
-        let mut work = 0;
-        while let Some((_, (at, steer), height)) = open.pop() {
-            let is_stale = lowered.get(&(at, steer)).is_some_and(|&own| own < height);
+        let mut lowering = std::mem::take(&mut self.routes.scratch.lowering);
+        let (work, is_found) =
+            self.plan_lowering(layer, (switch, part.steer), part.label.height, &mut lowering);
+        let Lowering { heights, open, sorted } = &mut lowering;
+        open.clear();
+        sorted.extend(heights.drain().filter(|_| is_found));
+        // Emptying a map takes time by its capacity.
+        heights.shrink_to(FEW_STATES);
+        sorted.sort_unstable();
+        sorted.drain(..).for_each(|(holder, height)| self.lower_to(layer, holder, height));
+        self.routes.scratch.lowering = lowering;
+        if work > 8 || !is_found {
+            self.routes.charge(layer, work);
+        }
+        is_found
+    }
+
+    /// Returns how many states it looked at, and whether the new heights will do.
+    fn plan_lowering(
+        &self,
+        layer: LayerId,
+        top: Holder,
+        height: u32,
+        Lowering { heights, open, .. }: &mut Lowering,
+    ) -> (usize, bool) {
+        let (view, mut work, mut is_stuck) =
+            (View::new(self.tables, &self.routes.steers, Some(layer)), 0, false);
+        open.push((u32::MAX, top, height));
+        while let Some((_, holder @ (at, steer), height)) = open.pop().filter(|_| !is_stuck) {
+            let is_stale = heights.get(&holder).is_some_and(|&own| own < height);
             // A rule that is marked as uphill needn't be anything else.
             if is_stale || work > 0 && self.is_uphill(layer, at) {
                 continue;
             }
             work += 1;
-            for (next, old) in Self::next_states(&view, at, view.action(at, steer)) {
-                if lowered.get(&next).map_or(old, |&own| own) < height {
-                    continue;
+            Self::visit_next_states(&view, at, view.action(at, steer), |next, old| {
+                if old < height || heights.get(&next).is_some_and(|&own| own < height) {
+                    return;
                 }
-                if next == (switch, part.steer) || height == 0 || work > self.limits.lowered {
-                    drop(view);
-                    self.routes.charge(layer, work);
-                    return false;
+                is_stuck |= next == top || height == 0 || work > self.limits.lowered;
+                if !is_stuck {
+                    heights.insert(next, height - 1);
+                    open.push((old, next, height - 1));
                 }
-                lowered.insert(next, height - 1);
-                open.push((old, next, height - 1));
-            }
+            });
         }
-        drop(view);
-        let mut lowered: Vec<_> = lowered.into_iter().collect();
-        lowered.sort_unstable();
-        lowered.into_iter().for_each(|(holder, height)| self.lower_to(layer, holder, height));
-        if work > 8 {
-            self.routes.charge(layer, work);
-        }
-        true
+        (work, !is_stuck)
     }
 
     fn is_uphill(&self, layer: LayerId, switch: SwitchId) -> bool {
@@ -85,19 +109,21 @@ impl Prover<'_> {
 
     /// Gives a height to each next hop that has none, so that it is checked. Says whether there were any.
     pub fn give_heights(&mut self, layer: LayerId, switch: SwitchId, action: ActionId) -> bool {
-        let mut next = Self::next_states(
-            &View::new(self.tables, &self.routes.steers, Some(layer)),
-            switch,
-            action,
-        );
-        next.retain(|it| it.1 == Label::NONE.height);
-        next.iter().for_each(|it| self.lower_to(layer, it.0, TOP));
+        let (view, mut next) =
+            (View::new(self.tables, &self.routes.steers, Some(layer)), Vec::new());
+        Self::visit_next_states(&view, switch, action, |holder, height| {
+            next.extend((height == Label::NONE.height).then_some(holder))
+        });
+        drop(view);
+        next.iter().for_each(|&holder| self.lower_to(layer, holder, TOP));
         !next.is_empty()
     }
 
     /// Where a layer's own filters act in place of other rules, their states may be no higher than those.
     pub(super) fn keep_under_the_layers_around(&mut self, layer: LayerId, switch: SwitchId) {
-        if self.tables.layers[layer].notes.flags & flag::STEERS == 0 {
+        if self.tables.layers[layer].notes.flags & flag::STEERS == 0
+            || !self.routes.steers.has_any_at(switch)
+        {
             return;
         }
         let [own, around] = [Some(layer), self.tables.layers[layer].parent]
@@ -128,11 +154,8 @@ impl Prover<'_> {
                 self.set_label(layer, switch, Label { height, ..self.tables.label(layer, switch) })
             }
             Some(slot) => {
-                self.routes.steers.set(
-                    self.tables,
-                    layer,
-                    Steer { switch, slot, height, is_own: false },
-                );
+                let steer = Steer::new(self.tables, (switch, slot), height, false);
+                self.routes.steers.set(self.tables, layer, steer);
                 self.watch(layer, switch);
             }
         }

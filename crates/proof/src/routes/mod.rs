@@ -13,6 +13,7 @@
 mod check;
 mod ends;
 mod lower;
+mod paths;
 mod promises;
 mod relabel;
 mod steers;
@@ -22,7 +23,7 @@ use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{LayerId, Tables};
 
-pub(crate) use check::{Cause, follows, is_exit, local_flaws};
+pub(crate) use check::{Cause, follows, is_exit, local_flaws, only_relays};
 pub(crate) use ends::Ends;
 pub(crate) use steers::{Steer, Steers};
 pub(crate) use view::{View, inner_members, members_at};

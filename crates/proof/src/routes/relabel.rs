@@ -6,36 +6,35 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use foldhash::{HashMap, HashSet};
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{Label, LayerId, Side};
-use smallvec::SmallVec;
 
-use super::lower::Holder;
-use super::{Cause, Prover, View, flag};
+use super::lower::Lowering;
+use super::paths::Paths;
+use super::{Cause, Ends, Prover, View, flag};
 use crate::acl::Colour;
 use crate::marks::{Flaws, Mark, Owner};
-
-/// How far apart the longest paths' heights are. Lowering goes by ones, so it seldom has to go far.
-const LEVEL: u32 = 256;
-const BAND_BITS: u32 = 24;
-const OPEN: u32 = u32::MAX;
 
 #[derive(Default)]
 pub(super) struct Scratch {
     /// While this is set, the layers inside the one at hand are proved afresh next, so need no checks.
     pub is_relabelling: bool,
-    /// The length of the longest path from each switch's routes, plus one. 0 is unknown.
-    depths: Vec<u32>,
-    steer_depths: HashMap<Holder, u32>,
+    pub lowering: Lowering,
+    paths: Paths,
+    leaving: Vec<SwitchId>,
+    batch: Vec<SwitchId>,
+    /// By switch, whether it is among `uncoloured` or `coloured`.
+    is_seen: Vec<bool>,
+    /// By height.
+    uncoloured: BinaryHeap<Reverse<(u32, SwitchId)>>,
+    coloured: Vec<SwitchId>,
 }
 
 impl Scratch {
     #[inline]
-    fn depth(&mut self, holder: Holder) -> &mut u32 {
-        match holder {
-            (switch, None) => &mut self.depths[switch.index()],
-            _ => self.steer_depths.entry(holder).or_default(),
+    fn see(&mut self, view: &View, switch: SwitchId) {
+        if !std::mem::replace(&mut self.is_seen[switch.index()], true) {
+            self.uncoloured.push(Reverse((view.label(switch).height, switch)));
         }
     }
 }
@@ -126,37 +125,47 @@ impl Prover<'_> {
     pub fn relabel(&mut self, id: LayerId) -> bool {
         self.routes.scratch.is_relabelling = true;
         self.clear_labels(id);
+        let mut leaving = std::mem::take(&mut self.routes.scratch.leaving);
+        self.tables.fetch_actions(id);
         let members = self.tables.layers[id].members().map(|it| it.switch());
-        let leaving: Vec<SwitchId> = members.filter(|&switch| !self.is_plain(id, switch)).collect();
+        leaving.extend(members.filter(|&switch| !self.is_plain(id, switch)));
         let is_root = self.tables.layers[id].parent.is_none();
-        if leaving.len() > self.limits.few_rules || is_root {
-            let most = if is_root {
-                usize::MAX
-            } else {
-                self.tables.layers[id].len() * 2 + self.limits.lowered
-            };
-            self.give_longest_paths(id, &leaving, most);
-        }
+        let most = if is_root {
+            usize::MAX
+        } else {
+            self.tables.layers[id].len() * 2 + self.limits.lowered
+        };
+        let has_heights = (leaving.len() > self.limits.few_rules || is_root)
+            && self.give_longest_paths(id, &leaving, most);
         // Heights come first, since they give the order in which colours are found.
-        let has_colours =
-            View::new(self.tables, &self.routes.steers, Some(id)).has_colours(self.acls);
+        let has_colours = !self.acls.zones.is_empty()
+            && View::new(self.tables, &self.routes.steers, Some(id)).has_colours(self.acls);
         self.tables.layers.notes_mut(id).flags |= if has_colours { flag::NO_COLOURS } else { 0 };
-        self.check_all(id, &leaving);
+        self.check_all(id, if has_heights { &[] } else { &leaving });
         let keeps_colours = !has_colours || self.colour(id, &leaving);
-        self.routes.ends.queue(id);
+        leaving.clear();
+        self.routes.scratch.leaving = leaving;
+        if Ends::has_any(self.tables, id)
+            || self.tables.layers[id].notes.flags & flag::END_MARKS != 0
+        {
+            self.routes.ends.queue(id);
+        }
+        self.routes.has_moved = true;
         self.check_ends();
         self.routes.scratch.is_relabelling = false;
         keeps_colours
     }
 
     fn check_all(&mut self, id: LayerId, switches: &[SwitchId]) {
-        let mut batch = switches.to_vec();
+        let mut batch = std::mem::take(&mut self.routes.scratch.batch);
+        batch.extend(switches);
         while !batch.is_empty() || !self.routes.pending.is_empty() {
             batch.extend(self.routes.pending.drain(..).map(|it| it.1));
             batch.sort_unstable();
             batch.dedup();
             batch.drain(..).for_each(|switch| self.check(id, switch, Cause::Label));
         }
+        self.routes.scratch.batch = batch;
     }
 
     fn clear_labels(&mut self, id: LayerId) {
@@ -188,104 +197,68 @@ impl Prover<'_> {
         steering.into_iter().for_each(|switch| self.watch(id, switch));
     }
 
-    /// Gives heights to all that some switches lead to, unless that is more than `most` states.
-    fn give_longest_paths(&mut self, id: LayerId, from: &[SwitchId], most: usize) {
-        let (view, scratch) =
-            (View::new(self.tables, &self.routes.steers, Some(id)), &mut self.routes.scratch);
-        scratch.depths.resize(self.tables.switch_ids().len(), 0);
-        let roots = from.iter().flat_map(|&switch| {
-            view.parts(switch).into_iter().map(move |part| (switch, part.steer))
-        });
-        let (mut seen, mut path) =
-            (Vec::<Holder>::new(), Vec::<(Holder, SmallVec<[Holder; 8]>, u32)>::new());
-        for root in roots {
-            let mut entering = Some(root).filter(|&root| *scratch.depth(root) == 0);
-            while seen.len() <= most {
-                if let Some(holder) = entering.take() {
-                    *scratch.depth(holder) = OPEN;
-                    seen.push(holder);
-                    path.push((holder, view.next_holders(holder), 0));
-                }
-                let Some((holder, rest, deepest)) = path.last_mut() else { break };
-                match rest.last().map(|&next| (next, *scratch.depth(next))) {
-                    Some((next, 0)) => entering = Some(next),
-                    // An arc that closes a cycle is left uphill.
-                    Some((_, depth)) => {
-                        *deepest = if depth == OPEN { *deepest } else { depth.max(*deepest) };
-                        rest.pop();
-                    }
-                    None => {
-                        *scratch.depth(*holder) = *deepest + 1;
-                        path.pop();
-                    }
-                }
+    /// Gives heights to all that some switches lead to, and queues those that may have a flaw or be an end.
+    /// Says whether it did, which it doesn't for more than `most` states.
+    fn give_longest_paths(&mut self, id: LayerId, from: &[SwitchId], most: usize) -> bool {
+        let mut paths = std::mem::take(&mut self.routes.scratch.paths);
+        let length = self.tables.layers[id].dest.prefix.length();
+        let found =
+            paths.find(&View::new(self.tables, &self.routes.steers, Some(id)), length, from, most);
+        for state in found.into_iter().flatten() {
+            self.set_height(id, state.holder, state.height);
+            if !state.only_relays_downhill {
+                self.routes.queue(id, state.holder.0, Cause::Label);
             }
         }
-        let band = (129 - u32::from(self.tables.layers[id].dest.prefix.length()) << BAND_BITS)
-            + (1 << (BAND_BITS - 1));
-        let is_whole = seen.len() <= most;
-        let heights: Vec<_> =
-            seen.into_iter().map(|it| (it, std::mem::take(scratch.depth(it)))).collect();
-        scratch.steer_depths.clear();
-        drop((view, path));
-        for (holder, depth) in heights.into_iter().filter(|_| is_whole) {
-            self.set_height(
-                id,
-                holder,
-                band.saturating_add(depth.saturating_mul(LEVEL)).min(u32::MAX - 2),
-            );
-            self.routes.queue(id, holder.0, Cause::Label);
-        }
+        let is_found = found.is_some();
+        self.routes.scratch.paths = paths;
+        is_found
     }
 
     /// Gives each member the colour of its next hops, lowest first. Says whether few forks are uneven.
     fn colour(&mut self, id: LayerId, leaving: &[SwitchId]) -> bool {
         self.tables.layers.notes_mut(id).flags &= !flag::NO_COLOURS;
-        let (layer, steers) = (&self.tables.layers[id], &self.routes.steers);
-        let view = View::new(self.tables, steers, Some(id));
+        if leaving.is_empty() && self.tables.layers[id].notes.flags & flag::LABELS == 0 {
+            return true;
+        }
+        let (layer, scratch) = (&self.tables.layers[id], &mut self.routes.scratch);
+        scratch.is_seen.resize(self.tables.switch_ids().len(), false);
+        let view = View::new(self.tables, &self.routes.steers, Some(id));
         let labelled = layer.members().filter(|it| it.label() != Label::NONE).map(|it| it.switch());
-        let mut seen: HashSet<SwitchId> = leaving.iter().copied().chain(labelled).collect();
-        let mut open: BinaryHeap<_> =
-            seen.iter().map(|&it| Reverse((view.label(it).height, it))).collect();
+        leaving.iter().copied().chain(labelled).for_each(|switch| scratch.see(&view, switch));
         let spare = if layer.len() > self.limits.few_rules { self.routes.spare_ghosts } else { 0 };
-        let (members, is_root, mut to_check) = (layer.len(), layer.parent.is_none(), Vec::new());
+        let (members, is_root) = (layer.len(), layer.parent.is_none());
         let most = members * 2 + self.limits.lowered + spare;
         drop(view);
-        while let Some(Reverse((_, switch))) = open.pop() {
+        while let Some(Reverse((_, switch))) = self.routes.scratch.uncoloured.pop() {
             let view = View::new(self.tables, &self.routes.steers, Some(id));
             let (label, onward) =
                 (view.label(switch), view.onward(self.acls, switch, view.route(switch), u32::MAX));
+            let (wiring, scratch) =
+                (self.tables.switch(switch).wiring(Side::After), &mut self.routes.scratch);
             // Paths through a switch that only relays have its ACL in their colours already.
-            let relays = Colour::of(label) == Colour::PLAIN
-                && self.tables.switch(switch).wiring(Side::After).edges.is_empty();
+            let relays = Colour::of(label) == Colour::PLAIN && wiring.edges.is_empty();
             let is_last = onward.highest.is_none()
                 && (is_root || !relays)
                 && self.acls.zones.has_one_arrival_zone(self.tables, switch);
             // A null route takes the colour that longer routes there are likely to have.
             let colour =
                 onward.colour.map_or(Colour::PLAIN, |it| if is_last { Colour::EXIT } else { it });
-            let wiring = self.tables.switch(switch).wiring(Side::After);
-            let departs =
-                colour != Colour::of(label) && (is_root || seen.len() + wiring.links.len() <= most);
-            let peers: Vec<SwitchId> =
-                wiring.links.iter().filter(|_| departs).map(|link| wiring.peer(link).0).collect();
-            open.extend(
-                peers
-                    .iter()
-                    .filter(|&&it| seen.insert(it))
-                    .map(|&it| Reverse((view.label(it).height, it))),
-            );
-            drop(view);
-            to_check.push(switch);
-            if departs {
-                self.set_label(
-                    id,
-                    switch,
-                    Label { colour: colour.0, ..self.tables.label(id, switch) },
-                );
-                peers.into_iter().for_each(|peer| self.watch(id, peer));
+            scratch.coloured.push(switch);
+            let seen = scratch.coloured.len() + scratch.uncoloured.len();
+            if colour == Colour::of(label) || !is_root && seen + wiring.links.len() > most {
+                continue;
             }
+            let mut peers = std::mem::take(&mut scratch.batch);
+            peers.extend(wiring.links.iter().map(|link| wiring.peer(link).0));
+            peers.iter().for_each(|&peer| scratch.see(&view, peer));
+            drop(view);
+            self.set_label(id, switch, Label { colour: colour.0, ..self.tables.label(id, switch) });
+            peers.drain(..).for_each(|peer| self.watch(id, peer));
+            self.routes.scratch.batch = peers;
         }
+        let mut to_check = std::mem::take(&mut self.routes.scratch.coloured);
+        to_check.iter().for_each(|switch| self.routes.scratch.is_seen[switch.index()] = false);
         self.routes.pending.clear();
         self.routes.spare_ghosts =
             self.routes.spare_ghosts.saturating_sub(self.tables.layers[id].len() - members);
@@ -308,6 +281,8 @@ impl Prover<'_> {
             self.tables.layers.notes_mut(id).is_pinned = true;
             self.check_all(id, &to_check);
         }
+        to_check.clear();
+        self.routes.scratch.coloured = to_check;
         self.check_all(id, &[]);
         forks <= self.limits.uneven_forks
     }

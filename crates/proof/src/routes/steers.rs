@@ -3,9 +3,11 @@
 //! The routes alone may loop there, so these filters are members of the prefixes' layers, with heights
 //! of their own.
 
+use std::cmp::Ordering;
+
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{Label, LayerId, Slot, Tables};
+use hopcheck_tables::{ActionId, Entry, Filters, Label, LayerId, ListId, Slot, Tables};
 
 use super::flag;
 
@@ -16,6 +18,29 @@ pub(crate) struct Steer {
     pub height: u32,
     /// If not, the filter is a shorter layer's, and this is only a lower height for it.
     pub is_own: bool,
+    /// These are the filter's, whose own entry is seldom in the cache.
+    pub list: ListId,
+    pub action: ActionId,
+    priority: i64,
+}
+
+impl Steer {
+    pub fn new(
+        tables: &Tables,
+        (switch, slot): (SwitchId, Slot),
+        height: u32,
+        is_own: bool,
+    ) -> Self {
+        let &Entry { list, action, priority, .. } = tables.switch(switch).filters.entry(slot);
+        Self { switch, slot, height, is_own, list, action, priority }
+    }
+
+    /// The lesser of two on one switch acts.
+    #[inline]
+    pub fn order(&self, other: &Self, filters: &Filters) -> Ordering {
+        let id = |steer: &Self| &filters.entry(steer.slot).id;
+        other.priority.cmp(&self.priority).then_with(|| id(self).cmp(id(other)))
+    }
 }
 
 #[derive(Default)]

@@ -2,10 +2,11 @@
 
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{
-    ActionId, Dest, Label, Layer, LayerId, PortId, PortMask, Side, Slot, Tables,
+    ActionId, Dest, Does, Label, Layer, LayerId, PortId, PortMask, Side, Slot, Tables,
 };
 use smallvec::SmallVec;
 
+use super::lower::Holder;
 use super::steers::Steer;
 use super::{Steers, flag};
 
@@ -20,6 +21,8 @@ pub(crate) struct Part {
     /// The links by which packets come to it. `None` is all.
     pub links: Option<PortMask>,
 }
+
+pub(crate) type Parts = SmallVec<[Part; 2]>;
 
 pub(crate) struct View<'a> {
     pub tables: &'a Tables,
@@ -39,7 +42,9 @@ impl<'a> View<'a> {
             let layer = &tables.layers[id];
             view.flags |= layer.notes.flags;
             view.layers.push(layer);
-            view.steers.extend((layer.notes.flags & flag::STEERS != 0).then(|| all.of(id)));
+            if layer.notes.flags & flag::STEERS != 0 {
+                view.steers.push(all.of(id));
+            }
         }
         view
     }
@@ -62,7 +67,16 @@ impl<'a> View<'a> {
         })
     }
 
-    pub fn steers_at(&self, switch: SwitchId) -> impl Iterator<Item = &'a Steer> + Clone {
+    pub fn has_steers(&self) -> bool {
+        !self.steers.is_empty()
+    }
+
+    #[inline]
+    pub fn has_steers_at(&self, switch: SwitchId) -> bool {
+        self.steers.iter().any(|steers| !Steers::at(steers, switch).is_empty())
+    }
+
+    fn steers_at(&self, switch: SwitchId) -> impl Iterator<Item = &'a Steer> + Clone {
         self.steers.iter().flat_map(move |steers| Steers::at(steers, switch))
     }
 
@@ -73,17 +87,29 @@ impl<'a> View<'a> {
         if self.steers.is_empty() {
             return (None, label);
         }
-        let filters = &self.tables.switch(switch).filters;
-        let binding =
-            self.steers_at(switch).filter(|it| filters.list_of(it.slot).binds(Some(port)));
-        let top = binding.clone().map(|it| it.slot).min_by_key(|&slot| filters.entry(slot).rank());
-        let Some(slot) = top.filter(|&slot| filters.entry(slot).action != ActionId::PERMIT) else {
-            return (None, label);
-        };
-        let heights = binding.filter(|it| it.slot == slot).map(|it| it.height);
-        (Some(slot), Label { height: heights.min().unwrap_or(Label::NONE.height), ..label })
+        self.steered(switch, port)
+            .map_or((None, label), |(slot, height)| (Some(slot), Label { height, ..label }))
     }
 
+    /// The filter that acts on arrivals by a link, and its height.
+    fn steered(&self, switch: SwitchId, port: PortId) -> Option<(Slot, u32)> {
+        let (filters, mut top) = (&self.tables.switch(switch).filters, None::<Steer>);
+        for steers in &self.steers {
+            for steer in Steers::at(steers, switch) {
+                match &mut top {
+                    Some(top) if top.slot == steer.slot => {
+                        top.height = top.height.min(steer.height)
+                    }
+                    Some(top) if top.order(steer, filters).is_lt() => {}
+                    _ if filters.list(steer.list).binds(Some(port)) => top = Some(*steer),
+                    _ => {}
+                }
+            }
+        }
+        top.filter(|it| it.action != ActionId::PERMIT).map(|it| (it.slot, it.height))
+    }
+
+    #[inline]
     pub fn action(&self, switch: SwitchId, steer: Option<Slot>) -> ActionId {
         steer.map_or_else(
             || self.route(switch),
@@ -91,44 +117,50 @@ impl<'a> View<'a> {
         )
     }
 
-    /// The rules that the links of a state's action lead to.
+    /// Visits the rules that the links of an action lead to.
     #[inline]
-    pub fn next_holders(
-        &self,
-        (id, steer): (SwitchId, Option<Slot>),
-    ) -> SmallVec<[(SwitchId, Option<Slot>); 8]> {
+    pub fn visit_next(&self, id: SwitchId, action: ActionId, mut visit: impl FnMut(Holder)) {
         let switch = self.tables.switch(id);
-        let (act, wiring) =
-            (switch.actions.get(self.action(id, steer)), switch.wiring(Side::After));
-        let ports = act.ports.iter().filter(|_| act.does == hopcheck_tables::Does::Forward);
-        let ends = ports.filter_map(|port| wiring.face(port).peer());
-        ends.map(|end| (end.0, if self.steers.is_empty() { None } else { self.state(end).0 }))
-            .collect()
+        let (act, wiring) = (switch.actions.get(action), switch.wiring(Side::After));
+        for port in act.ports.iter().filter(|_| act.does == Does::Forward) {
+            if let Some((peer, far)) = wiring.face(port).peer() {
+                let steer = if self.steers.is_empty() { None } else { self.steered(peer, far) };
+                visit((peer, steer.map(|it| it.0)));
+            }
+        }
     }
 
     /// The first is that of the routes, which entries and rewritten packets may come to in any case.
     #[inline]
-    pub fn parts(&self, switch: SwitchId) -> SmallVec<[Part; 1]> {
+    pub fn parts(&self, switch: SwitchId) -> Parts {
         let own = Part {
             steer: None,
             action: self.route(switch),
             label: self.label(switch),
             links: None,
         };
-        let mut parts = SmallVec::from_buf([own]);
-        if self.steers_at(switch).next().is_none() {
-            return parts;
+        let mut parts = Parts::new();
+        parts.push(own);
+        if !self.steers.is_empty() {
+            self.add_steered_parts(switch, &mut parts);
         }
+        parts
+    }
+
+    fn add_steered_parts(&self, switch: SwitchId, parts: &mut Parts) {
         let filters = &self.tables.switch(switch).filters;
-        let mut steers: SmallVec<[&Steer; 4]> = self.steers_at(switch).collect();
-        steers.sort_by_key(|it| (filters.entry(it.slot).rank(), it.height));
+        let mut steers = SmallVec::<[&Steer; 4]>::new();
+        self.steers_at(switch).for_each(|steer| steers.push(steer));
+        if steers.is_empty() {
+            return;
+        }
+        steers.sort_by(|a, b| a.order(b, filters).then(a.height.cmp(&b.height)));
         steers.dedup_by_key(|it| it.slot);
         let (mut routed, mut taken) =
             (self.tables.switch(switch).wiring(Side::After).links.clone(), PortMask::NONE);
-        for &Steer { slot, height, .. } in steers {
-            let bound =
-                filters.list_of(slot).ports.as_ref().expect("only bound filters are members");
-            let (own, action) = (bound.minus(&taken), filters.entry(slot).action);
+        for &Steer { slot, height, list, action, .. } in steers {
+            let bound = filters.list(list).ports.as_ref().expect("only bound filters are members");
+            let own = bound.minus(&taken);
             if action != ActionId::PERMIT && !own.is_empty() {
                 let (label, links) = (Label { height, ..parts[0].label }, Some(own.and(&routed)));
                 parts.push(Part { steer: Some(slot), action, label, links });
@@ -137,7 +169,6 @@ impl<'a> View<'a> {
             taken = taken.or(bound);
         }
         parts[0].links = Some(routed);
-        parts
     }
 }
 

@@ -194,11 +194,8 @@ impl Upkeep<'_> {
         self.prover.routes.steers.set_member(id, slot, true);
         for dest in cube.dests(vrfs) {
             let layer = self.prover.tables.ensure_layer(dest);
-            self.prover.routes.steers.set(
-                self.prover.tables,
-                layer,
-                Steer { switch: id, slot, height: Label::NONE.height, is_own: true },
-            );
+            let steer = Steer::new(self.prover.tables, (id, slot), Label::NONE.height, true);
+            self.prover.routes.steers.set(self.prover.tables, layer, steer);
             if is_in_a_step {
                 self.prover.watch(layer, id);
                 self.check_around(layer, id);

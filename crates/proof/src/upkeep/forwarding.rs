@@ -1,23 +1,10 @@
 //! Takes up changes of routes, groups, ports and links.
 
 use hopcheck_model::{Stage, SwitchId};
-use hopcheck_tables::{
-    ActionId, Cube, Does, LayerId, PortMask, RouteEdit, Side, Sided, Tables, User,
-};
+use hopcheck_tables::{ActionId, Cube, LayerId, PortMask, RouteEdit, Side, Sided, Tables, User};
 
 use super::Upkeep;
-use crate::routes::{Cause, flag, inner_members, is_exit, members_at};
-
-/// Whether an action only sends packets over links, and has one that is up.
-fn only_relays(tables: &Tables, side: Side, id: SwitchId, action: Option<ActionId>) -> bool {
-    let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(side));
-    action.is_some_and(|action| {
-        let ports = tables.ports(side, id, action);
-        switch.actions.get(action).does == Does::Forward
-            && ports.is_within(&wiring.links)
-            && !ports.is_within(&wiring.dead)
-    })
-}
+use crate::routes::{Cause, flag, inner_members, is_exit, members_at, only_relays};
 
 /// Whether a packet that comes by the action's one live port, from outside, has no port left.
 pub(super) fn strands_an_entry(tables: &Tables, id: SwitchId, action: ActionId) -> bool {
@@ -60,7 +47,12 @@ impl Upkeep<'_> {
             if !is_narrower {
                 self.queue_ghosts(layer, switch);
             }
-            self.prover.routes.queue(layer, switch, Cause::Rule);
+            let stays = actions.before.is_some() && actions.after.is_some();
+            self.prover.routes.queue(
+                layer,
+                switch,
+                if stays { Cause::Action } else { Cause::Rule },
+            );
             self.prover.note_slack(layer, actions.after.is_none());
         }
     }
@@ -68,7 +60,7 @@ impl Upkeep<'_> {
     fn queue_ghosts(&mut self, layer: LayerId, switch: SwitchId) {
         let tables = &*self.prover.tables;
         for ghost in inner_members(tables, (tables.layers[layer].dest, layer), switch, true) {
-            self.prover.routes.queue(ghost, switch, Cause::Rule);
+            self.prover.routes.queue(ghost, switch, Cause::Action);
         }
     }
 
@@ -92,7 +84,7 @@ impl Upkeep<'_> {
             // Marks that a narrower group no longer needs would outlast a repair.
             let is_clean = is_narrower && !self.prover.marks.has_any_at(switch);
             if !is_broad || !is_clean {
-                self.note_users(switch, action, !is_broad, (!is_clean).then_some(Cause::Rule));
+                self.note_users(switch, action, !is_broad, (!is_clean).then_some(Cause::Action));
             }
         }
     }
