@@ -37,7 +37,7 @@ pub use gap::{Budget, Spent, header_outside};
 pub use layer::{Label, Layer, Member, Notes};
 pub use layers::{Chain, LayerId, Layers};
 pub use mask::PortMask;
-pub use signature::{Probe, Signature};
+pub use signature::{Probe, Signature, Slices};
 pub use slab::Slab;
 pub use switch::{Face, PortId, Switch, Wiring};
 

@@ -56,10 +56,14 @@ impl Prover<'_> {
                 continue;
             };
             let cost = layer.len() + layer.inner as usize * 8;
-            let is_due = cost <= self.limits.small_layer && debt.failures == 0
-                || debt.owed >> debt.failures.min(30) >= cost;
-            let most = if is_in_a_step { self.limits.small_layer } else { self.limits.large_layer };
-            if is_due && cost <= most {
+            // Ghosts come with a passing fault, and should go with it.
+            let rules = || layer.members().filter(|it| it.route().is_some()).count();
+            let is_small = cost <= self.limits.small_layer
+                || cost <= self.limits.watchers
+                    && rules() + layer.inner as usize * 8 <= self.limits.small_layer;
+            let is_due =
+                is_small && debt.failures == 0 || debt.owed >> debt.failures.min(30) >= cost;
+            if is_due && cost <= self.limits.large_layer && (is_small || !is_in_a_step) {
                 self.relabel_family(id);
                 let is_flawed = |it: hopcheck_tables::Member| {
                     self.marks
@@ -228,7 +232,7 @@ impl Prover<'_> {
         leaving.iter().copied().chain(labelled).for_each(|switch| scratch.see(&view, switch));
         let spare = if layer.len() > self.limits.few_rules { self.routes.spare_ghosts } else { 0 };
         let (members, is_root) = (layer.len(), layer.parent.is_none());
-        let most = members * 2 + self.limits.lowered + spare;
+        let most = members * 2 + self.limits.watchers + spare;
         drop(view);
         while let Some(Reverse((_, switch))) = self.routes.scratch.uncoloured.pop() {
             let view = View::new(self.tables, &self.routes.steers, Some(id));
