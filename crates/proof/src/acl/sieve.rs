@@ -1,10 +1,16 @@
 //! Compares ACLs by what they deny, however they are written.
 
+use std::cell::OnceCell;
+
 use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{
-    Budget, Cube, PortId, PortMask, Probe, Shelf, Signature, Spent, Switch, Tables, header_outside,
+    Budget, Cube, PortId, PortMask, Probe, Shelf, Signature, Slices, Spent, Switch, Tables,
+    header_outside,
 };
 use smallvec::SmallVec;
+
+/// So few that it is quickest to look at each.
+const FEW_ENTRIES: usize = 48;
 
 /// The filters of one stage that bind a port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,11 +42,18 @@ impl Gate {
 }
 
 /// The entries of a gate that overlap some cube after the step, in the order in which they act.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Sieve {
     /// Each with whether it denies. A filter that forwards counts as a permit.
     entries: Vec<(Cube, bool)>,
-    signatures: Vec<Signature>,
+    /// Made by the first search of a long one.
+    slices: OnceCell<Slices>,
+}
+
+impl PartialEq for Sieve {
+    fn eq(&self, other: &Self) -> bool {
+        self.entries == other.entries
+    }
 }
 
 impl Sieve {
@@ -79,20 +92,23 @@ impl Sieve {
     }
 
     /// The places below `end` of the entries that overlap a cube.
-    fn overlapping(&self, probe: &Probe, end: usize, mut visit: impl FnMut(usize)) {
+    fn overlapping(&self, cube: &Cube, end: usize, mut visit: impl FnMut(usize)) {
         let look = |place: usize| {
-            if self.entries[place].0.overlaps(&probe.cube) {
+            if self.entries[place].0.overlaps(cube) {
                 visit(place);
             }
         };
-        Signature::scan(&self.signatures[..end], |it| it.may_overlap(probe.signature), look);
+        if end <= FEW_ENTRIES {
+            return (0..end).for_each(look);
+        }
+        let signatures = || Vec::from_iter(self.entries.iter().map(|it| Signature::of(&it.0)));
+        self.slices.get_or_init(|| Slices::of(&signatures())).scan(Signature::of(cube), end, look);
     }
 }
 
 impl FromIterator<(Cube, bool)> for Sieve {
     fn from_iter<I: IntoIterator<Item = (Cube, bool)>>(entries: I) -> Self {
-        let entries: Vec<_> = entries.into_iter().collect();
-        Self { signatures: entries.iter().map(|it| Signature::of(&it.0)).collect(), entries }
+        Self { entries: entries.into_iter().collect(), slices: OnceCell::new() }
     }
 }
 
@@ -112,7 +128,6 @@ impl Comparison {
         choices: &mut Vec<Choice<'s>>,
         others: &[&'s Sieve],
     ) -> Result<(), Spent> {
-        let probe = Probe::from(cube);
         let Some((&sieve, others)) = others.split_first() else {
             let mut holes = Vec::new();
             for &(sieve, chosen) in choices.iter() {
@@ -122,13 +137,13 @@ impl Comparison {
                         Some(sieve.entries[place]).filter(|it| it.1 != denies).map(|it| it.0),
                     )
                 };
-                sieve.overlapping(&probe, chosen, unlike);
+                sieve.overlapping(&cube, chosen, unlike);
             }
             self.found.extend(header_outside(&cube, &mut holes, &mut self.budget)?.map(|_| cube));
             return Ok(());
         };
         let mut places = Vec::new();
-        sieve.overlapping(&probe, sieve.entries.len(), |place| places.push(place));
+        sieve.overlapping(&cube, sieve.entries.len(), |place| places.push(place));
         let covering = places.iter().position(|&place| sieve.entries[place].0.covers(&cube));
         places.truncate(covering.map_or(places.len(), |place| place + 1));
         let permits = places.into_iter().filter(|&place| !sieve.entries[place].1);
