@@ -7,7 +7,7 @@ use hopcheck_model::Stage;
 use hopcheck_tables::{ActionId, Cube, Does, PortMask, Shelf, Side, Sided, Slot, Switch};
 use smallvec::SmallVec;
 
-use crate::argument::{Argument, Claim, Endings, Premise};
+use crate::argument::{Argument, Claim, Endings, Premise, Role};
 use crate::graph::{Ends, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
 use crate::packet::PacketId;
 use crate::reach::{Goal, Reach};
