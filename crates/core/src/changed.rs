@@ -44,7 +44,7 @@ impl Changed {
         changed
     }
 
-    fn look_at(&mut self, graph: &mut Graph, id: NodeId) {
+    pub fn look_at(&mut self, graph: &mut Graph, id: NodeId) {
         let hops = Sided::from_fn(|side| graph.hop(side, id).clone());
         let rewrites = hops.before.does == Does::Rewrite || hops.after.does == Does::Rewrite;
         self.has_rewrites |= rewrites;

@@ -201,6 +201,13 @@ impl<'a> Graph<'a> {
         self.find(Node { switch, packet: PLAIN, door, barred, crossed: false, inside: false })
     }
 
+    /// The nodes of a plain packet that has crossed a link: past all filters, and by no port in particular.
+    pub fn past_and_unbound(&mut self, switch: SwitchId) -> [NodeId; 2] {
+        let node =
+            Node { switch, packet: PLAIN, door: None, barred: None, crossed: true, inside: false };
+        [true, false].map(|inside| self.find(Node { inside, ..node }))
+    }
+
     /// The node of a packet that comes by a link.
     #[inline]
     pub fn across(&mut self, packet: PacketId, (switch, port): (SwitchId, PortId)) -> NodeId {

@@ -15,6 +15,7 @@
 //! | `argument` | what the answer "no" rests on |
 //! | `exceptions`, `longer` | the filters and the longer prefixes that may break that argument |
 //! | `search`, `pick` | the recursion, and real headers |
+//! | `gains` | the headers that a changed state may end otherwise, reached or not |
 //! | `witness`, `verdict` | a finding's paths; a witness for each kind, and `expect` |
 
 mod argument;
@@ -22,6 +23,7 @@ mod changed;
 mod cycles;
 mod examine;
 mod exceptions;
+mod gains;
 mod graph;
 mod kinds;
 mod longer;

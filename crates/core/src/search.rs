@@ -20,9 +20,9 @@ const MOST_SITES_TO_HIDE: usize = 16;
 /// Scratch space. It holds nothing that a later search depends on.
 #[derive(Default)]
 pub struct Core {
-    graph: graph::Store,
-    reach: reach::Store,
-    argument: Argument,
+    pub(crate) graph: graph::Store,
+    pub(crate) reach: reach::Store,
+    pub(crate) argument: Argument,
     pub counts: Counts,
 }
 

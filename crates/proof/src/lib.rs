@@ -102,6 +102,12 @@ impl Proof {
         Sifter::new(self, tables, scope).standing()
     }
 
+    /// Every header of the cube that a changed state ends otherwise than it did is in one of these, even
+    /// if it is unwanted. It says nothing of what a rewrite leads to.
+    pub fn moving_ends(&self, tables: &Tables, scope: &Scope, cube: &Cube) -> Vec<Suspect> {
+        Sifter::new(self, tables, scope).of_ends(cube)
+    }
+
     /// The headers that the open step may have handled otherwise at some switch, before any rewrite.
     pub fn touched(&self) -> impl Iterator<Item = &Cube> {
         self.touches.cubes()

@@ -115,16 +115,36 @@ pub(crate) struct Sifter<'a> {
     has_met_a_mark: bool,
     /// Whether every fault is sought, and not only those that the open step can have a part in.
     is_audit: bool,
+    /// Whether the losses of headers that no rule delivers count too.
+    minds_unwanted: bool,
 }
 
 impl<'a> Sifter<'a> {
     pub fn new(proof: &'a Proof, tables: &'a Tables, scope: &'a Scope) -> Self {
-        Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_audit: false }
+        Self {
+            proof,
+            tables,
+            scope,
+            suspects: Vec::new(),
+            has_met_a_mark: false,
+            is_audit: false,
+            minds_unwanted: false,
+        }
     }
 
     pub fn standing(mut self) -> Vec<Suspect> {
         self.is_audit = true;
         self.sift(&Cube::ALL, Effect::Any);
+        self.suspects
+    }
+
+    pub fn of_ends(mut self, cube: &Cube) -> Vec<Suspect> {
+        self.minds_unwanted = true;
+        if self.proof.touches.is_steady {
+            self.sift(cube, Effect::Any)
+        } else {
+            self.add_whole(*cube)
+        }
         self.suspects
     }
 
@@ -196,7 +216,8 @@ impl<'a> Sifter<'a> {
                 && !(mark.length.is_some() && met.site().is_hidden(self.tables, &chain))
             {
                 let parts = self.parts(met.cube).map(|cube| Met { cube, ..met });
-                let took_delivery = proof.touches.took_delivery && !self.is_audit;
+                let took_delivery =
+                    proof.touches.took_delivery && !self.is_audit || self.minds_unwanted;
                 all.extend(parts.filter(|it| {
                     !mark.flaws.contains(Flaws::QUIET)
                         || took_delivery
@@ -205,7 +226,7 @@ impl<'a> Sifter<'a> {
             }
         };
         proof.marks.loud.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
-        if proof.touches.took_delivery || !proof.flows.ends.is_empty() {
+        if proof.touches.took_delivery || self.minds_unwanted || !proof.flows.ends.is_empty() {
             proof.marks.quiet.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
         }
         for (cube, switch) in

@@ -14,6 +14,7 @@ mod flow;
 mod hidden;
 mod idle;
 mod lasting;
+mod leads;
 mod prior;
 mod roam;
 mod spread;

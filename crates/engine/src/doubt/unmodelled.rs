@@ -4,15 +4,14 @@
 //! with only other findings is suspected. The search must not stop early, or the result would
 //! depend on where shards are cut. Its one limit keeps a broad fault from holding a shard up for hours.
 
-use hopcheck_model::{Judgement, Kind, Reason, Step};
-use hopcheck_tables::Cube;
+use hopcheck_model::{Judgement, Key, Kind, Reason, Step, Violation};
 
 use super::Doubt;
 use super::firm::mask;
 use super::hidden::may_hide_a_finding;
 use super::weigh::{Effort, weigh};
 use crate::intents;
-use crate::store::Plane;
+use crate::store::{Dest, Plane};
 use crate::walk::{Mask, Walker};
 
 /// The doubts, with each unmodelled rule on either side of the open step.
@@ -35,36 +34,31 @@ pub(crate) fn qualify(
     step: &Step,
     mut judgement: Judgement,
 ) -> Judgement {
-    if plane.unmodelled.is_empty()
-        || judgement.doubt.is_some()
-        || judgement.violations.is_empty() && is_clear_of_rules(plane)
-    {
+    if plane.unmodelled.is_empty() || judgement.doubt.is_some() {
         return judgement;
     }
-    let (rules, found) = (rules(plane), std::mem::take(&mut judgement.violations));
-    let (core, broken) = found.split_at(found.partition_point(|it| it.kind != Kind::Intent));
-    let mut violations = weigh(plane, walker, step, &rules, core, Effort::Full);
-    violations.extend(intents::surely_broken(plane, walker, step, &rules, broken));
-    judgement.merge(Judgement { violations, suspected: found, ..Judgement::default() });
+    if !judgement.violations.iter().all(|it| is_clear_of_rules(plane, it)) {
+        let (rules, found) = (rules(plane), std::mem::take(&mut judgement.violations));
+        let (core, broken) = found.split_at(found.partition_point(|it| it.kind != Kind::Intent));
+        let mut violations = weigh(plane, walker, step, &rules, core, Effort::Full);
+        violations.extend(intents::surely_broken(plane, walker, step, &rules, broken));
+        judgement.merge(Judgement { violations, suspected: found, ..Judgement::default() });
+    }
     if !judgement.suspected.is_empty()
         || !judgement.unexpected
-            && (plane.unmodelled.have_changed() || may_hide_a_finding(plane, walker, &rules))
+            && (plane.unmodelled.have_changed() || may_hide_a_finding(plane, walker))
     {
         judgement.doubt = Some(Reason::Unmodelled);
     }
     judgement
 }
 
-/// Whether the open step only writes routes and filters, for headers that no such rule matches.
-fn is_clear_of_rules(plane: &Plane) -> bool {
-    let (tables, delta) = (&plane.tables, &plane.tables.delta);
-    let is_narrow = !delta.edited && delta.rewired.is_empty() && delta.groups.is_empty();
-    let routes = delta.routes.iter().map(|edit| Cube::from(plane.dest_of(edit.layer)));
-    let filters = delta.filters.iter().map(|it| tables.switch(it.switch).filters.cube(it.slot));
-    let written = routes.chain(filters);
-    let mut ruled = plane.unmodelled.iter().filter_map(|(_, rule)| Cube::of(&rule.matching));
-    is_narrow
-        && plane.rewrites.is_empty()
-        && !plane.unmodelled.have_changed()
-        && ruled.all(|rule| written.clone().all(|it| !it.overlaps(&rule)))
+/// Whether no such rule matches the witness's header, and no other rewrites it.
+fn is_clear_of_rules(plane: &Plane, witness: &Violation) -> bool {
+    let header = witness.header.resolve(plane.network());
+    header.is_some_and(|header| {
+        witness.kind != Kind::Intent
+            && !plane.unmodelled.by_cube().iter().any(|it| it.0.holds(&header))
+            && !plane.rewrites.meets(Dest::host(Key::of(&header)))
+    })
 }

@@ -1,9 +1,11 @@
 //! The rules that the model can't express, on both sides of the open step.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{Name, Op, SwitchId, Unmodelled};
+use hopcheck_tables::Cube;
 
 use super::Side;
 
@@ -17,6 +19,7 @@ pub(crate) struct UnmodelledRules {
     before: BTreeMap<SwitchId, ById>,
     /// The rules that went or changed, as they were.
     gone: Vec<(SwitchId, Arc<Unmodelled>)>,
+    by_cube: OnceCell<Vec<(Cube, Vec<SwitchId>)>>,
 }
 
 impl UnmodelledRules {
@@ -55,6 +58,17 @@ impl UnmodelledRules {
         standing.chain(self.gone.iter().map(|(at, it)| (*at, it))).map(|(at, it)| (at, &**it))
     }
 
+    /// What those match, each with the switches that have a rule for it, sorted.
+    pub fn by_cube(&self) -> &[(Cube, Vec<SwitchId>)] {
+        self.by_cube.get_or_init(|| {
+            let all = self.iter().filter_map(|(at, it)| Some((Cube::of(&it.matching)?, at)));
+            let mut all = Vec::from_iter(all);
+            all.sort_unstable();
+            let alike = all.chunk_by(|a, b| a.0 == b.0);
+            alike.map(|own| (own[0].0, own.iter().map(|it| it.1).collect())).collect()
+        })
+    }
+
     /// The operation that leaves an id as it is now.
     pub(super) fn restoring(&self, switch: SwitchId, id: &Name) -> Op {
         let rule = self.get(switch, id).cloned();
@@ -77,7 +91,7 @@ impl UnmodelledRules {
 
     pub(super) fn close(&mut self) {
         if self.have_changed() {
-            (self.before, self.gone) = Default::default();
+            (self.before, self.gone, self.by_cube) = Default::default();
         }
     }
 
@@ -89,6 +103,7 @@ impl UnmodelledRules {
         if self.get(switch, id) == new {
             return;
         }
+        self.by_cube.take();
         let own = self.after.entry(switch).or_default();
         self.before.entry(switch).or_insert_with(|| own.clone());
         let old = match new {
