@@ -151,7 +151,11 @@ impl Gains<'_> {
             return true;
         }
         if faults.into_iter().any(|goal| self.reach.ask(After, node, goal)) {
-            return self.exceeds(After, node, Goal::DeadEnd) || self.gains_a_cause(node);
+            // A port that leads nowhere is a dead end even where the node is an entry.
+            let [had, has] = Side::BOTH.map(|side| self.reach.graph.hop(side, node).ends);
+            return (has - had).contains(Ends::UNLINKED)
+                || self.exceeds(After, node, Goal::DeadEnd)
+                || self.gains_a_cause(node);
         }
         faults.into_iter().any(|goal| self.rely(After, node, goal))
     }
