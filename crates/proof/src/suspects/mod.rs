@@ -1,5 +1,6 @@
 //! Holds the headers that a step touched against the marks.
 
+mod ends;
 mod riders;
 mod touches;
 
@@ -69,16 +70,6 @@ impl<'a> Sifter<'a> {
     pub fn standing(mut self) -> Vec<Suspect> {
         self.is_audit = true;
         self.sift(&Cube::ALL, Effect::Any);
-        self.suspects
-    }
-
-    pub fn of_ends(mut self, cube: &Cube) -> Vec<Suspect> {
-        self.minds_unwanted = true;
-        if self.proof.touches.is_steady {
-            self.sift(cube, Effect::Any)
-        } else {
-            self.add_whole(*cube)
-        }
         self.suspects
     }
 
