@@ -1,6 +1,8 @@
 //! What the answer "no new finding" rests on: claims about single nodes, which hold for the cube's
 //! packet, and for each real header that meets no rule that breaks one.
 
+use std::mem::{Discriminant, discriminant};
+
 use foldhash::HashMap;
 use hopcheck_tables::{Does, PortId, PortMask, Side};
 
@@ -21,10 +23,27 @@ pub(crate) enum Claim {
     Misses(Goal),
     /// It sends the packet on through none of these ports.
     Avoids(PortMask),
+    /// No route of its switch names one of these ports. The switch has no filter that forwards.
+    RoutesAvoid(PortMask),
     /// It gains no arc and no end.
     GainsNothing,
     /// It does just what it does.
     Exactly,
+    /// No other rule than its own ends a path here in one of these ways.
+    Lacks(Endings),
+}
+
+bitflags::bitflags! {
+    /// The ways to end a path that an audit tells apart, and that a narrower rule can bring.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub(crate) struct Endings: u8 {
+        const DISCARD = 1;
+        const NO_LIVE_PORT = 2;
+        const UNLINKED = 4;
+        const IN_DENY = 8;
+        const ROUTE_DENY = 16;
+        const OUT_DENY = 32;
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -32,9 +51,17 @@ pub(crate) struct Premise {
     pub node: NodeId,
     pub side: Side,
     pub claim: Claim,
-    /// Whether the node counts only as one that the step changed. A header for which it is unchanged
-    /// then needs no claim.
-    pub is_root: bool,
+    pub role: Role,
+}
+
+/// Which headers need a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The node counts only as one that the step changed. A header for which it is unchanged needs none.
+    Root,
+    /// It counts only as a way to the change, or as an entry. A header that it denies on both sides needs none.
+    Way,
+    Any,
 }
 
 #[derive(Default)]
@@ -45,13 +72,16 @@ pub(crate) struct Argument {
     /// A single header meets no other rule, so it needs no premises.
     is_idle: bool,
     settled: [[Seen; Goal::COUNT]; 2],
-    avoiding: HashMap<(NodeId, Side), usize>,
+    avoiding: HashMap<(NodeId, Side, Discriminant<Claim>), usize>,
 }
 
 impl Argument {
-    /// One that takes no claims.
-    pub fn idle() -> Self {
-        Self { is_idle: true, ..Self::default() }
+    /// Forgets all claims but those that no node's hop stands for.
+    pub fn keep_only_those_of_routes(&mut self) {
+        let mut kept = std::mem::take(&mut self.premises);
+        kept.retain(|it| matches!(it.claim, Claim::RoutesAvoid(_)));
+        self.reset(false);
+        self.premises = kept;
     }
 
     pub fn reset(&mut self, is_idle: bool) {
@@ -62,25 +92,35 @@ impl Argument {
     }
 
     pub fn claim(&mut self, side: Side, node: NodeId, claim: Claim) {
-        self.claim_as(side, node, claim, false);
+        self.claim_as(side, node, claim, Role::Any);
     }
 
-    pub fn claim_as(&mut self, side: Side, node: NodeId, claim: Claim, is_root: bool) {
+    pub fn claim_as(&mut self, side: Side, node: NodeId, claim: Claim, role: Role) {
         if !self.is_idle {
             self.rests_on_a_path |=
                 matches!(claim, Claim::Passes(_) | Claim::Acts | Claim::Exactly);
-            self.premises.push(Premise { node, side, claim, is_root });
+            self.premises.push(Premise { node, side, claim, role });
         }
     }
 
-    pub fn claim_to_avoid(&mut self, side: Side, node: NodeId, port: PortId) {
+    pub fn claim_to_avoid(
+        &mut self,
+        side: Side,
+        node: NodeId,
+        port: PortId,
+        claim: fn(PortMask) -> Claim,
+    ) {
         if self.is_idle {
             return;
         }
-        let place = *self.avoiding.entry((node, side)).or_insert(self.premises.len());
+        let claim = claim(PortMask::only(port));
+        let place =
+            *self.avoiding.entry((node, side, discriminant(&claim))).or_insert(self.premises.len());
         match self.premises.get_mut(place) {
-            Some(Premise { claim: Claim::Avoids(ports), .. }) => ports.insert(port),
-            _ => self.claim(side, node, Claim::Avoids(PortMask::only(port))),
+            Some(Premise { claim: Claim::Avoids(ports) | Claim::RoutesAvoid(ports), .. }) => {
+                ports.insert(port)
+            }
+            _ => self.claim(side, node, claim),
         }
     }
 
@@ -111,31 +151,31 @@ impl Argument {
         side: Side,
         node: NodeId,
         goal: Goal,
-        is_root: bool,
+        role: Role,
     ) -> bool {
         let reaches = reach.ask(side, node, goal);
         if self.is_idle {
             return reaches;
         }
         if reaches {
-            self.rely_on_path(reach, side, (node, is_root), goal);
+            self.rely_on_path(reach, side, (node, role), goal);
             return true;
         }
-        let mut rest = vec![(node, is_root)];
-        while let Some((node, is_root)) = rest.pop() {
-            if is_root || self.settled[side as usize][goal as usize].insert(node) {
-                self.claim_as(side, node, Claim::Misses(goal), is_root);
+        let mut rest = vec![(node, role)];
+        while let Some((node, role)) = rest.pop() {
+            if role != Role::Any || self.settled[side as usize][goal as usize].insert(node) {
+                self.claim_as(side, node, Claim::Misses(goal), role);
                 let settled = &self.settled[side as usize][goal as usize];
                 let arcs = reach.graph.arcs(side, node).into_iter();
-                rest.extend(arcs.filter(|arc| !settled.has(arc.to)).map(|arc| (arc.to, false)));
+                rest.extend(arcs.filter(|arc| !settled.has(arc.to)).map(|arc| (arc.to, Role::Any)));
             }
         }
         false
     }
 
-    fn rely_on_path(&mut self, reach: &mut Reach, side: Side, mut at: (NodeId, bool), goal: Goal) {
-        while at.1 || self.settled[side as usize][goal as usize].insert(at.0) {
-            let (node, is_root) = at;
+    fn rely_on_path(&mut self, reach: &mut Reach, side: Side, mut at: (NodeId, Role), goal: Goal) {
+        while at.1 != Role::Any || self.settled[side as usize][goal as usize].insert(at.0) {
+            let (node, role) = at;
             let Answer::By(arc) = reach.answer(side, node, goal) else {
                 return self.claim_end(reach, side, at, goal);
             };
@@ -145,8 +185,8 @@ impl Argument {
                 Some(port) => Claim::Passes(port),
                 None => Claim::Exactly,
             };
-            self.claim_as(side, node, claim, is_root);
-            at = (arc.to, false);
+            self.claim_as(side, node, claim, role);
+            at = (arc.to, Role::Any);
         }
     }
 
@@ -155,7 +195,7 @@ impl Argument {
         &mut self,
         reach: &mut Reach,
         side: Side,
-        (node, is_root): (NodeId, bool),
+        (node, role): (NodeId, Role),
         goal: Goal,
     ) {
         let graph = &mut reach.graph;
@@ -179,6 +219,6 @@ impl Argument {
             }
             _ => Claim::Exactly,
         };
-        self.claim_as(side, node, claim, is_root);
+        self.claim_as(side, node, claim, role);
     }
 }

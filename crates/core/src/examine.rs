@@ -8,12 +8,13 @@ use hopcheck_model::{Kind, Row, SwitchId};
 use hopcheck_tables::{PortId, Side};
 use smallvec::SmallVec;
 
-use crate::argument::{Argument, Claim};
+use crate::argument::{Argument, Claim, Role};
 use crate::changed::Changed;
 use crate::cycles::{CycleStep, cycle_steps};
 use crate::graph::{Ends, NodeId};
-use crate::reach::{Goal, Reach, Visit, Way};
-use crate::upstream::{Turn, upstream};
+use crate::reach::{Goal, Reach, Seen, Visit, Way};
+use crate::sites::Regions;
+use crate::upstream::{Region, Turn, upstream};
 use crate::{Kinds, Site};
 use Side::{After, Before};
 
@@ -25,6 +26,8 @@ pub(crate) enum Finding {
     Loss { row: Row, way: Way, goal: Goal },
     /// The way leads from a start to the step.
     On { way: Way, step: CycleStep },
+    /// The way leads from an entry that delivers to a node that denies.
+    Denial { way: Way },
 }
 
 /// What may be taken for granted of the headers that are sought.
@@ -36,18 +39,32 @@ pub(crate) struct Given<'a> {
     pub is_undelivered: bool,
     /// The cube holds so many longer prefixes that an argument should keep clear of them.
     pub is_broad: bool,
+    /// As in a [`Query`](crate::Query).
+    pub fewest_broad: usize,
 }
 
 impl Given<'_> {
-    pub const NOTHING: Self =
-        Self { sites: None, is_steady: false, is_undelivered: false, is_broad: false };
+    pub const NOTHING: Self = Self {
+        sites: None,
+        is_steady: false,
+        is_undelivered: false,
+        is_broad: false,
+        fewest_broad: USUAL_FEWEST_BROAD,
+    };
+
+    /// A limit on work, lowered along with `fewest_broad`, so that small networks take every path.
+    pub fn scaled(&self, limit: usize) -> usize {
+        limit * self.fewest_broad / USUAL_FEWEST_BROAD
+    }
 }
 
 /// With more sites than this, it is quicker to see which of them the change leads to.
 const MOST_SITES: usize = 4;
-/// A search goes back from the faults, and not from the change, if that looks at no more links.
-const MOST_LINKS_BEFORE_SITES: usize = 24;
-const FEWEST_BEFORE_SITES: usize = 16;
+/// How many links may lead to a change for its entries to be gone through, for a narrow cube and for a
+/// broad one.
+const FEW_LINKS: [usize; 2] = [32, 1_500];
+
+const USUAL_FEWEST_BROAD: usize = 64;
 
 type Nodes = SmallVec<[NodeId; 4]>;
 
@@ -56,6 +73,7 @@ pub(crate) struct Examiner<'a, 'r> {
     pub argument: &'a mut Argument,
     pub changed: &'a Changed,
     pub given: Given<'a>,
+    pub regions: Regions,
 }
 
 impl Examiner<'_, '_> {
@@ -68,21 +86,28 @@ impl Examiner<'_, '_> {
     }
 
     fn rely(&mut self, side: Side, node: NodeId, goal: Goal) -> bool {
-        self.argument.rely(self.reach, side, node, goal, true)
+        self.argument.rely(self.reach, side, node, goal, Role::Root)
     }
 
-    /// Whether a changed node reaches a fault after the step. If not, that is claimed.
-    fn may_reach(&mut self, node: NodeId, fault: Goal) -> bool {
-        let by_sites = self.given.is_broad && self.given.sites.is_some();
-        if by_sites && !self.reach.ask(After, node, Goal::Site) {
-            return self.rely(After, node, Goal::Site);
+    /// Whether a node reaches a fault after the step. If not, that is claimed.
+    fn may_reach(&mut self, node: NodeId, fault: Goal, role: Role) -> bool {
+        if self.is_outside(After, node, kinds_of(fault)) {
+            return false;
         }
-        self.reach.ask(After, node, fault) || self.rely(After, node, fault)
+        let by_sites = self.given.is_broad && self.given.sites.is_some();
+        let goal =
+            if by_sites && !self.reach.ask(After, node, Goal::Site) { Goal::Site } else { fault };
+        self.reach.ask(After, node, goal) || self.argument.rely(self.reach, After, node, goal, role)
     }
 
     /// The gaining nodes that reach a fault.
     fn gaining_with(&mut self, fault: Goal) -> Nodes {
-        self.changed.gaining.iter().copied().filter(|&node| self.may_reach(node, fault)).collect()
+        self.changed
+            .gaining
+            .iter()
+            .copied()
+            .filter(|&node| self.may_reach(node, fault, Role::Root))
+            .collect()
     }
 
     /// An entry upstream of the seeds that doesn't reach `lacked` on that side, but reaches `needed`
@@ -94,15 +119,15 @@ impl Examiner<'_, '_> {
         needed: Goal,
     ) -> Option<NodeId> {
         let (side, lacked) = lacked;
-        let turn = |reach: &mut Reach, argument: &mut Argument, node, is_root| {
+        let turn = |reach: &mut Reach, argument: &mut Argument, node, role| {
             if reach.ask(side, node, lacked) {
-                argument.rely(reach, side, node, lacked, is_root);
+                argument.rely(reach, side, node, lacked, role);
                 return Turn::Stop;
             }
             let is_entry = reach.graph.entry(After, node).is_some();
             match is_entry
                 && (reach.ask(After, node, needed)
-                    || argument.rely(reach, After, node, needed, is_root))
+                    || argument.rely(reach, After, node, needed, role))
             {
                 true => Turn::Found,
                 false => Turn::GoOn,
@@ -132,21 +157,13 @@ impl Examiner<'_, '_> {
         if self.given.is_undelivered {
             return None;
         }
-        if self.changed.losing.is_empty() {
+        let mut losing = self.changed.losing.clone();
+        losing.retain(|&mut node| !self.is_handled_as_before(node, Role::Root));
+        if losing.is_empty() || self.are_entries_spared(&losing, fault) {
             return None;
         }
-        let faults = self.few_nodes_before_the_sites(fault);
-        let had_delivery =
-            |reach: &mut Reach, &node: &NodeId| reach.ask(Before, node, Goal::Delivered);
-        let is_apart = faults.as_ref().is_some_and(|(_, all)| {
-            all.len() <= FEWEST_BEFORE_SITES
-                && !all.iter().any(|node| had_delivery(self.reach, node))
-        });
         let mut seeds = Nodes::new();
-        for &node in self.changed.losing.iter().filter(|_| !is_apart) {
-            if self.is_handled_as_before(node) {
-                continue;
-            }
+        for node in losing {
             if self.reach.ask(After, node, Goal::Delivered)
                 || self.reach.ask(Before, node, Goal::Delivered)
             {
@@ -155,14 +172,18 @@ impl Examiner<'_, '_> {
                 self.rely(Before, node, Goal::Delivered);
             }
         }
-        if let Some((sites, _)) = faults.filter(|_| is_apart || !seeds.is_empty()) {
-            return self.cut_off_before(&sites, fault);
+        if seeds.is_empty() {
+            return None;
+        }
+        if let Some(place) = self.region(After, kinds_of(fault)) {
+            let nodes: Vec<NodeId> = self.claim_region(place).nodes().collect();
+            return nodes.into_iter().find(|&node| self.is_cut_off(node, fault));
         }
         // An entry may lead to a seed only since the step. It then had no delivery to lose.
-        let turn = |reach: &mut Reach, argument: &mut Argument, node, is_root| {
+        let turn = |reach: &mut Reach, argument: &mut Argument, node, role| {
             let mut is_sure = |side, goal, answer: bool, reach: &mut Reach| {
                 reach.ask(side, node, goal) == answer
-                    && argument.rely(reach, side, node, goal, is_root) == answer
+                    && argument.rely(reach, side, node, goal, role) == answer
             };
             if is_sure(After, Goal::Delivered, true, reach)
                 || is_sure(Before, Goal::Delivered, false, reach)
@@ -175,84 +196,73 @@ impl Examiner<'_, '_> {
         Some(upstream((self.reach, self.argument), After, &seeds, turn)?.first())
     }
 
-    /// The nodes of the sites of a fault, and all that lead to them, if those are few.
-    fn few_nodes_before_the_sites(&mut self, fault: Goal) -> Option<(Vec<NodeId>, Vec<NodeId>)> {
-        let kinds = if fault == Goal::Loop { Kinds::LOOP } else { Kinds::BLACK_HOLE };
-        let sites = self.given.sites.filter(|_| !self.changed.has_rewrites)?;
-        let sites = sites.iter().filter(|site| site.kinds.contains(kinds));
-        (sites.clone().count() <= MOST_SITES).then_some(())?;
-        let seeds: Vec<_> = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch)).collect();
-        let (mut all, mut links) = (Vec::new(), 0);
-        let turn = |reach: &mut Reach, _: &mut Argument, node, _| {
-            let wiring = reach.graph.switch(node).wiring(After);
-            let is_arrival = reach.graph.node(node).crossed;
-            links += if is_arrival { wiring.links.minus(&wiring.dead).len() as usize } else { 0 };
-            all.push(node);
-            if links > MOST_LINKS_BEFORE_SITES { Turn::Found } else { Turn::GoOn }
-        };
-        let is_small = upstream((self.reach, &mut Argument::idle()), After, &seeds, turn).is_none();
-        is_small.then_some((seeds, all))
+    /// Whether few nodes lead to the seeds, and no entry among them reaches a fault.
+    fn are_entries_spared(&mut self, seeds: &[NodeId], fault: Goal) -> bool {
+        let most = self.given.scaled(FEW_LINKS[usize::from(self.given.is_broad)]);
+        let region = self.given.sites.and_then(|_| Region::before(self.reach, After, seeds, most));
+        let Some(mut region) = region else { return false };
+        let are_spared = region.nodes().all(|node| {
+            self.reach.graph.entry(After, node).is_none() || !self.may_reach(node, fault, Role::Way)
+        });
+        if are_spared {
+            region.claim(&mut self.reach.graph, self.argument);
+        }
+        are_spared
     }
 
-    /// Likewise among the entries that lead to some nodes.
-    fn cut_off_before(&mut self, seeds: &[NodeId], fault: Goal) -> Option<NodeId> {
-        let turn = |reach: &mut Reach, argument: &mut Argument, node, _| {
-            let tests = [
-                (Before, Goal::Delivered, false),
-                (After, Goal::Delivered, true),
-                (After, fault, false),
-            ];
-            let is_spared = reach.graph.entry(After, node).is_none()
-                || tests.into_iter().any(|(side, goal, answer)| {
-                    reach.ask(side, node, goal) == answer
-                        && argument.rely(reach, side, node, goal, false) == answer
-                });
-            if is_spared { Turn::GoOn } else { Turn::Found }
-        };
-        Some(upstream((self.reach, self.argument), After, seeds, turn)?.first())
+    /// If it isn't, that is claimed.
+    fn is_cut_off(&mut self, node: NodeId, fault: Goal) -> bool {
+        let tests = [
+            (After, Goal::Delivered, true),
+            (Before, Goal::Delivered, false),
+            (After, fault, false),
+        ];
+        self.reach.graph.entry(After, node).is_some()
+            && !self.is_handled_as_before(node, Role::Way)
+            && !tests.into_iter().any(|(side, goal, answer)| {
+                self.reach.ask(side, node, goal) == answer
+                    && self.argument.rely(self.reach, side, node, goal, Role::Way) == answer
+            })
     }
 
     /// Whether a node still delivers all that it did. Where it denies the same headers as before, any
     /// path that meets no fault shows that.
-    fn is_handled_as_before(&mut self, node: NodeId) -> bool {
-        let is_even =
-            |sites: &[Site]| !sites.iter().any(|it| it.kinds.contains(Kinds::INCONSISTENT));
-        if !self.given.is_steady || !self.given.sites.is_some_and(is_even) {
-            return false;
-        }
-        if self.given.is_broad
-            && let Some(way) = self.way_past_the_sites(node)
-        {
-            for (place, &(node, port)) in way.steps.iter().enumerate() {
-                let claim = port.map_or(Claim::Exactly, Claim::PassesOrHandles);
-                self.argument.claim_as(After, node, claim, place == 0);
-            }
-            return !self.argument.rely(
-                self.reach,
-                After,
-                way.last,
-                Goal::Site,
-                way.steps.is_empty(),
-            );
-        }
-        self.reach.ask(After, node, Goal::Handled) && self.rely(After, node, Goal::Handled)
+    fn is_handled_as_before(&mut self, node: NodeId, role: Role) -> bool {
+        let Some(sites) = self.given.sites.filter(|_| self.given.is_steady) else { return false };
+        let is_even = !sites.iter().any(|it| it.kinds.contains(Kinds::INCONSISTENT))
+            || self.given.is_broad
+                && Side::BOTH
+                    .into_iter()
+                    .all(|side| self.is_outside(side, node, Kinds::INCONSISTENT));
+        is_even
+            && (self.given.is_broad && self.has_a_way_past_the_sites(node, role)
+                || self.reach.ask(After, node, Goal::Handled)
+                    && self.argument.rely(self.reach, After, node, Goal::Handled, role))
     }
 
-    /// A shortest way to a node that reaches no site.
-    fn way_past_the_sites(&mut self, root: NodeId) -> Option<Way> {
-        let (mut visits, mut seen) =
-            (vec![Visit { node: root, from: None }], crate::reach::Seen::default());
+    /// Whether a node leads to one that reaches no site. If so, a shortest way is claimed.
+    fn has_a_way_past_the_sites(&mut self, root: NodeId, role: Role) -> bool {
+        let (mut visits, mut seen) = (vec![Visit { node: root, from: None }], Seen::default());
         let mut place = 0;
         while let Some(&Visit { node, .. }) = visits.get(place) {
-            if !self.reach.ask(After, node, Goal::Site) {
-                return Some(Way::to(&visits, place));
+            if self.misses_the_sites(After, node, if place == 0 { role } else { Role::Any }) {
+                for (place, &(node, port)) in Way::to(&visits, place).steps.iter().enumerate() {
+                    let claim = port.map_or(Claim::Exactly, Claim::PassesOrHandles);
+                    self.argument.claim_as(
+                        After,
+                        node,
+                        claim,
+                        if place == 0 { role } else { Role::Any },
+                    );
+                }
+                return true;
             }
             let arcs =
                 self.reach.graph.arcs(After, node).into_iter().filter(|it| seen.insert(it.to));
             visits.extend(arcs.map(|arc| Visit { node: arc.to, from: Some((place, arc.port)) }));
             place += 1;
         }
-        None
+        false
     }
 
     fn inconsistency(&mut self) -> Option<Finding> {
@@ -264,9 +274,8 @@ impl Examiner<'_, '_> {
         }
         let mut gaining = self.changed.gaining.clone();
         gaining.retain(|&mut node| {
-            let is_clear = self.given.is_steady
-                && Side::BOTH.into_iter().all(|side| !self.reach.ask(side, node, Goal::Site));
-            !is_clear || Side::BOTH.into_iter().any(|side| self.rely(side, node, Goal::Site))
+            !(self.given.is_steady
+                && Side::BOTH.into_iter().all(|side| self.misses_the_sites(side, node, Role::Root)))
         });
         let node =
             [goals, [Goal::Denied, Goal::Delivered]].into_iter().find_map(|[gained, other]| {
@@ -276,9 +285,34 @@ impl Examiner<'_, '_> {
                         || self.reach.ask(After, node, gained)
                         || self.rely(After, node, gained)
                 });
-                self.entry_upstream(&seeds, (Before, gained), other)
+                match self.few_uneven_nodes(&seeds, gained) {
+                    Some(nodes) => nodes.into_iter().find(|&node| self.is_newly_inconsistent(node)),
+                    None => self.entry_upstream(&seeds, (Before, gained), other),
+                }
             })?;
         Some(Finding::Entry { row: Row::From, node, port: None })
+    }
+
+    /// The nodes that lead to an inconsistent site, if they are few and many may have gained an end.
+    fn few_uneven_nodes(&mut self, seeds: &[NodeId], gained: Goal) -> Option<Vec<NodeId>> {
+        self.given.sites?;
+        let mut lacking = Nodes::from_slice(seeds);
+        lacking.retain(|&mut node| !self.reach.ask(Before, node, gained));
+        Region::before(self.reach, After, &lacking, FEW_LINKS[0]).is_none().then_some(())?;
+        let place = self.region(After, Kinds::INCONSISTENT)?;
+        Some(self.claim_region(place).nodes().collect())
+    }
+
+    /// If it isn't, that is claimed.
+    fn is_newly_inconsistent(&mut self, node: NodeId) -> bool {
+        let goals = [Goal::Delivered, Goal::Denied];
+        if self.reach.graph.entry(After, node).is_none() {
+            return false;
+        }
+        if let Some(goal) = goals.into_iter().find(|&goal| !self.reach.ask(After, node, goal)) {
+            return self.argument.rely(self.reach, After, node, goal, Role::Way);
+        }
+        !goals.into_iter().all(|goal| self.argument.rely(self.reach, Before, node, goal, Role::Way))
     }
 
     fn wanted_loss(&mut self) -> Option<Finding> {
@@ -308,7 +342,7 @@ impl Examiner<'_, '_> {
             starts.iter().flat_map(|(side, nodes)| nodes.iter().map(|&node| (*side, node)));
         all.clone().any(|(side, node)| self.reach.ask(side, node, Goal::Delivered))
             || all.any(|(side, node)| {
-                self.argument.rely(self.reach, side, node, Goal::Delivered, false)
+                self.argument.rely(self.reach, side, node, Goal::Delivered, Role::Any)
             })
     }
 
@@ -395,7 +429,10 @@ impl Examiner<'_, '_> {
         let is_lossy = |site: &&Site| site.kinds.contains(Kinds::BLACK_HOLE);
         let sites = self.given.sites.map(|all| all.iter().filter(is_lossy).map(|it| it.switch));
         let mut places: Vec<SwitchId> = match sites {
-            Some(sites) if self.given.is_broad || sites.clone().count() <= MOST_SITES => {
+            Some(sites)
+                if self.given.is_broad
+                    || sites.clone().count() <= self.given.scaled(MOST_SITES) =>
+            {
                 sites.collect()
             }
             _ => {
@@ -414,7 +451,7 @@ impl Examiner<'_, '_> {
     fn loss_at(&mut self, side: Side, switch: SwitchId, goal: Goal) -> Option<Way> {
         let way =
             self.way_to(side, (switch, false), |reach, node| ends_in(reach, side, node, goal))?;
-        self.argument.claim_end(self.reach, side, (way.last, false), goal);
+        self.argument.claim_end(self.reach, side, (way.last, Role::Any), goal);
         Some(way)
     }
 
@@ -437,7 +474,7 @@ impl Examiner<'_, '_> {
         }
         let way = places.into_iter().find_map(|switch| self.loss_at(After, switch, goal))?;
         match self.way_forward(Before, false, |reach, node| ends_in(reach, Before, node, goal)) {
-            Some(old) => self.argument.claim_end(self.reach, Before, (old.last, false), goal),
+            Some(old) => self.argument.claim_end(self.reach, Before, (old.last, Role::Any), goal),
             None => return Some(Finding::Loss { row: Row::DeadEnd, way, goal }),
         }
         None
@@ -493,11 +530,15 @@ impl Examiner<'_, '_> {
         is_apart
             && !nodes
                 .into_iter()
-                .any(|id| self.argument.rely(self.reach, After, id, Goal::Change, false))
+                .any(|id| self.argument.rely(self.reach, After, id, Goal::Change, Role::Any))
     }
 }
 
 fn ends_in(reach: &mut Reach, side: Side, node: NodeId, goal: Goal) -> bool {
     let ends: Ends = goal.ends(reach.graph.node(node));
     reach.graph.hop(side, node).ends.intersects(ends)
+}
+
+fn kinds_of(fault: Goal) -> Kinds {
+    if fault == Goal::Loop { Kinds::LOOP } else { Kinds::BLACK_HOLE }
 }

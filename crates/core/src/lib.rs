@@ -17,8 +17,10 @@
 //! | `search`, `pick` | the recursion, and real headers |
 //! | `gains` | the headers that a changed state may end otherwise, reached or not |
 //! | `witness`, `verdict` | a finding's paths; a witness for each kind, and `expect` |
+//! | `audit` | the root causes that stand, by the same means |
 
 mod argument;
+mod audit;
 mod changed;
 mod cycles;
 mod examine;
@@ -31,11 +33,13 @@ mod packet;
 mod pick;
 mod reach;
 mod search;
+mod sites;
 mod suspect;
 mod upstream;
 mod verdict;
 mod witness;
 
+pub use audit::{Cause, Causes, Denier, Exits, Ground, Inquiry, Place};
 pub use kinds::{KINDS, Kinds};
 pub use search::{Core, Counts, Query};
 pub use suspect::{Bounds, Site, Suspect};

@@ -105,23 +105,27 @@ impl Core {
 
 /// The cubes that have been searched, or needn't be.
 #[derive(Default)]
-struct Done {
+pub(crate) struct Done {
     cubes: Vec<Cube>,
     signatures: Vec<Signature>,
 }
 
 impl Done {
-    fn push(&mut self, cube: Cube) {
+    pub fn len(&self) -> usize {
+        self.cubes.len()
+    }
+
+    pub fn push(&mut self, cube: Cube) {
         self.signatures.push(Signature::of(&cube));
         self.cubes.push(cube);
     }
 
-    fn truncate(&mut self, count: usize) {
+    pub fn truncate(&mut self, count: usize) {
         self.signatures.truncate(count);
         self.cubes.truncate(count);
     }
 
-    fn covers(&self, cube: &Cube) -> bool {
+    pub fn covers(&self, cube: &Cube) -> bool {
         if self.cubes.len() < 32 {
             return self.cubes.iter().any(|it| it.covers(cube));
         }
@@ -131,7 +135,7 @@ impl Done {
         is_covered
     }
 
-    fn overlapping(&self, cube: &Cube) -> Vec<Cube> {
+    pub fn overlapping(&self, cube: &Cube) -> Vec<Cube> {
         self.cubes.iter().filter(|it| it.overlaps(cube)).copied().collect()
     }
 }
@@ -183,6 +187,7 @@ impl Search<'_> {
                 && self.query.suspect.bounds.as_ref().is_some_and(|it| it.is_steady),
             is_undelivered: self.is_fenced && !self.query.suspect.leaks,
             is_broad: tables.layers.count_inside(dest, layer, fewest) >= fewest,
+            fewest_broad: fewest,
         };
         let (mut changed, finding) = self.examine((cube, layer), self.is_fenced, given, false)?;
         if finding.is_some() {
@@ -244,8 +249,13 @@ impl Search<'_> {
         self.reach.reset(given.sites.unwrap_or_default());
         self.argument.reset(is_one_header);
         let changed = Changed::of(&mut self.reach.graph, &self.query.suspect.rewriters);
-        let mut examiner =
-            Examiner { reach: &mut self.reach, argument: self.argument, changed: &changed, given };
+        let mut examiner = Examiner {
+            reach: &mut self.reach,
+            argument: self.argument,
+            changed: &changed,
+            given,
+            regions: Default::default(),
+        };
         let finding = examiner.finding(self.query.kind);
         self.budget.spend(std::mem::take(&mut self.reach.graph.store.work))?;
         Ok((changed, finding))
@@ -253,7 +263,7 @@ impl Search<'_> {
 
     /// Makes the argument "a header fares as the cube's packet does", wherever that has been looked at.
     fn claim_everything(&mut self) {
-        self.argument.reset(false);
+        self.argument.keep_only_those_of_routes();
         for node in 0..self.reach.graph.len() as u32 {
             let sides = Side::BOTH.into_iter().filter(|&side| self.reach.graph.has_hop(side, node));
             sides.for_each(|side| self.argument.claim(side, node, Claim::Exactly));

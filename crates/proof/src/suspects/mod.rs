@@ -5,10 +5,11 @@ mod riders;
 mod touches;
 
 use hopcheck_core::{Bounds, Site, Suspect};
-use hopcheck_model::{Scope, SwitchId};
-use hopcheck_tables::{Chain, Cube, Dest, Side, Tables};
+use hopcheck_model::{Scope, Stage, SwitchId};
+use hopcheck_tables::{Chain, Cube, Dest, PortMask, Side, Switch, Tables};
 
 use crate::Proof;
+use crate::acl::Acls;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
 use touches::Effect;
@@ -178,6 +179,11 @@ impl<'a> Sifter<'a> {
         }
         self.has_met_a_mark = true;
         self.judge_leaks(&mut all);
+        for Met { mark, .. } in all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::UNLINKED))
+        {
+            mark.flaws |=
+                Flaws::UNEVEN.when(filters_unlinked_ports(self.tables.switch(mark.switch)));
+        }
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
         self.split(&mut Vec::new(), &all, 0);
@@ -196,14 +202,22 @@ impl<'a> Sifter<'a> {
         }
     }
 
-    /// A leak is uneven unless none of the denies that the fence hides can act on its headers.
+    /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
     fn judge_leaks(&self, all: &mut [Met]) {
+        let Acls { fence, zones, .. } = &self.proof.acls;
         let leaks = all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::LEAK));
         for (place, Met { cube, mark, .. }) in leaks.enumerate() {
             let is_even = mark.flaws.contains(Flaws::EVEN)
                 && place < self.proof.limits.leaks
                 && !self.proof.flows.ends.meets(cube)
-                && !self.proof.acls.fence.hides_a_deny_on_the_way(self.tables, cube);
+                && fence
+                    .cubes()
+                    .iter()
+                    .filter_map(|it| it.and(cube))
+                    .reduce(|a, b| a.hull(&b))
+                    .is_none_or(|part| {
+                        zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part)
+                    });
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
     }
@@ -282,4 +296,10 @@ impl<'a> Sifter<'a> {
             self.suspects.push(Suspect::whole(part, self.rewriters(&part)));
         }
     }
+}
+
+fn filters_unlinked_ports(switch: &Switch) -> bool {
+    let wiring = switch.wiring(Side::After);
+    let is_wired = |ports: &PortMask| ports.minus(&wiring.links).is_within(&wiring.edges);
+    switch.filters.lists(Stage::Out).any(|list| !list.ports.as_ref().is_some_and(is_wired))
 }
