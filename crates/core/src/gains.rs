@@ -14,6 +14,7 @@ use crate::graph::{Ends, Graph, NodeId, makes_u_turns};
 use crate::longer::{Longer, Root};
 use crate::packet::PLAIN;
 use crate::reach::{Goal, Reach, Way};
+use crate::search::Done;
 use crate::{Core, Site, Suspect};
 use Side::{After, Before};
 
@@ -33,7 +34,7 @@ impl Core {
             Reach { graph: Graph { tables, store: &mut self.graph }, store: &mut self.reach };
         reach.begin();
         let argument = &mut self.argument;
-        let mut search = Gains { reach, argument, scope, budget, decide, done: Vec::new() };
+        let mut search = Gains { reach, argument, scope, budget, decide, done: Done::default() };
         let bounds = suspect.bounds.as_ref().filter(|it| it.is_steady);
         match search.cube(&suspect.cube, bounds.map(|it| &it.sites[..])) {
             Continue(()) => Ok(false),
@@ -48,7 +49,7 @@ struct Gains<'a> {
     scope: &'a Scope,
     budget: &'a mut Budget,
     decide: &'a mut dyn FnMut(&Cube) -> bool,
-    done: Vec<Cube>,
+    done: Done,
 }
 
 impl Gains<'_> {
@@ -57,8 +58,7 @@ impl Gains<'_> {
         let dest = cube.dest().expect("a part of a suspect has one VRF and one family");
         let work = std::mem::take(&mut self.reach.graph.store.work) + self.done.len() / 8 + 16;
         self.budget.spend(work).map_or_else(|spent| Break(Err(spent)), Continue)?;
-        if !self.scope.touches(dest.vrf, dest.prefix) || self.done.iter().any(|it| it.covers(cube))
-        {
+        if !self.scope.touches(dest.vrf, dest.prefix) || self.done.covers(cube) {
             return Continue(());
         }
         let layer = tables.layers.over(dest);
