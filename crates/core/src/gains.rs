@@ -6,7 +6,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use hopcheck_model::Scope;
 use hopcheck_tables::{Budget, Cube, LayerId, Side, Spent, Tables};
 
-use crate::argument::{Argument, Claim};
+use crate::argument::{Argument, Claim, Role};
 use crate::changed::Changed;
 use crate::cycles::cycle_steps;
 use crate::exceptions::Exceptions;
@@ -117,7 +117,7 @@ impl Gains<'_> {
     }
 
     fn rely(&mut self, side: Side, node: NodeId, goal: Goal) -> bool {
-        self.argument.rely(&mut self.reach, side, node, goal, true)
+        self.argument.rely(&mut self.reach, side, node, goal, Role::Root)
     }
 
     /// If there is none, that is claimed.
@@ -174,7 +174,7 @@ impl Gains<'_> {
             let Some(switch) = place_of_loss(reach, After, visit.node) else { continue };
             let Some(place) = had.iter().position(|&it| it == Some(switch)) else { return true };
             argument.claim_way(reach, Before, &Way::to(&old, place));
-            argument.claim_end(reach, Before, (old[place].node, false), Goal::Lost);
+            argument.claim_end(reach, Before, (old[place].node, Role::Any), Goal::Lost);
         }
         if !reach.ask(After, root, Goal::Loop) {
             return false;
