@@ -265,7 +265,7 @@ fn weighing_every_class_gives_the_same_results() {
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             let answers = set_ups.each_mut().map(|it| it.judge(step, *way == Way::DryRun));
             let [sifted, all] = answers.map(|it| (it.outcome(), topics(&it), passes(&it)));
-            assert_eq!(sifted, all, "seed {seed}, turn {number}: {step:?}");
+            assert_eq!(sifted, all, "{case}\nseed {seed}, turn {number}");
         }
     });
 }
