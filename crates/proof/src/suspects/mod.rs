@@ -208,6 +208,7 @@ impl<'a> Sifter<'a> {
         let leaks = all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::LEAK));
         for (place, Met { cube, mark, .. }) in leaks.enumerate() {
             let is_even = mark.flaws.contains(Flaws::EVEN)
+                && !self.minds_unwanted
                 && place < self.proof.limits.leaks
                 && !self.proof.flows.ends.meets(cube)
                 && fence
