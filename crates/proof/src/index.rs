@@ -59,6 +59,11 @@ impl<O: Copy + Eq + Hash, T: Clone + PartialEq> Index<O, T> {
 
     /// Replaces all that an owner has. Says whether any of the old went.
     pub fn set(&mut self, owner: O, new: &[(Cube, T)]) -> bool {
+        self.replace(owner, new, |_, _| ())
+    }
+
+    /// Likewise, and shows each that went.
+    pub fn replace(&mut self, owner: O, new: &[(Cube, T)], mut lose: impl FnMut(Cube, T)) -> bool {
         if self.is_empty() && new.is_empty() {
             return false;
         }
@@ -72,6 +77,7 @@ impl<O: Copy + Eq + Hash, T: Clone + PartialEq> Index<O, T> {
                 rest = &rest[1..];
                 ids.push(id);
             } else {
+                lose(*cube, value.clone());
                 self.remove(id);
                 has_lost = true;
             }

@@ -11,6 +11,7 @@
 //! | `marks` | Where one of those fails: the headers, the switch and the kinds that it can cause |
 //! | `upkeep` | What a step makes stale |
 //! | `suspects` | Which marks a step's headers meet, directly or after a rewrite |
+//! | `moved` | Which headers a step may have made some state deliver otherwise |
 //!
 //! Every limit on work errs towards a mark.
 
@@ -19,6 +20,7 @@ mod flows;
 mod index;
 mod limits;
 mod marks;
+mod moved;
 mod routes;
 mod suspects;
 mod upkeep;
@@ -31,6 +33,7 @@ use hopcheck_tables::{Cube, LayerId, Tables};
 
 pub use limits::Limits;
 pub use marks::MarkCounts;
+pub use moved::Moved;
 pub use suspects::Suspects;
 
 use acl::Acls;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hopcheck_core::Kinds;
 use hopcheck_model::{Fields, Rewrite, Stage, SwitchId};
-use hopcheck_tables::{Cube, LayerId, Slot};
+use hopcheck_tables::{Cube, LayerId, Side, Slot, Tables};
 use smallvec::SmallVec;
 
 use crate::index::Index;
@@ -55,6 +55,21 @@ pub(crate) struct Mark {
     pub length: Option<u8>,
 }
 
+impl Mark {
+    /// Whether a changed switch's packets may come to it, or share an entry with those that do.
+    pub fn is_within_reach(&self, tables: &Tables) -> bool {
+        let (switch, flaws) = (tables.switch(self.switch), self.flaws);
+        // What becomes of a rewritten packet is looked at from where it is sent to.
+        let is_here = flaws.contains(Flaws::REWRITE) || !flaws.contains(Flaws::UNBOUNDED);
+        let is_apart = is_here
+            && (flaws.contains(Flaws::AT_ENTRIES) || switch.wiring(Side::After).is_cut_off());
+        // A leak anywhere makes headers wanted.
+        switch.is_touched
+            || !is_apart
+            || flaws.contains(Flaws::LEAK) && !flaws.contains(Flaws::REWRITE)
+    }
+}
+
 pub(crate) type MarkList = SmallVec<[(Cube, Mark); 2]>;
 
 /// The check that made some marks, and that takes them away again.
@@ -99,6 +114,8 @@ pub(crate) struct Marks {
     pub has_lost_one: bool,
     /// Likewise for a leak, whose headers were then delivered before the step.
     pub has_lost_a_leak: bool,
+    /// The marks that have gone.
+    pub lost: Vec<(Cube, Mark)>,
 }
 
 /// How many marks there are, by the check that made them.
@@ -133,10 +150,11 @@ impl Marks {
             self.flawed[switch.index()] += u32::from(!loud.is_empty());
             self.flawed[switch.index()] -= u32::from(self.loud.has(owner));
         }
-        let (leaked, has_lost_one) =
-            (self.flaws(owner).contains(Flaws::LEAK), self.loud.set(owner, &loud));
+        let mut note = |cube, mark| self.lost.push((cube, mark));
+        let leaked = self.loud.of(owner).any(|it| it.1.flaws.contains(Flaws::LEAK));
+        let has_lost_one = self.loud.replace(owner, &loud, &mut note);
         self.has_lost_a_leak |= leaked && has_lost_one;
-        self.has_lost_one |= has_lost_one | self.quiet.set(owner, &quiet);
+        self.has_lost_one |= has_lost_one | self.quiet.replace(owner, &quiet, note);
     }
 
     /// Notes where an owner's rewrites send the headers of a cube.

@@ -160,25 +160,8 @@ impl<'a> Sifter<'a> {
             .filter_map(move |dest| cube.and(&dest.into()))
     }
 
-    /// Whether a changed switch's packets may come to a mark, or share an entry with those that do.
     fn is_within_reach(&self, mark: &Mark) -> bool {
-        let switch = self.tables.switch(mark.switch);
-        // What becomes of a rewritten packet is looked at from where it is sent to.
-        let is_here = mark.flaws.contains(Flaws::REWRITE) || !mark.flaws.contains(Flaws::UNBOUNDED);
-        let is_apart = is_here
-            && (mark.flaws.contains(Flaws::AT_ENTRIES) || switch.wiring(Side::After).is_cut_off());
-        // A leak anywhere makes headers wanted.
-        self.is_audit
-            || switch.is_touched
-            || !is_apart
-            || mark.flaws.contains(Flaws::LEAK) && !mark.flaws.contains(Flaws::REWRITE)
-    }
-
-    /// Whether a filter may deliver some of a cube.
-    fn is_steered_out(&self, cube: &Cube) -> bool {
-        let mut delivers = false;
-        self.proof.flows.ends.overlapping(cube, |_, _, own| delivers |= own);
-        delivers
+        self.is_audit || mark.is_within_reach(self.tables)
     }
 
     fn sift(&mut self, touch: &Cube, effect: Effect) {
@@ -200,7 +183,7 @@ impl<'a> Sifter<'a> {
                 all.extend(parts.filter(|it| {
                     !mark.flaws.contains(Flaws::QUIET)
                         || took_delivery
-                        || self.is_steered_out(&it.cube)
+                        || proof.flows.may_deliver(&it.cube)
                 }));
             }
         };

@@ -12,7 +12,7 @@ mod follow;
 
 use foldhash::HashMap;
 use hopcheck_model::{Name, SwitchId};
-use hopcheck_tables::{Shelf, Side, Slot, Tables};
+use hopcheck_tables::{Cube, Shelf, Side, Slot, Tables};
 
 pub(crate) use crossing::is_on_the_way;
 
@@ -65,6 +65,13 @@ impl Flows {
             }
         }
         Self::default()
+    }
+
+    /// Whether a filter may deliver some of a cube.
+    pub fn may_deliver(&self, cube: &Cube) -> bool {
+        let mut delivers = false;
+        self.ends.overlapping(cube, |_, _, own| delivers |= own);
+        delivers
     }
 
     fn has_breaches(&self, switch: SwitchId) -> bool {

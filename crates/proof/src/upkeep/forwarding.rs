@@ -9,7 +9,12 @@ use super::Upkeep;
 use crate::routes::{Cause, flag, inner_members, is_exit, members_at};
 
 /// Whether an action only sends packets over links, and has one that is up.
-fn only_relays(tables: &Tables, side: Side, id: SwitchId, action: Option<ActionId>) -> bool {
+pub(crate) fn only_relays(
+    tables: &Tables,
+    side: Side,
+    id: SwitchId,
+    action: Option<ActionId>,
+) -> bool {
     let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(side));
     action.is_some_and(|action| {
         let ports = tables.ports(side, id, action);

@@ -6,6 +6,8 @@ mod forwarding;
 use hopcheck_model::Stage;
 use hopcheck_tables::{ActionId, Shelf, Side, Tables};
 
+pub(crate) use forwarding::only_relays;
+
 use crate::Proof;
 use crate::flows::{FilterId, FlowProver, Flows};
 use crate::routes::Prover;
@@ -102,6 +104,7 @@ impl<'a> Upkeep<'a> {
         (self.prover.marks.has_lost_one, self.prover.routes.has_moved) = (false, false);
         (self.prover.marks.has_lost_a_leak, self.flows.has_lost_an_exit) = (false, false);
         self.touches.reset();
+        self.prover.marks.lost.clear();
         self.note_wirings();
         self.note_filters();
         self.note_routes();
