@@ -95,14 +95,6 @@ impl Area {
             plane.classes_inside(dest).map(move |id| Class { focus, ..Class::new(plane, id) });
         [self.first_class(plane)].into_iter().chain(inside)
     }
-
-    /// An area that holds all the headers of both, if they may have any.
-    pub fn meeting(&self, other: &Area) -> Option<Area> {
-        let nest = self.dest.contains(other.dest) || other.dest.contains(self.dest);
-        let overlap = self.focus.zip(other.focus).is_none_or(|(a, b)| a.overlaps(&b));
-        let area = Area { dest: self.dest.max(other.dest), focus: self.focus.or(other.focus) };
-        (nest && overlap).then_some(area)
-    }
 }
 
 /// A match that holds both. Their addresses are of one family, if they name any.

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{End, Reachability, Scope, Shift, Step, SwitchId, VrfId};
+use hopcheck_tables::Cube;
 
 use crate::area::changed_switches;
+use crate::moved::Moved;
 use crate::sets::Set;
 use crate::store::{Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Comparison, Tracer, Upstream, Vertex, Walker, changed_pairs};
@@ -146,8 +148,12 @@ impl Engine {
     /// Applies the step, and adds what it does to the destinations in `scope`, a part of the engine's.
     pub fn diff(&mut self, step: &Step, scope: &Scope, diff: &mut Diff) {
         self.across_within(step, Some(scope), |plane, walker| {
-            for area in suspects::moved(plane) {
-                area.classes(plane).find(|it| !diff.look_at(walker, it));
+            let moved = Moved::new(plane);
+            for area in suspects::meets(plane) {
+                let headers = Cube::of(&area.focus.unwrap_or_default());
+                let mut classes =
+                    headers.into_iter().flat_map(|it| moved.classes(area, it, |_| true));
+                classes.find(|it| !diff.look_at(walker, it));
             }
         });
     }

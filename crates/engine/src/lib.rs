@@ -10,6 +10,7 @@
 //! | `walk` | the paths and findings of one class |
 //! | `area` | which classes a step touches |
 //! | `suspects` | which of them each question has to look at |
+//! | `moved` | in which of them it may alter what is delivered |
 //! | `judge`, `blame` | a step's new findings, and the operation behind each |
 //! | `doubt` | which findings hold although some tables may not be what they seem |
 //! | `intents` | the findings of declared intents |
@@ -30,6 +31,7 @@ mod hurry;
 mod intents;
 mod judge;
 mod meet;
+mod moved;
 mod overlay;
 mod sets;
 mod settings;

@@ -14,11 +14,6 @@ pub(crate) fn standing(plane: &Plane) -> Areas {
     clip(plane, Area::of(plane, &Match::ANY).collect())
 }
 
-/// Those whose outcome, or place of delivery, the open step may have changed from some state.
-pub(crate) fn moved(plane: &Plane) -> Areas {
-    areas(plane)
-}
-
 /// Those that may have a new finding of one of these kinds.
 pub(crate) fn new(plane: &Plane, kinds: Kinds) -> Areas {
     let sought = plane.suspects().all.iter().filter(|it| it.kinds.intersects(kinds));

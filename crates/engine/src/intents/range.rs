@@ -49,6 +49,11 @@ impl Range {
             .is_some_and(|word| word >> (switch.index() % 64) & 1 == 1)
     }
 
+    /// Likewise for its filters, which may be what keeps it out of the range.
+    pub fn may_meet(&self, watched: &Watched, switch: SwitchId) -> bool {
+        self.has(switch) || heeds_denies(watched)
+    }
+
     /// Takes in what the open step did to these destinations. `acting` are the switches whose actions
     /// may lead elsewhere, each with whether that may be to a delivery.
     pub fn follow(
@@ -79,6 +84,11 @@ impl Range {
         known.into_iter().for_each(|switch| growth.expand(switch, std::slice::from_ref(&routes)));
         growth.finish();
     }
+}
+
+/// `reach` and `agree` want their packets delivered, so a filter that denies them all is rare.
+fn heeds_denies(watched: &Watched) -> bool {
+    !matches!(watched.intent.must, Must::Reach | Must::Agree)
 }
 
 /// The routes that hold any address of a prefix, less those inside an intent's exceptions.
@@ -236,9 +246,8 @@ impl<'a> Growth<'a> {
         }
     }
 
-    /// `reach` and `agree` want their packets delivered, so a filter that denies them all is rare.
     fn stops_at(&self, acl: Option<&Acl>) -> bool {
-        !matches!(self.watched.intent.must, Must::Reach | Must::Agree)
+        heeds_denies(self.watched)
             && acl.is_some_and(|acl| self.view.denies_all(acl, &self.watched.intent.matching))
     }
 

@@ -4,6 +4,7 @@ use std::cell::{Cell, LazyCell};
 use std::collections::BTreeMap;
 
 use hopcheck_model::{Judgement, Kind, Name, Step, SwitchId, Violation};
+use hopcheck_tables::Cube;
 
 use super::findings::{Case, Sought};
 use super::ranges::acting_switches;
@@ -11,6 +12,7 @@ use super::set::Watched;
 use super::sift::{Look, sift};
 use crate::area::changed_switches;
 use crate::blame::blame;
+use crate::moved::Moved;
 use crate::store::Plane;
 use crate::suspects;
 use crate::walk::{Class, HALVING_FACTOR, Mask, Walker};
@@ -68,16 +70,17 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn run(mut self, plane: &Plane) -> Vec<Violation> {
-        let moved = LazyCell::new(|| suspects::moved(plane));
+        let moved = LazyCell::new(|| Moved::new(plane));
         for area in suspects::meets(plane).iter().filter(|it| plane.network().has_vrf(it.dest.vrf))
         {
             let acting = LazyCell::new(|| acting_switches(plane, area));
             for (watched, part) in plane.intents.within(*area) {
                 match sift(plane, self.walker, watched, part, &acting) {
                     Look::Nowhere => {}
-                    Look::WhereMoved => {
-                        let parts = moved.iter().filter_map(|it| part.meeting(it));
-                        self.classes(parts.flat_map(|it| it.classes(plane)), watched);
+                    Look::WhereMoved(range) => {
+                        let Some(headers) = Cube::of(&watched.intent.matching) else { continue };
+                        let is_near = |switch| range.may_meet(watched, switch);
+                        self.classes(moved.classes(part, headers, is_near), watched);
                     }
                     Look::Everywhere => self.classes(part.classes(plane), watched),
                 }
