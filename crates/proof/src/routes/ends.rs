@@ -136,7 +136,7 @@ impl Prover<'_> {
             (Vec::new(), SmallVec::<[Exit; 2]>::new(), Vec::new());
         let (mut may_deliver, mark) =
             (false, |switch, flaws| Mark { switch, flaws, length: Some(dest.prefix.length()) });
-        let chain = tables.layers.chain(layer);
+        let (chain, mut forks) = (tables.layers.chain(layer), Vec::new());
         for (depth, &own) in chain.iter().enumerate().filter(|_| Ends::has_any(tables, layer)) {
             let is_left = |&switch: &SwitchId| {
                 chain[..depth].iter().all(|&it| tables.layers[it].get(switch).is_none())
@@ -176,6 +176,7 @@ impl Prover<'_> {
                     });
                     is_met
                 };
+                let first = exits.len();
                 match edges {
                     None => exits.push(Exit { switch: id, link, edge: None }),
                     Some(edges) => exits.extend(
@@ -184,18 +185,23 @@ impl Prover<'_> {
                             .map(|class| Exit { switch: id, link, edge: class.first() }),
                     ),
                 }
+                // The switch's own packets pass no link's ACL.
+                for &other in exits[first..].iter().skip(1).filter(|_| link.is_some()) {
+                    let pair = [exits[first], other].map(|it| Exit { link: None, ..it });
+                    forks.push(pair);
+                }
             }
         }
         drop(view);
-        let is_even = exits.iter().all(|exit| exit.edge.is_none());
+        let is_even =
+            exits.iter().all(|it| it.edge.is_none() && (it.link.is_none() || exits.len() == 1));
         marks.iter_mut().for_each(|leak| leak.1.flaws |= Flaws::EVEN.when(is_even));
         marks.extend(quiet.into_iter().filter(|_| may_deliver));
         exits.dedup();
         let mut switches: SmallVec<[SwitchId; 4]> = exits.iter().map(|it| it.switch).collect();
         switches.dedup();
-        for &other in exits.iter().skip(1) {
-            for differing in
-                self.routes.ends.promises.differences(tables, self.limits, [exits[0], other], dest)
+        for pair in exits.iter().skip(1).map(|&other| [exits[0], other]).chain(forks) {
+            for differing in self.routes.ends.promises.differences(tables, self.limits, pair, dest)
             {
                 marks.extend(
                     switches.iter().map(|&switch| (differing, mark(switch, Flaws::UNEVEN))),
