@@ -43,5 +43,5 @@ fn each_method_is_named_where_it_is_needed_and_nowhere_else() {
 
     let unaided = Settings { shortcuts: false, ..default };
     assert_eq!(methods(plain, unaided), [Method::Proof, Method::Exact]);
-    assert!(methods(plain, Settings { work_limit: 5, ..unaided }).contains(&Method::TooComplex));
+    assert!(methods(plain, Settings { search_limit: 5, ..unaided }).contains(&Method::TooComplex));
 }
