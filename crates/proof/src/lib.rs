@@ -12,6 +12,7 @@
 //! | `upkeep` | What a step makes stale |
 //! | `suspects` | Which marks a step's headers meet, directly or after a rewrite |
 //! | `moved` | Which headers a step may have made some state deliver otherwise |
+//! | `standing` | Where an audit has to look |
 //!
 //! Every limit on work errs towards a mark.
 
@@ -22,6 +23,7 @@ mod limits;
 mod marks;
 mod moved;
 mod routes;
+mod standing;
 mod suspects;
 mod upkeep;
 
@@ -34,6 +36,7 @@ use hopcheck_tables::{Cube, LayerId, Tables};
 pub use limits::Limits;
 pub use marks::MarkCounts;
 pub use moved::Moved;
+pub use standing::Inquirer;
 pub use suspects::Suspects;
 
 use acl::Acls;
