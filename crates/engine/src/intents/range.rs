@@ -18,6 +18,13 @@ const MOST_LISTED: usize = 1 << 19;
 /// network-wide by then, and the lists are long.
 const MOST_GUARDED: usize = 1024;
 
+/// A switch that the open step may have given new ways on.
+pub(super) struct Opening {
+    pub switch: SwitchId,
+    /// The neighbours that they lead to. `None` if they may lead anywhere, or to a delivery.
+    pub towards: Option<Vec<SwitchId>>,
+}
+
 #[derive(Default)]
 pub(super) struct Range {
     /// A bit for each switch whose rules may act.
@@ -54,24 +61,23 @@ impl Range {
         self.has(switch) || heeds_denies(watched)
     }
 
-    /// Takes in what the open step did to these destinations. `acting` are the switches whose actions
-    /// may lead elsewhere, each with whether that may be to a delivery.
+    /// Takes in what the open step did to these destinations.
     pub fn follow(
         &mut self,
         plane: &Plane,
         fans: &mut Fans,
         watched: &Watched,
         dest: Dest,
-        acting: &[(SwitchId, bool)],
+        openings: &[Opening],
     ) {
         let view = plane.view(Side::After);
-        let may_grow = |&&(switch, may_deliver): &&(SwitchId, bool)| {
-            self.has(switch)
+        let may_grow = |Opening { switch, towards }: &&Opening| {
+            self.has(*switch)
                 && !watched.excepts(dest)
-                && view.network.has_switch(switch)
-                && (may_deliver || !view.config(switch).peers.iter().all(|&peer| self.has(peer)))
+                && view.network.has_switch(*switch)
+                && !towards.as_ref().is_some_and(|peers| peers.iter().all(|&it| self.has(it)))
         };
-        let known: Vec<SwitchId> = acting.iter().filter(may_grow).map(|it| it.0).collect();
+        let known = Vec::from_iter(openings.iter().filter(may_grow).map(|it| it.switch));
         let picked = || {
             plane.delta().refiltered.iter().filter(|&&it| watched.from.share(it) != Share::Nothing)
         };

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Must, SwitchId};
+use hopcheck_model::{Action, Must, SwitchId};
 use hopcheck_tables::Does;
 
-use super::range::Range;
+use super::range::{Opening, Range};
 use super::set::Watched;
 use crate::area::{Area, areas};
 use crate::store::{Plane, Side, Sided};
@@ -41,11 +41,10 @@ impl Ranges {
             let mut overlapping = plane.intents.within(area).peekable();
             let acting =
                 overlapping.peek().map(|_| acting_switches(plane, &area)).unwrap_or_default();
-            let acting: Vec<_> =
-                acting.into_iter().map(|it| (it, may_deliver_more(plane, it))).collect();
+            let openings = Vec::from_iter(acting.into_iter().filter_map(|it| opening(plane, it)));
             for (watched, part) in overlapping.filter(|it| it.0.intent.must != Must::Spread) {
                 let range = &mut self.ranges[watched.number];
-                range.follow(plane, fans, watched, part.dest, &acting);
+                range.follow(plane, fans, watched, part.dest, &openings);
                 if !range.is_doubted && !proves_enough(range, watched) {
                     range.is_doubted = true;
                     self.doubted.push_back(watched.number);
@@ -103,20 +102,31 @@ pub(super) fn acting_switches(plane: &Plane, area: &Area) -> Vec<SwitchId> {
     switches
 }
 
-/// False if every way that the open step gave the switch is over a link.
-fn may_deliver_more(plane: &Plane, switch: SwitchId) -> bool {
-    let delta = plane.delta();
-    if plane.is_edited() || delta.routes.len() > MOST_EDITS || delta.refiltered.contains(&switch) {
-        return true;
+/// `None` if the open step gave the switch no new way.
+fn opening(plane: &Plane, switch: SwitchId) -> Option<Opening> {
+    let (delta, own) = (plane.delta(), &plane.tables.delta);
+    let lets_more_through =
+        |id| delta.filters_of(id).iter().any(|it| !it.came || it.filter.action != Action::Deny);
+    let anywhere = Some(Opening { switch, towards: None });
+    if plane.is_edited() || delta.routes.len() > MOST_EDITS || lets_more_through(switch) {
+        return anywhere;
     }
     let Sided { before, after } = Sided::from_fn(|side| plane.view(side).wiring(switch));
-    let may_deliver = |action| {
-        let act = plane.tables.switch(switch).actions.get(action);
-        act.does != Does::Forward || act.ports.meets(&after.edges)
-    };
-    let own = &plane.tables.delta;
-    let mut written = own.routes.iter().filter(|edit| edit.switch == switch);
-    before.down.minus(&after.down).meets(&after.edges)
-        || own.groups_of(switch).iter().any(|edit| may_deliver(edit.action))
-        || written.any(|edit| edit.actions.after.is_none_or(may_deliver))
+    let regrouped = own.groups_of(switch).iter().map(|edit| Some(edit.action));
+    let written = own.routes.iter().filter(|it| it.switch == switch).map(|it| it.actions.after);
+    let mut ports = before.dead.minus(&after.dead);
+    for action in regrouped.chain(written) {
+        match action.map(|it| plane.tables.switch(switch).actions.get(it)) {
+            Some(act) if act.does == Does::Forward => ports = ports.or(&act.ports),
+            _ => return anywhere,
+        }
+    }
+    if ports.meets(&after.edges) {
+        return anywhere;
+    }
+    let mut towards = Vec::from_iter(ports.and(&after.links).iter().map(|it| after.peer(it).0));
+    towards.extend(
+        plane.view(Side::After).config(switch).peers.iter().filter(|&&it| lets_more_through(it)),
+    );
+    (!towards.is_empty()).then_some(Opening { switch, towards: Some(towards) })
 }
