@@ -130,6 +130,8 @@ impl Exceptions<'_, '_> {
         let ends = match does {
             Does::Permit => return true,
             Does::Rewrite if !self.is_bounded => return true,
+            // The others have suspects of their own.
+            Does::Rewrite if switch.actions.rewrite(action).only_decaps() => Ends::DELIVERED,
             Does::Nothing | Does::Rewrite => Ends::empty(),
             Does::Deliver => Ends::DELIVERED,
             Does::Deny => Ends::DENIED,
@@ -143,7 +145,7 @@ impl Exceptions<'_, '_> {
         };
         let more = live.minus(&own.unwrap_or_default());
         // A packet that comes by the only port has none left.
-        let may_strand = does == Does::Forward && !makes_u_turns(switch) && live.len() == 1;
+        let may_strand = does == Does::Forward && !makes_u_turns(switch) && live.len() <= 1;
         let may_lose =
             ends.intersects(Ends::LOST) || !more.minus(&wiring.links).is_within(&wiring.edges);
         match *claim {
