@@ -11,7 +11,7 @@ use crate::Proof;
 use crate::flows::is_on_the_way;
 use crate::index::Index;
 use crate::marks::{Flaws, Mark};
-use crate::upkeep::only_relays;
+use crate::routes::only_relays;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Cause {

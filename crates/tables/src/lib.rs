@@ -17,6 +17,7 @@ mod layer;
 mod layers;
 mod load;
 mod mask;
+mod numbering;
 mod read;
 mod signature;
 mod slab;
@@ -36,7 +37,7 @@ pub use gap::{Budget, Spent, header_outside};
 pub use layer::{Label, Layer, Member, Notes};
 pub use layers::{Chain, LayerId, Layers};
 pub use mask::PortMask;
-pub use signature::{Probe, Signature};
+pub use signature::{Probe, Signature, Slices};
 pub use slab::Slab;
 pub use switch::{Face, PortId, Switch, Wiring};
 

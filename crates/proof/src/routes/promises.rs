@@ -1,6 +1,9 @@
 //! Remembers where two exits' ACLs differ, and keeps that up under edits.
 
+use std::hash::BuildHasher;
+
 use foldhash::HashMap;
+use foldhash::fast::FixedState;
 use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{Cube, Dest, PortId, Probe, Shelf, Tables};
 
@@ -10,6 +13,8 @@ use crate::acl::{Gate, Sieve, differences};
 /// Two exits that differ in more places than this in a whole VRF are compared prefix by prefix.
 const MOST_IN_A_VRF: usize = 32;
 const MOST_IN_A_PREFIX: usize = 4096;
+const COUNTS: usize = 1 << 15;
+const MOST_ASKED: usize = 1 << 12;
 
 /// A way out of the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +41,8 @@ type Key = ([Exit; 2], Dest);
 pub(crate) struct Promises {
     /// `None` if there are too many.
     differing: HashMap<Key, Option<Vec<Cube>>>,
+    /// How often two exits that aren't in `differing` have been compared. Those that hash alike share a count.
+    asked: Vec<u16>,
     /// Some may have been forgotten since.
     by_switch: HashMap<SwitchId, Vec<Key>>,
     /// How many there may be before all are forgotten, to be worked out again as they are needed.
@@ -49,7 +56,8 @@ fn compare(
     cube: &Cube,
     most: usize,
 ) -> Vec<Cube> {
-    let [[a, b], [c, d]] = exits.map(|exit| exit.sieves(tables, &Probe::from(*cube)));
+    let probe = Probe::from(*cube);
+    let [[a, b], [c, d]] = exits.map(|exit| exit.sieves(tables, &probe));
     differences([&[&a, &b], &[&c, &d]], cube, (limits.comparison, most))
 }
 
@@ -70,16 +78,17 @@ impl Promises {
         exits.sort_unstable();
         let (cube, root) = (Cube::from(dest), Dest::root(dest.vrf, dest.family()));
         exits.iter().for_each(|exit| _ = self.by_switch.entry(exit.switch).or_default());
-        let may_deny = |exit: &Exit| {
-            [(Stage::In, exit.link), (Stage::Out, exit.edge)].iter().any(|it| {
-                it.1.is_some() && tables.switch(exit.switch).filters.count(it.0, Shelf::Deny) > 0
-            })
+        let stages = |exit: Exit| {
+            let filters = &tables.switch(exit.switch).filters;
+            [(Stage::In, exit.link), (Stage::Out, exit.edge)]
+                .map(|(stage, port)| port.map_or(0, |_| filters.count(stage, Shelf::Deny)))
         };
-        if !exits.iter().any(may_deny) {
+        let denies: usize = exits.into_iter().flat_map(stages).sum();
+        if denies == 0 {
             return Vec::new();
         }
         // Two ports of one switch differ only for as long as some passing fault lasts.
-        if exits[0].switch != exits[1].switch {
+        if exits[0].switch != exits[1].switch && self.is_worth_knowing((exits, root), denies) {
             let most_in_root = if dest.is_root() { MOST_IN_A_PREFIX } else { MOST_IN_A_VRF };
             if let Some(cubes) = self.known(tables, limits, (exits, root), most_in_root) {
                 return cubes.iter().filter_map(|it| it.and(&cube)).collect();
@@ -87,6 +96,18 @@ impl Promises {
         }
         let cubes = compare(tables, limits, exits, &cube, MOST_IN_A_PREFIX);
         if cubes.len() > MOST_IN_A_PREFIX { vec![cube] } else { cubes }
+    }
+
+    /// Whether comparing two exits prefix by prefix has cost about as much as comparing them outright.
+    fn is_worth_knowing(&mut self, key: Key, denies: usize) -> bool {
+        if self.differing.contains_key(&key) {
+            return true;
+        }
+        self.asked.resize(COUNTS, 0);
+        let asked = &mut self.asked[FixedState::default().hash_one(key) as usize % COUNTS];
+        let is_due = usize::from(*asked) >= (denies / 4).min(MOST_ASKED);
+        *asked = if is_due { 0 } else { *asked + 1 };
+        is_due
     }
 
     fn known(

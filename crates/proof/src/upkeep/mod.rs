@@ -6,8 +6,6 @@ mod forwarding;
 use hopcheck_model::Stage;
 use hopcheck_tables::{ActionId, Shelf, Side, Tables};
 
-pub(crate) use forwarding::only_relays;
-
 use crate::Proof;
 use crate::flows::{FilterId, FlowProver, Flows};
 use crate::routes::Prover;
