@@ -132,7 +132,7 @@ impl Proof {
                         m.flaws,
                         network.switch_name(m.switch)
                     ),
-                    hopcheck_model::json::Json(&**network, &c.matching()).to_string(),
+                    hopcheck_model::json::Json(network, &c.matching()).to_string(),
                 )
             })
             .collect()

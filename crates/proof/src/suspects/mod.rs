@@ -249,7 +249,7 @@ impl<'a> Sifter<'a> {
                 || self.proof.marks.has_lost_a_leak,
             rewriters,
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-            bounds: is_bounded.then(|| Bounds { sites, is_steady: self.proof.touches.is_steady }),
+            bounds: is_bounded.then_some(Bounds { sites, is_steady: self.proof.touches.is_steady }),
         });
     }
 
