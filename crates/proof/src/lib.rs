@@ -11,6 +11,7 @@
 //! | `marks` | Where one of those fails: the headers, the switch and the kinds that it can cause |
 //! | `upkeep` | What a step makes stale |
 //! | `suspects` | Which marks a step's headers meet, directly or after a rewrite |
+//! | `moved` | Which headers a step may have made some state deliver otherwise |
 //! | `standing` | Where an audit has to look |
 //!
 //! Every limit on work errs towards a mark.
@@ -20,6 +21,7 @@ mod flows;
 mod index;
 mod limits;
 mod marks;
+mod moved;
 mod routes;
 mod standing;
 mod suspects;
@@ -33,6 +35,7 @@ use hopcheck_tables::{Cube, LayerId, Tables};
 
 pub use limits::Limits;
 pub use marks::MarkCounts;
+pub use moved::Moved;
 pub use standing::Inquirer;
 pub use suspects::Suspects;
 
@@ -135,7 +138,7 @@ impl Proof {
                         m.flaws,
                         network.switch_name(m.switch)
                     ),
-                    hopcheck_model::json::Json(&**network, &c.matching()).to_string(),
+                    hopcheck_model::json::Json(network, &c.matching()).to_string(),
                 )
             })
             .collect()

@@ -106,25 +106,8 @@ impl<'a> Sifter<'a> {
             .filter_map(move |dest| cube.and(&dest.into()))
     }
 
-    /// Whether a changed switch's packets may come to a mark, or share an entry with those that do.
     fn is_within_reach(&self, mark: &Mark) -> bool {
-        let switch = self.tables.switch(mark.switch);
-        // What becomes of a rewritten packet is looked at from where it is sent to.
-        let is_here = mark.flaws.contains(Flaws::REWRITE) || !mark.flaws.contains(Flaws::UNBOUNDED);
-        let is_apart = is_here
-            && (mark.flaws.contains(Flaws::AT_ENTRIES) || switch.wiring(Side::After).is_cut_off());
-        // A leak anywhere makes headers wanted.
-        self.is_audit
-            || switch.is_touched
-            || !is_apart
-            || mark.flaws.contains(Flaws::LEAK) && !mark.flaws.contains(Flaws::REWRITE)
-    }
-
-    /// Whether a filter may deliver some of a cube.
-    fn is_steered_out(&self, cube: &Cube) -> bool {
-        let mut delivers = false;
-        self.proof.flows.ends.overlapping(cube, |_, _, own| delivers |= own);
-        delivers
+        self.is_audit || mark.is_within_reach(self.tables)
     }
 
     fn sift(&mut self, touch: &Cube, effect: Effect) {
@@ -147,7 +130,7 @@ impl<'a> Sifter<'a> {
                 all.extend(parts.filter(|it| {
                     !mark.flaws.contains(Flaws::QUIET)
                         || took_delivery
-                        || self.is_steered_out(&it.cube)
+                        || proof.flows.may_deliver(&it.cube)
                 }));
             }
         };
@@ -279,7 +262,7 @@ impl<'a> Sifter<'a> {
                 || self.proof.marks.has_lost_a_leak,
             rewriters,
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-            bounds: is_bounded.then(|| Bounds { sites, is_steady: self.proof.touches.is_steady }),
+            bounds: is_bounded.then_some(Bounds { sites, is_steady: self.proof.touches.is_steady }),
         });
     }
 
