@@ -18,6 +18,13 @@ const MOST_LISTED: usize = 1 << 19;
 /// network-wide by then, and the lists are long.
 const MOST_GUARDED: usize = 1024;
 
+/// A switch that the open step may have given new ways on.
+pub(super) struct Opening {
+    pub switch: SwitchId,
+    /// The neighbours that they lead to. `None` if they may lead anywhere, or to a delivery.
+    pub towards: Option<Vec<SwitchId>>,
+}
+
 #[derive(Default)]
 pub(super) struct Range {
     /// A bit for each switch whose rules may act.
@@ -49,24 +56,28 @@ impl Range {
             .is_some_and(|word| word >> (switch.index() % 64) & 1 == 1)
     }
 
-    /// Takes in what the open step did to these destinations. `acting` are the switches whose actions
-    /// may lead elsewhere, each with whether that may be to a delivery.
+    /// Likewise for its filters, which may be what keeps it out of the range.
+    pub fn may_meet(&self, watched: &Watched, switch: SwitchId) -> bool {
+        self.has(switch) || heeds_denies(watched)
+    }
+
+    /// Takes in what the open step did to these destinations.
     pub fn follow(
         &mut self,
         plane: &Plane,
         fans: &mut Fans,
         watched: &Watched,
         dest: Dest,
-        acting: &[(SwitchId, bool)],
+        openings: &[Opening],
     ) {
         let view = plane.view(Side::After);
-        let may_grow = |&&(switch, may_deliver): &&(SwitchId, bool)| {
-            self.has(switch)
+        let may_grow = |Opening { switch, towards }: &&Opening| {
+            self.has(*switch)
                 && !watched.excepts(dest)
-                && view.network.has_switch(switch)
-                && (may_deliver || !view.config(switch).peers.iter().all(|&peer| self.has(peer)))
+                && view.network.has_switch(*switch)
+                && !towards.as_ref().is_some_and(|peers| peers.iter().all(|&it| self.has(it)))
         };
-        let known: Vec<SwitchId> = acting.iter().filter(may_grow).map(|it| it.0).collect();
+        let known = Vec::from_iter(openings.iter().filter(may_grow).map(|it| it.switch));
         let picked = || {
             plane.delta().refiltered.iter().filter(|&&it| watched.from.share(it) != Share::Nothing)
         };
@@ -79,6 +90,11 @@ impl Range {
         known.into_iter().for_each(|switch| growth.expand(switch, std::slice::from_ref(&routes)));
         growth.finish();
     }
+}
+
+/// `reach` and `agree` want their packets delivered, so a filter that denies them all is rare.
+fn heeds_denies(watched: &Watched) -> bool {
+    !matches!(watched.intent.must, Must::Reach | Must::Agree)
 }
 
 /// The routes that hold any address of a prefix, less those inside an intent's exceptions.
@@ -236,9 +252,8 @@ impl<'a> Growth<'a> {
         }
     }
 
-    /// `reach` and `agree` want their packets delivered, so a filter that denies them all is rare.
     fn stops_at(&self, acl: Option<&Acl>) -> bool {
-        !matches!(self.watched.intent.must, Must::Reach | Must::Agree)
+        heeds_denies(self.watched)
             && acl.is_some_and(|acl| self.view.denies_all(acl, &self.watched.intent.matching))
     }
 
