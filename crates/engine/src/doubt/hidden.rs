@@ -119,7 +119,10 @@ impl Weigher<'_> {
         }
         let (doubted, changed) = (outermost(doubted.into_iter()), areas(plane));
         let pairs = changed.iter().flat_map(|area| doubted.iter().map(move |&dest| (area, dest)));
-        let common = pairs.filter_map(|(area, dest)| area.meeting(&Area { dest, focus: None }));
+        let common = pairs.filter_map(|(area, dest)| match dest {
+            _ if area.dest.contains(dest) => Some(Area { dest, ..*area }),
+            _ => dest.contains(area.dest).then_some(*area),
+        });
         let existing = common.filter(|area| plane.network().has_vrf(area.dest.vrf));
         existing.flat_map(|area| area.classes(plane)).any(|class| {
             let after = riders.partition_point(|it| it.last() < class.dest.first());
