@@ -12,6 +12,7 @@
 //! | `marks` | Where one of those fails: the headers, the switch and the kinds that it can cause |
 //! | `upkeep` | What a step makes stale |
 //! | `suspects` | Which marks a step's headers meet, directly or after a rewrite |
+//! | `moved` | Which headers a step may have made some state deliver otherwise |
 //! | `standing` | Where an audit has to look |
 //!
 //! Every limit on work errs towards a mark.
@@ -22,12 +23,13 @@ mod index;
 mod limits;
 mod marks;
 mod rewrites;
+mod moved;
 mod routes;
 mod standing;
 mod suspects;
 mod upkeep;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 
 use hopcheck_core::Suspect;
 use hopcheck_model::Scope;
@@ -35,6 +37,7 @@ use hopcheck_tables::{Cube, LayerId, Tables};
 
 pub use limits::Limits;
 pub use marks::MarkCounts;
+pub use moved::Moved;
 pub use standing::Inquirer;
 pub use suspects::Suspects;
 
@@ -54,6 +57,8 @@ pub struct Proof {
     touches: Touches,
     /// The layers whose marks have made suspects, and might go if they were proved afresh.
     doubtful: RefCell<Vec<LayerId>>,
+    /// Whether the zones hold even with the denies that the fence hides, until a filter there changes.
+    zones_hold_in_the_fence: OnceCell<bool>,
     /// How many VRFs it was made for.
     vrf_slots: usize,
 }
@@ -69,6 +74,7 @@ impl Proof {
                 flows: Flows::new(tables),
                 touches: Touches::default(),
                 doubtful: RefCell::default(),
+zones_hold_in_the_fence: OnceCell::new(),
                 vrf_slots: tables.layers.vrf_slots(),
                 limits,
                 marks,
@@ -83,6 +89,10 @@ impl Proof {
     /// Takes up the step that the tables have just opened.
     pub fn note(&mut self, tables: &mut Tables) {
         Upkeep::new(self, tables).note_step();
+        let mut edits = tables.delta.filters.iter().map(|it| tables.switch(it.switch).filters.cube(it.slot));
+        if self.zones_hold_in_the_fence.get().is_some() && (tables.delta.edited || edits.any(|it| self.acls.fence.overlaps(&it))) {
+            self.zones_hold_in_the_fence.take();
+        }
     }
 
     /// Tidies up, once the tables have closed the step.
@@ -105,6 +115,12 @@ impl Proof {
     /// the packet at once: it has no route, or no port but the one that the packet came by.
     pub fn standing(&self, tables: &Tables, scope: &Scope) -> Vec<Suspect> {
         Sifter::new(self, tables, scope).standing()
+    }
+
+    /// Every header of the cube that a changed state ends otherwise than it did is in one of these, even
+    /// if it is unwanted. It says nothing of what a rewrite leads to.
+    pub fn moving_ends(&self, tables: &Tables, scope: &Scope, cube: &Cube) -> Vec<Suspect> {
+        Sifter::new(self, tables, scope).of_ends(cube)
     }
 
     /// The headers that the open step may have handled otherwise at some switch, before any rewrite.
@@ -131,7 +147,7 @@ impl Proof {
                         m.flaws,
                         network.switch_name(m.switch)
                     ),
-                    hopcheck_model::json::Json(&**network, &c.matching()).to_string(),
+                    hopcheck_model::json::Json(network, &c.matching()).to_string(),
                 )
             })
             .collect()
@@ -139,11 +155,7 @@ impl Proof {
 
     /// Whether a filter may deliver some of a cube, or rewrite it into what is delivered.
     fn is_steered_out(&self, cube: &Cube) -> bool {
-        let delivers = |cube: &Cube| {
-            let mut delivers = false;
-            self.flows.ends.overlapping(cube, |_, _, own| delivers |= own);
-            delivers
-        };
+        let delivers = |cube: &Cube| self.flows.may_deliver(cube);
         delivers(cube) || self.marks.rewrites.may_steer_out(cube, delivers)
     }
 

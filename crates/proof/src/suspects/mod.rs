@@ -1,6 +1,7 @@
 //! Holds the headers that a step touched against the marks.
 
 mod rewritten;
+mod ends;
 mod riders;
 mod touches;
 
@@ -61,12 +62,13 @@ pub(crate) struct Sifter<'a> {
     is_audit: bool,
     /// How many more rules may be followed beyond the one at hand.
     fuel: Cell<usize>,
+    /// Whether the losses of headers that no rule delivers count too.
+    minds_unwanted: bool,
 }
 
 impl<'a> Sifter<'a> {
     pub fn new(proof: &'a Proof, tables: &'a Tables, scope: &'a Scope) -> Self {
-        let (suspects, fuel) = Default::default();
- Self { proof, tables, scope, suspects, has_met_a_mark: false, is_audit: false, fuel }
+Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_audit: false, minds_unwanted: false, fuel: Cell::new(0) }
     }
 
     pub fn standing(mut self) -> Vec<Suspect> {
@@ -113,19 +115,14 @@ impl<'a> Sifter<'a> {
         dests.filter(|&it| tables.holds(it.into())).filter_map(move |dest| cube.and(&dest.into()))
     }
 
-    /// Whether a changed switch's packets may come to a mark, or share an entry with those that do.
     fn is_within_reach(&self, mark: &Mark) -> bool {
-        let switch = self.tables.switch(mark.switch);
-        let is_apart = !mark.flaws.contains(Flaws::UNBOUNDED)
-            && (mark.flaws.contains(Flaws::AT_ENTRIES) || switch.wiring(Side::After).is_cut_off());
-        // A leak anywhere makes headers wanted.
-        self.is_audit || switch.is_touched || !is_apart || mark.flaws.contains(Flaws::LEAK)
+        self.is_audit || mark.is_within_reach(self.tables)
     }
 
     /// Whether a mark of [`Flaws::QUIET`] may count anywhere.
     fn minds_quiet_marks(&self) -> bool {
         let Proof { touches, flows, marks, .. } = self.proof;
-        touches.took_delivery || !flows.ends.is_empty() || marks.rewrites.has_moving_filters()
+        touches.took_delivery || self.minds_unwanted || !flows.ends.is_empty() || marks.rewrites.has_moving_filters()
     }
 
     /// Adds the marks that a cube's headers meet as they are.
@@ -170,7 +167,7 @@ impl<'a> Sifter<'a> {
         if met.is_empty() {
             return;
         }
-        let took_delivery = proof.touches.took_delivery && !self.is_audit;
+        let took_delivery = proof.touches.took_delivery && !self.is_audit || self.minds_unwanted;
         let parts = met.iter().flat_map(|&met| self.parts(met.cube).map(move |cube| Met { cube, ..met }));
         let mut all = Vec::from_iter(parts.filter(|it| {
             !it.mark.flaws.contains(Flaws::QUIET) || took_delivery || proof.is_steered_out(&it.cube)
@@ -209,19 +206,19 @@ impl<'a> Sifter<'a> {
     /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
     fn judge_leaks(&self, all: &mut [Met]) {
         let Acls { fence, zones, .. } = &self.proof.acls;
+        let (most, known) = (self.proof.limits.leaks, &self.proof.zones_hold_in_the_fence);
+        let holds = |part: &Cube| zones.hold_inside_the_fence(self.tables, &self.proof.limits, part);
+        if all.iter().filter(|it| it.mark.flaws.contains(Flaws::EVEN)).count() > most {
+            known.get_or_init(|| fence.cubes().iter().all(holds));
+        }
         let leaks = all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::LEAK));
         for (place, Met { cube, mark, .. }) in leaks.enumerate() {
+            let inside = fence.cubes().iter().filter_map(|it| it.and(cube));
             let is_even = mark.flaws.contains(Flaws::EVEN)
-                && place < self.proof.limits.leaks
+                && !self.minds_unwanted
                 && !self.proof.flows.ends.meets(cube)
-                && fence
-                    .cubes()
-                    .iter()
-                    .filter_map(|it| it.and(cube))
-                    .reduce(|a, b| a.hull(&b))
-                    .is_none_or(|part| {
-                        zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part)
-                    });
+                && (known.get() == Some(&true)
+                    || place < most && inside.reduce(|a, b| a.hull(&b)).is_none_or(|it| holds(&it)));
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
     }
@@ -278,10 +275,10 @@ impl<'a> Sifter<'a> {
             cube,
             kinds: flaws.kinds(),
             leaks: flaws.contains(Flaws::LEAK)
-                || self.proof.marks.has_lost_a_leak || self.may_leak_by_a_rewrite(&cube),
+                || self.proof.marks.has_lost_a_leak || flaws.contains(Flaws::REWRITE) && self.proof.touches.took_delivery || self.may_leak_by_a_rewrite(&cube),
             rewriters: self.rewriters(&cube, is_bounded),
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-            bounds: is_bounded.then(|| Bounds { sites, is_steady }),
+bounds: is_bounded.then_some(Bounds { sites, is_steady }),
         });
     }
 
