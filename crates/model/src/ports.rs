@@ -22,8 +22,15 @@ impl PortSet {
     }
 
     /// The names in bytewise order.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = &str> + Clone {
-        self.0.split_terminator(END)
+        // Names are too short to be worth a call of `memchr`.
+        let mut rest = &*self.0;
+        std::iter::from_fn(move || {
+            let (name, after) = rest.split_at(rest.bytes().position(|byte| byte == END as u8)?);
+            rest = &after[1..];
+            Some(name)
+        })
     }
 
     pub fn contains(&self, port: &str) -> bool {

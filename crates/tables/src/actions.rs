@@ -178,6 +178,13 @@ impl Actions {
         self.groups.iter().map(|(name, &id)| (name, id)).filter(|it| self.is_defined_group(it.1))
     }
 
+    /// A number for which the start of each of its tables is read.
+    #[inline]
+    pub(crate) fn footprint(&self) -> usize {
+        let indexed = self.by_ports.find(0, |_| false).is_some();
+        self.references ^ self.spellings.len() ^ self.acts.len() ^ usize::from(indexed)
+    }
+
     pub(crate) fn spelling(&self, id: ActionId) -> Option<&Spelling> {
         self.spellings.get(&id)
     }

@@ -17,6 +17,7 @@ mod layer;
 mod layers;
 mod load;
 mod mask;
+mod names;
 mod numbering;
 mod read;
 mod signature;

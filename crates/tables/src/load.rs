@@ -6,6 +6,7 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use hopcheck_model::{Action, Family, Network, Op, PortSet, Scope, SwitchId, Targets, VrfId};
 
@@ -55,8 +56,14 @@ impl Tables {
             filter_count: 0,
             loading: Some(loading),
         };
+        let mut known = HashSet::default();
         for (id, switch) in network.switches() {
-            switch.ports.keys().for_each(|name| _ = tables.switches[id.index()].number(name));
+            let own = &mut tables.switches[id.index()];
+            switch.ports.keys().for_each(|name| _ = own.number(name));
+            match known.get(&own.ports) {
+                Some(same) => own.ports = Arc::clone(same),
+                None => _ = known.insert(own.ports.clone()),
+            }
         }
         tables.switch_ids().for_each(|id| tables.read_wiring(id));
         tables

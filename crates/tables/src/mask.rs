@@ -111,6 +111,10 @@ impl PortMask {
 
     #[inline]
     fn combined(&self, other: &Self, word: impl Fn(u64, u64) -> u64) -> Self {
+        if let [own] = self.0[..] {
+            let own = word(own, other.word(0));
+            return Self(SmallVec::from_buf_and_len([own, 0], usize::from(own != 0)));
+        }
         let mut result = self.clone();
         result.0.iter_mut().enumerate().for_each(|(at, own)| *own = word(*own, other.word(at)));
         result.trimmed()

@@ -1,12 +1,14 @@
 //! All of a switch but its routes.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_model::{Action, Filter, Name, PortSet, Stage, SwitchId};
 
 use crate::actions::Spelling;
+use crate::names::PortNames;
 use crate::{ActionId, Actions, Does, Filters, PortMask, Side, Slot};
 
 /// A port's number on its switch. One that a rule names gets a number although the network lacks it.
@@ -86,8 +88,7 @@ pub struct Switch {
     pub filters: Filters,
     /// Filters that nothing can match, which are kept only to be given back.
     pub(crate) inert: BTreeMap<Name, Arc<Filter>>,
-    names: Vec<Name>,
-    numbers: HashMap<Name, PortId>,
+    pub(crate) ports: Arc<PortNames>,
 }
 
 impl Switch {
@@ -105,16 +106,16 @@ impl Switch {
     }
 
     pub fn port_name(&self, port: PortId) -> &Name {
-        &self.names[port as usize]
+        &self.ports.names[port as usize]
     }
 
     /// Its ports have the numbers below this.
     pub fn port_count(&self) -> PortId {
-        self.names.len() as PortId
+        self.ports.names.len() as PortId
     }
 
     pub fn port(&self, name: &str) -> Option<PortId> {
-        self.numbers.get(name).copied()
+        self.ports.number(name)
     }
 
     pub fn port_set(&self, ports: &PortMask) -> PortSet {
@@ -162,24 +163,27 @@ impl Switch {
     }
 
     pub(crate) fn number(&mut self, name: &str) -> PortId {
-        self.port(name).unwrap_or_else(|| {
-            let (name, port) = (Name::from(name), self.names.len() as PortId);
-            self.numbers.insert(name.clone(), port);
-            self.names.push(name);
-            port
-        })
+        self.port(name).unwrap_or_else(|| Arc::make_mut(&mut self.ports).add(name))
     }
 
     pub(crate) fn mask(&mut self, ports: &PortSet) -> PortMask {
-        // The network's ports are numbered in the order of their names, and a set is sorted too.
-        let mut next = 0;
-        let number = |name| {
-            let is_next = self.names.get(next as usize).is_some_and(|own| own == name);
-            let port = if is_next { next } else { self.number(name) };
-            next = port + 1;
-            port
-        };
-        ports.iter().map(number).collect()
+        self.ports
+            .mask(ports)
+            .unwrap_or_else(|| ports.iter().map(|name| self.number(name)).collect())
+    }
+
+    /// Reads a word of each part that a change of a route needs, so that the cache misses overlap.
+    #[inline]
+    pub(crate) fn fetch(&self) {
+        let wiring = &self.wiring;
+        let flags = usize::from(self.is_touched)
+            ^ usize::from(self.old_wiring.is_some())
+            ^ usize::from(self.filters.is_rebound)
+            ^ usize::from(wiring.u_turns);
+        let masks = usize::from(wiring.links.is_empty())
+            ^ usize::from(wiring.edges.is_empty())
+            ^ usize::from(wiring.dead.is_empty());
+        black_box(flags ^ masks ^ self.ports.names.len() ^ self.actions.footprint());
     }
 
     /// The action's id, with one more reference.
@@ -215,7 +219,7 @@ impl Switch {
         let mut renamed = Vec::new();
         for ports in self.filters.lists(Stage::In).filter_map(|list| list.ports.as_ref()) {
             // The bound ports of each door make a new one. Each keeps a number of its own meanwhile.
-            self.doors.resize(self.names.len(), None);
+            self.doors.resize(self.ports.names.len(), None);
             renamed.clear();
             for port in ports.iter() {
                 let old = self.doors[port as usize];

@@ -1,5 +1,6 @@
 //! Opens a step, and closes it.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use hopcheck_model::{Action, Edit, Filter, Name, Op, Port, PortSet, Step, SwitchId};
@@ -33,15 +34,16 @@ impl Tables {
         delta.filters.sort_by_key(|edit| edit.switch);
         delta.rewired.sort_unstable();
         delta.switches.sort_unstable();
-        for edit in std::mem::take(&mut self.delta.filters) {
-            let exists = self.switch(edit.switch).filters.entry(edit.slot).exists;
-            if exists.before != exists.after {
-                self.delta.filters.push(edit);
-            } else if edit.came {
-                let gone = self.settle_filter(edit);
-                self.delta.released.extend(gone.map(|action| (edit.switch, action)));
+        self.delta.filters.retain(|edit| {
+            let filters = &mut self.switches[edit.switch.index()].filters;
+            let exists = filters.entry(edit.slot).exists;
+            if exists.before == exists.after && edit.came {
+                self.delta
+                    .released
+                    .extend(filters.settle(edit.slot).map(|action| (edit.switch, action)));
             }
-        }
+            exists.before != exists.after
+        });
         for place in 0..self.delta.routes.len() {
             let RouteEdit { layer, switch, actions } = self.delta.routes[place];
             if actions.after.is_none() {
@@ -123,6 +125,7 @@ impl Tables {
     }
 
     pub(crate) fn write(&mut self, switch: SwitchId, op: &Op) {
+        self.switch(switch).fetch();
         match op {
             Op::SetRoute { vrf, dst, action } => {
                 let dest = Dest { vrf: *vrf, prefix: *dst };
@@ -156,6 +159,7 @@ impl Tables {
         if action.is_none() && before.is_none() {
             return;
         }
+        black_box(old.map(|old| self.switch(switch).actions.get(old.action()).footprint()));
         let after = action.map(|action| self.switches[switch.index()].hold(action));
         let label = old.map_or(Label::NONE, Member::label);
         let member = Member::new(switch, after.unwrap_or(ActionId::GHOST), label);

@@ -83,7 +83,7 @@ impl FlowProver<'_, '_> {
         if dests.len() > self.prover.limits.spaces {
             return Flaws::ANYTHING;
         }
-        let mut flaws = Flaws::empty();
+        let (mut flaws, minds_labels) = (Flaws::empty(), self.minds_labels(filter));
         for dest in dests {
             let tables = &*self.prover.tables;
             let over = tables.layers.over(dest);
@@ -91,15 +91,26 @@ impl FlowProver<'_, '_> {
                 tables.label(inner, filter.0) != Label::NONE
                     && cube.overlaps(&tables.layers[inner].dest.into())
             };
-            let inner: Vec<LayerId> = inner_members(tables, (dest, over), filter.0, false)
-                .into_iter()
-                .filter(is_own)
-                .collect();
+            let inner = minds_labels.then(|| inner_members(tables, (dest, over), filter.0, false));
+            let inner: Vec<LayerId> = inner.into_iter().flatten().filter(is_own).collect();
             for layer in [over].into_iter().chain(inner) {
                 flaws |= self.follow_in(layer, filter, stranding);
             }
         }
         flaws
+    }
+
+    /// If not, only entries meet the filter, and it needs no more than that its next hops have heights.
+    /// Those that have one in a layer have one in all the layers inside it.
+    fn minds_labels(&self, (id, slot): FilterId) -> bool {
+        let (tables, switch) = (&*self.prover.tables, self.prover.tables.switch(id));
+        let (list, wiring) = (switch.filters.list_of(slot), switch.wiring(Side::After));
+        let ports = &switch.actions.get(switch.filters.entry(slot).action).ports;
+        let mut peers = ports.iter().filter_map(|port| wiring.face(port).peer());
+        list.ports.is_none()
+            || list.binds_any(&wiring.links)
+            || ports.len() > 1 && !self.prover.acls.zones.is_empty()
+            || peers.any(|(peer, _)| !tables.switch(peer).wiring(Side::After).u_turns)
     }
 
     fn follow_in(
