@@ -1,7 +1,8 @@
 //! Finds the cubes that overlap another, by their destinations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
+use std::ops::Bound::{Excluded, Included};
 
 use foldhash::HashMap;
 use hopcheck_model::{Prefix, VrfId};
@@ -14,7 +15,51 @@ struct Bucket {
     ids: Vec<u32>,
 }
 
-type Space = BTreeMap<Prefix, Bucket>;
+/// The buckets of one VRF, or of all.
+#[derive(Default)]
+struct Space {
+    buckets: HashMap<Prefix, Bucket>,
+    order: BTreeSet<Prefix>,
+    /// By family, the lengths of its prefixes in rising order, each with how many have it.
+    lengths: [Vec<(u8, u32)>; 2],
+}
+
+impl Space {
+    fn bucket(&mut self, prefix: Prefix) -> &mut Bucket {
+        self.buckets.entry(prefix).or_insert_with(|| {
+            self.order.insert(prefix);
+            let lengths = &mut self.lengths[prefix.family() as usize];
+            match lengths.binary_search_by_key(&prefix.length(), |it| it.0) {
+                Ok(place) => lengths[place].1 += 1,
+                Err(place) => lengths.insert(place, (prefix.length(), 1)),
+            }
+            Bucket::default()
+        })
+    }
+
+    fn remove(&mut self, prefix: Prefix) {
+        self.buckets.remove(&prefix);
+        self.order.remove(&prefix);
+        self.lengths[prefix.family() as usize].retain_mut(|(length, count)| {
+            *count -= u32::from(*length == prefix.length());
+            *count > 0
+        });
+    }
+
+    /// Visits the buckets of the prefixes inside one, and of those around it.
+    fn visit<'a>(&'a self, prefix: Prefix, mut visit: impl FnMut(&'a Bucket)) {
+        let (family, lengths) = (prefix.family(), &self.lengths[prefix.family() as usize]);
+        let (around, longer) =
+            lengths.split_at(lengths.partition_point(|it| it.0 <= prefix.length()));
+        if !longer.is_empty() {
+            let inside =
+                self.order.range((Excluded(prefix), Included(Prefix::host(family, prefix.last()))));
+            inside.rev().for_each(|own| visit(&self.buckets[own]));
+        }
+        let around = around.iter().rev().map(|it| Prefix::new(family, prefix.bits(), it.0));
+        around.filter_map(|own| self.buckets.get(&own)).for_each(visit);
+    }
+}
 
 /// Cubes with values, each of which belongs to an owner.
 pub(crate) struct Index<O, T> {
@@ -95,7 +140,7 @@ impl<O: Copy + Eq + Hash, T: Clone + PartialEq> Index<O, T> {
             self.spaces.entry(cube.vrf()).or_default(),
         );
         for family in cube.families() {
-            let bucket = space.entry(cube.prefix(family)).or_default();
+            let bucket = space.bucket(cube.prefix(family));
             bucket.signatures.push(Signature::of(cube));
             bucket.ids.push(id);
         }
@@ -106,16 +151,16 @@ impl<O: Copy + Eq + Hash, T: Clone + PartialEq> Index<O, T> {
         let (_, cube, _) = self.items.remove(id).expect("an owner names only items that are there");
         let space = self.spaces.get_mut(&cube.vrf()).expect("each item is in its space");
         for prefix in cube.families().map(|family| cube.prefix(family)) {
-            let bucket = space.get_mut(&prefix).expect("each item is in its bucket");
+            let bucket = space.buckets.get_mut(&prefix).expect("each item is in its bucket");
             let place =
                 bucket.ids.iter().rposition(|&own| own == id).expect("each item is in its bucket");
             bucket.ids.swap_remove(place);
             bucket.signatures.swap_remove(place);
             if bucket.ids.is_empty() {
-                space.remove(&prefix);
+                space.remove(prefix);
             }
         }
-        if space.is_empty() {
+        if space.buckets.is_empty() {
             self.spaces.remove(&cube.vrf());
         }
     }
@@ -128,7 +173,7 @@ impl<O: Copy + Eq + Hash, T: Clone + PartialEq> Index<O, T> {
         let probe = std::cell::LazyCell::new(|| Probe::from(*cube));
         let mut look_in = |space: &'a Space| {
             for (number, family) in cube.families().enumerate() {
-                buckets(space, cube.prefix(family), |bucket| {
+                space.visit(cube.prefix(family), |bucket| {
                     let look = |place: usize| {
                         let (owner, own, value) = self.item(bucket.ids[place]);
                         if own.overlaps(cube) && (number == 0 || own.family().is_some()) {
@@ -156,28 +201,5 @@ impl<O: Copy + Eq + Hash, T: Clone + PartialEq> Index<O, T> {
         let mut is_met = false;
         self.overlapping(cube, |_, _, _| is_met = true);
         is_met
-    }
-}
-
-/// Visits the buckets of the prefixes around one, and of those inside it.
-fn buckets<'a>(space: &'a Space, prefix: Prefix, mut visit: impl FnMut(&'a Bucket)) {
-    let family = prefix.family();
-    let mut inside = space.range(..=Prefix::host(family, prefix.last())).rev();
-    let mut last = inside.next();
-    while let Some((_, bucket)) = last.filter(|it| prefix.covers(*it.0)) {
-        visit(bucket);
-        last = inside.next();
-    }
-    // Whatever holds the prefix and comes before another holds that one too.
-    while let Some((&own, bucket)) = last.filter(|it| it.0.family() == family) {
-        let length = match own.covers(prefix) {
-            true => {
-                visit(bucket);
-                own.length().checked_sub(1)
-            }
-            false => Some((own.bits() ^ prefix.bits()).leading_zeros() as u8),
-        };
-        last = length
-            .and_then(|it| space.range(..=Prefix::new(family, prefix.bits(), it)).next_back());
     }
 }

@@ -17,6 +17,8 @@
 //! Every limit on work errs towards a mark.
 
 mod acl;
+#[cfg(test)]
+mod churn;
 mod flows;
 mod index;
 mod limits;

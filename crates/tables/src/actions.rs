@@ -193,13 +193,17 @@ impl Actions {
         ActionId(self.acts.insert(Act { does, ports, ..Act::default() }))
     }
 
+    #[inline]
+    fn find_ports(&self, ports: &PortMask) -> Option<ActionId> {
+        self.by_ports.find(hash(ports), |id| self.acts[id.0].ports == *ports).copied()
+    }
+
     /// Like the two below, it leaves a new action for the caller to [`Self::hold`].
     pub(crate) fn of_ports(&mut self, ports: PortMask) -> ActionId {
-        let own = hash(&ports);
-        if let Some(&id) = self.by_ports.find(own, |id| self.acts[id.0].ports == ports) {
+        if let Some(id) = self.find_ports(&ports) {
             return id;
         }
-        let id = self.add(Does::Forward, ports);
+        let (own, id) = (hash(&ports), self.add(Does::Forward, ports));
         self.by_ports.insert_unique(own, id, |id| hash(&self.acts[id.0].ports));
         id
     }

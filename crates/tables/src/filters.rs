@@ -134,7 +134,8 @@ pub struct Filters {
     staged: [Vec<ListId>; 2],
     /// How many filters each stage has on each shelf.
     counts: [[u32; Shelf::ALL.len()]; 2],
-    gapped_masks: Vec<u128>,
+    /// Each with how many addresses have it. The place of one that none has is used again.
+    gapped_masks: Vec<(u128, u32)>,
     /// Whether a list of `in` filters came or went since this was last taken.
     pub(crate) is_rebound: bool,
 }
@@ -168,6 +169,11 @@ impl Filters {
         self.entries.places().filter(move |(_, entry)| entry.exists[side])
     }
 
+    /// How many places it has for filters, lists and masks, whether they are free or not.
+    pub fn room(&self) -> usize {
+        self.entries.places().count() + self.lists.places().count() + self.gapped_masks.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
@@ -198,7 +204,7 @@ impl Filters {
         let entry = &self.entries[slot];
         let [dst_mask, src_mask] = entry.masks.map(|number| match number {
             0..=LONGEST => Prefix::mask_of(number as u8),
-            _ => self.gapped_masks[(number - LONGEST - 1) as usize],
+            _ => self.gapped_masks[(number - LONGEST - 1) as usize].0,
         });
         let [sport, dport] = entry.ports.map(|[first, last]| Interval::new(first, last));
         let [proto, dscp] =
@@ -306,7 +312,10 @@ impl Filters {
             return None;
         }
         self.unshelve(slot);
-        let Entry { list, action, .. } = self.entries.remove(slot);
+        let Entry { list, action, masks, .. } = self.entries.remove(slot);
+        for place in masks.into_iter().filter_map(|number| number.checked_sub(LONGEST + 1)) {
+            self.gapped_masks[place as usize].1 -= 1;
+        }
         if self.lists[list].is_empty() {
             let stage = self.lists.remove(list).stage;
             self.staged[stage as usize].retain(|&own| own != list);
@@ -371,10 +380,14 @@ impl Filters {
         if mask.leading_ones() == mask.count_ones() {
             return mask.count_ones();
         }
-        let place = self.gapped_masks.iter().rposition(|&own| own == mask).unwrap_or_else(|| {
-            self.gapped_masks.push(mask);
-            self.gapped_masks.len() - 1
-        });
+        let masks = &mut self.gapped_masks;
+        let known = masks.iter().rposition(|own| own.0 == mask);
+        let place =
+            known.or_else(|| masks.iter().position(|own| own.1 == 0)).unwrap_or_else(|| {
+                masks.push((mask, 0));
+                masks.len() - 1
+            });
+        masks[place] = (mask, masks[place].1 + 1);
         LONGEST + 1 + place as u32
     }
 }

@@ -97,6 +97,11 @@ impl Layer {
         self.len == 0
     }
 
+    /// If not, all its members are ghosts.
+    pub fn has_routes(&self) -> bool {
+        self.members().any(|it| it.route().is_some())
+    }
+
     #[inline(always)]
     pub fn get(&self, switch: SwitchId) -> Option<Member> {
         let member = match self.members.len() {

@@ -1,17 +1,37 @@
 //! Sets of one switch's ports.
 
+use std::hash::{Hash, Hasher};
+
 use smallvec::SmallVec;
 
 use crate::PortId;
 
 /// A bit for each port. The last word is never zero, so equal sets are equal values.
-#[derive(Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Debug, Default, Eq)]
 pub struct PortMask(SmallVec<[u64; 2]>);
+
+/// By hand, since a word or two aren't worth a call of `memcmp`.
+impl PartialEq for PortMask {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(|(a, b)| a == b)
+    }
+}
+
+impl Hash for PortMask {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.iter().for_each(|&word| state.write_u64(word));
+    }
+}
 
 impl Clone for PortMask {
     #[inline]
     fn clone(&self) -> Self {
-        Self(SmallVec::from_slice(&self.0))
+        match self.0[..] {
+            [word] => Self(SmallVec::from_buf_and_len([word, 0], 1)),
+            _ => Self(SmallVec::from_slice(&self.0)),
+        }
     }
 }
 

@@ -105,6 +105,13 @@ impl Tables {
         layer
     }
 
+    /// Lets a layer go with its last member again.
+    pub fn unpin(&mut self, layer: LayerId) {
+        if std::mem::take(&mut self.layers.notes_mut(layer).is_pinned) {
+            self.delta.thinned.push(layer);
+        }
+    }
+
     fn enlist_ghost(&mut self, layer: LayerId, switch: SwitchId) {
         self.switches[switch.index()].actions.hold(ActionId::GHOST);
         self.enlist(switch, ActionId::GHOST, User::Route(layer));

@@ -41,6 +41,11 @@ impl Colours {
         Self { sets, ids, sums, most_zones, has_opaque: false }
     }
 
+    #[cfg(test)]
+    pub fn count(&self) -> usize {
+        self.sets.len() + self.sums.len()
+    }
+
     /// The colour of a way through one zone's `out` ACL and another's `in` ACL, to a state of a colour.
     #[inline]
     pub fn through(&mut self, [leaving, arriving]: [ZoneId; 2], beyond: Colour) -> Colour {

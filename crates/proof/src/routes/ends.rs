@@ -49,6 +49,11 @@ impl Ends {
         tables.layers[layer].notes.number != 0
     }
 
+    #[cfg(test)]
+    pub fn many_count(&self) -> usize {
+        self.many.len()
+    }
+
     pub fn queue(&mut self, layer: LayerId) {
         self.stale.push((layer, None));
     }

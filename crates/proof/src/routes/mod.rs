@@ -105,6 +105,17 @@ impl Routes {
         (self.debts, self.indebted, self.marked) = Default::default();
     }
 
+    /// How many layers have steers, many ends and debts, and how many pairs of exits are remembered.
+    #[cfg(test)]
+    pub fn held(&self) -> [usize; 4] {
+        [
+            self.steers.layer_count(),
+            self.ends.many_count(),
+            self.debts.len(),
+            self.ends.promises.count(),
+        ]
+    }
+
     pub fn queue(&mut self, layer: LayerId, switch: SwitchId, cause: Cause) {
         self.pending.push((layer, switch, cause));
     }

@@ -62,6 +62,11 @@ fn compare(
 }
 
 impl Promises {
+    #[cfg(test)]
+    pub fn count(&self) -> usize {
+        self.differing.len()
+    }
+
     /// Whether one of a switch's exits has ever been held against another.
     pub fn names(&self, switch: SwitchId) -> bool {
         self.by_switch.contains_key(&switch)

@@ -15,6 +15,9 @@ use super::{Cause, Ends, Prover, View, flag};
 use crate::acl::Colour;
 use crate::marks::{Flaws, Mark, Owner};
 
+/// How many members' worth of work a layer is taken to cost.
+const INNER_COST: usize = 8;
+
 #[derive(Default)]
 pub(super) struct Scratch {
     /// While this is set, the layers inside the one at hand are proved afresh next, so need no checks.
@@ -51,13 +54,15 @@ impl Prover<'_> {
         layers.dedup();
         for id in layers {
             let layer = &self.tables.layers[id];
-            let Some(&debt) = self.routes.debts.get(&id).filter(|_| !layer.is_empty()) else {
+            let Some(&debt) =
+                self.routes.debts.get(&id).filter(|_| !layer.is_empty() || layer.notes.is_pinned)
+            else {
                 self.routes.debts.remove(&id);
                 continue;
             };
-            let cost = layer.len() + layer.inner as usize * 8;
+            let cost = layer.len() + layer.inner as usize * INNER_COST;
             // Ghosts come with a passing fault, and should go with it.
-            let room = self.limits.small_layer.checked_sub(layer.inner as usize * 8);
+            let room = self.limits.small_layer.checked_sub(layer.inner as usize * INNER_COST);
             let is_small = room.is_some_and(|room| {
                 layer.members().filter(|it| it.route().is_some()).nth(room).is_none()
             });
@@ -95,6 +100,25 @@ impl Prover<'_> {
                 .debts
                 .entry(id)
                 .and_modify(|debt| debt.failures = debt.failures.saturating_sub(2));
+        }
+        if is_deletion && !self.tables.layers[id].has_routes() {
+            self.note_vacated(id);
+        }
+    }
+
+    /// A layer that has only ghosts left gets no more changes. It pays for its last proof as the layers
+    /// inside it go, whose number makes that dear.
+    fn note_vacated(&mut self, id: LayerId) {
+        let layers = &self.tables.layers;
+        for own in layers.outward(id) {
+            let layer = &layers[own];
+            if layer.parent.is_some()
+                && layer.notes.flags & flag::LABELS != 0
+                && !layer.has_routes()
+            {
+                self.routes.charge(own, INNER_COST + layer.len() / layer.inner.max(1) as usize);
+                self.routes.debts.entry(own).and_modify(|debt| debt.failures = 0);
+            }
         }
     }
 
@@ -193,6 +217,7 @@ impl Prover<'_> {
             self.marks.set(Owner::Colours(id), &[]);
         }
         let members = layer.len();
+        self.tables.unpin(id);
         labelled.into_iter().for_each(|switch| self.tables.set_label(id, switch, Label::NONE));
         self.routes.spare_ghosts += members - self.tables.layers[id].len();
         self.tables.layers.notes_mut(id).flags &= flag::STEERS | flag::RELIED_ON | flag::END_MARKS;

@@ -63,6 +63,11 @@ impl Steers {
         self.has_any_at(switch) && self.all.contains(&(switch, slot))
     }
 
+    #[cfg(test)]
+    pub fn layer_count(&self) -> usize {
+        self.by_layer.len()
+    }
+
     pub fn of(&self, layer: LayerId) -> &[Steer] {
         self.by_layer.get(&layer).map_or(&[], |it| it)
     }
