@@ -78,19 +78,19 @@ impl Weigher<'_> {
     /// Only the classes that the tables, the proof and the core can't clear are weighed.
     fn any_in(&mut self, proof: &Proof, cube: &Cube, switches: &[SwitchId]) -> bool {
         let plane = self.plane;
+        let visit = |it: &Cube| if self.own_part(it) { Break(()) } else { Continue(()) };
+        if classes_leading_to(&plane.tables, cube, switches, visit).is_break() {
+            return true;
+        }
         let (mut core, mut budget) = (std::mem::take(&mut self.walker.core), self.walker.budget);
         let gains = proof.moving_ends(&plane.tables, plane.scope(), cube).iter().any(|suspect| {
             let (sought, decide) = ((suspect, plane.scope()), &mut |it: &Cube| self.own_part(it));
             core.any_gain(&plane.tables, sought, &mut budget, decide).unwrap_or(true)
         });
         (self.walker.core, self.walker.budget) = (core, budget);
-        let visit = |it: &Cube| if self.own_part(it) { Break(()) } else { Continue(()) };
-        if gains || classes_leading_to(&plane.tables, cube, switches, visit).is_break() {
-            return true;
-        }
         let telling = plane.intents.declared.iter().filter(|it| tells_paths_apart(it));
         let mut named = telling.filter_map(|it| Cube::of(&it.matching)?.and(cube));
-        named.any(|it| area_of(&it).classes(plane).any(|class| self.class(&class, false)))
+        gains || named.any(|it| area_of(&it).classes(plane).any(|class| self.class(&class, false)))
     }
 
     /// Weighs the cube's headers that are in no longer prefix. One header often does for all.

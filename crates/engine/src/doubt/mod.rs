@@ -7,6 +7,7 @@
 //! `unmodelled` weighs a step against the rules that the model can't express. `prior` says what they
 //! may have made stand before it, and `hidden` whether they may hide a finding. Those two use
 //! `roam`, for where the rules may send packets, and `altered`, for which ones the step touches.
+//! `leads` picks out the few classes that may come to such a rule.
 
 mod altered;
 mod firm;
