@@ -1,8 +1,10 @@
 //! Finds the headers that a changed state may end otherwise than it did, even if nothing leads to it.
 
-use hopcheck_core::Suspect;
+use std::collections::BTreeSet;
+
+use hopcheck_core::{Kinds, Suspect};
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{ActionId, Cube, Side};
+use hopcheck_tables::{ActionId, Cube, Does, RouteEdit, Side};
 
 use super::{Effect, Sifter};
 
@@ -16,6 +18,49 @@ impl Sifter<'_> {
             false => self.add_whole(*cube),
         }
         self.suspects
+    }
+
+    /// Once the step's suspects have been listed.
+    pub(super) fn is_step_idle(&self) -> bool {
+        let (touches, changed) = (&self.proof.touches, &self.tables.delta.switches);
+        if self.has_met_a_mark || !self.suspects.is_empty() {
+            return self.only_swaps_parallel_links()
+                && !self.suspects.iter().any(|it| it.kinds.contains(Kinds::LOOP));
+        }
+        let is_plain = |&id: &SwitchId| {
+            self.tables.switch(id).wiring(Side::After).u_turns
+                && self.tables.delta.filters_of(id).is_empty()
+        };
+        let mut parts = touches.cubes().flat_map(|&it| self.parts(it));
+        touches.is_steady
+            && (changed.iter().all(is_plain)
+                || !parts.any(|cube| changed.iter().any(|&it| self.may_lose_unmarked(it, &cube))))
+    }
+
+    /// Whether it only writes routes that lead to the same switches, by links that no filter tells apart.
+    fn only_swaps_parallel_links(&self) -> bool {
+        let (tables, delta) = (self.tables, &self.tables.delta);
+        let is_plain = |id| {
+            let switch = tables.switch(id);
+            switch.wiring(Side::After).u_turns && switch.filters.is_empty()
+        };
+        let peers = |edit: &RouteEdit, side| {
+            let (switch, action) = (tables.switch(edit.switch), edit.actions[side]?);
+            let (live, wiring) =
+                (tables.live_ports(side, edit.switch, action), switch.wiring(side));
+            (switch.actions.get(action).does == Does::Forward && live.is_within(&wiring.links))
+                .then(|| BTreeSet::from_iter(live.iter().map(|it| wiring.peer(it).0)))
+        };
+        !delta.edited
+            && delta.filters.is_empty()
+            && delta.groups.is_empty()
+            && delta.rewired.is_empty()
+            && delta.routes.iter().all(|edit| {
+                is_plain(edit.switch)
+                    && peers(edit, Side::Before).is_some_and(|old| {
+                        old.iter().all(|&it| is_plain(it)) && Some(old) == peers(edit, Side::After)
+                    })
+            })
     }
 
     /// A state that no packet comes to has no mark if it lacks a route, or any port but its arrival.

@@ -93,8 +93,7 @@ impl<'a> Sifter<'a> {
             let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
             roots.for_each(|root| self.add_whole(root.into()));
         }
-        let is_idle =
-            self.proof.touches.is_steady && !self.has_met_a_mark && self.suspects.is_empty();
+        let is_idle = self.is_step_idle();
         Suspects { all: self.suspects, is_idle }
     }
 
