@@ -32,3 +32,7 @@ mark for every header, and concerns only the intents whose range has that rack.
 
 `larkspur` at a tenth of full size, with 10,000 intents and 3 s of its wave: the 60 broad changes sent no class to the walk, and the
 60,000 narrow ones sent 478.
+
+At full size the first 7,000 changes sent 3. That run was cut short by three broad steps that took 19 to 36 s each, with no class
+walked for an intent, so it gave no times to hold against 0.5.0's. Declaring the intents took 47 s of CPU on a busy machine. Making
+ranges is mostly looking up fans.

@@ -132,7 +132,7 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     );
     let mut rollouts = None;
     if features.rollouts {
-        draw.rewriting &= features.only_rewrites || seed % 3 == 0;
+        draw.rewriting &= features.only_rewrites || seed.is_multiple_of(3);
         rollouts = Some(rollouts::Rollouts::new(&mut draw));
     } else if features.large {
         (draw.chaos, draw.has_tiers) = (draw.chaos.min(0.3), draw.chance(0.5));
