@@ -163,7 +163,10 @@ impl Zones {
             let is_true = |&&(switch, stage): &&(SwitchId, Stage)| {
                 !tables.switch(switch).is_touched && !marks.has(Owner::Acl(switch, stage))
             };
-            let heir = members.iter().filter(is_true).find_map(|&(switch, stage)| {
+            // A member that the step changed too may have been held against the model's new entries.
+            let may_hand_over = tables.delta.filters_of(switch).is_empty()
+                || !members.iter().any(|&it| it != (switch, stage) && tables.switch(it.0).is_touched);
+            let heir = members.iter().filter(|it| may_hand_over && is_true(it)).find_map(|&(switch, stage)| {
                 let mut links = tables.switch(switch).wiring(Side::After).links.iter();
                 Some(Gate {
                     switch,
