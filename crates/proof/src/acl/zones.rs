@@ -110,6 +110,12 @@ impl Zones {
         ids.and_then(|ids| ids.get(port as usize)).copied().unwrap_or(NO_ZONE)
     }
 
+    /// Whether a list binds a port that is in a zone. One that has lost its link may still be a model.
+    pub fn has_a_port_of(&self, switch: SwitchId, list: &hopcheck_tables::List) -> bool {
+        let ids = self.ids.get(switch.index()).into_iter().flat_map(|it| &it[list.stage as usize]);
+        ids.zip(0..).any(|(&zone, port)| zone != NO_ZONE && list.binds(Some(port)))
+    }
+
     /// Whether all of a switch's links have `in` ACLs of one zone.
     pub fn has_one_arrival_zone(&self, tables: &Tables, switch: SwitchId) -> bool {
         let mut zones = tables

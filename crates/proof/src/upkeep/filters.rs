@@ -118,6 +118,8 @@ impl Upkeep<'_> {
         // A filter that forwards is a permit too, for the denies below it.
         let changes_denies = if is_deny { shelf == Shelf::Deny } else { overrides(&[Shelf::Deny]) };
         let is_for_entries = stage == Stage::In && !is_on_the_way;
+        let changes_acl =
+            changes_denies && (!is_for_entries || self.prover.acls.zones.has_a_port_of(id, list));
         self.touches.is_steady &=
             !changes_denies && !is_for_entries && (stage == Stage::In || is_deny);
         let may_bare_the_routes = if entry.action == ActionId::PERMIT { came } else { !came };
@@ -144,7 +146,7 @@ impl Upkeep<'_> {
             self.note_forwarding((id, slot), came);
         }
         let opens_the_fence = stage == Stage::Out && !(is_deny && came && shelf == Shelf::Deny);
-        (stage, (changes_denies && !is_for_entries || opens_the_fence).then_some(cube))
+        (stage, (changes_acl || opens_the_fence).then_some(cube))
     }
 
     /// Takes up an `in` filter that is no deny.
