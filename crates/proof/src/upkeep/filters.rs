@@ -15,6 +15,18 @@ const MOST_VRFS: usize = 8;
 const MOST_EDITS: usize = 64;
 
 impl Upkeep<'_> {
+    /// This comes before all else, since one switch's ACL is held against another's by their shelves.
+    pub(super) fn shelve_new_denies(&mut self) {
+        let (tables, fence) = (&mut *self.prover.tables, &self.prover.acls.fence);
+        for place in 0..tables.delta.filters.len() {
+            let FilterEdit { switch, slot, came } = tables.delta.filters[place];
+            let is_deny = tables.switch(switch).filters.entry(slot).shelf == Shelf::Deny;
+            if came && is_deny && fence.holds(tables, switch, slot) {
+                tables.reshelve(switch, slot, Shelf::Fenced);
+            }
+        }
+    }
+
     pub(super) fn note_filters(&mut self) {
         let mut first = 0;
         while let Some(&FilterEdit { switch, .. }) = self.prover.tables.delta.filters.get(first) {
@@ -61,9 +73,6 @@ impl Upkeep<'_> {
         let (tables, fence) = (&mut *self.prover.tables, &self.prover.acls.fence);
         let filters = &tables.switch(id).filters;
         match filters.entry(slot).shelf {
-            Shelf::Deny if came && fence.holds(tables, id, slot) => {
-                tables.reshelve(id, slot, Shelf::Fenced)
-            }
             Shelf::Deny => loud.push((id, slot)),
             Shelf::Permit if !came => {
                 let (probe, permit, mut bare) =

@@ -103,6 +103,7 @@ impl<'a> Upkeep<'a> {
         (self.prover.marks.has_lost_a_leak, self.flows.has_lost_an_exit) = (false, false);
         self.touches.reset();
         self.prover.marks.lost.clear();
+        self.shelve_new_denies();
         self.note_wirings();
         self.note_filters();
         self.note_routes();
