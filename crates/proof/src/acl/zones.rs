@@ -171,15 +171,19 @@ impl Zones {
             };
             // A member that the step changed too may have been held against the model's new entries.
             let may_hand_over = tables.delta.filters_of(switch).is_empty()
-                || !members.iter().any(|&it| it != (switch, stage) && tables.switch(it.0).is_touched);
-            let heir = members.iter().filter(|it| may_hand_over && is_true(it)).find_map(|&(switch, stage)| {
-                let mut links = tables.switch(switch).wiring(Side::After).links.iter();
-                Some(Gate {
-                    switch,
-                    stage,
-                    port: links.find(|&it| self.of(switch, stage, it) == zone as ZoneId + 1)?,
-                })
-            });
+                || !members
+                    .iter()
+                    .any(|&it| it != (switch, stage) && tables.switch(it.0).is_touched);
+            let heir = members.iter().filter(|it| may_hand_over && is_true(it)).find_map(
+                |&(switch, stage)| {
+                    let mut links = tables.switch(switch).wiring(Side::After).links.iter();
+                    Some(Gate {
+                        switch,
+                        stage,
+                        port: links.find(|&it| self.of(switch, stage, it) == zone as ZoneId + 1)?,
+                    })
+                },
+            );
             match heir {
                 Some(heir) => self.zones[zone].model = heir,
                 None => members
