@@ -134,7 +134,7 @@ impl<'a> Sifter<'a> {
             }
         };
         proof.marks.loud.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
-        if proof.touches.took_delivery || self.minds_unwanted || !proof.flows.ends.is_empty() {
+        if proof.touches.took_delivery || self.minds_unwanted || proof.flows.may_deliver(touch) {
             proof.marks.quiet.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
         }
         for (cube, switch) in
