@@ -298,7 +298,9 @@ impl Examiner<'_, '_> {
         self.given.sites?;
         let mut lacking = Nodes::from_slice(seeds);
         lacking.retain(|&mut node| !self.reach.ask(Before, node, gained));
-        Region::before(self.reach, After, &lacking, FEW_LINKS[0]).is_none().then_some(())?;
+        Region::before(self.reach, After, &lacking, self.given.scaled(FEW_LINKS[0]))
+            .is_none()
+            .then_some(())?;
         let place = self.region(After, Kinds::INCONSISTENT)?;
         Some(self.claim_region(place).nodes().collect())
     }

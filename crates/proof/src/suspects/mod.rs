@@ -6,7 +6,7 @@ mod touches;
 
 use hopcheck_core::{Bounds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
-use hopcheck_tables::{Chain, Cube, Dest, PortMask, Side, Switch, Tables};
+use hopcheck_tables::{Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
 
 use crate::Proof;
 use crate::acl::Acls;
@@ -246,6 +246,8 @@ impl<'a> Sifter<'a> {
             |it: &Met| it.mark.length.is_some_and(|length| length < dest.prefix.length());
         let marks =
             marks.iter().filter(|it| !(may_be_hidden(it) && it.site().is_hidden(tables, &chain)));
+        let all_cover_it =
+            all_cover_it && !marks.clone().any(|it| self.is_joined_in_part(it, &cube));
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
@@ -264,6 +266,22 @@ impl<'a> Sifter<'a> {
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
             bounds: is_bounded.then_some(Bounds { sites, is_steady: self.proof.touches.is_steady }),
         });
+    }
+
+    /// Whether a closed flow with only some of a cube may be overridden by a marked one, and so come to
+    /// its fault. A bounded search would take it to have none.
+    fn is_joined_in_part(&self, met: &Met, cube: &Cube) -> bool {
+        let entry = |(id, slot)| self.tables.switch(id).filters.entry(slot);
+        let marked = match met.owner {
+            Some(Owner::Flow(id, slot)) if entry((id, slot)).shelf == Shelf::Closed => (id, slot),
+            Some(Owner::Breach(id, slot)) => (id, slot),
+            _ => return false,
+        };
+        let mut is_joined = false;
+        self.proof.flows.ends.overlapping(cube, |end, own, _| {
+            is_joined |= !own.covers(cube) && entry(end).priority <= entry(marked).priority
+        });
+        is_joined
     }
 
     /// Those that the step changed are the core's to find.
