@@ -31,3 +31,7 @@ walk over every class.
 
 The broad ones all ended `unknown`, and `any_gain` ran before `leads`. That order has since been turned round, and not measured again.
 For a narrow `unknown` the likely cost is the walk that confirms it. Letting the core decide where a rule has no hook would spare that.
+
+**Idleness** had the first of those gaps too, which `apply_and_is_idle` showed, and now uses the same test. A step that meets a mark is
+never idle, unless it only swaps parallel links between switches with no filters. That is narrow: beside a standing fault, other harmless
+steps count as stirring, and cost rewinds more.
