@@ -5,8 +5,10 @@ use hopcheck_tables::{Cube, Does, PortId, PortMask, Side, Sided};
 use smallvec::SmallVec;
 
 use crate::Suspect;
+use crate::argument::{Argument, Role};
 use crate::graph::{Ends, Graph, Leg, NodeId};
 use crate::packet::PLAIN;
+use crate::reach::{Goal, Reach};
 
 /// A path that differs between the sides is the same up to one of these nodes.
 #[derive(Default)]
@@ -43,6 +45,20 @@ impl Changed {
             }
         }
         changed
+    }
+
+    /// Drops the nodes that the step didn't change, and whose rewritten packets come to none that it did.
+    pub fn drop_far_rewriters(&mut self, reach: &mut Reach, argument: &mut Argument) {
+        if !self.has_rewrites || reach.graph.tables.delta.edited {
+            return;
+        }
+        self.gaining.retain(|&mut id| {
+            let is_near = reach.graph.switch(id).is_touched
+                || reach.ask(Side::After, id, Goal::Change)
+                || argument.rely(reach, Side::After, id, Goal::Change, Role::Root);
+            self.losing.retain(|&mut it| is_near || it != id);
+            is_near
+        });
     }
 
     pub fn look_at(&mut self, graph: &mut Graph, id: NodeId) {
@@ -100,7 +116,8 @@ impl Changed {
 /// The switches at which the plain packet may be rewritten. With bounds, a rule for only some of its
 /// headers is another suspect's concern.
 fn rewriters(graph: &Graph, suspect: &Suspect) -> Vec<SwitchId> {
-    let (tables, packet, is_bounded) = (graph.tables, graph.packet(PLAIN), suspect.bounds.is_some());
+    let (tables, packet, is_bounded) =
+        (graph.tables, graph.packet(PLAIN), suspect.bounds.is_some());
     let acts = |own: &Cube| match is_bounded {
         true => own.covers(&packet.inner),
         false => own.overlaps(&packet.inner),
@@ -111,7 +128,9 @@ fn rewriters(graph: &Graph, suspect: &Suspect) -> Vec<SwitchId> {
     for layer in layers.filter(|it| is_bounded && it.notes.has_rewrites) {
         if !Cube::from(layer.dest).covers(&suspect.cube) {
             let members = layer.members().map(|it| it.switch());
-            switches.extend(members.filter(|&it| tables.switch(it).actions.rewrites().next().is_some()));
+            switches.extend(
+                members.filter(|&it| tables.switch(it).actions.rewrites().next().is_some()),
+            );
         }
     }
     switches.sort_unstable();

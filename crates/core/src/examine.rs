@@ -298,7 +298,9 @@ impl Examiner<'_, '_> {
         self.given.sites?;
         let mut lacking = Nodes::from_slice(seeds);
         lacking.retain(|&mut node| !self.reach.ask(Before, node, gained));
-        Region::before(self.reach, After, &lacking, FEW_LINKS[0]).is_none().then_some(())?;
+        Region::before(self.reach, After, &lacking, self.given.scaled(FEW_LINKS[0]))
+            .is_none()
+            .then_some(())?;
         let place = self.region(After, Kinds::INCONSISTENT)?;
         Some(self.claim_region(place).nodes().collect())
     }
@@ -400,10 +402,21 @@ impl Examiner<'_, '_> {
         of_starts: bool,
         mut test: impl FnMut(&mut Reach, NodeId) -> bool,
     ) -> Option<Way> {
-        let roots = self.roots(side, of_starts);
-        let visits = self.reach.flood(side, roots);
-        let way =
-            visits.iter().position(|it| test(self.reach, it.node)).map(|it| Way::to(&visits, it));
+        // A way from the change, or from a rule that rewrites, is found far sooner.
+        let mut near = self.changed.looked_at.to_vec();
+        near.retain(|&mut node| self.reach.graph.entry(side, node).is_some());
+        let mut look = |reach: &mut Reach, roots| {
+            let visits = reach.flood(side, roots);
+            let place = visits.iter().position(|it| test(reach, it.node));
+            (place.map(|it| Way::to(&visits, it)), visits)
+        };
+        let (way, visits) = match look(self.reach, near) {
+            (None, _) => {
+                let roots = self.roots(side, of_starts);
+                look(self.reach, roots)
+            }
+            found => found,
+        };
         match &way {
             Some(way) => self.argument.claim_way(self.reach, side, way),
             None => {

@@ -84,7 +84,7 @@ impl Exceptions<'_, '_> {
         let (&Premise { node: id, side, ref claim, .. }, graph) = (premise, &mut self.reach.graph);
         let (packet, filters) = (graph.node(id).packet, &graph.switch(id).filters);
         let (minds_denies, minds_closed) = match claim {
-            Claim::Misses(Goal::Delivered) => (false, true),
+            Claim::Misses(Goal::Delivered | Goal::Change) => (false, true),
             // An entry that denies a header has no finding for it.
             Claim::Misses(Goal::Denied) => (graph.node(id).crossed, true),
             Claim::Misses(Goal::Handled) => (true, true),
@@ -154,7 +154,8 @@ impl Exceptions<'_, '_> {
         match *claim {
             Claim::Passes(port) | Claim::DeniesAt(port) => does != Does::Forward || !live.has(port),
             Claim::PassesOrHandles(port) => {
-                !matches!(does, Does::Deliver | Does::Deny) && (does != Does::Forward || !live.has(port))
+                !matches!(does, Does::Deliver | Does::Deny)
+                    && (does != Does::Forward || !live.has(port))
             }
             Claim::Acts | Claim::Exactly | Claim::Lacks(_) => true,
             Claim::Avoids(ref ports) | Claim::RoutesAvoid(ref ports) => more.meets(ports),

@@ -248,7 +248,8 @@ impl Search<'_> {
         self.reach.graph.reset(cube, layer, is_fenced);
         self.reach.reset(given.sites.unwrap_or_default());
         self.argument.reset(is_one_header);
-        let changed = Changed::of(&mut self.reach.graph, self.query.suspect);
+        let mut changed = Changed::of(&mut self.reach.graph, self.query.suspect);
+        changed.drop_far_rewriters(&mut self.reach, self.argument);
         let mut examiner = Examiner {
             reach: &mut self.reach,
             argument: self.argument,

@@ -18,18 +18,20 @@
 //! Every limit on work errs towards a mark.
 
 mod acl;
+#[cfg(test)]
+mod churn;
 mod flows;
 mod index;
 mod limits;
 mod marks;
-mod rewrites;
 mod moved;
+mod rewrites;
 mod routes;
 mod standing;
 mod suspects;
 mod upkeep;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 
 use hopcheck_core::Suspect;
 use hopcheck_model::Scope;
@@ -57,8 +59,6 @@ pub struct Proof {
     touches: Touches,
     /// The layers whose marks have made suspects, and might go if they were proved afresh.
     doubtful: RefCell<Vec<LayerId>>,
-    /// Whether the zones hold even with the denies that the fence hides, until a filter there changes.
-    zones_hold_in_the_fence: OnceCell<bool>,
     /// How many VRFs it was made for.
     vrf_slots: usize,
 }
@@ -74,7 +74,6 @@ impl Proof {
                 flows: Flows::new(tables),
                 touches: Touches::default(),
                 doubtful: RefCell::default(),
-zones_hold_in_the_fence: OnceCell::new(),
                 vrf_slots: tables.layers.vrf_slots(),
                 limits,
                 marks,
@@ -89,10 +88,7 @@ zones_hold_in_the_fence: OnceCell::new(),
     /// Takes up the step that the tables have just opened.
     pub fn note(&mut self, tables: &mut Tables) {
         Upkeep::new(self, tables).note_step();
-        let mut edits = tables.delta.filters.iter().map(|it| tables.switch(it.switch).filters.cube(it.slot));
-        if self.zones_hold_in_the_fence.get().is_some() && (tables.delta.edited || edits.any(|it| self.acls.fence.overlaps(&it))) {
-            self.zones_hold_in_the_fence.take();
-        }
+        self.acls.note_hidden_edits(tables);
     }
 
     /// Tidies up, once the tables have closed the step.

@@ -51,7 +51,7 @@ impl Default for Limits {
             few_hops: 32,
             overlaps: 5,
             leaks: 4,
- rewrites: 32,
+            rewrites: 32,
         }
     }
 }
@@ -74,7 +74,7 @@ impl Limits {
             few_hops: 1,
             overlaps: 2,
             leaks: 2,
- rewrites: 3,
+            rewrites: 3,
         }
     }
 }

@@ -178,6 +178,13 @@ impl Actions {
         self.groups.iter().map(|(name, &id)| (name, id)).filter(|it| self.is_defined_group(it.1))
     }
 
+    /// A number for which the start of each of its tables is read.
+    #[inline]
+    pub(crate) fn footprint(&self) -> usize {
+        let indexed = self.by_ports.find(0, |_| false).is_some();
+        self.references ^ self.spellings.len() ^ self.acts.len() ^ usize::from(indexed)
+    }
+
     pub(crate) fn spelling(&self, id: ActionId) -> Option<&Spelling> {
         self.spellings.get(&id)
     }
@@ -186,13 +193,17 @@ impl Actions {
         ActionId(self.acts.insert(Act { does, ports, ..Act::default() }))
     }
 
+    #[inline]
+    fn find_ports(&self, ports: &PortMask) -> Option<ActionId> {
+        self.by_ports.find(hash(ports), |id| self.acts[id.0].ports == *ports).copied()
+    }
+
     /// Like the two below, it leaves a new action for the caller to [`Self::hold`].
     pub(crate) fn of_ports(&mut self, ports: PortMask) -> ActionId {
-        let own = hash(&ports);
-        if let Some(&id) = self.by_ports.find(own, |id| self.acts[id.0].ports == ports) {
+        if let Some(id) = self.find_ports(&ports) {
             return id;
         }
-        let id = self.add(Does::Forward, ports);
+        let (own, id) = (hash(&ports), self.add(Does::Forward, ports));
         self.by_ports.insert_unique(own, id, |id| hash(&self.acts[id.0].ports));
         id
     }

@@ -6,6 +6,7 @@
 
 mod colours;
 mod fence;
+mod hidden;
 mod sieve;
 mod zones;
 
@@ -23,6 +24,7 @@ pub(crate) struct Acls {
     pub fence: Fence,
     pub zones: Zones,
     pub colours: Colours,
+    hidden: hidden::Hidden,
 }
 
 impl Acls {
@@ -34,6 +36,11 @@ impl Acls {
     ) -> Self {
         let fence = Fence::new(tables, limits);
         let zones = Zones::new(tables, marks, limits, has_short_zones);
-        Self { fence, zones, colours: Colours::new(limits.zones_in_a_colour) }
+        Self {
+            fence,
+            zones,
+            hidden: Default::default(),
+            colours: Colours::new(limits.zones_in_a_colour),
+        }
     }
 }

@@ -20,10 +20,11 @@ impl FlowProver<'_, '_> {
             (entry.action, entry.shelf == Shelf::Closed, switch.filters.list_of(slot));
         let mut flaws = local_flaws(switch, action) - Flaws::QUIET;
         let rewrites = flaws.contains(Flaws::REWRITE);
- flaws -= Flaws::REWRITE;
+        flaws -= Flaws::REWRITE;
         let (exits, act) = (is_exit(switch, action), switch.actions.get(action));
         let edges = (act.does == Does::Forward).then(|| act.ports.and(&wiring.edges));
-        flaws |= Flaws::LEAK.when(exits && !rewrites && self.prover.acls.fence.leaks(id, edges.as_ref()));
+        flaws |= Flaws::LEAK
+            .when(exits && !rewrites && self.prover.acls.fence.leaks(id, edges.as_ref()));
         let is_for_entries = list.ports.is_some() && !list.binds_any(&wiring.links);
         let goes_on = act.does == Does::Forward && act.ports.meets(&wiring.links);
         let mut stranding = SmallVec::new();
@@ -94,7 +95,7 @@ impl FlowProver<'_, '_> {
         if dests.len() > self.prover.limits.spaces {
             return Flaws::ANYTHING;
         }
-        let mut flaws = Flaws::empty();
+        let (mut flaws, minds_labels) = (Flaws::empty(), self.minds_labels(filter));
         for dest in dests {
             let tables = &*self.prover.tables;
             let over = tables.layers.over(dest);
@@ -102,15 +103,26 @@ impl FlowProver<'_, '_> {
                 tables.label(inner, filter.0) != Label::NONE
                     && cube.overlaps(&tables.layers[inner].dest.into())
             };
-            let inner: Vec<LayerId> = inner_members(tables, (dest, over), filter.0, false)
-                .into_iter()
-                .filter(is_own)
-                .collect();
+            let inner = minds_labels.then(|| inner_members(tables, (dest, over), filter.0, false));
+            let inner: Vec<LayerId> = inner.into_iter().flatten().filter(is_own).collect();
             for layer in [over].into_iter().chain(inner) {
                 flaws |= self.follow_in(layer, filter, stranding);
             }
         }
         flaws
+    }
+
+    /// If not, only entries meet the filter, and it needs no more than that its next hops have heights.
+    /// Those that have one in a layer have one in all the layers inside it.
+    fn minds_labels(&self, (id, slot): FilterId) -> bool {
+        let (tables, switch) = (&*self.prover.tables, self.prover.tables.switch(id));
+        let (list, wiring) = (switch.filters.list_of(slot), switch.wiring(Side::After));
+        let ports = &switch.actions.get(switch.filters.entry(slot).action).ports;
+        let mut peers = ports.iter().filter_map(|port| wiring.face(port).peer());
+        list.ports.is_none()
+            || list.binds_any(&wiring.links)
+            || ports.len() > 1 && !self.prover.acls.zones.is_empty()
+            || peers.any(|(peer, _)| !tables.switch(peer).wiring(Side::After).u_turns)
     }
 
     fn follow_in(

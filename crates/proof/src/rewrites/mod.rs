@@ -136,13 +136,12 @@ pub(crate) struct Rewrites {
     pub aims: Index<Aim, ()>,
     /// The VRFs and families whose layers have had a group.
     pub roots: Vec<Dest>,
-    /// The groups of filters that do more than mark.
-    moving: HashSet<GroupId>,
     edited: Vec<GroupId>,
     /// Where the ends of classes have changed, and at which switch.
     stale: Vec<(Cube, SwitchId)>,
     /// Whether a rule has gone since this was last reset.
     pub has_lost_one: bool,
+    pub has_had_tunnels: bool,
 }
 
 pub(crate) fn end_of(outer: &Header) -> Dest {
@@ -185,11 +184,6 @@ impl Rewrites {
             });
         });
         may
-    }
-
-    /// Whether a filter may take packets out of their class.
-    pub fn has_moving_filters(&self) -> bool {
-        !self.moving.is_empty()
     }
 
     pub fn at(&self, switch: SwitchId) -> impl Iterator<Item = &Group> {
@@ -238,6 +232,7 @@ impl Rewrites {
         }
         for &(action, access) in new {
             let rewrite = tables.switch(switch).actions.rewrite(action);
+            self.has_had_tunnels |= !rewrite.encap.is_empty();
             let is_alike = |it: &Batch| it.access == access && it.rewrite == *rewrite;
             let place = group.batches.iter().position(is_alike).unwrap_or_else(|| {
                 let (rewrite, rules) = (rewrite.clone(), SmallVec::new());
@@ -325,14 +320,15 @@ impl Rewrites {
             }
             for outer in &batch.rewrite.encap {
                 let (end, cube) = (end_of(outer), outer.into());
-                self.aim(Aim::Tunnel(end), cube, id, &mut targets, || Landing::of(tables, ends, end));
+                self.aim(Aim::Tunnel(end), cube, id, &mut targets, || {
+                    Landing::of(tables, ends, end)
+                });
                 places.extend_from_slice(&self.landing(outer).switches);
             }
             let Rewrite { decap, set, encap, then } = &*batch.rewrite;
             let mut has_an_exit = |switch| {
                 let known = exits.filter(|&(own, _)| own == switch);
-                exits = known
-                    .or_else(|| Some((switch, only_exits(tables, &group.source, switch))));
+                exits = known.or_else(|| Some((switch, only_exits(tables, &group.source, switch))));
                 exits.is_some_and(|it| it.1)
             };
             batch.is_apart = !batch.access.is_by_links()
@@ -373,10 +369,6 @@ impl Rewrites {
         };
         let disguises = group.batches.iter().any(|it| !it.access.is_by_links() && !comes_back(it));
         self.disguising.set(id, disguises.then_some((group.source, ())).as_slice());
-        match group.length.is_none() && !group.batches.iter().all(Batch::only_marks) {
-            true => self.moving.insert(id),
-            false => self.moving.remove(&id),
-        };
         if !group.batches.is_empty() {
             return self.groups[id] = Some(Group { is_apart, places, targets, ..group });
         }

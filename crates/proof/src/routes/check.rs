@@ -227,15 +227,15 @@ impl Prover<'_> {
                 let own = self.tables.switch(switch);
                 let has_height = part.label.height != Label::NONE.height;
                 // A deny that no link leads to comes before any fork.
-                let local = local_flaws(own, part.action).when(has_height || part.action != ActionId::DENY);
+                let local =
+                    local_flaws(own, part.action).when(has_height || part.action != ActionId::DENY);
                 is_end |= is_exit(own, part.action) || local.contains(Flaws::QUIET);
                 if local.contains(Flaws::REWRITE) {
                     rewrites.push((part.action, part.access()));
-}
-let local = local - Flaws::REWRITE;
+                }
+                let local = local - Flaws::REWRITE;
                 // A packet that comes to no rule is lost only if it can come.
-                let is_reached =
-                    part.action != ActionId::GHOST || has_height;
+                let is_reached = part.action != ActionId::GHOST || has_height;
                 let (flaws, stranding) = self.check_part(layer, switch, part);
                 if (local | flaws).is_empty() && stranding.is_empty() {
                     continue;

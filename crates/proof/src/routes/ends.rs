@@ -49,6 +49,11 @@ impl Ends {
         tables.layers[layer].notes.number != 0
     }
 
+    #[cfg(test)]
+    pub fn many_count(&self) -> usize {
+        self.many.len()
+    }
+
     pub fn queue(&mut self, layer: LayerId) {
         self.stale.push((layer, None));
     }
@@ -175,9 +180,13 @@ impl Prover<'_> {
                 );
                 may_deliver |= is_exit(switch, part.action);
                 if flaws.contains(Flaws::REWRITE) && part.access().is_by_links() {
-                    let link = wiring.links.first().filter(|_| Colour::of(part.label) == Colour::EXIT);
+                    let link =
+                        wiring.links.first().filter(|_| Colour::of(part.label) == Colour::EXIT);
                     let zone = link.map(|link| self.acls.zones.of(id, Stage::In, link));
-                    rewriting.push((id, (own, part.access(), zone, switch.actions.rewrite(part.action))));
+                    rewriting.push((
+                        id,
+                        (own, part.access(), zone, switch.actions.rewrite(part.action)),
+                    ));
                 }
                 if !is_exit(switch, part.action) || flaws.contains(Flaws::REWRITE) {
                     continue;

@@ -1,7 +1,7 @@
 //! Holds the headers that a step touched against the marks.
 
-mod rewritten;
 mod ends;
+mod rewritten;
 mod riders;
 mod touches;
 
@@ -9,10 +9,9 @@ use std::cell::Cell;
 
 use hopcheck_core::{Bounds, Site, Suspect};
 use hopcheck_model::{Scope, Stage};
-use hopcheck_tables::{Chain, Cube, Dest, PortMask, Side, Switch, Tables};
+use hopcheck_tables::{Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
 
 use crate::Proof;
-use crate::acl::Acls;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
 use rewritten::Among;
@@ -68,7 +67,16 @@ pub(crate) struct Sifter<'a> {
 
 impl<'a> Sifter<'a> {
     pub fn new(proof: &'a Proof, tables: &'a Tables, scope: &'a Scope) -> Self {
-Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_audit: false, minds_unwanted: false, fuel: Cell::new(0) }
+        Self {
+            proof,
+            tables,
+            scope,
+            suspects: Vec::new(),
+            has_met_a_mark: false,
+            is_audit: false,
+            minds_unwanted: false,
+            fuel: Cell::new(0),
+        }
     }
 
     pub fn standing(mut self) -> Vec<Suspect> {
@@ -96,8 +104,7 @@ Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_aud
             let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
             roots.for_each(|root| self.add_whole(root.into()));
         }
-        let is_idle =
-            self.proof.touches.is_steady && !self.has_met_a_mark && self.suspects.is_empty();
+        let is_idle = self.is_step_idle();
         Suspects { all: self.suspects, is_idle }
     }
 
@@ -119,10 +126,9 @@ Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_aud
         self.is_audit || mark.is_within_reach(self.tables)
     }
 
-    /// Whether a mark of [`Flaws::QUIET`] may count anywhere.
-    fn minds_quiet_marks(&self) -> bool {
-        let Proof { touches, flows, marks, .. } = self.proof;
-        touches.took_delivery || self.minds_unwanted || !flows.ends.is_empty() || marks.rewrites.has_moving_filters()
+    /// Whether a mark of [`Flaws::QUIET`] may count for some of a cube.
+    fn minds_quiet_marks(&self, cube: &Cube) -> bool {
+        self.proof.touches.took_delivery || self.minds_unwanted || self.proof.is_steered_out(cube)
     }
 
     /// Adds the marks that a cube's headers meet as they are.
@@ -163,12 +169,13 @@ Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_aud
 
     fn sift(&mut self, touch: &Cube, effect: Effect, among: Among) {
         let (proof, mut met) = (self.proof, Vec::new());
-        self.meet(touch, among, self.minds_quiet_marks(), &mut met);
+        self.meet(touch, among, self.minds_quiet_marks(touch), &mut met);
         if met.is_empty() {
             return;
         }
         let took_delivery = proof.touches.took_delivery && !self.is_audit || self.minds_unwanted;
-        let parts = met.iter().flat_map(|&met| self.parts(met.cube).map(move |cube| Met { cube, ..met }));
+        let parts =
+            met.iter().flat_map(|&met| self.parts(met.cube).map(move |cube| Met { cube, ..met }));
         let mut all = Vec::from_iter(parts.filter(|it| {
             !it.mark.flaws.contains(Flaws::QUIET) || took_delivery || proof.is_steered_out(&it.cube)
         }));
@@ -205,20 +212,16 @@ Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_aud
 
     /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
     fn judge_leaks(&self, all: &mut [Met]) {
-        let Acls { fence, zones, .. } = &self.proof.acls;
-        let (most, known) = (self.proof.limits.leaks, &self.proof.zones_hold_in_the_fence);
-        let holds = |part: &Cube| zones.hold_inside_the_fence(self.tables, &self.proof.limits, part);
-        if all.iter().filter(|it| it.mark.flaws.contains(Flaws::EVEN)).count() > most {
-            known.get_or_init(|| fence.cubes().iter().all(holds));
+        let Proof { acls, limits, .. } = self.proof;
+        if all.iter().filter(|it| it.mark.flaws.contains(Flaws::EVEN)).count() > limits.leaks {
+            acls.expect_many_leaks(self.tables, limits);
         }
         let leaks = all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::LEAK));
         for (place, Met { cube, mark, .. }) in leaks.enumerate() {
-            let inside = fence.cubes().iter().filter_map(|it| it.and(cube));
             let is_even = mark.flaws.contains(Flaws::EVEN)
                 && !self.minds_unwanted
                 && !self.proof.flows.ends.meets(cube)
-                && (known.get() == Some(&true)
-                    || place < most && inside.reduce(|a, b| a.hull(&b)).is_none_or(|it| holds(&it)));
+                && acls.hide_only_even_denies(self.tables, limits, cube, place < limits.leaks);
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
     }
@@ -263,6 +266,8 @@ Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_aud
             |it: &Met| it.mark.length.is_some_and(|length| length < dest.prefix.length());
         let marks =
             marks.iter().filter(|it| !(may_be_hidden(it) && it.site().is_hidden(tables, &chain)));
+        let all_cover_it =
+            all_cover_it && !marks.clone().any(|it| self.is_joined_in_part(it, &cube));
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
@@ -275,17 +280,35 @@ Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_aud
             cube,
             kinds: flaws.kinds(),
             leaks: flaws.contains(Flaws::LEAK)
-                || self.proof.marks.has_lost_a_leak || flaws.contains(Flaws::REWRITE) && self.proof.touches.took_delivery || self.may_leak_by_a_rewrite(&cube),
+                || self.proof.marks.has_lost_a_leak
+                || flaws.contains(Flaws::REWRITE) && self.may_have_lost_a_tunnels_exit()
+                || self.may_leak_by_a_rewrite(&cube),
             rewriters: self.rewriters(&cube, is_bounded),
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-bounds: is_bounded.then_some(Bounds { sites, is_steady }),
+            bounds: is_bounded.then_some(Bounds { sites, is_steady }),
         });
+    }
+
+    /// Whether a closed flow with only some of a cube may be overridden by a marked one, and so come to
+    /// its fault. A bounded search would take it to have none.
+    fn is_joined_in_part(&self, met: &Met, cube: &Cube) -> bool {
+        let entry = |(id, slot)| self.tables.switch(id).filters.entry(slot);
+        let marked = match met.owner {
+            Some(Owner::Flow(id, slot)) if entry((id, slot)).shelf == Shelf::Closed => (id, slot),
+            Some(Owner::Breach(id, slot)) => (id, slot),
+            _ => return false,
+        };
+        let mut is_joined = false;
+        self.proof.flows.ends.overlapping(cube, |end, own, _| {
+            is_joined |= !own.covers(cube) && entry(end).priority <= entry(marked).priority
+        });
+        is_joined
     }
 
     fn add_whole(&mut self, cube: Cube) {
         for part in self.parts(cube) {
             let rewriters = self.rewriters(&part, false);
-self.suspects.push(Suspect { rewriters, ..Suspect::whole(part, Vec::new()) });
+            self.suspects.push(Suspect { rewriters, ..Suspect::whole(part, Vec::new()) });
         }
     }
 }

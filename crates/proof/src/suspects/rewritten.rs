@@ -44,7 +44,8 @@ impl Sifter<'_> {
 
     /// As in a [`Suspect`](hopcheck_core::Suspect). Those that the step changed are the core's to find.
     pub(super) fn rewriters(&self, cube: &Cube, is_bounded: bool) -> Vec<(Cube, Vec<SwitchId>)> {
-        let (rewrites, layers, mut all) = (&self.proof.marks.rewrites, &self.tables.layers, Vec::new());
+        let (rewrites, layers, mut all) =
+            (&self.proof.marks.rewrites, &self.tables.layers, Vec::new());
         let mut add = |group: &Group| all.push((group.source, group.switches().collect()));
         if !is_bounded {
             rewrites.overlapping(cube, add);
@@ -67,17 +68,21 @@ impl Sifter<'_> {
         // A breach brings packets to routes that have no height.
         for Met { mark, owner, .. } in &mut all[first..] {
             let rewrites = || self.tables.switch(mark.switch).actions.rewrites().next().is_some();
-            mark.flaws |= Flaws::ANYTHING.when(matches!(owner, Some(Owner::Breach(..))) && rewrites());
+            mark.flaws |=
+                Flaws::ANYTHING.when(matches!(owner, Some(Owner::Breach(..))) && rewrites());
         }
         let depth = if let Among::Inside(_, depth) = among { depth } else { 0 };
-        let follow = |group: &Group, cube: &Cube, all: &mut Vec<Met>, test: &dyn Fn(&Batch) -> bool| {
-            let Some(part) = group.source.and(cube) else { return };
-            for batch in group.batches.iter().filter(|it| test(it)) {
-                if !all.last().is_some_and(|it| it.is_whole() && it.cube.covers(&part) && all.len() > first) {
-                    self.follow(group, batch, &part, depth, all);
+        let follow =
+            |group: &Group, cube: &Cube, all: &mut Vec<Met>, test: &dyn Fn(&Batch) -> bool| {
+                let Some(part) = group.source.and(cube) else { return };
+                for batch in group.batches.iter().filter(|it| test(it)) {
+                    if !all.last().is_some_and(|it| {
+                        it.is_whole() && it.cube.covers(&part) && all.len() > first
+                    }) {
+                        self.follow(group, batch, &part, depth, all);
+                    }
                 }
-            }
-        };
+            };
         let is_by_links = |batch: &Batch| batch.access.is_by_links();
         let is_stirred = |it: &Batch| !is_by_links(it) && (!it.is_apart || self.is_touched(it));
         match among {
@@ -96,7 +101,8 @@ impl Sifter<'_> {
                 let watched = &rewrites.watched;
                 // A steady step may change a rule's own ports.
                 let counts = |it: &Batch| is_by_links(it) || it.rewrite.then.is_some();
-                watched.overlapping(cube, |id, _, _| follow(rewrites.group(id), cube, all, &counts));
+                watched
+                    .overlapping(cube, |id, _, _| follow(rewrites.group(id), cube, all, &counts));
                 for marked in outermost(marked_cubes(&all[first..])) {
                     self.stirred_groups(&marked, |group| follow(group, &marked, all, &is_stirred));
                 }
@@ -107,7 +113,9 @@ impl Sifter<'_> {
     /// Visits the groups on a cube that aren't apart or have a place that the step changed, and perhaps others.
     fn stirred_groups(&self, cube: &Cube, mut visit: impl FnMut(&Group)) {
         let (rewrites, touched) = (&self.proof.marks.rewrites, &self.tables.delta.switches);
-        if touched.len() > 2 || cube.families().all(|it| cube.prefix(it).length() >= SHORTEST_NARROW) {
+        if touched.len() > 2
+            || cube.families().all(|it| cube.prefix(it).length() >= SHORTEST_NARROW)
+        {
             return rewrites.overlapping(cube, visit);
         }
         rewrites.watched.overlapping(cube, |id, _, _| visit(rewrites.group(id)));
@@ -128,7 +136,12 @@ impl Sifter<'_> {
         let longer = cube.dest().filter(|it| length.is_some_and(|own| own < it.prefix.length()));
         let chain = longer.map_or_else(Chain::new, |it| layers.chain(layers.over(it)));
         let site = |switch| Site { switch, kinds: Default::default(), is_dead_end: false, length };
-        batch.rules.iter().filter(|it| !site(it.switch).is_hidden(self.tables, &chain)).copied().collect()
+        batch
+            .rules
+            .iter()
+            .filter(|it| !site(it.switch).is_hidden(self.tables, &chain))
+            .copied()
+            .collect()
     }
 
     fn follow(&self, group: &Group, batch: &Batch, cube: &Cube, depth: usize, all: &mut Vec<Met>) {
@@ -145,7 +158,11 @@ impl Sifter<'_> {
             true => cube.families().filter_map(|family| cube.in_family(family)).collect(),
             false => self.held_parts(*cube).take(self.proof.limits.spaces + 1).collect(),
         };
-        if batch.rewrite.decap || depth >= MOST_REWRITES || fuel == 0 || parts.len() > self.proof.limits.spaces {
+        if batch.rewrite.decap
+            || depth >= MOST_REWRITES
+            || fuel == 0
+            || parts.len() > self.proof.limits.spaces
+        {
             return all.push(at(*cube, switch, Flaws::ANYTHING, None));
         }
         let first = all.len();
@@ -153,14 +170,20 @@ impl Sifter<'_> {
         let switches: SmallVec<[SwitchId; 4]> = rules.iter().map(|it| it.switch).collect();
         for part in parts {
             let flaws = self.beyond(batch, (&rules, &switches), &part, depth + 1, all)
-                | Flaws::UNEVEN.when(batch.access.is_by_links() && !self.is_even(batch, &switches, &part))
-                | Flaws::LEAK.when((batch.access.is_by_links() || depth > 0) && self.opens_the_fence(batch, &part));
+                | Flaws::UNEVEN
+                    .when(batch.access.is_by_links() && !self.is_even(batch, &switches, &part))
+                | Flaws::LEAK.when(
+                    (batch.access.is_by_links() || depth > 0) && self.opens_the_fence(batch, &part),
+                );
             let own = switches.iter().filter(|_| !flaws.is_empty());
             all.extend(own.map(|&it| at(part, it, flaws, group.length)));
             // Another path may end at a filter, and pass other denies.
             let mut steered = Vec::new();
             if batch.access.is_by_links() && !flaws.contains(Flaws::UNEVEN) {
-                self.proof.flows.ends.overlapping(&part, |_, own, _| steered.extend(own.and(&part)));
+                self.proof
+                    .flows
+                    .ends
+                    .overlapping(&part, |_, own, _| steered.extend(own.and(&part)));
             }
             for cube in outermost(steered) {
                 all.extend(switches.iter().map(|&it| at(cube, it, Flaws::UNEVEN, group.length)));
@@ -194,11 +217,21 @@ impl Sifter<'_> {
                 let mark = |&switch| Mark { switch, flaws: Flaws::STUCK, length: None };
                 all.extend(unrouted.map(|it| Met { cube: *new, mark: mark(it), owner: None }));
             }
-            self.meet(new, Among::Inside(switches, depth), !stays || self.minds_quiet_marks(), all);
+            self.meet(
+                new,
+                Among::Inside(switches, depth),
+                !stays || self.minds_quiet_marks(cube),
+                all,
+            );
             for Met { cube: own, mark, owner } in &mut all[first..] {
                 let before = set.map_or(Some(*cube), |set| own.with_unset(set).and(cube));
+                // The sifter can't tell any more which closed flows a marked one joins.
+                let is_a_filter = matches!(owner, Some(Owner::Flow(..) | Owner::Breach(..)));
+                mark.flaws |=
+                    Flaws::UNBOUNDED.when(is_a_filter && self.proof.flows.ends.meets(own));
                 (*own, *owner) = (before.expect("each new header has an old one"), None);
-                mark.flaws = (mark.flaws | Flaws::REWRITE) - Flaws::EVEN - Flaws::QUIET.when(!stays);
+                mark.flaws =
+                    (mark.flaws | Flaws::REWRITE) - Flaws::EVEN - Flaws::QUIET.when(!stays);
                 mark.length = mark.length.filter(|_| stays);
             }
         };
@@ -207,7 +240,8 @@ impl Sifter<'_> {
         }
         for outer in encap {
             let landing = self.proof.marks.rewrites.landing(outer);
-            flaws |= Flaws::ANYTHING.when(landing.is_unknown) | Flaws::UNEVEN.when(!landing.is_sure());
+            flaws |=
+                Flaws::ANYTHING.when(landing.is_unknown) | Flaws::UNEVEN.when(!landing.is_sure());
             if !landing.is_unknown {
                 land(&outer.into(), switches, None);
             }
@@ -222,7 +256,8 @@ impl Sifter<'_> {
     fn has_a_route(&self, dest: Dest, switch: SwitchId) -> bool {
         let (tables, layers) = (self.tables, &self.tables.layers);
         let has_one = |layer| tables.route(Side::After, layer, switch).is_some();
-        tables.network(Side::After).has_vrf(dest.vrf) && layers.outward(layers.over(dest)).any(has_one)
+        tables.network(Side::After).has_vrf(dest.vrf)
+            && layers.outward(layers.over(dest)).any(has_one)
     }
 
     /// The flaws of a rule that sends the new packet out itself. No height holds for that on a link.
@@ -244,7 +279,8 @@ impl Sifter<'_> {
 
     /// Whether a batch may take some of a cube out of the fence.
     fn opens_the_fence(&self, batch: &Batch, cube: &Cube) -> bool {
-        let (fence, Rewrite { decap, set, encap, then }) = (self.proof.acls.fence.cubes(), &*batch.rewrite);
+        let (fence, Rewrite { decap, set, encap, then }) =
+            (self.proof.acls.fence.cubes(), &*batch.rewrite);
         fence.iter().filter_map(|it| it.and(cube)).any(|inside| {
             let stays = |image: Cube| fence.iter().any(|it| it.covers(&image));
             *decap || !encap.is_empty() || then.is_some() || !stays(inside.with_set(set))
@@ -263,12 +299,20 @@ impl Sifter<'_> {
                 !matches!(tables.switch(id).actions.get(action).does, Does::Deny | Does::Rewrite)
             };
             ![Colour::OPAQUE, Colour::EXIT].contains(&colour)
-                && switches.iter().all(|&it| Colour::of(view.label(it)) == colour && is_held(it, view.route(it)))
+                && switches
+                    .iter()
+                    .all(|&it| Colour::of(view.label(it)) == colour && is_held(it, view.route(it)))
         };
-        let has_one = |&layer: &LayerId| switches.iter().any(|&it| tables.layers[layer].get(it).is_some());
+        let has_one =
+            |&layer: &LayerId| switches.iter().any(|&it| tables.layers[layer].get(it).is_some());
         tables.layers.count_inside(dest, over, most) < most
             && is_even(over)
             && tables.layers.inside(dest).map(|it| it.1).filter(has_one).all(is_even)
+    }
+
+    /// A packet that was delivered inside a tunnel was wanted, whatever its own header.
+    pub(super) fn may_have_lost_a_tunnels_exit(&self) -> bool {
+        self.proof.touches.took_delivery && self.proof.marks.rewrites.has_had_tunnels
     }
 
     /// Whether a rewrite may lead to the delivery of some of a cube's headers that are inside the fence.
@@ -288,7 +332,9 @@ impl Sifter<'_> {
                     || self.proof.flows.ends.meets(&image)
                     || marks.rewrites.routes.meets(&image);
                 if !leaks {
-                    marks.loud.overlapping(&image, |_, _, it| leaks |= it.flaws.contains(Flaws::LEAK));
+                    marks
+                        .loud
+                        .overlapping(&image, |_, _, it| leaks |= it.flaws.contains(Flaws::LEAK));
                 }
             }
         });

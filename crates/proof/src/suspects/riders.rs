@@ -41,7 +41,8 @@ impl Sifter<'_> {
     /// Adds those that one rewrite turns into some of a cube. Where that meets no mark, its paths may now
     /// end otherwise, but only in a delivery or a deny, and in a steady step not even that.
     fn find_riders(&self, cube: &Cube, among: Among, riders: &mut Riders) {
-        let (rewrites, mut aims) = (&self.proof.marks.rewrites, smallvec::SmallVec::<[_; 2]>::new());
+        let (rewrites, mut aims) =
+            (&self.proof.marks.rewrites, smallvec::SmallVec::<[_; 2]>::new());
         rewrites.aims.overlapping(cube, |aim, own, _| {
             aims.push((aim, own.and(cube).expect("they overlap"), rewrites.target(aim)));
         });
@@ -53,7 +54,12 @@ impl Sifter<'_> {
             let groups = || target.groups.iter().map(|&id| rewrites.group(id));
             let only_marks = groups().all(|it| it.batches.iter().all(Batch::only_marks));
             met.clear();
-            self.meet(&part, among, !only_marks || self.minds_quiet_marks(), &mut met);
+            self.meet(
+                &part,
+                among,
+                !only_marks || self.minds_quiet_marks(&part.dest().map_or(Cube::ALL, Cube::from)),
+                &mut met,
+            );
             let marked = outermost(marked_cubes(&met));
             for group in groups().take_while(|_| is_stirred || !marked.is_empty()) {
                 let is_left = is_crowded && group.is_apart && group.length.is_some();
@@ -73,7 +79,12 @@ impl Sifter<'_> {
             if riders.seen.insert((root.into(), true)) {
                 riders.open.push(root.into());
                 met.clear();
-                self.meet(&root.into(), Among::Stirred, self.minds_quiet_marks(), &mut met);
+                self.meet(
+                    &root.into(),
+                    Among::Stirred,
+                    self.minds_quiet_marks(&root.into()),
+                    &mut met,
+                );
                 riders.to_sift.extend(marked_cubes(&met));
             }
         }

@@ -15,6 +15,18 @@ const MOST_VRFS: usize = 8;
 const MOST_EDITS: usize = 64;
 
 impl Upkeep<'_> {
+    /// This comes before all else, since one switch's ACL is held against another's by their shelves.
+    pub(super) fn shelve_new_denies(&mut self) {
+        let (tables, fence) = (&mut *self.prover.tables, &self.prover.acls.fence);
+        for place in 0..tables.delta.filters.len() {
+            let FilterEdit { switch, slot, came } = tables.delta.filters[place];
+            let is_deny = tables.switch(switch).filters.entry(slot).shelf == Shelf::Deny;
+            if came && is_deny && fence.holds(tables, switch, slot) {
+                tables.reshelve(switch, slot, Shelf::Fenced);
+            }
+        }
+    }
+
     pub(super) fn note_filters(&mut self) {
         let mut first = 0;
         while let Some(&FilterEdit { switch, .. }) = self.prover.tables.delta.filters.get(first) {
@@ -61,9 +73,6 @@ impl Upkeep<'_> {
         let (tables, fence) = (&mut *self.prover.tables, &self.prover.acls.fence);
         let filters = &tables.switch(id).filters;
         match filters.entry(slot).shelf {
-            Shelf::Deny if came && fence.holds(tables, id, slot) => {
-                tables.reshelve(id, slot, Shelf::Fenced)
-            }
             Shelf::Deny => loud.push((id, slot)),
             Shelf::Permit if !came => {
                 let (probe, permit, mut bare) =
@@ -118,9 +127,15 @@ impl Upkeep<'_> {
         // A filter that forwards is a permit too, for the denies below it.
         let changes_denies = if is_deny { shelf == Shelf::Deny } else { overrides(&[Shelf::Deny]) };
         let is_for_entries = stage == Stage::In && !is_on_the_way;
+        let changes_acl =
+            changes_denies && (!is_for_entries || self.prover.acls.zones.has_a_port_of(id, list));
         self.touches.is_steady &=
             !changes_denies && !is_for_entries && (stage == Stage::In || is_deny);
-        let may_bare_the_routes = match switch.actions.get(entry.action).does { Does::Permit => came, Does::Rewrite => true, _ => !came };
+        let may_bare_the_routes = match switch.actions.get(entry.action).does {
+            Does::Permit => came,
+            Does::Rewrite => true,
+            _ => !came,
+        };
         let wiring = switch.wiring(Side::After);
         if stage == Stage::In
             && wiring.has_entries()
@@ -144,7 +159,7 @@ impl Upkeep<'_> {
             self.note_forwarding((id, slot), came);
         }
         let opens_the_fence = stage == Stage::Out && !(is_deny && came && shelf == Shelf::Deny);
-        (stage, (changes_denies && !is_for_entries || opens_the_fence).then_some(cube))
+        (stage, (changes_acl || opens_the_fence).then_some(cube))
     }
 
     /// Takes up an `in` filter that is no deny.
