@@ -404,7 +404,7 @@ impl Examiner<'_, '_> {
     ) -> Option<Way> {
         // A way from the change, or from a rule that rewrites, is found far sooner.
         let mut near = self.changed.looked_at.to_vec();
-        near.retain(|&mut node| self.reach.graph.entry(side, node).is_some());
+        near.retain(|&node| self.reach.graph.entry(side, node).is_some());
         let mut look = |reach: &mut Reach, roots| {
             let visits = reach.flood(side, roots);
             let place = visits.iter().position(|it| test(reach, it.node));
