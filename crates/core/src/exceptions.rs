@@ -162,7 +162,10 @@ impl Exceptions<'_, '_> {
                 more.meets(&wiring.links) || may_strand || may_lose && !self.is_bounded
             }
             Claim::Misses(goal) => {
-                let delivers = ends.contains(Ends::DELIVERED) || more.meets(&wiring.edges);
+                // A rewrite that the step can't reach has no suspect, and may still make headers wanted.
+                let delivers = ends.contains(Ends::DELIVERED)
+                    || more.meets(&wiring.edges)
+                    || does == Does::Rewrite;
                 let denies = ends.contains(Ends::DENIED)
                     || switch.filters.lists(Stage::Out).any(|list| list.binds_any(&more));
                 let is_met = match goal {
