@@ -1,7 +1,7 @@
 //! Finds the headers that come to a step's changes only after a rewrite.
 
 use foldhash::HashSet;
-use hopcheck_tables::{Chain, Cube};
+use hopcheck_tables::{Chain, Cube, Side};
 
 use super::{Effect, Met, Sifter};
 use crate::routes::{Ends, flag};
@@ -30,7 +30,12 @@ impl Sifter<'_> {
                 && ending.is_none_or(|&it| tables.layers[it].notes.flags & flag::MANY_EXITS == 0)
                 && !self.proof.flows.ends.meets(cube)
         };
-        is_idle && (!is_tunnel || has_one_exit())
+        // A rewritten packet skips its switch's filters, so a neighbour's closed one may lead straight back.
+        let may_strand = || {
+            self.proof.flows.ends.meets(cube)
+                && tables.switch_ids().any(|id| !tables.switch(id).wiring(Side::After).u_turns)
+        };
+        is_idle && !may_strand() && (!is_tunnel || has_one_exit())
     }
 
     /// Adds the headers that rewrites turn into touched ones, and those that they turn into these.
