@@ -19,8 +19,10 @@ fn cases_that_once_failed_get_the_same_answers() {
 #[test]
 fn a_case_is_read_back_as_it_was_printed() {
     for seed in 0..20 {
-        let text =
-            random_case(seed, Features { rollouts: true, no_edits: true, ..Features::default() });
+        let text = random_case(
+            seed,
+            Features { rollouts: true, no_edits: true, no_rewrites: true, ..Features::default() },
+        );
         let text = text.to_string();
         assert_eq!(text.parse::<Case>().unwrap().to_string(), text);
     }

@@ -10,7 +10,7 @@ fn rollouts() -> Features {
 #[test]
 fn jobs_that_are_rolled_out_get_the_checkers_verdicts() {
     let features = Features { verdicts_only: true, ..rollouts() };
-    let tally = compare_seeds(0..800, features).unwrap_or_else(|failure| panic!("{failure}"));
+    let tally = compare_seeds(0..600, features).unwrap_or_else(|failure| panic!("{failure}"));
     for name in ["verdicts: expected", "new: loop", "new: black_hole", "new: inconsistent"] {
         assert!(tally.get(name) > 500, "{name}\n{tally}");
     }

@@ -1,0 +1,61 @@
+# Checking the proof and the core
+
+The proof and the core agreed with the from-scratch checker on about a million random steps. That said little: most random networks are so
+broken that the proof clears nothing, and few have two filters of one match, or two switches with one ACL.
+
+## What was tried
+
+| way | wrong verdicts found |
+|---|---|
+| `--rollouts`: jobs on a small network that works, a few kinds in each case | 11, each within 150,000 to 1,500,000 steps of the last |
+| the older generators, for 700,000 more steps | 1, with `--tenants` |
+| reading the upkeep for steps that change several switches | 1 shown by a case written by hand, and 2 mended with no case |
+| `--waves`: the proof against the core alone, on generated networks | 0 |
+
+The cases are in `crates/compare/tests/cases`. They are of three sorts.
+
+- **A switch without U-turns** (5). Each argument had taken "leads back" to imply a cycle. It doesn't where the neighbour has two states: a bound
+  filter, an entry's permit, or a packet that was rewritten.
+- **A bounded search leaves a rule to "its own suspect", and there is none** (3): a route that only decapsulates, a rewrite out of the step's
+  reach, and a closed flow that runs into a wider one. Any new shortcut of this form deserves a second look.
+- **A mark is missing or stale** (6): an exit's ACL where a packet doesn't pass it or the switch is no exit, a deny that leaves the fence, a
+  shadowed hop's depth, an entry's filter that forks, and a model that is handed over halfway through a step.
+
+All five set-ups cost 1.3 ms a step. Nearly every failure showed in three of them or more, so `--verdicts-only` gives each network one, at about 0.4 ms.
+
+## Planted bugs
+
+Each of 24 guards was dropped in turn, and `--rollouts --no-rewrites --verdicts-only` was given one core for half a minute, or about 50,000 steps.
+Ten got through. So most cases now have a theme (zones, flows, ends or prefixes), with jobs that aim at it, and that found five more.
+
+| guard dropped | steps to find it | with themes |
+|---|---|---|
+| a zone's heir has no marks | 11,000 | |
+| a deny whose permit goes leaves the fence | 5,000 | |
+| a new deny is crossed with the flows' ends | 8,000 | |
+| followers are checked against new labels | 11,000 | |
+| a layer's filter stays under the layers around | 7,000 | |
+| a wider route has its ghosts checked | 7,000 | |
+| a lowered switch's longer routes are checked | 2,500 | |
+| a flow's lost exit counts as a delivery taken | 1,900 | |
+| a changed ACL is not steady | 2,600 | |
+| a state of another colour has its neighbours watched | 19,000 | |
+| an argument that rests on a path is tried inside the fence | 14,000 | |
+| narrower permits may open a denied port | 1,100 | |
+| a permit breaches a layer's filter | 1,300 | |
+| an exit's edit has its classes checked | 4,100 | |
+| no two opaque colours are equal | missed | 4,800 |
+| tied closed flows are ranked | missed | 19,000 |
+| a swapped hop is no deeper | missed | 2,900 |
+| a new end is held against the layers inside | missed | 31,000 |
+| a touched site is never hidden | missed | 100 |
+| an exit's colour needs one zone on all its links | missed | missed |
+| a new link has its far end watched | missed | missed |
+| a closed filter breaks "avoids" | missed | missed |
+| a layer that keeps clear has no steering filter | missed | missed |
+| beyond such layers, filters are looked at | missed | missed |
+
+The first of the five may do no harm, since new links join their switch's zone. The last two are in `drop_those_that_keep_clear`, which the
+search backward from the sites now seldom leaves anything to.
+
+The core's limits on work were constants that no small network passed, so one branch of each was never compared. They now fall with `fewest_broad`.
