@@ -39,6 +39,8 @@ pub(crate) struct Given<'a> {
     pub is_undelivered: bool,
     /// The cube holds so many longer prefixes that an argument should keep clear of them.
     pub is_broad: bool,
+    /// The cube is one that a filter has cut out of the suspect.
+    pub is_part: bool,
     /// As in a [`Query`](crate::Query).
     pub fewest_broad: usize,
 }
@@ -49,6 +51,7 @@ impl Given<'_> {
         is_steady: false,
         is_undelivered: false,
         is_broad: false,
+        is_part: false,
         fewest_broad: USUAL_FEWEST_BROAD,
     };
 
@@ -59,7 +62,7 @@ impl Given<'_> {
 }
 
 /// With more sites than this, it is quicker to see which of them the change leads to.
-const MOST_SITES: usize = 4;
+pub(crate) const MOST_SITES: usize = 4;
 /// How many links may lead to a change for its entries to be gone through, for a narrow cube and for a
 /// broad one.
 const FEW_LINKS: [usize; 2] = [32, 1_500];
@@ -79,6 +82,8 @@ pub(crate) struct Examiner<'a, 'r> {
 impl Examiner<'_, '_> {
     pub fn finding(&mut self, kind: Kind) -> Option<Finding> {
         match kind {
+            Kind::Loop if self.sites_miss(Goal::Loop) => None,
+            Kind::BlackHole if self.sites_miss(Goal::Lost) => None,
             Kind::Loop => self.of_entries(Goal::Loop).or_else(|| self.new_cycle_step()),
             Kind::BlackHole => self.wanted_loss().or_else(|| self.new_dead_end()),
             _ => self.inconsistency(),
@@ -281,7 +286,7 @@ impl Examiner<'_, '_> {
             [goals, [Goal::Denied, Goal::Delivered]].into_iter().find_map(|[gained, other]| {
                 let mut seeds = gaining.clone();
                 seeds.retain(|&mut node| {
-                    self.reach.ask(Before, node, gained)
+                    !self.leads_to_few(After, node) && self.reach.ask(Before, node, gained)
                         || self.reach.ask(After, node, gained)
                         || self.rely(After, node, gained)
                 });
@@ -539,6 +544,6 @@ fn ends_in(reach: &mut Reach, side: Side, node: NodeId, goal: Goal) -> bool {
     reach.graph.hop(side, node).ends.intersects(ends)
 }
 
-fn kinds_of(fault: Goal) -> Kinds {
+pub(crate) fn kinds_of(fault: Goal) -> Kinds {
     if fault == Goal::Loop { Kinds::LOOP } else { Kinds::BLACK_HOLE }
 }

@@ -8,7 +8,7 @@ use hopcheck_tables::{ActionId, Cube, Does, PortMask, Shelf, Side, Sided, Slot, 
 use smallvec::SmallVec;
 
 use crate::argument::{Argument, Claim, Endings, Premise, Role};
-use crate::graph::{Ends, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
+use crate::graph::{Ends, Graph, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
 use crate::packet::PacketId;
 use crate::reach::{Goal, Reach};
 
@@ -94,8 +94,9 @@ impl Exceptions<'_, '_> {
             Claim::Lacks(sought) => (sought.contains(Endings::IN_DENY), true),
             _ => (true, true),
         };
-        let minds_denies =
-            minds_denies && (premise.role == Role::Any || graph.switch(id).is_touched);
+        let minds_denies = minds_denies
+            && (premise.role == Role::Any
+                || graph.switch(id).is_touched && has_in_edits(graph, id));
         let mut shelves = SmallVec::<[Shelf; 5]>::from_slice(&[Shelf::Steer]);
         shelves.extend(minds_closed.then_some(Shelf::Closed));
         shelves.extend_from_slice(if minds_denies {
@@ -159,7 +160,9 @@ impl Exceptions<'_, '_> {
             Claim::Acts | Claim::Exactly | Claim::Lacks(_) => true,
             Claim::Avoids(ref ports) | Claim::RoutesAvoid(ref ports) => more.meets(ports),
             Claim::GainsNothing => {
-                more.meets(&wiring.links) || may_strand || may_lose && !self.is_bounded
+                more.meets(&wiring.links)
+                    || may_strand
+                    || may_lose && (!self.is_bounded || self.is_site(id))
             }
             Claim::Misses(goal) => {
                 let delivers = ends.contains(Ends::DELIVERED) || more.meets(&wiring.edges);
@@ -170,8 +173,7 @@ impl Exceptions<'_, '_> {
                     Goal::Denied => denies,
                     Goal::Handled => delivers || denies,
                     Goal::Lost | Goal::DeadEnd => {
-                        !self.is_bounded && (may_lose || may_strand)
-                            || may_strand && self.is_site(id)
+                        (may_lose || may_strand) && (!self.is_bounded || self.is_site(id))
                     }
                     Goal::Loop => return more.meets(&wiring.links),
                     Goal::Site | Goal::Change => false,
@@ -347,4 +349,9 @@ impl Exceptions<'_, '_> {
         }
         has_out_edit
     }
+}
+
+fn has_in_edits(graph: &Graph, id: NodeId) -> bool {
+    let mut edits = graph.tables.delta.filters_of(graph.node(id).switch).iter();
+    edits.any(|edit| graph.switch(id).filters.list_of(edit.slot).stage == Stage::In)
 }

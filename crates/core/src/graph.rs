@@ -13,6 +13,7 @@ use hopcheck_tables::{
 use smallvec::SmallVec;
 
 use crate::packet::{PLAIN, Packet, PacketId, Packets, Rewritten};
+use crate::users::Users;
 
 pub(crate) type NodeId = u32;
 const UNSET: u32 = u32::MAX;
@@ -109,14 +110,39 @@ struct Record {
 #[derive(Default)]
 pub(crate) struct Store {
     pub packets: Packets,
+    pub users: Users,
     stamp: u32,
     heads: Vec<Head>,
     records: Vec<Record>,
     hops: Vec<Hop>,
     legs: Vec<Leg>,
     listed: Vec<NodeId>,
+    /// The switches whose hops depend on more of the cube than its layers.
+    volatile: Vec<SwitchId>,
+    /// Whether the rest is of the tables as they are.
+    pub is_warm: bool,
     /// Steps of work since the last reset.
     pub work: usize,
+}
+
+impl Store {
+    /// This must be called whenever the tables may have changed.
+    pub fn forget(&mut self) {
+        self.users.forget();
+        self.is_warm = false;
+    }
+
+    fn forget_volatile_hops(&mut self) {
+        self.work = self.volatile.len();
+        for switch in self.volatile.drain(..) {
+            let head = &mut self.heads[switch.index()];
+            let mut id = if head.stamp == self.stamp { head.last } else { UNSET };
+            head.listed = [UNSET; 2];
+            while let Some(record) = self.records.get_mut(id as usize) {
+                (record.hops, id) = ([UNSET; 2], record.earlier);
+            }
+        }
+    }
 }
 
 pub(crate) struct Graph<'a> {
@@ -138,6 +164,8 @@ impl<'a> Graph<'a> {
     /// Starts afresh, for another cube. `layer` is the longest that holds it.
     pub fn reset(&mut self, cube: &Cube, layer: LayerId, is_fenced: bool) {
         let store = &mut *self.store;
+        store.is_warm = false;
+        store.volatile.clear();
         store.packets.reset(self.tables, cube, layer, is_fenced);
         if store.stamp == u32::MAX {
             (store.stamp, store.heads) = (0, Vec::new());
@@ -149,6 +177,45 @@ impl<'a> Graph<'a> {
         store.legs.clear();
         store.listed.clear();
         store.work = 0;
+    }
+
+    /// Likewise, but keeps the hops that are the same for this cube as for the last.
+    pub fn move_to(&mut self, cube: &Cube, layer: LayerId, is_fenced: bool) {
+        let (tables, store) = (self.tables, &mut *self.store);
+        let is_alike = store.is_warm
+            && store.packets.ids().len() == 1
+            && store.packets[PLAIN].is_fenced == is_fenced
+            && store.hops.len() < store.records.len() * 16;
+        if is_alike {
+            let (old, new) = (&store.packets[PLAIN].chain, tables.layers.chain(layer));
+            let shared =
+                old.iter().rev().zip(new.iter().rev()).take_while(|it| it.0 == it.1).count();
+            let differing = old[..old.len() - shared].iter().chain(&new[..new.len() - shared]);
+            let differing = differing.map(|&id| &tables.layers[id]);
+            if shared > 0
+                && differing.clone().map(|it| it.len()).sum::<usize>() <= store.records.len()
+            {
+                store.volatile.extend(differing.flat_map(|it| it.members()).map(|it| it.switch()));
+                store.packets.reset(tables, cube, layer, is_fenced);
+                return store.forget_volatile_hops();
+            }
+        }
+        self.reset(cube, layer, is_fenced);
+        self.store.is_warm = true;
+    }
+
+    /// Notes that what has been worked out at a switch may hold only for this cube.
+    fn note_if_volatile(&mut self, id: SwitchId) {
+        let (switch, packet) = (self.tables.switch(id), self.packet(PLAIN));
+        let has = |stage, shelves: &[Shelf]| {
+            shelves.iter().any(|&it| switch.filters.count(stage, it) > 0)
+        };
+        if switch.is_touched
+            || has(Stage::In, acting_shelves(packet))
+            || has(Stage::Out, denying_shelves(packet))
+        {
+            self.store.volatile.push(id);
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -266,6 +333,7 @@ impl<'a> Graph<'a> {
             }
         }
         self.store.work += nodes.len();
+        self.note_if_volatile(switch);
         nodes.sort_unstable_by_key(|&id| (id != origin, id));
         nodes.dedup();
         let first = self.store.listed.len() as u32;
@@ -451,6 +519,7 @@ impl<'a> Graph<'a> {
         let (place, legs) = (self.store.hops.len() as u32, first..self.store.legs.len() as u32);
         self.store.hops.push(Hop { rule, action, does, ends, legs });
         self.store.work += 8;
+        self.note_if_volatile(node.switch);
         let hops = &mut self.store.records[id as usize].hops;
         if switch.is_touched || tables.delta.edited {
             hops[side as usize] = place;

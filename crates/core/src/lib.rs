@@ -34,6 +34,7 @@ mod search;
 mod sites;
 mod suspect;
 mod upstream;
+mod users;
 mod verdict;
 mod witness;
 

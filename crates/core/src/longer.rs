@@ -120,15 +120,19 @@ impl Longer<'_, '_, '_> {
                 own.map(|(action, act)| (switch, action, reasons(premise), act.user_bound())),
             );
         }
-        let users: usize = broken.iter().map(|it| it.3).sum();
+        let known = &self.exceptions.reach.graph.store.users;
+        let users: usize =
+            broken.iter().map(|it| if known.knows(it.0, it.1) { 1 } else { it.3 }).sum();
         self.exceptions.reach.graph.store.work += (actions + users) * 4;
         if tables.layers.count_inside(dest, over, users / 2) < users / 2 {
             return self.by_layer(dest, &premises, &switches);
         }
-        let layers = broken.into_iter().flat_map(|(switch, action, reasons, _)| {
-            tables.layers_with(switch, action).map(move |layer| (layer, reasons))
-        });
-        layers.filter(|it| is_inside(tables.layers[it.0].dest, dest)).collect()
+        let (users, mut found) = (&mut self.exceptions.reach.graph.store.users, Vec::new());
+        for (switch, action, reasons, _) in broken {
+            found
+                .extend(users.inside(tables, (switch, action), dest).map(|layer| (layer, reasons)));
+        }
+        found
     }
 
     fn by_layer(
@@ -184,7 +188,7 @@ impl Longer<'_, '_, '_> {
         let is_routed = Side::BOTH.map(|side| !matches!(hops[side].rule, Rule::Filter(_)));
         let are_all = root.is_new || is_routed[0] != is_routed[1];
         let is_rewired = tables.delta.rewired.contains(&switch) || root.has_out_edit;
-        let actions: Vec<ActionId> = match () {
+        let mut actions: Vec<ActionId> = match () {
             () if is_routed == [false; 2] => return,
             () if are_all || is_rewired => {
                 tables.switch(switch).actions.iter().map(|it| it.0).collect()
@@ -210,13 +214,11 @@ impl Longer<'_, '_, '_> {
             return found
                 .extend(tables.layers.inside(dest).filter(has_one).map(|it| (it.1, OTHER)));
         }
-        let layers = actions
-            .into_iter()
-            .filter(|&it| differs(it))
-            .flat_map(|it| tables.layers_with(switch, it));
-        found.extend(
-            layers.filter(|&it| is_inside(tables.layers[it].dest, dest)).map(|it| (it, OTHER)),
-        );
+        actions.retain(|&it| differs(it));
+        let users = &mut self.exceptions.reach.graph.store.users;
+        for action in actions {
+            found.extend(users.inside(tables, (switch, action), dest).map(|it| (it, OTHER)));
+        }
     }
 
     /// Many layers lead out of the nodes that were claimed to miss a place, and few of them lead there.

@@ -54,6 +54,17 @@ type Found = Result<Option<(Header, Violation)>, Spent>;
 impl Core {
     /// A header with a new finding of the open step, and its witness. Hops' `seq`s are left 0.
     pub fn search(&mut self, tables: &Tables, query: Query, budget: &mut Budget) -> Found {
+        self.graph.forget();
+        self.search_on(tables, query, budget)
+    }
+
+    /// Likewise, with the tables as they were for the last search.
+    pub(crate) fn search_on(
+        &mut self,
+        tables: &Tables,
+        query: Query,
+        budget: &mut Budget,
+    ) -> Found {
         let Query { suspect, kind, except, fence, .. } = query;
         let dest = suspect.cube.dest().expect("a suspect has one VRF and one family");
         if !tables.network(Side::After).has_vrf(dest.vrf) {
@@ -187,6 +198,7 @@ impl Search<'_> {
                 && self.query.suspect.bounds.as_ref().is_some_and(|it| it.is_steady),
             is_undelivered: self.is_fenced && !self.query.suspect.leaks,
             is_broad: tables.layers.count_inside(dest, layer, fewest) >= fewest,
+            is_part: cube.for_any_dst() != self.query.suspect.cube.for_any_dst(),
             fewest_broad: fewest,
         };
         let (mut changed, finding) = self.examine((cube, layer), self.is_fenced, given, false)?;
@@ -195,6 +207,7 @@ impl Search<'_> {
             if let Some(found) = self.guess(cube, GUESSES)? {
                 return Ok(Some(found));
             }
+            self.reach.graph.store.is_warm = false;
             (changed, _) = self.examine((cube, layer), self.is_fenced, given, false)?;
             self.claim_everything();
         }
@@ -245,7 +258,7 @@ impl Search<'_> {
         given: Given,
         is_one_header: bool,
     ) -> Result<(Changed, Option<Finding>), Spent> {
-        self.reach.graph.reset(cube, layer, is_fenced);
+        self.reach.graph.move_to(cube, layer, is_fenced);
         self.reach.reset(given.sites.unwrap_or_default());
         self.argument.reset(is_one_header);
         let changed = Changed::of(&mut self.reach.graph, &self.query.suspect.rewriters);

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::Kinds;
 use crate::argument::Role;
-use crate::examine::Examiner;
+use crate::examine::{Examiner, MOST_SITES, kinds_of};
 use crate::graph::NodeId;
 use crate::reach::{Goal, Seen};
 use crate::upstream::Region;
@@ -62,6 +62,28 @@ impl Examiner<'_, '_> {
         is_outside
     }
 
+    /// Whether the sites of a fault are few, and plainly none has it, as where they deny the packet. If so,
+    /// that is claimed.
+    pub(crate) fn sites_miss(&mut self, fault: Goal) -> bool {
+        let is_moot = self.changed.gaining.is_empty() && self.changed.losing.is_empty();
+        let sites = self
+            .given
+            .sites
+            .filter(|_| !self.changed.has_rewrites && !is_moot && self.given.is_part);
+        let Some(sites) = sites else { return false };
+        let sites = sites.iter().filter(|site| site.kinds.contains(kinds_of(fault)));
+        if sites.clone().count() > MOST_SITES {
+            return false;
+        }
+        let nodes = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch));
+        let nodes: SmallVec<[NodeId; 8]> = nodes.collect();
+        nodes.iter().all(|&node| {
+            self.leads_to_few(Side::After, node) && !self.reach.ask(Side::After, node, fault)
+        }) && nodes
+            .iter()
+            .all(|&node| !self.argument.rely(self.reach, Side::After, node, fault, Role::Any))
+    }
+
     /// Whether a node reaches no site at all. If so, that is claimed.
     pub(crate) fn misses_the_sites(&mut self, side: Side, node: NodeId, role: Role) -> bool {
         self.is_outside(side, node, Kinds::all())
@@ -69,7 +91,7 @@ impl Examiner<'_, '_> {
                 && !self.argument.rely(self.reach, side, node, Goal::Site, role)
     }
 
-    fn leads_to_few(&mut self, side: Side, root: NodeId) -> bool {
+    pub(crate) fn leads_to_few(&mut self, side: Side, root: NodeId) -> bool {
         let (graph, mut seen) = (&mut self.reach.graph, Seen::default());
         let (mut open, mut links) = (SmallVec::<[NodeId; 16]>::new(), 0);
         let mut met = SmallVec::<[NodeId; 8]>::from_slice(&[root]);

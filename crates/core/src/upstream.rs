@@ -31,14 +31,7 @@ pub(crate) struct Region {
 impl Region {
     /// All that lead to the seeds, unless they have more than `most` links.
     pub fn before(reach: &mut Reach, side: Side, seeds: &[NodeId], most: usize) -> Option<Self> {
-        let mut links = 0;
-        let turn = |reach: &mut Reach, node, _| {
-            let wiring = reach.graph.switch(node).wiring(side);
-            let is_open = reach.graph.node(node).crossed && !wiring.links.is_within(&wiring.dead);
-            links += if is_open { wiring.links.len() } else { 0 };
-            if links > most { Turn::Found } else { Turn::GoOn }
-        };
-        walk(reach, side, seeds, turn).ok()
+        walk(reach, side, (seeds, most), |_, _, _| Turn::GoOn).ok()
     }
 
     pub fn has(&self, node: NodeId) -> bool {
@@ -77,14 +70,17 @@ pub(crate) fn upstream(
     seeds: &[NodeId],
     mut turn: impl FnMut(&mut Reach, &mut Argument, NodeId, Role) -> Turn,
 ) -> Option<Way> {
-    let walked = walk(reach, side, seeds, |reach, node, role| turn(reach, argument, node, role));
+    let walked = walk(reach, side, (seeds, usize::MAX), |reach, node, role| {
+        turn(reach, argument, node, role)
+    });
     walked.map(|mut region| region.claim(&mut reach.graph, argument)).err()
 }
 
+/// It also stops, with a way of no use, at a switch that would take it past `most` links.
 fn walk(
     reach: &mut Reach,
     side: Side,
-    seeds: &[NodeId],
+    (seeds, most): (&[NodeId], usize),
     mut turn: impl FnMut(&mut Reach, NodeId, Role) -> Turn,
 ) -> Result<Region, Way> {
     let (queue, members, avoided, unrouted) = Default::default();
@@ -94,6 +90,13 @@ fn walk(
     let (tables, own) = (reach.graph.tables, reach.graph.packet(PLAIN));
     let (chain, has_longer) =
         (own.chain.clone(), tables.layers.count_inside(own.dest, own.chain[0], 1) > 0);
+    let live_links = |switch| {
+        let wiring = tables.switch(switch).wiring(side);
+        wiring.links.minus(&wiring.dead)
+    };
+    let arrivals = seeds.iter().map(|&it| reach.graph.node(it)).filter(|it| it.crossed);
+    let mut count: usize =
+        arrivals.map(|it| it.barred.map_or_else(|| live_links(it.switch).len(), |_| 1)).sum();
     for place in 0.. {
         // For some headers a seed is unchanged, and only leads to another.
         for (node, onward) in met.drain(..).filter(|it| it.1.is_none() || seen.insert(it.0)) {
@@ -111,8 +114,11 @@ fn walk(
         if !node.crossed {
             continue;
         }
-        let links = wiring.links.minus(&wiring.dead);
+        let links = live_links(node.switch);
         for link in links.iter().filter(|&port| node.barred.is_none_or(|it| it == port)) {
+            if count > most {
+                return Err(Way::at(id));
+            }
             if graph.across(PLAIN, (node.switch, link)) != id {
                 continue;
             }
@@ -127,6 +133,8 @@ fn walk(
             for from in graph.nodes_at(peer) {
                 let mut legs = graph.legs(side, from).iter();
                 if legs.any(|leg| leg.packet == PLAIN && leg.onward.has(port)) {
+                    let is_new = graph.node(from).crossed && !seen.has(from) && most < usize::MAX;
+                    count += if is_new { live_links(peer).len() } else { 0 };
                     met.push((from, Some((place, port))));
                 } else {
                     region.avoided.push((from, port));

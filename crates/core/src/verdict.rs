@@ -32,6 +32,7 @@ impl Core {
         budget: &mut Budget,
     ) -> Judgement {
         let mut judgement = Judgement::default();
+        self.graph.forget();
         for kind in
             KINDS.into_iter().filter(|&kind| !suspects.is_empty() && !question.told.has(kind))
         {
@@ -42,7 +43,8 @@ impl Core {
                 }
                 Ok(None) => {}
                 Err(Spent) => {
-                    return Judgement { doubt: Judgement::too_complex().doubt, ..judgement };
+                    judgement.doubt = Judgement::too_complex().doubt;
+                    break;
                 }
             }
         }
@@ -70,7 +72,7 @@ impl Core {
                     return Ok(found);
                 }
                 let query = Query { suspect, kind, scope, except, fence, fewest_broad };
-                let Some((header, witness)) = self.search(tables, query, budget)? else { break };
+                let Some((header, witness)) = self.search_on(tables, query, budget)? else { break };
                 if !expected.iter().any(|cube| cube.holds(&header)) {
                     return Ok(Some((witness, true)));
                 }

@@ -126,7 +126,12 @@ impl Marks {
     }
 
     pub fn has_any_at(&self, switch: SwitchId) -> bool {
-        self.flawed.get(switch.index()).is_some_and(|&count| count > 0)
+        self.count_at(switch) > 0
+    }
+
+    /// How many of a switch's routes and filters that forward have loud marks.
+    pub fn count_at(&self, switch: SwitchId) -> usize {
+        self.flawed.get(switch.index()).map_or(0, |&count| count as usize)
     }
 
     pub fn flaws(&self, owner: Owner) -> Flaws {

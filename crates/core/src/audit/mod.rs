@@ -95,6 +95,7 @@ impl Core {
         known: &mut Causes,
         budget: &mut Budget,
     ) -> Result<(), Spent> {
+        self.graph.forget();
         let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
         if !tables.network(Side::After).has_vrf(dest.vrf) {
             return Ok(());

@@ -3,7 +3,9 @@
 mod riders;
 mod touches;
 
-use hopcheck_core::{Bounds, Site, Suspect};
+use std::collections::BTreeMap;
+
+use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
 use hopcheck_tables::{Chain, Cube, Dest, PortMask, Side, Switch, Tables};
 
@@ -82,8 +84,10 @@ impl<'a> Sifter<'a> {
             let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
             roots.for_each(|root| self.add_whole(root.into()));
         }
-        let is_idle =
-            self.proof.touches.is_steady && !self.has_met_a_mark && self.suspects.is_empty();
+        let is_idle = self.proof.touches.is_steady
+            && !self.has_met_a_mark
+            && self.suspects.is_empty()
+            && all.iter().all(|it| it.1 != Effect::Harmless);
         Suspects { all: self.suspects, is_idle }
     }
 
@@ -172,6 +176,9 @@ impl<'a> Sifter<'a> {
             mark.flaws |=
                 Flaws::UNEVEN.when(filters_unlinked_ports(self.tables.switch(mark.switch)));
         }
+        if !self.is_audit && touch.dest().is_none_or(Dest::is_root) {
+            self.merge_those_of_broken_switches(touch, &mut all);
+        }
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
         self.split(&mut Vec::new(), &all, 0);
@@ -188,6 +195,29 @@ impl<'a> Sifter<'a> {
                 if let Some(Owner::Member(layer, _)) = it.owner { Some(layer) } else { None }
             }));
         }
+    }
+
+    /// A switch that loses most packets gets one mark for each VRF and family, so that one search will do.
+    fn merge_those_of_broken_switches(&self, touch: &Cube, all: &mut Vec<Met>) {
+        let mut merged = BTreeMap::<(SwitchId, Dest), Flaws>::new();
+        all.retain(|it| {
+            let Mark { switch, flaws, .. } = it.mark;
+            let rules = self.tables.switch(switch).actions.rule_count();
+            let is_broken = matches!(it.owner, Some(Owner::Member(..)))
+                && (Flaws::STUCK | Flaws::UNLINKED).contains(flaws)
+                && self.proof.marks.count_at(switch) * 4 >= rules.max(self.proof.limits.few_rules);
+            if is_broken {
+                *merged
+                    .entry((switch, Dest::root(it.dest().vrf, it.dest().family())))
+                    .or_default() |= flaws;
+            }
+            !is_broken
+        });
+        all.extend(merged.into_iter().map(|((switch, root), flaws)| Met {
+            cube: touch.and(&root.into()).expect("a part of it was met"),
+            mark: Mark { switch, flaws, length: None },
+            owner: None,
+        }));
     }
 
     /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
@@ -253,14 +283,17 @@ impl<'a> Sifter<'a> {
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
-        if flaws.kinds().is_empty() {
+        // No entry gains an end where paths only go.
+        let kinds = flaws.kinds()
+            - Kinds::INCONSISTENT.when(self.proof.touches.only_narrows && !self.is_audit);
+        if kinds.is_empty() {
             return;
         }
         let is_bounded = all_cover_it && !flaws.contains(Flaws::UNBOUNDED);
         let rewriters = self.rewriters(&cube);
         self.suspects.push(Suspect {
             cube,
-            kinds: flaws.kinds(),
+            kinds,
             leaks: flaws.contains(Flaws::LEAK)
                 || !rewriters.is_empty()
                 || self.proof.marks.has_lost_a_leak,

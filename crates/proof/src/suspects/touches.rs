@@ -9,7 +9,7 @@ pub(super) enum Effect {
     Any,
     /// It only denies more of those that are inside the fence.
     InsideTheFence,
-    /// It only has entries deny more.
+    /// It only has entries deny more, or takes away links that have twins.
     Harmless,
 }
 
@@ -21,6 +21,8 @@ pub(crate) struct Touches {
     pub(super) losses: Vec<(Cube, SwitchId)>,
     /// Whether the marks did for the state before the step too, and no state's colour or end has changed.
     pub is_steady: bool,
+    /// Whether the step only takes paths away.
+    pub only_narrows: bool,
     /// Whether a header may have been wanted before the step that no rule delivers now.
     pub took_delivery: bool,
 }

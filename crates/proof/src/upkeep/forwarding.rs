@@ -1,7 +1,9 @@
 //! Takes up changes of routes, groups, ports and links.
 
 use hopcheck_model::{Stage, SwitchId};
-use hopcheck_tables::{ActionId, Cube, LayerId, PortMask, RouteEdit, Side, Sided, Tables, User};
+use hopcheck_tables::{
+    ActionId, Cube, LayerId, PortId, PortMask, RouteEdit, Side, Sided, Tables, User,
+};
 
 use super::Upkeep;
 use crate::routes::{Cause, flag, inner_members, is_exit, members_at, only_relays};
@@ -12,6 +14,21 @@ pub(super) fn strands_an_entry(tables: &Tables, id: SwitchId, action: ActionId) 
     !wiring.u_turns
         && tables.ports(Side::After, id, action).meets(&wiring.edges)
         && tables.live_ports(Side::After, id, action).len() == 1
+}
+
+/// Whether two ports are links that do the same to every packet, as a bundle's members do.
+fn are_twins(tables: &Tables, id: SwitchId, ports: [PortId; 2]) -> bool {
+    let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
+    let [Some(a), Some(b)] = ports.map(|port| wiring.face(port).peer()) else { return false };
+    let peer = tables.switch(a.0);
+    a.0 == b.0
+        && peer.wiring(Side::After).u_turns
+        && wiring.u_turns
+        && peer.door(a.1) == peer.door(b.1)
+        && switch
+            .filters
+            .lists(Stage::Out)
+            .all(|it| it.binds(Some(ports[0])) == it.binds(Some(ports[1])))
 }
 
 impl Upkeep<'_> {
@@ -44,6 +61,7 @@ impl Upkeep<'_> {
                 && ports(Side::After)
                     .zip(ports(Side::Before))
                     .is_some_and(|(new, old)| new.is_within(old));
+            self.touches.only_narrows &= is_narrower;
             if !is_narrower || self.prover.marks.has_any_at(switch) {
                 self.queue_ghosts(layer, switch);
             }
@@ -73,6 +91,7 @@ impl Upkeep<'_> {
                 Side::BOTH.into_iter().all(|side| only_relays(tables, side, switch, Some(action)));
             let is_narrower = relays && own.actions.get(action).ports.is_within(&edit.before);
             let count = own.actions.get(action).user_bound();
+            self.touches.only_narrows &= is_narrower;
             self.touches.is_steady &= relays || count == 0;
             self.touches.took_delivery |=
                 count > 0 && edit.before.meets(&own.wiring(Side::Before).edges);
@@ -159,9 +178,18 @@ impl Upkeep<'_> {
         let flipped: PortMask = before.dead.differing(&after.dead);
         let using =
             switch.actions.iter().filter(|it| it.1.ports.meets(&flipped) && it.1.user_bound() > 0);
-        let (mut is_used, mut stale) = (false, Vec::new());
+        let (mut is_used, mut is_felt, mut stale) = (false, false, Vec::new());
+        let only_fall = before.dead.is_within(&after.dead);
+        self.touches.only_narrows &= only_fall;
         for (action, act) in using {
             is_used = true;
+            let has_a_twin = |port| {
+                act.ports
+                    .minus(&after.dead)
+                    .iter()
+                    .any(|it| are_twins(self.prover.tables, id, [port, it]))
+            };
+            is_felt = is_felt || !only_fall || !act.ports.and(&flipped).iter().all(has_a_twin);
             let has_flipped = act.ports.is_within(&before.dead) != act.ports.is_within(&after.dead);
             if has_flipped || strands_an_entry(self.prover.tables, id, action) {
                 stale.push(action);
@@ -169,8 +197,13 @@ impl Upkeep<'_> {
             // The ends that other ports have are no concern of the labels.
             self.touches.is_steady &= act.ports.is_within(&after.links);
         }
-        if is_used {
+        let delta = &self.prover.tables.delta;
+        let only_sets_ports =
+            delta.routes.is_empty() && delta.groups.is_empty() && delta.filters.is_empty();
+        if is_felt || is_used && !only_sets_ports {
             self.touches.touch(Cube::ALL);
+        } else if is_used {
+            self.touches.touch_harmlessly(Cube::ALL);
         }
         stale.into_iter().for_each(|action| self.note_users(id, action, false, Some(Cause::Label)));
     }

@@ -102,6 +102,8 @@ impl<'a> Upkeep<'a> {
         (self.prover.marks.has_lost_one, self.prover.routes.has_moved) = (false, false);
         (self.prover.marks.has_lost_a_leak, self.flows.has_lost_an_exit) = (false, false);
         self.touches.reset();
+        let delta = &self.prover.tables.delta;
+        self.touches.only_narrows = !delta.edited && delta.filters.is_empty();
         self.note_wirings();
         self.note_filters();
         self.note_routes();
