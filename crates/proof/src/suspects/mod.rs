@@ -1,5 +1,6 @@
 //! Holds the headers that a step touched against the marks.
 
+mod ends;
 mod riders;
 mod touches;
 
@@ -52,11 +53,21 @@ pub(crate) struct Sifter<'a> {
     has_met_a_mark: bool,
     /// Whether every fault is sought, and not only those that the open step can have a part in.
     is_audit: bool,
+    /// Whether the losses of headers that no rule delivers count too.
+    minds_unwanted: bool,
 }
 
 impl<'a> Sifter<'a> {
     pub fn new(proof: &'a Proof, tables: &'a Tables, scope: &'a Scope) -> Self {
-        Self { proof, tables, scope, suspects: Vec::new(), has_met_a_mark: false, is_audit: false }
+        Self {
+            proof,
+            tables,
+            scope,
+            suspects: Vec::new(),
+            has_met_a_mark: false,
+            is_audit: false,
+            minds_unwanted: false,
+        }
     }
 
     pub fn standing(mut self) -> Vec<Suspect> {
@@ -99,25 +110,8 @@ impl<'a> Sifter<'a> {
             .filter_map(move |dest| cube.and(&dest.into()))
     }
 
-    /// Whether a changed switch's packets may come to a mark, or share an entry with those that do.
     fn is_within_reach(&self, mark: &Mark) -> bool {
-        let switch = self.tables.switch(mark.switch);
-        // What becomes of a rewritten packet is looked at from where it is sent to.
-        let is_here = mark.flaws.contains(Flaws::REWRITE) || !mark.flaws.contains(Flaws::UNBOUNDED);
-        let is_apart = is_here
-            && (mark.flaws.contains(Flaws::AT_ENTRIES) || switch.wiring(Side::After).is_cut_off());
-        // A leak anywhere makes headers wanted.
-        self.is_audit
-            || switch.is_touched
-            || !is_apart
-            || mark.flaws.contains(Flaws::LEAK) && !mark.flaws.contains(Flaws::REWRITE)
-    }
-
-    /// Whether a filter may deliver some of a cube.
-    fn is_steered_out(&self, cube: &Cube) -> bool {
-        let mut delivers = false;
-        self.proof.flows.ends.overlapping(cube, |_, _, own| delivers |= own);
-        delivers
+        self.is_audit || mark.is_within_reach(self.tables)
     }
 
     fn sift(&mut self, touch: &Cube, effect: Effect) {
@@ -135,16 +129,17 @@ impl<'a> Sifter<'a> {
                 && !(mark.length.is_some() && met.site().is_hidden(self.tables, &chain))
             {
                 let parts = self.parts(met.cube).map(|cube| Met { cube, ..met });
-                let took_delivery = proof.touches.took_delivery && !self.is_audit;
+                let took_delivery =
+                    proof.touches.took_delivery && !self.is_audit || self.minds_unwanted;
                 all.extend(parts.filter(|it| {
                     !mark.flaws.contains(Flaws::QUIET)
                         || took_delivery
-                        || self.is_steered_out(&it.cube)
+                        || proof.flows.may_deliver(&it.cube)
                 }));
             }
         };
         proof.marks.loud.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
-        if proof.touches.took_delivery || !proof.flows.ends.is_empty() {
+        if proof.touches.took_delivery || self.minds_unwanted || !proof.flows.ends.is_empty() {
             proof.marks.quiet.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
         }
         for (cube, switch) in
@@ -226,6 +221,7 @@ impl<'a> Sifter<'a> {
         let leaks = all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::LEAK));
         for (place, Met { cube, mark, .. }) in leaks.enumerate() {
             let is_even = mark.flaws.contains(Flaws::EVEN)
+                && !self.minds_unwanted
                 && place < self.proof.limits.leaks
                 && !self.proof.flows.ends.meets(cube)
                 && fence
@@ -299,7 +295,7 @@ impl<'a> Sifter<'a> {
                 || self.proof.marks.has_lost_a_leak,
             rewriters,
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-            bounds: is_bounded.then(|| Bounds { sites, is_steady: self.proof.touches.is_steady }),
+            bounds: is_bounded.then_some(Bounds { sites, is_steady: self.proof.touches.is_steady }),
         });
     }
 

@@ -104,6 +104,7 @@ impl<'a> Upkeep<'a> {
         self.touches.reset();
         let delta = &self.prover.tables.delta;
         self.touches.only_narrows = !delta.edited && delta.filters.is_empty();
+        self.prover.marks.lost.clear();
         self.note_wirings();
         self.note_filters();
         self.note_routes();
