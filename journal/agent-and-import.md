@@ -45,8 +45,8 @@ that keeps moving pages nobody, while the gate is closed throughout.
 
 ## What is only noticed
 
-`tc` actions, lossy qdiscs, IPVS and the legacy tables for bridges and ARP become unmodelled rules. The legacy tables have no notifications and are polled, so
-for up to 200 ms a progress report can cover a change that hasn't been seen. BPF programs on `tcx` or netfilter hooks, a NIC's own filters and static neighbour
+`tc` actions, lossy qdiscs, BPF programs on `tcx`, IPVS and the legacy tables for bridges and ARP become unmodelled rules. The last three have no notifications and are polled, so
+for up to 200 ms a progress report can cover a change that hasn't been seen. BPF programs on netfilter's hooks, a NIC's own filters and static neighbour
 entries are still unseen.
 
 ## Who may speak FPM

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, bail, ensure};
 use serde_json::Value;
 
-use crate::netlink;
+use crate::{netlink, tcx};
 
 const REQUIRED: [(&str, &str); 6] = [
     ("addr.json", "ip -j -d addr"),
@@ -76,6 +76,12 @@ impl Dumps {
             match output(command, "") {
                 Ok(text) => dumps.texts.push((name, text)),
                 Err(error) => dumps.unread.push((command, format!("{error:#}"))),
+            }
+        }
+        match tcx::listing() {
+            Ok(text) => dumps.texts.push(("bpf.txt", text)),
+            Err(error) => {
+                dumps.unread.push(("tcx", format!("the agent may not call bpf(2): {error}")))
             }
         }
         dumps.texts.extend(file("/proc/net/ip_vs").map(|text| ("ipvs.txt", text)));

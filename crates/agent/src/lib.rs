@@ -14,6 +14,7 @@ mod observer;
 mod reporter;
 mod router;
 mod socket_owner;
+mod tcx;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -25,6 +25,8 @@ const CHANGE: &str = r#"{"switch": "tor1", "seq": 7, "after": {"agg1": 12}, "tim
   {"op": "delete_unmodelled", "id": "nat"},
   {"op": "set_local", "id": "up1", "dst": "10.2.0.0/31", "link": true},
   {"op": "delete_local", "id": "lo"},
+  {"op": "set_interfaces", "interfaces": [{"name": "up1"}, {"name": "vx", "role": "vxlan", "vrf": "red",
+   "addresses": ["10.2.0.1/31", "::1"], "tunnels": [{"address": "10.0.0.1", "vni": 7}]}]},
   {"op": "set_port", "port": "up2", "up": false}]}"#;
 
 fn network() -> Network {
@@ -42,7 +44,7 @@ fn with_op(op: &str) -> String {
 #[test]
 fn a_change_survives_json_and_binary() {
     let change = parse(CHANGE);
-    assert_eq!(change.ops.len(), 15);
+    assert_eq!(change.ops.len(), 16);
     assert_eq!(parse(&Json(&network(), &change).to_string()), change);
     let step = Step::from(change);
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&step).unwrap()), Ok(step));
@@ -90,6 +92,11 @@ fn a_malformed_operation_is_named_by_its_field() {
             r#"{"op": "set_filter", "id": "f", "priority": 1.5, "action": "deny"}"#.into(),
             "priority",
         ),
+        (
+            r#"{"op": "set_interfaces", "interfaces": [{"name": "a"}, {"name": "a"}]}"#.into(),
+            "interfaces",
+        ),
+        (r#"{"op": "set_interfaces", "interfaces": [{"name": "a\u0000"}]}"#.into(), "interfaces"),
         (filter(r#""stage": "out", "action": "discard""#), "action"),
         (filter(r#""action": "deny", "match": []"#), "match"),
         (filter(r#""action": "deny", "match": {"dscp": 64}"#), "match.dscp"),

@@ -1,4 +1,4 @@
-//! What can drop or divert packets, and is only noticed: `tc`, IPVS, and the legacy tables for bridges and ARP.
+//! What can drop or divert packets, and is only noticed: `tc`, BPF programs, IPVS, and the legacy tables for bridges and ARP.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -45,6 +45,14 @@ pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow:
     })?;
     dumps.each(&["qdisc.txt"], |text| {
         hooked.extend(acting_qdiscs(text, has_filters)?);
+        Ok(())
+    })?;
+    dumps.each(&["bpf.txt"], |text| {
+        hooked.extend(text.lines().filter_map(tcx_hook));
+        let mut netfilter = text.lines().skip_while(|it| *it != "netfilter:").skip(1);
+        if netfilter.next().is_some_and(|it| it.contains("prog_id")) {
+            device.add_unmodelled("BPF in netfilter", Match::ANY, None, "it is a program");
+        }
         Ok(())
     })?;
     for (name, stage) in hooked {
@@ -135,6 +143,13 @@ fn acting_filters(text: &str) -> anyhow::Result<Vec<(Name, Stage)>> {
         }
     }
     Ok(acting)
+}
+
+/// From a line of `bpftool net`, such as `eth1(3) tcx/ingress guard prog_id 7`.
+fn tcx_hook(line: &str) -> Option<(Name, Stage)> {
+    let (interface, hook) = line.split_once(") tcx/")?;
+    let stage = if hook.starts_with("ingress") { Stage::In } else { Stage::Out };
+    Some((interface.rsplit_once('(')?.0.into(), stage))
 }
 
 /// In the output of a `-save` command.

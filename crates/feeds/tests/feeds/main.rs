@@ -8,6 +8,7 @@ mod nftables;
 mod openflow;
 mod packets;
 mod reports;
+mod unread;
 mod vendors;
 
 use std::path::Path;

@@ -119,7 +119,7 @@ fn agents_find_the_management_ports_with_no_base_to_tell_them() {
     a_withdrawn_rack_pages(&lab, &mut pager);
 }
 
-#[needs("root", "/usr/lib/frr/zebra", "nft", "iptables-legacy", "ping")]
+#[needs("root", "/usr/lib/frr/zebra", "nft", "iptables-legacy", "ping", "python3")]
 #[test]
 fn whatever_loses_the_pings_is_not_taken_to_deliver_them() {
     let mut lab = Lab::imported(true);
@@ -182,6 +182,13 @@ fn whatever_loses_the_pings_is_not_taken_to_deliver_them() {
         until_both(&lab, dst, false);
         lab.sh(router, &repair);
     }
+
+    until_both(&lab, dst, true);
+    let mut program = lab.command("leaf1", "python3");
+    program.args(["-c", include_str!("tcx.py"), "host"]);
+    lab.spawn("leaf1", "tcx", program);
+    until_both(&lab, dst, false);
+    lab.kill("leaf1", "tcx");
 
     // Nothing happens on leaf1 when its next hop's owner gives the address up.
     lab.sh("spine1", "ip addr add 10.2.11.77/32 dev down1");
