@@ -86,7 +86,8 @@ fn a_withdrawn_rack_pages(lab: &Lab, pager: &mut Pager) {
 #[test]
 fn agents_start_quietly_and_a_default_route_for_management_hides_no_lost_rack() {
     let mut lab = Lab::imported(true);
-    let mut pager = Pager::of(&lab.cluster, "0s");
+    // Alerts wait while BGP converges, and then look at all that has happened.
+    Pager::of(&lab.cluster, "1h");
     lab.cluster.run("audit", &[], "").exits(0);
     assert_eq!(withdrawal(&lab)["result"], "unsafe");
     let tables = |lab: &Lab| ROUTERS.map(|it| lab.cluster.run("show", &[it], "").exits(0).stdout);
@@ -101,6 +102,12 @@ fn agents_start_quietly_and_a_default_route_for_management_hides_no_lost_rack() 
             "{verdict}"
         );
     }
+    lab.sh("spine2", "ip link set down2 down");
+    until_shown(&lab, "spine2", "10.1.2.0/24", false);
+    until_both(&lab, "10.1.2.10", true);
+    until_both(&lab, "10.0.1.2", true);
+    until_clean(&lab);
+    let mut pager = Pager::of(&lab.cluster, "0s");
     a_withdrawn_rack_pages(&lab, &mut pager);
 }
 
