@@ -438,3 +438,30 @@ def test_a_large_base_has_no_count_of_faults_until_it_is_audited(
             cluster.signal(name, signal.SIGCONT)
     page.shows("#figures div", "Open faults100")
     eventually(lambda: len(page.texts("#faults li")) == 100 and page.texts("#faults-note") == [""])
+
+
+def test_a_link_to_a_position_that_a_restore_lost_opens_nothing_else(
+    blank_page: Page, tmp_path: Path
+) -> None:
+    page, cluster, config = blank_page, Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
+    links = []
+    with cluster.running(), Client(cluster.server) as client:
+        cluster.load()
+        page.open(cluster)
+        page.shows("#health", "Healthy")
+        for seq in [1, 2]:
+            client.submit(idle("tor1", seq, 1))
+            page.type(switch="tor1", dst="10.1.2.9\n")
+            page.shows("#witness-title", f"at position {seq}:")
+            links.append(page.browser.current_url)
+            if seq == 1:
+                cluster.run("log", "backup", *config, "saved")
+    page.browser.get("about:blank")
+    shutil.rmtree(tmp_path / "cluster/log1")
+    cluster.run("log", "restore", *config, "--name", "log1", "saved")
+    with cluster.running(), Client(cluster.server) as client:
+        client.submit([route("spine1", 1, 2, "nowhere")])
+        page.follow(links[0])
+        page.shows("#witness-title", "at position 1: 2 of 2 paths delivered")
+        page.follow(links[1])
+        page.shows("#witness-title", "position 2, which a restore has since lost")

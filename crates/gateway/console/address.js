@@ -3,21 +3,45 @@
 import { showProblem } from "./panel.js";
 
 const openers = new Map();
-let openings = 0;
+let [openings, log, onKnown] = [0, null, null];
+const logIsKnown = new Promise((resolve) => (onKnown = resolve));
+
+/** A restore gives positions out again, so an address also says which log it is of. */
+export const nameOfLog = ({ founded_us, restores }) => `${founded_us}.${restores.at(-1)?.unix_s ?? 0}`;
+
+/** `status` is the cluster's. */
+export function setLog(status) {
+  log = status;
+  onKnown();
+}
+
+async function mustBeKept(name, { position, turned_down, pinned, at }) {
+  await logIsKnown;
+  const [founded, restored] = name.split(".");
+  if (founded !== `${log.founded_us}`) throw new Error("This link is of another cluster, or of an earlier one here.");
+  const named = Number(pinned ?? at ?? turned_down ?? position);
+  if (log.restores.some((it) => it.unix_s > Number(restored) && it.kept_through < named)) {
+    throw new Error(`This link names position ${named}, which a restore has since lost.`);
+  }
+}
 
 /** `open` gets the item's fields, and a function that says whether the item is still wanted. */
 export const onShow = (kind, open) => openers.set(kind, open);
 
 function addressOf(kind, fields) {
-  const given = Object.entries(fields).filter(([, value]) => (value ?? "") !== "");
+  const given = Object.entries({ ...fields, log: log && nameOfLog(log) }).filter(([, value]) => (value ?? "") !== "");
   return `#${new URLSearchParams([["show", kind], ...given])}`;
 }
 
 export function showAddressed() {
-  const { show, ...fields } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const { show, log: name, ...fields } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   const opening = ++openings;
   const isWanted = () => opening === openings;
-  openers.get(show)?.(fields, isWanted).catch((error) => isWanted() && showProblem(error));
+  const open = async () => {
+    if (name) await mustBeKept(name, fields);
+    if (isWanted()) await openers.get(show)?.(fields, isWanted);
+  };
+  open().catch((error) => isWanted() && showProblem(error));
 }
 
 export function show(kind, fields) {

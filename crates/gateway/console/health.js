@@ -1,5 +1,6 @@
 // The cluster's state: the badge and figures at the top, and the tables at the bottom.
 
+import { nameOfLog, setLog } from "./address.js";
 import { get, keep } from "./api.js";
 import { badge, byId, count, fillTable, html, showFigure } from "./dom.js";
 
@@ -62,8 +63,6 @@ function markOutOfDate(since, why) {
   for (const it of byId("nodes").querySelectorAll(".badge")) it.replaceWith(badge("unknown", "doubt"));
 }
 
-const logOf = (status) => `${status.founded_us} ${status.restores.at(-1)?.unix_s}`;
-
 /** Nothing that the page has shown holds for another log, or for one that was restored. */
 function startAgain() {
   history.replaceState(null, "", location.pathname);
@@ -76,7 +75,8 @@ export function startHealth() {
   const refresh = async () => {
     const [status] = await get("status", {}, 8000);
     const before = last?.status ?? status;
-    if (logOf(status) !== logOf(before)) return startAgain();
+    if (nameOfLog(status) !== nameOfLog(before)) return startAgain();
+    setLog(status);
     const now = { status, ms: performance.now(), time: new Date() };
     const rate = last ? (1000 * (status.position - before.position)) / (now.ms - last.ms) : 0;
     [last, problem] = [now, ""];

@@ -90,3 +90,27 @@ fn an_edit_that_outlasts_its_waiver_pages() {
     withdraw(&cluster, &waiver);
     pager.until("firing", "by the edit of the network");
 }
+
+#[test]
+fn more_waived_faults_than_are_followed_hold_up_no_page_and_all_page_at_the_end() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let waiver = waive_black_hole(&cluster, "10.2.0.0/16");
+    let dsts = Vec::from_iter((0..2100).map(|it| format!("10.2.{}.{}", it / 256, it % 256)));
+    let deliver = |dst: &String| json!({"op": "set_route", "dst": dst, "action": "deliver"});
+    for switch in ["tor1", "tor2"] {
+        cluster.submit(&change(switch, 1, &Vec::from_iter(dsts.iter().map(deliver)))).exits(0);
+    }
+    let lost = (2..).zip(&dsts).map(|(seq, dst)| null("tor1", seq, dst));
+    cluster.submit(&String::from_iter(lost)).exits(0);
+    assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
+    withdraw(&cluster, &waiver);
+    let mut silent =
+        std::collections::BTreeSet::from_iter(dsts.iter().map(|it| format!("{it}/32")));
+    while let Some(dst) = silent.first() {
+        pager.until("firing", dst);
+        for alert in pager.alerts.drain(..) {
+            silent.remove(alert["annotations"]["destinations"].as_str().unwrap());
+        }
+    }
+}
