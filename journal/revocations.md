@@ -52,5 +52,6 @@ certificate must be a gateway's and the signer's a log node's, so one stolen cre
 An answer lasts 30 s by the client's own timer, counted from the question, and is renewed at about half of that. An honest gateway that is revoked
 loses its leader at once, so the 30 s matter only for a thief who already has the connection.
 
-A question cost the leader 0.6 ms of CPU, in a debug build on a busy machine. It costs the gateway one TLS handshake. With 6,000 agents and two gateways that
-is 800 a second, which hasn't been run.
+A question cost the leader 0.6 ms of CPU, in a debug build on a busy machine. At first each had a connection of its own, and its handshake cost the gateway
+3.3 ms in a release build on the same machine. At 400 a second, from 6,000 agents, that is over a core of the threads that carry changes. So the Rust client keeps
+the connection. 6,000 agents with TLS haven't been run.

@@ -26,7 +26,7 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pulses notice a failed gateway. This is for the rare connection that dies alone and silently.
 const KEEPALIVE: Duration = Duration::from_secs(10);
 /// Far more than a log node's certificate and signature take.
-const MOST_STANDING_BYTES: u64 = 64 << 10;
+const MOST_STANDING_BYTES: u32 = 64 << 10;
 
 /// A cluster's gateways, and the credential to show them.
 #[derive(Clone)]
@@ -93,10 +93,10 @@ impl Dialer {
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.expect("a server always shows a certificate");
         let holder = Identity::from_certificate(certificate).map_err(io::Error::other)?;
-        let asker = (self.clone(), tls.clone(), holder.clone());
+        let asker = (self.clone(), tls.clone(), holder.clone(), Arc::new(Mutex::new(None)));
         let ask = move || {
-            let (dialer, tls, holder) = asker.clone();
-            Box::pin(async move { dialer.ask_standing(&tls, &holder).await })
+            let (dialer, tls, holder, kept) = asker.clone();
+            Box::pin(async move { dialer.ask_standing(&tls, &holder, &kept).await })
         };
         Ok(Either::Left(Box::new(self.leases.cover(stream, holder, ask).await?)))
     }
@@ -113,15 +113,27 @@ impl Dialer {
         tls.connect(server, self.open_tcp().await?).await
     }
 
-    async fn ask_standing(&self, tls: &TlsConnector, holder: &Identity) -> io::Result<()> {
-        let check = StandingCheck::new(tls.config(), holder)?;
-        let (mut stream, mut answer) = (self.open_tls(tls).await?, Vec::new());
+    /// `kept` has the connection of the last question, since a handshake costs a gateway far more.
+    async fn ask_standing(
+        &self,
+        tls: &TlsConnector,
+        holder: &Identity,
+        kept: &Mutex<Option<TlsStream<TcpStream>>>,
+    ) -> io::Result<()> {
+        let (check, stream) = (StandingCheck::new(tls.config(), holder)?, kept.lock().take());
+        let mut stream = match stream {
+            Some(stream) => stream,
+            None => self.open_tls(tls).await?,
+        };
         stream.write_all(&check.hello).await?;
         stream.flush().await?;
-        match stream.take(MOST_STANDING_BYTES).read_to_end(&mut answer).await {
-            Err(error) if answer.is_empty() => Err(error),
-            _ => check.verify(&answer),
-        }
+        let length = stream.read_u32().await?;
+        // Any other answer, such as an older gateway's, shows nothing.
+        let mut answer = vec![0; if length > MOST_STANDING_BYTES { 0 } else { length as usize }];
+        stream.read_exact(&mut answer).await?;
+        check.verify(&answer)?;
+        *kept.lock() = Some(stream);
+        Ok(())
     }
 
     pub async fn dial(&self) -> Result<Channel, tonic::Status> {

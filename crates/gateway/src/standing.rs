@@ -16,7 +16,8 @@ use crate::Gateway;
 const MOST_LINKS: usize = 8;
 /// How long a question waits for there to be a leader.
 const PATIENCE: Duration = Duration::from_secs(1);
-const GIVE_UP: Duration = Duration::from_secs(30);
+/// A client that keeps its connection asks far more often.
+const GIVE_UP: Duration = Duration::from_secs(60);
 
 /// Links to the leader that are kept open, since every client asks every few seconds.
 pub(crate) struct StandingLinks {
@@ -51,32 +52,37 @@ impl StandingLinks {
     }
 }
 
-/// Serves a connection that begins with a hello, which is one TLS record.
+/// Serves a connection of hellos, each one TLS record. An answer goes behind its length.
 pub(crate) async fn serve(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
     gateway: &Gateway,
 ) -> io::Result<()> {
-    let serving = async {
-        let mut hello = vec![0; 5];
-        socket.read_exact(&mut hello).await?;
-        hello.resize(5 + usize::from(u16::from_be_bytes([hello[3], hello[4]])), 0);
-        socket.read_exact(&mut hello[5..]).await?;
-        let directory = &gateway.standing.directory;
-        let outage = async {
-            // One that the log has turned away needn't keep its client from trying another.
-            if directory.refusal().is_none() {
-                sleep(PATIENCE).await;
-            }
-            while gateway.has_leader() {
-                sleep(PATIENCE).await;
-            }
-        };
-        let answer = tokio::select! {
-            answer = gateway.standing.ask(&hello) => answer,
-            () = outage => gateway.why_leaderless().into_bytes(),
-        };
-        socket.write_all(&answer).await?;
-        socket.shutdown().await
+    loop {
+        timeout(GIVE_UP, answer(&mut socket, gateway)).await??;
+    }
+}
+
+async fn answer(
+    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    gateway: &Gateway,
+) -> io::Result<()> {
+    let mut hello = vec![0; 5];
+    socket.read_exact(&mut hello).await?;
+    hello.resize(5 + usize::from(u16::from_be_bytes([hello[3], hello[4]])), 0);
+    socket.read_exact(&mut hello[5..]).await?;
+    let outage = async {
+        // One that the log has turned away needn't keep its client from trying another.
+        if gateway.standing.directory.refusal().is_none() {
+            sleep(PATIENCE).await;
+        }
+        while gateway.has_leader() {
+            sleep(PATIENCE).await;
+        }
     };
-    timeout(GIVE_UP, serving).await?
+    let answer = tokio::select! {
+        answer = gateway.standing.ask(&hello) => answer,
+        () = outage => gateway.why_leaderless().into_bytes(),
+    };
+    socket.write_all(&[&(answer.len() as u32).to_be_bytes()[..], &answer].concat()).await?;
+    socket.flush().await
 }

@@ -23,7 +23,8 @@ pub const STANDING_SERVICE: &str = "standing";
 pub const FIRST_BYTE_OF_TLS: u8 = 0x16;
 
 /// One question about one credential. Send [`Self::hello`] on a connection of its own to a gateway,
-/// which answers and hangs up.
+/// which answers behind a length of four bytes, most significant first. The connection can then
+/// carry another.
 pub struct StandingCheck {
     pub hello: Vec<u8>,
     session: ClientConnection,

@@ -52,7 +52,9 @@ def check(gateway: Holder, sock: socket.socket, credential: str | os.PathLike[st
     _shake_hands(session)
     sock.sendall(said.read())
     with sock.makefile("rb") as reader:
-        answer = reader.read(_MOST_BYTES)
+        length = int.from_bytes(reader.read(4))
+        # Any other answer, such as an older gateway's, shows nothing.
+        answer = reader.read(length) if length <= _MOST_BYTES else b""
     if answer and not answer.startswith(_FIRST_BYTE_OF_TLS):
         raise Unproven(answer.splitlines()[0].decode(errors="replace"))
     heard.write(answer)
