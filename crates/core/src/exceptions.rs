@@ -38,7 +38,10 @@ impl Exceptions<'_, '_> {
         let mut place = 0;
         while let Some(premise) = self.argument.premises.get(place) {
             let is_of_routes = matches!(premise.claim, Claim::RoutesAvoid(_));
-            if !is_of_routes && !self.reach.graph.switch(premise.node).filters.is_empty() {
+            let graph = &self.reach.graph;
+            // A rewritten packet may be inside the fence, where the node's own isn't.
+            let last = graph.store.packets.ids().end - 1;
+            if !is_of_routes && graph.has_filters_that_act(graph.node(premise.node).switch, last) {
                 self.of_premise(&premise.clone(), Further::Argued);
             }
             place += 1;

@@ -206,16 +206,19 @@ impl<'a> Graph<'a> {
 
     /// Notes that what has been worked out at a switch may hold only for this cube.
     fn note_if_volatile(&mut self, id: SwitchId) {
-        let (switch, packet) = (self.tables.switch(id), self.packet(PLAIN));
+        if self.tables.switch(id).is_touched || self.has_filters_that_act(id, PLAIN) {
+            self.store.volatile.push(id);
+        }
+    }
+
+    /// Permits don't count, since they only override the others.
+    #[inline]
+    pub fn has_filters_that_act(&self, id: SwitchId, packet: PacketId) -> bool {
+        let (switch, packet) = (self.tables.switch(id), self.packet(packet));
         let has = |stage, shelves: &[Shelf]| {
             shelves.iter().any(|&it| switch.filters.count(stage, it) > 0)
         };
-        if switch.is_touched
-            || has(Stage::In, acting_shelves(packet))
-            || has(Stage::Out, denying_shelves(packet))
-        {
-            self.store.volatile.push(id);
-        }
+        has(Stage::In, acting_shelves(packet)) || has(Stage::Out, denying_shelves(packet))
     }
 
     pub fn len(&self) -> usize {

@@ -43,7 +43,7 @@ use acl::Acls;
 use flows::Flows;
 use marks::Marks;
 use routes::Routes;
-use suspects::{Sifter, Touches};
+use suspects::{Leaks, Sifter, Touches};
 use upkeep::Upkeep;
 
 pub struct Proof {
@@ -55,6 +55,7 @@ pub struct Proof {
     touches: Touches,
     /// The layers whose marks have made suspects, and might go if they were proved afresh.
     doubtful: RefCell<Vec<LayerId>>,
+    leaks: RefCell<Leaks>,
     /// How many VRFs it was made for.
     vrf_slots: usize,
 }
@@ -70,6 +71,7 @@ impl Proof {
                 flows: Flows::new(tables),
                 touches: Touches::default(),
                 doubtful: RefCell::default(),
+                leaks: RefCell::default(),
                 vrf_slots: tables.layers.vrf_slots(),
                 limits,
                 marks,
@@ -83,6 +85,7 @@ impl Proof {
 
     /// Takes up the step that the tables have just opened.
     pub fn note(&mut self, tables: &mut Tables) {
+        self.leaks.get_mut().note_step(tables);
         Upkeep::new(self, tables).note_step();
     }
 

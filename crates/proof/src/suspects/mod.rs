@@ -1,6 +1,8 @@
 //! Holds the headers that a step touched against the marks.
 
+mod apart;
 mod ends;
+mod leaks;
 mod riders;
 mod touches;
 
@@ -14,6 +16,7 @@ use crate::Proof;
 use crate::acl::Acls;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
+pub(crate) use leaks::Leaks;
 use touches::Effect;
 pub(crate) use touches::Touches;
 
@@ -161,6 +164,14 @@ impl<'a> Sifter<'a> {
                 );
             }
         }
+        let is_one_class = |dest| self.tables.layers.count_inside(dest, chain[0], 1) == 0;
+        if !all.is_empty()
+            && !self.is_audit
+            && !self.minds_unwanted
+            && touch.dest().is_some_and(is_one_class)
+        {
+            all.retain(|it| !apart::is_apart(self.tables, &it.mark, &chain));
+        }
         if all.is_empty() {
             return;
         }
@@ -230,7 +241,9 @@ impl<'a> Sifter<'a> {
                     .filter_map(|it| it.and(cube))
                     .reduce(|a, b| a.hull(&b))
                     .is_none_or(|part| {
-                        zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part)
+                        let work_out =
+                            || zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part);
+                        self.proof.leaks.borrow_mut().is_even(part, work_out)
                     });
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
