@@ -110,6 +110,12 @@ impl Zones {
         ids.and_then(|ids| ids.get(port as usize)).copied().unwrap_or(NO_ZONE)
     }
 
+    /// Whether a list binds a port that is in a zone. One that has lost its link may still be a model.
+    pub fn has_a_port_of(&self, switch: SwitchId, list: &hopcheck_tables::List) -> bool {
+        let ids = self.ids.get(switch.index()).into_iter().flat_map(|it| &it[list.stage as usize]);
+        ids.zip(0..).any(|(&zone, port)| zone != NO_ZONE && list.binds(Some(port)))
+    }
+
     /// Whether all of a switch's links have `in` ACLs of one zone.
     pub fn has_one_arrival_zone(&self, tables: &Tables, switch: SwitchId) -> bool {
         let mut zones = tables
@@ -163,14 +169,21 @@ impl Zones {
             let is_true = |&&(switch, stage): &&(SwitchId, Stage)| {
                 !tables.switch(switch).is_touched && !marks.has(Owner::Acl(switch, stage))
             };
-            let heir = members.iter().filter(is_true).find_map(|&(switch, stage)| {
-                let mut links = tables.switch(switch).wiring(Side::After).links.iter();
-                Some(Gate {
-                    switch,
-                    stage,
-                    port: links.find(|&it| self.of(switch, stage, it) == zone as ZoneId + 1)?,
-                })
-            });
+            // A member that the step changed too may have been held against the model's new entries.
+            let may_hand_over = tables.delta.filters_of(switch).is_empty()
+                || !members
+                    .iter()
+                    .any(|&it| it != (switch, stage) && tables.switch(it.0).is_touched);
+            let heir = members.iter().filter(|it| may_hand_over && is_true(it)).find_map(
+                |&(switch, stage)| {
+                    let mut links = tables.switch(switch).wiring(Side::After).links.iter();
+                    Some(Gate {
+                        switch,
+                        stage,
+                        port: links.find(|&it| self.of(switch, stage, it) == zone as ZoneId + 1)?,
+                    })
+                },
+            );
             match heir {
                 Some(heir) => self.zones[zone].model = heir,
                 None => members

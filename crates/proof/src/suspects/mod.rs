@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
-use hopcheck_tables::{Chain, Cube, Dest, PortMask, Side, Switch, Tables};
+use hopcheck_tables::{Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
 
 use crate::Proof;
 use crate::acl::Acls;
@@ -98,10 +98,7 @@ impl<'a> Sifter<'a> {
             let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
             roots.for_each(|root| self.add_whole(root.into()));
         }
-        let is_idle = self.proof.touches.is_steady
-            && !self.has_met_a_mark
-            && self.suspects.is_empty()
-            && all.iter().all(|it| it.1 != Effect::Harmless);
+        let is_idle = self.is_step_idle() && all.iter().all(|it| it.1 != Effect::Harmless);
         Suspects { all: self.suspects, is_idle }
     }
 
@@ -142,7 +139,7 @@ impl<'a> Sifter<'a> {
             }
         };
         proof.marks.loud.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
-        if proof.touches.took_delivery || self.minds_unwanted || !proof.flows.ends.is_empty() {
+        if proof.touches.took_delivery || self.minds_unwanted || proof.flows.may_deliver(touch) {
             proof.marks.quiet.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
         }
         for (cube, switch) in
@@ -289,6 +286,8 @@ impl<'a> Sifter<'a> {
             |it: &Met| it.mark.length.is_some_and(|length| length < dest.prefix.length());
         let marks =
             marks.iter().filter(|it| !(may_be_hidden(it) && it.site().is_hidden(tables, &chain)));
+        let all_cover_it =
+            all_cover_it && !marks.clone().any(|it| self.is_joined_in_part(it, &cube));
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
@@ -310,6 +309,22 @@ impl<'a> Sifter<'a> {
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
             bounds: is_bounded.then_some(Bounds { sites, is_steady: self.proof.touches.is_steady }),
         });
+    }
+
+    /// Whether a closed flow with only some of a cube may be overridden by a marked one, and so come to
+    /// its fault. A bounded search would take it to have none.
+    fn is_joined_in_part(&self, met: &Met, cube: &Cube) -> bool {
+        let entry = |(id, slot)| self.tables.switch(id).filters.entry(slot);
+        let marked = match met.owner {
+            Some(Owner::Flow(id, slot)) if entry((id, slot)).shelf == Shelf::Closed => (id, slot),
+            Some(Owner::Breach(id, slot)) => (id, slot),
+            _ => return false,
+        };
+        let mut is_joined = false;
+        self.proof.flows.ends.overlapping(cube, |end, own, _| {
+            is_joined |= !own.covers(cube) && entry(end).priority <= entry(marked).priority
+        });
+        is_joined
     }
 
     /// Those that the step changed are the core's to find.

@@ -105,6 +105,7 @@ impl<'a> Upkeep<'a> {
         let delta = &self.prover.tables.delta;
         self.touches.only_narrows = !delta.edited && delta.filters.is_empty();
         self.prover.marks.lost.clear();
+        self.shelve_new_denies();
         self.note_wirings();
         self.note_filters();
         self.note_routes();
