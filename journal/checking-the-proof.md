@@ -7,21 +7,21 @@ broken that the proof clears nothing, and few have two filters of one match, or 
 
 | way | wrong verdicts found |
 |---|---|
-| `--rollouts`: jobs on a small network that works, a few kinds in each case | 11, each within 150,000 to 1,500,000 steps of the last |
+| `--rollouts`: jobs on a small network that works, a few kinds in each case | 11, in about 6 million steps |
 | the older generators, for 700,000 more steps | 1, with `--tenants` |
-| reading the upkeep for steps that change several switches | 1 shown by a case written by hand, and 2 mended with no case |
+| reading the upkeep, above all for steps that change several switches | 1 shown by a case written by hand, and 3 mended with no case |
 | `--waves`: the proof against the core alone, on generated networks | 0 |
 
 The cases are in `crates/compare/tests/cases`. They are of three sorts.
 
-- **A switch without U-turns** (5). Each argument had taken "leads back" to imply a cycle. It doesn't where the neighbour has two states: a bound
+- **A switch without U-turns** (4). Each argument had taken "leads back" to imply a cycle. It doesn't where the neighbour has two states: a bound
   filter, an entry's permit, or a packet that was rewritten.
 - **A bounded search leaves a rule to "its own suspect", and there is none** (3): a route that only decapsulates, a rewrite out of the step's
   reach, and a closed flow that runs into a wider one. Any new shortcut of this form deserves a second look.
 - **A mark is missing or stale** (6): an exit's ACL where a packet doesn't pass it or the switch is no exit, a deny that leaves the fence, a
   shadowed hop's depth, an entry's filter that forks, and a model that is handed over halfway through a step.
 
-All five set-ups cost 1.3 ms a step. Nearly every failure showed in three of them or more, so `--verdicts-only` gives each network one, at about 0.4 ms.
+All five set-ups cost 1.3 ms a step. Most failures showed with the default settings, so `--verdicts-only` gives each network just one, which is 2.5 times as quick.
 
 ## Planted bugs
 
