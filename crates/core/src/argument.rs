@@ -25,6 +25,8 @@ pub(crate) enum Claim {
     Avoids(PortMask),
     /// No route of its switch names one of these ports. The switch has no filter that forwards.
     RoutesAvoid(PortMask),
+    /// No route of its switch leaves a packet with only these ports.
+    RoutesEscape(PortMask),
     /// It gains no arc and no end.
     GainsNothing,
     /// It does just what it does.
@@ -43,6 +45,13 @@ bitflags::bitflags! {
         const IN_DENY = 8;
         const ROUTE_DENY = 16;
         const OUT_DENY = 32;
+    }
+}
+
+impl Claim {
+    /// Whether it is about a switch's routes, whichever rule acts at the node.
+    pub fn is_of_routes(&self) -> bool {
+        matches!(self, Self::RoutesAvoid(_) | Self::RoutesEscape(_))
     }
 }
 
@@ -69,6 +78,8 @@ pub(crate) struct Argument {
     pub premises: Vec<Premise>,
     /// Whether it needs a path to go somewhere other than to a delivery or a deny.
     pub rests_on_a_path: bool,
+    /// Whether it holds whatever the changed nodes do, so long as they keep its claims.
+    pub covers_the_change: bool,
     /// A single header meets no other rule, so it needs no premises.
     is_idle: bool,
     settled: [[Seen; Goal::COUNT]; 2],
@@ -79,7 +90,7 @@ impl Argument {
     /// Forgets all claims but those that no node's hop stands for.
     pub fn keep_only_those_of_routes(&mut self) {
         let mut kept = std::mem::take(&mut self.premises);
-        kept.retain(|it| matches!(it.claim, Claim::RoutesAvoid(_)));
+        kept.retain(|it| it.claim.is_of_routes());
         self.reset(false);
         self.premises = kept;
     }
@@ -88,6 +99,7 @@ impl Argument {
         self.premises.clear();
         self.settled.iter_mut().flatten().for_each(Seen::clear);
         self.avoiding.clear();
+        self.covers_the_change = false;
         (self.is_idle, self.rests_on_a_path) = (is_idle, false);
     }
 

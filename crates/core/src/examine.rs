@@ -35,6 +35,7 @@ pub(crate) enum Finding {
 pub(crate) struct Given<'a> {
     pub sites: Option<&'a [Site]>,
     pub is_steady: bool,
+    pub only_narrows: bool,
     /// No path delivers them.
     pub is_undelivered: bool,
     /// The cube holds so many longer prefixes that an argument should keep clear of them.
@@ -49,6 +50,7 @@ impl Given<'_> {
     pub const NOTHING: Self = Self {
         sites: None,
         is_steady: false,
+        only_narrows: false,
         is_undelivered: false,
         is_broad: false,
         is_part: false,
@@ -82,6 +84,7 @@ pub(crate) struct Examiner<'a, 'r> {
 impl Examiner<'_, '_> {
     pub fn finding(&mut self, kind: Kind) -> Option<Finding> {
         match kind {
+            Kind::Loop | Kind::BlackHole | Kind::Inconsistent if self.is_apart(kind) => None,
             Kind::Loop if self.sites_miss(Goal::Loop) => None,
             Kind::BlackHole if self.sites_miss(Goal::Lost) => None,
             Kind::Loop => self.of_entries(Goal::Loop).or_else(|| self.new_cycle_step()),

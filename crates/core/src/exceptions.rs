@@ -37,7 +37,7 @@ impl Exceptions<'_, '_> {
     pub fn of_premises(&mut self) {
         let mut place = 0;
         while let Some(premise) = self.argument.premises.get(place) {
-            let is_of_routes = matches!(premise.claim, Claim::RoutesAvoid(_));
+            let is_of_routes = premise.claim.is_of_routes();
             let graph = &self.reach.graph;
             // A rewritten packet may be inside the fence, where the node's own isn't.
             let last = graph.store.packets.ids().end - 1;
@@ -122,6 +122,9 @@ impl Exceptions<'_, '_> {
         if let Claim::Lacks(sought) = *claim {
             return self.may_end(id, action, sought);
         }
+        if let Claim::RoutesEscape(ports) = claim {
+            return crate::apart::traps(graph.tables, (side, graph.node(id).switch), action, ports);
+        }
         if let Claim::RoutesAvoid(ports) = claim {
             let switch = graph.node(id).switch;
             return graph.tables.ports(side, switch, action).meets(ports)
@@ -161,7 +164,10 @@ impl Exceptions<'_, '_> {
                     && (does != Does::Forward || !live.has(port))
             }
             Claim::Acts | Claim::Exactly | Claim::Lacks(_) => true,
-            Claim::Avoids(ref ports) | Claim::RoutesAvoid(ref ports) => more.meets(ports),
+            Claim::Avoids(ref ports) => more.meets(ports),
+            Claim::RoutesAvoid(_) | Claim::RoutesEscape(_) => {
+                unreachable!("those were decided above")
+            }
             Claim::GainsNothing => {
                 more.meets(&wiring.links)
                     || may_strand
@@ -236,7 +242,10 @@ impl Exceptions<'_, '_> {
             let (open, shut) = match *claim {
                 Claim::Passes(port) => (PortMask::only(port), PortMask::NONE),
                 Claim::DeniesAt(port) => (PortMask::NONE, PortMask::only(port)),
-                Claim::PassesOrHandles(_) | Claim::Acts | Claim::RoutesAvoid(_) => return,
+                Claim::PassesOrHandles(_)
+                | Claim::Acts
+                | Claim::RoutesAvoid(_)
+                | Claim::RoutesEscape(_) => return,
                 Claim::Lacks(sought) => {
                     let keep =
                         |ports, way| if sought.contains(way) { ports } else { PortMask::NONE };

@@ -19,6 +19,7 @@
 //! | `witness`, `verdict` | a finding's paths; a witness for each kind, and `expect` |
 //! | `audit` | the root causes that stand, by the same means |
 
+mod apart;
 mod argument;
 mod audit;
 mod changed;

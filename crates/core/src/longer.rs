@@ -100,7 +100,7 @@ impl Longer<'_, '_, '_> {
         let is_routed = |it: &&Premise| {
             it.role != Role::Root
                 && graph.node(it.node).packet == packet
-                && (matches!(it.claim, Claim::RoutesAvoid(_))
+                && (it.claim.is_of_routes()
                     || !matches!(graph.hop(it.side, it.node).rule, Rule::Filter(_)))
         };
         let premises: Vec<Premise> = argument.premises.iter().filter(is_routed).cloned().collect();

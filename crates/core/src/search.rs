@@ -196,6 +196,7 @@ impl Search<'_> {
             sites,
             is_steady: sites.is_some()
                 && self.query.suspect.bounds.as_ref().is_some_and(|it| it.is_steady),
+            only_narrows: self.query.suspect.bounds.as_ref().is_some_and(|it| it.only_narrows),
             is_undelivered: self.is_fenced && !self.query.suspect.leaks,
             is_broad: tables.layers.count_inside(dest, layer, fewest) >= fewest,
             is_part: cube.for_any_dst() != self.query.suspect.cube.for_any_dst(),
@@ -291,13 +292,14 @@ impl Search<'_> {
         is_exact: bool,
     ) -> Result<(Vec<Cube>, Vec<LayerId>), Spent> {
         let is_bounded = given.sites.is_some() && !is_exact;
+        let looked_at = if self.argument.covers_the_change { &[] } else { &changed.looked_at[..] };
         let mut exceptions = Exceptions {
             reach: &mut self.reach,
             argument: self.argument,
             is_bounded,
             cubes: Vec::new(),
         };
-        let roots = changed.looked_at.iter().map(|&node| {
+        let roots = looked_at.iter().map(|&node| {
             let is_new = changed.new_starts.contains(&node);
             Root { node, is_new, has_out_edit: exceptions.of_change(node, is_new, given.is_steady) }
         });

@@ -38,6 +38,8 @@ pub struct Bounds {
     /// The same sites did for the network before the step, and a state that reached none of those
     /// that are inconsistent denied the same headers as it does now.
     pub is_steady: bool,
+    /// The step only takes ports away from actions.
+    pub only_narrows: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -307,7 +307,11 @@ impl<'a> Sifter<'a> {
                 || self.proof.marks.has_lost_a_leak,
             rewriters,
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-            bounds: is_bounded.then_some(Bounds { sites, is_steady: self.proof.touches.is_steady }),
+            bounds: is_bounded.then_some(Bounds {
+                sites,
+                is_steady: self.proof.touches.is_steady,
+                only_narrows: self.proof.touches.only_narrows && !self.is_audit,
+            }),
         });
     }
 

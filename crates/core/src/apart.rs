@@ -1,0 +1,102 @@
+//! Clears a broad step by what lies next to the sites, whichever rules it changed.
+//!
+//! A switch is *doomed* if it is a site of a fault, or has no way but to doomed ones. Any other has a path
+//! that meets no fault, and that path ends as all such paths did before a steady step. Where paths are
+//! redundant few switches are doomed, and few longer prefixes make more so.
+
+use std::collections::BTreeMap;
+
+use hopcheck_model::{Kind, Stage, SwitchId};
+use hopcheck_tables::{ActionId, PortMask, Shelf, Side, Tables};
+
+use crate::Kinds;
+use crate::argument::Claim;
+use crate::examine::Examiner;
+use crate::packet::PLAIN;
+
+/// How many links the doomed switches may have.
+const MOST_LINKS: usize = 12_000;
+
+/// Whether some packet that an action sends on may have no port but these.
+pub(crate) fn traps(
+    tables: &Tables,
+    (side, switch): (Side, SwitchId),
+    action: ActionId,
+    ports: &PortMask,
+) -> bool {
+    let fewest = if tables.switch(switch).wiring(side).u_turns { 1 } else { 2 };
+    tables.ports(side, switch, action).meets(ports)
+        && tables.live_ports(side, switch, action).minus(ports).len() < fewest
+}
+
+impl Examiner<'_, '_> {
+    /// Whether no header has a new finding, whatever the changed switches' own rules do with it. If so, that
+    /// is claimed.
+    pub(crate) fn is_apart(&mut self, kind: Kind) -> bool {
+        let (given, changed) = (self.given, self.changed);
+        let Some(sites) = given.sites.filter(|_| given.is_broad && given.is_steady) else {
+            return false;
+        };
+        let side = if kind == Kind::Inconsistent { Side::Before } else { Side::After };
+        if changed.has_rewrites || self.reach.graph.tables.delta.edited {
+            return false;
+        }
+        let Some(beside) = self.beside_the_doomed(side) else { return false };
+        let mut is_outside = |side, kinds| {
+            !sites.iter().any(|site| site.kinds.intersects(kinds))
+                || changed.looked_at.iter().all(|&node| self.is_outside(side, node, kinds))
+        };
+        let is_apart = Side::BOTH.into_iter().all(|side| is_outside(side, Kinds::INCONSISTENT))
+            && (given.only_narrows || is_outside(Side::After, Kinds::only(kind)));
+        for (switch, ports) in beside.into_iter().filter(|_| is_apart) {
+            self.argument.claim(side, self.reach.graph.origin(switch), Claim::RoutesEscape(ports));
+        }
+        self.argument.covers_the_change = is_apart;
+        is_apart
+    }
+
+    /// The other switches' live links to the doomed, unless those are many or a changed one is among them.
+    fn beside_the_doomed(&mut self, side: Side) -> Option<BTreeMap<SwitchId, PortMask>> {
+        let (tables, packet) = (self.reach.graph.tables, self.reach.graph.packet(PLAIN));
+        let sites = self
+            .given
+            .sites?
+            .iter()
+            .filter(|it| it.kinds.intersects(Kinds::LOOP | Kinds::BLACK_HOLE));
+        let mut open: Vec<SwitchId> = sites.map(|site| site.switch).collect();
+        let (mut doomed, mut beside) = (foldhash::HashSet::default(), BTreeMap::new());
+        open.retain(|&switch| doomed.insert(switch));
+        let mut count = 0;
+        while let Some(id) = open.pop() {
+            let wiring = tables.switch(id).wiring(side);
+            let links = wiring.links.minus(&wiring.dead);
+            count += links.len() + 1;
+            let is_changed = |&node: &_| self.reach.graph.node(node).switch == id;
+            if count > self.given.scaled(MOST_LINKS)
+                || self.changed.looked_at.iter().any(is_changed)
+            {
+                return None;
+            }
+            for (peer, port) in links.iter().map(|link| wiring.peer(link)) {
+                let ports: &mut PortMask = beside.entry(peer).or_default();
+                ports.insert(port);
+                let is_trap = |action| traps(tables, (side, peer), action, ports);
+                let mut is_doomed =
+                    tables.longest(side, &packet.chain, peer).is_some_and(|it| is_trap(it.1));
+                let filters = &tables.switch(peer).filters;
+                for (list, shelf) in filters
+                    .lists(Stage::In)
+                    .flat_map(|it| Shelf::FORWARDING.map(|shelf| (it, shelf)))
+                {
+                    filters.overlapping((list, shelf), &packet.probe, |slot, _| {
+                        is_doomed |= is_trap(filters.entry(slot).action)
+                    });
+                }
+                open.extend((is_doomed && doomed.insert(peer)).then_some(peer));
+            }
+        }
+        self.reach.graph.store.work += count * 2;
+        beside.retain(|switch, _| !doomed.contains(switch));
+        Some(beside)
+    }
+}
