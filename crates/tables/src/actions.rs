@@ -53,6 +53,13 @@ pub enum User {
 const FILTER_BIT: u32 = 1 << 31;
 
 impl User {
+    pub fn layer(self) -> Option<LayerId> {
+        match self {
+            Self::Route(layer) => Some(layer),
+            Self::Filter(_) => None,
+        }
+    }
+
     fn packed(self) -> u32 {
         match self {
             Self::Route(layer) => layer.0,
@@ -105,13 +112,14 @@ pub(crate) enum Spelling {
 }
 
 #[derive(Clone, Debug)]
+#[repr(C)]
 pub struct Actions {
     acts: Slab<Act>,
+    references: usize,
     by_ports: HashTable<ActionId>,
+    spellings: HashMap<ActionId, Spelling>,
     groups: HashMap<Name, ActionId>,
     rewrites: HashMap<Arc<Rewrite>, ActionId>,
-    spellings: HashMap<ActionId, Spelling>,
-    references: usize,
 }
 
 impl Default for Actions {

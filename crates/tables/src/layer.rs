@@ -112,6 +112,16 @@ impl Layer {
         member.copied().filter(|it| it.switch() == switch)
     }
 
+    /// Sorted places, among which a switch's is if it is a member. There is at least one.
+    #[inline]
+    pub(crate) fn places_for(&self, switch: SwitchId) -> &[Member] {
+        let places = match self.is_row {
+            true => self.members.get(switch.index()..=switch.index()),
+            false => Some(&self.members[..]),
+        };
+        places.filter(|it| !it.is_empty()).unwrap_or(&[Member::VACANT])
+    }
+
     /// In switch order.
     #[inline]
     pub fn members(&self) -> impl Iterator<Item = Member> + Clone {

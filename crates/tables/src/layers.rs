@@ -3,15 +3,16 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::hint::select_unpredictable;
 use std::ops::Bound::{Excluded, Included};
 use std::ops::Index;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hopcheck_model::{Family, Key, VrfId};
+use hopcheck_model::{Family, Key, SwitchId, VrfId};
 use smallvec::SmallVec;
 
-use crate::{Dest, Layer, Notes, Slab};
+use crate::{Dest, Layer, Member, Notes, Slab};
 
 /// Ids are used again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -115,6 +116,36 @@ impl Layers {
     #[inline]
     pub fn chain(&self, from: LayerId) -> Chain {
         self.outward(from).collect()
+    }
+
+    /// Visits a switch's members in some layers. It halves many layers in turn, so that their cache misses
+    /// overlap.
+    pub fn find_members(
+        &self,
+        mut layers: impl Iterator<Item = LayerId>,
+        switch: SwitchId,
+        mut visit: impl FnMut(LayerId, Member),
+    ) {
+        const AT_ONCE: usize = 32;
+        let mut searches = SmallVec::<[(LayerId, &[Member]); AT_ONCE]>::new();
+        loop {
+            layers
+                .by_ref()
+                .take(AT_ONCE)
+                .for_each(|id| searches.push((id, self[id].places_for(switch))));
+            let Some(longest) = searches.iter().map(|it| it.1.len()).max() else { return };
+            for _ in 0..longest.next_power_of_two().ilog2() {
+                for (_, places) in &mut searches {
+                    let half = places.len() / 2;
+                    let first = select_unpredictable(places[half].switch() > switch, 0, half);
+                    *places = &places[first..first + places.len() - half];
+                }
+            }
+            searches
+                .drain(..)
+                .filter(|it| it.1[0].switch() == switch)
+                .for_each(|it| visit(it.0, it.1[0]));
+        }
     }
 
     /// All of them in address order, each before those inside it.

@@ -56,11 +56,18 @@ impl Tables {
         self.layers[layer].get(switch).map_or(Label::NONE, Member::label)
     }
 
-    /// Brings the actions of a layer's members into the cache, in a loop that waits for none of them.
-    pub fn fetch_actions(&self, layer: LayerId) {
-        let members = self.layers[layer].members();
-        black_box(members.fold(0, |all, it| {
-            all ^ self.switch(it.switch()).actions.get(it.action()).footprint()
+    /// Brings into the cache some members' actions, and those that their switches have from `around`
+    /// outward, in loops that wait for none of them.
+    pub fn fetch_actions(&self, around: Option<LayerId>, members: &[Member]) {
+        let footprint = |id, action| self.switch(id).actions.get(action).footprint();
+        black_box(members.iter().fold(0, |all, it| {
+            all ^ footprint(it.switch(), it.action()) ^ self.switch(it.switch()).wiring.footprint()
+        }));
+        let Some(around) = around else { return };
+        black_box(members.iter().fold(0, |all, member| {
+            let mut layers = self.layers.outward(around);
+            let known = layers.find_map(|it| self.layers[it].get(member.switch())?.route());
+            all ^ known.map_or(0, |action| footprint(member.switch(), action))
         }));
     }
 
@@ -86,9 +93,19 @@ impl Tables {
     /// The routes that have an action after the open step, and the filters that have it on either side.
     /// Permits and denies aren't listed.
     pub fn users(&self, id: SwitchId, action: ActionId) -> Vec<User> {
-        let mut users: Vec<User> = self.unsorted_users(id, action).collect();
-        users.sort_unstable();
-        users.dedup();
+        let switch = self.switch(id);
+        let mut listed: Vec<User> = switch.actions.get(action).listed_users().collect();
+        listed.sort_unstable();
+        listed.dedup();
+        let (layers, mut users) =
+            (listed.iter().map_while(|it| it.layer()), Vec::with_capacity(listed.len()));
+        self.layers.find_members(layers, id, |layer, member| {
+            if member.action() == action {
+                users.push(User::Route(layer));
+            }
+        });
+        let has_it = |user: &User| matches!(*user, User::Filter(slot) if switch.filters.entry(slot).action == action);
+        users.extend(listed.into_iter().filter(has_it));
         users
     }
 
@@ -110,10 +127,7 @@ impl Tables {
         id: SwitchId,
         action: ActionId,
     ) -> impl Iterator<Item = LayerId> + use<> {
-        self.users(id, action).into_iter().filter_map(|user| match user {
-            User::Route(layer) => Some(layer),
-            User::Filter(_) => None,
-        })
+        self.users(id, action).into_iter().filter_map(User::layer)
     }
 
     /// All of a switch's routes after the open step.

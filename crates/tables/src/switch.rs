@@ -38,18 +38,19 @@ impl Face {
 
 /// A switch's place in the network, on one side of a step.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
 pub struct Wiring {
-    pub(crate) faces: Vec<Face>,
-    pub links: PortMask,
-    pub edges: PortMask,
-    /// The ports that are down, or whose links are down at the far end.
-    pub dead: PortMask,
-    /// Those that are down at this end.
-    pub down: PortMask,
     pub is_present: bool,
     /// Whether it is an entry itself: present, and not transit.
     pub is_source: bool,
     pub u_turns: bool,
+    pub(crate) faces: Vec<Face>,
+    pub links: PortMask,
+    /// The ports that are down, or whose links are down at the far end.
+    pub dead: PortMask,
+    pub edges: PortMask,
+    /// The ports that are down at this end.
+    pub down: PortMask,
 }
 
 impl Wiring {
@@ -65,6 +66,12 @@ impl Wiring {
         (SwitchId(peer), port)
     }
 
+    /// A number for which all that a check needs of it is read.
+    #[inline]
+    pub(crate) fn footprint(&self) -> usize {
+        self.faces.len() ^ usize::from(self.links.is_empty()) ^ usize::from(self.dead.is_empty())
+    }
+
     pub fn has_entries(&self) -> bool {
         self.is_source || !self.edges.is_empty()
     }
@@ -75,20 +82,22 @@ impl Wiring {
     }
 }
 
+/// What every check reads comes first, so that it takes few cache lines.
 #[derive(Clone, Debug, Default)]
+#[repr(C, align(64))]
 pub struct Switch {
-    pub(crate) wiring: Wiring,
     /// While the open step has written to it.
     pub(crate) old_wiring: Option<Box<Wiring>>,
     /// Whether the open step has written to anything of it.
     pub is_touched: bool,
-    /// For each port, the first that the same lists of `in` filters bind. Empty if no list is bound.
-    doors: Vec<Option<PortId>>,
+    pub(crate) ports: Arc<PortNames>,
+    pub(crate) wiring: Wiring,
     pub actions: Actions,
     pub filters: Filters,
     /// Filters that nothing can match, which are kept only to be given back.
     pub(crate) inert: BTreeMap<Name, Arc<Filter>>,
-    pub(crate) ports: Arc<PortNames>,
+    /// For each port, the first that the same lists of `in` filters bind. Empty if no list is bound.
+    doors: Vec<Option<PortId>>,
 }
 
 impl Switch {
@@ -175,15 +184,8 @@ impl Switch {
     /// Reads a word of each part that a change of a route needs, so that the cache misses overlap.
     #[inline]
     pub(crate) fn fetch(&self) {
-        let wiring = &self.wiring;
-        let flags = usize::from(self.is_touched)
-            ^ usize::from(self.old_wiring.is_some())
-            ^ usize::from(self.filters.is_rebound)
-            ^ usize::from(wiring.u_turns);
-        let masks = usize::from(wiring.links.is_empty())
-            ^ usize::from(wiring.edges.is_empty())
-            ^ usize::from(wiring.dead.is_empty());
-        black_box(flags ^ masks ^ self.ports.names.len() ^ self.actions.footprint());
+        let flags = usize::from(self.is_touched) ^ usize::from(self.filters.is_rebound);
+        black_box(flags ^ self.wiring.footprint() ^ self.actions.footprint());
     }
 
     /// The action's id, with one more reference.

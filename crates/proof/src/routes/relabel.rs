@@ -7,7 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{Label, LayerId, Side};
+use hopcheck_tables::{ActionId, Label, LayerId, Member, Side};
+use smallvec::SmallVec;
 
 use super::lower::Lowering;
 use super::paths::Paths;
@@ -18,12 +19,28 @@ use crate::marks::{Flaws, Mark, Owner};
 /// How many members' worth of work a layer is taken to cost.
 const INNER_COST: usize = 8;
 
+/// How many members' actions are brought into the cache at a time.
+const FETCHED: usize = 32;
+
+/// Within a round a layer is done before those inside it, so all its children with one action at a
+/// switch are plain there if one is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Plain {
+    round: u64,
+    parent: LayerId,
+    action: ActionId,
+}
+
 #[derive(Default)]
 pub(super) struct Scratch {
     /// While this is set, the layers inside the one at hand are proved afresh next, so need no checks.
     pub is_relabelling: bool,
     pub lowering: Lowering,
     paths: Paths,
+    /// By switch, the last of its members that was found plain.
+    plain: Vec<Option<Plain>>,
+    /// Counts the families that have been proved afresh.
+    round: u64,
     leaving: Vec<SwitchId>,
     batch: Vec<SwitchId>,
     /// By switch, whether it is among `uncoloured` or `coloured`.
@@ -70,7 +87,7 @@ impl Prover<'_> {
                 is_small && debt.failures == 0 || debt.owed >> debt.failures.min(30) >= cost;
             if is_due && cost <= self.limits.large_layer && (is_small || !is_in_a_step) {
                 self.relabel_family(id);
-                let is_flawed = |it: hopcheck_tables::Member| {
+                let is_flawed = |it: Member| {
                     self.marks
                         .flaws(Owner::Member(id, it.switch()))
                         .intersects(Flaws::UPHILL | Flaws::UNEVEN)
@@ -124,6 +141,7 @@ impl Prover<'_> {
 
     /// Proves a layer afresh, and all those inside it.
     fn relabel_family(&mut self, id: LayerId) {
+        self.routes.scratch.round += 1;
         let layers = &self.tables.layers;
         let inner =
             (layers[id].inner > 0).then(|| layers.inside(layers[id].dest)).into_iter().flatten();
@@ -154,9 +172,7 @@ impl Prover<'_> {
         self.routes.scratch.is_relabelling = true;
         self.clear_labels(id);
         let mut leaving = std::mem::take(&mut self.routes.scratch.leaving);
-        self.tables.fetch_actions(id);
-        let members = self.tables.layers[id].members().map(|it| it.switch());
-        leaving.extend(members.filter(|&switch| !self.is_plain(id, switch)));
+        self.find_leaving(id, &mut leaving);
         let is_root = self.tables.layers[id].parent.is_none();
         let most = if is_root {
             usize::MAX
@@ -182,6 +198,40 @@ impl Prover<'_> {
         self.check_ends();
         self.routes.scratch.is_relabelling = false;
         keeps_colours
+    }
+
+    /// Adds the members that need a check of their own.
+    fn find_leaving(&mut self, id: LayerId, leaving: &mut Vec<SwitchId>) {
+        let mut plain = std::mem::take(&mut self.routes.scratch.plain);
+        plain.resize(self.tables.switch_ids().len(), None);
+        let (layer, round) = (&self.tables.layers[id], self.routes.scratch.round);
+        let own =
+            |member: Member| Some(Plain { round, parent: layer.parent?, action: member.action() });
+        let (mut members, mut unknown) = (layer.members(), SmallVec::<[Member; FETCHED]>::new());
+        loop {
+            for member in members.by_ref() {
+                if member.label() != Label::NONE
+                    || own(member).is_none()
+                    || plain[member.switch().index()] != own(member)
+                {
+                    unknown.push(member);
+                    if unknown.len() == FETCHED {
+                        break;
+                    }
+                }
+            }
+            if unknown.is_empty() {
+                break;
+            }
+            self.tables.fetch_actions(layer.parent, &unknown);
+            for member in unknown.drain(..) {
+                match self.is_plain(id, member.switch()) {
+                    true => plain[member.switch().index()] = own(member),
+                    false => leaving.push(member.switch()),
+                }
+            }
+        }
+        self.routes.scratch.plain = plain;
     }
 
     fn check_all(&mut self, id: LayerId, switches: &[SwitchId]) {

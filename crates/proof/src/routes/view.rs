@@ -193,10 +193,13 @@ pub(crate) fn inner_members(
     }
     let most = if only_ghosts { ghosts } else { actions.rule_count() };
     if layers.count_inside(dest, over, most) < most {
-        let is_member = |id: &LayerId| {
-            layers[*id].get(switch).is_some_and(|it| !only_ghosts || it.route().is_none())
-        };
-        return layers.inside(dest).map(|it| it.1).filter(is_member).collect();
+        let mut inside = Vec::new();
+        layers.find_members(layers.inside(dest).map(|it| it.1), switch, |id, member| {
+            if !only_ghosts || member.route().is_none() {
+                inside.push(id);
+            }
+        });
+        return inside;
     }
     let mut inside = if only_ghosts {
         tables.layers_with(switch, ActionId::GHOST).collect()
