@@ -8,7 +8,7 @@ use hopcheck_tables::{ActionId, Cube, Does, PortMask, Shelf, Side, Sided, Slot, 
 use smallvec::SmallVec;
 
 use crate::argument::{Argument, Claim, Endings, Premise, Role};
-use crate::graph::{Ends, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
+use crate::graph::{Ends, Graph, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
 use crate::packet::PacketId;
 use crate::reach::{Goal, Reach};
 
@@ -38,7 +38,10 @@ impl Exceptions<'_, '_> {
         let mut place = 0;
         while let Some(premise) = self.argument.premises.get(place) {
             let is_of_routes = matches!(premise.claim, Claim::RoutesAvoid(_));
-            if !is_of_routes && !self.reach.graph.switch(premise.node).filters.is_empty() {
+            let graph = &self.reach.graph;
+            // A rewritten packet may be inside the fence, where the node's own isn't.
+            let last = graph.store.packets.ids().end - 1;
+            if !is_of_routes && graph.has_filters_that_act(graph.node(premise.node).switch, last) {
                 self.of_premise(&premise.clone(), Further::Argued);
             }
             place += 1;
@@ -94,8 +97,9 @@ impl Exceptions<'_, '_> {
             Claim::Lacks(sought) => (sought.contains(Endings::IN_DENY), true),
             _ => (true, true),
         };
-        let minds_denies =
-            minds_denies && (premise.role == Role::Any || graph.switch(id).is_touched);
+        let minds_denies = minds_denies
+            && (premise.role == Role::Any
+                || graph.switch(id).is_touched && has_in_edits(graph, id));
         let mut shelves = SmallVec::<[Shelf; 5]>::from_slice(&[Shelf::Steer]);
         shelves.extend(minds_closed.then_some(Shelf::Closed));
         shelves.extend_from_slice(if minds_denies {
@@ -159,7 +163,9 @@ impl Exceptions<'_, '_> {
             Claim::Acts | Claim::Exactly | Claim::Lacks(_) => true,
             Claim::Avoids(ref ports) | Claim::RoutesAvoid(ref ports) => more.meets(ports),
             Claim::GainsNothing => {
-                more.meets(&wiring.links) || may_strand || may_lose && !self.is_bounded
+                more.meets(&wiring.links)
+                    || may_strand
+                    || may_lose && (!self.is_bounded || self.is_site(id))
             }
             Claim::Misses(goal) => {
                 let delivers = ends.contains(Ends::DELIVERED) || more.meets(&wiring.edges);
@@ -170,8 +176,7 @@ impl Exceptions<'_, '_> {
                     Goal::Denied => denies,
                     Goal::Handled => delivers || denies,
                     Goal::Lost | Goal::DeadEnd => {
-                        !self.is_bounded && (may_lose || may_strand)
-                            || may_strand && self.is_site(id)
+                        (may_lose || may_strand) && (!self.is_bounded || self.is_site(id))
                     }
                     Goal::Loop => return more.meets(&wiring.links),
                     Goal::Site | Goal::Change => false,
@@ -347,4 +352,9 @@ impl Exceptions<'_, '_> {
         }
         has_out_edit
     }
+}
+
+fn has_in_edits(graph: &Graph, id: NodeId) -> bool {
+    let mut edits = graph.tables.delta.filters_of(graph.node(id).switch).iter();
+    edits.any(|edit| graph.switch(id).filters.list_of(edit.slot).stage == Stage::In)
 }

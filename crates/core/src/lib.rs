@@ -36,6 +36,7 @@ mod search;
 mod sites;
 mod suspect;
 mod upstream;
+mod users;
 mod verdict;
 mod witness;
 

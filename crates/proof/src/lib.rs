@@ -45,7 +45,7 @@ use acl::Acls;
 use flows::Flows;
 use marks::Marks;
 use routes::Routes;
-use suspects::{Sifter, Touches};
+use suspects::{Leaks, Sifter, Touches};
 use upkeep::Upkeep;
 
 pub struct Proof {
@@ -57,6 +57,7 @@ pub struct Proof {
     touches: Touches,
     /// The layers whose marks have made suspects, and might go if they were proved afresh.
     doubtful: RefCell<Vec<LayerId>>,
+    leaks: RefCell<Leaks>,
     /// How many VRFs it was made for.
     vrf_slots: usize,
 }
@@ -72,6 +73,7 @@ impl Proof {
                 flows: Flows::new(tables),
                 touches: Touches::default(),
                 doubtful: RefCell::default(),
+                leaks: RefCell::default(),
                 vrf_slots: tables.layers.vrf_slots(),
                 limits,
                 marks,
@@ -85,6 +87,7 @@ impl Proof {
 
     /// Takes up the step that the tables have just opened.
     pub fn note(&mut self, tables: &mut Tables) {
+        self.leaks.get_mut().note_step(tables);
         Upkeep::new(self, tables).note_step();
     }
 

@@ -1,10 +1,14 @@
 //! Holds the headers that a step touched against the marks.
 
+mod apart;
 mod ends;
+mod leaks;
 mod riders;
 mod touches;
 
-use hopcheck_core::{Bounds, Site, Suspect};
+use std::collections::BTreeMap;
+
+use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
 use hopcheck_tables::{Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
 
@@ -12,6 +16,7 @@ use crate::Proof;
 use crate::acl::Acls;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
+pub(crate) use leaks::Leaks;
 use touches::Effect;
 pub(crate) use touches::Touches;
 
@@ -93,7 +98,7 @@ impl<'a> Sifter<'a> {
             let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
             roots.for_each(|root| self.add_whole(root.into()));
         }
-        let is_idle = self.is_step_idle();
+        let is_idle = self.is_step_idle() && all.iter().all(|it| it.1 != Effect::Harmless);
         Suspects { all: self.suspects, is_idle }
     }
 
@@ -156,6 +161,14 @@ impl<'a> Sifter<'a> {
                 );
             }
         }
+        let is_one_class = |dest| self.tables.layers.count_inside(dest, chain[0], 1) == 0;
+        if !all.is_empty()
+            && !self.is_audit
+            && !self.minds_unwanted
+            && touch.dest().is_some_and(is_one_class)
+        {
+            all.retain(|it| !apart::is_apart(self.tables, &it.mark, &chain));
+        }
         if all.is_empty() {
             return;
         }
@@ -165,6 +178,9 @@ impl<'a> Sifter<'a> {
         {
             mark.flaws |=
                 Flaws::UNEVEN.when(filters_unlinked_ports(self.tables.switch(mark.switch)));
+        }
+        if !self.is_audit && touch.dest().is_none_or(Dest::is_root) {
+            self.merge_those_of_broken_switches(touch, &mut all);
         }
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
@@ -184,6 +200,29 @@ impl<'a> Sifter<'a> {
         }
     }
 
+    /// A switch that loses most packets gets one mark for each VRF and family, so that one search will do.
+    fn merge_those_of_broken_switches(&self, touch: &Cube, all: &mut Vec<Met>) {
+        let mut merged = BTreeMap::<(SwitchId, Dest), Flaws>::new();
+        all.retain(|it| {
+            let Mark { switch, flaws, .. } = it.mark;
+            let rules = self.tables.switch(switch).actions.rule_count();
+            let is_broken = matches!(it.owner, Some(Owner::Member(..)))
+                && (Flaws::STUCK | Flaws::UNLINKED).contains(flaws)
+                && self.proof.marks.count_at(switch) * 4 >= rules.max(self.proof.limits.few_rules);
+            if is_broken {
+                *merged
+                    .entry((switch, Dest::root(it.dest().vrf, it.dest().family())))
+                    .or_default() |= flaws;
+            }
+            !is_broken
+        });
+        all.extend(merged.into_iter().map(|((switch, root), flaws)| Met {
+            cube: touch.and(&root.into()).expect("a part of it was met"),
+            mark: Mark { switch, flaws, length: None },
+            owner: None,
+        }));
+    }
+
     /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
     fn judge_leaks(&self, all: &mut [Met]) {
         let Acls { fence, zones, .. } = &self.proof.acls;
@@ -199,7 +238,9 @@ impl<'a> Sifter<'a> {
                     .filter_map(|it| it.and(cube))
                     .reduce(|a, b| a.hull(&b))
                     .is_none_or(|part| {
-                        zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part)
+                        let work_out =
+                            || zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part);
+                        self.proof.leaks.borrow_mut().is_even(part, work_out)
                     });
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
@@ -250,14 +291,17 @@ impl<'a> Sifter<'a> {
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
-        if flaws.kinds().is_empty() {
+        // No entry gains an end where paths only go.
+        let kinds = flaws.kinds()
+            - Kinds::INCONSISTENT.when(self.proof.touches.only_narrows && !self.is_audit);
+        if kinds.is_empty() {
             return;
         }
         let is_bounded = all_cover_it && !flaws.contains(Flaws::UNBOUNDED);
         let rewriters = self.rewriters(&cube);
         self.suspects.push(Suspect {
             cube,
-            kinds: flaws.kinds(),
+            kinds,
             leaks: flaws.contains(Flaws::LEAK)
                 || !rewriters.is_empty()
                 || self.proof.marks.has_lost_a_leak,
