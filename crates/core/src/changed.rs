@@ -48,14 +48,23 @@ impl Changed {
     }
 
     /// Drops the nodes that the step didn't change, and whose rewritten packets come to none that it did.
-    pub fn drop_far_rewriters(&mut self, reach: &mut Reach, argument: &mut Argument) {
+    pub fn drop_far_rewriters(
+        &mut self,
+        reach: &mut Reach,
+        argument: &mut Argument,
+        is_rider: bool,
+    ) {
         if !self.has_rewrites || reach.graph.tables.delta.edited {
             return;
         }
         self.gaining.retain(|&mut id| {
-            let is_near = reach.graph.switch(id).is_touched
-                || reach.ask(Side::After, id, Goal::Change)
-                || argument.rely(reach, Side::After, id, Goal::Change, Role::Root);
+            let (switch, hop) = (reach.graph.switch(id), reach.graph.hop(Side::After, id));
+            let tunnels =
+                hop.does == Does::Rewrite && !switch.actions.rewrite(hop.action).encap.is_empty();
+            let is_near = switch.is_touched
+                || (is_rider || tunnels)
+                    && (reach.ask(Side::After, id, Goal::Change)
+                        || argument.rely(reach, Side::After, id, Goal::Change, Role::Root));
             self.losing.retain(|&mut it| is_near || it != id);
             is_near
         });

@@ -18,6 +18,9 @@ pub struct Suspect {
     pub leaks: bool,
     /// Whether the step itself seems to have made a fault, so that a real header is worth trying first.
     pub is_fresh: bool,
+    /// If not, a finding that the step brings about after a rewrite of the header itself is another
+    /// suspect's concern.
+    pub is_rider: bool,
     pub bounds: Option<Bounds>,
 }
 
@@ -25,7 +28,15 @@ impl Suspect {
     /// All that a cube can have, with nothing taken for granted.
     pub fn whole(cube: Cube, rewriters: Vec<SwitchId>) -> Self {
         let rewriters = vec![(cube, rewriters)];
-        Self { cube, kinds: Kinds::all(), rewriters, leaks: true, is_fresh: false, bounds: None }
+        Self {
+            cube,
+            kinds: Kinds::all(),
+            rewriters,
+            leaks: true,
+            is_fresh: false,
+            is_rider: true,
+            bounds: None,
+        }
     }
 }
 
@@ -40,6 +51,8 @@ pub struct Bounds {
     /// The same sites did for the network before the step, and a state that reached none of those
     /// that are inconsistent denied the same headers as it does now.
     pub is_steady: bool,
+    /// The step only takes ports away from actions.
+    pub only_narrows: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

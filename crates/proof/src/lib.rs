@@ -47,7 +47,7 @@ use acl::Acls;
 use flows::Flows;
 use marks::Marks;
 use routes::Routes;
-use suspects::{Sifter, Touches};
+use suspects::{Leaks, Sifter, Touches};
 use upkeep::Upkeep;
 
 pub struct Proof {
@@ -59,6 +59,7 @@ pub struct Proof {
     touches: Touches,
     /// The layers whose marks have made suspects, and might go if they were proved afresh.
     doubtful: RefCell<Vec<LayerId>>,
+    leaks: RefCell<Leaks>,
     /// How many VRFs it was made for.
     vrf_slots: usize,
 }
@@ -74,6 +75,7 @@ impl Proof {
                 flows: Flows::new(tables),
                 touches: Touches::default(),
                 doubtful: RefCell::default(),
+                leaks: RefCell::default(),
                 vrf_slots: tables.layers.vrf_slots(),
                 limits,
                 marks,
@@ -87,6 +89,7 @@ impl Proof {
 
     /// Takes up the step that the tables have just opened.
     pub fn note(&mut self, tables: &mut Tables) {
+        self.leaks.get_mut().note_step(tables);
         Upkeep::new(self, tables).note_step();
         self.acls.note_hidden_edits(tables);
     }

@@ -32,6 +32,8 @@ pub struct Limits {
     pub leaks: usize,
     /// How many rules that rewrite are followed beyond the first that a header meets.
     pub rewrites: usize,
+    /// How many links are followed back from a change, to see which rewritten packets can come to it.
+    pub approach: usize,
 }
 
 impl Default for Limits {
@@ -52,6 +54,7 @@ impl Default for Limits {
             overlaps: 5,
             leaks: 4,
             rewrites: 32,
+            approach: 1024,
         }
     }
 }
@@ -75,6 +78,7 @@ impl Limits {
             overlaps: 2,
             leaks: 2,
             rewrites: 3,
+            approach: 24,
         }
     }
 }

@@ -186,6 +186,15 @@ impl Rewrites {
         may
     }
 
+    /// Whether a rule other than a filter for entries acts on some of a cube.
+    pub fn carries(&self, cube: &Cube) -> bool {
+        let mut carries = false;
+        self.overlapping(cube, |group| {
+            carries |= group.batches.iter().any(|it| it.access != Access::Entries);
+        });
+        carries
+    }
+
     pub fn at(&self, switch: SwitchId) -> impl Iterator<Item = &Group> {
         self.at.get(&switch).into_iter().flatten().map(|&id| self.group(id))
     }

@@ -1,19 +1,24 @@
 //! Holds the headers that a step touched against the marks.
 
+mod apart;
+mod approach;
 mod ends;
+mod leaks;
 mod rewritten;
 mod riders;
 mod touches;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 
-use hopcheck_core::{Bounds, Site, Suspect};
-use hopcheck_model::{Scope, Stage};
+use hopcheck_core::{Bounds, Kinds, Site, Suspect};
+use hopcheck_model::{Scope, Stage, SwitchId};
 use hopcheck_tables::{Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
 
 use crate::Proof;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
+pub(crate) use leaks::Leaks;
 use rewritten::Among;
 use touches::Effect;
 pub(crate) use touches::Touches;
@@ -61,6 +66,7 @@ pub(crate) struct Sifter<'a> {
     is_audit: bool,
     /// How many more rules may be followed beyond the one at hand.
     fuel: Cell<usize>,
+    has_come_to_riders: bool,
     /// Whether the losses of headers that no rule delivers count too.
     minds_unwanted: bool,
 }
@@ -76,6 +82,7 @@ impl<'a> Sifter<'a> {
             is_audit: false,
             minds_unwanted: false,
             fuel: Cell::new(0),
+            has_come_to_riders: false,
         }
     }
 
@@ -104,7 +111,7 @@ impl<'a> Sifter<'a> {
             let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
             roots.for_each(|root| self.add_whole(root.into()));
         }
-        let is_idle = self.is_step_idle();
+        let is_idle = self.is_step_idle() && all.iter().all(|it| it.1 != Effect::Harmless);
         Suspects { all: self.suspects, is_idle }
     }
 
@@ -173,6 +180,16 @@ impl<'a> Sifter<'a> {
         if met.is_empty() {
             return;
         }
+        let layers = &self.tables.layers;
+        if let Some(dest) = touch.dest().filter(|_| !self.is_audit && !self.minds_unwanted) {
+            let (chain, rewrites) = (layers.chain(layers.over(dest)), &proof.marks.rewrites);
+            if layers.count_inside(dest, chain[0], 1) == 0 && !rewrites.carries(touch) {
+                met.retain(|it| {
+                    it.mark.flaws.contains(Flaws::REWRITE)
+                        || !apart::is_apart(self.tables, &it.mark, &chain)
+                });
+            }
+        }
         let took_delivery = proof.touches.took_delivery && !self.is_audit || self.minds_unwanted;
         let parts =
             met.iter().flat_map(|&met| self.parts(met.cube).map(move |cube| Met { cube, ..met }));
@@ -192,6 +209,9 @@ impl<'a> Sifter<'a> {
             mark.flaws |=
                 Flaws::UNEVEN.when(filters_unlinked_ports(self.tables.switch(mark.switch)));
         }
+        if !self.is_audit && touch.dest().is_none_or(Dest::is_root) {
+            self.merge_those_of_broken_switches(touch, &mut all);
+        }
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
         self.split(&mut Vec::new(), &all, 0);
@@ -210,6 +230,29 @@ impl<'a> Sifter<'a> {
         }
     }
 
+    /// A switch that loses most packets gets one mark for each VRF and family, so that one search will do.
+    fn merge_those_of_broken_switches(&self, touch: &Cube, all: &mut Vec<Met>) {
+        let mut merged = BTreeMap::<(SwitchId, Dest), Flaws>::new();
+        all.retain(|it| {
+            let Mark { switch, flaws, .. } = it.mark;
+            let rules = self.tables.switch(switch).actions.rule_count();
+            let is_broken = matches!(it.owner, Some(Owner::Member(..)))
+                && (Flaws::STUCK | Flaws::UNLINKED).contains(flaws)
+                && self.proof.marks.count_at(switch) * 4 >= rules.max(self.proof.limits.few_rules);
+            if is_broken {
+                *merged
+                    .entry((switch, Dest::root(it.dest().vrf, it.dest().family())))
+                    .or_default() |= flaws;
+            }
+            !is_broken
+        });
+        all.extend(merged.into_iter().map(|((switch, root), flaws)| Met {
+            cube: touch.and(&root.into()).expect("a part of it was met"),
+            mark: Mark { switch, flaws, length: None },
+            owner: None,
+        }));
+    }
+
     /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
     fn judge_leaks(&self, all: &mut [Met]) {
         let Proof { acls, limits, .. } = self.proof;
@@ -221,7 +264,12 @@ impl<'a> Sifter<'a> {
             let is_even = mark.flaws.contains(Flaws::EVEN)
                 && !self.minds_unwanted
                 && !self.proof.flows.ends.meets(cube)
-                && acls.hide_only_even_denies(self.tables, limits, cube, place < limits.leaks);
+                && (acls.hide_only_even_denies(self.tables, limits, cube, false)
+                    || place < limits.leaks && {
+                        let work_out =
+                            || acls.hide_only_even_denies(self.tables, limits, cube, true);
+                        self.proof.leaks.borrow_mut().is_even(*cube, work_out)
+                    });
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
     }
@@ -271,21 +319,31 @@ impl<'a> Sifter<'a> {
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
-        if flaws.kinds().is_empty() {
+        // No entry gains an end where paths only go.
+        let kinds = flaws.kinds()
+            - Kinds::INCONSISTENT.when(self.proof.touches.only_narrows && !self.is_audit);
+        if kinds.is_empty() {
             return;
         }
         let is_bounded = all_cover_it && !flaws.contains(Flaws::UNBOUNDED);
         let is_steady = self.proof.touches.is_steady && !flaws.contains(Flaws::REWRITE);
         self.suspects.push(Suspect {
             cube,
-            kinds: flaws.kinds(),
+            kinds,
             leaks: flaws.contains(Flaws::LEAK)
                 || self.proof.marks.has_lost_a_leak
                 || flaws.contains(Flaws::REWRITE) && self.may_have_lost_a_tunnels_exit()
                 || self.may_leak_by_a_rewrite(&cube),
             rewriters: self.rewriters(&cube, is_bounded),
+            is_rider: self.has_come_to_riders || !is_bounded,
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-            bounds: is_bounded.then_some(Bounds { sites, is_steady }),
+            bounds: is_bounded.then_some(Bounds {
+                sites,
+                is_steady,
+                only_narrows: self.proof.touches.only_narrows
+                    && !self.is_audit
+                    && !flaws.contains(Flaws::REWRITE),
+            }),
         });
     }
 

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::{Met, Sifter};
 use crate::acl::Colour;
 use crate::marks::{Flaws, Mark, Owner};
+use crate::moved::has_longer_route;
 use crate::rewrites::{Access, Batch, Group, Rule, only_exits};
 use crate::routes::View;
 
@@ -103,7 +104,11 @@ impl Sifter<'_> {
                 let counts = |it: &Batch| is_by_links(it) || it.rewrite.then.is_some();
                 watched
                     .overlapping(cube, |id, _, _| follow(rewrites.group(id), cube, all, &counts));
-                for marked in outermost(marked_cubes(&all[first..])) {
+                let mut marked = marked_cubes(&all[first..]);
+                if watched.meets(cube) {
+                    marked.extend(self.stranded(cube, &self.tables.delta.switches));
+                }
+                for marked in outermost(marked) {
                     self.stirred_groups(&marked, |group| follow(group, &marked, all, &is_stirred));
                 }
             }
@@ -217,12 +222,21 @@ impl Sifter<'_> {
                 let mark = |&switch| Mark { switch, flaws: Flaws::STUCK, length: None };
                 all.extend(unrouted.map(|it| Met { cube: *new, mark: mark(it), owner: None }));
             }
-            self.meet(
-                new,
-                Among::Inside(switches, depth),
-                !stays || self.minds_quiet_marks(cube),
-                all,
-            );
+            let mark =
+                Mark { switch: switches[0], flaws: Flaws::STUCK | Flaws::UNBOUNDED, length: None };
+            all.extend(self.stranded(new, switches).into_iter().map(|cube| Met {
+                cube,
+                mark,
+                owner: None,
+            }));
+            let with_quiet = match set {
+                Some(_) => !stays || self.minds_quiet_marks(cube),
+                // A class that has an exit has loud marks in place of the quiet ones.
+                None => self.proof.marks.rewrites.landing(&new.least()).switches.is_empty(),
+            };
+            self.meet(new, Among::Inside(switches, depth), with_quiet, all);
+            let beyond = all.split_off(first);
+            all.extend(beyond.into_iter().filter(|it| !self.is_overridden(it)));
             for Met { cube: own, mark, owner } in &mut all[first..] {
                 let before = set.map_or(Some(*cube), |set| own.with_unset(set).and(cube));
                 // The sifter can't tell any more which closed flows a marked one joins.
@@ -246,11 +260,38 @@ impl Sifter<'_> {
                 land(&outer.into(), switches, None);
             }
             let is_last = |&switch| only_exits(self.tables, &inner, switch);
-            if !landing.is_unknown && !(inner == *cube && landing.switches.iter().all(is_last)) {
+            let is_over = landing.switches.is_empty()
+                || inner == *cube && landing.switches.iter().all(is_last);
+            if !landing.is_unknown && !is_over {
                 land(&inner, &landing.switches, Some(set));
             }
         }
         flaws
+    }
+
+    /// Whether a longer route acts in place of a marked one, on both sides of the step.
+    pub(super) fn is_overridden(&self, Met { cube, mark, .. }: &Met) -> bool {
+        let layers = &self.tables.layers;
+        self.tables.switch(mark.switch).is_touched
+            && mark.length.zip(cube.dest()).is_some_and(|(length, dest)| {
+                has_longer_route(self.tables, &layers.chain(layers.over(dest)), mark.switch, length)
+            })
+    }
+
+    /// The parts of a cube that may be stranded near some switches without a mark. A rewritten packet skips
+    /// its switch's filters, so a neighbour's closed one may lead straight back.
+    pub(super) fn stranded(&self, cube: &Cube, switches: &[SwitchId]) -> Vec<Cube> {
+        let (wiring, mut parts) = (|id| self.tables.switch(id).wiring(Side::After), Vec::new());
+        self.proof.flows.ends.overlapping(cube, |_, own, _| parts.extend(own.and(cube)));
+        let may_strand = |&id: &SwitchId| {
+            let peers = wiring(id).links.iter().map(|link| wiring(id).peer(link).0);
+            peers.chain([id]).any(|it| !wiring(it).u_turns)
+        };
+        if !parts.is_empty() && switches.iter().any(may_strand) {
+            outermost(parts)
+        } else {
+            Vec::new()
+        }
     }
 
     fn has_a_route(&self, dest: Dest, switch: SwitchId) -> bool {

@@ -1,5 +1,7 @@
 //! Finds a step's *riders*: the headers that come to its changes only after a rewrite.
 
+use std::cell::LazyCell;
+
 use foldhash::HashSet;
 use hopcheck_tables::Cube;
 
@@ -28,10 +30,11 @@ impl Riders {
 impl Sifter<'_> {
     pub(super) fn add_riders(&mut self, touches: &[(Cube, Effect)]) {
         let mut riders = Riders::default();
-        touches.iter().for_each(|it| self.find_riders(&it.0, self.among_touched(), &mut riders));
+        touches.iter().for_each(|it| self.find_riders(&it.0, true, &mut riders));
         while let Some(cube) = riders.open.pop() {
-            self.find_riders(&cube, Among::All, &mut riders);
+            self.find_riders(&cube, false, &mut riders);
         }
+        self.has_come_to_riders = true;
         for cube in outermost(riders.to_sift) {
             self.has_met_a_mark |= self.parts(cube).next().is_some();
             self.sift(&cube, Effect::Any, Among::All);
@@ -40,7 +43,8 @@ impl Sifter<'_> {
 
     /// Adds those that one rewrite turns into some of a cube. Where that meets no mark, its paths may now
     /// end otherwise, but only in a delivery or a deny, and in a steady step not even that.
-    fn find_riders(&self, cube: &Cube, among: Among, riders: &mut Riders) {
+    fn find_riders(&self, cube: &Cube, is_touched: bool, riders: &mut Riders) {
+        let among = if is_touched { self.among_touched() } else { Among::All };
         let (rewrites, mut aims) =
             (&self.proof.marks.rewrites, smallvec::SmallVec::<[_; 2]>::new());
         rewrites.aims.overlapping(cube, |aim, own, _| {
@@ -53,21 +57,38 @@ impl Sifter<'_> {
             let is_stirred = !is_steady || !target.landing.is_sure();
             let groups = || target.groups.iter().map(|&id| rewrites.group(id));
             let only_marks = groups().all(|it| it.batches.iter().all(Batch::only_marks));
+            // A class that has an exit has loud marks in place of the quiet ones.
+            let with_quiet = match only_marks {
+                true => self.minds_quiet_marks(&part.dest().map_or(Cube::ALL, Cube::from)),
+                false => target.landing.switches.is_empty(),
+            };
             met.clear();
-            self.meet(
-                &part,
-                among,
-                !only_marks || self.minds_quiet_marks(&part.dest().map_or(Cube::ALL, Cube::from)),
-                &mut met,
-            );
-            let marked = outermost(marked_cubes(&met));
+            self.meet(&part, among, with_quiet, &mut met);
+            met.retain(|it| !self.is_overridden(it));
+            let mut marked = self.stranded(&part, &self.tables.delta.switches);
+            marked.extend(marked_cubes(&met));
+            let marked = outermost(marked);
+            let approach = LazyCell::new(|| is_touched.then(|| self.approach(&part)).flatten());
             for group in groups().take_while(|_| is_stirred || !marked.is_empty()) {
                 let is_left = is_crowded && group.is_apart && group.length.is_some();
                 for batch in group.batches.iter().take_while(|_| !is_left || !marked.is_empty()) {
                     // The headers of a mark at an entry have no findings there but those of the new ones.
                     let all = is_stirred && !is_left && !batch.only_marks();
-                    for cube in if all { std::slice::from_ref(&part) } else { &marked[..] } {
-                        if let Some(source) = self.source(group, batch, aim, cube) {
+                    let cubes = if all { std::slice::from_ref(&part) } else { &marked[..] };
+                    let rewrite = &batch.rewrite;
+                    let starts_here = rewrite.then.is_none()
+                        && !rewrite.decap
+                        && (rewrite.encap.is_empty() || matches!(aim, Aim::Tunnel(_)));
+                    let far =
+                        (starts_here && !cubes.is_empty()).then(|| approach.as_ref()).flatten();
+                    let far = far.filter(|own| {
+                        !batch.rules.iter().any(|it| own.switches.contains(&it.switch))
+                    });
+                    let parts = far.map_or(&[Cube::ALL][..], |it| &it.parts);
+                    for cube in
+                        cubes.iter().flat_map(|cube| parts.iter().filter_map(|it| it.and(cube)))
+                    {
+                        if let Some(source) = self.source(group, batch, aim, &cube) {
                             riders.add(source, batch.access != Access::Entries);
                         }
                     }
