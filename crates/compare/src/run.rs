@@ -135,7 +135,8 @@ impl Run {
         let standing = oracle.standing(&Scope::everything(), |_| true);
         let truth: Topics = standing.into_keys().map(|it| (it.kind, it.intent)).collect();
         self.tally.add(if truth.is_empty() { "audits: clean" } else { "audits: with faults" }, 1);
-        let (mut first_causes, mut confirmed) = (None, HashSet::new());
+        let (true_causes, mut confirmed) = (oracle.causes(), HashSet::new());
+        self.tally.add("audits: causes", true_causes.len() as u64);
         for shards in set_ups {
             self.place.set_up = shards.name;
             let faults = shards.audit().ok_or("the audit was too complex")?;
@@ -150,10 +151,12 @@ impl Run {
                 confirmation
                     .map_err(|error| format!("audit: {error}\n{}", show_witness(witness)))?;
             }
-            let causes: Vec<String> = faults.into_iter().map(|fault| fault.cause).collect();
-            let first = first_causes.get_or_insert_with(|| causes.clone());
-            if *first != causes {
-                return Err(format!("the audit's causes are {causes:#?}, but were {first:#?}"));
+            let own = faults.into_iter().filter(|fault| fault.witness.intent.is_none());
+            let causes = own.map(|fault| fault.cause).collect();
+            if causes != true_causes {
+                let lacked = Vec::from_iter(true_causes.difference(&causes));
+                let added = Vec::from_iter(causes.difference(&true_causes));
+                return Err(format!("the audit lacks the causes {lacked:?}, and adds {added:?}"));
             }
         }
         Ok(())

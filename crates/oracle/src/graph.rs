@@ -113,14 +113,16 @@ impl<'a> Graph<'a> {
         hops.only = headers;
         let mut nodes = Vec::new();
         while let Some(state) = numbering.states.get(nodes.len()).cloned() {
-            let moves =
-                hops.moves(&state).into_iter().map(|Move { when, action, out, to, .. }| Move {
+            let moves = hops.moves(&state).into_iter().map(
+                |Move { when, action, is_a_filters, out, to, .. }| Move {
                     leaving: None,
                     when,
                     action,
+                    is_a_filters,
                     out,
                     to: to.map(|next| numbering.id(cut, next)),
-                });
+                },
+            );
             nodes.push(Node { moves: moves.collect(), state, sources: Vec::new() });
         }
         (Graph::of_nodes(cut, nodes), firsts)

@@ -108,11 +108,19 @@ pub(crate) struct State {
 pub(crate) struct Move<'a, To> {
     pub when: Bdd,
     pub action: Option<&'a Action>,
+    /// Whether the action is that of an `in` filter.
+    pub is_a_filters: bool,
     pub out: Option<&'a str>,
     /// The packet's headers as it goes out of that port.
     pub leaving: Option<Stack>,
     /// `Err(End::Loop)` is encapsulation without end.
     pub to: Result<To, End>,
+}
+
+impl<'a, To> Move<'a, To> {
+    fn portless(when: Bdd, action: Option<&'a Action>, to: Result<To, End>) -> Self {
+        Move { when, action, is_a_filters: false, out: None, leaving: None, to }
+    }
 }
 
 /// Actions, each with the headers that it acts on. The sets are disjoint and hold all headers.
@@ -149,7 +157,9 @@ impl<'a, 's> Hops<'a, 's> {
         let mut moves = Vec::new();
         for &(filtered, action) in filters.iter() {
             if action.is_some() {
+                let first = moves.len();
                 self.act(state, filtered, action, &mut moves);
+                moves[first..].iter_mut().for_each(|it| it.is_a_filters = true);
                 continue;
             }
             for &(routed, action) in self.route(state).iter() {
@@ -252,7 +262,7 @@ impl<'a, 's> Hops<'a, 's> {
                         (Ok(next), Some(then)) => self.forward(&next, when, then, moves),
                         (next, _) => {
                             let to = next.map(|next| State { arrival: Arrival::Inside, ..next });
-                            moves.push(Move { when, action, out: None, leaving: None, to });
+                            moves.push(Move::portless(when, action, to));
                         }
                     }
                 }
@@ -260,7 +270,7 @@ impl<'a, 's> Hops<'a, 's> {
             }
             Some(forward) => return self.forward(state, when, forward, moves),
         };
-        moves.push(Move { when, action, out: None, leaving: None, to: Err(end) });
+        moves.push(Move::portless(when, action, Err(end)));
     }
 
     fn forward(
@@ -299,6 +309,7 @@ impl<'a, 's> Hops<'a, 's> {
                 moves.push(Move {
                     when: self.sets.and(when, filtered),
                     action,
+                    is_a_filters: false,
                     out,
                     leaving: Some(state.stack.clone()),
                     to,
@@ -306,7 +317,7 @@ impl<'a, 's> Hops<'a, 's> {
             }
         }
         if !any_live {
-            moves.push(Move { when, action, out: None, leaving: None, to: Err(End::NoLivePort) });
+            moves.push(Move::portless(when, action, Err(End::NoLivePort)));
         }
     }
 }

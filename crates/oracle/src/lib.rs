@@ -9,6 +9,7 @@
 
 mod bdd;
 mod blocks;
+mod causes;
 mod confirm;
 mod cut;
 mod decide;
@@ -39,7 +40,7 @@ use hopcheck_model::{
 };
 use rayon::prelude::*;
 use sets::Sets;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -226,6 +227,24 @@ impl Oracle {
         let list = |sets: &mut Sets, exact: &mut Exact| self.now().list(sets, exact, &keep);
         // Of several headers the last is kept, and the least is wanted.
         each_part([&self.cut; 2], blocks, || false, list).into_iter().rev().flatten().collect()
+    }
+
+    /// The `cause` of each line of the engine's audit, apart from those of intents.
+    pub fn causes(&self) -> BTreeSet<String> {
+        let blocks = self.blocks(&self.cut, [&Scope::everything(); 2], Match::ANY);
+        let local = self.cut.tables.iter().flat_map(|it| it.local.values()).map(|it| &**it);
+        let local = Vec::from_iter(local);
+        let list = |sets: &mut Sets, exact: &mut Exact| {
+            let graph = graph::Graph::new(&self.cut, sets, hop::Layer::first(&sets.block));
+            let mut all = causes::causes(&graph, sets, &local);
+            all.retain(|it| sets.example(it.1, exact).is_some());
+            all
+        };
+        each_part([&self.cut; 2], blocks, || false, list)
+            .into_iter()
+            .flatten()
+            .map(|it| it.0)
+            .collect()
     }
 
     /// One standing fault for each switch that is on a loop or loses packets, and one each for dead

@@ -6,7 +6,7 @@
 mod cause;
 mod survey;
 
-use hopcheck_model::{Header, Kind, LocalPrefixes, Scope, SwitchId};
+use hopcheck_model::{Fields, Header, Kind, LocalPrefixes, Scope, SwitchId};
 use hopcheck_tables::{Budget, Cube, Dest, LayerId, Side, Spent, Tables, header_outside};
 
 pub use cause::{Cause, Causes, Denier};
@@ -17,7 +17,7 @@ use crate::graph::Graph;
 use crate::longer::Longer;
 use crate::reach::Reach;
 use crate::search::Done;
-use crate::{Core, Counts, Kinds, Site, pick};
+use crate::{Core, Counts, KINDS, Kinds, Site, pick};
 use survey::{Survey, Surveyor};
 
 /// Headers that are tried at random, before one is worked out.
@@ -99,6 +99,40 @@ impl Core {
         if !tables.network(Side::After).has_vrf(dest.vrf) {
             return Ok(());
         }
+        let mut auditor = self.auditor(tables, (ground, inquiry), known, budget);
+        let layer = tables.layers.over(dest);
+        if inquiry.is_outside {
+            auditor.cube(&inquiry.cube, layer, true)?;
+        }
+        if inquiry.is_inside && auditor.denies_may_matter {
+            auditor.is_fenced = true;
+            auditor.cube(&inquiry.cube, layer, true)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the causes of one header.
+    pub fn causes_of(
+        &mut self,
+        tables: &Tables,
+        ground: Ground,
+        header: &Header,
+        known: &mut Causes,
+    ) {
+        let (cube, budget) = (Cube::from(header), &mut Budget(u64::MAX));
+        for inquiry in KINDS.map(|kind| Inquiry::whole(cube, kind)) {
+            let mut auditor = self.auditor(tables, (ground, inquiry), known, budget);
+            auditor.header(header, &cube).expect("its budget is endless");
+        }
+    }
+
+    fn auditor<'a>(
+        &'a mut self,
+        tables: &'a Tables,
+        (ground, inquiry): (Ground<'a>, Inquiry),
+        known: &'a mut Causes,
+        budget: &'a mut Budget,
+    ) -> Auditor<'a> {
         let site = |switch| Site {
             switch,
             kinds: Kinds::only(inquiry.kind),
@@ -122,15 +156,7 @@ impl Core {
             budget,
         };
         auditor.reach.begin();
-        let layer = tables.layers.over(dest);
-        if inquiry.is_outside {
-            auditor.cube(&inquiry.cube, layer, true)?;
-        }
-        if inquiry.is_inside && auditor.denies_may_matter {
-            auditor.is_fenced = true;
-            auditor.cube(&inquiry.cube, layer, true)?;
-        }
-        Ok(())
+        auditor
     }
 }
 
@@ -264,6 +290,11 @@ impl Auditor<'_> {
             for node in (0..graph.len() as u32).filter(|&it| graph.has_hop(Side::After, it)) {
                 self.argument.claim(Side::After, node, Claim::Exactly);
             }
+            // A header that has a value already is the same packet once that has been set.
+            let set = graph.store.packets.ids().flat_map(|id| singly(&graph.packet(id).set));
+            cubes.extend(
+                set.filter_map(|it| cube.with_set(&it).and(&cube)).filter(|it| *it != cube),
+            );
             let local = self.ground.local.overlapping(dest.vrf, dest.prefix);
             let local = local.filter_map(|it| Cube::of(&it.matching())?.and(&cube));
             cubes.extend(local.filter(|it| *it != cube));
@@ -323,4 +354,17 @@ impl Auditor<'_> {
         survey.record(&mut self.reach, (header, around), self.known);
         Ok(())
     }
+}
+
+/// Each of the fields of a packet's starting header that can be set, by itself.
+fn singly(&Fields { dst, src, proto, sport, dport, dscp, .. }: &Fields) -> [Fields; 6] {
+    let none = Fields::default();
+    [
+        Fields { dst, ..none },
+        Fields { src, ..none },
+        Fields { proto, ..none },
+        Fields { sport, ..none },
+        Fields { dport, ..none },
+        Fields { dscp, ..none },
+    ]
 }

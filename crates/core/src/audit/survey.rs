@@ -13,7 +13,7 @@ use super::{Ground, Inquiry, Place};
 use crate::argument::{Argument, Claim, Endings};
 use crate::cycles::{CycleStep, components, depth};
 use crate::examine::Finding;
-use crate::graph::{Ends, NodeId};
+use crate::graph::{Ends, Node, NodeId};
 use crate::packet::PLAIN;
 use crate::reach::{Goal, Reach, Seen, Visit, Way};
 use crate::upstream::{Turn, upstream};
@@ -162,6 +162,12 @@ impl Surveyor<'_, '_> {
             knots.entry(component[place]).or_default().push(place);
         }
         for members in knots.into_values() {
+            // Whether a link has been crossed is no part of a state.
+            let first = graph.node(region[members[0]].node);
+            let twin = Node { crossed: true, ..first };
+            if !first.crossed && region.iter().any(|it| graph.node(it.node) == twin) {
+                continue;
+            }
             let switch = |place: usize| graph.node(region[place].node).switch;
             let mut switches: Vec<SwitchId> = members.iter().map(|&it| switch(it)).collect();
             switches.sort_unstable();

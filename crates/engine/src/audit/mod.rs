@@ -1,8 +1,6 @@
 //! The faults that stand, by root cause: the proof says where they can lie, and the core lists them.
 
-mod causes;
 mod header;
-mod old;
 
 use hopcheck_core::{Causes, Core, Ground, Inquiry, KINDS};
 use hopcheck_model::Fault;
@@ -23,9 +21,6 @@ pub struct Audit {
 }
 
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
-    if !plane.settings.shortcuts {
-        return old::audit(plane, walker);
-    }
     let mut auditor = Auditor::new(plane, &mut walker.core);
     match &plane.proof {
         Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut auditor),
@@ -66,15 +61,8 @@ impl<'a> Auditor<'a> {
 
 impl Inquirer for Auditor<'_> {
     fn ask(&mut self, inquiry: Inquiry) {
-        let (plane, settings) = (self.plane, &self.plane.settings);
-        let ground = Ground {
-            scope: plane.scope(),
-            local: &plane.local,
-            exits: plane.proof.as_ref().map(|proof| proof as _),
-            fence: plane.fence(),
-            fewest_broad: settings.fewest_broad,
-        };
-        let budget = &mut Budget(settings.search_limit);
+        let (plane, ground) = (self.plane, ground(self.plane));
+        let budget = &mut Budget(plane.settings.search_limit);
         if self.core.audit(&plane.tables, (ground, inquiry), &mut self.known, budget).is_err() {
             let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
             self.too_complex.push(format!(
@@ -87,5 +75,15 @@ impl Inquirer for Auditor<'_> {
 
     fn known(&self) -> &Causes {
         &self.known
+    }
+}
+
+fn ground(plane: &Plane) -> Ground<'_> {
+    Ground {
+        scope: plane.scope(),
+        local: &plane.local,
+        exits: plane.proof.as_ref().map(|proof| proof as _),
+        fence: plane.fence(),
+        fewest_broad: plane.settings.fewest_broad,
     }
 }
