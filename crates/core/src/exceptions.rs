@@ -85,7 +85,9 @@ impl Exceptions<'_, '_> {
         let (packet, filters) = (graph.node(id).packet, &graph.switch(id).filters);
         let (minds_denies, minds_closed) = match claim {
             Claim::Misses(Goal::Delivered) => (false, true),
-            Claim::Misses(Goal::Denied | Goal::Handled) => (true, true),
+            // An entry that denies a header has no finding for it.
+            Claim::Misses(Goal::Denied) => (graph.node(id).crossed, true),
+            Claim::Misses(Goal::Handled) => (true, true),
             Claim::Misses(_) | Claim::GainsNothing => (false, !self.is_bounded),
             Claim::PassesOrHandles(_) => (false, false),
             Claim::Avoids(_) => (false, true),
@@ -128,6 +130,8 @@ impl Exceptions<'_, '_> {
         let ends = match does {
             Does::Permit => return true,
             Does::Rewrite if !self.is_bounded => return true,
+            // The others have suspects of their own.
+            Does::Rewrite if switch.actions.rewrite(action).only_decaps() => Ends::DELIVERED,
             Does::Nothing | Does::Rewrite => Ends::empty(),
             Does::Deliver => Ends::DELIVERED,
             Does::Deny => Ends::DENIED,
@@ -141,7 +145,7 @@ impl Exceptions<'_, '_> {
         };
         let more = live.minus(&own.unwrap_or_default());
         // A packet that comes by the only port has none left.
-        let may_strand = does == Does::Forward && !makes_u_turns(switch) && live.len() == 1;
+        let may_strand = does == Does::Forward && !makes_u_turns(switch) && live.len() <= 1;
         let may_lose =
             ends.intersects(Ends::LOST) || !more.minus(&wiring.links).is_within(&wiring.edges);
         match *claim {
