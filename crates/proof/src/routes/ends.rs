@@ -92,6 +92,7 @@ impl Ends {
             };
         }
         if was_end != is_end
+            || cause == Cause::Action && is_end
             || cause == Cause::Rule
                 && tables.layers.outward(layer).any(|it| self.has(tables, it, switch))
         {
@@ -127,7 +128,8 @@ impl Prover<'_> {
         stale.into_iter().for_each(|layer| self.check_class(layer));
     }
 
-    /// A layer with no end of its own has only some of those around it, whose marks cover it.
+    /// A layer with no end of its own has only some of those around it, whose marks cover it. Those
+    /// also hold an outer layer's ends against each other, so one of its exits can stand for them all.
     fn check_class(&mut self, layer: LayerId) {
         let (tables, dest) = (&*self.tables, self.tables.layers[layer].dest);
         let (view, cube) = (View::new(tables, &self.routes.steers, Some(layer)), Cube::from(dest));
@@ -136,11 +138,15 @@ impl Prover<'_> {
             (Vec::new(), SmallVec::<[Exit; 2]>::new(), Vec::new());
         let (mut may_deliver, mark) =
             (false, |switch, flaws| Mark { switch, flaws, length: Some(dest.prefix.length()) });
-        let (chain, mut forks) = (tables.layers.chain(layer), Vec::new());
+        let (chain, mut forks, mut has_more) = (tables.layers.chain(layer), Vec::new(), false);
         for (depth, &own) in chain.iter().enumerate().filter(|_| Ends::has_any(tables, layer)) {
+            if depth > 0 && tables.layers[chain[depth - 1]].len() == tables.switch_ids().len() {
+                break;
+            }
             let is_left = |&switch: &SwitchId| {
                 chain[..depth].iter().all(|&it| tables.layers[it].get(switch).is_none())
             };
+            let known = exits.len();
             for (id, part) in self
                 .routes
                 .ends
@@ -148,6 +154,14 @@ impl Prover<'_> {
                 .filter(is_left)
                 .flat_map(|id| view.parts(id).into_iter().map(move |it| (id, it)))
             {
+                // An exit inside a switch may be an even leak for the outer class, and not for this one.
+                let stands_for_all = |exit: &Exit| {
+                    exit.switch != id && (exit.edge.is_some() || self.acls.fence.cubes().is_empty())
+                };
+                if depth > 0 && exits[known..].last().is_some_and(stands_for_all) {
+                    has_more = true;
+                    break;
+                }
                 let switch = tables.switch(id);
                 let (flaws, act, wiring) = (
                     local_flaws(switch, part.action),
@@ -216,7 +230,7 @@ impl Prover<'_> {
         }
         notes.flags &= !(flag::END_MARKS | flag::MANY_EXITS);
         notes.flags |= if marks.is_empty() { 0 } else { flag::END_MARKS }
-            | if switches.len() > 1 { flag::MANY_EXITS } else { 0 };
+            | if switches.len() > 1 || has_more { flag::MANY_EXITS } else { 0 };
     }
 
     /// Has the classes checked again that leave at a switch, whose filters have changed inside a cube.
