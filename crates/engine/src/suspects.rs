@@ -9,11 +9,6 @@ use hopcheck_model::Match;
 use crate::area::{Area, Areas, areas, clip, disjoint};
 use crate::store::Plane;
 
-/// Those that may have a finding with no step open.
-pub(crate) fn standing(plane: &Plane) -> Areas {
-    clip(plane, Area::of(plane, &Match::ANY).collect())
-}
-
 /// Those whose outcome, or place of delivery, the open step may have changed from some state.
 pub(crate) fn moved(plane: &Plane) -> Areas {
     areas(plane)

@@ -36,7 +36,7 @@ pub enum Place {
 }
 
 impl Place {
-    fn switch(self) -> Option<SwitchId> {
+    pub fn switch(self) -> Option<SwitchId> {
         match self {
             Self::At(switch) | Self::Rewritten(switch) | Self::From(switch) => Some(switch),
             Self::Anywhere => None,
@@ -95,20 +95,20 @@ impl Core {
         known: &mut Causes,
         budget: &mut Budget,
     ) -> Result<(), Spent> {
-        let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
-        if !tables.network(Side::After).has_vrf(dest.vrf) {
-            return Ok(());
-        }
-        let mut auditor = self.auditor(tables, (ground, inquiry), known, budget);
-        let layer = tables.layers.over(dest);
-        if inquiry.is_outside {
-            auditor.cube(&inquiry.cube, layer, true)?;
-        }
-        if inquiry.is_inside && auditor.denies_may_matter {
-            auditor.is_fenced = true;
-            auditor.cube(&inquiry.cube, layer, true)?;
-        }
-        Ok(())
+        self.auditor(tables, (ground, inquiry), known, budget).run()
+    }
+
+    /// False only if the inquiry would add no cause even if packets came to its place from anywhere, and
+    /// all were wanted.
+    pub fn may_add(
+        &mut self,
+        tables: &Tables,
+        (ground, inquiry): (Ground, Inquiry),
+        known: &mut Causes,
+        budget: &mut Budget,
+    ) -> bool {
+        let auditor = self.auditor(tables, (ground, inquiry), known, budget);
+        Auditor { is_scouting: true, ..auditor }.run().is_err()
     }
 
     /// Adds the causes of one header.
@@ -149,6 +149,7 @@ impl Core {
             site: inquiry.place.switch().map(site),
             done: Done::default(),
             is_fenced: false,
+            is_scouting: false,
             denies_may_matter: inquiry.kind == Kind::Inconsistent || !inquiry.is_outside,
             ground,
             inquiry,
@@ -172,11 +173,31 @@ struct Auditor<'a> {
     done: Done,
     /// Whether the headers inside the fence are being searched, or the others.
     is_fenced: bool,
+    /// Whether it takes any sighting to count, and gives up at the first.
+    is_scouting: bool,
     /// Whether the arguments for the others might fail where more is denied.
     denies_may_matter: bool,
 }
 
 impl Auditor<'_> {
+    fn run(mut self) -> Result<(), Spent> {
+        let (tables, Inquiry { cube, is_outside, is_inside, .. }) =
+            (self.reach.graph.tables, self.inquiry);
+        let dest = cube.dest().expect("an inquiry has one VRF and one family");
+        if !tables.network(Side::After).has_vrf(dest.vrf) {
+            return Ok(());
+        }
+        let layer = tables.layers.over(dest);
+        if is_outside {
+            self.cube(&cube, layer, !self.is_scouting)?;
+        }
+        if is_inside && self.denies_may_matter {
+            self.is_fenced = true;
+            self.cube(&cube, layer, !self.is_scouting)?;
+        }
+        Ok(())
+    }
+
     fn cube(&mut self, cube: &Cube, layer: LayerId, is_whole: bool) -> Result<(), Spent> {
         let (tables, Ground { scope, fence, .. }) = (self.reach.graph.tables, self.ground);
         let dest = cube.dest().expect("a part of an inquiry has one VRF and one family");
@@ -194,6 +215,9 @@ impl Auditor<'_> {
         }
         let (first_done, first_known) = (self.done.len(), self.known.len());
         let mut survey = self.survey(cube, layer, self.is_fenced, false)?;
+        if self.is_scouting && !survey.sightings.is_empty() {
+            return Err(Spent);
+        }
         if !survey.sightings.is_empty() || is_whole && survey.has_room {
             for header in self.guesses(cube, if survey.sightings.is_empty() { 0 } else { GUESSES })
             {
@@ -275,7 +299,7 @@ impl Auditor<'_> {
             survey: Survey::default(),
             fellows: None,
         };
-        let survey = surveyor.run();
+        let survey = if self.is_scouting { surveyor.scout() } else { surveyor.run() };
         self.budget.spend(std::mem::take(&mut self.reach.graph.store.work))?;
         Ok(survey)
     }

@@ -85,6 +85,23 @@ impl Surveyor<'_, '_> {
         Survey { sightings, region, ..self.survey }
     }
 
+    /// Likewise, wherever packets start. A deny still counts only if some exit delivers.
+    pub fn scout(mut self) -> Survey {
+        let seeds = self.seeds();
+        let region = self.region(&seeds);
+        let mut sightings = self.sightings(&region);
+        if self.inquiry.kind == Kind::Inconsistent && !sightings.is_empty() {
+            let (exits, others) = self.exits();
+            if exits.is_empty() {
+                self.survey.rests_on_the_exits = true;
+                self.claim_no_delivery(&others);
+                sightings.clear();
+            }
+        }
+        self.claim(&region);
+        Survey { sightings, ..self.survey }
+    }
+
     fn seeds(&mut self) -> Nodes {
         let graph = &mut self.reach.graph;
         let Some(switch) = self.inquiry.place.switch() else {

@@ -73,6 +73,11 @@ impl Inquirer for Auditor<'_> {
         }
     }
 
+    fn may_add(&mut self, inquiry: Inquiry) -> bool {
+        let (plane, budget) = (self.plane, &mut Budget(self.plane.settings.search_limit));
+        self.core.may_add(&plane.tables, (ground(plane), inquiry), &mut self.known, budget)
+    }
+
     fn known(&self) -> &Causes {
         &self.known
     }

@@ -4,7 +4,6 @@
 //! constants. Sets go on describing the starting header. An outer header is one concrete packet, and
 //! never splits the class.
 
-use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use hopcheck_model::{
@@ -144,16 +143,6 @@ impl<'p> Class<'p> {
         let own =
             terms.filter_map(|term| Packet::requires(self, &fixed.unwrap_or_default(), &term));
         self.set_of(bdd, &Vec::from_iter(own))
-    }
-
-    /// The class of the outermost header, unless a VRF lookup has spread the packets over several.
-    pub fn under(&self, stack: StackId) -> Option<Cow<'_, Class<'p>>> {
-        if stack == StackId::PLAIN {
-            return Some(Cow::Borrowed(self));
-        }
-        let Stack { inner, outer } = &*self.plane.stacks.get(stack);
-        let is_spread = outer.is_empty() && inner.vrf.is_some() && inner.dst.is_none();
-        (!is_spread).then(|| Cow::Owned(Packet::new(self, stack).seen))
     }
 }
 

@@ -286,7 +286,7 @@ impl<'a> Sifter<'a> {
     }
 }
 
-fn filters_unlinked_ports(switch: &Switch) -> bool {
+pub(crate) fn filters_unlinked_ports(switch: &Switch) -> bool {
     let wiring = switch.wiring(Side::After);
     let is_wired = |ports: &PortMask| ports.minus(&wiring.links).is_within(&wiring.edges);
     switch.filters.lists(Stage::Out).any(|list| !list.ports.as_ref().is_some_and(is_wired))

@@ -1,0 +1,106 @@
+//! The losses at an entry's own switch, which have no mark.
+
+use hopcheck_core::Cause;
+use hopcheck_model::{End, Kind, SwitchId};
+use hopcheck_tables::{Cube, Does, LayerId, Side, User};
+
+use super::{Audit, at};
+use crate::routes::Ends;
+
+impl Audit<'_> {
+    /// An entry's own switch may have no route for a wanted header.
+    pub(super) fn of_missing_routes(&mut self) {
+        let (tables, mut switches) = (self.tables, Vec::from_iter(self.tables.switch_ids()));
+        switches.retain(|&it| tables.switch(it).wiring(Side::After).has_entries());
+        for cube in self.parts(Cube::ALL) {
+            let root = tables.layers.over(cube.dest().expect("it has one VRF and one family"));
+            let lacking = self.lacking(&switches, root);
+            if lacking.is_empty() {
+                continue;
+            }
+            let mut steered = Vec::new();
+            self.proof.flows.ends.overlapping(&cube, |end, own, &delivers| {
+                let own = own.and(&cube).filter(|_| delivers && !self.is_marker(end));
+                // A header may be wanted only because it is marked.
+                steered.extend(own.and_then(|it| match self.markers {
+                    [] => Some(it),
+                    _ => it.dest().map(Cube::from),
+                }));
+            });
+            steered.sort_unstable();
+            steered.dedup();
+            for part in steered {
+                let over = tables.layers.over(part.dest().expect("it lies in the root"));
+                let chain = tables.layers.chain(over);
+                let lacking =
+                    chain.iter().fold(lacking.clone(), |rest, &it| self.lacking(&rest, it));
+                lacking.into_iter().for_each(|it| self.inquirer.ask(at(it, part, Kind::BlackHole)));
+            }
+            self.of_routes_missing_in(root, &lacking);
+            switches.retain(|&it| !self.inquirer.known().has(&Cause::Loss(it, End::NoRoute, None)));
+        }
+    }
+
+    /// Those of the switches that have no route in a layer, and aren't yet known to lack one.
+    fn lacking(&self, switches: &[SwitchId], layer: LayerId) -> Vec<SwitchId> {
+        let lacks = |&it: &SwitchId| {
+            self.tables.route(Side::After, layer, it).is_none()
+                && !self.inquirer.known().has(&Cause::Loss(it, End::NoRoute, None))
+        };
+        switches.iter().copied().filter(lacks).collect()
+    }
+
+    /// The switches have no route for the layer, or any around it.
+    fn of_routes_missing_in(&mut self, layer: LayerId, lacking: &[SwitchId]) {
+        let (tables, dest) = (self.tables, self.tables.layers[layer].dest);
+        let delivers = |switch| {
+            let own = tables.layers[layer].get(switch).and_then(|it| it.route());
+            !own.is_some_and(|it| tables.switch(switch).actions.get(it).does == Does::Discard)
+                || self.proof.routes.steers.has_any_at(switch)
+        };
+        if self.proof.routes.ends.of(tables, layer).any(delivers) {
+            for &switch in lacking {
+                self.inquirer.ask(at(switch, dest.into(), Kind::BlackHole));
+            }
+            return;
+        }
+        let mut lacking = lacking.to_vec();
+        let _ = tables.layers.visit_inside(dest, |inner| {
+            let own = &tables.layers[inner];
+            if (own.inner > 0 || Ends::has_any(tables, inner))
+                && self.scope.touches(own.dest.vrf, own.dest.prefix)
+            {
+                let rest = self.lacking(&lacking, inner);
+                if !rest.is_empty() {
+                    self.of_routes_missing_in(inner, &rest);
+                    let known = self.inquirer.known();
+                    lacking.retain(|&it| !known.has(&Cause::Loss(it, End::NoRoute, None)));
+                }
+            }
+            if lacking.is_empty() { Err(()) } else { Ok(false) }
+        });
+    }
+
+    /// Without U-turns, a packet is lost that enters by the only port that it could leave by.
+    pub(super) fn of_only_ports(&mut self) {
+        let tables = self.tables;
+        for id in tables.switch_ids() {
+            let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
+            let strands = |action: &_| {
+                let live = tables.live_ports(Side::After, id, *action);
+                live.len() == 1 && live.meets(&wiring.edges)
+            };
+            let actions = switch.actions.iter().take_while(|_| !wiring.u_turns).map(|it| it.0);
+            for user in actions.filter(strands).flat_map(|it| tables.unsorted_users(id, it)) {
+                if self.inquirer.known().has(&Cause::Loss(id, End::NoLivePort, None)) {
+                    break;
+                }
+                let cube = match user {
+                    User::Route(layer) => tables.layers[layer].dest.into(),
+                    User::Filter(slot) => switch.filters.cube(slot),
+                };
+                self.parts(cube).for_each(|it| self.inquirer.ask(at(id, it, Kind::BlackHole)));
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Where the causes of standing faults can lie.
+
+mod beside;
+mod denies;
+mod entries;
+mod markers;
+
+use hopcheck_core::{Causes, Exits, Inquiry, KINDS, Place};
+use hopcheck_model::{Kind, Scope, SwitchId};
+use hopcheck_tables::{Cube, LayerId, Tables};
+
+use crate::Proof;
+use crate::flows::FilterId;
+use crate::marks::{Flaws, Mark, Owner};
+use crate::routes::Ends;
+use crate::suspects::filters_unlinked_ports;
+use markers::Marker;
+
+impl Exits for Proof {
+    fn of(&self, tables: &Tables, cube: &Cube, chain: &[LayerId]) -> Vec<SwitchId> {
+        let ends = chain.iter().flat_map(|&layer| self.routes.ends.of(tables, layer));
+        let mut switches: Vec<SwitchId> = ends.collect();
+        self.flows.ends.overlapping(cube, |end, _, &own| switches.extend(own.then_some(end.0)));
+        switches
+    }
+
+    fn has_own(&self, tables: &Tables, layer: LayerId) -> bool {
+        Ends::has_any(tables, layer)
+    }
+}
+
+/// Answers inquiries, and keeps the causes that they find.
+pub trait Inquirer {
+    fn ask(&mut self, inquiry: Inquiry);
+
+    /// As [`Core::may_add`](hopcheck_core::Core::may_add).
+    fn may_add(&mut self, inquiry: Inquiry) -> bool;
+
+    fn known(&self) -> &Causes;
+}
+
+impl Proof {
+    /// Makes inquiries that together are for every cause that stands in a scope. No step may be open.
+    pub fn audit(&self, tables: &Tables, scope: &Scope, inquirer: &mut dyn Inquirer) {
+        let markers = self.marks.loud.iter().filter_map(|&(owner, _, mark)| match owner {
+            Owner::Flow(id, slot) if mark.flaws.contains(Flaws::AT_ENTRIES | Flaws::REWRITE) => {
+                Marker::of(tables, (id, slot))
+            }
+            _ => None,
+        });
+        let markers = &Vec::from_iter(markers);
+        let mut audit = Audit { proof: self, tables, scope, inquirer, markers, asked: Vec::new() };
+        let marks = audit.marks();
+        marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark));
+        audit.of_filters_that_deny(&marks);
+        audit.of_missing_routes();
+        audit.of_only_ports();
+        let asked = std::mem::take(&mut audit.asked);
+        markers.iter().for_each(|marker| audit.of_marker(marker, &asked));
+    }
+}
+
+struct Audit<'a> {
+    proof: &'a Proof,
+    tables: &'a Tables,
+    scope: &'a Scope,
+    inquirer: &'a mut dyn Inquirer,
+    markers: &'a [Marker],
+    /// The inquiries so far that marked packets may bear on.
+    asked: Vec<Inquiry>,
+}
+
+fn at(switch: SwitchId, cube: Cube, kind: Kind) -> Inquiry {
+    Inquiry { place: Place::At(switch), ..Inquiry::whole(cube, kind) }
+}
+
+impl<'a> Audit<'a> {
+    /// Its parts in each VRF and family of the scope.
+    fn parts(&self, cube: Cube) -> impl Iterator<Item = Cube> + use<'a> {
+        let (scope, dests) = (self.scope, cube.dests(self.tables.layers.vrf_slots()));
+        let own = dests.filter(|it| scope.touches(it.vrf, it.prefix));
+        own.filter_map(move |dest| cube.and(&dest.into()))
+    }
+
+    fn ask(&mut self, inquiry: Inquiry) {
+        self.asked.extend((!self.markers.is_empty()).then_some(inquiry));
+        self.inquirer.ask(inquiry);
+    }
+
+    fn is_marker(&self, filter: FilterId) -> bool {
+        self.markers.iter().any(|it| it.filter == filter)
+    }
+
+    /// Whether a filter may deliver some of a cube's headers, before or after they are marked.
+    fn is_steered_out(&self, cube: &Cube) -> bool {
+        let (mut delivers, dest) = (false, cube.dest().expect("it has one VRF and one family"));
+        let cube = if self.markers.is_empty() { *cube } else { dest.into() };
+        let note = |end, _: &Cube, &own: &bool| delivers |= own && !self.is_marker(end);
+        self.proof.flows.ends.overlapping(&cube, note);
+        delivers
+    }
+
+    /// Those that may count, in address order and each before those inside it.
+    fn marks(&self) -> Vec<(Cube, Mark)> {
+        let (marks, mut all) = (&self.proof.marks, Vec::new());
+        for &(owner, cube, mut mark) in marks.loud.iter().chain(marks.quiet.iter()) {
+            if matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot))) {
+                continue;
+            }
+            let is_filtered = || filters_unlinked_ports(self.tables.switch(mark.switch));
+            mark.flaws |= Flaws::UNEVEN.when(mark.flaws.contains(Flaws::UNLINKED) && is_filtered());
+            let counts = |it: &Cube| !mark.flaws.contains(Flaws::QUIET) || self.is_steered_out(it);
+            all.extend(self.parts(cube).filter(counts).map(|it| (it, mark)));
+        }
+        all.sort_by_cached_key(|(cube, mark)| {
+            (cube.dest(), !cube.is_prefix(), *cube, mark.switch, mark.flaws.bits(), mark.length)
+        });
+        all.dedup();
+        all
+    }
+
+    fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark) {
+        let place = match () {
+            () if flaws.contains(Flaws::REWRITE) => Place::Rewritten(switch),
+            () if flaws.contains(Flaws::UNBOUNDED | Flaws::LOSS) => Place::From(switch),
+            () => Place::At(switch),
+        };
+        for kind in KINDS.into_iter().filter(|&kind| flaws.kinds().has(kind)) {
+            let inquiry = Inquiry { place, length, ..Inquiry::whole(*cube, kind) };
+            let is_inside =
+                kind != Kind::Inconsistent || flaws.contains(Flaws::LEAK) || self.may_leak(cube);
+            match flaws.contains(Flaws::AT_ENTRIES) {
+                true => self.inquirer.ask(Inquiry { is_inside, ..inquiry }),
+                false => self.ask(Inquiry { is_inside, ..inquiry }),
+            }
+        }
+    }
+
+    fn may_leak(&self, cube: &Cube) -> bool {
+        let mut leaks = false;
+        if self.proof.acls.fence.overlaps(cube) {
+            let note = |owner, _: &Cube, mark: &Mark| {
+                leaks |= mark.flaws.contains(Flaws::LEAK)
+                    && !matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot)));
+            };
+            self.proof.marks.loud.overlapping(cube, note);
+        }
+        leaks
+    }
+}
