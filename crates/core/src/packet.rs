@@ -92,7 +92,13 @@ impl Packets {
         let packets = tops.map(|top| {
             let outer: SmallVec<_> = outer.iter().chain(top).copied().collect();
             let known = self.0.iter().position(|it| it.outer == outer && it.inner == inner);
-            known.map_or_else(|| self.push(tables, (outer, set, inner), None, true), |it| it as u32)
+            // The fence reads neither the VRF nor `dst`.
+            let is_only_moved = Fields { vrf: None, dst: None, ..set } == Fields::default();
+            let is_fenced = self[PLAIN].is_fenced || !outer.is_empty() || !is_only_moved;
+            known.map_or_else(
+                || self.push(tables, (outer, set, inner), None, is_fenced),
+                |it| it as u32,
+            )
         });
         Rewritten::Into(packets.collect())
     }

@@ -4,9 +4,8 @@
 //! include the headers that meet a step only after a rewrite.
 
 use hopcheck_core::Kinds;
-use hopcheck_model::Match;
 
-use crate::area::{Area, Areas, areas, clip, disjoint};
+use crate::area::{Area, Areas, areas, disjoint};
 use crate::store::Plane;
 
 /// Those whose outcome, or place of delivery, the open step may have changed from some state.

@@ -6,8 +6,8 @@ mod entries;
 mod markers;
 
 use hopcheck_core::{Causes, Exits, Inquiry, KINDS, Place};
-use hopcheck_model::{Kind, Scope, SwitchId};
-use hopcheck_tables::{Cube, LayerId, Tables};
+use hopcheck_model::{Fields, Kind, Rewrite, Scope, SwitchId};
+use hopcheck_tables::{Cube, Does, LayerId, Side, Tables};
 
 use crate::Proof;
 use crate::flows::FilterId;
@@ -15,6 +15,9 @@ use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
 use crate::suspects::filters_unlinked_ports;
 use markers::Marker;
+
+/// How many rewrites a header inside the fence is followed through, to see that it stays there.
+const MOST_MOVES: usize = 2;
 
 impl Exits for Proof {
     fn of(&self, tables: &Tables, cube: &Cube, chain: &[LayerId]) -> Vec<SwitchId> {
@@ -50,9 +53,9 @@ impl Proof {
         });
         let markers = &Vec::from_iter(markers);
         let mut audit = Audit { proof: self, tables, scope, inquirer, markers, asked: Vec::new() };
-        let marks = audit.marks();
-        marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark));
-        audit.of_filters_that_deny(&marks);
+        audit.marks(|_| true).iter().for_each(|(cube, mark)| audit.of_mark(cube, mark));
+        // Every deny that a closed flow's packets can meet has a mark of its own.
+        audit.of_filters_that_deny(&audit.marks(|owner| !matches!(owner, Owner::Crossing(_))));
         audit.of_missing_routes();
         audit.of_only_ports();
         let asked = std::mem::take(&mut audit.asked);
@@ -101,14 +104,18 @@ impl<'a> Audit<'a> {
     }
 
     /// Those that may count, in address order and each before those inside it.
-    fn marks(&self) -> Vec<(Cube, Mark)> {
+    fn marks(&self, keep: impl Fn(Owner) -> bool) -> Vec<(Cube, Mark)> {
         let (marks, mut all) = (&self.proof.marks, Vec::new());
         for &(owner, cube, mut mark) in marks.loud.iter().chain(marks.quiet.iter()) {
-            if matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot))) {
+            if !keep(owner) || matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot)))
+            {
                 continue;
             }
             let is_filtered = || filters_unlinked_ports(self.tables.switch(mark.switch));
             mark.flaws |= Flaws::UNEVEN.when(mark.flaws.contains(Flaws::UNLINKED) && is_filtered());
+            if mark.flaws.contains(Flaws::REWRITE) && !self.leaks(owner, &cube, MOST_MOVES) {
+                mark.flaws -= Flaws::LEAK;
+            }
             let counts = |it: &Cube| !mark.flaws.contains(Flaws::QUIET) || self.is_steered_out(it);
             all.extend(self.parts(cube).filter(counts).map(|it| (it, mark)));
         }
@@ -127,8 +134,9 @@ impl<'a> Audit<'a> {
         };
         for kind in KINDS.into_iter().filter(|&kind| flaws.kinds().has(kind)) {
             let inquiry = Inquiry { place, length, ..Inquiry::whole(*cube, kind) };
-            let is_inside =
-                kind != Kind::Inconsistent || flaws.contains(Flaws::LEAK) || self.may_leak(cube);
+            let is_inside = kind != Kind::Inconsistent
+                || flaws.contains(Flaws::LEAK)
+                || self.may_leak(cube, MOST_MOVES);
             match flaws.contains(Flaws::AT_ENTRIES) {
                 true => self.inquirer.ask(Inquiry { is_inside, ..inquiry }),
                 false => self.ask(Inquiry { is_inside, ..inquiry }),
@@ -136,15 +144,43 @@ impl<'a> Audit<'a> {
         }
     }
 
-    fn may_leak(&self, cube: &Cube) -> bool {
+    /// Whether some header of a cube that is inside the fence may be delivered, after at most this many
+    /// rewrites or else after any more.
+    fn may_leak(&self, cube: &Cube, rewrites: usize) -> bool {
         let mut leaks = false;
         if self.proof.acls.fence.overlaps(cube) {
-            let note = |owner, _: &Cube, mark: &Mark| {
-                leaks |= mark.flaws.contains(Flaws::LEAK)
-                    && !matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot)));
-            };
-            self.proof.marks.loud.overlapping(cube, note);
+            self.proof.marks.loud.overlapping(cube, |owner, own, mark| {
+                let met = own.and(cube).expect("they overlap");
+                leaks =
+                    leaks || mark.flaws.contains(Flaws::LEAK) && self.leaks(owner, &met, rewrites);
+            });
         }
         leaks
+    }
+
+    /// Likewise by way of one mark of a leak.
+    fn leaks(&self, owner: Owner, cube: &Cube, rewrites: usize) -> bool {
+        let (tables, steers) = (self.tables, &self.proof.routes.steers);
+        let rule = match owner {
+            Owner::Flow(id, slot) if self.is_marker((id, slot)) => return false,
+            Owner::Flow(id, slot) => Some((id, tables.switch(id).filters.entry(slot).action)),
+            Owner::Member(layer, id) if !steers.has_any_at(id) => {
+                tables.route(Side::After, layer, id).map(|action| (id, action))
+            }
+            _ => None,
+        };
+        let rule = rule.map(|(id, action)| (&tables.switch(id).actions, action));
+        let rule = rule.filter(|(actions, action)| actions.get(*action).does == Does::Rewrite);
+        // One that only moves a packet leaves it inside the fence.
+        let moved = rule.and_then(|(actions, action)| {
+            let Rewrite { decap, set, encap, then } = &**actions.rewrite(action);
+            let is_moved = Fields { vrf: None, dst: None, ..*set } == Fields::default();
+            (is_moved && !decap && encap.is_empty() && then.is_none()).then_some(set)
+        });
+        self.proof.acls.fence.overlaps(cube)
+            && moved.zip(rewrites.checked_sub(1)).is_none_or(|(set, left)| {
+                let mut parts = cube.families().filter_map(|family| cube.in_family(family));
+                parts.any(|it| self.may_leak(&it.with_set(set), left))
+            })
     }
 }
