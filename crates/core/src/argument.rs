@@ -43,6 +43,8 @@ bitflags::bitflags! {
         const IN_DENY = 8;
         const ROUTE_DENY = 16;
         const OUT_DENY = 32;
+        /// A delivery or a rewrite.
+        const EXIT = 64;
     }
 }
 

@@ -201,6 +201,7 @@ impl Exceptions<'_, '_> {
         let (node, switch) = (graph.node(id), graph.switch(id));
         match switch.actions.get(action).does {
             Does::Permit => true,
+            Does::Deliver | Does::Rewrite => sought.contains(Endings::EXIT),
             Does::Discard => sought.contains(Endings::DISCARD),
             Does::Deny => sought.intersects(Endings::IN_DENY | Endings::ROUTE_DENY),
             Does::Forward if action != graph.hop(side, id).action => {
@@ -209,6 +210,7 @@ impl Exceptions<'_, '_> {
                 let is_unlinked = !live.minus(&wiring.links).is_within(&wiring.edges);
                 sought.contains(Endings::NO_LIVE_PORT) && is_stuck
                     || sought.contains(Endings::UNLINKED) && is_unlinked
+                    || sought.contains(Endings::EXIT) && live.meets(&wiring.edges)
                     || sought.contains(Endings::OUT_DENY)
                         && switch.filters.lists(Stage::Out).any(|list| list.binds_any(&live))
             }
@@ -237,7 +239,11 @@ impl Exceptions<'_, '_> {
                         |ports, way| if sought.contains(way) { ports } else { PortMask::NONE };
                     let wiring = switch.wiring(side);
                     let unlinked = leg.denied.minus(&wiring.links).minus(&wiring.edges);
-                    (keep(leg.live, Endings::OUT_DENY), keep(unlinked, Endings::UNLINKED))
+                    let edges = keep(leg.denied.and(&wiring.edges), Endings::EXIT);
+                    (
+                        keep(leg.live, Endings::OUT_DENY),
+                        keep(unlinked, Endings::UNLINKED).or(&edges),
+                    )
                 }
                 Claim::Avoids(ref ports) => (PortMask::NONE, leg.denied.and(ports)),
                 Claim::Misses(Goal::Denied | Goal::Handled) | Claim::Exactly => {

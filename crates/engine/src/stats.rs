@@ -40,8 +40,6 @@ hits! {
     exact_classes,
     /// A class was looked at for one intent.
     intent_classes,
-    /// An audit cut a class in two, since the whole took too much symbolic work.
-    audited_in_halves,
     /// A `spread` was cleared one route of a switch at a time.
     intent_spread_by_route,
     /// No path in an intent's range can hit.

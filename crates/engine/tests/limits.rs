@@ -175,7 +175,6 @@ fn an_audit_gets_through_ordinary_lists_that_pass_the_work_limit_together() {
     assert_eq!(causes(&mut engine), [""; 0]);
     engine.apply(&step(LEFT, vec![deny(777, 2)]));
     assert_eq!(causes(&mut engine), ["left has an in filter that denies what other paths deliver"]);
-    assert!(engine.hits().audited_in_halves > 0);
 }
 
 #[test]

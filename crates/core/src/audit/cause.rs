@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Kind, Network, SwitchId, Violation};
-use hopcheck_tables::{Dest, Side};
+use hopcheck_model::{End, Fault, Kind, Network, SwitchId, Violation};
+use hopcheck_tables::{Dest, Side, Tables};
 
 use crate::graph::{Ends, Graph, NodeId, Rule};
 use crate::packet::PLAIN;
@@ -116,7 +116,13 @@ impl Cause {
 
 /// The causes that have been found, each with a witness.
 #[derive(Default)]
-pub struct Causes(BTreeMap<Cause, Violation>);
+pub struct Causes(BTreeMap<Cause, Found>);
+
+struct Found {
+    witness: Violation,
+    /// The prefixes for which its rules have been seen to act.
+    within: Vec<Dest>,
+}
 
 impl Causes {
     pub fn has(&self, cause: &Cause) -> bool {
@@ -129,17 +135,28 @@ impl Causes {
 
     /// Whether it lacks the cause, or has room for more of its addresses.
     pub(super) fn has_room_for(&self, cause: &Cause) -> bool {
-        self.0.get(cause).is_none_or(|witness| witness.addresses.len() < MOST_ADDRESSES)
+        self.0.get(cause).is_none_or(|it| it.witness.addresses.len() < MOST_ADDRESSES)
     }
 
     pub(super) fn add(&mut self, cause: Cause, around: String, show: impl FnOnce() -> Violation) {
-        let addresses = &mut self.0.entry(cause).or_insert_with(show).addresses;
+        let new = || Found { witness: show(), within: Vec::new() };
+        let addresses = &mut self.0.entry(cause).or_insert_with(new).witness.addresses;
         if !addresses.contains(&around) {
             addresses.push(around);
         }
     }
 
-    pub fn into_witnesses(self) -> impl Iterator<Item = (Cause, Violation)> {
-        self.0.into_iter()
+    /// Notes a prefix for which its rules act, if it is listed.
+    pub(super) fn extend(&mut self, cause: &Cause, dest: Dest) {
+        let Some(Found { within, .. }) = self.0.get_mut(cause) else { return };
+        within.extend((within.last() != Some(&dest)).then_some(dest));
+    }
+
+    pub fn into_faults(self, tables: &Tables) -> impl Iterator<Item = Fault> {
+        self.0.into_iter().map(|(cause, Found { witness, within })| {
+            let count = super::extent::prefixes(tables, &cause, &within);
+            let prefixes = (count > witness.addresses.len() as u64).then_some(count);
+            Fault { prefixes, ..Fault::new(witness, cause.describe(tables.network(Side::After))) }
+        })
     }
 }

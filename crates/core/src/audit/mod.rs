@@ -4,6 +4,7 @@
 //! that isn't listed yet, so each witness makes the rest of the work smaller.
 
 mod cause;
+mod extent;
 mod survey;
 
 use hopcheck_model::{Fields, Header, Kind, LocalPrefixes, Scope, SwitchId};
@@ -32,13 +33,18 @@ pub enum Place {
     Rewritten(SwitchId),
     /// At a switch, or wherever it sends packets that nothing has rewritten before.
     From(SwitchId),
+    /// Wherever the entries send packets that both deliver them and send them to a switch.
+    Beside(SwitchId),
     Anywhere,
 }
 
 impl Place {
     pub fn switch(self) -> Option<SwitchId> {
         match self {
-            Self::At(switch) | Self::Rewritten(switch) | Self::From(switch) => Some(switch),
+            Self::At(switch)
+            | Self::Rewritten(switch)
+            | Self::From(switch)
+            | Self::Beside(switch) => Some(switch),
             Self::Anywhere => None,
         }
     }
@@ -218,7 +224,9 @@ impl Auditor<'_> {
         if self.is_scouting && !survey.sightings.is_empty() {
             return Err(Spent);
         }
-        if !survey.sightings.is_empty() || is_whole && survey.has_room {
+        let glimpsed =
+            if is_whole { std::mem::take(&mut survey.glimpsed) } else { Default::default() };
+        if !survey.sightings.is_empty() || glimpsed.iter().any(|it| self.known.has_room_for(it)) {
             for header in self.guesses(cube, if survey.sightings.is_empty() { 0 } else { GUESSES })
             {
                 self.header(&header, cube)?;
@@ -262,7 +270,9 @@ impl Auditor<'_> {
             break is_exact.then(|| [self.done.overlapping(cube), longer_done].concat());
         };
         self.done.truncate(first_done);
-        holes.map_or(Ok(()), |holes| self.rest(cube, holes))
+        holes.map_or(Ok(()), |holes| self.rest(cube, holes))?;
+        glimpsed.iter().for_each(|cause| self.known.extend(cause, dest));
+        Ok(())
     }
 
     /// The headers of a cube outside its exceptions fare just as its packet does.

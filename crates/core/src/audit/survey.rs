@@ -40,8 +40,8 @@ pub(super) struct Survey {
     pub rests_on_the_exits: bool,
     /// Whether a header that meets more denies may have a cause that the packet lacks.
     pub denies_may_matter: bool,
-    /// Whether a cause was passed over that has room for more addresses.
-    pub has_room: bool,
+    /// The causes that the packet has if it comes to the place and is wanted, listed or not.
+    pub glimpsed: SmallVec<[Cause; 2]>,
 }
 
 pub(super) struct Surveyor<'a, 'r> {
@@ -72,9 +72,15 @@ impl Surveyor<'_, '_> {
         let mut region = self.region(&seeds);
         let mut sightings = self.sightings(&region);
         if !sightings.is_empty() && self.drop_those_that_need_a_delivery(&mut sightings, &region) {
-            let ways: Vec<Way> = seeds.iter().filter_map(|&seed| self.way_to(seed)).collect();
-            if ways.len() < seeds.len() {
-                seeds = ways.iter().map(|way| way.last).collect();
+            // Such a seed is all of its own region.
+            let is_alone =
+                matches!(self.inquiry.place, Place::At(_)) && self.inquiry.kind != Kind::Loop;
+            let (count, mut ways) = (seeds.len(), Vec::new());
+            seeds.retain(|&mut seed| {
+                is_alone && sightings.iter().all(|it| region[it.visit].node != seed)
+                    || self.way_to(seed).map(|way| ways.push(way)).is_some()
+            });
+            if seeds.len() < count {
                 region = self.region(&seeds);
                 sightings = self.sightings(&region);
                 self.drop_those_that_need_a_delivery(&mut sightings, &region);
@@ -94,7 +100,7 @@ impl Surveyor<'_, '_> {
             let (exits, others) = self.exits();
             if exits.is_empty() {
                 self.survey.rests_on_the_exits = true;
-                self.claim_no_delivery(&others);
+                self.claim_no_exit(&others);
                 sightings.clear();
             }
         }
@@ -109,9 +115,17 @@ impl Surveyor<'_, '_> {
             return all.into_iter().filter(|&node| !graph.node(node).crossed).collect();
         };
         let mut seeds = graph.nodes_at(switch);
+        if let Place::Beside(_) = self.inquiry.place
+            && let Back::Entries(entries) = self.back(&seeds, usize::MAX, |_, _| false)
+        {
+            let delivers = |&node: &NodeId| self.reach.ask(After, node, Goal::Delivered);
+            let (delivering, others): (Nodes, Nodes) = entries.into_iter().partition(delivers);
+            self.claim_no_delivery(&others);
+            return delivering;
+        }
         if let Place::Rewritten(_) = self.inquiry.place {
             seeds.retain(|&mut node| {
-                let rewrites = graph.hop(After, node).does == Does::Rewrite;
+                let rewrites = self.reach.graph.hop(After, node).does == Does::Rewrite;
                 if !rewrites {
                     self.argument.claim(After, node, Claim::Lacks(Endings::empty()));
                 }
@@ -142,9 +156,8 @@ impl Surveyor<'_, '_> {
     }
 
     fn is_sought(&mut self, cause: &Cause) -> bool {
-        let has_room = self.known.has_room_for(cause);
-        self.survey.has_room |= has_room;
-        has_room && (self.is_greedy || !self.known.has(cause))
+        self.survey.glimpsed.push(cause.clone());
+        if self.is_greedy { self.known.has_room_for(cause) } else { !self.known.has(cause) }
     }
 
     fn sightings(&mut self, region: &[Visit]) -> Vec<Sighting> {
@@ -261,6 +274,16 @@ impl Surveyor<'_, '_> {
         }
     }
 
+    /// Claims that nodes deliver nothing themselves, nor by way of their own rewrites.
+    fn claim_no_exit(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            match self.reach.graph.hop(After, node).does {
+                Does::Rewrite => self.claim_no_delivery(&[node]),
+                _ => self.argument.claim(After, node, Claim::Lacks(Endings::EXIT)),
+            }
+        }
+    }
+
     /// If it isn't, that is claimed.
     fn is_wanted(&mut self) -> bool {
         let is_start = |reach: &mut Reach, node| reach.graph.start(After, node).is_some();
@@ -272,7 +295,7 @@ impl Surveyor<'_, '_> {
         }
         let (exits, others) = self.exits();
         self.survey.rests_on_the_exits = true;
-        self.claim_no_delivery(&others);
+        self.claim_no_exit(&others);
         matches!(self.back(&exits, usize::MAX, is_start), Back::Found(_))
     }
 
@@ -332,7 +355,7 @@ impl Surveyor<'_, '_> {
                 return false;
             };
             self.survey.rests_on_the_exits = true;
-            self.claim_no_delivery(&others);
+            self.claim_no_exit(&others);
             let mut fellows = Seen::default();
             for Visit { node, .. } in self.reach.flood(After, entries) {
                 fellows.insert(node);
@@ -377,7 +400,9 @@ impl Surveyor<'_, '_> {
                 }
                 _ => {
                     sought.set(Endings::IN_DENY, node.crossed && deny(Denier::InFilter));
-                    sought.set(Endings::ROUTE_DENY, !is_local && deny(Denier::Route));
+                    // Otherwise such a route has a mark of its own.
+                    let is_unmarked = !is_local && !matches!(place, Place::Beside(_));
+                    sought.set(Endings::ROUTE_DENY, is_unmarked && deny(Denier::Route));
                     sought.set(Endings::OUT_DENY, deny(Denier::OutFilter));
                 }
             }
@@ -401,6 +426,11 @@ impl Survey {
         for sighting in &self.sightings {
             let addresses = witness::addresses(reach.graph.tables, around, layer);
             known.add(sighting.cause.clone(), addresses, || self.witness(reach, header, sighting));
+            let own = reach.graph.tables.layers[layer].dest;
+            known.extend(
+                &sighting.cause,
+                around.dest().filter(|&it| own.contains(it)).unwrap_or(own),
+            );
         }
     }
 

@@ -23,7 +23,9 @@ impl Engine {
         let mut faults = auditor.finish().faults;
         faults.extend(intents::faults_of(walker, &class, header));
         let addresses = Class::new(plane, class.id).addresses(&walker.bdd, Set::ALL, header);
-        faults.iter_mut().for_each(|fault| fault.witness.addresses = vec![addresses.clone()]);
+        for fault in &mut faults {
+            (fault.witness.addresses, fault.prefixes) = (vec![addresses.clone()], None);
+        }
         faults
     }
 

@@ -51,8 +51,7 @@ impl<'a> Auditor<'a> {
     }
 
     fn finish(mut self) -> Audit {
-        let (network, found) = (self.plane.network(), self.known.into_witnesses());
-        let faults = found.map(|(cause, witness)| Fault::new(witness, cause.describe(network)));
+        let faults = self.known.into_faults(&self.plane.tables);
         self.too_complex.sort_unstable();
         self.too_complex.dedup();
         Audit { faults: Fault::merge(faults), too_complex: self.too_complex }

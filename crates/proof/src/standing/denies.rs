@@ -1,11 +1,11 @@
 //! The filters that deny what other paths deliver. They needn't have marks themselves.
 
-use hopcheck_core::{Exits, Inquiry};
+use hopcheck_core::{Exits, Inquiry, Place};
 use hopcheck_model::{Kind, Stage, SwitchId};
 use hopcheck_tables::{Cube, Probe, Shelf, Side};
 
+use super::Audit;
 use super::beside::beside;
-use super::{Audit, at};
 use crate::marks::{Flaws, Mark};
 
 impl Audit<'_> {
@@ -38,9 +38,19 @@ impl Audit<'_> {
                 switches.extend(others.filter(|&it| self.denies(it, shelves, Some(&probe), false)));
                 switches.sort_unstable();
                 switches.dedup();
-                for switch in switches.into_iter().filter(is_near) {
-                    let whole = at(switch, cube, Kind::Inconsistent);
-                    self.ask(Inquiry { is_outside: !is_inside, is_inside, ..whole });
+                switches.retain(is_near);
+                let inquiry = |place| Inquiry {
+                    place,
+                    is_outside: !is_inside,
+                    is_inside,
+                    ..Inquiry::whole(cube, Kind::Inconsistent)
+                };
+                let each = switches.iter().map(|&it| inquiry(Place::At(it)));
+                if near.is_some() && switches.len() > sites.len() {
+                    self.note_for_markers(each);
+                    sites.iter().for_each(|&it| self.inquirer.ask(inquiry(Place::Beside(it))));
+                } else {
+                    each.for_each(|it| self.ask(it));
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use hopcheck_core::Cause;
 use hopcheck_model::{End, Kind, SwitchId};
-use hopcheck_tables::{Cube, Does, LayerId, Side, User};
+use hopcheck_tables::{Cube, LayerId, Side, User};
 
 use super::{Audit, at};
 use crate::routes::Ends;
@@ -53,11 +53,7 @@ impl Audit<'_> {
     /// The switches have no route for the layer, or any around it.
     fn of_routes_missing_in(&mut self, layer: LayerId, lacking: &[SwitchId]) {
         let (tables, dest) = (self.tables, self.tables.layers[layer].dest);
-        let delivers = |switch| {
-            let own = tables.layers[layer].get(switch).and_then(|it| it.route());
-            !own.is_some_and(|it| tables.switch(switch).actions.get(it).does == Does::Discard)
-                || self.proof.routes.steers.has_any_at(switch)
-        };
+        let delivers = |switch| self.proof.may_exit(tables, layer, switch);
         if self.proof.routes.ends.of(tables, layer).any(delivers) {
             for &switch in lacking {
                 self.inquirer.ask(at(switch, dest.into(), Kind::BlackHole));

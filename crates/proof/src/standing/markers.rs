@@ -6,7 +6,7 @@
 
 use hopcheck_core::{Inquiry, KINDS, Place};
 use hopcheck_model::{Fields, Rewrite, Stage, SwitchId};
-use hopcheck_tables::{Cube, Probe, Shelf, Side, Tables};
+use hopcheck_tables::{Cube, Does, Probe, Shelf, Side, Tables};
 
 use super::Audit;
 use crate::flows::FilterId;
@@ -18,11 +18,13 @@ pub(super) struct Marker {
 }
 
 impl Marker {
-    /// Only entries may come to the filter.
+    /// `None` if the filter does more. An audit treats it as one only if no link leads to it.
     pub fn of(tables: &Tables, filter @ (id, slot): FilterId) -> Option<Self> {
         let switch = tables.switch(id);
-        let Rewrite { decap, set, encap, then } =
-            &**switch.actions.rewrite(switch.filters.entry(slot).action);
+        let action = switch.filters.entry(slot).action;
+        let rewrite = (switch.actions.get(action).does == Does::Rewrite)
+            .then(|| switch.actions.rewrite(action))?;
+        let Rewrite { decap, set, encap, then } = &**rewrite;
         let only_marks =
             !decap && encap.is_empty() && then.is_none() && set.vrf.is_none() && set.dst.is_none();
         only_marks.then(|| Self { filter, source: switch.filters.cube(slot), set: *set })

@@ -12,7 +12,7 @@ use hopcheck_tables::{Cube, Does, LayerId, Side, Tables};
 use crate::Proof;
 use crate::flows::FilterId;
 use crate::marks::{Flaws, Mark, Owner};
-use crate::routes::Ends;
+use crate::routes::{Ends, is_exit};
 use crate::suspects::filters_unlinked_ports;
 use markers::Marker;
 
@@ -21,9 +21,24 @@ const MOST_MOVES: usize = 2;
 
 impl Exits for Proof {
     fn of(&self, tables: &Tables, cube: &Cube, chain: &[LayerId]) -> Vec<SwitchId> {
-        let ends = chain.iter().flat_map(|&layer| self.routes.ends.of(tables, layer));
-        let mut switches: Vec<SwitchId> = ends.collect();
-        self.flows.ends.overlapping(cube, |end, _, &own| switches.extend(own.then_some(end.0)));
+        let ends = |layer| {
+            self.routes.ends.of(tables, layer).filter(move |&it| self.may_exit(tables, layer, it))
+        };
+        let mut switches: Vec<SwitchId> = chain.iter().copied().flat_map(ends).collect();
+        // A filter that only marks leaves the delivery to another rule for the same destination.
+        let (mut markers, mut has_one) = (Vec::new(), !switches.is_empty());
+        self.flows.ends.overlapping(cube, |end, _, &delivers| match delivers {
+            true if Marker::of(tables, end).is_some() => markers.push(end.0),
+            _ => switches.extend(delivers.then_some(end.0)),
+        });
+        if let Some(dest) = cube.dest().filter(|_| !has_one && !markers.is_empty()) {
+            let note =
+                |end, _: &Cube, &own: &bool| has_one |= own && Marker::of(tables, end).is_none();
+            self.flows.ends.overlapping(&dest.into(), note);
+        }
+        switches.extend(markers.into_iter().filter(|_| has_one));
+        switches.sort_unstable();
+        switches.dedup();
         switches
     }
 
@@ -43,6 +58,12 @@ pub trait Inquirer {
 }
 
 impl Proof {
+    /// Whether one of a layer's ends may deliver.
+    fn may_exit(&self, tables: &Tables, layer: LayerId, id: SwitchId) -> bool {
+        let own = tables.route(Side::After, layer, id);
+        self.routes.steers.has_any_at(id) || own.is_none_or(|it| is_exit(tables.switch(id), it))
+    }
+
     /// Makes inquiries that together are for every cause that stands in a scope. No step may be open.
     pub fn audit(&self, tables: &Tables, scope: &Scope, inquirer: &mut dyn Inquirer) {
         let markers = self.marks.loud.iter().filter_map(|&(owner, _, mark)| match owner {
@@ -86,8 +107,12 @@ impl<'a> Audit<'a> {
     }
 
     fn ask(&mut self, inquiry: Inquiry) {
-        self.asked.extend((!self.markers.is_empty()).then_some(inquiry));
+        self.note_for_markers([inquiry]);
         self.inquirer.ask(inquiry);
+    }
+
+    fn note_for_markers(&mut self, inquiries: impl IntoIterator<Item = Inquiry>) {
+        self.asked.extend(inquiries.into_iter().take_while(|_| !self.markers.is_empty()));
     }
 
     fn is_marker(&self, filter: FilterId) -> bool {
