@@ -7,12 +7,6 @@ use hopcheck_core::Kinds;
 
 use crate::area::{Area, Areas, areas, disjoint};
 use crate::store::Plane;
-
-/// Those whose outcome, or place of delivery, the open step may have changed from some state.
-pub(crate) fn moved(plane: &Plane) -> Areas {
-    areas(plane)
-}
-
 /// Those that may have a new finding of one of these kinds.
 pub(crate) fn new(plane: &Plane, kinds: Kinds) -> Areas {
     let sought = plane.suspects().all.iter().filter(|it| it.kinds.intersects(kinds));
