@@ -7,6 +7,7 @@ use hopcheck_core::Kinds;
 
 use crate::area::{Area, Areas, areas, disjoint};
 use crate::store::Plane;
+
 /// Those that may have a new finding of one of these kinds.
 pub(crate) fn new(plane: &Plane, kinds: Kinds) -> Areas {
     let sought = plane.suspects().all.iter().filter(|it| it.kinds.intersects(kinds));

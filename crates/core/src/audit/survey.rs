@@ -115,6 +115,9 @@ impl Surveyor<'_, '_> {
             return all.into_iter().filter(|&node| !graph.node(node).crossed).collect();
         };
         let mut seeds = graph.nodes_at(switch);
+        if self.inquiry.kind != Kind::Loop {
+            seeds.retain(|&mut it| graph.node(it).crossed || graph.entry(After, it).is_some());
+        }
         if let Place::Beside(_) = self.inquiry.place
             && let Back::Entries(entries) = self.back(&seeds, usize::MAX, |_, _| false)
         {

@@ -5,7 +5,6 @@ use hopcheck_model::{Kind, Stage, SwitchId};
 use hopcheck_tables::{Cube, Probe, Shelf, Side};
 
 use super::Audit;
-use super::beside::beside;
 use crate::marks::{Flaws, Mark};
 
 impl Audit<'_> {
@@ -27,18 +26,12 @@ impl Audit<'_> {
                 let (cube, probe) = (alike[0].0, Probe::from(alike[0].0));
                 let mut switches = self.exits_within(&cube);
                 switches.retain(|&it| self.denies(it, shelves, Some(&probe), true));
-                // Where colours were given up, the mark's switch means nothing.
-                let has_place = |flaws: Flaws| flaws != Flaws::UNEVEN | Flaws::UNBOUNDED;
-                let sites = Vec::from_iter(alike.iter().map(|it| it.1.switch));
-                let is_worthwhile =
-                    !on_links.is_empty() && alike.iter().all(|it| has_place(it.1.flaws));
-                let near = is_worthwhile.then(|| beside(self.tables, &cube, &sites)).flatten();
-                let is_near = |it: &SwitchId| near.as_ref().is_none_or(|all| all.contains(it));
-                let others = on_links.iter().copied().filter(is_near);
+                let others = on_links.iter().copied();
                 switches.extend(others.filter(|&it| self.denies(it, shelves, Some(&probe), false)));
                 switches.sort_unstable();
                 switches.dedup();
-                switches.retain(is_near);
+                // Where colours were given up, the mark's switch means nothing.
+                let has_place = |it: &&(Cube, Mark)| it.1.flaws != Flaws::UNEVEN | Flaws::UNBOUNDED;
                 let inquiry = |place| Inquiry {
                     place,
                     is_outside: !is_inside,
@@ -46,9 +39,10 @@ impl Audit<'_> {
                     ..Inquiry::whole(cube, Kind::Inconsistent)
                 };
                 let each = switches.iter().map(|&it| inquiry(Place::At(it)));
-                if near.is_some() && switches.len() > sites.len() {
+                if switches.len() > alike.len() && alike.iter().all(has_place) {
                     self.note_for_markers(each);
-                    sites.iter().for_each(|&it| self.inquirer.ask(inquiry(Place::Beside(it))));
+                    let sites = alike.iter().map(|it| Place::Beside(it.1.switch));
+                    sites.for_each(|it| self.inquirer.ask(inquiry(it)));
                 } else {
                     each.for_each(|it| self.ask(it));
                 }

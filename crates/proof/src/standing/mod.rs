@@ -1,6 +1,5 @@
 //! Where the causes of standing faults can lie.
 
-mod beside;
 mod denies;
 mod entries;
 mod markers;
@@ -37,8 +36,9 @@ impl Exits for Proof {
             self.flows.ends.overlapping(&dest.into(), note);
         }
         switches.extend(markers.into_iter().filter(|_| has_one));
-        switches.sort_unstable();
-        switches.dedup();
+        // The routes' own exits stay first, since they are the likeliest to deliver.
+        let mut seen = foldhash::HashSet::default();
+        switches.retain(|&it| seen.insert(it));
         switches
     }
 
