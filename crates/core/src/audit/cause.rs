@@ -134,7 +134,7 @@ impl Causes {
     }
 
     /// Whether it lacks the cause, or has room for more of its addresses.
-    pub(super) fn has_room_for(&self, cause: &Cause) -> bool {
+    pub fn has_room_for(&self, cause: &Cause) -> bool {
         self.0.get(cause).is_none_or(|it| it.witness.addresses.len() < MOST_ADDRESSES)
     }
 
@@ -147,7 +147,7 @@ impl Causes {
     }
 
     /// Notes a prefix for which its rules act, if it is listed.
-    pub(super) fn extend(&mut self, cause: &Cause, dest: Dest) {
+    pub fn extend(&mut self, cause: &Cause, dest: Dest) {
         let Some(Found { within, .. }) = self.0.get_mut(cause) else { return };
         within.extend((within.last() != Some(&dest)).then_some(dest));
     }

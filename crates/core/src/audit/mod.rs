@@ -33,18 +33,13 @@ pub enum Place {
     Rewritten(SwitchId),
     /// At a switch, or wherever it sends packets that nothing has rewritten before.
     From(SwitchId),
-    /// Wherever the entries send packets that both deliver them and send them to a switch.
-    Beside(SwitchId),
     Anywhere,
 }
 
 impl Place {
     pub fn switch(self) -> Option<SwitchId> {
         match self {
-            Self::At(switch)
-            | Self::Rewritten(switch)
-            | Self::From(switch)
-            | Self::Beside(switch) => Some(switch),
+            Self::At(switch) | Self::Rewritten(switch) | Self::From(switch) => Some(switch),
             Self::Anywhere => None,
         }
     }

@@ -118,14 +118,6 @@ impl Surveyor<'_, '_> {
         if self.inquiry.kind != Kind::Loop {
             seeds.retain(|&mut it| graph.node(it).crossed || graph.entry(After, it).is_some());
         }
-        if let Place::Beside(_) = self.inquiry.place
-            && let Back::Entries(entries) = self.back(&seeds, usize::MAX, |_, _| false)
-        {
-            let delivers = |&node: &NodeId| self.reach.ask(After, node, Goal::Delivered);
-            let (delivering, others): (Nodes, Nodes) = entries.into_iter().partition(delivers);
-            self.claim_no_delivery(&others);
-            return delivering;
-        }
         if let Place::Rewritten(_) = self.inquiry.place {
             seeds.retain(|&mut node| {
                 let rewrites = self.reach.graph.hop(After, node).does == Does::Rewrite;
@@ -403,9 +395,7 @@ impl Surveyor<'_, '_> {
                 }
                 _ => {
                     sought.set(Endings::IN_DENY, node.crossed && deny(Denier::InFilter));
-                    // Otherwise such a route has a mark of its own.
-                    let is_unmarked = !is_local && !matches!(place, Place::Beside(_));
-                    sought.set(Endings::ROUTE_DENY, is_unmarked && deny(Denier::Route));
+                    sought.set(Endings::ROUTE_DENY, !is_local && deny(Denier::Route));
                     sought.set(Endings::OUT_DENY, deny(Denier::OutFilter));
                 }
             }

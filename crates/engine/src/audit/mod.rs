@@ -80,6 +80,10 @@ impl Inquirer for Auditor<'_> {
     fn known(&self) -> &Causes {
         &self.known
     }
+
+    fn known_mut(&mut self) -> &mut Causes {
+        &mut self.known
+    }
 }
 
 fn ground(plane: &Plane) -> Ground<'_> {

@@ -182,6 +182,15 @@ impl Zones {
         self.compare(tables, marks, limits, (switch, stage), cube);
     }
 
+    /// The switches that share a zone with one of a switch's gates.
+    pub fn mates(&self, switch: SwitchId, stage: Stage) -> impl Iterator<Item = SwitchId> {
+        let own = self.ids.get(switch.index()).into_iter().flat_map(|it| &it[stage as usize]);
+        let zones: HashSet<ZoneId> = own.copied().filter(|&it| it != NO_ZONE).collect();
+        zones
+            .into_iter()
+            .flat_map(|zone| self.zones[zone as usize - 1].members.iter().map(|it| it.0))
+    }
+
     /// Marks where a switch's links differ from their models, given that only a cube may have changed.
     fn compare(
         &self,

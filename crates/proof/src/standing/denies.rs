@@ -1,52 +1,88 @@
 //! The filters that deny what other paths deliver. They needn't have marks themselves.
 
-use hopcheck_core::{Exits, Inquiry, Place};
-use hopcheck_model::{Kind, Stage, SwitchId};
-use hopcheck_tables::{Cube, Probe, Shelf, Side};
+use std::collections::BTreeMap;
 
-use super::Audit;
-use crate::marks::{Flaws, Mark};
+use hopcheck_core::{Exits, Inquiry};
+use hopcheck_model::{Kind, Stage, SwitchId};
+use hopcheck_tables::{ActionId, Cube, LayerId, Probe, Shelf, Side};
+
+use super::{Audit, at};
+use crate::marks::{Flaws, Mark, Owner};
 
 impl Audit<'_> {
-    /// A filter that denies may lie on any path of an entry that comes to an uneven mark, or to a leak.
-    pub(super) fn of_filters_that_deny(&mut self, marks: &[(Cube, Mark)]) {
-        for (flaw, is_inside) in [(Flaws::UNEVEN, false), (Flaws::LEAK, true)] {
-            let shelves = &[Shelf::Deny, Shelf::Fenced][..1 + usize::from(is_inside)];
-            let fence = &self.proof.acls.fence;
-            let counts = |(cube, mark): &&(Cube, Mark)| {
-                mark.flaws.contains(flaw)
-                    && !mark.flaws.contains(Flaws::AT_ENTRIES | Flaws::REWRITE)
-                    && (!is_inside || fence.overlaps(cube))
-            };
-            let own = Vec::from_iter(marks.iter().filter(counts));
-            let switches = self.tables.switch_ids().take_while(|_| !own.is_empty());
-            let on_links =
-                Vec::from_iter(switches.filter(|&it| self.denies(it, shelves, None, false)));
-            for alike in own.chunk_by(|a, b| a.0 == b.0) {
-                let (cube, probe) = (alike[0].0, Probe::from(alike[0].0));
-                let mut switches = self.exits_within(&cube);
-                switches.retain(|&it| self.denies(it, shelves, Some(&probe), true));
-                let others = on_links.iter().copied();
-                switches.extend(others.filter(|&it| self.denies(it, shelves, Some(&probe), false)));
-                switches.sort_unstable();
-                switches.dedup();
-                // Where colours were given up, the mark's switch means nothing.
-                let has_place = |it: &&(Cube, Mark)| it.1.flaws != Flaws::UNEVEN | Flaws::UNBOUNDED;
-                let inquiry = |place| Inquiry {
-                    place,
-                    is_outside: !is_inside,
-                    is_inside,
-                    ..Inquiry::whole(cube, Kind::Inconsistent)
-                };
-                let each = switches.iter().map(|&it| inquiry(Place::At(it)));
-                if switches.len() > alike.len() && alike.iter().all(has_place) {
-                    self.note_for_markers(each);
-                    let sites = alike.iter().map(|it| Place::Beside(it.1.switch));
-                    sites.for_each(|it| self.inquirer.ask(inquiry(it)));
-                } else {
-                    each.for_each(|it| self.ask(it));
-                }
+    pub(super) fn of_filters_that_deny(&mut self) {
+        self.of_zones();
+        // Every deny that a closed flow's packets can meet has a mark of its own. A route that denies
+        // ends a path as a loss would, and leaves all colours as they are.
+        let marks = self.marks(|owner, mark| match owner {
+            Owner::Crossing(_) | Owner::Acl(..) => false,
+            Owner::Member(..) => !mark.flaws.contains(Flaws::QUIET),
+            Owner::Ends(layer) => !self.only_denies(layer, mark.switch),
+            _ => true,
+        });
+        self.of_any_on_the_way(&marks, Flaws::UNEVEN);
+        self.of_any_on_the_way(&marks, Flaws::LEAK);
+    }
+
+    fn only_denies(&self, layer: LayerId, id: SwitchId) -> bool {
+        let route = self.tables.longest(Side::After, &self.tables.layers.chain(layer), id);
+        route.is_some_and(|it| it.1 == ActionId::DENY) && !self.proof.routes.steers.has_any_at(id)
+    }
+
+    /// All of an entry's paths pass the same zones. So where an ACL is unlike its zone, that can make a
+    /// cause only of the zone's others, or of the exits that it was taken to be like.
+    fn of_zones(&mut self) {
+        let mut all = BTreeMap::<Cube, Vec<SwitchId>>::new();
+        for &(owner, cube, _) in self.proof.marks.loud.iter() {
+            if let Owner::Acl(switch, stage) = owner {
+                all.entry(cube).or_default().extend(self.proof.acls.zones.mates(switch, stage));
             }
+        }
+        for (whole, mut mates) in all {
+            mates.sort_unstable();
+            mates.dedup();
+            for cube in self.parts(whole) {
+                let (mut switches, probe) = (self.exits_within(&cube), Probe::from(cube));
+                switches.truncate(if switches.len() > 1 { usize::MAX } else { 0 });
+                switches.extend(&mates);
+                switches.retain(|&it| {
+                    [false, true]
+                        .into_iter()
+                        .any(|edges| self.denies(it, &[Shelf::Deny], Some(&probe), edges))
+                });
+                self.ask_of_denies(switches, cube, false);
+            }
+        }
+    }
+
+    /// A filter that denies may lie on any path of an entry that comes to such a mark.
+    fn of_any_on_the_way(&mut self, marks: &[(Cube, Mark)], flaw: Flaws) {
+        let is_inside = flaw == Flaws::LEAK;
+        let shelves = &[Shelf::Deny, Shelf::Fenced][..1 + usize::from(is_inside)];
+        let counts = |(cube, mark): &&(Cube, Mark)| {
+            mark.flaws.contains(flaw)
+                && !mark.flaws.contains(Flaws::AT_ENTRIES | Flaws::REWRITE)
+                && (!is_inside || self.proof.acls.fence.overlaps(cube))
+        };
+        let mut cubes = Vec::from_iter(marks.iter().filter(counts).map(|it| it.0));
+        cubes.dedup();
+        let switches = self.tables.switch_ids().take_while(|_| !cubes.is_empty());
+        let on_links = Vec::from_iter(switches.filter(|&it| self.denies(it, shelves, None, false)));
+        for cube in cubes {
+            let (mut switches, probe) = (self.exits_within(&cube), Probe::from(cube));
+            switches.retain(|&it| self.denies(it, shelves, Some(&probe), true));
+            switches.extend(
+                on_links.iter().filter(|&&it| self.denies(it, shelves, Some(&probe), false)),
+            );
+            self.ask_of_denies(switches, cube, is_inside);
+        }
+    }
+
+    fn ask_of_denies(&mut self, mut switches: Vec<SwitchId>, cube: Cube, is_inside: bool) {
+        switches.sort_unstable();
+        switches.dedup();
+        for whole in switches.into_iter().map(|it| at(it, cube, Kind::Inconsistent)) {
+            self.ask(Inquiry { is_outside: !is_inside, is_inside, ..whole });
         }
     }
 

@@ -4,9 +4,9 @@ mod denies;
 mod entries;
 mod markers;
 
-use hopcheck_core::{Causes, Exits, Inquiry, KINDS, Place};
-use hopcheck_model::{Fields, Kind, Rewrite, Scope, SwitchId};
-use hopcheck_tables::{Cube, Does, LayerId, Side, Tables};
+use hopcheck_core::{Cause, Causes, Exits, Inquiry, KINDS, Place};
+use hopcheck_model::{End, Fields, Kind, Rewrite, Scope, SwitchId};
+use hopcheck_tables::{Cube, Dest, Does, LayerId, Side, Tables};
 
 use crate::Proof;
 use crate::flows::FilterId;
@@ -55,6 +55,8 @@ pub trait Inquirer {
     fn may_add(&mut self, inquiry: Inquiry) -> bool;
 
     fn known(&self) -> &Causes;
+
+    fn known_mut(&mut self) -> &mut Causes;
 }
 
 impl Proof {
@@ -74,9 +76,8 @@ impl Proof {
         });
         let markers = &Vec::from_iter(markers);
         let mut audit = Audit { proof: self, tables, scope, inquirer, markers, asked: Vec::new() };
-        audit.marks(|_| true).iter().for_each(|(cube, mark)| audit.of_mark(cube, mark));
-        // Every deny that a closed flow's packets can meet has a mark of its own.
-        audit.of_filters_that_deny(&audit.marks(|owner| !matches!(owner, Owner::Crossing(_))));
+        audit.marks(|_, _| true).iter().for_each(|(cube, mark)| audit.of_mark(cube, mark));
+        audit.of_filters_that_deny();
         audit.of_missing_routes();
         audit.of_only_ports();
         let asked = std::mem::take(&mut audit.asked);
@@ -107,12 +108,8 @@ impl<'a> Audit<'a> {
     }
 
     fn ask(&mut self, inquiry: Inquiry) {
-        self.note_for_markers([inquiry]);
+        self.asked.extend((!self.markers.is_empty()).then_some(inquiry));
         self.inquirer.ask(inquiry);
-    }
-
-    fn note_for_markers(&mut self, inquiries: impl IntoIterator<Item = Inquiry>) {
-        self.asked.extend(inquiries.into_iter().take_while(|_| !self.markers.is_empty()));
     }
 
     fn is_marker(&self, filter: FilterId) -> bool {
@@ -129,10 +126,11 @@ impl<'a> Audit<'a> {
     }
 
     /// Those that may count, in address order and each before those inside it.
-    fn marks(&self, keep: impl Fn(Owner) -> bool) -> Vec<(Cube, Mark)> {
+    fn marks(&self, keep: impl Fn(Owner, &Mark) -> bool) -> Vec<(Cube, Mark)> {
         let (marks, mut all) = (&self.proof.marks, Vec::new());
         for &(owner, cube, mut mark) in marks.loud.iter().chain(marks.quiet.iter()) {
-            if !keep(owner) || matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot)))
+            if !keep(owner, &mark)
+                || matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot)))
             {
                 continue;
             }
@@ -151,7 +149,28 @@ impl<'a> Audit<'a> {
         all
     }
 
+    fn has_only_dead_ports(&self, id: SwitchId, dest: Dest) -> bool {
+        let (tables, chain) =
+            (self.tables, self.tables.layers.chain(self.tables.layers.over(dest)));
+        let is_dead = |(_, action)| {
+            tables.switch(id).actions.get(action).does == Does::Forward
+                && tables.live_ports(Side::After, id, action).is_empty()
+        };
+        !self.proof.routes.steers.has_any_at(id)
+            && tables.longest(Side::After, &chain, id).is_some_and(is_dead)
+    }
+
     fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark) {
+        let dest = cube.dest().expect("it has one VRF and one family");
+        // A dead switch has such a mark for each of its routes.
+        let stuck = Cause::Loss(switch, End::NoLivePort, None);
+        if flaws == Flaws::STUCK
+            && length == Some(dest.prefix.length())
+            && !self.inquirer.known().has_room_for(&stuck)
+            && self.has_only_dead_ports(switch, dest)
+        {
+            return self.inquirer.known_mut().extend(&stuck, dest);
+        }
         let place = match () {
             () if flaws.contains(Flaws::REWRITE) => Place::Rewritten(switch),
             () if flaws.contains(Flaws::UNBOUNDED | Flaws::LOSS) => Place::From(switch),
