@@ -162,11 +162,13 @@ impl<'a> Audit<'a> {
 
     fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark) {
         let dest = cube.dest().expect("it has one VRF and one family");
-        // A dead switch has such a mark for each of its routes.
+        // A dead switch has such a mark for each of its routes. More addresses aren't worth its filters.
         let stuck = Cause::Loss(switch, End::NoLivePort, None);
         if flaws == Flaws::STUCK
             && length == Some(dest.prefix.length())
-            && !self.inquirer.known().has_room_for(&stuck)
+            && self.inquirer.known().has(&stuck)
+            && !(self.inquirer.known().has_room_for(&stuck)
+                && self.tables.switch(switch).filters.is_empty())
             && self.has_only_dead_ports(switch, dest)
         {
             return self.inquirer.known_mut().extend(&stuck, dest);
