@@ -4,9 +4,10 @@
 //! that isn't listed yet, so each witness makes the rest of the work smaller.
 
 mod cause;
+mod extent;
 mod survey;
 
-use hopcheck_model::{Header, Kind, LocalPrefixes, Scope, SwitchId};
+use hopcheck_model::{Fields, Header, Kind, LocalPrefixes, Scope, SwitchId};
 use hopcheck_tables::{Budget, Cube, Dest, LayerId, Side, Spent, Tables, header_outside};
 
 pub use cause::{Cause, Causes, Denier};
@@ -17,7 +18,7 @@ use crate::graph::Graph;
 use crate::longer::Longer;
 use crate::reach::Reach;
 use crate::search::Done;
-use crate::{Core, Counts, Kinds, Site, pick};
+use crate::{Core, Counts, KINDS, Kinds, Site, pick};
 use survey::{Survey, Surveyor};
 
 /// Headers that are tried at random, before one is worked out.
@@ -36,7 +37,7 @@ pub enum Place {
 }
 
 impl Place {
-    fn switch(self) -> Option<SwitchId> {
+    pub fn switch(self) -> Option<SwitchId> {
         match self {
             Self::At(switch) | Self::Rewritten(switch) | Self::From(switch) => Some(switch),
             Self::Anywhere => None,
@@ -95,10 +96,44 @@ impl Core {
         known: &mut Causes,
         budget: &mut Budget,
     ) -> Result<(), Spent> {
-        let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
-        if !tables.network(Side::After).has_vrf(dest.vrf) {
-            return Ok(());
+        self.auditor(tables, (ground, inquiry), known, budget).run()
+    }
+
+    /// False only if the inquiry would add no cause even if packets came to its place from anywhere, and
+    /// all were wanted.
+    pub fn may_add(
+        &mut self,
+        tables: &Tables,
+        (ground, inquiry): (Ground, Inquiry),
+        known: &mut Causes,
+        budget: &mut Budget,
+    ) -> bool {
+        let auditor = self.auditor(tables, (ground, inquiry), known, budget);
+        Auditor { is_scouting: true, ..auditor }.run().is_err()
+    }
+
+    /// Adds the causes of one header.
+    pub fn causes_of(
+        &mut self,
+        tables: &Tables,
+        ground: Ground,
+        header: &Header,
+        known: &mut Causes,
+    ) {
+        let (cube, budget) = (Cube::from(header), &mut Budget(u64::MAX));
+        for inquiry in KINDS.map(|kind| Inquiry::whole(cube, kind)) {
+            let mut auditor = self.auditor(tables, (ground, inquiry), known, budget);
+            auditor.header(header, &cube).expect("its budget is endless");
         }
+    }
+
+    fn auditor<'a>(
+        &'a mut self,
+        tables: &'a Tables,
+        (ground, inquiry): (Ground<'a>, Inquiry),
+        known: &'a mut Causes,
+        budget: &'a mut Budget,
+    ) -> Auditor<'a> {
         let site = |switch| Site {
             switch,
             kinds: Kinds::only(inquiry.kind),
@@ -115,6 +150,7 @@ impl Core {
             site: inquiry.place.switch().map(site),
             done: Done::default(),
             is_fenced: false,
+            is_scouting: false,
             denies_may_matter: inquiry.kind == Kind::Inconsistent || !inquiry.is_outside,
             ground,
             inquiry,
@@ -122,15 +158,7 @@ impl Core {
             budget,
         };
         auditor.reach.begin();
-        let layer = tables.layers.over(dest);
-        if inquiry.is_outside {
-            auditor.cube(&inquiry.cube, layer, true)?;
-        }
-        if inquiry.is_inside && auditor.denies_may_matter {
-            auditor.is_fenced = true;
-            auditor.cube(&inquiry.cube, layer, true)?;
-        }
-        Ok(())
+        auditor
     }
 }
 
@@ -146,11 +174,31 @@ struct Auditor<'a> {
     done: Done,
     /// Whether the headers inside the fence are being searched, or the others.
     is_fenced: bool,
+    /// Whether it takes any sighting to count, and gives up at the first.
+    is_scouting: bool,
     /// Whether the arguments for the others might fail where more is denied.
     denies_may_matter: bool,
 }
 
 impl Auditor<'_> {
+    fn run(mut self) -> Result<(), Spent> {
+        let (tables, Inquiry { cube, is_outside, is_inside, .. }) =
+            (self.reach.graph.tables, self.inquiry);
+        let dest = cube.dest().expect("an inquiry has one VRF and one family");
+        if !tables.network(Side::After).has_vrf(dest.vrf) {
+            return Ok(());
+        }
+        let layer = tables.layers.over(dest);
+        if is_outside {
+            self.cube(&cube, layer, !self.is_scouting)?;
+        }
+        if is_inside && self.denies_may_matter {
+            self.is_fenced = true;
+            self.cube(&cube, layer, !self.is_scouting)?;
+        }
+        Ok(())
+    }
+
     fn cube(&mut self, cube: &Cube, layer: LayerId, is_whole: bool) -> Result<(), Spent> {
         let (tables, Ground { scope, fence, .. }) = (self.reach.graph.tables, self.ground);
         let dest = cube.dest().expect("a part of an inquiry has one VRF and one family");
@@ -168,7 +216,12 @@ impl Auditor<'_> {
         }
         let (first_done, first_known) = (self.done.len(), self.known.len());
         let mut survey = self.survey(cube, layer, self.is_fenced, false)?;
-        if !survey.sightings.is_empty() || is_whole && survey.has_room {
+        if self.is_scouting && !survey.sightings.is_empty() {
+            return Err(Spent);
+        }
+        let glimpsed =
+            if is_whole { std::mem::take(&mut survey.glimpsed) } else { Default::default() };
+        if !survey.sightings.is_empty() || glimpsed.iter().any(|it| self.known.has_room_for(it)) {
             for header in self.guesses(cube, if survey.sightings.is_empty() { 0 } else { GUESSES })
             {
                 self.header(&header, cube)?;
@@ -212,7 +265,9 @@ impl Auditor<'_> {
             break is_exact.then(|| [self.done.overlapping(cube), longer_done].concat());
         };
         self.done.truncate(first_done);
-        holes.map_or(Ok(()), |holes| self.rest(cube, holes))
+        holes.map_or(Ok(()), |holes| self.rest(cube, holes))?;
+        glimpsed.iter().for_each(|cause| self.known.extend(cause, dest));
+        Ok(())
     }
 
     /// The headers of a cube outside its exceptions fare just as its packet does.
@@ -249,7 +304,7 @@ impl Auditor<'_> {
             survey: Survey::default(),
             fellows: None,
         };
-        let survey = surveyor.run();
+        let survey = if self.is_scouting { surveyor.scout() } else { surveyor.run() };
         self.budget.spend(std::mem::take(&mut self.reach.graph.store.work))?;
         Ok(survey)
     }
@@ -264,6 +319,11 @@ impl Auditor<'_> {
             for node in (0..graph.len() as u32).filter(|&it| graph.has_hop(Side::After, it)) {
                 self.argument.claim(Side::After, node, Claim::Exactly);
             }
+            // A header that has a value already is the same packet once that has been set.
+            let set = graph.store.packets.ids().flat_map(|id| singly(&graph.packet(id).set));
+            cubes.extend(
+                set.filter_map(|it| cube.with_set(&it).and(&cube)).filter(|it| *it != cube),
+            );
             let local = self.ground.local.overlapping(dest.vrf, dest.prefix);
             let local = local.filter_map(|it| Cube::of(&it.matching())?.and(&cube));
             cubes.extend(local.filter(|it| *it != cube));
@@ -323,4 +383,17 @@ impl Auditor<'_> {
         survey.record(&mut self.reach, (header, around), self.known);
         Ok(())
     }
+}
+
+/// Each of the fields of a packet's starting header that can be set, by itself.
+fn singly(&Fields { dst, src, proto, sport, dport, dscp, .. }: &Fields) -> [Fields; 6] {
+    let none = Fields::default();
+    [
+        Fields { dst, ..none },
+        Fields { src, ..none },
+        Fields { proto, ..none },
+        Fields { sport, ..none },
+        Fields { dport, ..none },
+        Fields { dscp, ..none },
+    ]
 }

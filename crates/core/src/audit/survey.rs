@@ -13,7 +13,7 @@ use super::{Ground, Inquiry, Place};
 use crate::argument::{Argument, Claim, Endings, Role};
 use crate::cycles::{CycleStep, components, depth};
 use crate::examine::Finding;
-use crate::graph::{Ends, NodeId};
+use crate::graph::{Ends, Node, NodeId};
 use crate::packet::PLAIN;
 use crate::reach::{Goal, Reach, Seen, Visit, Way};
 use crate::upstream::{Turn, upstream};
@@ -40,8 +40,8 @@ pub(super) struct Survey {
     pub rests_on_the_exits: bool,
     /// Whether a header that meets more denies may have a cause that the packet lacks.
     pub denies_may_matter: bool,
-    /// Whether a cause was passed over that has room for more addresses.
-    pub has_room: bool,
+    /// The causes that the packet has if it comes to the place and is wanted, listed or not.
+    pub glimpsed: SmallVec<[Cause; 2]>,
 }
 
 pub(super) struct Surveyor<'a, 'r> {
@@ -72,9 +72,15 @@ impl Surveyor<'_, '_> {
         let mut region = self.region(&seeds);
         let mut sightings = self.sightings(&region);
         if !sightings.is_empty() && self.drop_those_that_need_a_delivery(&mut sightings, &region) {
-            let ways: Vec<Way> = seeds.iter().filter_map(|&seed| self.way_to(seed)).collect();
-            if ways.len() < seeds.len() {
-                seeds = ways.iter().map(|way| way.last).collect();
+            // Such a seed is all of its own region.
+            let is_alone =
+                matches!(self.inquiry.place, Place::At(_)) && self.inquiry.kind != Kind::Loop;
+            let (count, mut ways) = (seeds.len(), Vec::new());
+            seeds.retain(|&mut seed| {
+                is_alone && sightings.iter().all(|it| region[it.visit].node != seed)
+                    || self.way_to(seed).map(|way| ways.push(way)).is_some()
+            });
+            if seeds.len() < count {
                 region = self.region(&seeds);
                 sightings = self.sightings(&region);
                 self.drop_those_that_need_a_delivery(&mut sightings, &region);
@@ -85,6 +91,23 @@ impl Surveyor<'_, '_> {
         Survey { sightings, region, ..self.survey }
     }
 
+    /// Likewise, wherever packets start. A deny still counts only if some exit delivers.
+    pub fn scout(mut self) -> Survey {
+        let seeds = self.seeds();
+        let region = self.region(&seeds);
+        let mut sightings = self.sightings(&region);
+        if self.inquiry.kind == Kind::Inconsistent && !sightings.is_empty() {
+            let (exits, others) = self.exits();
+            if exits.is_empty() {
+                self.survey.rests_on_the_exits = true;
+                self.claim_no_exit(&others);
+                sightings.clear();
+            }
+        }
+        self.claim(&region);
+        Survey { sightings, ..self.survey }
+    }
+
     fn seeds(&mut self) -> Nodes {
         let graph = &mut self.reach.graph;
         let Some(switch) = self.inquiry.place.switch() else {
@@ -92,9 +115,12 @@ impl Surveyor<'_, '_> {
             return all.into_iter().filter(|&node| !graph.node(node).crossed).collect();
         };
         let mut seeds = graph.nodes_at(switch);
+        if self.inquiry.kind != Kind::Loop {
+            seeds.retain(|&mut it| graph.node(it).crossed || graph.entry(After, it).is_some());
+        }
         if let Place::Rewritten(_) = self.inquiry.place {
             seeds.retain(|&mut node| {
-                let rewrites = graph.hop(After, node).does == Does::Rewrite;
+                let rewrites = self.reach.graph.hop(After, node).does == Does::Rewrite;
                 if !rewrites {
                     self.argument.claim(After, node, Claim::Lacks(Endings::empty()));
                 }
@@ -125,9 +151,8 @@ impl Surveyor<'_, '_> {
     }
 
     fn is_sought(&mut self, cause: &Cause) -> bool {
-        let has_room = self.known.has_room_for(cause);
-        self.survey.has_room |= has_room;
-        has_room && (self.is_greedy || !self.known.has(cause))
+        self.survey.glimpsed.push(cause.clone());
+        if self.is_greedy { self.known.has_room_for(cause) } else { !self.known.has(cause) }
     }
 
     fn sightings(&mut self, region: &[Visit]) -> Vec<Sighting> {
@@ -162,6 +187,12 @@ impl Surveyor<'_, '_> {
             knots.entry(component[place]).or_default().push(place);
         }
         for members in knots.into_values() {
+            // Whether a link has been crossed is no part of a state.
+            let first = graph.node(region[members[0]].node);
+            let twin = Node { crossed: true, ..first };
+            if !first.crossed && region.iter().any(|it| graph.node(it.node) == twin) {
+                continue;
+            }
             let switch = |place: usize| graph.node(region[place].node).switch;
             let mut switches: Vec<SwitchId> = members.iter().map(|&it| switch(it)).collect();
             switches.sort_unstable();
@@ -238,6 +269,16 @@ impl Surveyor<'_, '_> {
         }
     }
 
+    /// Claims that nodes deliver nothing themselves, nor by way of their own rewrites.
+    fn claim_no_exit(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            match self.reach.graph.hop(After, node).does {
+                Does::Rewrite => self.claim_no_delivery(&[node]),
+                _ => self.argument.claim(After, node, Claim::Lacks(Endings::EXIT)),
+            }
+        }
+    }
+
     /// If it isn't, that is claimed.
     fn is_wanted(&mut self) -> bool {
         let is_start = |reach: &mut Reach, node| reach.graph.start(After, node).is_some();
@@ -249,7 +290,7 @@ impl Surveyor<'_, '_> {
         }
         let (exits, others) = self.exits();
         self.survey.rests_on_the_exits = true;
-        self.claim_no_delivery(&others);
+        self.claim_no_exit(&others);
         matches!(self.back(&exits, usize::MAX, is_start), Back::Found(_))
     }
 
@@ -309,7 +350,7 @@ impl Surveyor<'_, '_> {
                 return false;
             };
             self.survey.rests_on_the_exits = true;
-            self.claim_no_delivery(&others);
+            self.claim_no_exit(&others);
             let mut fellows = Seen::default();
             for Visit { node, .. } in self.reach.flood(After, entries) {
                 fellows.insert(node);
@@ -378,6 +419,11 @@ impl Survey {
         for sighting in &self.sightings {
             let addresses = witness::addresses(reach.graph.tables, around, layer);
             known.add(sighting.cause.clone(), addresses, || self.witness(reach, header, sighting));
+            let own = reach.graph.tables.layers[layer].dest;
+            known.extend(
+                &sighting.cause,
+                around.dest().filter(|&it| own.contains(it)).unwrap_or(own),
+            );
         }
     }
 

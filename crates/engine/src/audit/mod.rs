@@ -1,8 +1,6 @@
 //! The faults that stand, by root cause: the proof says where they can lie, and the core lists them.
 
-mod causes;
 mod header;
-mod old;
 
 use hopcheck_core::{Causes, Core, Ground, Inquiry, KINDS};
 use hopcheck_model::Fault;
@@ -23,9 +21,6 @@ pub struct Audit {
 }
 
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
-    if !plane.settings.shortcuts {
-        return old::audit(plane, walker);
-    }
     let mut auditor = Auditor::new(plane, &mut walker.core);
     match &plane.proof {
         Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut auditor),
@@ -56,8 +51,7 @@ impl<'a> Auditor<'a> {
     }
 
     fn finish(mut self) -> Audit {
-        let (network, found) = (self.plane.network(), self.known.into_witnesses());
-        let faults = found.map(|(cause, witness)| Fault::new(witness, cause.describe(network)));
+        let faults = self.known.into_faults(&self.plane.tables);
         self.too_complex.sort_unstable();
         self.too_complex.dedup();
         Audit { faults: Fault::merge(faults), too_complex: self.too_complex }
@@ -66,15 +60,8 @@ impl<'a> Auditor<'a> {
 
 impl Inquirer for Auditor<'_> {
     fn ask(&mut self, inquiry: Inquiry) {
-        let (plane, settings) = (self.plane, &self.plane.settings);
-        let ground = Ground {
-            scope: plane.scope(),
-            local: &plane.local,
-            exits: plane.proof.as_ref().map(|proof| proof as _),
-            fence: plane.fence(),
-            fewest_broad: settings.fewest_broad,
-        };
-        let budget = &mut Budget(settings.search_limit);
+        let (plane, ground) = (self.plane, ground(self.plane));
+        let budget = &mut Budget(plane.settings.search_limit);
         if self.core.audit(&plane.tables, (ground, inquiry), &mut self.known, budget).is_err() {
             let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
             self.too_complex.push(format!(
@@ -85,7 +72,26 @@ impl Inquirer for Auditor<'_> {
         }
     }
 
+    fn may_add(&mut self, inquiry: Inquiry) -> bool {
+        let (plane, budget) = (self.plane, &mut Budget(self.plane.settings.search_limit));
+        self.core.may_add(&plane.tables, (ground(plane), inquiry), &mut self.known, budget)
+    }
+
     fn known(&self) -> &Causes {
         &self.known
+    }
+
+    fn known_mut(&mut self) -> &mut Causes {
+        &mut self.known
+    }
+}
+
+fn ground(plane: &Plane) -> Ground<'_> {
+    Ground {
+        scope: plane.scope(),
+        local: &plane.local,
+        exits: plane.proof.as_ref().map(|proof| proof as _),
+        fence: plane.fence(),
+        fewest_broad: plane.settings.fewest_broad,
     }
 }
