@@ -33,7 +33,8 @@ use std::cell::RefCell;
 
 use hopcheck_core::Suspect;
 use hopcheck_model::Scope;
-use hopcheck_tables::{Cube, LayerId, Tables};
+use hopcheck_model::json::Json;
+use hopcheck_tables::{Cube, LayerId, Side, Tables};
 
 pub use limits::Limits;
 pub use marks::MarkCounts;
@@ -126,24 +127,16 @@ impl Proof {
         self.acls.fence.cubes()
     }
 
-    /// DEBUG
+    /// Lists the loud marks. For each, the check that made it with its flaws and its switch, and its
+    /// headers as a match in JSON.
     pub fn dump(&self, tables: &Tables) -> Vec<(String, String)> {
-        let network = tables.network(hopcheck_tables::Side::After);
-        self.marks
-            .loud
-            .iter()
-            .map(|(o, c, m)| {
-                (
-                    format!(
-                        "{} {:?} at {}",
-                        format!("{o:?}").split('(').next().unwrap(),
-                        m.flaws,
-                        network.switch_name(m.switch)
-                    ),
-                    hopcheck_model::json::Json(network, &c.matching()).to_string(),
-                )
-            })
-            .collect()
+        let network = tables.network(Side::After);
+        let rows = self.marks.loud.iter().map(|(owner, cube, mark)| {
+            let switch = network.switch_name(mark.switch);
+            let label = format!("{} {:?} at {switch}", owner.check(), mark.flaws);
+            (label, Json(network, &cube.matching()).to_string())
+        });
+        rows.collect()
     }
 
     pub fn mark_counts(&self) -> MarkCounts {

@@ -97,6 +97,20 @@ pub(crate) enum Owner {
     Crossing([(SwitchId, Slot); 2]),
 }
 
+impl Owner {
+    pub fn check(self) -> &'static str {
+        match self {
+            Self::Member(..) => "Member",
+            Self::Ends(..) => "Ends",
+            Self::Colours(..) => "Colours",
+            Self::Acl(..) => "Acl",
+            Self::Flow(..) => "Flow",
+            Self::Breach(..) => "Breach",
+            Self::Crossing(..) => "Crossing",
+        }
+    }
+}
+
 /// A rule that rewrites packets into a cube.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Rider {
