@@ -8,7 +8,7 @@ use hopcheck_tables::{ActionId, Cube, Does, PortMask, Shelf, Side, Sided, Slot, 
 use smallvec::SmallVec;
 
 use crate::argument::{Argument, Claim, Endings, Premise, Role};
-use crate::graph::{Ends, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
+use crate::graph::{Ends, Graph, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
 use crate::packet::PacketId;
 use crate::reach::{Goal, Reach};
 
@@ -37,8 +37,11 @@ impl Exceptions<'_, '_> {
     pub fn of_premises(&mut self) {
         let mut place = 0;
         while let Some(premise) = self.argument.premises.get(place) {
-            let is_of_routes = matches!(premise.claim, Claim::RoutesAvoid(_));
-            if !is_of_routes && !self.reach.graph.switch(premise.node).filters.is_empty() {
+            let is_of_routes = premise.claim.is_of_routes();
+            let graph = &self.reach.graph;
+            // A rewritten packet may be inside the fence, where the node's own isn't.
+            let last = graph.store.packets.ids().end - 1;
+            if !is_of_routes && graph.has_filters_that_act(graph.node(premise.node).switch, last) {
                 self.of_premise(&premise.clone(), Further::Argued);
             }
             place += 1;
@@ -94,8 +97,9 @@ impl Exceptions<'_, '_> {
             Claim::Lacks(sought) => (sought.contains(Endings::IN_DENY), true),
             _ => (true, true),
         };
-        let minds_denies =
-            minds_denies && (premise.role == Role::Any || graph.switch(id).is_touched);
+        let minds_denies = minds_denies
+            && (premise.role == Role::Any
+                || graph.switch(id).is_touched && has_in_edits(graph, id));
         let mut shelves = SmallVec::<[Shelf; 5]>::from_slice(&[Shelf::Steer]);
         shelves.extend(minds_closed.then_some(Shelf::Closed));
         shelves.extend_from_slice(if minds_denies {
@@ -117,6 +121,9 @@ impl Exceptions<'_, '_> {
         let (&Premise { node: id, side, ref claim, .. }, graph) = (premise, &mut self.reach.graph);
         if let Claim::Lacks(sought) = *claim {
             return self.may_end(id, action, sought);
+        }
+        if let Claim::RoutesEscape(ports) = claim {
+            return crate::apart::traps(graph.tables, (side, graph.node(id).switch), action, ports);
         }
         if let Claim::RoutesAvoid(ports) = claim {
             let switch = graph.node(id).switch;
@@ -157,12 +164,20 @@ impl Exceptions<'_, '_> {
                     && (does != Does::Forward || !live.has(port))
             }
             Claim::Acts | Claim::Exactly | Claim::Lacks(_) => true,
-            Claim::Avoids(ref ports) | Claim::RoutesAvoid(ref ports) => more.meets(ports),
+            Claim::Avoids(ref ports) => more.meets(ports),
+            Claim::RoutesAvoid(_) | Claim::RoutesEscape(_) => {
+                unreachable!("those were decided above")
+            }
             Claim::GainsNothing => {
-                more.meets(&wiring.links) || may_strand || may_lose && !self.is_bounded
+                more.meets(&wiring.links)
+                    || may_strand
+                    || may_lose && (!self.is_bounded || self.is_site(id))
             }
             Claim::Misses(goal) => {
-                let delivers = ends.contains(Ends::DELIVERED) || more.meets(&wiring.edges);
+                // A rewrite that the step can't reach has no suspect, and may still make headers wanted.
+                let delivers = ends.contains(Ends::DELIVERED)
+                    || more.meets(&wiring.edges)
+                    || does == Does::Rewrite;
                 let denies = ends.contains(Ends::DENIED)
                     || switch.filters.lists(Stage::Out).any(|list| list.binds_any(&more));
                 let is_met = match goal {
@@ -170,8 +185,7 @@ impl Exceptions<'_, '_> {
                     Goal::Denied => denies,
                     Goal::Handled => delivers || denies,
                     Goal::Lost | Goal::DeadEnd => {
-                        !self.is_bounded && (may_lose || may_strand)
-                            || may_strand && self.is_site(id)
+                        (may_lose || may_strand) && (!self.is_bounded || self.is_site(id))
                     }
                     Goal::Loop => return more.meets(&wiring.links),
                     Goal::Site | Goal::Change => false,
@@ -233,7 +247,10 @@ impl Exceptions<'_, '_> {
             let (open, shut) = match *claim {
                 Claim::Passes(port) => (PortMask::only(port), PortMask::NONE),
                 Claim::DeniesAt(port) => (PortMask::NONE, PortMask::only(port)),
-                Claim::PassesOrHandles(_) | Claim::Acts | Claim::RoutesAvoid(_) => return,
+                Claim::PassesOrHandles(_)
+                | Claim::Acts
+                | Claim::RoutesAvoid(_)
+                | Claim::RoutesEscape(_) => return,
                 Claim::Lacks(sought) => {
                     let keep =
                         |ports, way| if sought.contains(way) { ports } else { PortMask::NONE };
@@ -353,4 +370,9 @@ impl Exceptions<'_, '_> {
         }
         has_out_edit
     }
+}
+
+fn has_in_edits(graph: &Graph, id: NodeId) -> bool {
+    let mut edits = graph.tables.delta.filters_of(graph.node(id).switch).iter();
+    edits.any(|edit| graph.switch(id).filters.list_of(edit.slot).stage == Stage::In)
 }

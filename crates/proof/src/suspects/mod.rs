@@ -1,17 +1,22 @@
 //! Holds the headers that a step touched against the marks.
 
+mod apart;
 mod ends;
+mod leaks;
 mod riders;
 mod touches;
 
-use hopcheck_core::{Bounds, Site, Suspect};
+use std::collections::BTreeMap;
+
+use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
-use hopcheck_tables::{Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
+use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
 
 use crate::Proof;
 use crate::acl::Acls;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
+pub(crate) use leaks::Leaks;
 use touches::Effect;
 pub(crate) use touches::Touches;
 
@@ -93,7 +98,7 @@ impl<'a> Sifter<'a> {
             let roots = Cube::ALL.dests(after.vrf_slots()).filter(|it| !before.has_vrf(it.vrf));
             roots.for_each(|root| self.add_whole(root.into()));
         }
-        let is_idle = self.is_step_idle();
+        let is_idle = self.is_step_idle() && all.iter().all(|it| it.1 != Effect::Harmless);
         Suspects { all: self.suspects, is_idle }
     }
 
@@ -156,6 +161,14 @@ impl<'a> Sifter<'a> {
                 );
             }
         }
+        let is_one_class = |dest| self.tables.layers.count_inside(dest, chain[0], 1) == 0;
+        if !all.is_empty()
+            && !self.is_audit
+            && !self.minds_unwanted
+            && touch.dest().is_some_and(is_one_class)
+        {
+            all.retain(|it| !apart::is_apart(self.tables, &it.mark, &chain));
+        }
         if all.is_empty() {
             return;
         }
@@ -166,9 +179,13 @@ impl<'a> Sifter<'a> {
             mark.flaws |=
                 Flaws::UNEVEN.when(filters_unlinked_ports(self.tables.switch(mark.switch)));
         }
+        if !self.is_audit && touch.dest().is_none_or(Dest::is_root) {
+            self.merge_those_of_broken_switches(touch, &mut all);
+        }
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-        self.split(&mut Vec::new(), &all, 0);
+        let room = proof.limits.crossings.saturating_mul(all.len());
+        self.split(&mut Vec::new(), &all, 0, &mut Budget(room as u64));
         if effect == Effect::InsideTheFence {
             let new = self.suspects.split_off(known);
             self.suspects.extend(new.into_iter().filter(|it| it.leaks));
@@ -182,6 +199,29 @@ impl<'a> Sifter<'a> {
                 if let Some(Owner::Member(layer, _)) = it.owner { Some(layer) } else { None }
             }));
         }
+    }
+
+    /// A switch that loses most packets gets one mark for each VRF and family, so that one search will do.
+    fn merge_those_of_broken_switches(&self, touch: &Cube, all: &mut Vec<Met>) {
+        let mut merged = BTreeMap::<(SwitchId, Dest), Flaws>::new();
+        all.retain(|it| {
+            let Mark { switch, flaws, .. } = it.mark;
+            let rules = self.tables.switch(switch).actions.rule_count();
+            let is_broken = matches!(it.owner, Some(Owner::Member(..)))
+                && (Flaws::STUCK | Flaws::UNLINKED).contains(flaws)
+                && self.proof.marks.count_at(switch) * 4 >= rules.max(self.proof.limits.few_rules);
+            if is_broken {
+                *merged
+                    .entry((switch, Dest::root(it.dest().vrf, it.dest().family())))
+                    .or_default() |= flaws;
+            }
+            !is_broken
+        });
+        all.extend(merged.into_iter().map(|((switch, root), flaws)| Met {
+            cube: touch.and(&root.into()).expect("a part of it was met"),
+            mark: Mark { switch, flaws, length: None },
+            owner: None,
+        }));
     }
 
     /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
@@ -199,21 +239,25 @@ impl<'a> Sifter<'a> {
                     .filter_map(|it| it.and(cube))
                     .reduce(|a, b| a.hull(&b))
                     .is_none_or(|part| {
-                        zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part)
+                        let work_out =
+                            || zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part);
+                        self.proof.leaks.borrow_mut().is_even(part, work_out)
                     });
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
     }
 
     /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
-    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all.
-    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize) {
+    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all. Those parts
+    /// can be exponentially many, so each takes some of `room`.
+    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize, room: &mut Budget) {
         let mut is_done = vec![false; inner.len()];
         for (place, own) in inner.iter().enumerate() {
             if is_done[place] {
                 continue;
             }
             let (known, dest, mut narrower) = (around.len(), own.dest(), Vec::new());
+            let mut crossings = 0;
             for (later, other) in
                 inner.iter().enumerate().skip(place).take_while(|it| dest.contains(it.1.dest()))
             {
@@ -222,16 +266,18 @@ impl<'a> Sifter<'a> {
                     if cube == own.cube {
                         around.push(*other)
                     } else {
+                        crossings += usize::from(!is_done[later]);
                         narrower.push(Met { cube, ..*other })
                     }
                 }
             }
-            if !narrower.is_empty() && depth >= self.proof.limits.overlaps {
+            let is_too_deep = !narrower.is_empty() && depth >= self.proof.limits.overlaps;
+            if is_too_deep || room.spend(crossings).is_err() {
                 around.append(&mut narrower);
                 self.add(own.cube, around, false);
             } else {
                 narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-                self.split(around, &narrower, depth + 1);
+                self.split(around, &narrower, depth + 1, room);
                 self.add(own.cube, around, true);
             }
             around.truncate(known);
@@ -250,20 +296,27 @@ impl<'a> Sifter<'a> {
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
-        if flaws.kinds().is_empty() {
+        // No entry gains an end where paths only go.
+        let kinds = flaws.kinds()
+            - Kinds::INCONSISTENT.when(self.proof.touches.only_narrows && !self.is_audit);
+        if kinds.is_empty() {
             return;
         }
         let is_bounded = all_cover_it && !flaws.contains(Flaws::UNBOUNDED);
         let rewriters = self.rewriters(&cube);
         self.suspects.push(Suspect {
             cube,
-            kinds: flaws.kinds(),
+            kinds,
             leaks: flaws.contains(Flaws::LEAK)
                 || !rewriters.is_empty()
                 || self.proof.marks.has_lost_a_leak,
             rewriters,
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
-            bounds: is_bounded.then_some(Bounds { sites, is_steady: self.proof.touches.is_steady }),
+            bounds: is_bounded.then_some(Bounds {
+                sites,
+                is_steady: self.proof.touches.is_steady,
+                only_narrows: self.proof.touches.only_narrows && !self.is_audit,
+            }),
         });
     }
 
