@@ -134,6 +134,7 @@ impl Core {
         known: &'a mut Causes,
         budget: &'a mut Budget,
     ) -> Auditor<'a> {
+        self.graph.forget();
         let site = |switch| Site {
             switch,
             kinds: Kinds::only(inquiry.kind),

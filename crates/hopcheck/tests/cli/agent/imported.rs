@@ -86,7 +86,8 @@ fn a_withdrawn_rack_pages(lab: &Lab, pager: &mut Pager) {
 #[test]
 fn agents_start_quietly_and_a_default_route_for_management_hides_no_lost_rack() {
     let mut lab = Lab::imported(true);
-    let mut pager = Pager::of(&lab.cluster, "0s");
+    // Alerts wait while BGP converges, and then look at all that has happened.
+    Pager::of(&lab.cluster, "1h");
     lab.cluster.run("audit", &[], "").exits(0);
     assert_eq!(withdrawal(&lab)["result"], "unsafe");
     let tables = |lab: &Lab| ROUTERS.map(|it| lab.cluster.run("show", &[it], "").exits(0).stdout);
@@ -101,6 +102,12 @@ fn agents_start_quietly_and_a_default_route_for_management_hides_no_lost_rack() 
             "{verdict}"
         );
     }
+    lab.sh("spine2", "ip link set down2 down");
+    until_shown(&lab, "spine2", "10.1.2.0/24", false);
+    until_both(&lab, "10.1.2.10", true);
+    until_both(&lab, "10.0.1.2", true);
+    until_clean(&lab);
+    let mut pager = Pager::of(&lab.cluster, "0s");
     a_withdrawn_rack_pages(&lab, &mut pager);
 }
 
@@ -119,7 +126,7 @@ fn agents_find_the_management_ports_with_no_base_to_tell_them() {
     a_withdrawn_rack_pages(&lab, &mut pager);
 }
 
-#[needs("root", "/usr/lib/frr/zebra", "nft", "iptables-legacy", "ping")]
+#[needs("root", "/usr/lib/frr/zebra", "nft", "iptables-legacy", "ping", "python3")]
 #[test]
 fn whatever_loses_the_pings_is_not_taken_to_deliver_them() {
     let mut lab = Lab::imported(true);
@@ -182,6 +189,13 @@ fn whatever_loses_the_pings_is_not_taken_to_deliver_them() {
         until_both(&lab, dst, false);
         lab.sh(router, &repair);
     }
+
+    until_both(&lab, dst, true);
+    let mut program = lab.command("leaf1", "python3");
+    program.args(["-c", include_str!("tcx.py"), "host"]);
+    lab.spawn("leaf1", "tcx", program);
+    until_both(&lab, dst, false);
+    lab.kill("leaf1", "tcx");
 
     // Nothing happens on leaf1 when its next hop's owner gives the address up.
     lab.sh("spine1", "ip addr add 10.2.11.77/32 dev down1");
