@@ -65,6 +65,9 @@ impl<'a> NextHops<'a> {
             Target::Forward(hops) if self.leaves_the_data_plane(hops) => {
                 return Entry { effect: Effect::Missing, exits: named() };
             }
+            Target::Connected(port) if self.strays_into_management(route.dst, port) => {
+                return Entry { effect: Effect::Missing, exits: named() };
+            }
             target => match (target, &target.interfaces()[..]) {
                 (_, [only])
                     if self.device.kind_of(only) == InterfaceKind::Vrf && *only != self.vrf =>
@@ -100,13 +103,25 @@ impl<'a> NextHops<'a> {
         matches!(self.device.kind_of(interface), InterfaceKind::Loopback | InterfaceKind::Vrf)
     }
 
-    fn is_management(&self, hop: &NextHop) -> bool {
-        self.has_data_ports && self.device.kind_of(&hop.interface) == InterfaceKind::Management
+    fn is_management(&self, port: &str) -> bool {
+        self.has_data_ports && self.device.kind_of(port) == InterfaceKind::Management
+    }
+
+    /// Whether a route with no gateway sends more than a management port's own subnet out of it.
+    fn strays_into_management(&self, dst: Prefix, port: &str) -> bool {
+        let own = self.device.interfaces.get(port).map_or(&[][..], |it| &it.addresses);
+        // An address with no subnet, as from DHCPv6, gets it by a route.
+        let is_its_subnet = |subnet: Prefix| {
+            subnet.covers(dst) || is_host(subnet) && dst.length() > 0 && dst.covers(subnet)
+        };
+        self.is_management(port)
+            && !own.is_empty()
+            && !own.iter().any(|it| is_its_subnet(it.subnet))
     }
 
     /// A route by the management port carries the switch's own sessions, and none of the network's traffic.
     fn leaves_the_data_plane(&self, hops: &[NextHop]) -> bool {
-        !hops.is_empty() && hops.iter().all(|hop| self.is_management(hop))
+        !hops.is_empty() && hops.iter().all(|hop| self.is_management(&hop.interface))
     }
 
     fn links_of<'s>(&'s self, interface: &'s Name) -> impl Iterator<Item = (&'s Name, &'s Peer)> {
@@ -140,8 +155,9 @@ impl<'a> NextHops<'a> {
     }
 
     fn through(&self, hops: &[NextHop]) -> Result<Action, String> {
-        let port = |hop| {
-            if self.is_management(hop) { Ok(dead_port(&hop.interface)) } else { self.port(hop) }
+        let port = |hop: &NextHop| match self.is_management(&hop.interface) {
+            true => Ok(dead_port(&hop.interface)),
+            false => self.port(hop),
         };
         self.forward(hops.iter().map(port).collect::<Result<Vec<_>, _>>()?)
     }

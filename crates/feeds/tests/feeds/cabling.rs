@@ -100,3 +100,22 @@ fn a_route_by_the_management_port_delivers_no_traffic() {
     }
     fabric(r#"{"management": []}"#).expect(&[("a:lan 10.9.0.1", "delivered a:eth0")]);
 }
+
+#[test]
+fn with_no_gateway_a_management_port_delivers_only_its_own_subnet() {
+    let interfaces = "1: eth0: <UP,LOWER_UP>\n inet 172.20.0.1/24\n inet6 2001:db8::1/128\n2: lan: <UP,LOWER_UP>";
+    let routes =
+        "default dev eth0\n10.8.0.0/16 dev eth0\n172.20.0.0/24 dev eth0\n2001:db8::/64 dev eth0";
+    let files = [
+        ("cabling.json", r#"{"management": ["eth0"]}"#),
+        ("a/interfaces.txt", interfaces),
+        ("a/routes.txt", routes),
+    ];
+    let files = files.map(|(name, text)| (name.to_owned(), text.to_owned()));
+    Model::of_folder(Format::Linux, folder(&files).path()).unwrap().expect(&[
+        ("a:lan 10.9.0.1", "no_route a"),
+        ("a:lan 10.8.0.1", "discard a"),
+        ("a 172.20.0.9", "delivered a:eth0"),
+        ("a 2001:db8::9", "delivered a:eth0"),
+    ]);
+}
