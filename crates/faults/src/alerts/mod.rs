@@ -40,6 +40,9 @@ pub struct Outbox {
     alerts: Firing,
     /// By URL.
     webhooks: BTreeMap<String, Webhook>,
+    /// When this leader began to update it.
+    #[serde(skip)]
+    led_ms: Option<u64>,
 }
 
 /// By fingerprint.
@@ -155,7 +158,11 @@ impl Outbox {
         let Situation { register, alarms, now_ms, .. } = *situation;
         let mut firing = BTreeSet::new();
         let of_causes = situation.of_causes(|it| self.has_alert_of(it));
-        for alert in of_causes.into_iter().chain(situation.of_service()) {
+        // A stored copy still lists verdicts that the last leader had looked at, so a new one counts afresh.
+        let led_ms = *self.led_ms.get_or_insert(now_ms);
+        let has_backlog = self.alerts.contains_key(&Alert::of_backlog(0).fingerprint());
+        let of_service = situation.of_service(if has_backlog { 0 } else { led_ms });
+        for alert in of_causes.into_iter().chain(of_service) {
             firing.insert(self.fire(alert));
         }
         let of_alarms: BTreeMap<_, _> =

@@ -53,15 +53,15 @@ impl Situation<'_> {
             .collect()
     }
 
-    /// What keeps the service from seeing faults.
-    pub(super) fn of_service(&self) -> Vec<Alert> {
+    /// What keeps the service from seeing faults. No verdict counts as waiting before `led_ms`.
+    pub(super) fn of_service(&self, led_ms: u64) -> Vec<Alert> {
         let Situation { alarms, blind_spots, after_ms, now_ms, .. } = *self;
         let is_old = |since_ms: u64, age_ms: u64| since_ms.saturating_add(age_ms) <= now_ms;
         let blind = blind_spots.iter().map(|it| (it, it.since_us / 1000));
         let blind = blind.filter(|it| is_old(it.1, after_ms.max(LEAST_BLIND_MS)));
         let blind = blind.map(|(it, since_ms)| Alert::of_blind_spot(&it.switch, &it.why, since_ms));
         let most_ms = after_ms.saturating_add(BACKLOG_MS);
-        let backlog = alarms.waiting_since_ms().filter(|&it| is_old(it, most_ms));
+        let backlog = alarms.waiting_since_ms().filter(|&it| is_old(it.max(led_ms), most_ms));
         blind.chain(backlog.map(Alert::of_backlog)).collect()
     }
 }

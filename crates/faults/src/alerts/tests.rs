@@ -158,3 +158,26 @@ fn the_outbox_of_release_0_5_0_keeps_what_fires_and_what_is_owed() {
     due.sort_by_key(|it| it.0.labels["switch"].clone());
     assert_eq!(due, [(blind(0), None), (blind(1), None), (blind(2), Some(7))]);
 }
+
+#[test]
+fn a_new_leader_pages_for_no_backlog_that_it_has_not_had_time_for_and_ends_none_that_stands() {
+    let mut alarms = Alarms::default();
+    alarms.handle_progress(&Head { stored: Position(5), ..Head::default() }, 0);
+    let fires = |outbox: &mut Outbox, now_ms| {
+        outbox.update(&Situation {
+            register: &Register::default(),
+            alarms: &alarms,
+            waivers: &[],
+            blind_spots: &[],
+            stored: Position(5),
+            after_ms: 0,
+            now_ms,
+        });
+        outbox.alerts.contains_key(&Alert::of_backlog(0).fingerprint())
+    };
+    let mut outbox = Outbox::default();
+    assert!(!fires(&mut outbox, 300_000) && !fires(&mut outbox, 359_000));
+    assert!(fires(&mut outbox, 360_000));
+    let stored = serde_json::to_string(&outbox).unwrap();
+    assert!(fires(&mut serde_json::from_str(&stored).unwrap(), 361_000));
+}
