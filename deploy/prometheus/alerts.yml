@@ -91,6 +91,13 @@ groups:
         annotations:
           summary: "Some switches' tables are unknown"
           description: "The gate passes nothing that depends on them. `hopcheck status` names them."
+      - alert: HopcheckUnmodelledRules
+        expr: max by (job) (hopcheck_cluster_unmodelled_switches) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some switches have rules that can't be checked"
+          description: "Traffic that meets one may be lost with no alert. `hopcheck export` has each, as `set_unmodelled`."
       - alert: HopcheckWrongClocks
         expr: max by (job) (hopcheck_cluster_wrong_clocks) > 0
         for: 5m

@@ -89,6 +89,11 @@ fn measure_cluster(status: &Status, readings: &mut Readings) {
         .into_iter()
         .for_each(|it| gauge("cluster_open_faults", "Faults that stand", it));
     gauge("cluster_held_changes", "Changes that wait for another", status.held_count);
+    gauge(
+        "cluster_unmodelled_switches",
+        "Switches with a rule that can't be checked",
+        status.unmodelled_switches,
+    );
     gauge("cluster_sources", "Switches that report their progress", status.sources);
     let mut count = |name, help, value: usize| readings.gauge(name, help, value);
     count("cluster_stale_switches", "Sources that are behind", status.stale.len());
