@@ -89,16 +89,21 @@ async fn report(
     mut stop: std::pin::Pin<&mut impl Future<Output = ()>>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
 ) -> anyhow::Result<Ended> {
-    let (network, last_seq, interfaces, mut clock) = tokio::select! {
-        met = meet(client, &settings.switch) => met?,
+    let meeting = async {
+        let met = meet(client, &settings.switch).await?;
+        let unseen_us = unseen_since_us(client, &settings.switch, &met.3).await;
+        anyhow::Ok((met, unseen_us))
+    };
+    let ((network, last_seq, interfaces, mut clock), unseen_us) = tokio::select! {
+        met = meeting => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
     let began = std::time::Instant::now();
     let (observe, mut observations) = mpsc::channel(MOST_OBSERVATIONS);
-    let (cursor, doubt) = (interfaces.0.next.clone(), Notify::new());
+    let (cursor, doubt, new_log) = (interfaces.0.next.clone(), Notify::new(), Notify::new());
     let mut following =
-        std::pin::pin!(neighbours::follow(client, &network, cursor, &doubt, inputs));
+        std::pin::pin!(neighbours::follow(client, &network, cursor, &doubt, &new_log, inputs));
     let neighbours =
         Neighbours::new(network.clone(), switch, settings.management.clone(), interfaces);
     inputs.send(Input::Begin(neighbours, observe));
@@ -126,7 +131,8 @@ async fn report(
         sign_off,
     };
     // From here on it is a source, and so a blind spot until its tables have been read.
-    session.mark(mark((clock.time_us(began), last_seq), false));
+    unseen_us.into_iter().for_each(|it| reporter.handle_unseen_since(it));
+    session.mark(mark(reporter.progress().unwrap_or((clock.time_us(began), last_seq)), false));
     let (mut fetch, mut measurement) = (None, Box::pin(measure_later(client)));
     let (mut is_periodic, mut held) = (false, None);
     loop {
@@ -135,6 +141,8 @@ async fn report(
             error = client.rejected() => return Err(error.into()),
             ended = &mut driver => return Ok(ended?.map(|()| Ended::Stopped)?),
             () = &mut following => {}
+            // It may be a restored one, which needs a resync.
+            () = new_log.notified() => comparisons.reset_immediately(),
             Some(Observation { at, ops }) = observations.recv() => {
                 // A next hop may be at an address that is newer than what is known here.
                 if ops.iter().any(|op| matches!(op, Op::SetUnmodelled(_))) {
@@ -238,6 +246,26 @@ async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Se
     Ok((Arc::new(network), last_seq, interfaces, Clock::measure(client).await?))
 }
 
+/// For a stale switch, when its tables were last known, as far back as the past is judged again.
+async fn unseen_since_us(client: &Client, switch: &str, clock: &Clock) -> Option<i64> {
+    let status = loop {
+        match status(client).await {
+            Ok(status) => break status,
+            Err(error) => tracing::warn!(%error, "can't read the cluster's status; trying again"),
+        }
+        tokio::time::sleep(5 * RETRY).await;
+    };
+    let own = status["stale"].as_array()?.iter().find(|it| it["switch"] == switch)?;
+    // The report has to arrive within the window too.
+    let window_us = status["rewind_us"].as_i64()? / 20 * 19;
+    let behind_us = own["behind_us"].as_i64().map_or(window_us, |it| it.min(window_us));
+    Some(clock.time_us(std::time::Instant::now()) - behind_us)
+}
+
+async fn status(client: &Client) -> anyhow::Result<serde_json::Value> {
+    Ok(client.status().await?.parse()?)
+}
+
 async fn measure_later(client: &Client) -> Option<Clock> {
     tokio::time::sleep(MEASURE_EVERY).await;
     Clock::measure(client).await.ok()
@@ -245,7 +273,7 @@ async fn measure_later(client: &Client) -> Option<Clock> {
 
 /// Whether the cluster has the switch as a blind spot that no further report would end.
 async fn needs_resync(client: &Client, switch: &str) -> anyhow::Result<bool> {
-    let status: serde_json::Value = client.status().await?.parse()?;
+    let status = status(client).await?;
     let mut spots = status["blind_spots"].as_array().into_iter().flatten();
     Ok(spots.any(|it| it["switch"] == switch && it["cause"] != "stale" && it["cause"] != "held"))
 }

@@ -122,12 +122,14 @@ fn named<'a>(interfaces: &'a [Interface], name: &Name) -> Option<&'a Interface> 
     interfaces.iter().find(|it| it.name == *name)
 }
 
-/// Asks for what is new, for ever. A `doubt` cuts a pause short.
+/// Asks for what is new, for ever. A `doubt` cuts a pause short. `new_log` is told when the cluster
+/// doesn't know the cursor, as after a restore.
 pub async fn follow(
     client: &Client,
     network: &Network,
     mut cursor: String,
     doubt: &Notify,
+    new_log: &Notify,
     inputs: &Inputs,
 ) {
     let pause = PAUSE_A_SWITCH * network.switches().count() as u32;
@@ -136,6 +138,9 @@ pub async fn follow(
         _ = timeout(pause.saturating_sub(LEAST_PAUSE), doubt.notified()).await;
         match client.interfaces(&cursor).await {
             Ok((heading, switches)) => {
+                if heading.whole {
+                    new_log.notify_one();
+                }
                 let (next, is_empty) =
                     (heading.next.clone(), switches.is_empty() && !heading.whole);
                 if is_empty

@@ -51,6 +51,8 @@ pub struct Reporter {
     behind_us: Option<i64>,
     /// How many those are.
     merged: usize,
+    /// Since when no agent had seen the switch, until that has been reported.
+    unseen_us: Option<i64>,
     /// What others have recorded and the switch doesn't show yet, and since when.
     awaited: Vec<(Op, Instant)>,
     /// Once a controller has been seen, reports go one at a time, so that none overtakes a refusal.
@@ -86,12 +88,18 @@ impl Reporter {
             last_id: 0,
             behind_us: None,
             merged: 0,
+            unseen_us: None,
             awaited: Vec::new(),
             is_shared: false,
             is_flagged: false,
             fetch: Fetch::Idle,
             refused_seq: None,
         }
+    }
+
+    /// From this time until the first observation, the switch may have had any tables.
+    pub fn handle_unseen_since(&mut self, time_us: i64) {
+        self.unseen_us = Some(time_us);
     }
 
     pub fn handle_observed(&mut self, time_us: i64, ops: Vec<Op>) {
@@ -142,8 +150,12 @@ impl Reporter {
             && self.acknowledged.remove(first.key())
         {
             let change = first.remove();
-            let recorded = self.recorded.get_or_insert_default();
-            change.ops.iter().for_each(|op| recorded.apply(op));
+            if change.resync {
+                self.recorded.get_or_insert_default();
+            }
+            if let Some(recorded) = &mut self.recorded {
+                change.ops.iter().for_each(|op| recorded.apply(op));
+            }
             self.seq = change.seq;
         }
     }
@@ -248,15 +260,25 @@ impl Reporter {
 
     /// Every change up to this time has been sent, and the last has this `seq`.
     pub fn progress(&self) -> Option<(i64, Seq)> {
-        let time_us = self.behind_us.map(|since_us| since_us - 1).or(self.time_us)?;
+        let since_us = self.unseen_us.or(self.behind_us);
+        let time_us = since_us.map(|since_us| since_us - 1).or(self.time_us)?;
         Some((time_us, self.last_sent()))
     }
 
+    /// The rule stands for the whole time, so that no rewind judges others on tables that were gone.
+    fn send_gap(&mut self, since_us: i64) {
+        let [begin, end] = unchecked();
+        let time_us = self.time_us.replace(since_us - 1);
+        self.send(vec![begin], false);
+        self.time_us = self.time_us.max(time_us);
+        self.send(vec![end], false);
+    }
+
     fn catch_up(&mut self, since_us: i64) {
-        if std::mem::take(&mut self.merged) > 1 && self.recorded.is_some() {
-            let time_us = self.time_us.replace(since_us - 1);
-            unchecked().into_iter().for_each(|op| self.send(vec![op], false));
-            self.time_us = self.time_us.max(time_us);
+        let has_merged = std::mem::take(&mut self.merged) > 1 && self.recorded.is_some();
+        let unseen_us = self.unseen_us.take_if(|_| self.time_us.is_some());
+        if let Some(since_us) = unseen_us.or(has_merged.then_some(since_us)) {
+            self.send_gap(since_us);
         }
         let Some(recorded) = &self.recorded else {
             if self.time_us.is_none() {
@@ -369,6 +391,32 @@ mod tests {
         let changes = sent(&mut reporter);
         assert_eq!([&changes[0].ops[..], &changes[1].ops].concat(), unchecked());
         assert!(changes[0].meta.is_some() && changes[0].time_us == Some(100));
+        assert_eq!(changes[1].time_us, Some(102));
         assert_eq!(changes.len(), 2 + MOST_WAITING_OPS);
+    }
+
+    #[test]
+    fn the_time_that_no_agent_saw_is_unchecked_until_the_resync() {
+        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(7), Duration::ZERO);
+        reporter.handle_unseen_since(100);
+        reporter.handle_observed(500, route(0, true));
+        assert_eq!(reporter.progress(), Some((99, Seq(7))));
+        let changes = sent(&mut reporter);
+        assert_eq!([&changes[0].ops[..], &changes[1].ops].concat(), unchecked());
+        let brief = changes.iter().map(|it| (it.seq.0, it.time_us.unwrap(), it.resync));
+        assert_eq!(Vec::from_iter(brief), [(8, 100, false), (9, 501, false), (10, 502, true)]);
+    }
+
+    #[test]
+    fn a_resync_that_is_refused_after_a_gap_is_sent_again() {
+        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO);
+        reporter.handle_unseen_since(100);
+        reporter.handle_observed(500, route(0, true));
+        let ids = Vec::from_iter(std::iter::from_fn(|| Some(reporter.poll_change()?.0)));
+        ids[..2].iter().for_each(|&id| reporter.handle_recorded(id));
+        reporter.handle_refused(ids[2]);
+        assert!(reporter.poll_fetch().is_some());
+        reporter.handle_recorded_changes(Seq(3), Some(Vec::new()), Instant::now());
+        assert!(sent(&mut reporter)[0].resync);
     }
 }

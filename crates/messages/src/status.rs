@@ -52,6 +52,9 @@ pub struct Status {
     #[serde(default)]
     pub agentless: Vec<TrustedSwitch>,
     pub wrong_clocks: Vec<WrongClock>,
+    /// How far back a late report has the past judged again.
+    #[serde(default)]
+    pub rewind_us: u64,
     /// Late reports for which the past has yet to be judged again.
     pub late_reports: u64,
     /// How often, under this leader, a change had too many close ones to be tried in every order.

@@ -293,6 +293,10 @@ impl Sources {
         latest_us + self.settings.near_us() + self.settings.max_wait_us
     }
 
+    pub fn rewind_us(&self) -> u64 {
+        self.settings.rewind_us
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }

@@ -30,6 +30,7 @@ pub struct Status {
     pub stale: Vec<StaleSwitch>,
     pub trusted: Vec<TrustedSwitch>,
     pub wrong_clocks: Vec<WrongClock>,
+    pub rewind_us: u64,
     pub held_count: usize,
     /// The first few held changes of each switch.
     pub held: Vec<HeldChange>,

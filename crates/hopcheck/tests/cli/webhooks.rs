@@ -29,13 +29,13 @@ fn alert_to(cluster: &Cluster, urls: &[&str]) -> Run {
     cluster.run("alerts", &Vec::from_iter(flags), "")
 }
 
-fn back_up(cluster: &Cluster) {
+pub fn back_up(cluster: &Cluster) {
     Run::new(cluster.dir.path(), &["log", "backup", "--config=cluster/cluster.toml", "backup"], "")
         .exits(0);
 }
 
 /// Restores the backup on log1, with the disks of these log nodes lost.
-fn restore(cluster: &mut Cluster, lost: &[&str]) {
+pub fn restore(cluster: &mut Cluster, lost: &[&str]) {
     cluster.stop();
     lost.iter().for_each(|name| std::fs::remove_dir_all(cluster.folder().join(name)).unwrap());
     let flags = ["--config=cluster/cluster.toml", "backup", "--name=log1", "--give-up=log2,log3"];

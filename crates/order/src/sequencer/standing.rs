@@ -160,7 +160,8 @@ impl<T> Sequencer<T> {
         let now_us = self.sources.now_us();
         let mut stale = Vec::from_iter(self.stale().map(|it| (self.stale_since_us(it.0), it.0)));
         stale.sort_unstable();
-        let mut status = Status { sources: self.sources.count(), ..Status::default() };
+        let (sources, rewind_us) = (self.sources.count(), self.sources.rewind_us());
+        let mut status = Status { sources, rewind_us, ..Status::default() };
         for (since_us, switch) in stale {
             let behind_us = since_us.map(|it| now_us.saturating_sub(it));
             status.stale.push(StaleSwitch { switch: name(switch), behind_us });

@@ -106,6 +106,7 @@ impl Leader {
         status.stale = std::mem::take(&mut order.stale);
         status.trusted = std::mem::take(&mut order.trusted);
         status.wrong_clocks = std::mem::take(&mut order.wrong_clocks);
+        status.rewind_us = order.rewind_us;
         status.crowded_changes = self.reviewer.crowded();
         let (late_reports, suspicions) = self.reviewer.backlog();
         (status.late_reports, status.suspicions) = (late_reports as u64, suspicions as u64);

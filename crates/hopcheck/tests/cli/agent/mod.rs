@@ -6,6 +6,7 @@ mod lab;
 mod main_job;
 mod nodes;
 mod random;
+mod restarts;
 
 use crate::harness::{change, eventually, route};
 use hopcheck_needs::needs;
