@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
-use hopcheck_tables::{Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
+use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
 
 use crate::Proof;
 use crate::marks::{Flaws, Mark, Owner};
@@ -214,7 +214,8 @@ impl<'a> Sifter<'a> {
         }
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-        self.split(&mut Vec::new(), &all, 0);
+        let room = proof.limits.crossings.saturating_mul(all.len());
+        self.split(&mut Vec::new(), &all, 0, &mut Budget(room as u64));
         if effect == Effect::InsideTheFence {
             let new = self.suspects.split_off(known);
             self.suspects.extend(new.into_iter().filter(|it| it.leaks));
@@ -275,14 +276,16 @@ impl<'a> Sifter<'a> {
     }
 
     /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
-    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all.
-    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize) {
+    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all. Those parts
+    /// can be exponentially many, so each takes some of `room`.
+    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize, room: &mut Budget) {
         let mut is_done = vec![false; inner.len()];
         for (place, own) in inner.iter().enumerate() {
             if is_done[place] {
                 continue;
             }
             let (known, dest, mut narrower) = (around.len(), own.dest(), Vec::new());
+            let mut crossings = 0;
             for (later, other) in
                 inner.iter().enumerate().skip(place).take_while(|it| dest.contains(it.1.dest()))
             {
@@ -291,16 +294,18 @@ impl<'a> Sifter<'a> {
                     if cube == own.cube {
                         around.push(*other)
                     } else {
+                        crossings += usize::from(!is_done[later]);
                         narrower.push(Met { cube, ..*other })
                     }
                 }
             }
-            if !narrower.is_empty() && depth >= self.proof.limits.overlaps {
+            let is_too_deep = !narrower.is_empty() && depth >= self.proof.limits.overlaps;
+            if is_too_deep || room.spend(crossings).is_err() {
                 around.append(&mut narrower);
                 self.add(own.cube, around, false);
             } else {
                 narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-                self.split(around, &narrower, depth + 1);
+                self.split(around, &narrower, depth + 1, room);
                 self.add(own.cube, around, true);
             }
             around.truncate(known);
@@ -371,7 +376,7 @@ impl<'a> Sifter<'a> {
     }
 }
 
-fn filters_unlinked_ports(switch: &Switch) -> bool {
+pub(crate) fn filters_unlinked_ports(switch: &Switch) -> bool {
     let wiring = switch.wiring(Side::After);
     let is_wired = |ports: &PortMask| ports.minus(&wiring.links).is_within(&wiring.edges);
     switch.filters.lists(Stage::Out).any(|list| !list.ports.as_ref().is_some_and(is_wired))
