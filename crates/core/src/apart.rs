@@ -30,33 +30,40 @@ pub(crate) fn traps(
 }
 
 impl Examiner<'_, '_> {
-    /// Whether no header has a new finding, whatever the changed switches' own rules do with it. If so, that
-    /// is claimed.
-    pub(crate) fn is_apart(&mut self, kind: Kind) -> bool {
+    /// The changed switches that have no part in a new finding of any header, whatever their own rules do
+    /// with it. That is claimed.
+    pub(crate) fn switches_apart(&mut self, kind: Kind) -> Vec<SwitchId> {
         let (given, changed) = (self.given, self.changed);
-        let Some(sites) = given.sites.filter(|_| given.is_broad && given.is_steady) else {
-            return false;
-        };
+        let is_plain = !changed.has_rewrites && !self.reach.graph.tables.delta.edited;
+        let is_worth_it = is_plain && given.is_broad && given.is_steady;
+        let Some(sites) = given.sites.filter(|_| is_worth_it) else { return Vec::new() };
         let side = if kind == Kind::Inconsistent { Side::Before } else { Side::After };
-        if changed.has_rewrites || self.reach.graph.tables.delta.edited {
-            return false;
-        }
-        let Some(beside) = self.beside_the_doomed(side) else { return false };
-        let mut is_outside = |side, kinds| {
-            !sites.iter().any(|site| site.kinds.intersects(kinds))
-                || changed.looked_at.iter().all(|&node| self.is_outside(side, node, kinds))
-        };
-        let is_apart = Side::BOTH.into_iter().all(|side| is_outside(side, Kinds::INCONSISTENT))
-            && (given.only_narrows || is_outside(Side::After, Kinds::only(kind)));
-        for (switch, ports) in beside.into_iter().filter(|_| is_apart) {
+        let mut apart: Vec<_> =
+            changed.looked_at.iter().map(|&it| self.reach.graph.node(it).switch).collect();
+        apart.dedup();
+        let Some(beside) = self.beside_the_doomed(side, &mut apart) else { return Vec::new() };
+        apart.retain(|&switch| {
+            let nodes = self.reach.graph.nodes_at(switch);
+            let mut is_outside = |side, kinds| {
+                !sites.iter().any(|site| site.kinds.intersects(kinds))
+                    || nodes.iter().all(|&node| self.is_outside(side, node, kinds))
+            };
+            Side::BOTH.into_iter().all(|side| is_outside(side, Kinds::INCONSISTENT))
+                && (given.only_narrows || is_outside(Side::After, Kinds::only(kind)))
+        });
+        for (switch, ports) in beside.into_iter().filter(|_| !apart.is_empty()) {
             self.argument.claim(side, self.reach.graph.origin(switch), Claim::RoutesEscape(ports));
         }
-        self.argument.covers_the_change = is_apart;
-        is_apart
+        apart
     }
 
-    /// The other switches' live links to the doomed, unless those are many or a changed one is among them.
-    fn beside_the_doomed(&mut self, side: Side) -> Option<BTreeMap<SwitchId, PortMask>> {
+    /// The other switches' live links to the doomed, unless those are many. It takes the doomed out of a
+    /// list, and gives up once that is empty.
+    fn beside_the_doomed(
+        &mut self,
+        side: Side,
+        spared: &mut Vec<SwitchId>,
+    ) -> Option<BTreeMap<SwitchId, PortMask>> {
         let (tables, packet) = (self.reach.graph.tables, self.reach.graph.packet(PLAIN));
         let sites = self
             .given
@@ -71,10 +78,8 @@ impl Examiner<'_, '_> {
             let wiring = tables.switch(id).wiring(side);
             let links = wiring.links.minus(&wiring.dead);
             count += links.len() + 1;
-            let is_changed = |&node: &_| self.reach.graph.node(node).switch == id;
-            if count > self.given.scaled(MOST_LINKS)
-                || self.changed.looked_at.iter().any(is_changed)
-            {
+            spared.retain(|&it| it != id);
+            if count > self.given.scaled(MOST_LINKS) || spared.is_empty() {
                 return None;
             }
             for (peer, port) in links.iter().map(|link| wiring.peer(link)) {

@@ -78,8 +78,6 @@ pub(crate) struct Argument {
     pub premises: Vec<Premise>,
     /// Whether it needs a path to go somewhere other than to a delivery or a deny.
     pub rests_on_a_path: bool,
-    /// Whether it holds whatever the changed nodes do, so long as they keep its claims.
-    pub covers_the_change: bool,
     /// A single header meets no other rule, so it needs no premises.
     is_idle: bool,
     settled: [[Seen; Goal::COUNT]; 2],
@@ -99,7 +97,6 @@ impl Argument {
         self.premises.clear();
         self.settled.iter_mut().flatten().for_each(Seen::clear);
         self.avoiding.clear();
-        self.covers_the_change = false;
         (self.is_idle, self.rests_on_a_path) = (is_idle, false);
     }
 

@@ -44,6 +44,13 @@ impl Changed {
         changed
     }
 
+    pub fn leave_out(&mut self, graph: &Graph, switches: &[SwitchId]) {
+        let stays = |id: &mut NodeId| !switches.contains(&graph.node(*id).switch);
+        self.looked_at.retain(stays);
+        self.gaining.retain(stays);
+        self.losing.retain(stays);
+    }
+
     pub fn look_at(&mut self, graph: &mut Graph, id: NodeId) {
         let hops = Sided::from_fn(|side| graph.hop(side, id).clone());
         let rewrites = hops.before.does == Does::Rewrite || hops.after.does == Does::Rewrite;

@@ -84,7 +84,6 @@ pub(crate) struct Examiner<'a, 'r> {
 impl Examiner<'_, '_> {
     pub fn finding(&mut self, kind: Kind) -> Option<Finding> {
         match kind {
-            Kind::Loop | Kind::BlackHole | Kind::Inconsistent if self.is_apart(kind) => None,
             Kind::Loop if self.sites_miss(Goal::Loop) => None,
             Kind::BlackHole if self.sites_miss(Goal::Lost) => None,
             Kind::Loop => self.of_entries(Goal::Loop).or_else(|| self.new_cycle_step()),

@@ -262,15 +262,14 @@ impl Search<'_> {
         self.reach.graph.move_to(cube, layer, is_fenced);
         self.reach.reset(given.sites.unwrap_or_default());
         self.argument.reset(is_one_header);
-        let changed = Changed::of(&mut self.reach.graph, &self.query.suspect.rewriters);
-        let mut examiner = Examiner {
-            reach: &mut self.reach,
-            argument: self.argument,
-            changed: &changed,
-            given,
-            regions: Default::default(),
-        };
-        let finding = examiner.finding(self.query.kind);
+        let mut changed = Changed::of(&mut self.reach.graph, &self.query.suspect.rewriters);
+        let (reach, argument, regions) = (&mut self.reach, &mut *self.argument, Default::default());
+        let mut examiner = Examiner { reach, argument, changed: &changed, given, regions };
+        let apart = examiner.switches_apart(self.query.kind);
+        let (regions, reach, argument) = (examiner.regions, &mut self.reach, &mut *self.argument);
+        changed.leave_out(&reach.graph, &apart);
+        let finding = Examiner { reach, argument, changed: &changed, given, regions }
+            .finding(self.query.kind);
         self.budget.spend(std::mem::take(&mut self.reach.graph.store.work))?;
         Ok((changed, finding))
     }
@@ -292,14 +291,13 @@ impl Search<'_> {
         is_exact: bool,
     ) -> Result<(Vec<Cube>, Vec<LayerId>), Spent> {
         let is_bounded = given.sites.is_some() && !is_exact;
-        let looked_at = if self.argument.covers_the_change { &[] } else { &changed.looked_at[..] };
         let mut exceptions = Exceptions {
             reach: &mut self.reach,
             argument: self.argument,
             is_bounded,
             cubes: Vec::new(),
         };
-        let roots = looked_at.iter().map(|&node| {
+        let roots = changed.looked_at.iter().map(|&node| {
             let is_new = changed.new_starts.contains(&node);
             Root { node, is_new, has_out_edit: exceptions.of_change(node, is_new, given.is_steady) }
         });
