@@ -7,7 +7,7 @@ broken that the proof clears nothing, and few have two filters of one match, or 
 
 | way | wrong verdicts found |
 |---|---|
-| `--rollouts`: jobs on a small network that works, a few kinds in each case | 11, in about 6 million steps |
+| `--rollouts`: jobs on a small network that works, a few kinds in each case | 12, in about 7 million steps |
 | the older generators, for 700,000 more steps | 1, with `--tenants` |
 | reading the upkeep, above all for steps that change several switches | 1 shown by a case written by hand, and 3 mended with no case |
 | `--waves`: the proof against the core alone, on generated networks | 0 |
@@ -18,8 +18,8 @@ The cases are in `crates/compare/tests/cases`. They are of three sorts.
   filter, an entry's permit, or a packet that was rewritten.
 - **A bounded search leaves a rule to "its own suspect", and there is none** (3): a route that only decapsulates, a rewrite out of the step's
   reach, and a closed flow that runs into a wider one. Any new shortcut of this form deserves a second look.
-- **A mark is missing or stale** (6): an exit's ACL where a packet doesn't pass it or the switch is no exit, a deny that leaves the fence, a
-  shadowed hop's depth, an entry's filter that forks, and a model that is handed over halfway through a step.
+- **A mark is missing or stale** (7): an exit's ACL where a packet doesn't pass it or the switch is no exit, a deny that leaves the fence, a
+  shadowed hop's depth, a list that a permit hides on its first link, an entry's filter that forks, and a model that is handed over halfway through a step.
 
 All five set-ups cost 1.3 ms a step. Most failures showed with the default settings, so `--verdicts-only` gives each network just one, which is 2.5 times as quick.
 
@@ -59,3 +59,8 @@ The first of the five may do no harm, since new links join their switch's zone. 
 search backward from the sites now seldom leaves anything to.
 
 The core's limits on work were constants that no small network passed, so one branch of each was never compared. They now fall with `fewest_broad`.
+
+## Open
+
+`--waves 0 --changes 150 --from 213 --seeds 1` ends with 470 marks where a fresh proof has 82. The extra ones say that the exits of anycast
+classes differ. They cost only time, and their cause isn't known. In 23 other waves the kept proofs had 2% more marks and 1% more ghosts in all.

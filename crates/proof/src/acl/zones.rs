@@ -79,11 +79,11 @@ impl Zones {
             zones.has_short |= all[place].is_short;
             zones.assign(tables, all[place].gate, &all[place].ports, zone);
         }
-        let mut marked = HashSet::default();
-        for Gate { switch, stage, .. } in
-            all.iter().map(|it| it.gate).filter(|it| marked.insert((it.switch, it.stage)))
-        {
-            zones.compare(tables, marks, limits, (switch, stage), &Cube::ALL);
+        // A candidate's gate may have a permit that its other links lack, so being none shows nothing.
+        for (id, stage) in tables.switch_ids().flat_map(|id| STAGES.map(|stage| (id, stage))) {
+            if tables.switch(id).filters.count(stage, Shelf::Deny) > 0 {
+                zones.compare(tables, marks, limits, (id, stage), &Cube::ALL);
+            }
         }
         zones
     }
