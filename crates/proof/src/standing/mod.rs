@@ -1,0 +1,232 @@
+//! Where the causes of standing faults can lie.
+
+mod denies;
+mod entries;
+mod markers;
+
+use hopcheck_core::{Cause, Causes, Exits, Inquiry, KINDS, Place};
+use hopcheck_model::{End, Fields, Kind, Rewrite, Scope, SwitchId};
+use hopcheck_tables::{Cube, Dest, Does, LayerId, Side, Tables};
+
+use crate::Proof;
+use crate::flows::FilterId;
+use crate::marks::{Flaws, Mark, Owner};
+use crate::routes::{Ends, is_exit};
+use crate::suspects::filters_unlinked_ports;
+use markers::Marker;
+
+/// How many rewrites a header inside the fence is followed through, to see that it stays there.
+const MOST_MOVES: usize = 2;
+
+impl Exits for Proof {
+    fn of(&self, tables: &Tables, cube: &Cube, chain: &[LayerId]) -> Vec<SwitchId> {
+        let ends = |layer| {
+            self.routes.ends.of(tables, layer).filter(move |&it| self.may_exit(tables, layer, it))
+        };
+        let mut switches: Vec<SwitchId> = chain.iter().copied().flat_map(ends).collect();
+        // A filter that only marks leaves the delivery to another rule for the same destination.
+        let (mut markers, mut has_one) = (Vec::new(), !switches.is_empty());
+        self.flows.ends.overlapping(cube, |end, _, &delivers| match delivers {
+            true if Marker::of(tables, end).is_some() => markers.push(end.0),
+            _ => switches.extend(delivers.then_some(end.0)),
+        });
+        if let Some(dest) = cube.dest().filter(|_| !has_one && !markers.is_empty()) {
+            let note =
+                |end, _: &Cube, &own: &bool| has_one |= own && Marker::of(tables, end).is_none();
+            self.flows.ends.overlapping(&dest.into(), note);
+        }
+        switches.extend(markers.into_iter().filter(|_| has_one));
+        // The routes' own exits stay first, since they are the likeliest to deliver.
+        let mut seen = foldhash::HashSet::default();
+        switches.retain(|&it| seen.insert(it));
+        switches
+    }
+
+    fn has_own(&self, tables: &Tables, layer: LayerId) -> bool {
+        Ends::has_any(tables, layer)
+    }
+}
+
+/// Answers inquiries, and keeps the causes that they find.
+pub trait Inquirer {
+    fn ask(&mut self, inquiry: Inquiry);
+
+    /// As [`Core::may_add`](hopcheck_core::Core::may_add).
+    fn may_add(&mut self, inquiry: Inquiry) -> bool;
+
+    fn known(&self) -> &Causes;
+
+    fn known_mut(&mut self) -> &mut Causes;
+}
+
+impl Proof {
+    /// Whether one of a layer's ends may deliver.
+    fn may_exit(&self, tables: &Tables, layer: LayerId, id: SwitchId) -> bool {
+        let own = tables.route(Side::After, layer, id);
+        self.routes.steers.has_any_at(id) || own.is_none_or(|it| is_exit(tables.switch(id), it))
+    }
+
+    /// Makes inquiries that together are for every cause that stands in a scope. No step may be open.
+    pub fn audit(&self, tables: &Tables, scope: &Scope, inquirer: &mut dyn Inquirer) {
+        let markers = self.marks.loud.iter().filter_map(|&(owner, _, mark)| match owner {
+            Owner::Flow(id, slot) if mark.flaws.contains(Flaws::AT_ENTRIES | Flaws::REWRITE) => {
+                Marker::of(tables, (id, slot))
+            }
+            _ => None,
+        });
+        let markers = &Vec::from_iter(markers);
+        let mut audit = Audit { proof: self, tables, scope, inquirer, markers, asked: Vec::new() };
+        audit.marks(|_, _| true).iter().for_each(|(cube, mark)| audit.of_mark(cube, mark));
+        audit.of_filters_that_deny();
+        audit.of_missing_routes();
+        audit.of_only_ports();
+        let asked = std::mem::take(&mut audit.asked);
+        markers.iter().for_each(|marker| audit.of_marker(marker, &asked));
+    }
+}
+
+struct Audit<'a> {
+    proof: &'a Proof,
+    tables: &'a Tables,
+    scope: &'a Scope,
+    inquirer: &'a mut dyn Inquirer,
+    markers: &'a [Marker],
+    /// The inquiries so far that marked packets may bear on.
+    asked: Vec<Inquiry>,
+}
+
+fn at(switch: SwitchId, cube: Cube, kind: Kind) -> Inquiry {
+    Inquiry { place: Place::At(switch), ..Inquiry::whole(cube, kind) }
+}
+
+impl<'a> Audit<'a> {
+    /// Its parts in each VRF and family of the scope.
+    fn parts(&self, cube: Cube) -> impl Iterator<Item = Cube> + use<'a> {
+        let (scope, dests) = (self.scope, cube.dests(self.tables.layers.vrf_slots()));
+        let own = dests.filter(|it| scope.touches(it.vrf, it.prefix));
+        own.filter_map(move |dest| cube.and(&dest.into()))
+    }
+
+    fn ask(&mut self, inquiry: Inquiry) {
+        self.asked.extend((!self.markers.is_empty()).then_some(inquiry));
+        self.inquirer.ask(inquiry);
+    }
+
+    fn is_marker(&self, filter: FilterId) -> bool {
+        self.markers.iter().any(|it| it.filter == filter)
+    }
+
+    /// Whether a filter may deliver some of a cube's headers, before or after they are marked.
+    fn is_steered_out(&self, cube: &Cube) -> bool {
+        let (mut delivers, dest) = (false, cube.dest().expect("it has one VRF and one family"));
+        let cube = if self.markers.is_empty() { *cube } else { dest.into() };
+        let note = |end, _: &Cube, &own: &bool| delivers |= own && !self.is_marker(end);
+        self.proof.flows.ends.overlapping(&cube, note);
+        delivers
+    }
+
+    /// Those that may count, in address order and each before those inside it.
+    fn marks(&self, keep: impl Fn(Owner, &Mark) -> bool) -> Vec<(Cube, Mark)> {
+        let (marks, mut all) = (&self.proof.marks, Vec::new());
+        for &(owner, cube, mut mark) in marks.loud.iter().chain(marks.quiet.iter()) {
+            if !keep(owner, &mark)
+                || matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot)))
+            {
+                continue;
+            }
+            let is_filtered = || filters_unlinked_ports(self.tables.switch(mark.switch));
+            mark.flaws |= Flaws::UNEVEN.when(mark.flaws.contains(Flaws::UNLINKED) && is_filtered());
+            if mark.flaws.contains(Flaws::REWRITE) && !self.leaks(owner, &cube, MOST_MOVES) {
+                mark.flaws -= Flaws::LEAK;
+            }
+            let counts = |it: &Cube| !mark.flaws.contains(Flaws::QUIET) || self.is_steered_out(it);
+            all.extend(self.parts(cube).filter(counts).map(|it| (it, mark)));
+        }
+        all.sort_by_cached_key(|(cube, mark)| {
+            (cube.dest(), !cube.is_prefix(), *cube, mark.switch, mark.flaws.bits(), mark.length)
+        });
+        all.dedup();
+        all
+    }
+
+    fn has_only_dead_ports(&self, id: SwitchId, dest: Dest) -> bool {
+        let (tables, chain) =
+            (self.tables, self.tables.layers.chain(self.tables.layers.over(dest)));
+        let is_dead = |(_, action)| {
+            tables.switch(id).actions.get(action).does == Does::Forward
+                && tables.live_ports(Side::After, id, action).is_empty()
+        };
+        !self.proof.routes.steers.has_any_at(id)
+            && tables.longest(Side::After, &chain, id).is_some_and(is_dead)
+    }
+
+    fn of_mark(&mut self, cube: &Cube, &Mark { switch, flaws, length }: &Mark) {
+        let dest = cube.dest().expect("it has one VRF and one family");
+        // A dead switch has such a mark for each of its routes. More addresses aren't worth its filters.
+        let stuck = Cause::Loss(switch, End::NoLivePort, None);
+        if flaws == Flaws::STUCK
+            && length == Some(dest.prefix.length())
+            && self.inquirer.known().has(&stuck)
+            && !(self.inquirer.known().has_room_for(&stuck)
+                && self.tables.switch(switch).filters.is_empty())
+            && self.has_only_dead_ports(switch, dest)
+        {
+            return self.inquirer.known_mut().extend(&stuck, dest);
+        }
+        let place = match () {
+            () if flaws.contains(Flaws::REWRITE) => Place::Rewritten(switch),
+            () if flaws.contains(Flaws::UNBOUNDED | Flaws::LOSS) => Place::From(switch),
+            () => Place::At(switch),
+        };
+        for kind in KINDS.into_iter().filter(|&kind| flaws.kinds().has(kind)) {
+            let inquiry = Inquiry { place, length, ..Inquiry::whole(*cube, kind) };
+            let is_inside = kind != Kind::Inconsistent
+                || flaws.contains(Flaws::LEAK)
+                || self.may_leak(cube, MOST_MOVES);
+            match flaws.contains(Flaws::AT_ENTRIES) {
+                true => self.inquirer.ask(Inquiry { is_inside, ..inquiry }),
+                false => self.ask(Inquiry { is_inside, ..inquiry }),
+            }
+        }
+    }
+
+    /// Whether some header of a cube that is inside the fence may be delivered, after at most this many
+    /// rewrites or else after any more.
+    fn may_leak(&self, cube: &Cube, rewrites: usize) -> bool {
+        let mut leaks = false;
+        if self.proof.acls.fence.overlaps(cube) {
+            self.proof.marks.loud.overlapping(cube, |owner, own, mark| {
+                let met = own.and(cube).expect("they overlap");
+                leaks =
+                    leaks || mark.flaws.contains(Flaws::LEAK) && self.leaks(owner, &met, rewrites);
+            });
+        }
+        leaks
+    }
+
+    /// Likewise by way of one mark of a leak.
+    fn leaks(&self, owner: Owner, cube: &Cube, rewrites: usize) -> bool {
+        let (tables, steers) = (self.tables, &self.proof.routes.steers);
+        let rule = match owner {
+            Owner::Flow(id, slot) if self.is_marker((id, slot)) => return false,
+            Owner::Flow(id, slot) => Some((id, tables.switch(id).filters.entry(slot).action)),
+            Owner::Member(layer, id) if !steers.has_any_at(id) => {
+                tables.route(Side::After, layer, id).map(|action| (id, action))
+            }
+            _ => None,
+        };
+        let rule = rule.map(|(id, action)| (&tables.switch(id).actions, action));
+        let rule = rule.filter(|(actions, action)| actions.get(*action).does == Does::Rewrite);
+        // One that only moves a packet leaves it inside the fence.
+        let moved = rule.and_then(|(actions, action)| {
+            let Rewrite { decap, set, encap, then } = &**actions.rewrite(action);
+            let is_moved = Fields { vrf: None, dst: None, ..*set } == Fields::default();
+            (is_moved && !decap && encap.is_empty() && then.is_none()).then_some(set)
+        });
+        self.proof.acls.fence.overlaps(cube)
+            && moved.zip(rewrites.checked_sub(1)).is_none_or(|(set, left)| {
+                let mut parts = cube.families().filter_map(|family| cube.in_family(family));
+                parts.any(|it| self.may_leak(&it.with_set(set), left))
+            })
+    }
+}
