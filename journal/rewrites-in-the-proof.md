@@ -1,0 +1,40 @@
+# Rewrites in the proof
+
+## The problem
+
+At first every rule that rewrites was a mark of every flaw, an exit and a leak, and its riders were whole suspects. That is sound and
+short. But one DSCP mark matches every destination, so on draws 2, 7, 10 and 12 of `family`, 85 to 100% of changes were suspects. The
+million tunnel routes of `overlay` would have been a million marks for each broad change.
+
+## The options
+
+| option | why not, or why |
+|---|---|
+| Pass over a mark while no filter reads its field, as 0.5.0 does | It helps marks alone, and one reader anywhere ends it. Not built |
+| Keep, for each mark, a copy on every header that is rewritten into it | One fault on a default route would copy itself to 100,000 classes, and again at each repair. Not built |
+| Give tunnels heights and colours, like links | A label of one class would rest on another's, so each relabelling would have to find its dependants. Not built |
+| Keep no mark, and follow a touched header through its rules at each step | Chosen. Nothing is kept but an index and where each tunnel ends, so little can go stale |
+
+Following is affordable because most rewrites are *apart*: no link leads to them, so no path forks before them. A route that denies or
+rewrites now gets a height only if something leads to it, and that is the test. It also frees a tenant's default `deny` on every rack,
+which would otherwise be a mark for each rack and host.
+
+## What failed on the way
+
+All of these are at a tenth of full size, on a busy machine.
+
+- **Rewrites that lead to each other** multiplied marks until the comparison with the oracle all but stopped. A rule now has a small
+  allowance of further rules, and a mark of every flaw swallows those under it.
+- **Tunnel ends leak the fence**, since `decap` delivers a packet that has one header. Each end was a suspect of every broad change, and
+  each change of a rack's block looked at every switch: a cleared route took 88 µs on average. Remembering one answer for the whole fence
+  gained nothing, because some hidden deny always differs somewhere. Keeping the cubes where they differ brought it to 31 µs.
+- **Null aggregates** are quiet marks, and count for a rewritten packet, whose own header may be wanted. A port that went down in a pod
+  then made suspects of all its tenants, for 0.4 s. A tunnel's class has an exit, so its loud marks say the same more narrowly.
+- **A header inside the fence** can be wanted just because its tunnel was delivered whole, before a step made that exit a `decap`. The
+  oracle found that one.
+
+## What is left
+
+A leaked default route is the hard case. The core shares work among longer prefixes only for a packet as it starts, so a leaked packet's
+are searched one by one: 15,000 cubes for one broad change. Going back from the changed switch spares most changes that, but not one
+that sends packets to the leak. Tunnels with two ends need a proof that both ends deny the same.
