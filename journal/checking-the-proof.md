@@ -7,7 +7,7 @@ broken that the proof clears nothing, and few have two filters of one match, or 
 
 | way | wrong verdicts found |
 |---|---|
-| `--rollouts`: jobs on a small network that works, a few kinds in each case | 12, in about 7 million steps |
+| `--rollouts`: jobs on a small network that works, a few kinds in each case | 12, and a panic, in about 8 million steps |
 | the older generators, for 700,000 more steps | 1, with `--tenants` |
 | reading the upkeep, above all for steps that change several switches | 1 shown by a case written by hand, and 3 mended with no case |
 | `--waves`: the proof against the core alone, on generated networks | 0 |

@@ -114,6 +114,8 @@ impl<'a> Upkeep<'a> {
         if !self.gone.is_empty() || !self.changed.is_empty() {
             let (gone, mut changed) =
                 (std::mem::take(&mut self.gone), std::mem::take(&mut self.changed));
+            // One that came may have been listed before it joined its layers.
+            changed.retain(|&(id, slot)| !self.prover.routes.steers.has(id, slot));
             changed.sort_unstable();
             changed.dedup();
             self.flows().note(&gone, &changed);
