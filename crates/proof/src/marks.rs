@@ -139,7 +139,8 @@ pub struct MarkCounts {
 impl Marks {
     #[inline]
     pub fn has(&self, owner: Owner) -> bool {
-        self.loud.has(owner) || self.quiet.has(owner)
+        let may_be_loud = !matches!(owner, Owner::Member(_, switch) if !self.has_any_at(switch));
+        may_be_loud && self.loud.has(owner) || self.quiet.has(owner)
     }
 
     pub fn has_any_at(&self, switch: SwitchId) -> bool {
@@ -156,6 +157,9 @@ impl Marks {
     }
 
     pub fn set(&mut self, owner: Owner, marks: &[(Cube, Mark)]) {
+        if marks.is_empty() && !self.has(owner) {
+            return;
+        }
         let (quiet, loud): (MarkList, MarkList) =
             marks.iter().copied().partition(|it| it.1.flaws.contains(Flaws::QUIET));
         if let Owner::Member(_, switch) | Owner::Flow(switch, _) = owner {
@@ -172,6 +176,9 @@ impl Marks {
 
     /// Notes where an owner's rewrites send the headers of a cube.
     pub fn set_rewrites(&mut self, owner: Owner, source: &Cube, rewrites: &[Arc<Rewrite>]) {
+        if rewrites.is_empty() && !self.rewriters.has(owner) && !self.riders.has(owner) {
+            return;
+        }
         let mut riders = Vec::new();
         for rewrite in rewrites {
             let whole = Rider { source: *source, set: None };
