@@ -4,15 +4,9 @@
 //! include the headers that meet a step only after a rewrite.
 
 use hopcheck_core::Kinds;
-use hopcheck_model::Match;
 
-use crate::area::{Area, Areas, areas, clip, disjoint};
+use crate::area::{Area, Areas, areas, disjoint};
 use crate::store::Plane;
-
-/// Those that may have a finding with no step open.
-pub(crate) fn standing(plane: &Plane) -> Areas {
-    clip(plane, Area::of(plane, &Match::ANY).collect())
-}
 
 /// Those that may have a new finding of one of these kinds.
 pub(crate) fn new(plane: &Plane, kinds: Kinds) -> Areas {

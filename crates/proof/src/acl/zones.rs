@@ -79,11 +79,11 @@ impl Zones {
             zones.has_short |= all[place].is_short;
             zones.assign(tables, all[place].gate, &all[place].ports, zone);
         }
-        let mut marked = HashSet::default();
-        for Gate { switch, stage, .. } in
-            all.iter().map(|it| it.gate).filter(|it| marked.insert((it.switch, it.stage)))
-        {
-            zones.compare(tables, marks, limits, (switch, stage), &Cube::ALL);
+        // A candidate's gate may have a permit that its other links lack, so being none shows nothing.
+        for (id, stage) in tables.switch_ids().flat_map(|id| STAGES.map(|stage| (id, stage))) {
+            if tables.switch(id).filters.count(stage, Shelf::Deny) > 0 {
+                zones.compare(tables, marks, limits, (id, stage), &Cube::ALL);
+            }
         }
         zones
     }
@@ -193,6 +193,15 @@ impl Zones {
             }
         }
         self.compare(tables, marks, limits, (switch, stage), cube);
+    }
+
+    /// The switches that share a zone with one of a switch's gates.
+    pub fn mates(&self, switch: SwitchId, stage: Stage) -> impl Iterator<Item = SwitchId> {
+        let own = self.ids.get(switch.index()).into_iter().flat_map(|it| &it[stage as usize]);
+        let zones: HashSet<ZoneId> = own.copied().filter(|&it| it != NO_ZONE).collect();
+        zones
+            .into_iter()
+            .flat_map(|zone| self.zones[zone as usize - 1].members.iter().map(|it| it.0))
     }
 
     /// Marks where a switch's links differ from their models, given that only a cube may have changed.
