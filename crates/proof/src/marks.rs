@@ -136,7 +136,8 @@ pub struct MarkCounts {
 impl Marks {
     #[inline]
     pub fn has(&self, owner: Owner) -> bool {
-        self.loud.has(owner) || self.quiet.has(owner)
+        let may_be_loud = !matches!(owner, Owner::Member(_, switch) if !self.has_any_at(switch));
+        may_be_loud && self.loud.has(owner) || self.quiet.has(owner)
     }
 
     pub fn has_any_at(&self, switch: SwitchId) -> bool {
@@ -153,6 +154,9 @@ impl Marks {
     }
 
     pub fn set(&mut self, owner: Owner, marks: &[(Cube, Mark)]) {
+        if marks.is_empty() && !self.has(owner) {
+            return;
+        }
         let (quiet, loud): (MarkList, MarkList) =
             marks.iter().copied().partition(|it| it.1.flaws.contains(Flaws::QUIET));
         if let Owner::Member(_, switch) | Owner::Flow(switch, _) = owner {
