@@ -28,8 +28,8 @@ pub struct Limits {
     pub few_hops: usize,
     /// How deeply marks that overlap in part are intersected.
     pub overlaps: usize,
-    /// How many such intersections a touch may have for each mark that it meets.
-    pub crossings: usize,
+    /// How many such intersections a step may have, beyond one for each mark that it meets.
+    pub crossings: u64,
     /// For how many leaks of one touch all the denies inside the fence are looked through.
     pub leaks: usize,
 }
@@ -50,7 +50,7 @@ impl Default for Limits {
             spaces: 4096,
             few_hops: 32,
             overlaps: 5,
-            crossings: 256,
+            crossings: 250_000,
             leaks: 4,
         }
     }
@@ -73,7 +73,7 @@ impl Limits {
             spaces: 3,
             few_hops: 1,
             overlaps: 2,
-            crossings: 2,
+            crossings: 8,
             leaks: 2,
         }
     }

@@ -53,6 +53,8 @@ pub(crate) struct Sifter<'a> {
     tables: &'a Tables,
     scope: &'a Scope,
     suspects: Vec<Suspect>,
+    /// How many more overlapping parts of marks may become suspects. They can be exponentially many.
+    room: Budget,
     has_met_a_mark: bool,
     /// Whether every fault is sought, and not only those that the open step can have a part in.
     is_audit: bool,
@@ -67,6 +69,7 @@ impl<'a> Sifter<'a> {
             tables,
             scope,
             suspects: Vec::new(),
+            room: Budget(proof.limits.crossings),
             has_met_a_mark: false,
             is_audit: false,
             minds_unwanted: false,
@@ -184,8 +187,8 @@ impl<'a> Sifter<'a> {
         }
         let known = self.suspects.len();
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-        let room = proof.limits.crossings.saturating_mul(all.len());
-        self.split(&mut Vec::new(), &all, 0, &mut Budget(room as u64));
+        self.room.0 += all.len() as u64;
+        self.split(&mut Vec::new(), &all, 0);
         if effect == Effect::InsideTheFence {
             let new = self.suspects.split_off(known);
             self.suspects.extend(new.into_iter().filter(|it| it.leaks));
@@ -248,9 +251,8 @@ impl<'a> Sifter<'a> {
     }
 
     /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
-    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all. Those parts
-    /// can be exponentially many, so each takes some of `room`.
-    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize, room: &mut Budget) {
+    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all.
+    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize) {
         let mut is_done = vec![false; inner.len()];
         for (place, own) in inner.iter().enumerate() {
             if is_done[place] {
@@ -272,12 +274,12 @@ impl<'a> Sifter<'a> {
                 }
             }
             let is_too_deep = !narrower.is_empty() && depth >= self.proof.limits.overlaps;
-            if is_too_deep || room.spend(crossings).is_err() {
+            if is_too_deep || self.room.spend(crossings).is_err() {
                 around.append(&mut narrower);
                 self.add(own.cube, around, false);
             } else {
                 narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-                self.split(around, &narrower, depth + 1, room);
+                self.split(around, &narrower, depth + 1);
                 self.add(own.cube, around, true);
             }
             around.truncate(known);
