@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
-use hopcheck_tables::{Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
+use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Spent, Switch, Tables};
 
 use crate::Proof;
 use crate::acl::Acls;
@@ -183,8 +183,11 @@ impl<'a> Sifter<'a> {
             self.merge_those_of_broken_switches(touch, &mut all);
         }
         let known = self.suspects.len();
-        all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-        self.split(&mut Vec::new(), &all, 0);
+        let mut pieces = self.pieces_allowed(touch, all.len());
+        if self.split_all(&mut all, &mut pieces).is_err() {
+            self.suspects.truncate(known);
+            self.add_hulls(&mut all);
+        }
         if effect == Effect::InsideTheFence {
             let new = self.suspects.split_off(known);
             self.suspects.extend(new.into_iter().filter(|it| it.leaks));
@@ -246,9 +249,44 @@ impl<'a> Sifter<'a> {
         }
     }
 
+    /// Overlaps multiply. With more pieces than the touch has classes times switches, it is quicker to
+    /// take nothing for granted.
+    fn pieces_allowed(&self, touch: &Cube, marks: usize) -> Budget {
+        if marks <= 2 {
+            return Budget(u64::MAX);
+        }
+        let layers = &self.tables.layers;
+        let dests = self.parts(*touch).filter_map(|it| it.dest());
+        let classes = dests.map(|it| 1 + layers.count_inside(it, layers.over(it), marks * 4));
+        let switches = self.tables.network(Side::After).switch_slots();
+        Budget((classes.sum::<usize>() * switches) as u64)
+    }
+
+    /// Makes one suspect of all the marks in each VRF and family.
+    fn add_hulls(&mut self, all: &mut [Met]) {
+        let space = |it: &Met| (it.dest().vrf, it.dest().family());
+        all.sort_by_key(space);
+        for marks in all.chunk_by(|a, b| space(a) == space(b)) {
+            let hull = marks.iter().fold(marks[0].cube, |hull, it| hull.hull(&it.cube));
+            self.add(hull, marks, false);
+        }
+    }
+
+    fn split_all(&mut self, all: &mut [Met], pieces: &mut Budget) -> Result<(), Spent> {
+        pieces.spend(all.len())?;
+        all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
+        self.split(&mut Vec::new(), all, 0, pieces)
+    }
+
     /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
     /// it overlaps a later one. They are sorted by prefix, and `around` cover them all.
-    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize) {
+    fn split(
+        &mut self,
+        around: &mut Vec<Met>,
+        inner: &[Met],
+        depth: usize,
+        pieces: &mut Budget,
+    ) -> Result<(), Spent> {
         let mut is_done = vec![false; inner.len()];
         for (place, own) in inner.iter().enumerate() {
             if is_done[place] {
@@ -267,16 +305,18 @@ impl<'a> Sifter<'a> {
                     }
                 }
             }
+            pieces.spend(narrower.len())?;
             if !narrower.is_empty() && depth >= self.proof.limits.overlaps {
                 around.append(&mut narrower);
                 self.add(own.cube, around, false);
             } else {
                 narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-                self.split(around, &narrower, depth + 1);
+                self.split(around, &narrower, depth + 1, pieces)?;
                 self.add(own.cube, around, true);
             }
             around.truncate(known);
         }
+        Ok(())
     }
 
     fn add(&mut self, cube: Cube, marks: &[Met], all_cover_it: bool) {
