@@ -170,6 +170,8 @@ fn set_ups(case: &Case, lot: Option<u64>) -> Vec<Shards> {
             ("no shortcuts", Settings { proof: None, shortcuts: false, ..default }, &[], 1),
             ("default settings", default, &[], 5),
             ("every cube broad", Settings { fewest_broad: 1, ..default }, &[], 5),
+            ("walked", Settings { steps_per_visit: 0, ..tiny }, &case.cuts, 1),
+            ("walked midway", Settings { steps_per_visit: 10, ..default }, &[], 5),
             ("tiny settings", Settings { fewest_broad: 4, ..tiny }, &[], 5),
             ("tiny settings, in shards", tiny, &case.cuts, 1),
         ],

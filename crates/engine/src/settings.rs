@@ -9,6 +9,9 @@ pub struct Settings {
     pub proof: Option<Limits>,
     /// Steps of the core's search allowed for one step, past which the answer is `too_complex`.
     pub search_limit: u64,
+    /// Steps of that search which are worth one class's walk over one switch. A search that takes
+    /// longer than the walk of its suspects should is broken off for it.
+    pub steps_per_visit: u64,
     /// The core argues with more care about a cube that has this many longer prefixes inside it.
     pub fewest_broad: usize,
     /// Steps of symbolic work allowed for one class, past which the answer is `too_complex`.
@@ -33,6 +36,7 @@ impl Default for Settings {
         Self {
             proof: Some(Limits::default()),
             search_limit: 1_000_000_000,
+            steps_per_visit: 1_000,
             fewest_broad: 64,
             work_limit: 4_000_000,
             steps_before_halving: 200_000,

@@ -36,7 +36,9 @@ macro_rules! hits {
 hits! {
     /// The proof left suspects for the core.
     suspected_step,
-    /// The core looked at a cube of headers, to judge a step.
+    /// The core's search was broken off, and the suspects' classes were walked.
+    walked_step,
+    /// The core looked at a cube of headers or the walk at a class, to judge a step.
     exact_classes,
     /// A class was looked at for one intent.
     intent_classes,

@@ -95,6 +95,12 @@ impl<'a> Comparison<'a> {
         new.filter(|(_, new)| !new.is_empty()).collect()
     }
 
+    /// Those of the headers that no path from one of the starts delivers, on either side.
+    pub fn unwanted(&self, bdd: &mut Bdd, headers: Set) -> Set {
+        let unwanted = self.sides.before.undelivered(bdd, &self.starts.before, headers);
+        self.sides.after.undelivered(bdd, &self.starts.after, unwanted)
+    }
+
     /// A witness of a finding that the tracer's header has after the step.
     pub fn witness(&self, tracer: &Tracer, finding: &Finding) -> Option<Violation> {
         let mut starts: Vec<State> = Vec::new();
