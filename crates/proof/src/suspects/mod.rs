@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
-use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Spent, Switch, Tables};
+use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
 
 use crate::Proof;
 use crate::acl::Acls;
@@ -183,10 +183,12 @@ impl<'a> Sifter<'a> {
             self.merge_those_of_broken_switches(touch, &mut all);
         }
         let known = self.suspects.len();
-        let mut pieces = self.pieces_allowed(touch, all.len());
-        if self.split_all(&mut all, &mut pieces).is_err() {
-            self.suspects.truncate(known);
+        if self.are_too_many(touch, all.len()) {
             self.add_hulls(&mut all);
+        } else {
+            all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
+            let room = proof.limits.crossings.saturating_mul(all.len());
+            self.split(&mut Vec::new(), &all, 0, &mut Budget(room as u64));
         }
         if effect == Effect::InsideTheFence {
             let new = self.suspects.split_off(known);
@@ -249,17 +251,14 @@ impl<'a> Sifter<'a> {
         }
     }
 
-    /// Overlaps multiply. With more pieces than the touch has classes times switches, it is quicker to
-    /// take nothing for granted.
-    fn pieces_allowed(&self, touch: &Cube, marks: usize) -> Budget {
-        if marks <= 2 {
-            return Budget(u64::MAX);
-        }
+    /// With more marks than the touch has classes times switches, it is quicker to take nothing for
+    /// granted than to work out where they overlap.
+    fn are_too_many(&self, touch: &Cube, marks: usize) -> bool {
         let layers = &self.tables.layers;
+        let most = marks / self.tables.network(Side::After).switch_slots().max(1);
         let dests = self.parts(*touch).filter_map(|it| it.dest());
-        let classes = dests.map(|it| 1 + layers.count_inside(it, layers.over(it), marks * 4));
-        let switches = self.tables.network(Side::After).switch_slots();
-        Budget((classes.sum::<usize>() * switches) as u64)
+        let classes = dests.map(|it| 1 + layers.count_inside(it, layers.over(it), most));
+        most > 0 && classes.sum::<usize>() <= most
     }
 
     /// Makes one suspect of all the marks in each VRF and family.
@@ -272,27 +271,17 @@ impl<'a> Sifter<'a> {
         }
     }
 
-    fn split_all(&mut self, all: &mut [Met], pieces: &mut Budget) -> Result<(), Spent> {
-        pieces.spend(all.len())?;
-        all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-        self.split(&mut Vec::new(), all, 0, pieces)
-    }
-
     /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
-    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all.
-    fn split(
-        &mut self,
-        around: &mut Vec<Met>,
-        inner: &[Met],
-        depth: usize,
-        pieces: &mut Budget,
-    ) -> Result<(), Spent> {
+    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all. Those parts
+    /// can be exponentially many, so each takes some of `room`.
+    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize, room: &mut Budget) {
         let mut is_done = vec![false; inner.len()];
         for (place, own) in inner.iter().enumerate() {
             if is_done[place] {
                 continue;
             }
             let (known, dest, mut narrower) = (around.len(), own.dest(), Vec::new());
+            let mut crossings = 0;
             for (later, other) in
                 inner.iter().enumerate().skip(place).take_while(|it| dest.contains(it.1.dest()))
             {
@@ -301,22 +290,22 @@ impl<'a> Sifter<'a> {
                     if cube == own.cube {
                         around.push(*other)
                     } else {
+                        crossings += usize::from(!is_done[later]);
                         narrower.push(Met { cube, ..*other })
                     }
                 }
             }
-            pieces.spend(narrower.len())?;
-            if !narrower.is_empty() && depth >= self.proof.limits.overlaps {
+            let is_too_deep = !narrower.is_empty() && depth >= self.proof.limits.overlaps;
+            if is_too_deep || room.spend(crossings).is_err() {
                 around.append(&mut narrower);
                 self.add(own.cube, around, false);
             } else {
                 narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-                self.split(around, &narrower, depth + 1, pieces)?;
+                self.split(around, &narrower, depth + 1, room);
                 self.add(own.cube, around, true);
             }
             around.truncate(known);
         }
-        Ok(())
     }
 
     fn add(&mut self, cube: Cube, marks: &[Met], all_cover_it: bool) {
@@ -387,7 +376,7 @@ impl<'a> Sifter<'a> {
     }
 }
 
-fn filters_unlinked_ports(switch: &Switch) -> bool {
+pub(crate) fn filters_unlinked_ports(switch: &Switch) -> bool {
     let wiring = switch.wiring(Side::After);
     let is_wired = |ports: &PortMask| ports.minus(&wiring.links).is_within(&wiring.edges);
     switch.filters.lists(Stage::Out).any(|list| !list.ports.as_ref().is_some_and(is_wired))
