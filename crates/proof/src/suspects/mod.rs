@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
-use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
+use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Spent, Switch, Tables};
 
 use crate::Proof;
 use crate::acl::Acls;
@@ -37,6 +37,14 @@ impl Met {
         let Mark { switch, flaws, length } = self.mark;
         Site { switch, kinds: flaws.kinds(), is_dead_end: flaws.contains(Flaws::DEAD_END), length }
     }
+}
+
+/// How much more the marks of one touch may be split.
+struct Room {
+    /// Parts in which two marks overlap, though neither covers the other.
+    crossings: Budget,
+    /// Parts of any sort.
+    pieces: Budget,
 }
 
 /// What the proof can't clear of a step.
@@ -183,12 +191,9 @@ impl<'a> Sifter<'a> {
             self.merge_those_of_broken_switches(touch, &mut all);
         }
         let known = self.suspects.len();
-        if self.are_too_many(touch, all.len()) {
+        if self.split_all(touch, &mut all).is_err() {
+            self.suspects.truncate(known);
             self.add_hulls(&mut all);
-        } else {
-            all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-            let room = proof.limits.crossings.saturating_mul(all.len());
-            self.split(&mut Vec::new(), &all, 0, &mut Budget(room as u64));
         }
         if effect == Effect::InsideTheFence {
             let new = self.suspects.split_off(known);
@@ -251,14 +256,19 @@ impl<'a> Sifter<'a> {
         }
     }
 
-    /// With more marks than the touch has classes times switches, it is quicker to take nothing for
-    /// granted than to work out where they overlap.
-    fn are_too_many(&self, touch: &Cube, marks: usize) -> bool {
-        let layers = &self.tables.layers;
-        let most = marks / self.tables.network(Side::After).switch_slots().max(1);
+    /// Gives up at more pieces than the touch has classes times switches. It is then quicker to take
+    /// nothing for granted.
+    fn split_all(&mut self, touch: &Cube, all: &mut [Met]) -> Result<(), Spent> {
+        let (layers, marks) = (&self.tables.layers, all.len());
         let dests = self.parts(*touch).filter_map(|it| it.dest());
-        let classes = dests.map(|it| 1 + layers.count_inside(it, layers.over(it), most));
-        most > 0 && classes.sum::<usize>() <= most
+        let classes = dests.map(|it| 1 + layers.count_inside(it, layers.over(it), marks * 4));
+        let switches = self.tables.network(Side::After).switch_slots();
+        let pieces = if marks > 2 { classes.sum::<usize>() * switches } else { usize::MAX };
+        let crossings = self.proof.limits.crossings.saturating_mul(marks);
+        let mut room = Room { crossings: Budget(crossings as u64), pieces: Budget(pieces as u64) };
+        room.pieces.spend(marks)?;
+        all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
+        self.split(&mut Vec::new(), all, 0, &mut room)
     }
 
     /// Makes one suspect of all the marks in each VRF and family.
@@ -274,7 +284,13 @@ impl<'a> Sifter<'a> {
     /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
     /// it overlaps a later one. They are sorted by prefix, and `around` cover them all. Those parts
     /// can be exponentially many, so each takes some of `room`.
-    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize, room: &mut Budget) {
+    fn split(
+        &mut self,
+        around: &mut Vec<Met>,
+        inner: &[Met],
+        depth: usize,
+        room: &mut Room,
+    ) -> Result<(), Spent> {
         let mut is_done = vec![false; inner.len()];
         for (place, own) in inner.iter().enumerate() {
             if is_done[place] {
@@ -295,17 +311,19 @@ impl<'a> Sifter<'a> {
                     }
                 }
             }
+            room.pieces.spend(narrower.len())?;
             let is_too_deep = !narrower.is_empty() && depth >= self.proof.limits.overlaps;
-            if is_too_deep || room.spend(crossings).is_err() {
+            if is_too_deep || room.crossings.spend(crossings).is_err() {
                 around.append(&mut narrower);
                 self.add(own.cube, around, false);
             } else {
                 narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-                self.split(around, &narrower, depth + 1, room);
+                self.split(around, &narrower, depth + 1, room)?;
                 self.add(own.cube, around, true);
             }
             around.truncate(known);
         }
+        Ok(())
     }
 
     fn add(&mut self, cube: Cube, marks: &[Met], all_cover_it: bool) {
