@@ -1,11 +1,14 @@
 //! The nodes that the step changed.
 
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{Does, PortId, PortMask, Side, Sided};
+use hopcheck_tables::{Cube, Does, PortId, PortMask, Side, Sided};
 use smallvec::SmallVec;
 
+use crate::Suspect;
+use crate::argument::{Argument, Role};
 use crate::graph::{Ends, Graph, Leg, NodeId};
 use crate::packet::PLAIN;
+use crate::reach::{Goal, Reach};
 
 /// A path that differs between the sides is the same up to one of these nodes.
 #[derive(Default)]
@@ -26,12 +29,12 @@ pub(crate) struct Changed {
 }
 
 impl Changed {
-    pub fn of(graph: &mut Graph, rewriters: &[SwitchId]) -> Self {
+    pub fn of(graph: &mut Graph, suspect: &Suspect) -> Self {
         let (mut changed, tables) = (Self::default(), graph.tables);
         let is_new_vrf = !graph.store.packets.exist(Side::Before);
         let others = tables.switch_ids().filter(|_| is_new_vrf);
         let others = others.take(if is_new_vrf { usize::MAX } else { 0 });
-        let others = others.chain(rewriters.iter().copied().filter(|_| !is_new_vrf));
+        let others = others.chain(rewriters(graph, suspect).into_iter().filter(|_| !is_new_vrf));
         let others = others.filter(|&it| !tables.switch(it).is_touched);
         for switch in tables.delta.switches.iter().copied().chain(others) {
             let nodes = graph.nodes_at(switch);
@@ -42,6 +45,29 @@ impl Changed {
             }
         }
         changed
+    }
+
+    /// Drops the nodes that the step didn't change, and whose rewritten packets come to none that it did.
+    pub fn drop_far_rewriters(
+        &mut self,
+        reach: &mut Reach,
+        argument: &mut Argument,
+        is_rider: bool,
+    ) {
+        if !self.has_rewrites || reach.graph.tables.delta.edited {
+            return;
+        }
+        self.gaining.retain(|&mut id| {
+            let (switch, hop) = (reach.graph.switch(id), reach.graph.hop(Side::After, id));
+            let tunnels =
+                hop.does == Does::Rewrite && !switch.actions.rewrite(hop.action).encap.is_empty();
+            let is_near = switch.is_touched
+                || (is_rider || tunnels)
+                    && (reach.ask(Side::After, id, Goal::Change)
+                        || argument.rely(reach, Side::After, id, Goal::Change, Role::Root));
+            self.losing.retain(|&mut it| is_near || it != id);
+            is_near
+        });
     }
 
     pub fn leave_out(&mut self, graph: &Graph, switches: &[SwitchId]) {
@@ -101,4 +127,29 @@ impl Changed {
             self.new_starts.push(id);
         }
     }
+}
+
+/// The switches at which the plain packet may be rewritten. With bounds, a rule for only some of its
+/// headers is another suspect's concern.
+fn rewriters(graph: &Graph, suspect: &Suspect) -> Vec<SwitchId> {
+    let (tables, packet, is_bounded) =
+        (graph.tables, graph.packet(PLAIN), suspect.bounds.is_some());
+    let acts = |own: &Cube| match is_bounded {
+        true => own.covers(&packet.inner),
+        false => own.overlaps(&packet.inner),
+    };
+    let listed = suspect.rewriters.iter().filter(|it| acts(&it.0));
+    let mut switches: Vec<SwitchId> = listed.flat_map(|it| &it.1).copied().collect();
+    let layers = packet.chain.iter().map(|&id| &tables.layers[id]);
+    for layer in layers.filter(|it| is_bounded && it.notes.has_rewrites) {
+        if !Cube::from(layer.dest).covers(&suspect.cube) {
+            let members = layer.members().map(|it| it.switch());
+            switches.extend(
+                members.filter(|&it| tables.switch(it).actions.rewrites().next().is_some()),
+            );
+        }
+    }
+    switches.sort_unstable();
+    switches.dedup();
+    switches
 }

@@ -409,10 +409,21 @@ impl Examiner<'_, '_> {
         of_starts: bool,
         mut test: impl FnMut(&mut Reach, NodeId) -> bool,
     ) -> Option<Way> {
-        let roots = self.roots(side, of_starts);
-        let visits = self.reach.flood(side, roots);
-        let way =
-            visits.iter().position(|it| test(self.reach, it.node)).map(|it| Way::to(&visits, it));
+        // A way from the change, or from a rule that rewrites, is found far sooner.
+        let mut near = self.changed.looked_at.to_vec();
+        near.retain(|&node| self.reach.graph.entry(side, node).is_some());
+        let mut look = |reach: &mut Reach, roots| {
+            let visits = reach.flood(side, roots);
+            let place = visits.iter().position(|it| test(reach, it.node));
+            (place.map(|it| Way::to(&visits, it)), visits)
+        };
+        let (way, visits) = match look(self.reach, near) {
+            (None, _) => {
+                let roots = self.roots(side, of_starts);
+                look(self.reach, roots)
+            }
+            found => found,
+        };
         match &way {
             Some(way) => self.argument.claim_way(self.reach, side, way),
             None => {
@@ -525,7 +536,8 @@ impl Examiner<'_, '_> {
     /// Whether every cycle keeps clear of the changed switches, and is reached from a start whatever they
     /// do. Such a cycle has no new step.
     fn are_cycles_apart(&mut self) -> bool {
-        let Some(sites) = self.given.sites.filter(|_| !self.reach.graph.tables.delta.edited) else {
+        let is_plain = !self.reach.graph.tables.delta.edited && !self.changed.has_rewrites;
+        let Some(sites) = self.given.sites.filter(|_| is_plain) else {
             return false;
         };
         let sites = sites.iter().filter(|site| site.kinds.contains(Kinds::LOOP));

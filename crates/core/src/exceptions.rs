@@ -87,7 +87,7 @@ impl Exceptions<'_, '_> {
         let (&Premise { node: id, side, ref claim, .. }, graph) = (premise, &mut self.reach.graph);
         let (packet, filters) = (graph.node(id).packet, &graph.switch(id).filters);
         let (minds_denies, minds_closed) = match claim {
-            Claim::Misses(Goal::Delivered) => (false, true),
+            Claim::Misses(Goal::Delivered | Goal::Change) => (false, true),
             // An entry that denies a header has no finding for it.
             Claim::Misses(Goal::Denied) => (graph.node(id).crossed, true),
             Claim::Misses(Goal::Handled) => (true, true),
@@ -141,7 +141,8 @@ impl Exceptions<'_, '_> {
             Does::Rewrite if !self.is_bounded => return true,
             // The others have suspects of their own.
             Does::Rewrite if switch.actions.rewrite(action).only_decaps() => Ends::DELIVERED,
-            Does::Nothing | Does::Rewrite => Ends::empty(),
+            Does::Nothing => Ends::empty(),
+            Does::Rewrite => Ends::DELIVERED | Ends::DENIED,
             Does::Deliver => Ends::DELIVERED,
             Does::Deny => Ends::DENIED,
             Does::Discard => Ends::DISCARD,
@@ -160,7 +161,7 @@ impl Exceptions<'_, '_> {
         match *claim {
             Claim::Passes(port) | Claim::DeniesAt(port) => does != Does::Forward || !live.has(port),
             Claim::PassesOrHandles(port) => {
-                !ends.intersects(Ends::DELIVERED | Ends::DENIED)
+                !matches!(does, Does::Deliver | Does::Deny)
                     && (does != Does::Forward || !live.has(port))
             }
             Claim::Acts | Claim::Exactly | Claim::Lacks(_) => true,

@@ -262,7 +262,8 @@ impl Search<'_> {
         self.reach.graph.move_to(cube, layer, is_fenced);
         self.reach.reset(given.sites.unwrap_or_default());
         self.argument.reset(is_one_header);
-        let mut changed = Changed::of(&mut self.reach.graph, &self.query.suspect.rewriters);
+        let mut changed = Changed::of(&mut self.reach.graph, self.query.suspect);
+        changed.drop_far_rewriters(&mut self.reach, self.argument, self.query.suspect.is_rider);
         let (reach, argument, regions) = (&mut self.reach, &mut *self.argument, Default::default());
         let mut examiner = Examiner { reach, argument, changed: &changed, given, regions };
         let apart = examiner.switches_apart(self.query.kind);

@@ -85,7 +85,12 @@ impl Moved<'_> {
 }
 
 /// Whether a switch has a route of the chain that is longer than this, on both sides.
-fn has_longer_route(tables: &Tables, chain: &[LayerId], switch: SwitchId, length: u8) -> bool {
+pub(crate) fn has_longer_route(
+    tables: &Tables,
+    chain: &[LayerId],
+    switch: SwitchId,
+    length: u8,
+) -> bool {
     let mut longer =
         chain.iter().take_while(|&&it| tables.layers[it].dest.prefix.length() > length);
     longer.any(|&it| Side::BOTH.into_iter().all(|side| tables.route(side, it, switch).is_some()))

@@ -229,8 +229,14 @@ impl Zones {
         marks.set(owner, &cubes.into_iter().map(|cube| (cube, mark)).collect::<Vec<_>>());
     }
 
-    /// Whether the zones hold for a cube even with the denies that the fence hides.
-    pub fn hold_inside_the_fence(&self, tables: &Tables, limits: &Limits, cube: &Cube) -> bool {
+    /// Where in a cube the zones may not hold with the denies that the fence hides, place by place.
+    pub fn differing_inside_the_fence(
+        &self,
+        tables: &Tables,
+        limits: &Limits,
+        cube: &Cube,
+        most: usize,
+    ) -> impl Iterator<Item = Cube> {
         let mut places = Fence::hidden_denies(tables, cube);
         let ids =
             places.iter().flat_map(|&(id, stage)| Some(&self.ids.get(id.index())?[stage as usize]));
@@ -238,9 +244,10 @@ impl Zones {
         places.extend(zones.into_iter().flat_map(|it| &self.zones[it as usize - 1].members));
         places.sort_unstable();
         places.dedup();
+        let cube = *cube;
         places
             .into_iter()
-            .all(|it| self.differing(tables, limits, it, (cube, DENIES), 0).is_empty())
+            .flat_map(move |it| self.differing(tables, limits, it, (&cube, DENIES), most))
     }
 
     fn differing(

@@ -112,6 +112,7 @@ impl FlowProver<'_, '_> {
         let is_permit = switch.filters.entry(slot).action == ActionId::PERMIT;
         let may_strand = !lower.is_empty() && self.may_strand_near(id);
         let flaws = Flaws::UPHILL
+            | Flaws::UNEVEN.when(is_permit)
             | Flaws::STUCK.when(is_permit || may_strand)
             | Flaws::UNBOUNDED.when(may_strand);
         let cubes = lower

@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use hopcheck_model::SwitchId;
-use hopcheck_tables::Side;
+use hopcheck_tables::{Does, Side};
 
 use super::View;
 use super::check::only_relays;
@@ -73,7 +73,7 @@ impl Paths {
                 .parts(switch)
                 .iter()
                 .all(|it| self.follow(view, (switch, it.steer), band, most)),
-            false => self.follow(view, (switch, None), band, most),
+            false => shuns_a_height(view, switch) || self.follow(view, (switch, None), band, most),
         });
         self.unfollowed.clear();
         let open = self.path.drain(..).map(|it| it.state);
@@ -133,4 +133,10 @@ impl Paths {
             deepest: 0,
         });
     }
+}
+
+/// A route that denies or rewrites costs less with no height, which it keeps unless something leads to it.
+pub(super) fn shuns_a_height(view: &View, switch: SwitchId) -> bool {
+    let does = view.tables.switch(switch).actions.get(view.route(switch)).does;
+    matches!(does, Does::Deny | Does::Rewrite)
 }

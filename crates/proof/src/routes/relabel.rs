@@ -11,10 +11,11 @@ use hopcheck_tables::{ActionId, Label, LayerId, Member, Side};
 use smallvec::SmallVec;
 
 use super::lower::Lowering;
-use super::paths::Paths;
+use super::paths::{Paths, shuns_a_height};
 use super::{Cause, Ends, Prover, View, flag};
 use crate::acl::Colour;
 use crate::marks::{Flaws, Mark, Owner};
+use crate::rewrites::Key;
 
 /// How many members' worth of work a layer is taken to cost.
 const INNER_COST: usize = 8;
@@ -255,11 +256,6 @@ impl Prover<'_> {
         for member in layer.members() {
             if layer.notes.flags & flag::MARKS != 0 {
                 self.marks.set(Owner::Member(id, member.switch()), &[]);
-                self.marks.set_rewrites(
-                    Owner::Member(id, member.switch()),
-                    &Default::default(),
-                    &[],
-                );
             }
             labelled.extend((member.label() != Label::NONE).then_some(member.switch()));
         }
@@ -267,6 +263,10 @@ impl Prover<'_> {
             self.marks.set(Owner::Colours(id), &[]);
         }
         let members = layer.len();
+        let rewriting = self.marks.rewrites.of_layer(id).into_iter().flat_map(|it| it.switches());
+        for switch in rewriting.collect::<Vec<_>>() {
+            self.marks.rewrites.set(self.tables, (Key::Layer(id), switch, None), &[]);
+        }
         self.tables.unpin(id);
         labelled.into_iter().for_each(|switch| self.tables.set_label(id, switch, Label::NONE));
         self.routes.spare_ghosts += members - self.tables.layers[id].len();
@@ -289,6 +289,9 @@ impl Prover<'_> {
                 self.routes.queue(id, state.holder.0, Cause::Label);
             }
         }
+        let view = View::new(self.tables, &self.routes.steers, Some(id));
+        let shunning = from.iter().filter(|&&it| shuns_a_height(&view, it));
+        self.routes.pending.extend(shunning.map(|&it| (id, it, Cause::Label)));
         let is_found = found.is_some();
         self.routes.scratch.paths = paths;
         is_found
@@ -350,7 +353,7 @@ impl Prover<'_> {
             } else {
                 Flaws::empty()
             };
-            forks += usize::from(flaws.contains(Flaws::UNEVEN) && !flaws.contains(Flaws::REWRITE));
+            forks += usize::from(flaws.contains(Flaws::UNEVEN));
         }
         if forks > self.limits.uneven_forks {
             self.tables.layers.notes_mut(id).flags |= flag::NO_COLOURS;

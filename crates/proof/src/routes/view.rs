@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::lower::Holder;
 use super::steers::Steer;
 use super::{Steers, flag};
+use crate::rewrites::Access;
 
 /// Some states of one switch that have one rule and one label.
 #[derive(Clone, Debug)]
@@ -22,6 +23,15 @@ pub(crate) struct Part {
     pub links: Option<PortMask>,
 }
 
+impl Part {
+    pub fn access(&self) -> Access {
+        match self.steer {
+            Some(_) => Access::Steered,
+            None if self.label.height == Label::NONE.height => Access::Switch,
+            None => Access::Links,
+        }
+    }
+}
 pub(crate) type Parts = SmallVec<[Part; 2]>;
 
 pub(crate) struct View<'a> {

@@ -19,7 +19,7 @@ impl Audit<'_> {
                 continue;
             }
             let mut steered = Vec::new();
-            self.proof.flows.ends.overlapping(&cube, |end, own, &delivers| {
+            self.proof.filter_ends_on(&cube, |end, own, &delivers| {
                 let own = own.and(&cube).filter(|_| delivers && !self.is_marker(end));
                 // A header may be wanted only because it is marked.
                 steered.extend(own.and_then(|it| match self.markers {

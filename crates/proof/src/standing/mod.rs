@@ -3,6 +3,7 @@
 mod denies;
 mod entries;
 mod markers;
+mod rewriting;
 
 use hopcheck_core::{Cause, Causes, Exits, Inquiry, KINDS, Place};
 use hopcheck_model::{End, Fields, Kind, Rewrite, Scope, SwitchId};
@@ -26,14 +27,14 @@ impl Exits for Proof {
         let mut switches: Vec<SwitchId> = chain.iter().copied().flat_map(ends).collect();
         // A filter that only marks leaves the delivery to another rule for the same destination.
         let (mut markers, mut has_one) = (Vec::new(), !switches.is_empty());
-        self.flows.ends.overlapping(cube, |end, _, &delivers| match delivers {
+        self.filter_ends_on(cube, |end, _, &delivers| match delivers {
             true if Marker::of(tables, end).is_some() => markers.push(end.0),
             _ => switches.extend(delivers.then_some(end.0)),
         });
         if let Some(dest) = cube.dest().filter(|_| !has_one && !markers.is_empty()) {
             let note =
                 |end, _: &Cube, &own: &bool| has_one |= own && Marker::of(tables, end).is_none();
-            self.flows.ends.overlapping(&dest.into(), note);
+            self.filter_ends_on(&dest.into(), note);
         }
         switches.extend(markers.into_iter().filter(|_| has_one));
         // The routes' own exits stay first, since they are the likeliest to deliver.
@@ -68,7 +69,7 @@ impl Proof {
 
     /// Makes inquiries that together are for every cause that stands in a scope. No step may be open.
     pub fn audit(&self, tables: &Tables, scope: &Scope, inquirer: &mut dyn Inquirer) {
-        let markers = self.marks.loud.iter().filter_map(|&(owner, _, mark)| match owner {
+        let markers = self.loud_marks(tables).filter_map(|(owner, _, mark)| match owner {
             Owner::Flow(id, slot) if mark.flaws.contains(Flaws::AT_ENTRIES | Flaws::REWRITE) => {
                 Marker::of(tables, (id, slot))
             }
@@ -121,14 +122,16 @@ impl<'a> Audit<'a> {
         let (mut delivers, dest) = (false, cube.dest().expect("it has one VRF and one family"));
         let cube = if self.markers.is_empty() { *cube } else { dest.into() };
         let note = |end, _: &Cube, &own: &bool| delivers |= own && !self.is_marker(end);
-        self.proof.flows.ends.overlapping(&cube, note);
+        self.proof.filter_ends_on(&cube, note);
         delivers
     }
 
     /// Those that may count, in address order and each before those inside it.
     fn marks(&self, keep: impl Fn(Owner, &Mark) -> bool) -> Vec<(Cube, Mark)> {
         let (marks, mut all) = (&self.proof.marks, Vec::new());
-        for &(owner, cube, mut mark) in marks.loud.iter().chain(marks.quiet.iter()) {
+        for (owner, cube, mut mark) in
+            self.proof.loud_marks(self.tables).chain(marks.quiet.iter().copied())
+        {
             if !keep(owner, &mark)
                 || matches!(owner, Owner::Flow(id, slot) if self.is_marker((id, slot)))
             {
@@ -195,7 +198,7 @@ impl<'a> Audit<'a> {
     fn may_leak(&self, cube: &Cube, rewrites: usize) -> bool {
         let mut leaks = false;
         if self.proof.acls.fence.overlaps(cube) {
-            self.proof.marks.loud.overlapping(cube, |owner, own, mark| {
+            self.proof.loud_marks_on(self.tables, cube, |owner, own, mark| {
                 let met = own.and(cube).expect("they overlap");
                 leaks =
                     leaks || mark.flaws.contains(Flaws::LEAK) && self.leaks(owner, &met, rewrites);

@@ -6,7 +6,7 @@ use hopcheck_core::{Kinds, Suspect};
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{ActionId, Cube, Does, RouteEdit, Side};
 
-use super::{Effect, Sifter};
+use super::{Among, Effect, Sifter};
 
 impl Sifter<'_> {
     /// The cube has one VRF and one family.
@@ -14,7 +14,13 @@ impl Sifter<'_> {
         self.minds_unwanted = true;
         let mut changed = self.tables.delta.switches.iter();
         match self.proof.touches.is_steady && !changed.any(|&it| self.may_lose_unmarked(it, cube)) {
-            true => self.sift(cube, Effect::Any),
+            true => {
+                self.sift(cube, Effect::Any, Among::Steady);
+                let rewrites = &self.proof.marks.rewrites;
+                rewrites.overlapping(cube, |group| {
+                    self.add_whole(group.source.and(cube).expect("they overlap"))
+                });
+            }
             false => self.add_whole(*cube),
         }
         self.suspects

@@ -1,11 +1,14 @@
 //! Holds the headers that a step touched against the marks.
 
 mod apart;
+mod approach;
 mod ends;
 mod leaks;
+mod rewritten;
 mod riders;
 mod touches;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use hopcheck_core::{Bounds, Kinds, Site, Suspect};
@@ -13,10 +16,10 @@ use hopcheck_model::{Scope, Stage, SwitchId};
 use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Spent, Switch, Tables};
 
 use crate::Proof;
-use crate::acl::Acls;
 use crate::marks::{Flaws, Mark, Owner};
 use crate::routes::Ends;
 pub(crate) use leaks::Leaks;
+use rewritten::Among;
 use touches::Effect;
 pub(crate) use touches::Touches;
 
@@ -33,18 +36,15 @@ impl Met {
         self.cube.dest().expect("it has one VRF and one family")
     }
 
+    /// Whether its suspect takes nothing for granted, so that other marks add nothing there.
+    fn is_whole(&self) -> bool {
+        self.mark.flaws.contains(Flaws::ANYTHING) && self.mark.length.is_none()
+    }
+
     fn site(&self) -> Site {
         let Mark { switch, flaws, length } = self.mark;
         Site { switch, kinds: flaws.kinds(), is_dead_end: flaws.contains(Flaws::DEAD_END), length }
     }
-}
-
-/// How much more the marks of one touch may be split.
-struct Room {
-    /// Parts in which two marks overlap, though neither covers the other.
-    crossings: Budget,
-    /// Parts of any sort.
-    pieces: Budget,
 }
 
 /// What the proof can't clear of a step.
@@ -61,9 +61,14 @@ pub(crate) struct Sifter<'a> {
     tables: &'a Tables,
     scope: &'a Scope,
     suspects: Vec<Suspect>,
+    /// How many more overlapping parts of marks may become suspects. They can be exponentially many.
+    room: Budget,
     has_met_a_mark: bool,
     /// Whether every fault is sought, and not only those that the open step can have a part in.
     is_audit: bool,
+    /// How many more rules may be followed beyond the one at hand.
+    fuel: Cell<usize>,
+    has_come_to_riders: bool,
     /// Whether the losses of headers that no rule delivers count too.
     minds_unwanted: bool,
 }
@@ -75,15 +80,18 @@ impl<'a> Sifter<'a> {
             tables,
             scope,
             suspects: Vec::new(),
+            room: Budget(proof.limits.crossings),
             has_met_a_mark: false,
             is_audit: false,
             minds_unwanted: false,
+            fuel: Cell::new(0),
+            has_come_to_riders: false,
         }
     }
 
     pub fn standing(mut self) -> Vec<Suspect> {
         self.is_audit = true;
-        self.sift(&Cube::ALL, Effect::Any);
+        self.sift(&Cube::ALL, Effect::Any, Among::All);
         self.suspects
     }
 
@@ -97,8 +105,8 @@ impl<'a> Sifter<'a> {
             });
             touches.dedup_by(|later, kept| kept.1 <= later.1 && kept.0.covers(&later.0));
         }
-        touches.iter().for_each(|(cube, effect)| self.sift(cube, *effect));
-        if !self.proof.marks.riders.is_empty() {
+        touches.iter().for_each(|(cube, effect)| self.sift(cube, *effect, self.among_touched()));
+        if !self.proof.marks.rewrites.aims.is_empty() {
             self.add_riders(&touches);
         }
         if self.tables.delta.edited {
@@ -118,12 +126,24 @@ impl<'a> Sifter<'a> {
             .filter_map(move |dest| cube.and(&dest.into()))
     }
 
+    /// Likewise in those that the tables hold, for rewritten packets too.
+    fn held_parts(&self, cube: Cube) -> impl Iterator<Item = Cube> + use<'a> {
+        let (tables, dests) = (self.tables, cube.dests(self.tables.layers.vrf_slots()));
+        dests.filter(|&it| tables.holds(it.into())).filter_map(move |dest| cube.and(&dest.into()))
+    }
+
     fn is_within_reach(&self, mark: &Mark) -> bool {
         self.is_audit || mark.is_within_reach(self.tables)
     }
 
-    fn sift(&mut self, touch: &Cube, effect: Effect) {
-        let (proof, mut all) = (self.proof, Vec::new());
+    /// Whether a mark of [`Flaws::QUIET`] may count for some of a cube.
+    fn minds_quiet_marks(&self, cube: &Cube) -> bool {
+        self.proof.touches.took_delivery || self.minds_unwanted || self.proof.is_steered_out(cube)
+    }
+
+    /// Adds the marks that a cube's headers meet as they are.
+    fn marks_on(&self, touch: &Cube, with_quiet: bool, all: &mut Vec<Met>) {
+        let proof = self.proof;
         let chain = std::cell::LazyCell::new(|| {
             touch
                 .dest()
@@ -136,51 +156,56 @@ impl<'a> Sifter<'a> {
                 && self.is_within_reach(&mark)
                 && !(mark.length.is_some() && met.site().is_hidden(self.tables, &chain))
             {
-                let parts = self.parts(met.cube).map(|cube| Met { cube, ..met });
-                let took_delivery =
-                    proof.touches.took_delivery && !self.is_audit || self.minds_unwanted;
-                all.extend(parts.filter(|it| {
-                    !mark.flaws.contains(Flaws::QUIET)
-                        || took_delivery
-                        || proof.flows.may_deliver(&it.cube)
-                }));
+                all.push(met);
             }
         };
         proof.marks.loud.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
-        if proof.touches.took_delivery || self.minds_unwanted || proof.flows.may_deliver(touch) {
+        if with_quiet {
             proof.marks.quiet.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
         }
         for (cube, switch) in
             proof.touches.losses.iter().filter(|it| !self.is_audit && it.0.overlaps(touch))
         {
-            for part in self.parts(cube.and(touch).expect("they overlap")) {
+            for part in self.held_parts(cube.and(touch).expect("they overlap")) {
                 let (layers, dest) =
                     (&self.tables.layers, part.dest().expect("it has one VRF and one family"));
                 let root = layers.root(dest.vrf, dest.family());
                 let is_unused = layers[root].inner == 0 && !Ends::has_any(self.tables, root);
-                add(
-                    None,
-                    &part,
-                    &Mark {
-                        switch: *switch,
-                        flaws: Flaws::LOSS | Flaws::QUIET.when(is_unused),
-                        length: None,
-                    },
-                );
+                let flaws = Flaws::LOSS | Flaws::QUIET.when(is_unused);
+                add(None, &part, &Mark { switch: *switch, flaws, length: None });
             }
         }
-        let is_one_class = |dest| self.tables.layers.count_inside(dest, chain[0], 1) == 0;
-        if !all.is_empty()
-            && !self.is_audit
-            && !self.minds_unwanted
-            && touch.dest().is_some_and(is_one_class)
-        {
-            all.retain(|it| !apart::is_apart(self.tables, &it.mark, &chain));
+    }
+
+    fn sift(&mut self, touch: &Cube, effect: Effect, among: Among) {
+        let (proof, mut met) = (self.proof, Vec::new());
+        self.meet(touch, among, self.minds_quiet_marks(touch), &mut met);
+        if met.is_empty() {
+            return;
         }
-        if all.is_empty() {
+        let layers = &self.tables.layers;
+        if let Some(dest) = touch.dest().filter(|_| !self.is_audit && !self.minds_unwanted) {
+            let (chain, rewrites) = (layers.chain(layers.over(dest)), &proof.marks.rewrites);
+            if layers.count_inside(dest, chain[0], 1) == 0 && !rewrites.carries(touch) {
+                met.retain(|it| {
+                    it.mark.flaws.contains(Flaws::REWRITE)
+                        || !apart::is_apart(self.tables, &it.mark, &chain)
+                });
+            }
+        }
+        let took_delivery = proof.touches.took_delivery && !self.is_audit || self.minds_unwanted;
+        let parts =
+            met.iter().flat_map(|&met| self.parts(met.cube).map(move |cube| Met { cube, ..met }));
+        let mut all = Vec::from_iter(parts.filter(|it| {
+            !it.mark.flaws.contains(Flaws::QUIET) || took_delivery || proof.is_steered_out(&it.cube)
+        }));
+        if all.iter().all(|it| it.mark.flaws == Flaws::REWRITE) {
             return;
         }
         self.has_met_a_mark = true;
+        if all.iter().any(|it| it.mark.flaws.contains(Flaws::REWRITE)) {
+            rewritten::thin_out(&mut all);
+        }
         self.judge_leaks(&mut all);
         for Met { mark, .. } in all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::UNLINKED))
         {
@@ -235,22 +260,20 @@ impl<'a> Sifter<'a> {
 
     /// A leak is uneven unless the denies that the fence hides from the proof are alike on all its paths.
     fn judge_leaks(&self, all: &mut [Met]) {
-        let Acls { fence, zones, .. } = &self.proof.acls;
+        let Proof { acls, limits, .. } = self.proof;
+        if all.iter().filter(|it| it.mark.flaws.contains(Flaws::EVEN)).count() > limits.leaks {
+            acls.expect_many_leaks(self.tables, limits);
+        }
         let leaks = all.iter_mut().filter(|it| it.mark.flaws.contains(Flaws::LEAK));
         for (place, Met { cube, mark, .. }) in leaks.enumerate() {
             let is_even = mark.flaws.contains(Flaws::EVEN)
                 && !self.minds_unwanted
-                && place < self.proof.limits.leaks
                 && !self.proof.flows.ends.meets(cube)
-                && fence
-                    .cubes()
-                    .iter()
-                    .filter_map(|it| it.and(cube))
-                    .reduce(|a, b| a.hull(&b))
-                    .is_none_or(|part| {
+                && (acls.hide_only_even_denies(self.tables, limits, cube, false)
+                    || place < limits.leaks && {
                         let work_out =
-                            || zones.hold_inside_the_fence(self.tables, &self.proof.limits, &part);
-                        self.proof.leaks.borrow_mut().is_even(part, work_out)
+                            || acls.hide_only_even_denies(self.tables, limits, cube, true);
+                        self.proof.leaks.borrow_mut().is_even(*cube, work_out)
                     });
             mark.flaws |= Flaws::UNEVEN.when(!is_even);
         }
@@ -264,11 +287,11 @@ impl<'a> Sifter<'a> {
         let classes = dests.map(|it| 1 + layers.count_inside(it, layers.over(it), marks * 4));
         let switches = self.tables.network(Side::After).switch_slots();
         let pieces = if marks > 2 { classes.sum::<usize>() * switches } else { usize::MAX };
-        let crossings = self.proof.limits.crossings.saturating_mul(marks);
-        let mut room = Room { crossings: Budget(crossings as u64), pieces: Budget(pieces as u64) };
-        room.pieces.spend(marks)?;
+        self.room.0 += marks as u64;
+        let mut pieces = Budget(pieces as u64);
+        pieces.spend(marks)?;
         all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-        self.split(&mut Vec::new(), all, 0, &mut room)
+        self.split(&mut Vec::new(), all, 0, &mut pieces)
     }
 
     /// Makes one suspect of all the marks in each VRF and family.
@@ -282,14 +305,13 @@ impl<'a> Sifter<'a> {
     }
 
     /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
-    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all. Those parts
-    /// can be exponentially many, so each takes some of `room`.
+    /// it overlaps a later one. They are sorted by prefix, and `around` cover them all.
     fn split(
         &mut self,
         around: &mut Vec<Met>,
         inner: &[Met],
         depth: usize,
-        room: &mut Room,
+        pieces: &mut Budget,
     ) -> Result<(), Spent> {
         let mut is_done = vec![false; inner.len()];
         for (place, own) in inner.iter().enumerate() {
@@ -311,14 +333,14 @@ impl<'a> Sifter<'a> {
                     }
                 }
             }
-            room.pieces.spend(narrower.len())?;
+            pieces.spend(narrower.len())?;
             let is_too_deep = !narrower.is_empty() && depth >= self.proof.limits.overlaps;
-            if is_too_deep || room.crossings.spend(crossings).is_err() {
+            if is_too_deep || self.room.spend(crossings).is_err() {
                 around.append(&mut narrower);
                 self.add(own.cube, around, false);
             } else {
                 narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-                self.split(around, &narrower, depth + 1, room)?;
+                self.split(around, &narrower, depth + 1, pieces)?;
                 self.add(own.cube, around, true);
             }
             around.truncate(known);
@@ -345,19 +367,23 @@ impl<'a> Sifter<'a> {
             return;
         }
         let is_bounded = all_cover_it && !flaws.contains(Flaws::UNBOUNDED);
-        let rewriters = self.rewriters(&cube);
+        let is_steady = self.proof.touches.is_steady && !flaws.contains(Flaws::REWRITE);
         self.suspects.push(Suspect {
             cube,
             kinds,
             leaks: flaws.contains(Flaws::LEAK)
-                || !rewriters.is_empty()
-                || self.proof.marks.has_lost_a_leak,
-            rewriters,
+                || self.proof.marks.has_lost_a_leak
+                || flaws.contains(Flaws::REWRITE) && self.may_have_lost_a_tunnels_exit()
+                || self.may_leak_by_a_rewrite(&cube),
+            rewriters: self.rewriters(&cube, is_bounded),
+            is_rider: self.has_come_to_riders || !is_bounded,
             is_fresh: sites.iter().any(|site| tables.switch(site.switch).is_touched),
             bounds: is_bounded.then_some(Bounds {
                 sites,
-                is_steady: self.proof.touches.is_steady,
-                only_narrows: self.proof.touches.only_narrows && !self.is_audit,
+                is_steady,
+                only_narrows: self.proof.touches.only_narrows
+                    && !self.is_audit
+                    && !flaws.contains(Flaws::REWRITE),
             }),
         });
     }
@@ -378,18 +404,10 @@ impl<'a> Sifter<'a> {
         is_joined
     }
 
-    /// Those that the step changed are the core's to find.
-    fn rewriters(&self, cube: &Cube) -> Vec<SwitchId> {
-        let mut switches = Vec::new();
-        self.proof.marks.rewriters.overlapping(cube, |_, _, &switch| switches.push(switch));
-        switches.sort_unstable();
-        switches.dedup();
-        switches
-    }
-
     fn add_whole(&mut self, cube: Cube) {
         for part in self.parts(cube) {
-            self.suspects.push(Suspect::whole(part, self.rewriters(&part)));
+            let rewriters = self.rewriters(&part, false);
+            self.suspects.push(Suspect { rewriters, ..Suspect::whole(part, Vec::new()) });
         }
     }
 }

@@ -1,0 +1,65 @@
+//! An audit follows the packets of every rule that rewrites, so to it each has a mark.
+
+use hopcheck_tables::{Cube, Tables};
+
+use crate::Proof;
+use crate::flows::FilterId;
+use crate::marks::{Flaws, Mark, Owner};
+use crate::rewrites::{Access, Group};
+
+fn marks_of<'a>(tables: &'a Tables, group: &'a Group) -> impl Iterator<Item = (Owner, Mark)> {
+    let layer = group.length.and_then(|_| tables.layers.find(group.source.dest()?));
+    group.batches.iter().flat_map(move |batch| {
+        let flaws = Flaws::ANYTHING
+            | Flaws::REWRITE
+            | Flaws::AT_ENTRIES.when(batch.access == Access::Entries);
+        batch.rules.iter().map(move |rule| {
+            let owner = match rule.slot {
+                Some(slot) => Owner::Flow(rule.switch, slot),
+                None => Owner::Member(layer.expect("a route has its layer"), rule.switch),
+            };
+            (owner, Mark { switch: rule.switch, flaws, length: group.length })
+        })
+    })
+}
+
+impl Proof {
+    pub(super) fn loud_marks<'a>(
+        &'a self,
+        tables: &'a Tables,
+    ) -> impl Iterator<Item = (Owner, Cube, Mark)> {
+        let rewriting = self.marks.rewrites.groups().flat_map(|group| {
+            marks_of(tables, group).map(|(owner, mark)| (owner, group.source, mark))
+        });
+        self.marks.loud.iter().copied().chain(rewriting)
+    }
+
+    pub(super) fn loud_marks_on(
+        &self,
+        tables: &Tables,
+        cube: &Cube,
+        mut visit: impl FnMut(Owner, &Cube, &Mark),
+    ) {
+        self.marks.loud.overlapping(cube, &mut visit);
+        self.marks.rewrites.overlapping(cube, |group| {
+            marks_of(tables, group).for_each(|(owner, mark)| visit(owner, &group.source, &mark));
+        });
+    }
+
+    /// The ends of flows, and the filters for entries that rewrite. Each with whether it may deliver.
+    pub(super) fn filter_ends_on(
+        &self,
+        cube: &Cube,
+        mut visit: impl FnMut(FilterId, &Cube, &bool),
+    ) {
+        let rewrites = &self.marks.rewrites;
+        self.flows.ends.overlapping(cube, &mut visit);
+        rewrites.filters.overlapping(cube, |id, source, _| {
+            let batches =
+                rewrites.group(id).batches.iter().filter(|it| it.access == Access::Entries);
+            for rule in batches.flat_map(|it| &it.rules) {
+                visit((rule.switch, rule.slot.expect("it is a filter")), source, &true);
+            }
+        });
+    }
+}
