@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_core::{Bounds, Kinds, Site, Suspect};
 use hopcheck_model::{Scope, Stage, SwitchId};
-use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Switch, Tables};
+use hopcheck_tables::{Budget, Chain, Cube, Dest, PortMask, Shelf, Side, Spent, Switch, Tables};
 
 use crate::Proof;
 use crate::marks::{Flaws, Mark, Owner};
@@ -216,9 +216,10 @@ impl<'a> Sifter<'a> {
             self.merge_those_of_broken_switches(touch, &mut all);
         }
         let known = self.suspects.len();
-        all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-        self.room.0 += all.len() as u64;
-        self.split(&mut Vec::new(), &all, 0);
+        if self.split_all(touch, &mut all).is_err() {
+            self.suspects.truncate(known);
+            self.add_hulls(&mut all);
+        }
         if effect == Effect::InsideTheFence {
             let new = self.suspects.split_off(known);
             self.suspects.extend(new.into_iter().filter(|it| it.leaks));
@@ -278,9 +279,40 @@ impl<'a> Sifter<'a> {
         }
     }
 
+    /// Gives up at more pieces than the touch has classes times switches. It is then quicker to take
+    /// nothing for granted.
+    fn split_all(&mut self, touch: &Cube, all: &mut [Met]) -> Result<(), Spent> {
+        let (layers, marks) = (&self.tables.layers, all.len());
+        let dests = self.parts(*touch).filter_map(|it| it.dest());
+        let classes = dests.map(|it| 1 + layers.count_inside(it, layers.over(it), marks * 4));
+        let switches = self.tables.network(Side::After).switch_slots();
+        let pieces = if marks > 2 { classes.sum::<usize>() * switches } else { usize::MAX };
+        self.room.0 += marks as u64;
+        let mut pieces = Budget(pieces as u64);
+        pieces.spend(marks)?;
+        all.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
+        self.split(&mut Vec::new(), all, 0, &mut pieces)
+    }
+
+    /// Makes one suspect of all the marks in each VRF and family.
+    fn add_hulls(&mut self, all: &mut [Met]) {
+        let space = |it: &Met| (it.dest().vrf, it.dest().family());
+        all.sort_by_key(space);
+        for marks in all.chunk_by(|a, b| space(a) == space(b)) {
+            let hull = marks.iter().fold(marks[0].cube, |hull, it| hull.hull(&it.cube));
+            self.add(hull, marks, false);
+        }
+    }
+
     /// Makes a suspect of each cube of `inner`, with the marks that cover it, and of each part in which
     /// it overlaps a later one. They are sorted by prefix, and `around` cover them all.
-    fn split(&mut self, around: &mut Vec<Met>, inner: &[Met], depth: usize) {
+    fn split(
+        &mut self,
+        around: &mut Vec<Met>,
+        inner: &[Met],
+        depth: usize,
+        pieces: &mut Budget,
+    ) -> Result<(), Spent> {
         let mut is_done = vec![false; inner.len()];
         for (place, own) in inner.iter().enumerate() {
             if is_done[place] {
@@ -301,17 +333,19 @@ impl<'a> Sifter<'a> {
                     }
                 }
             }
+            pieces.spend(narrower.len())?;
             let is_too_deep = !narrower.is_empty() && depth >= self.proof.limits.overlaps;
             if is_too_deep || self.room.spend(crossings).is_err() {
                 around.append(&mut narrower);
                 self.add(own.cube, around, false);
             } else {
                 narrower.sort_by_cached_key(|it| (it.dest(), !it.cube.is_prefix(), it.cube));
-                self.split(around, &narrower, depth + 1);
+                self.split(around, &narrower, depth + 1, pieces)?;
                 self.add(own.cube, around, true);
             }
             around.truncate(known);
         }
+        Ok(())
     }
 
     fn add(&mut self, cube: Cube, marks: &[Met], all_cover_it: bool) {
