@@ -84,6 +84,19 @@ const LIES: &[(&str, Promise, Lie)] = &[
             |it| (it.recorded == Some(true)).then(|| it.result = Outcome::Refused),
         )
     }),
+    ("a change is refused as undone before it is", Promise::Unrecorded, |record| {
+        let mut undone = std::collections::BTreeSet::new();
+        for (_, event) in record.events.iter_mut().rev() {
+            match event {
+                Event::Retried(id, _, it) if it.result == Outcome::Refused => {
+                    undone.insert(*id);
+                }
+                Event::Answered(id, _, it) if undone.contains(id) => it.result = Outcome::Refused,
+                _ => {}
+            }
+        }
+        (!undone.is_empty()).then_some(())
+    }),
     ("a change of a flood is refused", Promise::Refusal, |record| {
         let is_flood =
             |it: &Request| it.client == "disorderly" && it.lines[0].contains(r#""ops":[]"#);

@@ -66,10 +66,9 @@ impl Check<'_> {
         let reason = verdict.unknown_reason().map(|it| format!(" {it}")).unwrap_or_default();
         self.findings.count(format!("answer: {sort}, {}{reason}", verdict.result), 1);
 
-        // The check of keys sees to it that this is due.
         let is_keyed = self.history.record.request(self.id).is_unnumbered();
-        if is_keyed && verdict.result == Outcome::Refused && undoer(self.history, self.id).is_some()
-        {
+        let may_be_undone = || undoer(self.history, self.id).is_some_and(|it| it < self.event);
+        if is_keyed && verdict.result == Outcome::Refused && may_be_undone() {
             return;
         }
         if let Some(change) = self.change()
