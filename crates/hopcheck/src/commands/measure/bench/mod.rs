@@ -4,6 +4,7 @@ mod background;
 mod check;
 mod engine;
 mod firewall;
+mod heard;
 mod jobs;
 mod overdue;
 mod recheck;

@@ -2,6 +2,7 @@
 
 use super::background::{self, Outage};
 use super::check::Checked;
+use super::heard::Listener;
 use super::recheck::Rechecker;
 use super::report::{Loaded, WaveReport};
 use super::usage::Meter;
@@ -178,8 +179,14 @@ impl<'a> Rig<'a> {
         let span = Duration::from_secs_f64(scenario.seconds);
         let (beside, begin) = self.prepare_background(span, &cablings)?;
         let (processes, mut meter) = (self.processes()?, None);
+        let (has_notices, mut listener) = (scenario.timing.is_some() && !args.if_safe, None);
         let mut observe = |moment| {
             if let Moment::Start(start) = moment {
+                // Answers from a file are on another run's clock.
+                if has_notices && args.answers.is_none() {
+                    let (client, runtime) = (self.client.clone(), self.runtime.handle().clone());
+                    listener = Some(Listener::start(client, runtime, start, span));
+                }
                 meter = Some(Meter::start(&processes));
                 begin.send(start)?;
             }
@@ -212,13 +219,14 @@ impl<'a> Rig<'a> {
         if scenario.timing.is_none() {
             checked.add_labels(network, &events, &answers);
         // A gated change is installed when it is recorded, so the trace's times are no true order.
-        } else if !args.if_safe {
+        } else if has_notices {
             let reviewed_after = self.await_reviews()?;
+            let heard = listener.map(Listener::finish).unwrap_or_default();
             let notices =
                 self.notices(answers.iter().filter_map(|answer| answer.position).min())?;
             let oracle =
                 self.rechecker.as_mut().expect("timed waves keep it").before_wave()?.clone();
-            let told = (&notices[..], reviewed_after);
+            let told = (&notices[..], &heard, reviewed_after);
             checked.add_timed(
                 oracle,
                 &events,

@@ -1,6 +1,7 @@
 //! Holds the alarms of a timed wave against the order in which its changes were installed.
 
 use super::check::Checked;
+use super::heard::Heard;
 use super::overdue::{DUE_US, last_needed_us, released_us};
 use crate::commands::measure::drive::Answer;
 use crate::output::progress;
@@ -52,7 +53,7 @@ impl Checked {
         oracle: Oracle,
         events: &[Event],
         answers: &[Answer],
-        (notices, reviewed_after): (&[Notice], Duration),
+        (notices, heard, reviewed_after): (&[Notice], &Heard, Duration),
         (clock_error_us, had_outage): (u64, bool),
         trouble_end_s: Option<f64>,
     ) {
@@ -88,12 +89,8 @@ impl Checked {
         let end_us = answers.iter().filter_map(|it| it.answered_us).max().unwrap_or(0);
         let logged_us = |notice: &Notice| {
             let next = acks.range(notice.position.next()..).next();
-            next.map_or(end_us + reviewed_after.as_micros() as u64, |it| *it.1)
-        };
-        // Among the last stalled reports, steps are seconds apart, and it may have come just after one.
-        let earliest_us = |notice: &Notice| match acks.range(notice.position.next()..).next() {
-            Some(_) => acks.range(..=notice.position).next_back().map_or(0, |it| *it.1),
-            None => logged_us(notice),
+            let by_us = next.map_or(end_us + reviewed_after.as_micros() as u64, |it| *it.1);
+            heard.at_us(notice).map_or(by_us, |it| it.min(by_us))
         };
         let delay_ms = |&(index, notice): &(usize, &Notice)| {
             Some(logged_us(notice).saturating_sub(events[index].change.at_us?) / 1000)
@@ -109,7 +106,7 @@ impl Checked {
                 || last_needed_us(oracle.clone(), (events, &released_us), (own, notice), until_us);
             if is_news
                 && delay_ms(it) > Some(DUE_US / 1000)
-                && earliest_us(notice) > needed_us() + DUE_US
+                && logged_us(notice) > needed_us() + DUE_US
             {
                 timed.overdue += 1;
                 if !had_outage {
