@@ -10,6 +10,9 @@ use crate::error::Failure;
 use crate::gateways::Route;
 use crate::{Client, Error};
 
+/// A busy gateway may be silent this long for each line that it is given.
+const GRACE_A_LINE: Duration = Duration::from_micros(100);
+
 /// How a file is to be judged. Unless it is a dry run, it must be atomic, and is recorded if safe.
 #[derive(Clone, Debug, Default)]
 pub struct Proposal {
@@ -61,7 +64,8 @@ impl Client {
             verdicts.sort_by_key(|(id, _)| *id);
             if verdicts.len() == lines.len() { Ok(verdicts) } else { Err(Failure::ended_early()) }
         };
-        let answered = self.gateways.persist(None, attempt);
+        let grace = GRACE_A_LINE.mul_f64(lines.len() as f64);
+        let answered = self.gateways.persist_with(grace, None, attempt);
         tokio::time::timeout(deadline.unwrap_or(Duration::MAX), answered).await.unwrap_or_else(
             |_| {
                 let overdue = |(id, line): &(u64, Bytes)| {

@@ -131,14 +131,20 @@ impl Gateways {
 
     /// Returns when calls on `route` should move.
     pub async fn outdone(&self, route: &Route) {
-        self.wait_for(|health| {
-            let here = &health[route.index];
-            let better = here.standing < Standing::Fresh
-                && health.iter().any(|it| it.standing == Standing::Settled);
-            let is_gone = here.standing < Standing::Silent && best(health, 0).is_some();
-            (better || is_gone || here.epoch != route.epoch).then_some(())
-        })
-        .await;
+        self.wait_for(|health| is_outdone(health, route).then_some(())).await;
+    }
+
+    async fn outdone_after(&self, grace: Duration, route: &Route) {
+        loop {
+            self.outdone(route).await;
+            if grace.is_zero() {
+                return;
+            }
+            sleep(grace).await;
+            if is_outdone(&self.health.borrow(), route) {
+                return;
+            }
+        }
     }
 
     /// Returns when the best gateway for `home` is another than `route`'s.
@@ -177,6 +183,17 @@ impl Gateways {
     pub async fn persist<T>(
         &self,
         patience: Option<Duration>,
+        attempt: impl AsyncFnMut(Route) -> Result<T, Failure>,
+    ) -> Result<T, Error> {
+        self.persist_with(Duration::ZERO, patience, attempt).await
+    }
+
+    /// For a call so large that it can itself make a gateway fall silent, and would do so to the next.
+    /// It leaves only one that is still outdone after `grace`, which doubles with each move.
+    pub async fn persist_with<T>(
+        &self,
+        mut grace: Duration,
+        patience: Option<Duration>,
         mut attempt: impl AsyncFnMut(Route) -> Result<T, Failure>,
     ) -> Result<T, Error> {
         let work = async {
@@ -188,7 +205,7 @@ impl Gateways {
                         Err(Failure::Final(error)) => return Err(error),
                         Err(Failure::Passing(_)) => sleep(RETRY).await,
                     },
-                    () = self.outdone(&route) => {}
+                    () = self.outdone_after(grace, &route) => grace = grace.saturating_mul(2),
                 }
             }
         };
@@ -237,6 +254,14 @@ impl Gateways {
             }
         }
     }
+}
+
+fn is_outdone(health: &[Health], route: &Route) -> bool {
+    let here = &health[route.index];
+    let better =
+        here.standing < Standing::Fresh && health.iter().any(|it| it.standing == Standing::Settled);
+    let is_gone = here.standing < Standing::Silent && best(health, 0).is_some();
+    better || is_gone || here.epoch != route.epoch
 }
 
 fn is_working(health: &[Health]) -> bool {
