@@ -86,15 +86,24 @@ pub fn start_runtime(name: &str) -> std::io::Result<(Handle, oneshot::Sender<()>
     Ok((handle, keep))
 }
 
-/// Runs a task that computes for long stretches on a thread that gives way to the others.
-pub async fn in_background<T: Send + 'static>(
+/// Runs a task that computes for long stretches on a thread of its own.
+pub async fn on_own_thread<T: Send + 'static>(
     name: String,
     stack_bytes: usize,
     task: impl Future<Output = T> + Send + 'static,
 ) -> Option<T> {
     let (tell, told) = tokio::sync::oneshot::channel();
-    spawn_in_background(name, stack_bytes, async move { drop(tell.send(task.await)) }).ok()?;
+    spawn_thread(name, stack_bytes, async move { drop(tell.send(task.await)) }).ok()?;
     told.await.ok()
+}
+
+/// The same, on a thread that gives way to the others.
+pub async fn in_background<T: Send + 'static>(
+    name: String,
+    stack_bytes: usize,
+    task: impl Future<Output = T> + Send + 'static,
+) -> Option<T> {
+    on_own_thread(name, stack_bytes, giving_way(task)).await
 }
 
 /// The same, for a task that nobody waits for.
@@ -103,14 +112,15 @@ pub fn spawn_in_background(
     stack_bytes: usize,
     task: impl Future<Output = ()> + Send + 'static,
 ) -> std::io::Result<()> {
-    let task = async move {
-        // Only Linux has a priority for each thread. It can't be raised again.
-        if cfg!(target_os = "linux") && !simulation::is_active() {
-            _ = rustix::process::nice(BACKGROUND_NICENESS);
-        }
-        task.await;
-    };
-    spawn_thread(name, stack_bytes, task)
+    spawn_thread(name, stack_bytes, giving_way(task))
+}
+
+async fn giving_way<T>(task: impl Future<Output = T>) -> T {
+    // Only Linux has a priority for each thread. It can't be raised again.
+    if cfg!(target_os = "linux") && !simulation::is_active() {
+        _ = rustix::process::nice(BACKGROUND_NICENESS);
+    }
+    task.await
 }
 
 /// This process's resident memory, or 0 where the system doesn't tell.

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::inquiries::{line, too_complex, unmodelled};
 use super::requests::{Serving, Stop};
-use crate::process::{in_background, thread_time};
+use crate::process::{on_own_thread, thread_time};
 
 const BLOB: &str = "faults";
 const UNAUDITED: &str = r#"{"incomplete":true,"unaudited":true}"#;
@@ -234,7 +234,8 @@ async fn advance<S: Sync>(
 ) -> Result<Duration, Stop> {
     let (now_ms, mut tracker) = (in_force(serving).await?.1, state.0.fork());
     let ledger = serving.node.ledger.clone();
-    let advanced = in_background("faults".into(), STACK_BYTES, async move {
+    // Requests wait for the lock that this holds, so it gives way by its pauses, and not by priority.
+    let advanced = on_own_thread("faults".into(), STACK_BYTES, async move {
         tracker.advance(&ledger, to, now_ms, &|| thread_time() > EXACT)?;
         audit.iter().try_for_each(|audit| tracker.reconcile(&ledger, audit, now_ms))?;
         Ok::<_, Error>((tracker, thread_time()))
