@@ -450,3 +450,21 @@ killed and stopped; paused verifiers and gateways; and slow disks with lost and 
 | `Blind`, seed 103 on machines: the same, 23 ms into the term after a power loss. The report was placed 1.2 s later | By reading, and not shown by a script: a source leaves the roster once its changes have come, and the roster is logged ahead of the steps. So its leaving can be durable while its report isn't | Fixed in dc7e9f2, with a test that failed first: a new leader makes such a switch a source again |
 | A keyed retry of a turned-down change got a later cut's verdict, or a refusal: 76 submissions in the first run | The first verdict is lost with the leader, and some that were `blind_spot` were judged anew with no failover. Nothing was recorded twice, or after being turned down | **The promise was narrowed**, in the manual and in the check. Such a retry must stay unrecorded, and its verdict must be exact on its own cut |
 | `Search`, seeds 101 and 103: a search by result lacked the last changes before all nodes lost power | Their verdicts weren't stored within the two seconds that a search waits, so they had no result to match. The manual says so, but the reply doesn't | A search by result now starts again until they are stored. The check excuses a missing verdict only in other searches, whose lines say so |
+
+## A review after 0.5.0
+
+The whole suite ran on four cores that also held a build and other tests.
+
+| change to a test or check | judged |
+|---|---|
+| `bench --timed` counts the reports that `seq` and `after` hold a needed change behind | Right: the service can't place that change sooner |
+| It dated a late finding by the step before it | Looser, by the gap between two steps. It now takes the next step, or the finding's arrival on a watch if that is earlier |
+| A keyed change's refusal was excused if anything ever undid it | Looser. The undoing must now have begun, and a new lie shows that |
+| The first blind spell has an audit of its own | As strict. The lie about lists needed one by chance |
+| The gate's random test passes over typos, and an empty intents file needs a flag | They follow changes of behaviour, and demand the refusals |
+
+| failure | cause | |
+|---|---|---|
+| A dry run of 50,000 lines had no answer in 170 s | Its shard had judged it 27 times. By reading: the file silences its gateway, so the client takes it to the other | The client now waits, by the file's size |
+| `OnlyTime`: `faults` never answered | The tracker held its lock at low priority, and got 2.5% of a core | It runs at the usual priority. The cost to the wave's waits wasn't measured |
+| A fault inside a waiver paged | A safe change opened it with 2,100 prefixes. Only 32 are listed, so no waiver for a prefix is known to cover it | **Open.** An audit must say what holds all of a fault's destinations |
