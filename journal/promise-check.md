@@ -461,6 +461,7 @@ The whole suite ran on four cores that also held a build and other tests.
 | It dated a late finding by the step before it | Looser, by the gap between two steps. It now takes the next step, or the finding's arrival on a watch if that is earlier |
 | A keyed change's refusal was excused if anything ever undid it | Looser. The undoing must now have begun, and a new lie shows that |
 | The first blind spell has an audit of its own | As strict. The lie about lists needed one by chance |
+| The lie about an undone change needed, by chance, a retry that didn't race with its undoing | A run had none. Each keyed client now makes one. The check is the same |
 | The gate's random test passes over typos, and an empty intents file needs a flag | They follow changes of behaviour, and demand the refusals |
 
 | failure | cause | |

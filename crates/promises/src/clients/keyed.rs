@@ -9,7 +9,7 @@ use hopcheck_api::Key;
 use hopcheck_client::{Client, Error, Proposal, SessionOptions};
 use hopcheck_model::Verdict;
 use rand::prelude::*;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -26,6 +26,7 @@ impl Actor<'_> {
     pub(super) async fn gate_under_keys(mut self, switches: [Switch; 2]) -> Result<(), Error> {
         let clients = [0, 1].map(|gateway| self.stage.client(gateway));
         let (mut authors, mut past) = (self.authors(&switches), Vec::<Submission>::new());
+        self.retry_what_is_undone(switches[0], &clients[0]).await?;
         while self.rest(10..60).await {
             let atomic = self.rng.random_ratio(1, 3);
             let mut draw = |rng: &mut dyn RngCore| {
@@ -58,6 +59,34 @@ impl Actor<'_> {
                 let client = &clients[self.rng.random_range(0..2)];
                 self.note_verdicts(Event::Retried, old.id, old.make(client).await?);
             }
+        }
+        Ok(())
+    }
+
+    /// Random retries may all race with what undoes them, and then either answer is right. The third
+    /// change shows the check that this one was sent after the second was recorded.
+    async fn retry_what_is_undone(&mut self, switch: Switch, client: &Client) -> Result<(), Error> {
+        let group = format!("unused{}", self.rng.random::<u32>());
+        let delete = json!({"op": "delete_group", "id": group});
+        let mut recorded = Vec::new();
+        for op in [json!({"op": "set_group", "id": group, "ports": ["x"]}), delete.clone(), delete]
+        {
+            while self.rest(10..60).await {
+                let way = Way::Changes { mode: Mode::Gated, atomic: false, deadline: false };
+                let (id, lines) =
+                    self.begin(way, vec![json!({"switch": switch.name(), "ops": [op]})]);
+                let submission = Submission { id, atomic: false, lines };
+                let verdicts = submission.make(client).await?;
+                let is_recorded = verdicts.iter().all(|it| it.recorded == Some(true));
+                self.note_verdicts(Event::Answered, id, verdicts);
+                if is_recorded {
+                    recorded.push(submission);
+                    break;
+                }
+            }
+        }
+        if let Some(first) = recorded.first() {
+            self.note_verdicts(Event::Retried, first.id, first.make(client).await?);
         }
         Ok(())
     }
