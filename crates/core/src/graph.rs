@@ -540,6 +540,8 @@ impl<'a> Graph<'a> {
     }
 
     fn add_rewritten_legs(&mut self, side: Side, node: Node, action: ActionId) -> Ends {
+        // It may set a field to the one value that this cube has, and so make no other packet.
+        self.store.volatile.push(node.switch);
         let rewrite = self.tables.switch(node.switch).actions.rewrite(action);
         let packets = match self.store.packets.rewritten(self.tables, node.packet, rewrite) {
             Rewritten::Delivered => return Ends::DELIVERED,
