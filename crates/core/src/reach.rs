@@ -249,6 +249,15 @@ impl Way {
         Self { steps, last: visits[place].node }
     }
 
+    /// Follows it up to the first node that is on `rest`, which starts where it ends, and then `rest`.
+    pub fn joined(&self, rest: &Self) -> Self {
+        let nodes = |way: &Self| Vec::from_iter(way.steps.iter().map(|it| it.0).chain([way.last]));
+        let later = nodes(rest);
+        let shared = |(own, node)| Some((own, later.iter().position(|&it| it == node)?));
+        let (own, other) = nodes(self).into_iter().enumerate().find_map(shared).expect("they meet");
+        Self { steps: [&self.steps[..own], &rest.steps[other..]].concat(), last: rest.last }
+    }
+
     pub fn first(&self) -> NodeId {
         self.steps.first().map_or(self.last, |step| step.0)
     }

@@ -430,8 +430,7 @@ impl Survey {
     fn witness(&self, reach: &mut Reach, header: &Header, sighting: &Sighting) -> Violation {
         let rest = Way::to(&self.region, sighting.visit);
         let first = self.ways.iter().find(|way| way.last == rest.first());
-        let steps = [&first.expect("each seed has its way").steps[..], &rest.steps].concat();
-        let way = Way { steps, last: rest.last };
+        let way = first.expect("each seed has its way").joined(&rest);
         let row = if sighting.is_wanted { Row::At } else { Row::DeadEnd };
         let (kind, finding) = match (sighting.cause.end(), sighting.step) {
             (End::Loop, Some(step)) => (Kind::Loop, Finding::On { way, step }),
