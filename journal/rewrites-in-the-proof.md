@@ -19,6 +19,18 @@ Following is affordable because most rewrites are *apart*: no link leads to them
 rewrites now gets a height only if something leads to it, and that is the test. It also frees a tenant's default `deny` on every rack,
 which would otherwise be a mark for each rack and host.
 
+## What it gained
+
+One engine, on a busy machine, for the first seconds of the wave. Other work on the core landed between the two measurements.
+
+| network | size | suspects before | after | cores before | after |
+|---|---|---|---|---|---|
+| `family`, seed 2 | a tenth | 85% | 0.2% | 3,300 | 2.9 |
+| seed 7 | a tenth | 100% | 1.3% | 7,100 | 37 |
+| seed 10 | a tenth | 98% | 3.0% | 57 | 0.9 |
+| seed 12 | a tenth | 97% | 0.2% | 92 | 3.0 |
+| `overlay` | full | | 7.7% | 1.8 in 0.5.0 | 2.9 |
+
 ## What failed on the way
 
 All of these are at a tenth of full size, on a busy machine.
@@ -37,4 +49,5 @@ All of these are at a tenth of full size, on a busy machine.
 
 A leaked default route is the hard case. The core shares work among longer prefixes only for a packet as it starts, so a leaked packet's
 are searched one by one: 15,000 cubes for one broad change. Going back from the changed switch spares most changes that, but not one
-that sends packets to the leak. Tunnels with two ends need a proof that both ends deny the same.
+that sends packets to the leak. `overlay` is still slower than in 0.5.0: a cleared route takes 40 µs, and a broad fault
+makes a suspect of each tenant that can come to it. Tunnels with two ends need a proof that both ends deny the same.
