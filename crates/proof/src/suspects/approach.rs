@@ -28,7 +28,7 @@ impl Sifter<'_> {
         let (mut switches, mut links) = (HashSet::from_iter(open.iter().copied()), 0);
         while let Some(id) = open.pop() {
             let wiring = tables.switch(id).wiring(Side::After);
-            links += wiring.links.len() as usize;
+            links += wiring.links.len();
             (links <= self.proof.limits.approach).then_some(())?;
             for (peer, port) in wiring.links.iter().map(|link| wiring.peer(link)) {
                 if switches.contains(&peer) {
