@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::argument::{Argument, Claim, Endings, Premise, Role};
 use crate::graph::{Ends, Graph, NodeId, Rule, acting_shelves, denying_shelves, makes_u_turns};
-use crate::packet::PacketId;
+use crate::packet::{PLAIN, PacketId};
 use crate::reach::{Goal, Reach};
 
 pub(crate) struct Exceptions<'a, 'r> {
@@ -40,8 +40,9 @@ impl Exceptions<'_, '_> {
             let is_of_routes = premise.claim.is_of_routes();
             let graph = &self.reach.graph;
             // A rewritten packet may be inside the fence, where the node's own isn't.
-            let last = graph.store.packets.ids().end - 1;
-            if !is_of_routes && graph.has_filters_that_act(graph.node(premise.node).switch, last) {
+            let fenced = graph.store.packets.ids().find(|&it| graph.packet(it).is_fenced);
+            let switch = graph.node(premise.node).switch;
+            if !is_of_routes && graph.has_filters_that_act(switch, fenced.unwrap_or(PLAIN)) {
                 self.of_premise(&premise.clone(), Further::Argued);
             }
             place += 1;
