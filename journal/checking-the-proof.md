@@ -60,6 +60,21 @@ search backward from the sites now seldom leaves anything to.
 
 The core's limits on work were constants that no small network passed, so one branch of each was never compared. They now fall with `fewest_broad`.
 
+## After the later shortcuts
+
+Another 3.9 million steps agreed, on most of the generators. 580,000 of them had audits and intents too. They found nothing, yet three answers
+were wrong. All three are mended, and 1.4 million of those steps came after the last fix.
+
+| case | what was wrong | found by |
+|---|---|---|
+| `audit-way-meets-itself` | An audit's witness of a loss looped, since the ways to its seed and from it shared a node | an earlier run, `--from 500314` |
+| `rewrite-sets-what-is-there` | A missed finding. `Graph::move_to` kept the hop of a route that set a field to the last cube's only value | reading |
+| `rewrite-enters-the-fence` | A missed finding. Fenced denies were passed over if the graph's last packet had only changed its VRF | reading |
+
+The generators seem seldom to make a route set a field to a value that filters match. A throwaway script did little else, on 3 to 6 switches with two
+values for each field. It caught the unmended engine three times in 9,500 steps, and the mended one never in 143,000. `crates/compare` still lacks such a generator.
+Reading `apart.rs` in both crates, `sites.rs`, `leaks.rs`, twin links, `only_narrows` and `merge_those_of_broken_switches` showed no fault.
+
 ## Open
 
 `--waves 0 --changes 150 --from 213 --seeds 1` ends with 470 marks where a fresh proof has 82. The extra ones say that the exits of anycast
