@@ -360,9 +360,10 @@ impl<'a> Sifter<'a> {
         let (sites, flaws): (Vec<Site>, Vec<Flaws>) =
             marks.map(|it| (it.site(), it.mark.flaws)).unzip();
         let flaws: Flaws = flaws.into_iter().collect();
-        // No entry gains an end where paths only go.
+        // No entry gains an end where paths only go, but a state may lose its delivery.
         let kinds = flaws.kinds()
-            - Kinds::INCONSISTENT.when(self.proof.touches.only_narrows && !self.is_audit);
+            - Kinds::INCONSISTENT
+                .when(self.proof.touches.only_narrows && !self.is_audit && !self.minds_unwanted);
         if kinds.is_empty() {
             return;
         }
