@@ -71,7 +71,7 @@ were wrong. All three are mended, and 1.4 million of those steps came after the 
 | `rewrite-sets-what-is-there` | A missed finding. `Graph::move_to` kept the hop of a route that set a field to the last cube's only value | reading |
 | `rewrite-enters-the-fence` | A missed finding. Fenced denies were passed over if the graph's last packet had only changed its VRF | reading |
 
-The generators seem seldom to make a route set a field to a value that filters match. A throwaway script did little else, on 3 to 6 switches with two
+The generators seem seldom to make a route set a field to a value that filters match. [A script](../experiments/dense-rewrites/dense.py) does little else, on 3 to 6 switches with two
 values for each field. It caught the unmended engine three times in 9,500 steps, and the mended one never in 143,000. `crates/compare` still lacks such a generator.
 Reading `apart.rs` in both crates, `sites.rs`, `leaks.rs`, twin links, `only_narrows` and `merge_those_of_broken_switches` showed no fault.
 
@@ -79,3 +79,27 @@ Reading `apart.rs` in both crates, `sites.rs`, `leaks.rs`, twin links, `only_nar
 
 `--waves 0 --changes 150 --from 213 --seeds 1` ends with 470 marks where a fresh proof has 82. The extra ones say that the exits of anycast
 classes differ. They cost only time, and their cause isn't known. In 23 other waves the kept proofs had 2% more marks and 1% more ghosts in all.
+
+**An audit misses a black hole at a switch that marks DSCP on entry.** `--marks --seeds 1 --from 5092` shows it, and so do 50372 and 50408.
+`proof/src/standing/markers.rs` is suspected, and two tries at it failed. Shrunk:
+
+```
+network {"vrfs":["default"],"switches":[{"name":"s0"},{"name":"s1","transit":true,"edge_ports":["h0"]}],"links":[]}
+base {"switch":"s0","ops":[{"op":"set_route","dst":"224.0.0.0/3","action":"deliver"}]}
+base {"switch":"s1","ops":[{"op":"set_route","dst":"0.0.0.0/0","action":{"ports":[]}}]}
+base {"switch":"s1","ops":[{"op":"set_filter","id":"mark","priority":9223372036854775807,"ports":["h0"],"match":{"dst":"0.0.0.0/0"},"action":{"set":{"dscp":46}}}]}
+```
+
+At `--tenants --from 96 --seeds 1`, an audit with no proof once missed a cycle. That wasn't run again after audits were rewritten.
+
+## Tests that changed with the engine
+
+Nobody but their authors has checked these.
+
+| test | change | reason |
+|---|---|---|
+| engine/tests/limits.rs `a_pathological_list_is_cut_off_and_harms_no_later_change` | Runs with `search_limit: 10_000_000` instead of the default. Assertions and workload are unchanged | The old default (`work_limit`, 4 million BDD steps) ran out in a second. The new default (1e9) takes about 130 s to run out in a test build (extrapolated from 1.3 s for 1e7), and can't be lowered much: seed 9 of `compare --large` has a step that needs over 3e7. So **the default's cut-off is no longer tested, and such a step holds a shard that long**. The hang itself was a real bug (75 million suspects in `Sifter::split`), fixed by `Limits::crossings` |
+| engine/tests/limits.rs `an_audit_gets_through_ordinary_lists_that_pass_the_work_limit_together` | Dropped `assert!(hits.audited_in_halves > 0)` | The audit by classes and its counter are deleted. The causes and the empty `too_complex` are still asserted. Its `work_limit` no longer bears on it |
+| compare/tests/engine.rs `random_networks_..._reach_every_shortcut` | Text unchanged. `never_reached()` no longer includes `audited_in_halves` | The same deleted counter |
+| hopcheck/tests/cli/faults.rs `an_audit_that_is_too_complex_is_unknown_in_files_and_on_a_cluster` | Same tables. It now asserts exit 0 without intents, then adds a `reach` intent and asserts the same exit 3 and message, in files and on a cluster | The new audit decides these lists (no fault, which is right: they differ only on protocol 255, which both deliver). The intent still needs the BDD. **No test now runs the core's audit past `search_limit` through the CLI** |
+| compare/tests/cases/audit-way-meets-itself.txt | Gained one turn, a route for an unrelated prefix | It had none, and `cases.rs` refuses a case without turns. Not rechecked against the bug that it records |
