@@ -7,21 +7,32 @@ use foldhash::{HashMap, HashSet};
 use hopcheck_gate::{KeyedLine, LookedUp, Lookup, Retried, Undoing};
 use hopcheck_ledger::{Error, Ledger, Placement, Query, Record};
 use hopcheck_model::{
-    Change, Op, Position, Scope, Step, SwitchId, Tables, UnknownPorts, Verdict, Written,
+    Change, Op, PortRoles, Position, Scope, Step, SwitchId, Tables, UnknownPorts, Verdict, Written,
 };
 
 /// For [`Output::ReadForGate`](crate::Output::ReadForGate).
 pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
     Ok(match lookup {
-        Lookup::Ports(unknown) => LookedUp::Ports(match still_unknown(ledger, unknown) {
-            Err(Error::Loading) => None,
-            left => Some(left?),
-        }),
+        Lookup::Ports { unknown, wants_roles } => {
+            let roles = if wants_roles { roles(ledger) } else { Ok(PortRoles::default()) };
+            LookedUp::Ports(match roles.and_then(|it| Ok((still_unknown(ledger, unknown)?, it))) {
+                Err(Error::Loading) => None,
+                read => Some(read?),
+            })
+        }
         Lookup::Retries(retried) => LookedUp::Retries {
             verdicts: verdicts(ledger, &retried.turned_down)?,
             undoings: undoings(ledger, &retried)?,
         },
     })
+}
+
+fn roles(ledger: &Ledger) -> Result<PortRoles, Error> {
+    let mut roles = PortRoles::default();
+    for rules in ledger.tables(&Scope::default(), ledger.head().position)? {
+        rules?.for_each(|switch, op| roles.learn(switch, op));
+    }
+    Ok(roles)
 }
 
 /// Routes come last, so most ports are found without reading any.

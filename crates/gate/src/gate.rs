@@ -151,6 +151,7 @@ impl<T: Clone> Gate<T> {
 
     /// Call this for every step that gets a position, with the targets from before it.
     pub fn handle_placed(&mut self, position: Position, step: &Step, targets: &Targets) {
+        self.port_checks.roles.learn_step(step);
         let has_new_target = self.rounds.note_placed(position, step, targets);
         if position <= self.own_through || self.is_idle() {
             return;
@@ -163,6 +164,7 @@ impl<T: Clone> Gate<T> {
 
     /// The base is being replaced, so every undecided candidate is judged afresh.
     pub fn handle_new_base(&mut self) {
+        self.port_checks.forget_roles();
         let mut again = Vec::new();
         for explanation in self.explanations.drain(..) {
             self.out.forget(explanation.trial);

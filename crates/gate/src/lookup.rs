@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hopcheck_model::{Position, Seq, Step, SwitchId, UnknownPorts, Verdict};
+use hopcheck_model::{PortRoles, Position, Seq, Step, SwitchId, UnknownPorts, Verdict};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug)]
 pub enum Lookup {
-    Ports(UnknownPorts),
+    Ports { unknown: UnknownPorts, wants_roles: bool },
     Retries(Retried),
 }
 
@@ -32,8 +32,9 @@ pub struct KeyedLine {
 /// Answers a [`Lookup`].
 #[derive(Debug)]
 pub enum LookedUp {
-    /// Those that the tables don't know either. `None` while a base is being loaded.
-    Ports(Option<UnknownPorts>),
+    /// Those that the tables don't know either, and the roles if they were wanted. `None` while a
+    /// base is being loaded.
+    Ports(Option<(UnknownPorts, PortRoles)>),
     /// One for each that was asked about. A verdict is absent if it is no longer retained.
     Retries { verdicts: Vec<Option<Verdict>>, undoings: Vec<Option<Undoing>> },
 }

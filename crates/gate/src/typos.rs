@@ -1,11 +1,12 @@
 //! Steps that name a port which the network lacks. Each waits until its switches' tables have been
-//! read, and is refused if they don't know the port either.
+//! read, and is refused if they don't know the port either. So is one that sends traffic out of a
+//! management port. The ports' roles are read once, and then followed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopcheck_model::json::Malformed;
-use hopcheck_model::{Network, Seq, Step, SwitchId, UnknownPorts, Verdict};
+use hopcheck_model::{Network, PortRoles, Seq, Step, SwitchId, UnknownPorts, Verdict};
 use hopcheck_order::Obstacle;
 use smallvec::{SmallVec, smallvec};
 
@@ -30,11 +31,31 @@ enum Proposal<T> {
 pub struct PortChecks<T> {
     waiting: Vec<(Proposal<T>, UnknownPorts)>,
     asked: Vec<(Proposal<T>, UnknownPorts)>,
+    /// Until the tables have been read, only those declared by the steps that this gate saw placed.
+    pub roles: PortRoles,
+    reading: RoleReading,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum RoleReading {
+    Due,
+    Asked,
+    Done,
 }
 
 impl<T> PortChecks<T> {
     pub fn new() -> Self {
-        Self { waiting: Vec::new(), asked: Vec::new() }
+        let (roles, reading) = (PortRoles::default(), RoleReading::Due);
+        Self { waiting: Vec::new(), asked: Vec::new(), roles, reading }
+    }
+
+    pub fn forget_roles(&mut self) {
+        (self.roles, self.reading) = (PortRoles::default(), RoleReading::Due);
+    }
+
+    fn lacks_roles(&self, step: &Step, network: &Network) -> bool {
+        self.reading != RoleReading::Done
+            && step.changes.iter().any(|it| PortRoles::bear_on(it, network))
     }
 
     pub fn candidates(&self) -> impl Iterator<Item = &Candidate<T>> {
@@ -56,16 +77,15 @@ impl<T: Clone> Gate<T> {
     ) -> Option<Candidate<T>> {
         let network = candidate.edit.as_ref().map_or(view.network, |edit| &edit.network);
         let mut unknown = UnknownPorts::of(candidate.changes(), network);
-        if unknown.is_empty() {
-            return Some(candidate);
-        }
-        let Some(read) = &candidate.unknown_ports else {
+        let is_unread = !unknown.is_empty() && candidate.unknown_ports.is_none();
+        if is_unread || self.port_checks.lacks_roles(&candidate.step, network) {
             aside.extend(candidate.seqs());
             self.port_checks.waiting.push((Proposal::Gated(candidate.into()), unknown));
             return None;
-        };
-        unknown.keep(read);
-        let Err(typo) = check_step(&candidate.step, unknown, network) else {
+        }
+        candidate.unknown_ports.iter().for_each(|read| unknown.keep(read));
+        let roles = self.port_checks.roles.for_step(&candidate.step);
+        let Err(typo) = check_step(&candidate.step, (unknown, roles), network) else {
             return Some(candidate);
         };
         // A port may come later, and a delayed copy of the attempt must not pass then.
@@ -75,8 +95,8 @@ impl<T: Clone> Gate<T> {
 
     pub(crate) fn check_dry_run(&mut self, run: DryRun<T>, view: &View<T>) {
         let unknown = UnknownPorts::of(&run.step.changes, &run.network);
-        if unknown.is_empty() {
-            self.dry_runs.start(run.asker, run.step, run.atomic, run.asked, view);
+        if unknown.is_empty() && !self.port_checks.lacks_roles(&run.step, &run.network) {
+            self.start_without_typos(run, unknown, view);
         } else {
             self.port_checks.waiting.push((Proposal::DryRun(run.into()), unknown));
         }
@@ -84,7 +104,7 @@ impl<T: Clone> Gate<T> {
 
     /// Has the tables read for those whose switches' earlier changes are all decided.
     pub(crate) fn ask_for_ports(&mut self, view: &View<T>) {
-        let PortChecks { waiting, asked } = &mut self.port_checks;
+        let PortChecks { waiting, asked, reading, .. } = &mut self.port_checks;
         if waiting.is_empty() || !asked.is_empty() || !view.can_place {
             return;
         }
@@ -112,14 +132,26 @@ impl<T: Clone> Gate<T> {
                 }
             }
         }
+        if !asked.is_empty() {
+            let wants_roles = *reading != RoleReading::Done;
+            *reading = if wants_roles { RoleReading::Asked } else { RoleReading::Done };
+            self.out.actions.push(Action::LookUp(Lookup::Ports { unknown: all, wants_roles }));
+        }
         self.queue.put_back(again);
-        self.out.actions.extend((!all.is_empty()).then_some(Action::LookUp(Lookup::Ports(all))));
     }
 
-    /// `left` are those that the tables don't know. Without it, they couldn't be read just then.
-    pub(crate) fn finish_port_checks(&mut self, left: Option<UnknownPorts>, view: &View<T>) {
+    /// `read` begins with those that the tables don't know. Without it, they couldn't be read just then.
+    pub(crate) fn finish_port_checks(
+        &mut self,
+        read: Option<(UnknownPorts, PortRoles)>,
+        view: &View<T>,
+    ) {
         let asked = std::mem::take(&mut self.port_checks.asked);
-        let Some(left) = left else { return self.port_checks.waiting.extend(asked) };
+        // One that began before the base was replaced is void.
+        let read = read.filter(|_| self.port_checks.reading != RoleReading::Due);
+        let Some((left, roles)) = read else { return self.port_checks.waiting.extend(asked) };
+        self.port_checks.roles.fill_from(roles);
+        self.port_checks.reading = RoleReading::Done;
         let mut again = Vec::new();
         for (proposal, mut unknown) in asked {
             unknown.keep(&left);
@@ -135,15 +167,16 @@ impl<T: Clone> Gate<T> {
 
     fn start_without_typos(&mut self, run: DryRun<T>, mut unknown: UnknownPorts, view: &View<T>) {
         let DryRun { asker, mut step, atomic, asked, network } = run;
+        let mut roles = self.port_checks.roles.for_step(&step);
         let (Asker::Changes(tags), false) = (&asker, atomic) else {
-            return match check_step(&step, unknown, &network) {
+            return match check_step(&step, (unknown, roles), &network) {
                 Ok(()) => self.dry_runs.start(asker, step, atomic, asked, view),
                 Err(typo) => self.out.refuse(asker, typo),
             };
         };
         let mut kept = SmallVec::new();
         for (tag, change) in tags.iter().cloned().zip(std::mem::take(&mut step.changes)) {
-            match unknown.check(&change, &network) {
+            match roles.check(&change, &network).and_then(|()| unknown.check(&change, &network)) {
                 Ok(()) => {
                     kept.push(tag);
                     step.changes.push(change);
@@ -157,8 +190,14 @@ impl<T: Clone> Gate<T> {
     }
 }
 
-fn check_step(step: &Step, mut unknown: UnknownPorts, network: &Network) -> Result<(), Malformed> {
-    step.changes.iter().try_for_each(|change| unknown.check(change, network))
+fn check_step(
+    step: &Step,
+    (mut unknown, mut roles): (UnknownPorts, PortRoles),
+    network: &Network,
+) -> Result<(), Malformed> {
+    step.changes.iter().try_for_each(|change| {
+        unknown.check(change, network).and_then(|()| roles.check(change, network))
+    })
 }
 
 fn refusal(typo: Malformed) -> Verdict {

@@ -17,6 +17,7 @@ mod interface;
 pub mod json;
 pub mod limits;
 mod local;
+mod management;
 mod network;
 mod notice;
 mod outline;
@@ -49,6 +50,7 @@ pub use interface::{
     Interface, InterfaceAddress, InterfacesHeading, Role, SwitchInterfaces, TunnelEnd,
 };
 pub use local::{Local, LocalPrefixes};
+pub use management::{PortRoles, management_reaches};
 pub use network::{Edit, EditError, Network, Port, Switch};
 pub use notice::{Notice, Restored, Resume};
 pub use outline::Outline;

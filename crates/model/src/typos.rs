@@ -126,7 +126,7 @@ fn subjects(op: &Op) -> impl Iterator<Item = &str> {
 }
 
 /// The ports that it forwards to.
-fn exits(op: &Op) -> Option<&PortSet> {
+pub(crate) fn exits(op: &Op) -> Option<&PortSet> {
     let action = match op {
         Op::SetGroup { ports, .. } => return Some(ports),
         Op::SetRoute { action, .. } => action,

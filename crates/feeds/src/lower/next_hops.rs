@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 
-use hopcheck_model::{Action, Family, Header, Name, PortSet, Prefix, Rewrite, TunnelEnd};
+use hopcheck_model::{
+    Action, Family, Header, Name, PortSet, Prefix, Rewrite, TunnelEnd, management_reaches,
+};
 
 use super::fib::{Effect, Entry, Exits};
 use super::{Peer, Surroundings};
@@ -110,13 +112,7 @@ impl<'a> NextHops<'a> {
     /// Whether a route with no gateway sends more than a management port's own subnet out of it.
     fn strays_into_management(&self, dst: Prefix, port: &str) -> bool {
         let own = self.device.interfaces.get(port).map_or(&[][..], |it| &it.addresses);
-        // An address with no subnet, as from DHCPv6, gets it by a route.
-        let is_its_subnet = |subnet: Prefix| {
-            subnet.covers(dst) || is_host(subnet) && dst.length() > 0 && dst.covers(subnet)
-        };
-        self.is_management(port)
-            && !own.is_empty()
-            && !own.iter().any(|it| is_its_subnet(it.subnet))
+        self.is_management(port) && !management_reaches(own.iter().map(|it| it.subnet), dst)
     }
 
     /// A route by the management port carries the switch's own sessions, and none of the network's traffic.

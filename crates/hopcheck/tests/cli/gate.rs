@@ -305,3 +305,38 @@ fn a_proposal_with_a_typo_is_refused_and_a_report_is_not() {
     cluster.submit(&change("tor2", 1, &typos.map(|(op, _)| op))).exits(0);
     assert!(cluster.run("history", &["--turned-down"], "").json().is_empty());
 }
+
+#[test]
+fn a_proposal_that_sends_a_rack_out_of_a_management_port_is_refused() {
+    let mut cluster = Cluster::fabric(&[]);
+    let declare = |role: &str| {
+        json!({"op": "set_interfaces", "interfaces": [
+            {"name": "h", "role": role, "addresses": ["10.1.1.1/24"]}, {"name": "up1"}]})
+    };
+    let base = crate::harness::base() + &change("tor1", 0, &[declare("management")]);
+    cluster.run("load", &["-"], &base).exits(0);
+    std::fs::write(cluster.dir.path().join("base.jsonl"), base).unwrap();
+    let stray = route("10.1.2.0/24", &["h"]);
+    let refused = |cluster: &Cluster, seq, op: &serde_json::Value| {
+        let lines = [change("tor1", seq, std::slice::from_ref(op))];
+        for flags in [&["--dry-run"][..], &["--dry-run", "--atomic"], &["--if-safe"]] {
+            let run = gate(cluster, flags, &lines).exits(2);
+            assert!(run.stdout.contains("is a management port"), "{flags:?}: {}", run.stdout);
+        }
+        cluster.run("plan", &["-"], &lines[0]).exits(2);
+    };
+    refused(&cluster, 1, &stray);
+    refused(&cluster, 1, &json!({"op": "set_group", "id": "up", "ports": ["up1", "h"]}));
+    let files = ["plan", "--network", "network.json", "--base", "base.jsonl", "-"];
+    let line = change("tor1", 1, std::slice::from_ref(&stray));
+    assert!(Run::new(cluster.dir.path(), &files, &line).exits(2).stderr.contains("management"));
+
+    // Its own subnet passes, and the gate follows the roles as they change.
+    gate(&cluster, &["--if-safe"], &[change("tor1", 1, &[route("10.1.1.0/25", &["h"])])]).exits(0);
+    cluster.submit(&change("tor1", 2, &[declare("data")])).exits(0);
+    gate(&cluster, &["--dry-run"], &[line]).exits(0);
+    cluster.submit(&change("tor1", 3, &[declare("management")])).exits(0);
+    refused(&cluster, 4, &stray);
+    cluster.kill(&cluster.leader());
+    refused(&cluster, 4, &stray);
+}

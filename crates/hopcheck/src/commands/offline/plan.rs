@@ -10,7 +10,9 @@ use hopcheck_client::{Proposal, Stub};
 use hopcheck_engine::Engine;
 use hopcheck_model::input::{Input, Line};
 use hopcheck_model::json::{self, FileError};
-use hopcheck_model::{Change, Network, Outcome, Scope, Seq, SwitchId, Tables, UnknownPorts};
+use hopcheck_model::{
+    Change, Network, Outcome, PortRoles, Scope, Seq, SwitchId, Tables, UnknownPorts,
+};
 use hopcheck_plan::{Blocked, Conclusion, DEFAULT_EFFORT, Local, Report, Wanted, list};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -73,7 +75,11 @@ impl Args {
         file: &str,
     ) -> anyhow::Result<()> {
         let mut unknown = UnknownPorts::of(changes.iter().map(|(change, _)| change), network);
-        if let Some(base) = self.source.files().base.as_ref().filter(|_| !unknown.is_empty()) {
+        let mut roles = PortRoles::default();
+        let wants_roles = changes.iter().any(|(change, _)| PortRoles::bear_on(change, network));
+        // A pipe can't be read twice.
+        let is_wanted = |base: &&PathBuf| !unknown.is_empty() || wants_roles && base.is_file();
+        if let Some(base) = self.source.files().base.as_ref().filter(is_wanted) {
             let mut tables: BTreeMap<SwitchId, Tables> =
                 changes.iter().map(|(change, _)| (change.switch, Tables::default())).collect();
             read_base(network, base, |line| {
@@ -82,13 +88,17 @@ impl Args {
                 }
             })?;
             for (switch, tables) in tables {
-                tables.to_ops().iter().for_each(|op| unknown.learn(switch, op));
+                for op in tables.to_ops() {
+                    unknown.learn(switch, &op);
+                    roles.learn(switch, &op);
+                }
             }
         }
         Ok(changes.iter().try_for_each(|(change, line)| {
             let place = || json::place(file, *line);
             unknown
                 .check(change, network)
+                .and_then(|()| roles.check(change, network))
                 .map_err(|error| FileError::Malformed { place: place(), error })
         })?)
     }
