@@ -38,6 +38,8 @@ use self::reporter::Reporter;
 const FAREWELL: Duration = Duration::from_secs(2);
 /// A refusal that nothing explains must not become a busy loop.
 const RETRY: Duration = Duration::from_millis(200);
+/// An agent that has ended counts as reporting for a second. This many more tries outlast that.
+const HANDOVER_TRIES: u32 = 20;
 const MOST_OBSERVATIONS: usize = 4096;
 
 pub struct Settings {
@@ -71,6 +73,10 @@ pub async fn run(
     let (mut stop, (end, observed)) = (std::pin::pin!(stop), oneshot::channel());
     std::thread::spawn(move || end.send(observer.run(&queue)));
     let reporting = async {
+        tokio::select! {
+            alone = be_alone(client, &settings.switch) => alone?,
+            () = &mut stop => return Ok(()),
+        }
         while let Ended::Outdated =
             report(client, &settings, &inputs, stop.as_mut(), &mut tell).await?
         {}
@@ -234,16 +240,32 @@ async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Se
     client.working().await?;
     let last_seq = client.changes(switch, None).await?.0;
     let network = json::parse_network(client.network().await?.as_bytes())?;
-    let interfaces = loop {
+    Ok((Arc::new(network), last_seq, interfaces(client).await, Clock::measure(client).await?))
+}
+
+/// Waits until nothing else reports for the switch, since a resync would replace its tables.
+async fn be_alone(client: &Client, switch: &Name) -> anyhow::Result<()> {
+    client.working().await?;
+    client.changes(switch, None).await?;
+    for _ in 0..HANDOVER_TRIES {
+        if !interfaces(client).await.0.reporting.contains(switch) {
+            return Ok(());
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+    anyhow::bail!("another agent is reporting for {switch:?}; check --switch, or stop that one")
+}
+
+async fn interfaces(client: &Client) -> Answer {
+    loop {
         match client.interfaces("").await {
-            Ok(interfaces) => break interfaces,
+            Ok(interfaces) => return interfaces,
             Err(error) => {
                 tracing::warn!(%error, "can't read the switches' interfaces; trying again")
             }
         }
         tokio::time::sleep(5 * RETRY).await;
-    };
-    Ok((Arc::new(network), last_seq, interfaces, Clock::measure(client).await?))
+    }
 }
 
 /// For a stale switch, when its tables were last known, as far back as the past is judged again.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_client::Client;
-use hopcheck_feeds::{Declarations, Device, Directory, Surroundings};
-use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Role};
-use hopcheck_model::{SwitchId, SwitchInterfaces};
+use hopcheck_feeds::{Declarations, Device, Directory, Surroundings, local_id};
+use hopcheck_model::{Family, SwitchId, SwitchInterfaces};
+use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Prefix, Role};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -36,6 +36,9 @@ pub struct Neighbours {
     declarations: Declarations,
     /// What the cluster had of this switch when the agent began.
     inherited: Arc<[Interface]>,
+    /// The ids of the local prefixes whose addresses have gone since, and of those not yet taken.
+    removed: BTreeSet<Name>,
+    untaken: Vec<Name>,
     /// `None` if something has changed since they were worked out.
     surroundings: Option<Surroundings>,
 }
@@ -51,7 +54,17 @@ impl Neighbours {
         let declarations =
             Declarations::from_iter(all.into_iter().map(|it| (it.switch, it.interfaces)));
         let inherited = declarations.get(&name).cloned().unwrap_or_default();
-        Self { network, name, management, declarations, inherited, surroundings: None }
+        let (removed, untaken) = Default::default();
+        Self {
+            network,
+            name,
+            management,
+            declarations,
+            inherited,
+            removed,
+            untaken,
+            surroundings: None,
+        }
     }
 
     /// Says whether the router has to be lowered again.
@@ -94,6 +107,11 @@ impl Neighbours {
             own.addresses = BTreeSet::from_iter(kept).into_iter().collect();
         }
         let all: Arc<[Interface]> = all.into();
+        let kept = BTreeSet::from_iter(all.iter().flat_map(|it| local_ids(it, true)));
+        for id in last.iter().flat_map(|it| local_ids(it, false)).filter(|it| !kept.contains(it)) {
+            self.removed.insert(id.clone());
+            self.untaken.push(id);
+        }
         self.surroundings.take_if(|_| all != last);
         self.declarations.insert(self.name.clone(), all.clone());
         let work_out = || {
@@ -102,6 +120,11 @@ impl Neighbours {
             Surroundings::new(self.network.clone(), switch, directory.into())
         };
         (all, self.surroundings.get_or_insert_with(work_out))
+    }
+
+    /// Ends the local prefixes of the loopback and management addresses that have gone.
+    pub fn take_removals(&mut self) -> Vec<Op> {
+        self.untaken.drain(..).map(|id| Op::DeleteLocal { id }).collect()
     }
 
     /// As of the last [`Self::declare`], unless there has been news since.
@@ -114,8 +137,22 @@ impl Neighbours {
     pub fn has_settled(&self, op: &Op) -> bool {
         let Op::SetLocal(local) = op else { return false };
         let mut addresses = self.inherited.iter().flat_map(|it| &it.addresses);
-        !local.is_link && addresses.any(|it| it.subnet().covers(local.dst))
+        !local.is_link
+            && !self.removed.contains(&local.id)
+            && addresses.any(|it| it.subnet().covers(local.dst))
     }
+}
+
+/// Those that its addresses have as loopbacks or for management, or `in_any_role`.
+fn local_ids(interface: &Interface, in_any_role: bool) -> impl Iterator<Item = Name> {
+    let dsts = interface.addresses.iter().flat_map(move |address| {
+        let (family, bits) = Family::split(address.ip);
+        let (host, subnet) = (Prefix::host(family, bits), address.subnet());
+        let is_loopback = in_any_role || interface.role == Role::Other || host == subnet;
+        let is_managed = in_any_role || interface.role == Role::Management;
+        is_loopback.then_some(host).into_iter().chain(is_managed.then_some(subnet))
+    });
+    dsts.map(|dst| local_id(&interface.vrf, dst))
 }
 
 fn named<'a>(interfaces: &'a [Interface], name: &Name) -> Option<&'a Interface> {

@@ -40,6 +40,8 @@ pub struct Reporter {
     /// The switch's tables before that, and the time up to which they are known.
     actual: Tables,
     time_us: Option<i64>,
+    /// The local prefixes whose end has yet to be recorded. They outlast a resync's `clear`.
+    ended_local: BTreeSet<Name>,
     /// The service's tables after `seq`. `None` until a resync is recorded.
     recorded: Option<Tables>,
     seq: Seq,
@@ -80,6 +82,7 @@ impl Reporter {
             waiting_ops: 0,
             actual: Tables::default(),
             time_us: None,
+            ended_local: BTreeSet::new(),
             recorded: None,
             seq,
             under_way: BTreeMap::new(),
@@ -131,7 +134,14 @@ impl Reporter {
         if ops.is_empty() {
             return;
         }
-        ops.iter().for_each(|op| self.actual.apply(op));
+        for op in &ops {
+            self.actual.apply(op);
+            match op {
+                Op::DeleteLocal { id } => _ = self.ended_local.insert(id.clone()),
+                Op::SetLocal(local) => _ = self.ended_local.remove(&local.id),
+                _ => {}
+            }
+        }
         self.awaited.retain(|(awaited, _)| !ops.iter().any(|op| op.written() == awaited.written()));
         if self.flows() {
             self.send(ops, false);
@@ -156,6 +166,7 @@ impl Reporter {
             if let Some(recorded) = &mut self.recorded {
                 change.ops.iter().for_each(|op| recorded.apply(op));
             }
+            self.ended_local.retain(|id| !change.ops.contains(&Op::DeleteLocal { id: id.clone() }));
             self.seq = change.seq;
         }
     }
@@ -280,6 +291,7 @@ impl Reporter {
         if let Some(since_us) = unseen_us.or(has_merged.then_some(since_us)) {
             self.send_gap(since_us);
         }
+        let ended = self.ended_local.iter().map(|id| Op::DeleteLocal { id: id.clone() });
         let Some(recorded) = &self.recorded else {
             if self.time_us.is_none() {
                 return;
@@ -289,10 +301,11 @@ impl Reporter {
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
             let awaited = self.awaited.iter().map(|(op, _)| op.clone());
             let ops = [Op::Clear].into_iter().chain(up).chain(self.actual.to_ops()).chain(awaited);
-            let ops = ops.collect();
+            let ops = ops.chain(ended).collect();
             return self.send(ops, true);
         };
         let mut ops = recorded.ops_to_reach(&self.actual);
+        ops.extend(Vec::from_iter(ended.filter(|op| !ops.contains(op))));
         ops.retain(|op| !self.awaited.iter().any(|(awaited, _)| awaited.written() == op.written()));
         if !ops.is_empty() {
             self.send(ops, false);

@@ -88,6 +88,7 @@ impl InterfaceIndex {
             interfaces: if network.has_switch(id) { all.clone() } else { Arc::default() },
         });
         let next = format!("{prefix}{}", self.position);
-        Ok((InterfacesHeading { next, whole: after.is_none() }, switches.collect()))
+        let heading = InterfacesHeading { next, whole: after.is_none(), reporting: Vec::new() };
+        Ok((heading, switches.collect()))
     }
 }

@@ -19,4 +19,5 @@ mod sonic;
 
 pub use device::{Device, Interface};
 pub use import::{Format, Import, import};
+pub use local::local_id;
 pub use lower::{Declarations, Directory, Lowered, Surroundings};

@@ -120,6 +120,10 @@ fn ends_here(action: &Action, network: &Network, switch: SwitchId) -> bool {
 }
 
 fn declared(network: &Network, vrf: VrfId, dst: Prefix, is_link: bool) -> Op {
-    let id = format!("{} {dst}", network.vrf_name(vrf)).into();
-    Op::SetLocal(Arc::new(Local { id, vrf, dst, is_link }))
+    Op::SetLocal(Arc::new(Local { id: local_id(network.vrf_name(vrf), dst), vrf, dst, is_link }))
+}
+
+/// The id under which a prefix is declared local.
+pub fn local_id(vrf: &str, dst: Prefix) -> Name {
+    format!("{vrf} {dst}").into()
 }

@@ -73,6 +73,9 @@ pub struct InterfacesHeading {
     pub next: String,
     /// The answer has every switch that has interfaces, and replaces all earlier ones.
     pub whole: bool,
+    /// In a whole answer, the switches whose progress has been reported in the last second.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reporting: Vec<Name>,
 }
 
 fn default_vrf() -> Name {

@@ -272,7 +272,13 @@ impl Observer {
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
         (tables.local, tables.interfaces) = (self.tables.local.clone(), interfaces);
         local.iter().filter(|op| !neighbours.has_settled(op)).for_each(|op| tables.apply(op));
-        self.tell(at, self.tables.ops_to_reach(&tables));
+        // Those that `import` or an earlier agent declared are in neither of these tables.
+        let mut removals = neighbours.take_removals();
+        removals.iter().for_each(|op| tables.apply(op));
+        let mut ops = self.tables.ops_to_reach(&tables);
+        removals.retain(|op| !ops.contains(op));
+        ops.append(&mut removals);
+        self.tell(at, ops);
         Ok(())
     }
 

@@ -10,9 +10,11 @@ pub async fn serve(serving: &Serving<'_>, after: String) -> Result<Vec<String>, 
     let mut kept = serving.office.desk.interfaces.clone().lock_owned().await;
     let read = move |ledger: &_| {
         let index = InterfaceIndex::of(ledger, kept.take(), now_us)?;
-        let (heading, switches) = kept.insert(index).since(ledger, &after)?;
-        drop(kept);
-        Ok([line(&heading)].into_iter().chain(switches.iter().map(line)).collect())
+        kept.insert(index).since(ledger, &after)
     };
-    serving.read(read).await
+    let (mut heading, switches) = serving.read(read).await?;
+    if heading.whole {
+        heading.reporting = serving.office.call(|leader| leader.reporting()).await?;
+    }
+    Ok([line(&heading)].into_iter().chain(switches.iter().map(line)).collect())
 }

@@ -51,3 +51,39 @@ fn after_a_restore_an_agent_resyncs_without_waiting_for_its_next_comparison() {
     until_shown(&lab, "spine1", "10.8.0.0/16", true);
     until_blind(&lab, "spine1", false);
 }
+
+#[needs("root", "/usr/lib/frr/zebra", "nft")]
+#[test]
+fn a_second_agent_for_a_switch_is_turned_away() {
+    let lab = converged();
+    let mut second =
+        lab.command("leaf2", crate::harness::hopcheck().get_program().to_str().unwrap());
+    second.args(["agent", "--switch", "leaf1", "--server", &lab.cluster.server]);
+    let mut second = second.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let has_leaf2s_rack = || super::shown(&lab, "leaf1").contains("10.1.2.1/24");
+    eventually("it ends, or gets in", || {
+        (second.try_wait().unwrap().is_some() || has_leaf2s_rack()).then_some(())
+    });
+    second.kill().unwrap();
+    let said = String::from_utf8(second.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains(r#"another agent is reporting for "leaf1""#), "{said}");
+    assert!(!has_leaf2s_rack());
+}
+
+#[needs("root", "/usr/lib/frr/zebra", "nft")]
+#[test]
+fn a_loopback_that_is_removed_is_no_longer_local() {
+    let mut lab = converged();
+    let (first, second) = ("default 10.66.0.1/32", "default 10.66.0.2/32");
+    lab.sh("leaf1", "ip addr add 10.66.0.1/32 dev lo; ip addr add 10.66.0.2/32 dev lo");
+    [first, second].iter().for_each(|id| until_shown(&lab, "leaf1", id, true));
+    lab.sh("leaf1", "ip addr del 10.66.0.1/32 dev lo");
+    until_shown(&lab, "leaf1", first, false);
+
+    lab.kill("leaf1", "agent");
+    lab.sh("leaf1", "ip addr del 10.66.0.2/32 dev lo");
+    lab.start_agent("leaf1");
+    until_shown(&lab, "leaf1", second, false);
+    lab.sh("leaf1", "ip addr add 10.66.0.2/32 dev lo");
+    until_shown(&lab, "leaf1", second, true);
+}
