@@ -97,7 +97,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Some switches have rules that can't be checked"
-          description: "Traffic that meets one may be lost with no alert. `hopcheck export` has each, as `set_unmodelled`."
+          description: "Traffic that meets one may be lost with no finding. `hopcheck export` has each, as `set_unmodelled`."
       - alert: HopcheckWrongClocks
         expr: max by (job) (hopcheck_cluster_wrong_clocks) > 0
         for: 5m

@@ -7,8 +7,7 @@ use hopcheck_ledger::{Base, Error, Ledger};
 use hopcheck_model::{Edit, Interface, InterfacesHeading, Op, Position, Scope};
 use hopcheck_model::{SwitchId, SwitchInterfaces};
 
-/// Past this many steps it is quicker to read the tables.
-const MOST_STEPS: u64 = 1 << 20;
+use crate::following::{can_follow, follow};
 
 pub struct InterfaceIndex {
     /// Begins each cursor. Positions are used again after a restore, so no other index's are trusted.
@@ -26,12 +25,7 @@ impl InterfaceIndex {
         if head.is_loading() {
             return Err(Error::Loading);
         }
-        let is_recent = |it: &Self| {
-            it.base == head.base
-                && it.position >= ledger.oldest()
-                && head.position.0.saturating_sub(it.position.0) <= MOST_STEPS
-        };
-        if let Some(old) = old.filter(is_recent) {
+        if let Some(old) = old.filter(|it| can_follow(ledger, &head, it.base, it.position)) {
             return old.advanced(ledger, head.position);
         }
         let (position, mut switches) = (head.position, BTreeMap::new());
@@ -46,30 +40,22 @@ impl InterfaceIndex {
     }
 
     fn advanced(mut self, ledger: &Ledger, through: Position) -> Result<Self, Error> {
-        const PAGE: u64 = 4096;
-        while self.position < through {
-            let last = through.min(Position(self.position.0 + PAGE));
-            let (steps, reached) = ledger.sift_steps(self.position, last, |_, _| false)?;
-            if reached == self.position {
-                return Err(Error::Interrupted);
-            }
-            for placed in steps {
-                for edit in &placed.step.edits {
-                    if let Edit::AddSwitch { id, .. } | Edit::RemoveSwitch(id) = edit {
-                        self.switches.entry(*id).or_default().0 = placed.position;
-                    }
-                }
-                for (switch, op) in placed.step.ops() {
-                    // Each resync lists them again.
-                    if let Op::SetInterfaces(all) = op
-                        && self.switches.get(&switch).is_none_or(|known| known.1 != *all)
-                    {
-                        self.switches.insert(switch, (placed.position, all.clone()));
-                    }
+        follow(ledger, (self.position, through), |position, step| {
+            for edit in &step.edits {
+                if let Edit::AddSwitch { id, .. } | Edit::RemoveSwitch(id) = edit {
+                    self.switches.entry(*id).or_default().0 = position;
                 }
             }
-            self.position = reached;
-        }
+            for (switch, op) in step.ops() {
+                // Each resync lists them again.
+                if let Op::SetInterfaces(all) = op
+                    && self.switches.get(&switch).is_none_or(|known| known.1 != *all)
+                {
+                    self.switches.insert(switch, (position, all.clone()));
+                }
+            }
+        })?;
+        self.position = self.position.max(through);
         Ok(self)
     }
 

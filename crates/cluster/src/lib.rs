@@ -3,6 +3,7 @@
 //! [`Leader`] and [`Replica`] touch no socket, disk, clock or thread: events and the time come in
 //! through `handle_*`, and what to do comes out. What they need from a ledger is in [`reads`].
 
+mod following;
 mod interfaces;
 mod leader;
 mod lookups;
@@ -12,6 +13,7 @@ mod parts;
 pub mod reads;
 mod replica;
 mod touched;
+mod unmodelled;
 
 pub use hopcheck_gate::{BlindSpots, EditId, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
@@ -22,3 +24,4 @@ pub use leader::{
 };
 pub use map::ShardId;
 pub use replica::{Clock, Lack, Replica, Totals};
+pub use unmodelled::{Standing, UnmodelledIndex};

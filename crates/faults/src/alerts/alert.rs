@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Kind, TrackedFault};
+use hopcheck_model::{Kind, TrackedFault, Unmodelled};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 pub(crate) const SHOWN_ADDRESSES: usize = 8;
+const SHOWN_RULES: usize = 8;
 const FAULT: &str = "HopcheckFault";
 const BLIND_SPOT: &str = "HopcheckBlindSpot";
+const UNMODELLED: &str = "HopcheckUnmodelled";
 const BACKLOG: &str = "HopcheckBacklog";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,15 +58,35 @@ impl Alert {
         alert
     }
 
+    /// Its labels change with the rules, so that one more on the same switch pages too.
+    pub fn of_unmodelled(switch: &str, rules: &[&Unmodelled], since_ms: u64) -> Self {
+        let summary = format!("{switch} has rules that can't be checked, and may lose traffic");
+        let mut alert = Self::new(UNMODELLED, "warning", &summary, since_ms);
+        let ids = json!(Vec::from_iter(rules.iter().map(|it| &it.id))).to_string();
+        let digest = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(ids.as_bytes()));
+        alert.labels.extend([("switch".into(), switch.into()), ("rules".into(), digest)]);
+        let shown = rules.iter().take(SHOWN_RULES).map(|it| format!("{} ({})", it.id, it.why));
+        let more = rules.len().checked_sub(SHOWN_RULES).filter(|&it| it > 0);
+        let shown = Vec::from_iter(shown.chain(more.map(|it| format!("and {it} more"))));
+        alert.annotations.insert("why".into(), shown.join("; "));
+        alert
+    }
+
+    /// The switch whose unmodelled rules it is about.
+    pub fn unmodelled_switch(&self) -> Option<&str> {
+        self.labels.get("switch").filter(|_| self.name() == UNMODELLED).map(String::as_str)
+    }
+
     pub fn of_backlog(since_ms: u64) -> Self {
         let summary = "there are more unsafe changes than alerts can keep up with";
         Self::new(BACKLOG, "critical", summary, since_ms)
     }
 
     /// One of each name. Its end carries a post of that whole group, even if nothing in it fires.
-    pub fn of_lost_groups(now_ms: u64) -> [Self; 3] {
+    pub fn of_lost_groups(now_ms: u64) -> [Self; 4] {
         let summary = "any alert of this name that isn't listed as firing is over";
-        [FAULT, BLIND_SPOT, BACKLOG].map(|name| Self::new(name, "critical", summary, now_ms))
+        [FAULT, BLIND_SPOT, UNMODELLED, BACKLOG]
+            .map(|name| Self::new(name, "critical", summary, now_ms))
     }
 
     fn new(name: &str, severity: &str, summary: &str, starts_ms: u64) -> Self {

@@ -162,7 +162,8 @@ impl Outbox {
         let led_ms = *self.led_ms.get_or_insert(now_ms);
         let has_backlog = self.alerts.contains_key(&Alert::of_backlog(0).fingerprint());
         let of_service = situation.of_service(if has_backlog { 0 } else { led_ms });
-        for alert in of_causes.into_iter().chain(of_service) {
+        let of_unmodelled = situation.of_unmodelled(self.alerts.values().map(|it| &it.alert));
+        for alert in of_causes.into_iter().chain(of_service).chain(of_unmodelled) {
             firing.insert(self.fire(alert));
         }
         let of_alarms: BTreeMap<_, _> =

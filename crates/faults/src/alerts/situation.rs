@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use hopcheck_cluster::message::BlindSpot;
-use hopcheck_model::{Position, Waiver};
+use hopcheck_cluster::{Standing, UnmodelledIndex};
+use hopcheck_model::{Kind, Position, Waiver};
 
 use super::Alert;
 use crate::alarms::Alarms;
@@ -21,6 +22,8 @@ pub struct Situation<'a> {
     /// Those in force.
     pub waivers: &'a [Waiver],
     pub blind_spots: &'a [BlindSpot],
+    /// `None` until they have been read.
+    pub unmodelled: Option<&'a UnmodelledIndex>,
     /// The last position that has a verdict.
     pub stored: Position,
     pub after_ms: u64,
@@ -51,6 +54,28 @@ impl Situation<'_> {
             .filter(|it| !meant(it))
             .map(|it| Alert::of_fault(&it.shown(&[])))
             .collect()
+    }
+
+    /// One for each switch with rules that may lose traffic unseen. `firing` are those that fire now.
+    pub(super) fn of_unmodelled<'a>(&self, firing: impl Iterator<Item = &'a Alert>) -> Vec<Alert> {
+        let firing = firing.filter(|it| it.unmodelled_switch().is_some());
+        let Some(index) = self.unmodelled else { return firing.cloned().collect() };
+        let paged = BTreeSet::from_iter(firing.filter_map(Alert::unmodelled_switch));
+        let is_waived = |it: &Standing| {
+            let mut all = self.waivers.iter().map(|waiver| &waiver.expect);
+            all.any(|own| own.kind == Kind::BlackHole && own.matching.covers(&it.rule.matching))
+        };
+        let alerts = index.standing.iter().filter_map(|(switch, all)| {
+            let is_old = |it: &Standing| {
+                it.since_ms.saturating_add(self.after_ms.max(LEAST_BLIND_MS)) <= self.now_ms
+                    || it.is_inherited && paged.contains(switch.as_str())
+            };
+            let mut due = Vec::from_iter(all.iter().filter(|it| is_old(it) && !is_waived(it)));
+            let since_ms = due.iter().map(|it| it.since_ms).max()?;
+            let rules = Vec::from_iter(due.drain(..).map(|it| &*it.rule));
+            Some(Alert::of_unmodelled(switch, &rules, since_ms))
+        });
+        alerts.collect()
     }
 
     /// What keeps the service from seeing faults. No verdict counts as waiting before `led_ms`.

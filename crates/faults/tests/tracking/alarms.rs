@@ -50,6 +50,7 @@ fn paged_kinds(alarms: &Alarms) -> BTreeSet<String> {
         alarms,
         waivers,
         blind_spots,
+        unmodelled: None,
         stored: Position(0),
         after_ms: 0,
         now_ms: 0,

@@ -137,3 +137,27 @@ fn a_trace_names_a_rule_only_if_the_packet_comes_to_it() {
         assert_eq!(trace.get("unmodelled").unwrap_or(&json!([])), &json!(wanted), "{packet}");
     }
 }
+
+#[test]
+fn each_unmodelled_rule_that_lasts_pages_until_it_is_gone_or_waived() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut pager = crate::harness::webhook::Pager::of(&cluster, "0s");
+    cluster.submit(&change("spine1", 1, &[unmodelled("10.1.1.0/24")])).exits(3);
+    let first = pager.until("firing", "nat (a NAT rule)");
+    assert_eq!(first["labels"]["alertname"], "HopcheckUnmodelled");
+    assert_eq!(first["labels"]["switch"], "spine1");
+
+    cluster.kill(&cluster.leader());
+    let mut other = unmodelled("10.1.2.0/24");
+    other["id"] = "other".into();
+    cluster.submit(&change("spine1", 2, &[other])).exits(3);
+    let second = pager.until("firing", "other (a NAT rule)");
+    assert_ne!(second["labels"], first["labels"]);
+
+    cluster.submit(&change("spine1", 3, &[json!({"op": "delete_unmodelled", "id": "nat"})]));
+    let rack = r#"{"dst": "10.1.2.0/24"}"#;
+    let flags = ["--kind", "black_hole", "--match", rack, "--reason", "known", "--for", "1h"];
+    let third = pager.until("firing", r#""why":"other"#);
+    cluster.run("waive", &flags, "").exits(0);
+    assert_eq!(pager.until("resolved", r#""why":"other"#)["labels"], third["labels"]);
+}

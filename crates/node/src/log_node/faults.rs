@@ -111,6 +111,7 @@ pub async fn run(node: Arc<super::LogNode>) {
         tokio::join!(
             track(&serving),
             super::alarms::follow(&serving),
+            super::alerts::follow_unmodelled(&serving),
             super::alerts::send(&serving)
         );
     }

@@ -2,6 +2,7 @@
 
 pub mod lost;
 mod sender;
+mod unmodelled;
 mod web;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use serde_json::json;
 use tokio::sync::watch;
 
 pub use self::sender::send;
+pub use self::unmodelled::follow_unmodelled;
 use super::faults;
 use super::inquiries::line;
 use super::requests::{Serving, Stop};
@@ -30,6 +32,7 @@ type ByUrl = Vec<(String, WebhookStatus)>;
 pub struct Delivery {
     /// The URLs of the settings that it follows, and every webhook that it posts to.
     webhooks: watch::Sender<(Vec<String>, ByUrl)>,
+    unmodelled: watch::Sender<Option<std::sync::Arc<hopcheck_cluster::UnmodelledIndex>>>,
     lost: parking_lot::Mutex<Vec<lost::Handover>>,
 }
 

@@ -105,11 +105,13 @@ impl Sender {
                     serving.office.call(|it| it.blind_spots().statuses(it.network())).await?;
                 self.ask_at = Instant::now() + ASK_EVERY;
             }
+            let unmodelled = delivery.unmodelled.borrow().clone();
             self.outbox.update(&Situation {
                 register: &register,
                 alarms: &alarms,
                 waivers: &waivers,
                 blind_spots: &self.blind_spots,
+                unmodelled: unmodelled.as_deref(),
                 stored: serving.node.ledger.head().stored,
                 after_ms: settings.after_ms,
                 now_ms,

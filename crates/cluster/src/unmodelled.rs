@@ -1,0 +1,81 @@
+//! The unmodelled rules that stand, kept up with a ledger, each with when it was first seen.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_ledger::{Base, Error, Ledger};
+use hopcheck_model::{Edit, Name, Op, Position, Scope, SwitchId, Unmodelled};
+
+use crate::following::{can_follow, follow};
+
+type Rules = BTreeMap<SwitchId, BTreeMap<Name, Arc<Unmodelled>>>;
+
+#[derive(Clone)]
+pub struct UnmodelledIndex {
+    base: Base,
+    position: Position,
+    rules: Rules,
+    /// By the names of the switches, in the order of the rules' ids.
+    pub standing: BTreeMap<Name, Vec<Standing>>,
+}
+
+#[derive(Clone)]
+pub struct Standing {
+    pub rule: Arc<Unmodelled>,
+    pub since_ms: u64,
+    /// It was there at the first reading, so it may be older.
+    pub is_inherited: bool,
+}
+
+impl UnmodelledIndex {
+    /// It blocks on files.
+    pub fn of(ledger: &Ledger, old: Option<&Self>, now_ms: u64) -> Result<Self, Error> {
+        let head = ledger.head();
+        if head.is_loading() {
+            return Err(Error::Loading);
+        }
+        let mut rules = Rules::new();
+        if let Some(old) = old.filter(|it| can_follow(ledger, &head, it.base, it.position)) {
+            rules.clone_from(&old.rules);
+            follow(ledger, (old.position, head.position), |_, step| {
+                for edit in &step.edits {
+                    if let Edit::AddSwitch { id, .. } | Edit::RemoveSwitch(id) = edit {
+                        rules.remove(id);
+                    }
+                }
+                step.ops().for_each(|(switch, op)| apply(&mut rules, switch, op));
+            })?;
+        } else {
+            for part in ledger.tables(&Scope::default(), head.position)? {
+                part?.for_each(|switch, op| apply(&mut rules, switch, op));
+            }
+        }
+        let network = head.setup.ok_or(Error::NoNetwork)?.network;
+        rules.retain(|&switch, own| network.has_switch(switch) && !own.is_empty());
+        let standing = rules.iter().map(|(&switch, own)| {
+            let name = network.switch_name(switch);
+            let earlier = old.and_then(|it| it.standing.get(name)).map_or(&[][..], |it| it);
+            let dated = own.values().map(|rule| {
+                let at = earlier.binary_search_by_key(&&rule.id, |it| &it.rule.id);
+                let (since_ms, is_inherited) = at.map_or((now_ms, old.is_none()), |at| {
+                    (earlier[at].since_ms, earlier[at].is_inherited)
+                });
+                Standing { rule: rule.clone(), since_ms, is_inherited }
+            });
+            (name.clone(), dated.collect())
+        });
+        let standing = standing.collect();
+        Ok(Self { base: head.base, position: head.position, rules, standing })
+    }
+}
+
+fn apply(rules: &mut Rules, switch: SwitchId, op: &Op) {
+    match op {
+        Op::SetUnmodelled(rule) => {
+            rules.entry(switch).or_default().insert(rule.id.clone(), rule.clone());
+        }
+        Op::DeleteUnmodelled { id } => _ = rules.get_mut(&switch).map(|own| own.remove(id)),
+        Op::Clear => _ = rules.remove(&switch),
+        _ => {}
+    }
+}
