@@ -114,3 +114,16 @@ fn more_waived_faults_than_are_followed_hold_up_no_page_and_all_page_at_the_end(
         }
     }
 }
+
+#[test]
+fn a_waiver_must_name_an_intent_that_the_cluster_has() {
+    let cluster = Cluster::fabric(&[]);
+    let intent = r#"{"id": "web", "must": "reach", "match": {"dst": "10.1.1.0/24"}}"#;
+    cluster.run("intents", &["-"], intent).exits(0);
+    let waive = |id| {
+        let flags = ["--kind", "intent", "--intent", id, "--reason", "r", "--for", "1h"];
+        cluster.run("waive", &flags, "")
+    };
+    assert!(waive("wbe").exits(2).stderr.contains(r#"there is no intent "wbe""#));
+    waive("web").exits(0);
+}

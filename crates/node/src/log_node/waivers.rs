@@ -21,6 +21,14 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
         Some(WaiverOrder::Grant { attempt, expect, reason, seconds, sender }) => {
             let expect =
                 json::parse_expect(&network, expect.as_bytes()).map_err(|it| it.to_string())?;
+            if let Some(id) = &expect.intent {
+                let setup = serving.node.ledger.head().setup;
+                if !setup.is_some_and(|it| it.intents.iter().any(|it| it.id == *id)) {
+                    let problem =
+                        format!("there is no intent {id:?}; `hopcheck intents` lists them");
+                    return Err(problem.into());
+                }
+            }
             if reason.trim().is_empty() || reason.len() > MOST_REASON_BYTES {
                 return Err(
                     format!("a waiver needs a reason, of up to {MOST_REASON_BYTES} bytes").into()

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use hopcheck_net::{Access, Authority, Config};
+use hopcheck_client::{Client, Target};
+use hopcheck_model::{Network, fits_pattern};
+use hopcheck_net::{Access, Authority, Config, Role};
 use serde_json::json;
 
 use crate::commands::block_on;
@@ -13,6 +15,7 @@ use crate::output::Printer;
 
 /// The credential that `hopcheck log` uses unless told otherwise.
 pub const ADMIN: &str = "admin";
+const ASK_WITHIN: Duration = Duration::from_secs(10);
 
 /// Make the certificates that let a cluster listen beyond loopback
 ///
@@ -72,6 +75,7 @@ impl Args {
 
         if let Some(name) = &self.client {
             ensure!(config.node(name).is_err(), "`{name}` is the name of a node; choose another");
+            self.switches.iter().try_for_each(|it| check_switches(it, &config, &folder))?;
             let access = match self.switches {
                 Some(switches) if self.expect_anything => Access::ExpectAnything(switches),
                 Some(switches) => Access::Switches(switches),
@@ -97,6 +101,35 @@ impl Args {
         ))?;
         Ok(())
     }
+}
+
+/// The network's file lacks the switches that edits have added, so the cluster is asked for the rest.
+fn check_switches(patterns: &[String], config: &Config, folder: &Path) -> anyhow::Result<()> {
+    let mut unknown = Vec::from_iter(patterns);
+    let strike = |unknown: &mut Vec<&String>, network: &Network| {
+        unknown.retain(|it| !network.switches().any(|(_, switch)| fits_pattern(it, &switch.name)));
+    };
+    if let Ok(network) = hopcheck_model::json::read_network(&config.network) {
+        strike(&mut unknown, &network);
+    }
+    let Some(first) = unknown.first() else { return Ok(()) };
+    let network = block_on(running_network(config, folder)).with_context(|| {
+        let file = config.network.display();
+        format!(
+            "no switch in {file} matches {first:?}, and the cluster can't be asked for newer ones"
+        )
+    })?;
+    strike(&mut unknown, &network);
+    let Some(first) = unknown.first() else { return Ok(()) };
+    anyhow::bail!("no switch matches {first:?}; check its name, or add it to the network first")
+}
+
+async fn running_network(config: &Config, folder: &Path) -> anyhow::Result<Network> {
+    let gateways = Vec::from_iter(config.nodes_with(Role::Gateway).map(|it| it.address.as_str()));
+    let credential = folder.join(format!("{ADMIN}.pem"));
+    let client = Client::new(&Target::new(&gateways.join(","))?.with_credential(&credential)?);
+    let text = tokio::time::timeout(ASK_WITHIN, client.network()).await??;
+    Ok(hopcheck_model::json::parse_network(text.as_bytes())?)
 }
 
 /// The line goes first, where it is outside every table, and the rest stays as it was written.

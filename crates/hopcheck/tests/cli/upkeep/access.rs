@@ -188,3 +188,15 @@ fn a_waiver_names_who_granted_it_and_who_withdrew_it() {
     let listed = run_as(&cluster, "spines", "waivers", "").exits(0).json();
     assert_eq!([&listed[0]["granted_by"], &listed[0]["withdrawn_by"]], ["admin", "oncall"]);
 }
+
+#[test]
+fn a_credential_is_made_only_for_switches_that_the_network_has() {
+    let cluster = secured();
+    let refusal = certs(&cluster, "--client new --switches tor1,tor3").exits(2).stderr;
+    assert!(refusal.contains(r#"no switch matches "tor3""#), "{refusal}");
+    assert!(!credential(&cluster, "new").exists());
+    let admin = credential(&cluster, "admin");
+    let edit = r#"{"edits": [{"op": "add_switch", "switch": "tor3", "transit": true}]}"#;
+    cluster.run("edit", &["--credential", admin.to_str().unwrap(), "-"], edit).exits(0);
+    certs(&cluster, "--client new --switches tor1,tor3").exits(0);
+}
