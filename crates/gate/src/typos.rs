@@ -34,6 +34,7 @@ pub struct PortChecks<T> {
     /// Until the tables have been read, only those declared by the steps that this gate saw placed.
     pub roles: PortRoles,
     reading: RoleReading,
+    is_asking: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,7 +47,7 @@ enum RoleReading {
 impl<T> PortChecks<T> {
     pub fn new() -> Self {
         let (roles, reading) = (PortRoles::default(), RoleReading::Due);
-        Self { waiting: Vec::new(), asked: Vec::new(), roles, reading }
+        Self { waiting: Vec::new(), asked: Vec::new(), roles, reading, is_asking: false }
     }
 
     pub fn forget_roles(&mut self) {
@@ -104,8 +105,10 @@ impl<T: Clone> Gate<T> {
 
     /// Has the tables read for those whose switches' earlier changes are all decided.
     pub(crate) fn ask_for_ports(&mut self, view: &View<T>) {
-        let PortChecks { waiting, asked, reading, .. } = &mut self.port_checks;
-        if waiting.is_empty() || !asked.is_empty() || !view.can_place {
+        let PortChecks { waiting, asked, reading, is_asking, .. } = &mut self.port_checks;
+        // The roles are read ahead, so that no proposal has to wait for them.
+        let wants_roles = *reading != RoleReading::Done;
+        if waiting.is_empty() && !wants_roles || *is_asking || !view.can_place {
             return;
         }
         let in_line = self.line.entries.iter().flat_map(|entry| entry.candidate.seqs());
@@ -132,8 +135,8 @@ impl<T: Clone> Gate<T> {
                 }
             }
         }
-        if !asked.is_empty() {
-            let wants_roles = *reading != RoleReading::Done;
+        if wants_roles || !asked.is_empty() {
+            *is_asking = true;
             *reading = if wants_roles { RoleReading::Asked } else { RoleReading::Done };
             self.out.actions.push(Action::LookUp(Lookup::Ports { unknown: all, wants_roles }));
         }
@@ -146,6 +149,7 @@ impl<T: Clone> Gate<T> {
         read: Option<(UnknownPorts, PortRoles)>,
         view: &View<T>,
     ) {
+        self.port_checks.is_asking = false;
         let asked = std::mem::take(&mut self.port_checks.asked);
         // One that began before the base was replaced is void.
         let read = read.filter(|_| self.port_checks.reading != RoleReading::Due);
