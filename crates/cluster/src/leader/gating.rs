@@ -332,6 +332,10 @@ impl Leader {
                     self.log(&Entry::TurnedDown(some.to_vec()));
                 }
             }
+            // The gate has seen every step that the ledger may lack, so the roles need no new entry.
+            Action::LookUp(Lookup::Ports { unknown, wants_roles }) if unknown.is_empty() => {
+                self.outbox.push(Output::ReadForGate(Lookup::Ports { unknown, wants_roles }));
+            }
             Action::LookUp(lookup) => self.gating.untold.push(Reply::LookUp(lookup)),
             Action::Tell(tag, answer) => self.outbox.answer(tag, answer),
             Action::Repeat(tags, step) => self.repeat_gated(&tags, &step),
