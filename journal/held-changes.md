@@ -65,3 +65,9 @@ The leader's thread was full, and the top of its profile was the search for cycl
 worst order for keeping ranks. A limit of 64,000 was no quicker, since 600 calls overshoot it by a request and a window each.
 
 Two things to try: forward only a few lines of a call that has some held, or put the search off in a crowd and make one linear pass now and then.
+
+## A resync that passed too much
+
+The promise check once had a client get `seq` 68, a resync, and 69 before 65 to 67, though all were recorded in order. A resend lets a resync pass its switch's
+held lines, and nothing tells a client that a line has been released. So the client now keeps each switch's last answered `seq`, and a hold counts only
+while the line still lacks something. The cause was read from the record, and a unit test shows it. A gap that another client filled still looks open.

@@ -1,6 +1,6 @@
 //! What a session has been given and not yet had answered. No sockets and no clock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use hopcheck_api::{Change, Heading, Numbered, Progress};
@@ -57,6 +57,8 @@ pub(super) struct Outbox {
     calls: u64,
     /// The highest number when the last call began.
     last_at_restart: u64,
+    /// Each switch's highest `seq` that was recorded and has its verdict.
+    recorded: HashMap<Name, Seq>,
     marks: BTreeMap<Name, (Mark, bool)>,
     has_unsent_marks: bool,
     /// One of those had no line to go with, and might have gone as a datagram.
@@ -162,7 +164,7 @@ impl Outbox {
             held_in: held_in(it),
             is_old: number <= self.last_at_restart,
         });
-        self.unsent = resend::order(&Vec::from_iter(sent)).into();
+        self.unsent = resend::order(&Vec::from_iter(sent), &self.recorded).into();
         self.unsent.extend(fresh.into_iter().map(|(number, _)| number));
         (self.calls, self.last_at_restart) = (self.calls + 1, last);
         self.marks.values_mut().for_each(|(_, is_sent)| *is_sent = false);
@@ -235,6 +237,13 @@ impl Outbox {
         for message in response.verdicts {
             let verdict = message.decode_verdict().map_err(Error::from)?;
             self.give_up_held |= verdict.leaves_gap();
+            if let (Some(switch), Some(seq), Some(_)) =
+                (&verdict.switch, verdict.seq, verdict.position)
+                && verdict.recorded != Some(false)
+            {
+                let last = self.recorded.entry(switch.clone()).or_insert(seq);
+                *last = seq.max(*last);
+            }
             self.leave_window(message.id);
             match self.pending.remove(message.id) {
                 Some(Pending { is_overdue: true, .. }) => self.overdue -= 1,
@@ -330,6 +339,23 @@ mod tests {
         outbox.restart();
         assert!(outbox.has_room());
         assert_eq!(outbox.unsent, Vec::from_iter((3..3 + WINDOW_LINES as u64).chain([1, 2])));
+    }
+
+    #[test]
+    fn a_resync_doesnt_pass_a_line_whose_predecessor_has_been_answered_since_its_hold() {
+        let resent = |is_answered: bool| {
+            let mut outbox = outbox(&[("a", 1), ("a", 2 + u64::from(!is_answered))], None);
+            outbox.push(2, r#"{"switch": "a", "seq": 4, "resync": true, "ops": []}"#.into(), None);
+            outbox.restart();
+            assert_eq!(sent(&mut outbox), [1, 2, 3]);
+            let holds = vec![hopcheck_api::Hold { id: 2, waits_for: "a".into() }];
+            let response = SubmitResponse { holds, ..SubmitResponse::default() };
+            outbox.handle_response(response, &mut Vec::new()).unwrap();
+            answer(&mut outbox, 1);
+            outbox.restart();
+            sent(&mut outbox)
+        };
+        assert_eq!((resent(true), resent(false)), (vec![2, 3], vec![3, 2]));
     }
 
     #[test]

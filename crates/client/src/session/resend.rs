@@ -4,7 +4,7 @@
 //! stay in order, and a gateway that takes no more held lines gets those that release them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
 
 use hopcheck_model::{Name, Seq};
 use serde::Deserialize;
@@ -28,11 +28,11 @@ struct Waits {
 }
 
 /// The numbers of `lines`, which are in the order of those. Of the lines that could go next, any
-/// that were held go last, and the others keep their order.
-pub(super) fn order(lines: &[Line]) -> Vec<u64> {
+/// that were held go last, and the others keep their order. `recorded` has each switch's last `seq` that got a verdict.
+pub(super) fn order(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Vec<u64> {
     let mut followers = vec![Vec::new(); lines.len()];
     let mut waits = vec![0_usize; lines.len()];
-    for (earlier, later) in pairs(lines) {
+    for (earlier, later) in pairs(lines, recorded) {
         followers[earlier].push(later);
         waits[later] += 1;
     }
@@ -54,7 +54,7 @@ pub(super) fn order(lines: &[Line]) -> Vec<u64> {
 }
 
 /// The indexes of a line, and of one that waits for it.
-fn pairs(lines: &[Line]) -> Vec<(usize, usize)> {
+fn pairs(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Vec<(usize, usize)> {
     let read = |line: &Line| serde_json::from_slice(line.text).unwrap_or_default();
     let all: Vec<Waits> = lines.iter().map(read).collect();
     let name = |index: usize| (all[index].switch.as_ref(), all[index].seq);
@@ -64,7 +64,15 @@ fn pairs(lines: &[Line]) -> Vec<(usize, usize)> {
     for switch in sorted.chunk_by(|&a, &b| name(a).0 == name(b).0) {
         // A resync may be just what its switch's held lines wait for. A recent one may have been
         // sent after they were released, and mustn't skip them.
-        let is_held = lines[switch[0]].held_in.is_some();
+        let Waits { switch: first, seq, after, .. } = &all[switch[0]];
+        let is_answered = |name: &Name, seq: Seq| recorded.get(name).is_some_and(|&it| it >= seq);
+        // Nobody says that a line was released, so its hold may be out of date.
+        let is_released = first
+            .as_ref()
+            .zip(*seq)
+            .is_some_and(|(name, seq)| is_answered(name, Seq(seq.0.saturating_sub(1))))
+            && after.iter().flatten().all(|(name, &seq)| is_answered(name, seq));
+        let is_held = lines[switch[0]].held_in.is_some() && !is_released;
         let passes =
             |index: usize| is_held && lines[index].is_old && all[index].resync == Some(true);
         let waits = |pair: &&[usize]| !passes(pair[1]);
@@ -104,7 +112,11 @@ mod tests {
             is_old: !words[index].contains('+'),
         };
         let lines: Vec<Line> = (0..words.len()).map(line).collect();
-        order(&lines).into_iter().map(|it| &words[it as usize][..2]).collect::<Vec<_>>().join(" ")
+        order(&lines, &HashMap::new())
+            .into_iter()
+            .map(|it| &words[it as usize][..2])
+            .collect::<Vec<_>>()
+            .join(" ")
     }
 
     #[test]
