@@ -24,31 +24,25 @@ impl fmt::Display for Mismatch {
 }
 
 pub fn compare(case: &Case) -> Result<Tally, Mismatch> {
-    outcome(case, Run::default())
-}
-
-/// Likewise, with no audits, and in the one set-up that the lot draws.
-pub fn compare_verdicts(case: &Case, lot: u64) -> Result<Tally, Mismatch> {
-    outcome(case, Run { lot: Some(lot), ..Run::default() })
-}
-
-fn outcome(case: &Case, mut run: Run) -> Result<Tally, Mismatch> {
-    let outcome = catch_unwind(AssertUnwindSafe(|| run.all_turns(case))).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        Err(format!("panic: {}", text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("")))
-    });
-    match outcome {
+    let mut run = Run::default();
+    match caught(|| run.all_turns(case)) {
         Ok(()) => Ok(run.tally),
         Err(problem) => Err(Mismatch { problem, ..run.place }),
     }
+}
+
+/// Makes a problem of a panic.
+pub(crate) fn caught(work: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        Err(format!("panic: {}", text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("")))
+    })
 }
 
 #[derive(Default)]
 struct Run {
     place: Mismatch,
     tally: Tally,
-    /// Without one, there are audits and all the set-ups.
-    lot: Option<u64>,
 }
 
 const CHECKER: &str = "the checker itself";
@@ -57,7 +51,7 @@ impl Run {
     fn all_turns(&mut self, case: &Case) -> Result<(), String> {
         let mut oracle = case.oracle();
         self.place.set_up = "loading";
-        let mut set_ups = set_ups(case, self.lot);
+        let mut set_ups = set_ups(case);
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             self.place.turn = number;
             // The last set-up judges every step, since those that set a scene can be the hardest.
@@ -115,7 +109,6 @@ impl Run {
     fn count(&mut self, truth: &Judgement) {
         let outcome =
             if truth.is_expected() { "expected".into() } else { truth.outcome().to_string() };
-        self.tally.add("steps", 1);
         self.tally.add(format!("verdicts: {outcome}"), 1);
         for witness in &truth.violations {
             self.tally.add(format!("new: {}", witness.kind), 1);
@@ -126,15 +119,11 @@ impl Run {
     }
 
     fn audit(&mut self, oracle: &Oracle, set_ups: &mut [Shards]) -> Result<(), String> {
-        if self.lot.is_some() {
-            return Ok(());
-        }
         self.place.set_up = CHECKER;
         let standing = oracle.standing(&Scope::everything(), |_| true);
         let truth: Topics = standing.into_keys().map(|it| (it.kind, it.intent)).collect();
         self.tally.add(if truth.is_empty() { "audits: clean" } else { "audits: with faults" }, 1);
-        let (true_causes, mut confirmed) = (oracle.causes(), HashSet::new());
-        self.tally.add("audits: causes", true_causes.len() as u64);
+        let (mut first_causes, mut confirmed) = (None, HashSet::new());
         for shards in set_ups {
             self.place.set_up = shards.name;
             let faults = shards.audit().ok_or("the audit was too complex")?;
@@ -149,40 +138,33 @@ impl Run {
                 confirmation
                     .map_err(|error| format!("audit: {error}\n{}", show_witness(witness)))?;
             }
-            let own = faults.into_iter().filter(|fault| fault.witness.intent.is_none());
-            let causes = own.map(|fault| fault.cause).collect();
-            if causes != true_causes {
-                let lacked = Vec::from_iter(true_causes.difference(&causes));
-                let added = Vec::from_iter(causes.difference(&true_causes));
-                return Err(format!("the audit lacks the causes {lacked:?}, and adds {added:?}"));
+            let causes: Vec<String> = faults.into_iter().map(|fault| fault.cause).collect();
+            let first = first_causes.get_or_insert_with(|| causes.clone());
+            if *first != causes {
+                return Err(format!("the audit's causes are {causes:#?}, but were {first:#?}"));
             }
         }
         Ok(())
     }
 }
 
-fn set_ups(case: &Case, lot: Option<u64>) -> Vec<Shards> {
-    let (default, tiny) = (Settings::default(), Settings::tiny());
-    // Each with how many of the lots it gets.
-    let all: &[(_, _, &[_], _)] = match case.network.switch_slots() {
-        200.. => &[
-            ("default settings", default, &[], 1),
-            ("default settings, in shards", default, &case.cuts, 1),
-        ],
-        _ => &[
-            ("no shortcuts", Settings { proof: None, shortcuts: false, ..default }, &[], 1),
-            ("default settings", default, &[], 5),
-            ("every cube broad", Settings { fewest_broad: 1, ..default }, &[], 5),
-            ("walked", Settings { steps_per_visit: 0, ..tiny }, &case.cuts, 1),
-            ("walked midway", Settings { steps_per_visit: 10, ..default }, &[], 5),
-            ("tiny settings", Settings { fewest_broad: 4, ..tiny }, &[], 5),
-            ("tiny settings, in shards", tiny, &case.cuts, 1),
-        ],
-    };
-    let lots = Vec::from_iter(all.iter().flat_map(|it| std::iter::repeat_n(it.0, it.3)));
-    let drawn = lot.map(|lot| lots[(lot % lots.len() as u64) as usize]);
-    let own = all.iter().filter(|it| drawn.is_none_or(|name| name == it.0));
-    own.map(|&(name, settings, cuts, _)| Shards::new(name, case, settings, cuts)).collect()
+fn set_ups(case: &Case) -> Vec<Shards> {
+    let (default, switches) = (Settings::default(), case.network.switch_slots());
+    if switches >= 200 {
+        return vec![
+            Shards::new("default settings", case, default, &[]),
+            Shards::new("default settings, in shards", case, default, &case.cuts),
+        ];
+    }
+    // Past ten switches a host's few routes make a leaf, and a rack's prefix a trunk.
+    let tiny = Settings::tiny();
+    let small = if switches > 10 { Settings { most_leaf_rules: 6, ..tiny } } else { tiny };
+    vec![
+        Shards::new("no shortcuts", case, Settings { shortcuts: false, ..default }, &[]),
+        Shards::new("default settings", case, default, &[]),
+        Shards::new("tiny settings", case, small, &[]),
+        Shards::new("tiny settings, in shards", case, tiny, &case.cuts),
+    ]
 }
 
 type Topics = BTreeSet<(Kind, Option<Name>)>;
@@ -192,17 +174,17 @@ fn topics<'a>(witnesses: impl IntoIterator<Item = &'a Violation>) -> Topics {
 }
 
 /// What must be the same in every right answer.
-fn gist(judgement: &Judgement) -> (Topics, bool) {
+pub(crate) fn gist(judgement: &Judgement) -> (Topics, bool) {
     (topics(&judgement.violations), judgement.is_expected())
 }
 
-fn show(judgement: &Judgement) -> String {
+pub(crate) fn show(judgement: &Judgement) -> String {
     let (expected, doubt) = (judgement.is_expected(), judgement.doubt);
     let head = format!("  {}, expected: {expected}, doubt: {doubt:?}", judgement.outcome());
     judgement.violations.iter().fold(head, |text, witness| text + "\n" + &show_witness(witness))
 }
 
-fn show_witness(witness: &Violation) -> String {
+pub(crate) fn show_witness(witness: &Violation) -> String {
     let Violation { kind, intent, finding, header, paths, .. } = witness;
     let mut text = format!("  {kind} {intent:?} {finding:?} {header:?}");
     for path in paths {

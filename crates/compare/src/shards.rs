@@ -112,10 +112,13 @@ fn judge_in_a_hurry(engine: &mut Engine, step: &Step) -> Judgement {
         engine.judge(step)
     });
     let is_decided = screened.doubt.is_none() && judgement.doubt.is_none();
-    assert!(!is_decided || screened.unexpected == judgement.unexpected, "screening differs");
+    assert!(
+        !is_decided || screened.unexpected == judgement.unexpected,
+        "screening differs: {step:?}"
+    );
     let gist = |it: &Judgement| (it.kinds(), it.unexpected);
     let is_decided = pieced.doubt.is_none() && judgement.doubt.is_none();
-    assert!(!is_decided || gist(&pieced) == gist(&judgement), "the parts differ");
+    assert!(!is_decided || gist(&pieced) == gist(&judgement), "the parts differ: {step:?}");
     judgement
 }
 

@@ -16,8 +16,9 @@ fn delivers(oracle: &Oracle, shift: &Shift) -> bool {
 }
 
 /// Returns how many shifts were checked.
-fn check(seed: u64, features: Features) -> usize {
-    let case = random_case(seed, Features { no_intents: true, no_edits: true, ..features });
+fn check(seed: u64) -> usize {
+    let case =
+        random_case(seed, Features { no_intents: true, no_edits: true, ..Features::default() });
     let plain = Settings { shortcuts: false, ..Settings::default() };
     let mut targets = Targets::default();
     targets.note(case.base.iter().flat_map(|line| &line.ops));
@@ -34,7 +35,7 @@ fn check(seed: u64, features: Features) -> usize {
     let mut parts: Vec<Engine> = halves.map(|it| load(it.into(), Settings::tiny())).collect();
     let (mut oracle, mut checked) = (case.oracle(), 0);
     for turn in case.turns.iter().filter(|turn| turn.way != Way::DryRun) {
-        let [by_class, quick] = engines.each_mut().map(|engine| {
+        let [by_class, sketched] = engines.each_mut().map(|engine| {
             let mut diff = Diff::default();
             engine.diff(&turn.step, &Scope::everything(), &mut diff);
             diff.into_shifts()
@@ -59,10 +60,10 @@ fn check(seed: u64, features: Features) -> usize {
             groups(shifts).into_iter().flat_map(own).collect()
         };
         assert_eq!(switches(&merged.into_shifts()), switches(&by_class), "seed {seed}");
-        assert_eq!(groups(&quick), groups(&by_class), "seed {seed}: {:?}", turn.step);
+        assert_eq!(groups(&sketched), groups(&by_class), "seed {seed}: {:?}", turn.step);
         let before = oracle.clone();
         oracle.apply(&turn.step);
-        for shift in &quick {
+        for shift in &sketched {
             let is_lost = shift.reachability == Reachability::Lost;
             assert_eq!(
                 (delivers(&before, shift), delivers(&oracle, shift)),
@@ -76,21 +77,6 @@ fn check(seed: u64, features: Features) -> usize {
 }
 
 #[test]
-fn a_diff_is_the_same_with_and_without_shortcuts_and_its_examples_are_true() {
-    let checked = (0..400).into_par_iter().map(|seed| check(seed, Features::default()));
-    assert!(checked.sum::<usize>() > 1000);
-}
-
-/// These have few marks, so the proof rules most classes out.
-#[test]
-fn likewise_on_networks_that_nearly_work() {
-    let plain = Features { no_rewrites: true, ..Features::default() };
-    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(40, |it| it.parse().unwrap());
-    for features in [
-        Features { probing: true, ..plain },
-        Features { tiers: true, ..plain },
-        Features { rollouts: true, ..plain },
-    ] {
-        assert!((0..seeds).into_par_iter().map(|seed| check(seed, features)).sum::<usize>() > 40);
-    }
+fn a_diff_is_the_same_with_and_without_sketches_and_its_examples_are_true() {
+    assert!((0..400).into_par_iter().map(check).sum::<usize>() > 1000);
 }

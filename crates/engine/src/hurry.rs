@@ -1,27 +1,71 @@
 //! Judges a step only if that is quick, so that a replica can leave slow steps to its partner.
 //!
-//! Work is taken from the walker's [`Budget`]. Once that has run out the search is broken off, and
-//! its judgement means nothing.
+//! Work is counted in sketches' visits to switches. Once a step is left, sketches return nonsense,
+//! so nothing that outlives the step may be worked out from a walk that asks the [`Pace`].
+
+use std::ops::ControlFlow;
 
 use hopcheck_model::{Judgement, Step};
-use hopcheck_tables::Budget;
 
 use crate::Engine;
-use crate::walk::Walker;
+use crate::store::{Dest, Plane};
 
-/// No step uses it up.
-pub(crate) const UNHURRIED: Budget = Budget(u64::MAX);
+/// What it costs, in visits, to see whether a sketch stands for a block of leaves, or for a trunk.
+const BLOCK_VISITS: usize = 32;
+const TRUNK_VISITS: usize = 48;
+/// A guess for the exact core, which is more than a quick step has.
+const SLOW_VISITS: usize = 16_384;
 
-impl Walker {
-    /// Whether the step was hurried, and has been broken off.
-    pub fn is_left(&self) -> bool {
-        self.budget.0 == 0
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Pace {
+    #[default]
+    Thorough,
+    Hurried {
+        visits_left: usize,
+    },
+    /// The search has been broken off, so its judgement means nothing.
+    Left,
+}
+
+impl Pace {
+    /// Leaves the step unless there is room for this many more visits.
+    #[inline]
+    pub fn allow(&mut self, visits: usize) -> ControlFlow<()> {
+        match *self {
+            Pace::Thorough => ControlFlow::Continue(()),
+            Pace::Hurried { visits_left } if visits <= visits_left => ControlFlow::Continue(()),
+            _ => {
+                *self = Pace::Left;
+                ControlFlow::Break(())
+            }
+        }
+    }
+
+    pub fn spend(&mut self, visits: usize) {
+        if let Pace::Hurried { visits_left } = self {
+            *visits_left = visits_left.saturating_sub(visits);
+        }
+    }
+
+    /// Call this before the exact core, whose cost can't be foreseen, or a walk from every entry.
+    pub fn allow_slow(&mut self) -> ControlFlow<()> {
+        self.allow(SLOW_VISITS)?;
+        self.spend(SLOW_VISITS);
+        ControlFlow::Continue(())
+    }
+
+    /// Call this before going through the classes inside a prefix.
+    pub fn allow_family(&mut self, plane: &Plane, head: Dest) -> ControlFlow<()> {
+        let Pace::Hurried { visits_left } = *self else { return self.allow(0) };
+        let blocks = plane.routes.leaves().ranks_between(head.first(), head.last()).len();
+        let trunks = plane.routes.trunks_in(head).take(visits_left / TRUNK_VISITS + 1).count();
+        self.allow(blocks * BLOCK_VISITS + trunks * TRUNK_VISITS)
     }
 }
 
 impl Engine {
-    /// Applies the step. Says what [`Engine::judge`] would, unless that needs more than
-    /// [`Settings::quick_visits`](crate::Settings::quick_visits).
+    /// Applies the step. Says what [`Engine::judge`] would, unless that needs the exact core or more
+    /// than [`Settings::quick_visits`](crate::Settings::quick_visits).
     pub fn judge_if_quick(&mut self, step: &Step) -> Option<Judgement> {
         self.hurried(self.plane.settings.quick_visits, |engine| engine.judge(step))
     }
@@ -31,10 +75,9 @@ impl Engine {
         visits: usize,
         judge: impl FnOnce(&mut Self) -> Judgement,
     ) -> Option<Judgement> {
-        self.walker.budget = Budget((visits as u64).saturating_add(1));
+        self.walker.sketcher.pace = Pace::Hurried { visits_left: visits };
         let judgement = judge(self);
-        let is_left = self.walker.is_left();
-        self.walker.budget = UNHURRIED;
+        let is_left = std::mem::take(&mut self.walker.sketcher.pace) == Pace::Left;
         self.walker.hits.left_step += u64::from(is_left);
         (!is_left).then_some(judgement)
     }

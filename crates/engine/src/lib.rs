@@ -5,13 +5,13 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `store` | the tables on both sides of a step, in the form that walks use |
+//! | `store` | the tables, compactly, on both sides of a step |
 //! | `sets` | sets of headers |
-//! | `walk` | the paths and findings of one class |
-//! | `area` | which classes a step touches |
-//! | `suspects` | which of them each question has to look at |
-//! | `moved` | in which of them it may alter what is delivered |
-//! | `judge`, `blame` | a step's new findings, and the operation behind each |
+//! | `kinds` | sets of kinds of finding |
+//! | `walk` | the exact core: the paths and findings of one class |
+//! | `sketch` | a fast approximation of the core, which can only rule findings out |
+//! | `chart` | standing proofs that whole families of classes are sound, which clear most steps |
+//! | `judge` | which classes a step touches, and the shortcuts that spare most of them the core |
 //! | `doubt` | which findings hold although some tables may not be what they seem |
 //! | `intents` | the findings of declared intents |
 //! | `overlay` | which classes a step bears on by way of tunnels and other rewrites |
@@ -20,9 +20,8 @@
 //! | `hurry` | judging a step only if that is quick |
 //! | `meet`, `together`, `diff` | what the gate, plans and `diff` ask |
 
-mod area;
 mod audit;
-mod blame;
+mod chart;
 mod decision;
 mod diff;
 mod doubt;
@@ -30,21 +29,21 @@ mod engine;
 mod hurry;
 mod intents;
 mod judge;
+mod kinds;
 mod meet;
-mod moved;
 mod overlay;
 mod sets;
 mod settings;
+mod sketch;
 mod stats;
 mod store;
-mod suspects;
 mod together;
 mod walk;
 
 pub use audit::Audit;
 pub use decision::{Decision, Method, Odometer};
 pub use diff::Diff;
-pub use doubt::{Among, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
+pub use doubt::{Among, Detour, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};
 pub use engine::Engine;
 pub use meet::{Depth, Reach};
 pub use settings::Settings;

@@ -1,15 +1,15 @@
 //! What the gate asks of a step: which destinations it bears on, and whether the paths that it
 //! alters run through given switches.
 
-use hopcheck_core::Kinds;
 use hopcheck_model::{Judgement, KeyRange, Kind, Match, Op, Port, Scope, Step, SwitchId};
 
-use crate::area::{Area, changed_switches};
-use crate::judge::{Known, judge};
+use crate::hurry::Pace;
+use crate::judge::{Area, Known, areas, changed_pairs, changed_switches, judge};
+use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::store::{Plane, Side, View};
-use crate::walk::{Class, Graph, Vertex, Walker, changed_pairs};
-use crate::{Engine, Spread, suspects};
+use crate::walk::{Class, Graph, Vertex, Walker};
+use crate::{Engine, Spread};
 
 /// A step that touches more classes than this, and whose altered paths have more states too, is taken
 /// to meet any switch. In a large network it nearly always does, and to make sure can take minutes.
@@ -64,12 +64,15 @@ impl Engine {
         });
         let mut matches: Vec<Match> = matches.collect();
         matches.dedup();
-        let (mut ranges, mut is_wide) = (Vec::new(), false);
+        let mut pace = Pace::Hurried { visits_left: self.plane.settings.quick_visits };
+        let mut ranges = Vec::new();
         for Area { dest, .. } in matches.iter().flat_map(|it| Area::of(&self.plane, it)) {
             ranges.push(dest.range());
-            is_wide = is_wide || self.plane.has_more_inside(dest, self.plane.settings.quick_visits);
+            if !dest.is_host() {
+                let _ = pace.allow_family(&self.plane, dest);
+            }
         }
-        Reach { ranges, is_wide }
+        Reach { ranges, is_wide: pace == Pace::Left }
     }
 
     /// Applies the step, and judges it unless that would hold up the gate.
@@ -95,7 +98,7 @@ impl Engine {
         };
         self.across_within(step, scope, |plane, walker| {
             // Whether an unmodelled rule leaves a doubt depends on the expected findings too.
-            let is_modelled = plane.unmodelled.is_empty();
+            let is_modelled = plane.unmodelled.is_empty() && !plane.delta.remodelled;
             let witnessed = Kinds::all().those(|kind| is_modelled && depth.passes_over(kind));
             let judgement = judge(plane, walker, step, Known { witnessed, ..Known::default() });
             let matters = !switches.is_empty() && (judgement.is_safe() || judgement.is_expected());
@@ -106,20 +109,18 @@ impl Engine {
 
 fn meet(plane: &Plane, walker: &mut Walker, switches: &[SwitchId]) -> Option<SwitchId> {
     let vrfs = |side: Side| plane.view(side).network.vrfs();
-    if plane.is_edited() && !vrfs(Side::Before).eq(vrfs(Side::After)) {
+    if plane.delta.edited && !vrfs(Side::Before).eq(vrfs(Side::After)) {
         return switches.first().copied();
     }
     // All the classes together get the symbolic work of one.
     let (mut visits, most_steps) =
         (0, walker.bdd.steps().saturating_add(plane.settings.work_limit));
-    suspects::meets(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(
-        |(class, count)| {
-            let met = meet_in(walker, &class, switches, &mut visits);
-            let is_spent = walker.bdd.exhausted() || walker.bdd.steps() > most_steps;
-            let gives_up = is_spent || count > MOST_CLASSES && visits > MOST_VISITS;
-            met.or(switches.first().copied().filter(|_| gives_up))
-        },
-    )
+    areas(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(|(class, count)| {
+        let met = meet_in(walker, &class, switches, &mut visits);
+        let is_spent = walker.bdd.exhausted() || walker.bdd.steps() > most_steps;
+        let gives_up = is_spent || count > MOST_CLASSES && visits > MOST_VISITS;
+        met.or(switches.first().copied().filter(|_| gives_up))
+    })
 }
 
 fn meet_in(
@@ -163,17 +164,17 @@ fn routes_alike(class: &Class, switch: SwitchId) -> bool {
         ports.iter().filter(|(_, it)| **it == Port::Edge).map(|it| it.0.clone()).collect::<Vec<_>>()
     };
     let action = class.action(Side::After, switch);
-    !crate::overlay::is_entangled(plane)
+    !plane.delta.entangled
         && !plane.rewrites.forwards_by_group()
-        && plane.delta().filters_of(switch).is_empty()
+        && plane.delta.filters_of(switch).is_empty()
         && before.network.has_switch(switch)
         && after.network.has_switch(switch)
-        && (!plane.is_edited() || edge_ports(before) == edge_ports(after))
+        && (!plane.delta.edited || edge_ports(before) == edge_ports(after))
         && class.action(Side::Before, switch) == action
-        && action.map(|rule| plane.action(rule)).is_none_or(|action| {
+        && action.map(|id| plane.actions.get(id)).is_none_or(|action| {
             action.rewrite().is_none()
                 && before
-                    .live_ports(switch, &action, None)
-                    .eq(after.live_ports(switch, &action, None))
+                    .live_ports(switch, action, None)
+                    .eq(after.live_ports(switch, action, None))
         })
 }

@@ -21,9 +21,9 @@ use foldhash::HashSet;
 use hopcheck_model::{Step, SwitchId};
 
 use crate::Engine;
-use crate::area::{areas, changed_switches};
+use crate::judge::{areas, changed_pairs, changed_switches};
 use crate::store::{Door, Plane, Sided};
-use crate::walk::{Class, Graph, Vertex, Walker, changed_pairs, entry_doors};
+use crate::walk::{Class, Graph, Vertex, Walker, entry_doors};
 
 /// Visits to switches, over all classes. They take some seconds.
 const MOST_WORK: usize = 10_000_000;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Detour, Engine};
 use hopcheck_model::{Position, Scope, SwitchId};
 use hopcheck_order::review::Review;
 
@@ -34,6 +34,7 @@ pub(crate) struct Replay<'a> {
     /// catches up only when it is needed.
     undone: Vec<Arc<Body>>,
     passed: Range<usize>,
+    detour: Option<Detour>,
 }
 
 impl<'a> Replay<'a> {
@@ -63,10 +64,11 @@ impl<'a> Replay<'a> {
             .enumerate()
             .take_while(|&(index, &place)| index == place && !is_named(steps[place].position))
             .count();
+        let detour = begin_detour(engine, &steps, scope);
         let undone = steps[kept..].iter().rev().map(|past| past.body.clone()).collect();
         let mut steps: Vec<_> = steps.into_iter().map(Some).collect();
         let steps = places.into_iter().filter_map(|place| steps[place].take()).collect();
-        Self { engine, review, order, steps, next: kept, undone, passed: kept..kept }
+        Self { engine, review, order, steps, next: kept, undone, passed: kept..kept, detour }
     }
 
     /// The next step to do. `None` once the engine is back in the present.
@@ -103,7 +105,13 @@ impl Drop for Replay<'_> {
         while self.upcoming().is_some() {
             self.pass();
         }
+        self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
     }
+}
+
+/// For moving among these steps, unless one may bear on addresses that it doesn't name.
+pub(crate) fn begin_detour(engine: &mut Engine, steps: &[Past], scope: &Scope) -> Option<Detour> {
+    steps.iter().all(|past| past.is_local).then(|| engine.begin_detour(scope))
 }
 
 /// Stamps keep each switch's order, except where a new leader didn't know its predecessor's.

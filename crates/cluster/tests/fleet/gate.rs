@@ -49,7 +49,7 @@ fn a_change_whose_verdict_is_too_complex_is_not_recorded_whatever_it_expects() {
         let features = Features { no_rewrites: true, no_edits: true, ..Features::default() };
         let case = random_case(seed, Features { no_intents: true, ..features });
         let mut world = World::new(seed, case.network.clone(), Some(3));
-        world.search_limit = [10, 30, 100][seed as usize % 3];
+        world.work_limit = [10, 30, 100][seed as usize % 3];
         THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
         world.load(&case.base);
         play(&mut world, &pool_of(&case), 7, 0.0, 0.0);

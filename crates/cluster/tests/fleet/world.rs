@@ -56,7 +56,7 @@ pub struct World {
     /// For the engines of verifiers that start from now on. With 0, every step that needs a look is
     /// slow, however quick the engine is on a small network.
     pub quick_visits: usize,
-    pub search_limit: u64,
+    pub work_limit: u64,
     /// How often a shard was asked about a slow gated step that others had overtaken there.
     pub overtaken: usize,
     /// How often a shard's backlog was read from the ledger.
@@ -107,7 +107,7 @@ impl World {
             is_crowded: false,
             gated: BTreeSet::new(),
             quick_visits: 0,
-            search_limit: hopcheck_engine::Settings::default().search_limit,
+            work_limit: hopcheck_engine::Settings::default().work_limit,
             overtaken: 0,
             feeds_read: 0,
             stuck: None,
@@ -153,7 +153,7 @@ impl World {
             is_slow: false,
             settings: hopcheck_engine::Settings {
                 quick_visits: self.quick_visits,
-                search_limit: self.search_limit,
+                work_limit: self.work_limit,
                 ..Default::default()
             },
             link: GATEWAY,

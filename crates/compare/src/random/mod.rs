@@ -65,9 +65,9 @@ pub struct Features {
     /// Take this many times as many steps
     #[arg(long, value_name = "TIMES")]
     pub longer: Option<usize>,
-    /// Compare no audits, and give each network only one of the engine's set-ups
+    /// Compare the verdicts of the proof and the core, which the engine doesn't use yet
     #[arg(long)]
-    pub verdicts_only: bool,
+    pub successor: bool,
 }
 
 const PROBES: usize = 4;

@@ -2,7 +2,7 @@
 
 use hopcheck_model::{Blast, End, Fault, Header, Key, Scope, Step};
 
-use super::{Auditor, ground};
+use super::causes::Standing;
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Analysis, Class, Ending, State, Walker};
@@ -18,14 +18,15 @@ impl Engine {
     pub fn faults_of(&mut self, header: &Header) -> Vec<Fault> {
         let (plane, walker) = (&self.plane, &mut self.walker);
         let Some(class) = class_of(plane, walker, header) else { return Vec::new() };
-        let mut auditor = Auditor::new(plane, &mut walker.core);
-        auditor.core.causes_of(&plane.tables, ground(plane), header, &mut auditor.known);
-        let mut faults = auditor.finish().faults;
+        let standing = Standing::new(walker, &class);
+        let causes = standing.causes(walker).into_keys().map(|cause| {
+            let witness = standing.witness(&walker.bdd, &cause, *header);
+            Fault::new(witness, cause.describe(plane.network()))
+        });
+        let mut faults: Vec<Fault> = causes.collect();
         faults.extend(intents::faults_of(walker, &class, header));
         let addresses = Class::new(plane, class.id).addresses(&walker.bdd, Set::ALL, header);
-        for fault in &mut faults {
-            (fault.witness.addresses, fault.prefixes) = (vec![addresses.clone()], None);
-        }
+        faults.iter_mut().for_each(|fault| fault.witness.addresses = vec![addresses.clone()]);
         faults
     }
 

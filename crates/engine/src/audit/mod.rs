@@ -1,15 +1,34 @@
-//! The faults that stand, by root cause: the proof says where they can lie, and the core lists them.
+//! The faults that stand, by root cause.
+//!
+//! Sketches say which causes may stand in which classes, a family at a time. The exact core is run
+//! only to witness a cause that isn't known yet, or to name a few more of its addresses.
 
+mod causes;
+mod deniers;
+mod family;
 mod header;
+mod single;
+mod survey;
+mod tally;
 
-use hopcheck_core::{Causes, Core, Ground, Inquiry, KINDS};
-use hopcheck_model::Fault;
-use hopcheck_proof::Inquirer;
-use hopcheck_tables::{Budget, Cube};
+use std::collections::BTreeMap;
+
+use hopcheck_model::{Fault, Match, SwitchId, Violation};
 use serde::{Deserialize, Serialize};
 
+use crate::judge::{Area, clip};
+use crate::overlay::rewriters;
+use crate::sets::Set;
 use crate::store::Plane;
-use crate::walk::Walker;
+use crate::walk::{Class, Walker};
+pub(crate) use causes::{Cause, Denier, Standing};
+use deniers::Deniers;
+
+/// A fault lists at most this many of its prefixes.
+const MOST_ADDRESSES: usize = 32;
+/// Each address costs a pass over the network. No more are looked for once the passes for one cause
+/// have come to this many switches.
+const SWITCH_VISITS_FOR_ADDRESSES: usize = 8_000;
 
 /// What stands in a scope.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,77 +40,136 @@ pub struct Audit {
 }
 
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
-    let mut auditor = Auditor::new(plane, &mut walker.core);
-    match &plane.proof {
-        Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut auditor),
-        None => {
-            let roots = Cube::ALL.dests(plane.tables.layers.vrf_slots());
-            roots.for_each(|root| auditor.ask_all_of(root.into()));
-        }
-    }
-    let mut audit = auditor.finish();
-    crate::intents::audit(plane, walker, &mut audit);
-    audit
+    let mut auditor = Auditor::new(plane, walker);
+    clip(plane, Area::of(plane, &Match::ANY).collect()).iter().for_each(|it| auditor.area(it));
+    auditor.finish()
+}
+
+#[derive(Clone, Copy)]
+enum Sought<'a> {
+    Everything,
+    /// The cycles that the starts of these switches lead to.
+    CyclesFrom(&'a [SwitchId]),
 }
 
 struct Auditor<'a> {
     plane: &'a Plane,
-    core: &'a mut Core,
-    known: Causes,
+    walker: &'a mut Walker,
+    witnesses: BTreeMap<Cause, Violation>,
+    enough_addresses: usize,
+    deniers: Option<Deniers>,
+    /// Whether the last class to be surveyed both ways had fewer leads without the known deniers.
+    excuses: bool,
+    tally: tally::Tally,
     too_complex: Vec<String>,
 }
 
 impl<'a> Auditor<'a> {
-    fn new(plane: &'a Plane, core: &'a mut Core) -> Self {
-        Self { plane, core, known: Causes::default(), too_complex: Vec::new() }
-    }
-
-    fn ask_all_of(&mut self, cube: Cube) {
-        KINDS.into_iter().for_each(|kind| self.ask(Inquiry::whole(cube, kind)));
-    }
-
-    fn finish(mut self) -> Audit {
-        let faults = self.known.into_faults(&self.plane.tables);
-        self.too_complex.sort_unstable();
-        self.too_complex.dedup();
-        Audit { faults: Fault::merge(faults), too_complex: self.too_complex }
-    }
-}
-
-impl Inquirer for Auditor<'_> {
-    fn ask(&mut self, inquiry: Inquiry) {
-        let (plane, ground) = (self.plane, ground(self.plane));
-        let budget = &mut Budget(plane.settings.search_limit);
-        if self.core.audit(&plane.tables, (ground, inquiry), &mut self.known, budget).is_err() {
-            let dest = inquiry.cube.dest().expect("an inquiry has one VRF and one family");
-            self.too_complex.push(format!(
-                "{} in {}",
-                dest.prefix,
-                plane.network().vrf_name(dest.vrf)
-            ));
+    fn new(plane: &'a Plane, walker: &'a mut Walker) -> Self {
+        let affordable = SWITCH_VISITS_FOR_ADDRESSES / plane.network().switch_slots().max(1);
+        Self {
+            plane,
+            walker,
+            witnesses: BTreeMap::new(),
+            enough_addresses: affordable.clamp(1, MOST_ADDRESSES),
+            deniers: None,
+            excuses: false,
+            tally: Default::default(),
+            too_complex: Vec::new(),
         }
     }
 
-    fn may_add(&mut self, inquiry: Inquiry) -> bool {
-        let (plane, budget) = (self.plane, &mut Budget(self.plane.settings.search_limit));
-        self.core.may_add(&plane.tables, (ground(plane), inquiry), &mut self.known, budget)
+    fn area(&mut self, area: &Area) {
+        let plane = self.plane;
+        if plane.settings.shortcuts {
+            self.family(&area.first_class(plane));
+        }
+        if !plane.settings.shortcuts || plane.rewrites.meets(area.dest) {
+            let unsketched = area
+                .classes(plane)
+                .filter(|class| !plane.settings.shortcuts || !rewriters(class).is_empty());
+            unsketched.for_each(|class| self.counting(&class, |it| it.exactly(&class)));
+        }
     }
 
-    fn known(&self) -> &Causes {
-        &self.known
+    /// What it has found, and the broken intents.
+    fn finish(self) -> Audit {
+        let Auditor { plane, walker, witnesses, enough_addresses, tally, mut too_complex, .. } =
+            self;
+        let faults = witnesses.into_iter().map(|(cause, witness)| {
+            // A cycle is witnessed once for all the classes that have it alike.
+            let is_cycle = matches!(cause, Cause::Cycle(_));
+            let listed = witness.addresses.len();
+            let is_cut_short =
+                (is_cycle || listed >= enough_addresses) && tally.of(&cause) > listed as u64;
+            let prefixes = is_cut_short.then(|| tally.of(&cause));
+            Fault { prefixes, ..Fault::new(witness, cause.describe(plane.network())) }
+        });
+        too_complex.dedup();
+        let mut audit = Audit { faults: Fault::merge(faults), too_complex };
+        crate::intents::audit(plane, walker, &mut audit);
+        audit
     }
 
-    fn known_mut(&mut self) -> &mut Causes {
-        &mut self.known
+    fn addresses_of(&self, cause: &Cause) -> usize {
+        self.witnesses.get(cause).map_or(0, |known| known.addresses.len())
     }
-}
 
-fn ground(plane: &Plane) -> Ground<'_> {
-    Ground {
-        scope: plane.scope(),
-        local: &plane.local,
-        exits: plane.proof.as_ref().map(|proof| proof as _),
-        fence: plane.fence(),
-        fewest_broad: plane.settings.fewest_broad,
+    /// Records every cause that stands in the class.
+    fn exactly(&mut self, class: &Class) {
+        self.look_for(class, Sought::Everything);
+    }
+
+    /// A cause stands in a class just if it does in one of its pieces.
+    fn look_for(&mut self, class: &Class, sought: Sought) {
+        match class.in_pieces(1, |piece, steps| self.attempt(piece, sought, steps)) {
+            Some(cuts) => self.walker.hits.audited_in_halves += cuts as u64,
+            None => {
+                let vrf = self.plane.network().vrf_name(class.dest.vrf);
+                self.too_complex.push(format!("{} in {vrf}", class.dest.prefix));
+            }
+        }
+    }
+
+    /// Records what is sought, and says whether that took no more than these steps.
+    fn attempt(&mut self, class: &Class, sought: Sought, steps: u64) -> bool {
+        self.begin();
+        self.walker.bdd.allow(steps);
+        let standing = match sought {
+            Sought::Everything => Standing::new(self.walker, class),
+            Sought::CyclesFrom(switches) => Standing::of_switches(self.walker, class, switches),
+        };
+        let causes = match sought {
+            _ if self.walker.bdd.exhausted() => return false,
+            Sought::Everything => standing.causes(self.walker),
+            Sought::CyclesFrom(_) => standing.cycles(&mut self.walker.bdd),
+        };
+        self.record(&standing, causes, None);
+        !self.walker.bdd.exhausted()
+    }
+
+    fn begin(&mut self) {
+        self.walker.tidy(&self.plane.settings);
+        self.walker.bdd.allow(self.plane.settings.work_limit);
+    }
+
+    /// `shown` are the addresses to name, if the class is one header that stands for more.
+    fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<&str>) {
+        let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
+        for (cause, set) in causes {
+            let Some(header) = class.pick(bdd, set) else { continue };
+            self.tally.own.insert(cause.clone());
+            if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
+                continue;
+            }
+            let witness = self
+                .witnesses
+                .entry(cause)
+                .or_insert_with_key(|cause| standing.witness(bdd, cause, header));
+            let addresses = shown.map_or_else(|| class.addresses(bdd, set, &header), str::to_owned);
+            if !witness.addresses.contains(&addresses) {
+                witness.addresses.push(addresses);
+            }
+        }
     }
 }

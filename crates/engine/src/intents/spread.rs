@@ -6,9 +6,9 @@ use hopcheck_model::{End, Name, Row, SwitchId};
 
 use super::findings::{Case, Choice, Found, Sought};
 use super::set::Watched;
-use crate::area::Area;
+use crate::judge::Area;
 use crate::sets::Set;
-use crate::store::{Door, Plane, Side};
+use crate::store::{ClassId, Door, Plane, Side};
 use crate::walk::{Analysis, Class, Graph, State, Target, Tracer, Vertex, Walker};
 
 /// A witness of a finding at one of these switches.
@@ -46,12 +46,23 @@ pub(super) fn may_find(
     mut switches: impl Iterator<Item = SwitchId>,
     only_new: bool,
 ) -> bool {
-    let (head, edits) = (part.first_class(plane), &plane.tables.delta);
-    let edited = edits.routes.iter().filter(|it| part.dest.contains(plane.dest_of(it.layer)));
+    let (head, routes) = (part.first_class(plane), &plane.routes);
+    let edited = plane.delta.routes.iter().filter(|edit| part.dest.contains(edit.dest));
     switches.any(|switch| {
-        let unlike = plane.unlike_routes(switch, part.dest, |id| edits.route(id, switch).is_none());
-        let unlike = unlike.into_iter().map(|it| it.1);
-        let rerouted = edited.clone().filter(|edit| edit.switch == switch).map(|edit| edit.layer);
+        let leaves = routes.leaves().column_within(switch, part.dest).flat_map(|it| it.leaves());
+        let inside =
+            routes.trunks_in(part.dest).map(ClassId::Trunk).chain(leaves.map(ClassId::Leaf));
+        let mut tried = foldhash::HashSet::default();
+        let unlike = inside.filter(|&id| {
+            let (dest, rules) = routes.dest_and_rules(id);
+            rules
+                .get(switch)
+                .is_some_and(|action| !plane.edits_of(dest).is_empty() || tried.insert(action))
+        });
+        let rerouted = edited
+            .clone()
+            .filter(|edit| edit.switch == switch)
+            .map(|edit| routes.class_over(edit.dest).0);
         [head.id].into_iter().chain(unlike).chain(rerouted).any(|id| {
             walker.tidy(&plane.settings);
             walker.bdd.allow(plane.settings.work_limit);

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Change, Op, Seq, Step, SwitchId, Target, Targets};
 
 use crate::Engine;
-use crate::store::Side;
 
 impl Engine {
     /// The targets of the rewrites held so far whose tables the engine lacks. While loading, mirror
@@ -18,51 +17,49 @@ impl Engine {
     /// The targets that must be mirrored before the step is applied, for the rewrites that it installs.
     pub fn lacks_for(&self, step: &Step) -> Targets {
         let targets = step.ops().flat_map(|(_, op)| op.targets());
-        self.lacking(targets.filter(|it| self.plane.tables.holds(it.1)).map(|it| it.0))
+        self.lacking(targets.filter(|it| self.plane.holds(it.1)).map(|it| it.0))
     }
 
     fn lacking(&self, targets: impl Iterator<Item = Target>) -> Targets {
         let mut lacking = Targets::default();
-        lacking.extend(targets.filter(|&it| !self.plane.tables.holds_all(it)));
+        lacking.extend(targets.filter(|&it| !self.plane.holds_all(it)));
         lacking
     }
 
     /// From now on the engine keeps the rules for these targets too. It must then be given their
     /// present tables, by [`Self::load`] or [`Self::apply`], and every later step that touches them.
     pub fn mirror(&mut self, targets: &Targets) {
-        self.plane.tables.mirrored.extend(targets.iter());
+        self.plane.mirrored.extend(targets.iter());
     }
 
     pub fn mirrored(&self) -> &Targets {
-        &self.plane.tables.mirrored
+        &self.plane.mirrored
     }
 
     /// Goes back to mirroring only what it did earlier, once the rewrites that needed more are gone.
     pub fn mirror_only(&mut self, earlier: Targets) {
-        if earlier == self.plane.tables.mirrored {
+        if earlier == self.plane.mirrored {
             return;
         }
-        let wider = std::mem::replace(&mut self.plane.tables.mirrored, earlier);
+        let wider = std::mem::replace(&mut self.plane.mirrored, earlier);
         let mut ops = BTreeMap::<SwitchId, Vec<Op>>::new();
-        let tables = &self.plane.tables;
-        for (dest, id) in tables.layers.iter().filter(|it| !tables.holds(it.0.into())) {
-            for rule in self.plane.rules(id) {
+        for (dest, rules) in self.plane.routes.iter().filter(|it| !self.plane.holds(it.0.into())) {
+            for rule in rules.iter() {
                 let op = Op::DeleteRoute { vrf: dest.vrf, dst: dest.prefix };
                 ops.entry(rule.switch).or_default().push(op);
             }
         }
         // The engine may not be told when a filter outside its scope is replaced, so none may stay.
         for (switch, _) in self.plane.network().switches() {
-            let filters = &tables.switch(switch).filters;
-            let is_kept = |slot| tables.keeps_filter(&filters.matching(slot));
-            for (_, filter) in filters.iter(Side::After).filter(|it| !is_kept(it.0)) {
+            let filters = self.plane.filters(switch).iter();
+            for filter in filters.filter(|it| !self.plane.keeps_filter(&it.matching)) {
                 ops.entry(switch).or_default().push(Op::DeleteFilter { id: filter.id.clone() });
             }
         }
-        let earlier = std::mem::replace(&mut self.plane.tables.mirrored, wider);
+        let earlier = std::mem::replace(&mut self.plane.mirrored, wider);
         let changes = ops.into_iter().map(|(switch, ops)| Change::new(switch, Seq(0), ops));
         self.apply(&Step { changes: changes.collect(), ..Step::default() });
-        self.plane.tables.mirrored = earlier;
+        self.plane.mirrored = earlier;
     }
 
     /// Where the rewrites that the engine holds send packets.

@@ -1,8 +1,8 @@
 //! The step that takes another back.
 
-use hopcheck_model::{Change, Edit, Network, Op, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Edit, Name, Network, Op, Seq, Step, SwitchId, Tables};
 
-use super::{Plane, Side};
+use super::{Dest, Filters, Plane};
 
 impl Plane {
     /// Restores whatever the step writes, as far as this shard holds it.
@@ -21,17 +21,56 @@ impl Plane {
     }
 
     pub fn restoring(&self, switch: SwitchId, op: &Op) -> Vec<Op> {
-        match op {
-            Op::SetUnmodelled(new) => vec![self.unmodelled.restoring(switch, &new.id)],
-            Op::DeleteUnmodelled { id } => vec![self.unmodelled.restoring(switch, id)],
-            Op::SetLocal(new) => vec![self.local.restoring(switch, &new.id)],
-            Op::DeleteLocal { id } => vec![self.local.restoring(switch, id)],
-            Op::Clear => {
-                let rules = self.unmodelled.on(Side::After, switch).cloned().map(Op::SetUnmodelled);
-                rules.chain(self.tables.restoring(switch, op)).collect()
+        let empty = Tables::default();
+        let tables = self.tables.get(switch.index()).unwrap_or(&empty);
+        let filters = self.filters.get(switch.index());
+        let set_route = |dest: Dest, action| Op::SetRoute {
+            vrf: dest.vrf,
+            dst: dest.prefix,
+            action: self.actions.get(action).clone(),
+        };
+        let filter = |id: &Name| {
+            filters
+                .and_then(|filters| filters.get(id))
+                .cloned()
+                .map_or(Op::DeleteFilter { id: id.clone() }, Op::SetFilter)
+        };
+        let unmodelled = |id: &Name| {
+            tables
+                .unmodelled
+                .get(id)
+                .cloned()
+                .map_or(Op::DeleteUnmodelled { id: id.clone() }, Op::SetUnmodelled)
+        };
+        vec![match op {
+            &Op::SetRoute { vrf, dst, .. } | &Op::DeleteRoute { vrf, dst } => {
+                let dest = Dest { vrf, prefix: dst };
+                let known = vrf.index() < self.network().vrf_slots();
+                let action = known.then(|| self.routes.get(dest, switch)).flatten();
+                action.map_or(Op::DeleteRoute { vrf, dst }, |action| set_route(dest, action))
             }
-            _ => self.tables.restoring(switch, op),
-        }
+            Op::SetGroup { id, .. } | Op::DeleteGroup { id } => match tables.groups.get(id) {
+                Some(ports) => Op::SetGroup { id: id.clone(), ports: ports.clone() },
+                None => Op::DeleteGroup { id: id.clone() },
+            },
+            Op::SetFilter(new) => filter(&new.id),
+            Op::DeleteFilter { id } => filter(id),
+            Op::SetUnmodelled(new) => unmodelled(&new.id),
+            Op::DeleteUnmodelled { id } => unmodelled(id),
+            Op::SetLocal(new) => self.local.restoring(switch, &new.id),
+            Op::DeleteLocal { id } => self.local.restoring(switch, id),
+            Op::SetInterfaces(_) => return Vec::new(),
+            Op::SetPort { port, .. } => {
+                Op::SetPort { port: port.clone(), up: !tables.down.contains(port) }
+            }
+            Op::Clear => {
+                let routes =
+                    self.routes.of_switch(switch).map(|(dest, action)| set_route(dest, action));
+                let filters =
+                    filters.into_iter().flat_map(Filters::iter).cloned().map(Op::SetFilter);
+                return tables.to_ops().into_iter().chain(filters).chain(routes).collect();
+            }
+        }]
     }
 }
 

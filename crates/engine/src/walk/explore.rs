@@ -9,9 +9,9 @@ use super::acting::Acting;
 use super::cycles::Components;
 use super::graph::Arrow;
 use super::rewrite::{Effect, Packet};
-use super::{Class, Ending, FanId, Graph, GuardId, Spot, Target, Vertex, Walker};
+use super::{Class, Ending, FanId, Graph, GuardId, Landing, Spot, Target, Vertex, Walker};
 use crate::sets::Set;
-use crate::store::{Door, Rule, StackId, View};
+use crate::store::{ActionId, Door, StackId, View};
 
 impl Graph {
     pub fn explore<'p>(
@@ -147,15 +147,31 @@ impl<'p> Builder<'_, 'p> {
     }
 
     #[inline]
-    fn route(&mut self, stack: StackId, switch: SwitchId, route: Option<Rule>, set: Set) {
+    fn route(&mut self, stack: StackId, switch: SwitchId, route: Option<ActionId>, set: Set) {
         let plane = self.view.plane;
-        let fan = self.walker.fans.of_route(self.view, route);
+        let fan = self.walker.fans.of_route(self.view, switch, route);
         // To a fan, a rewrite looks like `deliver`.
         let may_rewrite = !plane.rewrites.is_empty() && fan.end() == Some(End::Delivered);
         match route.filter(|_| may_rewrite) {
-            Some(route) => self.act(stack, switch, &plane.action(route), None, set),
+            Some(route) => self.act(stack, switch, plane.actions.get(route), None, set),
             None => self.fan_out(stack, switch, fan, set),
         }
+    }
+
+    /// Leads from a fan straight to the ends of the tunnel that the packet is in, if it can.
+    fn abridge(&mut self, stack: StackId, packet: &Packet, fan: FanId) -> Option<()> {
+        let underlay = packet.underlay().filter(|_| self.walker.tunnels.abridged)?;
+        let (view, ends) = (self.view, self.walker.tunnel_ends(self.view, underlay, fan)?);
+        let landing = |switch| Landing::at(underlay, view.side, switch);
+        ends.iter().all(|&(switch, _)| landing(switch) != Landing::OtherRewrite).then_some(())?;
+        for (switch, end) in ends {
+            match landing(switch) {
+                Landing::Decap(route) => self.route(stack, switch, Some(route), Set::ALL),
+                _ => self.end(switch, end, Set::ALL),
+            }
+        }
+        self.walker.hits.abridged_tunnel += 1;
+        Some(())
     }
 
     fn expand(&mut self, vertex: Vertex) {
@@ -191,8 +207,10 @@ impl<'p> Builder<'_, 'p> {
                     None => self.arc(stack, Spot::Routes(door.switch), rest),
                 }
             }
+            (Spot::Fan(fan), Some(packet)) if self.abridge(stack, packet, fan).is_some() => {}
             (Spot::Fan(fan), _) => {
-                for spoke in self.walker.fans.spokes(fan) {
+                for place in self.walker.fans.span(fan) {
+                    let spoke = self.walker.fans.spoke(place);
                     let permitted = self.walker.permitted(view, class, packet, spoke);
                     if let Some(departure) = spoke.departure {
                         self.end(departure.switch, End::Denied, !permitted);

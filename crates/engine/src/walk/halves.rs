@@ -9,9 +9,6 @@ use hopcheck_model::{Interval, Masked, Match};
 use super::Class;
 use crate::store::Side;
 
-/// Cutting a class in two takes a look at every filter, so a verdict does that later than an audit.
-pub(crate) const HALVING_FACTOR: u64 = 10;
-
 /// One class is cut no more often than this.
 const MOST_CUTS: usize = 4096;
 
@@ -61,12 +58,12 @@ impl<'a> Class<'a> {
     fn telling_matches(&self) -> Vec<Match> {
         let view = self.plane.view(Side::After);
         let mut matches = HashSet::default();
-        let Some(headers) = self.cube() else { return Vec::new() };
         for acl in view.network.switches().flat_map(|(switch, _)| view.config(switch).acls()) {
-            view.overlapping(acl, &headers, |slot, cube| {
-                let own = view.filters(acl.switch).matching(slot);
-                matches.extend((!cube.covers(&headers) && !self.is_hidden(&own)).then_some(own));
-            });
+            let ranks =
+                acl.wide_ranks().iter().copied().chain(acl.specific_ranks(self.dest.prefix));
+            let own = ranks.map(|rank| &acl.filters[rank as usize].matching);
+            let telling = |it: &&Match| self.restrict(it).is_some_and(|it| it != Match::ANY);
+            matches.extend(own.filter(telling).filter(|it| !self.is_hidden(it)));
         }
         matches.into_iter().collect()
     }

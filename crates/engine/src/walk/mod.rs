@@ -1,4 +1,4 @@
-//! What happens to every header of one class, on one side of a step.
+//! The exact core: what happens to every header of one class, on one side of a step.
 //!
 //! It takes no shortcuts and draws no verdicts. From the bottom up:
 //!
@@ -16,56 +16,54 @@
 mod acting;
 mod analysis;
 mod class;
-mod comparison;
 mod cycles;
 mod entries;
 mod explore;
 mod fan;
-pub(crate) mod gains;
 mod graph;
 mod guard;
 mod halves;
 mod hooks;
 mod mask;
 mod onward;
+mod ports;
 mod rewrite;
+mod spokes;
 mod trace;
+mod tunnel;
+mod twins;
 mod union;
-mod upstream;
 mod witness;
 
 use hopcheck_model::Stage;
-use hopcheck_tables::Budget;
 
 pub(crate) use analysis::{Analysis, Fate, Finding, State};
 pub(crate) use class::{Class, Level};
-pub(crate) use comparison::Comparison;
 pub(crate) use entries::entry_doors;
 pub(crate) use fan::{FanId, Fans, Spoke, Target};
-pub(crate) use gains::{changed_pairs, gaining, may_gain};
 pub(crate) use graph::{Ending, Graph, Spot, Vertex, VertexId};
 pub(crate) use guard::{GuardId, Guards};
-pub(crate) use halves::HALVING_FACTOR;
 pub(crate) use mask::{Mask, Masked};
 pub(crate) use rewrite::{Effect, Packet};
 pub(crate) use trace::Tracer;
-pub(crate) use upstream::Upstream;
+pub(crate) use tunnel::{Ends, Landing, Search, Tunnels};
+pub(crate) use twins::Twins;
 
-use crate::hurry::UNHURRIED;
+use crate::chart::Charts;
 use crate::sets::Bdd;
-use crate::store::{Door, Plane, View};
+use crate::sketch::{Digests, Sketcher};
+use crate::store::{Closed, Door, View};
 use crate::{Hits, Settings};
 
 /// Scratch space and caches. Emptying it changes no answer.
 pub(crate) struct Walker {
-    pub core: hopcheck_core::Core,
     pub bdd: Bdd,
     pub guards: Guards,
     pub fans: Fans,
-    /// What a hurried step has left.
-    pub budget: Budget,
-    /// How many of the steps that were judged may not be idle.
-    pub stirred: u64,
+    pub tunnels: Tunnels,
+    pub sketcher: Sketcher,
+    pub digests: Digests,
+    pub charts: Charts,
     pub hits: Hits,
     room: Room,
 }
@@ -101,12 +99,13 @@ impl Room {
 impl Walker {
     pub fn new() -> Self {
         Self {
-            core: Default::default(),
             bdd: Bdd::new(),
             guards: Guards::new(),
-            fans: Fans::default(),
-            budget: UNHURRIED,
-            stirred: 0,
+            fans: Fans::new(),
+            tunnels: Tunnels::default(),
+            sketcher: Sketcher::new(),
+            digests: Digests::default(),
+            charts: Charts::default(),
             hits: Hits::default(),
             room: Room::default(),
         }
@@ -120,13 +119,14 @@ impl Walker {
         doors.ways[door.index as usize]
             .acl
             .as_ref()
-            .map_or(GuardId::PERMIT, |acl| self.guards.within(view, acl, class))
+            .map_or(GuardId::PERMIT, |acl| self.guards.within(acl, class))
     }
 
-    /// Drops what the open step makes invalid. Call it just before that is closed.
-    pub fn forget(&mut self, plane: &Plane) {
-        self.guards.forget_classes();
-        self.fans.forget(plane);
+    /// Drops what a closed step made invalid.
+    pub fn forget(&mut self, closed: &Closed) {
+        self.tunnels.forget();
+        self.tunnels.forget_filters(&closed.switches);
+        self.fans.forget(closed);
         self.room.note_step();
     }
 
@@ -145,8 +145,8 @@ impl Walker {
         if has_many_guards {
             self.guards = Guards::new();
         }
-        if self.fans.items() > settings.cache_items * 2 {
-            self.fans = Fans::default();
+        if self.fans.limit_actions(settings.cache_items / 2) {
+            self.tunnels.forget();
         }
     }
 }

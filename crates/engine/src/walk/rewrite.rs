@@ -4,6 +4,7 @@
 //! constants. Sets go on describing the starting header. An outer header is one concrete packet, and
 //! never splits the class.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use hopcheck_model::{
@@ -12,19 +13,21 @@ use hopcheck_model::{
 use smallvec::{SmallVec, smallvec};
 
 use super::{Class, GuardId, Level, Walker};
-use crate::area::Area;
+use crate::judge::Area;
 use crate::sets::{Bdd, Set};
-use crate::store::{Dest, Door, Plane, Rule, Side, Stack, StackId, View};
+use crate::store::{ActionId, Dest, Door, Plane, Side, Stack, StackId, View};
 
 /// A class's packets under one stack, as rules see them.
 pub(crate) struct Packet<'p> {
     /// Holds the outermost header.
-    pub(super) seen: Class<'p>,
+    seen: Class<'p>,
     /// The classes inside `seen`, each before those inside it. Only a VRF lookup has any.
     /// Each has its set of headers, once that is needed.
     inside: Vec<(Class<'p>, OnceCell<Set>)>,
     /// The outermost header's constants, if it has any beside its VRF and `dst`.
     fixed: Option<Fields>,
+    /// Whether the outermost is among the outer headers that rules put on, which are `seen`'s focus.
+    is_as_put_on: bool,
 }
 
 impl<'p> Packet<'p> {
@@ -42,7 +45,12 @@ impl<'p> Packet<'p> {
             // A header that was changed in the tunnel may be unlike all that were put on.
             let focus = seen.focus.filter(|focus| focus.holds(outer));
             let fixed = Some(Fields::of(outer));
-            return Self { seen: Class { focus, ..seen }, inside: Vec::new(), fixed };
+            return Self {
+                seen: Class { focus, ..seen },
+                inside: Vec::new(),
+                fixed,
+                is_as_put_on: focus.is_some(),
+            };
         }
         let Dest { vrf, prefix } = class.dest;
         let moved = stack.inner.applied_to(&Header::to(vrf, prefix.family(), prefix.bits()));
@@ -58,10 +66,23 @@ impl<'p> Packet<'p> {
                 seen: Class { focus: area.focus, ..class.clone() },
                 inside: Vec::new(),
                 fixed,
+                is_as_put_on: false,
             };
         }
-        let inside = area.classes(plane).skip(1).map(|it| (it, OnceCell::new())).collect();
-        Self { seen: Class { is_whole_prefix: true, ..area.first_class(plane) }, inside, fixed }
+        let mut inside =
+            Vec::from_iter(area.classes(plane).skip(1).map(|it| (it, OnceCell::new())));
+        inside.sort_unstable_by_key(|it| it.0.dest);
+        Self {
+            seen: Class { is_whole_prefix: true, ..area.first_class(plane) },
+            inside,
+            fixed,
+            is_as_put_on: false,
+        }
+    }
+
+    /// In a tunnel, the class of all outer headers to its end.
+    pub(super) fn underlay(&self) -> Option<&Class<'p>> {
+        self.is_as_put_on.then_some(&self.seen)
     }
 
     /// The prefixes that hold some of the packets.
@@ -70,7 +91,11 @@ impl<'p> Packet<'p> {
     }
 
     /// The routes that may act at a switch, whatever their headers. One may come twice.
-    pub fn all_routes(&self, side: Side, switch: SwitchId) -> impl Iterator<Item = Option<Rule>> {
+    pub fn all_routes(
+        &self,
+        side: Side,
+        switch: SwitchId,
+    ) -> impl Iterator<Item = Option<ActionId>> {
         let exists = self.seen.plane.view(side).network.has_vrf(self.seen.dest.vrf);
         let longer = self.inside.iter().filter_map(move |it| it.0.levels[0].get(side, switch));
         let routes = [self.seen.action(side, switch)].into_iter().chain(longer.map(Some));
@@ -84,7 +109,7 @@ impl<'p> Packet<'p> {
         class: &Class,
         side: Side,
         switch: SwitchId,
-    ) -> SmallVec<[(Option<Rule>, Set); 1]> {
+    ) -> SmallVec<[(Option<ActionId>, Set); 1]> {
         if !class.plane.view(side).network.has_vrf(self.seen.dest.vrf) {
             return smallvec![(None, Set::ALL)];
         }
@@ -143,6 +168,16 @@ impl<'p> Class<'p> {
         let own =
             terms.filter_map(|term| Packet::requires(self, &fixed.unwrap_or_default(), &term));
         self.set_of(bdd, &Vec::from_iter(own))
+    }
+
+    /// The class of the outermost header, unless a VRF lookup has spread the packets over several.
+    pub fn under(&self, stack: StackId) -> Option<Cow<'_, Class<'p>>> {
+        if stack == StackId::PLAIN {
+            return Some(Cow::Borrowed(self));
+        }
+        let Stack { inner, outer } = &*self.plane.stacks.get(stack);
+        let is_spread = outer.is_empty() && inner.vrf.is_some() && inner.dst.is_none();
+        (!is_spread).then(|| Cow::Owned(Packet::new(self, stack).seen))
     }
 }
 

@@ -37,8 +37,7 @@ pub(super) fn name(
     let (all, targets) = (Vec::from_iter(headers.values().copied()), ledger.head().targets);
     let scope = scope_of(&all);
     let mut sieve = Sieve::new(targets.is_empty().then_some(all));
-    let mut engine =
-        reads::unproved_engine_at(ledger, now, &scope, &targets, |op| sieve.keeps(op))?;
+    let mut engine = reads::engine_at(ledger, now, &scope, &targets, |op| sieve.keeps(op))?;
     let mut new = BTreeMap::<Name, (TrackedFault, BTreeSet<u64>)>::new();
     for (number, header) in headers {
         let cause = cause_of(&alarms[&number], &header, &mut engine);

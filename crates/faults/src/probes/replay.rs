@@ -60,8 +60,7 @@ impl<'a> Replay<'a> {
         let scope = scope_of(&headers);
         let targets = ledger.head().targets;
         let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
-        let engine =
-            reads::unproved_engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
+        let engine = reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))?;
         let dated = register.open.values().filter(|it| it.tracked.opened.switch.is_some());
         let young =
             dated.flat_map(|it| it.probes.iter().map(|&own| (own, it.tracked.opened.position)));

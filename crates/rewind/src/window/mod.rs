@@ -4,7 +4,7 @@ mod cycles;
 mod lasting;
 mod rivals;
 
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Detour, Engine};
 use hopcheck_model::{Edit, Network, Scope, Step, Violation};
 use hopcheck_order::review::{Review, Swap};
 
@@ -13,6 +13,7 @@ use crate::doubts::follows;
 use crate::history::Past;
 use crate::net::apply_net;
 use crate::reach::{self, is_global};
+use crate::replay::begin_detour;
 
 /// For each step of a window, whether it is applied.
 type Cut = Vec<bool>;
@@ -34,6 +35,7 @@ pub(crate) struct Window<'a> {
     applied: Cut,
     /// Where the engine was, and is put back.
     home: Cut,
+    detour: Option<Detour>,
     budget: &'a mut Budget,
     /// The budget didn't cover every cut, or every way on from one.
     pub is_crowded: bool,
@@ -71,8 +73,10 @@ impl<'a> Window<'a> {
                 && past.step.changes.iter().all(|it| network.has_switch(it.switch))
         };
         let mut steps: Vec<_> = all[own - before..own].iter().filter(counts).collect();
-        let (own_step, own) = (&all[own], steps.len());
+        let (span, own_step) = (&all[own - before..=own + after], &all[own]);
+        let own = steps.len();
         steps.extend([own_step].into_iter().chain(later[..after].iter().filter(counts)));
+        let detour = begin_detour(engine, span, scope);
         let home: Cut = (0..steps.len()).map(|index| index <= own).collect();
         Self {
             engine,
@@ -85,6 +89,7 @@ impl<'a> Window<'a> {
             out_of_reach: &later[after..],
             applied: home.clone(),
             home,
+            detour,
             budget,
             is_crowded: false,
             unsure: Vec::new(),
@@ -167,6 +172,7 @@ impl Drop for Window<'_> {
     fn drop(&mut self) {
         let home = std::mem::take(&mut self.home);
         self.go_to(&home);
+        self.detour.take().into_iter().for_each(|it| self.engine.end_detour(it));
     }
 }
 

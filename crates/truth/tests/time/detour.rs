@@ -1,4 +1,4 @@
-//! A rewind takes steps back and judges them again in a part of the scope, which must alter no verdict.
+//! A rewind leaves the charts and digests of other addresses alone, which must alter no verdict.
 
 use hopcheck_compare::{Features, random_case};
 use hopcheck_engine::{Engine, Settings};
@@ -47,13 +47,16 @@ fn compare(seed: u64) -> [usize; 2] {
                 engines.iter_mut().for_each(|engine| engine.apply(undo));
             }
         };
+        let outer = engines[0].begin_detour(&scope);
         take_back(&mut engines, recent);
         for (index, (step, _)) in recent.iter().enumerate() {
             counts[0] += is_unsafe(&mut engines, step, &scope);
-            let near = &recent[index / 2..=index];
+            let (inner, near) = (engines[0].begin_detour(&part), &recent[index / 2..=index]);
             take_back(&mut engines, near);
             near.iter().for_each(|(step, _)| _ = is_unsafe(&mut engines, step, &part));
+            engines[0].end_detour(inner);
         }
+        engines[0].end_detour(outer);
     }
     counts
 }

@@ -1,0 +1,304 @@
+//! The root causes of one class's findings.
+
+use std::collections::BTreeMap;
+
+use hopcheck_model::{End, Header, Kind, Local, Network, Port, Row, Stage, SwitchId, Violation};
+
+use crate::sets::{Bdd, Set};
+use crate::store::{Dest, Side};
+use crate::walk::{
+    Analysis, Class, Ending, Finding, Spot, State, Tracer, Vertex, VertexId, Walker,
+};
+
+/// Every finding has at least one of these behind it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Cause {
+    /// All the switches that a packet can go round among, sorted.
+    Cycle(Vec<SwitchId>),
+    /// With the prefix, if a null route did it.
+    Loss(SwitchId, End, Option<Dest>),
+    /// A null route in a VRF that the packet was moved to.
+    LeakedLoss(SwitchId),
+    /// Denies what another path from the same entry delivers.
+    Deny(SwitchId, Denier),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Denier {
+    InFilter,
+    Route,
+    OutFilter,
+}
+
+impl Denier {
+    pub fn at(stage: Stage) -> Self {
+        if stage == Stage::In { Denier::InFilter } else { Denier::OutFilter }
+    }
+}
+
+impl Cause {
+    pub fn describe(&self, network: &Network) -> String {
+        let name = |switch: &SwitchId| network.switch_name(*switch).as_str();
+        match self {
+            Cause::Cycle(switches) => {
+                let mut names: Vec<&str> = switches.iter().map(name).collect();
+                names.sort_unstable();
+                format!("packets go round {}", names.join(", "))
+            }
+            Cause::Loss(switch, _, Some(Dest { vrf, prefix })) => {
+                format!(
+                    "{} has a null route for {prefix} in {}",
+                    name(switch),
+                    network.vrf_name(*vrf)
+                )
+            }
+            Cause::Loss(switch, End::NoRoute, _) => format!("{} has no route", name(switch)),
+            Cause::Loss(switch, End::NoLivePort, _) => format!("{} has no live port", name(switch)),
+            Cause::Loss(switch, End::UnlinkedPort, _) => {
+                format!("{} sends out of an unlinked port", name(switch))
+            }
+            Cause::Loss(switch, ..) => format!("{} has a filter that discards", name(switch)),
+            Cause::LeakedLoss(switch) => {
+                format!("{} has a null route for leaked packets", name(switch))
+            }
+            Cause::Deny(switch, denier) => {
+                let rule = match denier {
+                    Denier::InFilter => "an in filter",
+                    Denier::Route => "a route",
+                    Denier::OutFilter => "an out filter",
+                };
+                format!("{} has {rule} that denies what other paths deliver", name(switch))
+            }
+        }
+    }
+}
+
+/// A class's graph from all starts, after the open step if there is one.
+pub(crate) struct Standing<'a> {
+    pub analysis: Analysis<'a>,
+    /// The leading entries, then every switch with no arrival port.
+    starts: Vec<State>,
+    start_vertices: Vec<VertexId>,
+    entry_count: usize,
+}
+
+impl<'a> Standing<'a> {
+    pub fn new(walker: &mut Walker, class: &'a Class<'a>) -> Self {
+        let switches: Vec<SwitchId> =
+            class.plane.network().switches().map(|(switch, _)| switch).collect();
+        Self::of_switches(walker, class, &switches)
+    }
+
+    /// From the starts of only these switches.
+    pub fn of_switches(walker: &mut Walker, class: &'a Class<'a>, switches: &[SwitchId]) -> Self {
+        let view = class.plane.view(Side::After);
+        let switches = || switches.iter().copied();
+        let entries = switches().flat_map(|switch| {
+            view.config(switch)
+                .leading_entries()
+                .iter()
+                .map(move |(_, arrival)| State { switch, arrival: arrival.clone() })
+        });
+        let mut starts: Vec<State> = entries.collect();
+        let entry_count = starts.len();
+        starts.extend(switches().map(|switch| State { switch, arrival: None }));
+        Self::of_states(walker, class, starts, entry_count)
+    }
+
+    /// As if every state of these switches were a start. It has no entries.
+    pub fn of_every_state(
+        walker: &mut Walker,
+        class: &'a Class<'a>,
+        switches: &[SwitchId],
+    ) -> Self {
+        let states = switches.iter().flat_map(|&switch| {
+            let ports = class.plane.network().switch(switch).ports.keys().cloned().map(Some);
+            ports.chain([None]).map(move |arrival| State { switch, arrival })
+        });
+        Self::of_states(walker, class, states.collect(), 0)
+    }
+
+    fn of_states(
+        walker: &mut Walker,
+        class: &'a Class<'a>,
+        starts: Vec<State>,
+        entry_count: usize,
+    ) -> Self {
+        let view = class.plane.view(Side::After);
+        let roots: Vec<Vertex> = starts.iter().map(|state| state.vertex(view)).collect();
+        let analysis = Analysis::new(walker, view, class, roots.iter().copied());
+        let start_vertices = roots.into_iter().map(|root| analysis.graph.id(root)).collect();
+        Self { analysis, starts, start_vertices, entry_count }
+    }
+
+    /// Each cause with the headers for which it stands. Unwanted headers count only for dead ends.
+    pub fn causes(&self, walker: &mut Walker) -> BTreeMap<Cause, Set> {
+        let (analysis, bdd) = (&self.analysis, &mut walker.bdd);
+        let entries = &self.start_vertices[..self.entry_count];
+        let mut causes = self.cycles(bdd);
+        let mut add = |bdd: &mut Bdd, cause: Cause, set: Set| {
+            if !set.is_empty() {
+                bdd.grow_by(causes.entry(cause).or_default(), set);
+            }
+        };
+
+        let endings = || analysis.graph.endings().iter();
+        if entries.iter().any(|&entry| !analysis.fate(entry).lost.is_empty()) {
+            let reach = analysis.reach(bdd, entries);
+            let wanted = !analysis.undelivered(bdd, &self.start_vertices, Set::ALL);
+            let [local, links] = [End::NoRoute, End::Discard].map(|end| self.excused(bdd, end));
+            for ending in endings().filter(|ending| ending.end.is_lost()) {
+                let excused = if ending.end == End::NoRoute { local } else { links };
+                let wanted = bdd.minus(wanted, excused);
+                let mut counted = bdd.and(reach.any[ending.vertex], wanted);
+                bdd.grow_by(
+                    &mut counted,
+                    if ending.is_stuck() { reach.crossed[ending.vertex] } else { Set::NONE },
+                );
+                let set = bdd.and(counted, ending.set);
+                add(bdd, self.cause_of(ending), set);
+            }
+        }
+
+        let mixed = entries.iter().map(|&entry| {
+            (entry, analysis.fate(entry).finding(bdd, Kind::Inconsistent, Row::From))
+        });
+        let mixed: Vec<(VertexId, Set)> = mixed.collect();
+        let reach = analysis.graph.forward(bdd, mixed, |_| true);
+        for ending in endings().filter(|ending| ending.end == End::Denied) {
+            let set = bdd.and(reach[ending.vertex], ending.set);
+            add(bdd, self.cause_of(ending), set);
+        }
+        causes
+    }
+
+    /// The headers whose loss in this way counts only at a dead end, since their prefix is local.
+    fn excused(&self, bdd: &mut Bdd, end: End) -> Set {
+        let class = self.analysis.class;
+        let local = class.plane.local.overlapping(class.dest.vrf, class.dest.prefix);
+        let matches: Vec<_> = local.filter(|it| it.excuses(end)).map(Local::matching).collect();
+        class.set_of(bdd, &matches)
+    }
+
+    /// Just the causes that are cycles.
+    pub fn cycles(&self, bdd: &mut Bdd) -> BTreeMap<Cause, Set> {
+        let mut causes = BTreeMap::new();
+        let graph = &self.analysis.graph;
+        let knots = graph.knots(bdd);
+        let starts = self
+            .start_vertices
+            .iter()
+            .filter(|_| !knots.is_empty())
+            .map(|&start| (start, Set::ALL));
+        let reach = graph.forward(bdd, starts, |_| true);
+        for knot in knots {
+            // A header is on a cycle of the knot if that has one of its fans and one of its switches.
+            let (mut by_switch, mut at_fans) = (BTreeMap::<SwitchId, Set>::new(), Set::NONE);
+            for (&vertex, &set) in &knot {
+                let set = bdd.and(set, reach[vertex]);
+                let total = graph
+                    .vertex(vertex)
+                    .switch()
+                    .filter(|_| !graph.vertex(vertex).ends_a_hop())
+                    .map_or(&mut at_fans, |switch| by_switch.entry(switch).or_default());
+                bdd.grow_by(total, set);
+            }
+            let mut parts = vec![(Vec::new(), at_fans)];
+            for (switch, through) in by_switch {
+                let split = parts.into_iter().flat_map(|(switches, set): (Vec<SwitchId>, Set)| {
+                    [
+                        ([&switches[..], &[switch]].concat(), bdd.and(set, through)),
+                        (switches, bdd.minus(set, through)),
+                    ]
+                });
+                parts = split.filter(|(_, set)| !set.is_empty()).collect();
+            }
+            for (switches, set) in parts.into_iter().filter(|(switches, _)| !switches.is_empty()) {
+                bdd.grow_by(causes.entry(Cause::Cycle(switches)).or_default(), set);
+            }
+        }
+        causes
+    }
+
+    /// Of an ending that loses or denies.
+    fn cause_of(&self, ending: &Ending) -> Cause {
+        let (stack, spot) = self.analysis.graph.vertex(ending.vertex).parts();
+        let route = match self.analysis.class.under(stack) {
+            Some(class) => class.route(Side::After, ending.switch).map(|(_, level)| level.dest),
+            None if ending.end == End::Discard && !ending.by_filter => {
+                return Cause::LeakedLoss(ending.switch);
+            }
+            None => None,
+        };
+        match (ending.end, spot) {
+            (End::Denied, Spot::Fan(_)) => Cause::Deny(ending.switch, Denier::OutFilter),
+            (End::Denied, _) if ending.by_filter => Cause::Deny(ending.switch, Denier::InFilter),
+            (End::Denied, _) => Cause::Deny(ending.switch, Denier::Route),
+            (end, _) => Cause::Loss(
+                ending.switch,
+                end,
+                route.filter(|_| end == End::Discard && !ending.by_filter),
+            ),
+        }
+    }
+
+    /// `header` must be one for which the cause stands.
+    pub fn witness(&self, bdd: &Bdd, cause: &Cause, header: Header) -> Violation {
+        let tracer = Tracer::new(&self.analysis, bdd, header);
+        let entries = &self.starts[..self.entry_count];
+        let is_cause =
+            |ending: &Ending| ending.end != End::Delivered && self.cause_of(ending) == *cause;
+        let delivered = |&start: &VertexId| bdd.holds(self.analysis.fate(start).delivered, &header);
+        let witness = match cause {
+            Cause::Cycle(switches) => {
+                let among = |vertex: Vertex| {
+                    vertex.switch().is_none_or(|switch| switches.binary_search(&switch).is_ok())
+                };
+                let steps = switches.iter().flat_map(|&switch| {
+                    let ports = self.analysis.view.network.switch(switch).ports.iter();
+                    let links = ports.filter(|(_, port)| matches!(port, Port::Link { peer, .. } if among(Vertex::Routes(*peer))));
+                    links.map(move |(port, _)| Finding::On(switch, port.clone())).chain([Finding::Inside(switch)])
+                });
+                steps.into_iter().find_map(|step| tracer.witness(&step, entries, &self.starts))
+            }
+            Cause::Loss(..) | Cause::LeakedLoss(_) => {
+                let end = if let Cause::Loss(_, end, _) = cause { *end } else { End::Discard };
+                let mut local = self.analysis.class.plane.local.holding(&header);
+                let wanted =
+                    self.start_vertices.iter().any(delivered) && !local.any(|it| it.excuses(end));
+                let path = tracer
+                    .path_to(entries, |ending, crossed| is_cause(ending) && (wanted || crossed));
+                let row = if wanted { Row::At } else { Row::DeadEnd };
+                path.map(|path| Violation {
+                    finding: Some(row),
+                    ..tracer.violation(Kind::BlackHole, vec![path])
+                })
+            }
+            Cause::Deny(..) => {
+                let places =
+                    (0..self.entry_count).filter(|&place| delivered(&self.start_vertices[place]));
+                let delivering: Vec<State> = places.map(|place| entries[place].clone()).collect();
+                tracer.path_to(&delivering, |ending, _| is_cause(ending)).and_then(|denied| {
+                    let switch = self.analysis.view.network.switch_id(&denied.hops[0].switch)?;
+                    let entry = State { switch, arrival: denied.hops[0].arrival.clone() };
+                    let paths = vec![
+                        tracer.path_to(&[entry], |ending, _| ending.end == End::Delivered)?,
+                        denied,
+                    ];
+                    Some(Violation {
+                        finding: Some(Row::From),
+                        ..tracer.violation(Kind::Inconsistent, paths)
+                    })
+                })
+            }
+        };
+        let mut witness = witness.expect("a cause has a path that shows it");
+        let last_acting = witness.paths.last().and_then(|path| match path.end {
+            End::Loop => path.most_specific_hop_of_its_cycle(),
+            _ => path.hops.last(),
+        });
+        witness.blame = last_acting
+            .map(|hop| format!("{} {}", hop.switch, hop.rule.as_deref().unwrap_or("has no route")));
+        witness
+    }
+}

@@ -1,0 +1,211 @@
+//! What can be told from the changed states alone, by looking downstream of each.
+//!
+//! Any path that differs between the sides is the same up to its first changed state. So a finding
+//! is new only if some changed state gains an end, or loses "delivered". Each state is compared
+//! with itself: pooling them would hide one's gain behind another's standing fault.
+
+use std::collections::BTreeMap;
+
+use hopcheck_model::{Kind, Stage, SwitchId};
+use smallvec::SmallVec;
+
+use crate::kinds::{ByKind, KINDS, Kinds};
+use crate::sets::Set;
+use crate::store::{Door, Side, Sided};
+use crate::walk::{Analysis, Class, Ending, Finding, Vertex, VertexId, Walker};
+
+/// A changed state, or a switch's route lookup, as it is known on each side.
+pub(crate) type Pair = Sided<Vertex>;
+
+/// Comparing causes takes a pass over the graph for each changed state. Past this many, it is
+/// cheaper to suspect them all.
+const MOST_PAIRS_FOR_CAUSES: usize = 8;
+
+/// Each takes a walk, and one witness is enough.
+const MOST_TRIED_AT_A_SWITCH: usize = 2;
+
+/// For each kind, headers outside which it has no new finding.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Suspects {
+    /// In the rows that name an entry.
+    pub from_entries: [Set; 3],
+    /// In the rows `on`, `at` and `dead end`.
+    pub causes: [Set; 3],
+}
+
+impl Suspects {
+    pub const ALL: Self =
+        Self { from_entries: [Set::ALL; 3], causes: [Set::ALL, Set::ALL, Set::NONE] };
+
+    pub fn of_kinds(self, kinds: Kinds) -> Self {
+        let keep = |sets: [Set; 3]| {
+            std::array::from_fn(|kind| if kinds.has(KINDS[kind]) { sets[kind] } else { Set::NONE })
+        };
+        Self { from_entries: keep(self.from_entries), causes: keep(self.causes) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.from_entries.iter().chain(&self.causes).all(|set| set.is_empty())
+    }
+}
+
+/// Every other state of these switches takes the same steps on both sides, up to its `Routes`.
+pub(crate) fn changed_pairs(
+    walker: &mut Walker,
+    class: &Class,
+    switches: &[SwitchId],
+) -> SmallVec<[Pair; 4]> {
+    let views = Sided::from_fn(|side| class.plane.view(side));
+    let delta = &class.plane.delta;
+    let mut pairs = SmallVec::new();
+    for &switch in switches {
+        let configs = Sided::from_fn(|side| views[side].config(switch));
+        let refiltered = delta.refiltered.binary_search(&switch).is_ok();
+        let actions = Sided::from_fn(|side| class.action(side, switch));
+        let leaves_otherwise = delta.replugged.binary_search(&switch).is_ok()
+            || delta.entangled && crate::overlay::rewrites_at(class, switch)
+            || refiltered
+                && configs.before.departures.pairs(&configs.after.departures).into_iter().any(
+                    |indexes| {
+                        let guards = Sided::from_fn(|side| {
+                            walker.guard(
+                                views[side],
+                                class,
+                                Stage::Out,
+                                Door { switch, index: indexes[side] },
+                            )
+                        });
+                        guards.before != guards.after
+                    },
+                );
+        let forwards_otherwise = leaves_otherwise || actions.before != actions.after;
+        if forwards_otherwise {
+            pairs.push(Sided::from_fn(|_| Vertex::Routes(switch)));
+        }
+        if !refiltered && configs.after.plain_doors {
+            continue;
+        }
+        for indexes in configs.before.arrivals.pairs(&configs.after.arrivals) {
+            let doors = Sided::from_fn(|side| Door { switch, index: indexes[side] });
+            let guards =
+                Sided::from_fn(|side| walker.guard(views[side], class, Stage::In, doors[side]));
+            let barred = views.after.doorway(doors.after).barred.is_some();
+            if guards.before != guards.after
+                || barred && forwards_otherwise
+                || leaves_otherwise && !walker.guards.only_denies(guards.after)
+            {
+                pairs.push(Sided::from_fn(|side| Vertex::Door(doors[side])));
+            }
+        }
+    }
+    pairs
+}
+
+pub(super) fn suspects(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Suspects {
+    let sides = Sided::from_fn(|side| {
+        Analysis::new(walker, class.plane.view(side), class, pairs.iter().map(|pair| pair[side]))
+    });
+    suspects_on(walker, &sides, pairs)
+}
+
+/// Each side's graph must have its half of every pair.
+fn suspects_on(walker: &mut Walker, sides: &Sided<Analysis>, pairs: &[Pair]) -> Suspects {
+    let stuck =
+        Sided::from_fn(|side| sides[side].graph.ending_in(&mut walker.bdd, Ending::is_stuck));
+    let mut suspects = Suspects::default();
+    let [on, at, _] = &mut suspects.causes;
+    for pair in pairs {
+        let ids = Sided::from_fn(|side| sides[side].graph.id(pair[side]));
+        let fates @ Sided { after, .. } = Sided::from_fn(|side| sides[side].fate(ids[side]));
+        let bdd = &mut walker.bdd;
+        fates.add_gains(bdd, &mut suspects.from_entries);
+        // The state may have been come to over a link, and then being stuck in it is a dead end.
+        bdd.grow_by_excess(at, stuck.after[ids.after], stuck.before[ids.before]);
+        for (kind, gained, failing) in
+            [(Kind::Loop, &mut *on, after.looping), (Kind::BlackHole, &mut *at, after.lost)]
+        {
+            if pairs.len() > MOST_PAIRS_FOR_CAUSES {
+                walker.bdd.grow_by(gained, failing);
+            } else if !failing.is_empty() && *gained != Set::ALL {
+                let found =
+                    Sided::from_fn(|side: Side| causes(walker, &sides[side], kind, &[ids[side]]));
+                for (finding, &set) in &found.after {
+                    walker.bdd.grow_by_excess(
+                        gained,
+                        set,
+                        found.before.get(finding).copied().unwrap_or_default(),
+                    );
+                }
+            }
+        }
+    }
+    suspects
+}
+
+/// The kinds of new finding that the changed states leave room for in the class, in the scope or not.
+pub(crate) fn suspected_kinds(walker: &mut Walker, class: &Class, pairs: &[Pair]) -> Kinds {
+    let Suspects { from_entries, causes } = suspects(walker, class, pairs);
+    Kinds::all().those(|kind| {
+        let set = walker.bdd.or(ByKind(from_entries)[kind], ByKind(causes)[kind]);
+        !class.focused(&mut walker.bdd, set).is_empty()
+    })
+}
+
+/// The headers for which one state gains an end or loses "delivered", reached or not.
+pub(crate) fn gaining(walker: &mut Walker, sides: &Sided<Analysis>, pair: Pair) -> Set {
+    let Suspects { from_entries, causes } = suspects_on(walker, sides, &[pair]);
+    walker.bdd.union(&[from_entries, causes].concat())
+}
+
+/// False if the class surely has no new finding of these kinds.
+pub(crate) fn may_gain(walker: &mut Walker, class: &Class, kinds: &[Kind]) -> bool {
+    walker.tidy(&class.plane.settings);
+    walker.bdd.allow(class.plane.settings.work_limit);
+    let pairs = changed_pairs(walker, class, &super::changed_switches(class));
+    let Suspects { from_entries, causes } = suspects(walker, class, &pairs);
+    let places = (0..KINDS.len()).filter(|&place| kinds.contains(&KINDS[place]));
+    let mut sets = places.flat_map(|place| [from_entries[place], causes[place]]);
+    class.plane.delta.edited || sets.any(|set| class.pick(&mut walker.bdd, set).is_some())
+}
+
+/// The findings of a kind that name no entry, if paths began only at these vertices.
+pub(super) fn causes(
+    walker: &mut Walker,
+    analysis: &Analysis,
+    kind: Kind,
+    roots: &[VertexId],
+) -> BTreeMap<Finding, Set> {
+    match kind {
+        Kind::Loop => analysis.cycle_steps(walker, roots),
+        Kind::BlackHole => analysis.losses(&mut walker.bdd, roots),
+        Kind::Inconsistent | Kind::Intent => BTreeMap::new(),
+    }
+}
+
+/// Of findings that name a changed switch, the headers for which no state of that switch had them
+/// before the step. No start had them then, however far away.
+pub(super) fn had_by_no_state(
+    walker: &mut Walker,
+    class: &Class,
+    found: &[(Finding, Set)],
+) -> Vec<(Finding, Set)> {
+    if found.is_empty() || !class.plane.rewrites.is_empty() {
+        return Vec::new();
+    }
+    let (view, changed) = (class.plane.view(Side::Before), super::changed_switches(class));
+    let own = found.iter().filter_map(|(finding, set)| match *finding {
+        Finding::On(switch, _) | Finding::At(switch) => Some((switch, finding, *set)),
+        _ => None,
+    });
+    let own = own.filter(|(switch, ..)| changed.contains(switch)).take(MOST_TRIED_AT_A_SWITCH);
+    own.map(|(switch, finding, set)| {
+        let indexes = 0..view.config(switch).arrivals.ways.len() as u32;
+        let doors = indexes.map(|index| Vertex::Door(Door { switch, index }));
+        let before = Analysis::new(walker, view, class, doors.clone());
+        let roots: Vec<VertexId> = doors.map(|door| before.graph.id(door)).collect();
+        let had = causes(walker, &before, finding.kind(), &roots).remove(finding);
+        (finding.clone(), walker.bdd.minus(set, had.unwrap_or_default()))
+    })
+    .filter(|(_, set)| !set.is_empty())
+    .collect()
+}
