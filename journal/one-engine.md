@@ -1,0 +1,86 @@
+# One engine for any network
+
+**State: built, joined to the cluster, measured, and then taken out of service again.** [The next steps](#next-steps) say how to put it back.
+
+## The problem
+
+0.5.0's charts and sketches are fast on `larkspur` and `mesh`, and nowhere else. Of 21 fresh draws at full size it kept up with none, and 13 didn't
+load in 150 s. On the scoreboard, `direct_connect` needed 1,351 cores, and `sdn_flows` and `tenant_acls` didn't load. A dead spine took `larkspur` to 5 to 12 s.
+
+## The options
+
+The first four were measured before this work, as cores for the wave on one thread.
+
+| option | gains by itself | why it isn't enough |
+|---|---|---|
+| 21 small fixes of 0.5.0 | 3 of 8 draws under 10 cores, at a tenth of full size | Each fix uncovered another cliff, and incidents gained nothing |
+| Heights that fall at each hop, and lowering | Median draw 0.8, worst 17 | 8 to 9 on `larkspur`, and 160 to 1,200 on the operators' shapes at 600 switches |
+| Colours of ACLs, with promises at forks | 0.3 on `tenant_acls` | Only inconsistency. It stores a colour for each prefix and switch, and fails on draws |
+| Filters walked as though nothing lay above them | 0.3 on `direct_connect`, 0.5 on `sdn_flows` | Only loops and losses |
+| A new proof in front of the old core | Not built | The old core is slow without sketches, and they need the old tables, so there would be two sets |
+| **One proof with all three methods, and a new core** | [below](#figures) | Chosen |
+
+The crates are `tables`, `proof` and `core`. Each `lib.rs` says how its parts fit.
+
+- **Heights and colours are labels of a prefix's members, and are inherited.** A longer prefix may only lower a height, so it never spoils a shorter one's proof,
+  and a default route is one test. A colour is stored only where it departs from the covering prefix's. That keeps `larkspur` to 1.3 GiB.
+- **A failure is a mark**: some headers, a switch, and what can go wrong there. No number of marks turns the proof off.
+- **The core has no sets of headers.** It walks one packet for a whole cube, and leaves claims about single switches. Only the filters and longer prefixes that
+  would break a claim are searched. So its cost depends on the argument that it picks, and most of the work went into arguments with few claims.
+
+## What each change gained
+
+Cores for the wave, on seed 1, which these changes were tuned to. The machine was overloaded by a varying amount, so a factor of two between rows means little.
+The counts of cubes don't depend on that.
+
+| change | `larkspur` | `mesh` | and |
+|---|---|---|---|
+| The proof, with a core that argues forward from the change | 241 | 20 | |
+| No zones of ACLs that deny only hosts. Cut-offs are sought from the faults, where few lead to them | 40 | | |
+| A small layer is proved afresh within the step. A leak is judged by the denies that it can meet | 23 | | |
+| "The change reaches no fault" is shown backward from the faults | 6.4 | | A rack's default route beside a looping one: 60,744 cubes (cut off) to 309 |
+| Inconsistencies are sought among the entries that lead to an uneven mark | 4.6 | 2.3 | |
+| A header that a switch on the way denies needs no claim. A repair takes its ghosts' marks away | 3.4 | 2.1 | |
+| A bundle's lost member is cleared at once. A broken switch is one mark | 3.1 | 2.3 | A dead rack: 2,339 cubes to 18 |
+| Hops are kept from cube to cube. A short "no" is preferred to a long "yes" | 2.1 | 1.0 | The slowest step of `mesh`: 14,856 cubes to 1,118 |
+| A switch that has a way past all faults needs no search | | | A dying spine, at a tenth of full size: a border's port fell from 21,885 cubes to under 1,300 |
+
+In the same minutes as the row with 2.1, 0.5.0 needed 1.95 and 0.40, by the wall clock.
+
+## Wrong guesses
+
+- **That the proof was the hard part.** It cleared 80 to 99% of changes at the first try. Nearly all the time was in the core, beside faults that `larkspur` plants on purpose.
+- **That a search should start at the change.** Paths fan out, and from a spine the longer prefixes lead everywhere, so "this reaches no fault" named every class.
+  Few switches lead to most faults.
+- **That a path is a cheap claim.** Each deny on it is a cube, and each of those walks 400 switches again. One standing fault cost each broad change 100 cubes.
+- **That the fence only saves work.** A route that delivers inside a switch lets the fence through, and then every hidden deny matters. That was half of `mesh`'s time.
+- **That merging a broken switch's marks was plainly sound.** A bounded search leaves a longer prefix's loss to that prefix's own suspect, and merging had removed those.
+  The comparison found it in 600 networks. [Three more bugs](checking-the-proof.md) were of that form.
+- **That a million random steps showed exactness.** Most random networks are so broken that the proof clears nothing. A generator of networks that nearly work found 14 more misses.
+- **Sorting zones from the spines down** split each pod's ACLs. They are now joined among the neighbours of the switches with fewest links first.
+
+## Why it isn't in service
+
+Exact comes first, and 0.5.0's verdicts are exact.
+
+- **It still misses findings now and then.** About 13 million steps and two readings found 17 wrong verdicts, the last two shortly before the work stopped. One wrong audit is [open](checking-the-proof.md#open).
+- **The whole suite never passed on one commit with it.**
+- **It is slower in places**: `overlay` (2.9 cores against 1.8), Stanford's ACL trace (3.6 times), and the audit of `larkspur` (18 s on one thread). Beside 10,000 intents or an unmodelled rule, it wasn't shown to be as fast.
+
+## Next steps
+
+1. **Put it back.** `git revert f9c7659` joins it to the cluster again, with charts and sketches deleted, and with its manual. Do that on a branch.
+2. **Soak until tens of millions of steps find nothing**, with audits and intents. See [the record](checking-the-proof.md).
+3. **Mend the regressions** that are listed above, and get the whole suite to pass. Have someone else check the tests that changed.
+4. **Share work among classes.** Ports that come back, and ACLs that are rolled half-way out, gain paths beside a broad fault. Each class then really differs, and
+   is walked alone. Walk 64 or more sibling layers, or sibling cubes, as the bits of a mask. Then split a slow suspect among idle cores.
+5. **Say which way an uneven mark errs.** If it only denies more, a header that a clean path denies is delivered by none, and the path's denies need no cubes.
+   Comparing a fork's colours without the switch's own zone would also stop most loops from counting as uneven.
+6. **`sdn_flows`** has 116,000 breaches and 155,000 marks of ends at a tenth of full size. One permit on every switch shields the lower flows, so no packet is in them
+   to be taken out: keep such shields, and mark only a flow's filter that lacks one. The firewalls' default `deny` is a mark for each class, though no route leads to it.
+7. **Choose zones and the fence again** when a roll-out has left most of a zone unlike its model.
+8. Fault histories above 250,000 rules, and the two tests that e823d4d dropped. A fault inside a waiver that covers more than 32 prefixes still pages: that needs an audit that bounds a fault's destinations.
+9. Delete the BDD walk, which intents, `diff` and unmodelled rules still use. Then meet three more networks at first sight.
+
+The other decisions are in [load and cleared changes](load-and-cleared-changes.md), [rewrites](rewrites-in-the-proof.md), [audits](audits-by-marks.md),
+[intents and diffs](moved.md) and [unmodelled rules](sifting-for-unmodelled-rules.md).
