@@ -1,5 +1,7 @@
 # Audits by the proof's marks
 
+This is of [the engine's successor](one-engine.md), as it stands once that is joined to the cluster again.
+
 With the sketches gone, an audit walked the whole network for every class: some milliseconds each, two million times.
 
 ## The design

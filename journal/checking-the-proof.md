@@ -1,5 +1,7 @@
 # Checking the proof and the core
 
+This is of [the engine's successor](one-engine.md), as it stands once that is joined to the cluster again.
+
 The proof and the core agreed with the from-scratch checker on about a million random steps. That said little: most random networks are so
 broken that the proof clears nothing, and few have two filters of one match, or two switches with one ACL.
 

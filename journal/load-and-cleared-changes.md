@@ -1,5 +1,7 @@
 # The cost of a load, and of a change that the proof clears
 
+This is of [the engine's successor](one-engine.md), as it stands once that is joined to the cluster again.
+
 ## The problem
 
 A load of 45 million rules should take a minute at most on one thread. `larkspur` took 71 s and `mesh` 99 s. `cdn` took 166 s and

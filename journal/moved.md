@@ -1,5 +1,7 @@
 # Which deliveries a step moves
 
+This is of [the engine's successor](one-engine.md), as it stands once that is joined to the cluster again.
+
 ## The problem
 
 The proof names the headers that may have a new loop, black hole or inconsistency. Intents and `diff` ask something else: a deny on

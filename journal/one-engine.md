@@ -65,13 +65,48 @@ Exact comes first, and 0.5.0's verdicts are exact.
 
 - **It still misses findings now and then.** About 13 million steps and two readings found 17 wrong verdicts, the last two shortly before the work stopped. One wrong audit is [open](checking-the-proof.md#open).
 - **The whole suite never passed on one commit with it.**
-- **It is slower in places**: `overlay` (2.9 cores against 1.8), Stanford's ACL trace (3.6 times), and the audit of `larkspur` (18 s on one thread). Beside 10,000 intents or an unmodelled rule, it wasn't shown to be as fast.
+- **It is slower than 0.5.0 on `larkspur`, `mesh` and `peer`**, as below. So it is on `overlay`, on Stanford's ACL trace (3.6 times), and for an audit of `larkspur`
+  (18 s on one thread). Beside 10,000 intents or an unmodelled rule, it wasn't shown to be as fast.
+
+## Figures
+
+48ec9fb and c71a941 were run in turn on an idle 32-core machine, at full size, on seeds 7101 to 7103, which nothing had been tuned to. Every answer that came matched
+its label. None was decided again from scratch. The commands are `hopcheck bench SHAPE --job engine --seconds 3 --recheck 0 --seed N`, and for the cluster `--seconds 8` with no job.
+
+| | floor | 48ec9fb | the new engine |
+|---|---|---|---|
+| `larkspur`: cores | 0.05 | 0.27, 0.32, 0.32 | 1.4, 1.8, **16.9** |
+| Its longest step | 8 ms | 24, 26, 76 ms | 0.53, 0.36, **26.7 s** |
+| Its load, and memory | | 35 to 41 s, 1.1 GiB | 32 to 33 s, 1.6 GiB |
+| Its p99 on a cluster | | 8.0, 8.3, 7.2 ms | **21 s, 36 s**, and no end in 80 s |
+| `mesh`: cores | 0.05 | 0.26, 0.33, 0.40 | 0.53, 0.54, 0.64 |
+| `peer`: narrow changes a second | 1 million | 250,000 to 276,000 | 190,000 to 208,000 |
+| `peer`: cores | | 0.10 to 0.11 | **7.5 to 8.7** |
+
+So seed 1 had flattered it. `hopcheck scoreboard ROWS --limit-s 110 --load-s 80 --judge-s 25 --limit-gib 7`, run once, finished 3 of 38 rows. For the others, cores are of the part that was reached.
+
+| rows | load | cores | longest step |
+|---|---|---|---|
+| `draws --seed 7201 --count 16` | 20 to 57 s. 7208 and 7213 didn't load in 80 s | 0.45, 2.0, 2.2, 2.8, 3.6, 4.5, 4.8, 8.5, 13.5, 14.6, 58, 78, 163, 629. The median of the 16 is 11, and only 7203 finished | 0.08 to over 26 s |
+| `larkspur+each` | 35 to 40 s | 5 to 9, with a fifth to a third of each wave reached. Some may have stopped before their incident began | up to over 18 s |
+| `gpu-rails`, `isp` | 26, 16 s | 0.5, 0.8. Both finished | 0.7, 5.9 s |
+| `dragonfly`, `anycast`, `overlay`, `campus`, `firewalled` | 13 to 47 s | 2.3, 4.0, 5.7, 9.6, 24 | 4 to 17 s |
+| `backhaul`, `cdn`, `acl-tiers`, whose author hadn't read the engine | 6 to 19 s | 11, 414, 8,006 | 2 to 21 s |
+
+On other draws 48ec9fb loaded 8 of 21, and needed 53 cores at best. **The proof does its job**: it clears 76 to 99% of changes on every draw that loads. The time is in a few steps of the core.
+
+| to reproduce | the step | what is known |
+|---|---|---|
+| `larkspur`, seed 7103, changes 54999 and 55999 | An aggregation switch's default route gains an unplugged port. Then a rack of that pod changes its own | The rack leads to the fault, so no short argument holds. Each had 30,000 to 80,000 cubes when cut off at 2 to 3 s |
+| `peer`, any `delete_filter` of `override` | A /0 filter goes, and bares 5,377 routes | One cube each, at 18,000 steps of work. Each seems to walk the whole fabric |
+| `larkspur` on a cluster | Not traced | It is far worse than the engine alone on the same seeds, though its wave is longer. Look at the fall-back to the BDD walk first |
 
 ## Next steps
 
 1. **Put it back.** `git revert f9c7659` joins it to the cluster again, with charts and sketches deleted, and with its manual. Do that on a branch.
+   `hopcheck-compare --successor` soaks the three crates without it.
 2. **Soak until tens of millions of steps find nothing**, with audits and intents. See [the record](checking-the-proof.md).
-3. **Mend the regressions** that are listed above, and get the whole suite to pass. Have someone else check the tests that changed.
+3. **Mend the three steps just above**, judging by fresh seeds only, and get the whole suite to pass. Have someone else check the tests that changed.
 4. **Share work among classes.** Ports that come back, and ACLs that are rolled half-way out, gain paths beside a broad fault. Each class then really differs, and
    is walked alone. Walk 64 or more sibling layers, or sibling cubes, as the bits of a mask. Then split a slow suspect among idle cores.
 5. **Say which way an uneven mark errs.** If it only denies more, a header that a clean path denies is delivered by none, and the path's denies need no cubes.

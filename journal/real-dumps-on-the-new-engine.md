@@ -1,5 +1,7 @@
 # Real dumps on the new engine
 
+This is of [the engine's successor](one-engine.md), as it stands once that is joined to the cluster again.
+
 With the proof and the core in place, the replay of Stanford's ACL trace didn't finish. 0.5.0 takes half a second.
 That network has 16 switches, long ACLs, and 50 standing causes at its fullest. The proof is built for networks that are large and nearly sound.
 

@@ -1,5 +1,7 @@
 # Rewrites in the proof
 
+This is of [the engine's successor](one-engine.md), as it stands once that is joined to the cluster again.
+
 ## The problem
 
 At first every rule that rewrites was a mark of every flaw, an exit and a leak, and its riders were whole suspects. That is sound and

@@ -1,5 +1,7 @@
 # Sifting the classes that may bear on an unmodelled rule
 
+This is of [the engine's successor](one-engine.md), as it stands once that is joined to the cluster again.
+
 **Problem.** `hidden.rs` weighed every class that both a step and a rule match, with the symbolic walk. Beside a rule for TCP 179 to
 any destination that is every class of a broad step. Every alarm was weighed too, even if no rule matched its header.
 
