@@ -98,7 +98,7 @@ On other draws 48ec9fb loaded 8 of 21, and needed 53 cores at best. **The proof 
 | to reproduce | the step | what is known |
 |---|---|---|
 | `larkspur`, seed 7103, changes 54999 and 55999 | An aggregation switch's default route gains an unplugged port. Then a rack of that pod changes its own | The rack leads to the fault, so no short argument holds. Each had 30,000 to 80,000 cubes when cut off at 2 to 3 s |
-| `peer`, any `delete_filter` of `override` | A /0 filter goes, and bares 5,377 routes | One cube each, at 18,000 steps of work. Each seems to walk the whole fabric |
+| `peer`, any `delete_filter` of `override` | A /0 filter goes, and bares 5,377 routes | The /0's own class is lost, so the core shows that no start delivers it, and holds all 32 million routes against that: 0.6 s. The proof knows which classes have exits, and could say so. Forgetting the hops of a large layer's members one by one was another two thirds of the counted work, and is mended since c71a941 |
 | `larkspur` on a cluster | Not traced | It is far worse than the engine alone on the same seeds, though its wave is longer. Look at the fall-back to the BDD walk first |
 
 ## Next steps

@@ -35,6 +35,11 @@ The gate, dry runs and plans refuse a proposal that forwards to one. Refusing wa
 
 - `HopcheckUnmodelled` says that a rule can't be checked, and not that traffic is lost. A harmless rule warns until it is waived, and that waiver also covers real black holes in its match. A rule that is replaced under the same id doesn't page again.
 - Remove a loopback's address, and restore a backup from before that under the running agent. The prefix is local again. A link that is renumbered also keeps its old subnet declared. `delete_local` ends either.
+- A fault that lies wholly inside a waiver pages if a safe change opened it, with over 32 prefixes. Seen, and `more_waived_faults_than_are_followed…` can meet it by a race. Only 32 of a fault's prefixes are known, so the cure is an audit that bounds them all.
+
+## Late findings
+
+On busy cores, `bench --timed` showed 4 of 44 late findings overdue in one run, and 0 of 46 in the next. Seen. The cause isn't known.
 
 ## The log
 

@@ -17,6 +17,8 @@ use crate::users::Users;
 
 pub(crate) type NodeId = u32;
 const UNSET: u32 = u32::MAX;
+/// Where two cubes' layers differ in more members than this, it is quicker to start afresh.
+const MOST_TO_FORGET: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Node {
@@ -192,9 +194,7 @@ impl<'a> Graph<'a> {
                 old.iter().rev().zip(new.iter().rev()).take_while(|it| it.0 == it.1).count();
             let differing = old[..old.len() - shared].iter().chain(&new[..new.len() - shared]);
             let differing = differing.map(|&id| &tables.layers[id]);
-            if shared > 0
-                && differing.clone().map(|it| it.len()).sum::<usize>() <= store.records.len()
-            {
+            if shared > 0 && differing.clone().map(|it| it.len()).sum::<usize>() <= MOST_TO_FORGET {
                 store.volatile.extend(differing.flat_map(|it| it.members()).map(|it| it.switch()));
                 store.packets.reset(tables, cube, layer, is_fenced);
                 return store.forget_volatile_hops();
