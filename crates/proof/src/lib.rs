@@ -35,8 +35,7 @@ use std::cell::RefCell;
 
 use hopcheck_core::Suspect;
 use hopcheck_model::Scope;
-use hopcheck_model::json::Json;
-use hopcheck_tables::{Cube, LayerId, Side, Tables};
+use hopcheck_tables::{Cube, LayerId, Tables};
 
 pub use limits::Limits;
 pub use marks::MarkCounts;
@@ -111,12 +110,6 @@ impl Proof {
         Sifter::new(self, tables, scope).of_step()
     }
 
-    /// Every finding that stands is in one of these, apart from those of an entry whose own switch loses
-    /// the packet at once: it has no route, or no port but the one that the packet came by.
-    pub fn standing(&self, tables: &Tables, scope: &Scope) -> Vec<Suspect> {
-        Sifter::new(self, tables, scope).standing()
-    }
-
     /// Every header of the cube that a changed state ends otherwise than it did is in one of these, even
     /// if it is unwanted. It says nothing of what a rewrite leads to.
     pub fn moving_ends(&self, tables: &Tables, scope: &Scope, cube: &Cube) -> Vec<Suspect> {
@@ -131,18 +124,6 @@ impl Proof {
     /// The headers on which the denies of [`Shelf::Fenced`](hopcheck_tables::Shelf) can act.
     pub fn fence(&self) -> &[Cube] {
         self.acls.fence.cubes()
-    }
-
-    /// Lists the loud marks. For each, the check that made it with its flaws and its switch, and its
-    /// headers as a match in JSON.
-    pub fn dump(&self, tables: &Tables) -> Vec<(String, String)> {
-        let network = tables.network(Side::After);
-        let rows = self.marks.loud.iter().map(|(owner, cube, mark)| {
-            let switch = network.switch_name(mark.switch);
-            let label = format!("{} {:?} at {switch}", owner.check(), mark.flaws);
-            (label, Json(network, &cube.matching()).to_string())
-        });
-        rows.collect()
     }
 
     /// Whether a filter may deliver some of a cube, or rewrite it into what is delivered.

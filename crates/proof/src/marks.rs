@@ -93,20 +93,6 @@ pub(crate) enum Owner {
     Crossing([(SwitchId, Slot); 2]),
 }
 
-impl Owner {
-    pub fn check(self) -> &'static str {
-        match self {
-            Self::Member(..) => "Member",
-            Self::Ends(..) => "Ends",
-            Self::Colours(..) => "Colours",
-            Self::Acl(..) => "Acl",
-            Self::Flow(..) => "Flow",
-            Self::Breach(..) => "Breach",
-            Self::Crossing(..) => "Crossing",
-        }
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Marks {
     pub loud: Index<Owner, Mark>,

@@ -64,8 +64,6 @@ pub(crate) struct Sifter<'a> {
     /// How many more overlapping parts of marks may become suspects. They can be exponentially many.
     room: Budget,
     has_met_a_mark: bool,
-    /// Whether every fault is sought, and not only those that the open step can have a part in.
-    is_audit: bool,
     /// How many more rules may be followed beyond the one at hand.
     fuel: Cell<usize>,
     has_come_to_riders: bool,
@@ -82,17 +80,10 @@ impl<'a> Sifter<'a> {
             suspects: Vec::new(),
             room: Budget(proof.limits.crossings),
             has_met_a_mark: false,
-            is_audit: false,
             minds_unwanted: false,
             fuel: Cell::new(0),
             has_come_to_riders: false,
         }
-    }
-
-    pub fn standing(mut self) -> Vec<Suspect> {
-        self.is_audit = true;
-        self.sift(&Cube::ALL, Effect::Any, Among::All);
-        self.suspects
     }
 
     pub fn of_step(mut self) -> Suspects {
@@ -132,10 +123,6 @@ impl<'a> Sifter<'a> {
         dests.filter(|&it| tables.holds(it.into())).filter_map(move |dest| cube.and(&dest.into()))
     }
 
-    fn is_within_reach(&self, mark: &Mark) -> bool {
-        self.is_audit || mark.is_within_reach(self.tables)
-    }
-
     /// Whether a mark of [`Flaws::QUIET`] may count for some of a cube.
     fn minds_quiet_marks(&self, cube: &Cube) -> bool {
         self.proof.touches.took_delivery || self.minds_unwanted || self.proof.is_steered_out(cube)
@@ -153,7 +140,7 @@ impl<'a> Sifter<'a> {
             let met = Met { cube: cube.and(touch).expect("they overlap"), mark, owner };
             let is_idle = mark.flaws.is_only_a_leak() && !proof.acls.fence.overlaps(&met.cube);
             if !is_idle
-                && self.is_within_reach(&mark)
+                && mark.is_within_reach(self.tables)
                 && !(mark.length.is_some() && met.site().is_hidden(self.tables, &chain))
             {
                 all.push(met);
@@ -163,9 +150,7 @@ impl<'a> Sifter<'a> {
         if with_quiet {
             proof.marks.quiet.overlapping(touch, |owner, cube, mark| add(Some(owner), cube, mark));
         }
-        for (cube, switch) in
-            proof.touches.losses.iter().filter(|it| !self.is_audit && it.0.overlaps(touch))
-        {
+        for (cube, switch) in proof.touches.losses.iter().filter(|it| it.0.overlaps(touch)) {
             for part in self.held_parts(cube.and(touch).expect("they overlap")) {
                 let (layers, dest) =
                     (&self.tables.layers, part.dest().expect("it has one VRF and one family"));
@@ -184,7 +169,7 @@ impl<'a> Sifter<'a> {
             return;
         }
         let layers = &self.tables.layers;
-        if let Some(dest) = touch.dest().filter(|_| !self.is_audit && !self.minds_unwanted) {
+        if let Some(dest) = touch.dest().filter(|_| !self.minds_unwanted) {
             let (chain, rewrites) = (layers.chain(layers.over(dest)), &proof.marks.rewrites);
             if layers.count_inside(dest, chain[0], 1) == 0 && !rewrites.carries(touch) {
                 met.retain(|it| {
@@ -193,7 +178,7 @@ impl<'a> Sifter<'a> {
                 });
             }
         }
-        let took_delivery = proof.touches.took_delivery && !self.is_audit || self.minds_unwanted;
+        let took_delivery = proof.touches.took_delivery || self.minds_unwanted;
         let parts =
             met.iter().flat_map(|&met| self.parts(met.cube).map(move |cube| Met { cube, ..met }));
         let mut all = Vec::from_iter(parts.filter(|it| {
@@ -212,7 +197,7 @@ impl<'a> Sifter<'a> {
             mark.flaws |=
                 Flaws::UNEVEN.when(filters_unlinked_ports(self.tables.switch(mark.switch)));
         }
-        if !self.is_audit && touch.dest().is_none_or(Dest::is_root) {
+        if touch.dest().is_none_or(Dest::is_root) {
             self.merge_those_of_broken_switches(touch, &mut all);
         }
         let known = self.suspects.len();
@@ -224,7 +209,7 @@ impl<'a> Sifter<'a> {
             let new = self.suspects.split_off(known);
             self.suspects.extend(new.into_iter().filter(|it| it.leaks));
         }
-        if !self.is_audit && self.suspects.len() - known < 64 {
+        if self.suspects.len() - known < 64 {
             let doubtful = all.iter().filter(|it| {
                 it.mark.flaws.intersects(Flaws::UPHILL | Flaws::UNEVEN)
                     && !it.mark.flaws.contains(Flaws::REWRITE)
@@ -362,8 +347,7 @@ impl<'a> Sifter<'a> {
         let flaws: Flaws = flaws.into_iter().collect();
         // No entry gains an end where paths only go, but a state may lose its delivery.
         let kinds = flaws.kinds()
-            - Kinds::INCONSISTENT
-                .when(self.proof.touches.only_narrows && !self.is_audit && !self.minds_unwanted);
+            - Kinds::INCONSISTENT.when(self.proof.touches.only_narrows && !self.minds_unwanted);
         if kinds.is_empty() {
             return;
         }
@@ -382,9 +366,7 @@ impl<'a> Sifter<'a> {
             bounds: is_bounded.then_some(Bounds {
                 sites,
                 is_steady,
-                only_narrows: self.proof.touches.only_narrows
-                    && !self.is_audit
-                    && !flaws.contains(Flaws::REWRITE),
+                only_narrows: self.proof.touches.only_narrows && !flaws.contains(Flaws::REWRITE),
             }),
         });
     }
