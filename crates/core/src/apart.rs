@@ -76,7 +76,7 @@ impl Examiner<'_, '_> {
         let mut count = 0;
         while let Some(id) = open.pop() {
             let wiring = tables.switch(id).wiring(side);
-            let links = wiring.links.minus(&wiring.dead);
+            let links = wiring.live_links();
             count += links.len() + 1;
             spared.retain(|&it| it != id);
             if count > self.given.scaled(MOST_LINKS) || spared.is_empty() {

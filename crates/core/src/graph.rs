@@ -328,7 +328,7 @@ impl<'a> Graph<'a> {
         let wirings = Side::BOTH.map(|side| own.wiring(side));
         let mut nodes = SmallVec::<[NodeId; 4]>::from_slice(&[origin]);
         let most = if own.has_doors() || !makes_u_turns(own) { usize::MAX } else { 1 };
-        let [before, after] = wirings.map(|it| it.links.minus(&it.dead));
+        let [before, after] = wirings.map(|it| it.live_links());
         for port in before.or(&after).iter().take(most) {
             nodes.push(self.arrival(PLAIN, switch, port, true));
         }

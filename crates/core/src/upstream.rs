@@ -1,7 +1,7 @@
 //! Follows the plain packet's arcs backward.
 
-use hopcheck_model::{Stage, SwitchId};
-use hopcheck_tables::{PortId, Shelf, Side};
+use hopcheck_model::SwitchId;
+use hopcheck_tables::{PortId, Side};
 use smallvec::SmallVec;
 
 use crate::argument::{Argument, Claim, Role};
@@ -90,10 +90,7 @@ fn walk(
     let (tables, own) = (reach.graph.tables, reach.graph.packet(PLAIN));
     let (chain, has_longer) =
         (own.chain.clone(), tables.layers.count_inside(own.dest, own.chain[0], 1) > 0);
-    let live_links = |switch| {
-        let wiring = tables.switch(switch).wiring(side);
-        wiring.links.minus(&wiring.dead)
-    };
+    let live_links = |switch| tables.switch(switch).wiring(side).live_links();
     let arrivals = seeds.iter().map(|&it| reach.graph.node(it)).filter(|it| it.crossed);
     let mut count: usize =
         arrivals.map(|it| it.barred.map_or_else(|| live_links(it.switch).len(), |_| 1)).sum();
@@ -123,8 +120,7 @@ fn walk(
                 continue;
             }
             let (peer, port) = wiring.peer(link);
-            let filters = &tables.switch(peer).filters;
-            let is_routed = Shelf::FORWARDING.iter().all(|&it| filters.count(Stage::In, it) == 0);
+            let is_routed = !tables.switch(peer).filters.any_forwards();
             let names_it = |(_, action)| tables.ports(side, peer, action).has(port);
             if is_routed && !tables.longest(side, &chain, peer).is_some_and(names_it) {
                 region.unrouted.extend(has_longer.then_some((peer, port)));

@@ -184,6 +184,12 @@ impl Filters {
         self.counts[stage as usize][shelf as usize] as usize
     }
 
+    /// Whether any forwards, delivers, discards or rewrites, on either side.
+    #[inline]
+    pub fn any_forwards(&self) -> bool {
+        Shelf::FORWARDING.iter().any(|&shelf| self.count(Stage::In, shelf) > 0)
+    }
+
     #[inline]
     pub fn list(&self, id: ListId) -> &List {
         &self.lists[id]

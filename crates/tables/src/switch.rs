@@ -72,6 +72,12 @@ impl Wiring {
         self.faces.len() ^ usize::from(self.links.is_empty()) ^ usize::from(self.dead.is_empty())
     }
 
+    /// The links that are up at both ends.
+    #[inline]
+    pub fn live_links(&self) -> PortMask {
+        self.links.minus(&self.dead)
+    }
+
     pub fn has_entries(&self) -> bool {
         self.is_source || !self.edges.is_empty()
     }

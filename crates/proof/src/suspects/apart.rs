@@ -1,7 +1,7 @@
 //! Finds the marks that nothing leads to, as those of a rack whose uplinks have failed.
 
-use hopcheck_model::{Stage, SwitchId};
-use hopcheck_tables::{Does, LayerId, Shelf, Side, Tables};
+use hopcheck_model::SwitchId;
+use hopcheck_tables::{Does, LayerId, Side, Tables};
 
 use crate::marks::{Flaws, Mark};
 
@@ -13,12 +13,11 @@ const MOST_LINKS: usize = 16;
 pub(super) fn is_apart(tables: &Tables, mark: &Mark, chain: &[LayerId]) -> bool {
     let is_plain = |id: SwitchId| {
         let switch = tables.switch(id);
-        let has = |&shelf: &Shelf| switch.filters.count(Stage::In, shelf) > 0;
-        !switch.is_touched && !Shelf::FORWARDING.iter().any(has)
+        !switch.is_touched && !switch.filters.any_forwards()
     };
     let route = |id| Some(tables.switch(id).actions.get(tables.longest(Side::After, chain, id)?.1));
     let wiring = tables.switch(mark.switch).wiring(Side::After);
-    let links = wiring.links.minus(&wiring.dead);
+    let links = wiring.live_links();
     let sends_nowhere = || {
         route(mark.switch).is_none_or(|act| {
             matches!(act.does, Does::Forward | Does::Discard | Does::Deny)
