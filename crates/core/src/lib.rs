@@ -28,7 +28,6 @@ mod examine;
 mod exceptions;
 mod gains;
 mod graph;
-mod kinds;
 mod longer;
 mod packet;
 mod pick;
@@ -42,7 +41,7 @@ mod verdict;
 mod witness;
 
 pub use audit::{Cause, Causes, Denier, Exits, Ground, Inquiry, Place};
-pub use kinds::{KINDS, Kinds};
+pub use hopcheck_model::{KINDS, Kinds};
 pub use search::{Core, Counts, Query};
 pub use suspect::{Bounds, Site, Suspect};
 pub use verdict::Question;

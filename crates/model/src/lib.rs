@@ -15,6 +15,7 @@ pub mod input;
 mod intent;
 mod interface;
 pub mod json;
+mod kinds;
 pub mod limits;
 mod local;
 mod management;
@@ -49,6 +50,7 @@ pub use intent::{Intent, Must, Place};
 pub use interface::{
     Interface, InterfaceAddress, InterfacesHeading, Role, SwitchInterfaces, TunnelEnd,
 };
+pub use kinds::{KINDS, Kinds};
 pub use local::{Local, LocalPrefixes};
 pub use management::{PortRoles, management_reaches};
 pub use network::{Edit, EditError, Network, Port, Switch};

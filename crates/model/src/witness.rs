@@ -131,6 +131,16 @@ impl Violation {
         Violation { kind, intent: None, finding: None, header, paths, addresses, blame: None }
     }
 
+    /// Blames the rule that ends its last path or, for a loop, the most specific on the cycle.
+    pub fn blame_the_last_rule(&mut self) {
+        let last_acting = self.paths.last().and_then(|path| match path.end {
+            End::Loop => path.most_specific_hop_of_its_cycle(),
+            _ => path.hops.last(),
+        });
+        self.blame = last_acting
+            .map(|hop| format!("{} {}", hop.switch, hop.rule.as_deref().unwrap_or("has no route")));
+    }
+
     /// What a verdict needs one witness of.
     pub fn topic(&self) -> (Kind, Option<&Name>) {
         (self.kind, self.intent.as_ref())

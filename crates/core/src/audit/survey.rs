@@ -438,12 +438,7 @@ impl Survey {
             _ => (Kind::BlackHole, Finding::Loss { row, way, goal: Goal::Lost }),
         };
         let mut witness = witness::witness(reach, header, kind, finding);
-        let last_acting = witness.paths.last().and_then(|path| match path.end {
-            End::Loop => path.most_specific_hop_of_its_cycle(),
-            _ => path.hops.last(),
-        });
-        witness.blame = last_acting
-            .map(|hop| format!("{} {}", hop.switch, hop.rule.as_deref().unwrap_or("has no route")));
+        witness.blame_the_last_rule();
         witness
     }
 }

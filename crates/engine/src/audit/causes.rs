@@ -293,12 +293,7 @@ impl<'a> Standing<'a> {
             }
         };
         let mut witness = witness.expect("a cause has a path that shows it");
-        let last_acting = witness.paths.last().and_then(|path| match path.end {
-            End::Loop => path.most_specific_hop_of_its_cycle(),
-            _ => path.hops.last(),
-        });
-        witness.blame = last_acting
-            .map(|hop| format!("{} {}", hop.switch, hop.rule.as_deref().unwrap_or("has no route")));
+        witness.blame_the_last_rule();
         witness
     }
 }

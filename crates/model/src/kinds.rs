@@ -1,6 +1,6 @@
 //! Sets of the three kinds of finding that need no intent.
 
-use hopcheck_model::Kind;
+use crate::Kind;
 
 pub const KINDS: [Kind; 3] = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent];
 
