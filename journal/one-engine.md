@@ -31,19 +31,20 @@ The crates are `tables`, `proof` and `core`. Each `lib.rs` says how its parts fi
 ## What each change gained
 
 Cores for the wave, on seed 1, which these changes were tuned to. The machine was overloaded by a varying amount, so a factor of two between rows means little.
-The counts of cubes don't depend on that.
+The counts of cubes don't depend on that. **Each row includes those above it, and none was measured by itself.** Steps were cut off at 10 to 300 million steps of work,
+and the first five rows didn't reach the wave's end, so they understate the cost.
 
 | change | `larkspur` | `mesh` | and |
 |---|---|---|---|
 | The proof, with a core that argues forward from the change | 241 | 20 | |
-| No zones of ACLs that deny only hosts. Cut-offs are sought from the faults, where few lead to them | 40 | | |
-| A small layer is proved afresh within the step. A leak is judged by the denies that it can meet | 23 | | |
-| "The change reaches no fault" is shown backward from the faults | 6.4 | | A rack's default route beside a looping one: 60,744 cubes (cut off) to 309 |
+| The same design after its first fixes, cut off at 30 million | 40 | | |
+| No zones of ACLs that deny only hosts. Cut-offs are sought from the faults. A small layer is proved afresh within the step. A leak is judged by the denies that it can meet | 23 | | |
+| "The change reaches no fault" is shown backward from the faults | 6.4 | | A rack's default route beside a looping one: 60,744 cubes when cut off, and 309 in all by the row with 2.1 |
 | Inconsistencies are sought among the entries that lead to an uneven mark | 4.6 | 2.3 | |
 | A header that a switch on the way denies needs no claim. A repair takes its ghosts' marks away | 3.4 | 2.1 | |
 | A bundle's lost member is cleared at once. A broken switch is one mark | 3.1 | 2.3 | A dead rack: 2,339 cubes to 18 |
 | Hops are kept from cube to cube. A short "no" is preferred to a long "yes" | 2.1 | 1.0 | The slowest step of `mesh`: 14,856 cubes to 1,118 |
-| A switch that has a way past all faults needs no search | | | A dying spine, at a tenth of full size: a border's port fell from 21,885 cubes to under 1,300 |
+| A switch that has a way past all faults needs no search | | | A dying spine, at a tenth of full size: two borders' ports were cut off after 1 to 2 s, and then took under 0.2 s |
 
 In the same minutes as the row with 2.1, 0.5.0 needed 1.95 and 0.40, by the wall clock.
 
@@ -53,7 +54,7 @@ In the same minutes as the row with 2.1, 0.5.0 needed 1.95 and 0.40, by the wall
 - **That a search should start at the change.** Paths fan out, and from a spine the longer prefixes lead everywhere, so "this reaches no fault" named every class.
   Few switches lead to most faults.
 - **That a path is a cheap claim.** Each deny on it is a cube, and each of those walks 400 switches again. One standing fault cost each broad change 100 cubes.
-- **That the fence only saves work.** A route that delivers inside a switch lets the fence through, and then every hidden deny matters. That was half of `mesh`'s time.
+- **That the fence only saves work.** A route that delivers inside a switch lets the fence through, and then every hidden deny matters. Sifting was then 1.3 of `mesh`'s 3.3 s.
 - **That merging a broken switch's marks was plainly sound.** A bounded search leaves a longer prefix's loss to that prefix's own suspect, and merging had removed those.
   The comparison found it in 600 networks. [Three more bugs](checking-the-proof.md) were of that form.
 - **That a million random steps showed exactness.** Most random networks are so broken that the proof clears nothing. A generator of networks that nearly work found 14 more misses.
@@ -104,6 +105,7 @@ On other draws 48ec9fb loaded 8 of 21, and needed 53 cores at best. **The proof 
 ## Next steps
 
 1. **Put it back.** `git revert f9c7659` joins it to the cluster again, with charts and sketches deleted, and with its manual. Do that on a branch.
+   It stops at `kinds.rs` and `audit/causes.rs` in `crates/engine/src`, which have changed since: `git rm` both.
    `hopcheck-compare --successor` soaks the three crates without it.
 2. **Soak until tens of millions of steps find nothing**, with audits and intents. See [the record](checking-the-proof.md).
 3. **Mend the three steps just above**, judging by fresh seeds only, and get the whole suite to pass. Have someone else check the tests that changed.
