@@ -2,6 +2,7 @@
 //!
 //! `tests/stored/` has an archive for each. Never change one: add another, as `docs/storage.md` says.
 
+use crate::harness::webhook::Pager;
 use crate::harness::{Cluster, Run, change, eventually, free_ports, route};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
@@ -10,6 +11,10 @@ use std::process::Command;
 const BACKUP: &str = "backup";
 const CONFIG: &str = "--config=cluster/cluster.toml";
 const ANSWERS: &str = "answers.json";
+/// Archives of 0.5.0 and earlier lack it.
+const MEMORIES: &str = "memories.json";
+/// Nothing can listen there, so alerts stay in the outbox.
+const DEAD_WEBHOOK: &str = "http://127.0.0.1:0/hook";
 
 fn archives() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored")
@@ -73,6 +78,34 @@ fn answers(cluster: &Cluster) -> Value {
     })
 }
 
+/// The gate's answers to a keyed submission that passes, and to one that is turned down.
+fn keyed(cluster: &Cluster) -> Vec<Value> {
+    let gate = |key, op| {
+        let line = json!({"switch": "tor2", "ops": [op]}).to_string();
+        let verdict = cluster.run("submit", &["--if-safe", "--key", key, "-"], &line).json();
+        json!(["seq", "position", "result", "recorded"].map(|field| &verdict[0][field]))
+    };
+    vec![gate("passes", route("10.1.2.200", &["h"])), gate("fails", route("10.1.1.0/24", &[]))]
+}
+
+/// What the leader remembers beside the tables and the history.
+fn memories(cluster: &Cluster) -> Value {
+    let status = cluster.status();
+    json!({
+        "keyed": keyed(cluster),
+        "first restore": status["restores"][0]["kept_through"],
+        "blind": status["blind_spots"].as_array().unwrap().iter().any(|it| it["switch"] == "spine1"),
+        "alerts": cluster.run("alerts", &[], "").stdout.contains("127.0.0.1:0"),
+    })
+}
+
+fn assert_remembers(cluster: &Cluster, archive: &Path) {
+    let written: Value =
+        serde_json::from_slice(&std::fs::read(cluster.dir.path().join(MEMORIES)).unwrap()).unwrap();
+    assert_eq!(memories(cluster), written, "{}", archive.display());
+    Pager::of(cluster, "0s").until("firing", "10.1.7.0/24");
+}
+
 /// Each archive, unpacked.
 fn unpacked() -> impl Iterator<Item = (PathBuf, tempfile::TempDir)> {
     std::fs::read_dir(archives()).unwrap().map(|entry| {
@@ -90,6 +123,9 @@ fn assert_is_whole(cluster: &Cluster, archive: &Path) {
     for (sort, written) in written.as_object().unwrap() {
         assert_eq!(found[sort], *written, "the {sort} of {}", archive.display());
     }
+    if cluster.dir.path().join(MEMORIES).exists() {
+        assert_remembers(cluster, archive);
+    }
     assert_eq!(cluster.submit(&change("spine2", 3, &[])).verdicts(), ["spine2 3 refused"]);
     assert_eq!(cluster.submit(&change("spine3", 1, &[])).verdicts(), ["spine3 1 safe"]);
 
@@ -105,6 +141,14 @@ fn assert_is_whole(cluster: &Cluster, archive: &Path) {
     assert_eq!(search(&["--from=1h ago"])[0], "spine3 1 safe");
 }
 
+fn restore(dir: &Path) {
+    for name in ["log1", "log2", "log3"] {
+        std::fs::remove_dir_all(dir.join("cluster").join(name)).unwrap();
+    }
+    let restore = ["log", "restore", CONFIG, BACKUP, "--name=log1", "--give-up=log2,log3"];
+    Run::new(dir, &restore, "").exits(0);
+}
+
 #[test]
 fn folders_of_earlier_releases_open_whole() {
     let opened =
@@ -116,9 +160,6 @@ fn folders_of_earlier_releases_open_whole() {
 fn backups_of_earlier_releases_are_restored_whole() {
     let with_backups = unpacked().filter(|(_, dir)| dir.path().join(BACKUP).exists());
     let restored = with_backups.map(|(archive, dir)| {
-        for name in ["log1", "log2", "log3"] {
-            std::fs::remove_dir_all(dir.path().join("cluster").join(name)).unwrap();
-        }
         // The ports in its file may be another test's by now, and `restore` would ask at them.
         let (file, (port, _reserved)) = (dir.path().join("cluster/cluster.toml"), free_ports());
         let mut config = hopcheck_net::Config::load(&file).unwrap();
@@ -126,8 +167,7 @@ fn backups_of_earlier_releases_are_restored_whole() {
             node.address = format!("127.0.0.1:{port}");
         }
         config.save(&file).unwrap();
-        let restore = ["log", "restore", CONFIG, BACKUP, "--name=log1", "--give-up=log2,log3"];
-        Run::new(dir.path(), &restore, "").exits(0);
+        restore(dir.path());
         assert_is_whole(&Cluster::start_in(dir, &[]), &archive);
     });
     assert!(restored.count() > 0);
@@ -160,14 +200,33 @@ fn write_archive() {
     for seq in 1..=150 {
         cluster.submit(&change("tor2", seq, &[route(&format!("10.1.2.{seq}"), &["h"])])).exits(0);
     }
+    keyed(&cluster);
+    Run::new(cluster.dir.path(), &["log", "backup", CONFIG, BACKUP], "").exits(0);
+    cluster.stop();
+    restore(cluster.dir.path());
+    std::fs::remove_dir_all(cluster.dir.path().join(BACKUP)).unwrap();
+    cluster.resume();
+    cluster.run("alerts", &["--webhook", DEAD_WEBHOOK, "--after", "0s"], "").exits(0);
+    let declared = [
+        json!({"op": "set_local", "id": "lo", "dst": "10.255.0.1/32"}),
+        json!({"op": "set_interfaces", "interfaces": [{"name": "eth0", "role": "management"}]}),
+        route("10.1.7.0/24", &["h"]),
+    ];
+    cluster.submit(&change("tor1", 2, &declared)).exits(0);
+    cluster.submit(&change("tor1", 3, &[route("10.1.7.0/24", &[])])).exits(1);
     let now_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
-    let timed = json!({"switch": "tor2", "seq": 151, "time_us": now_us, "ops": []});
+    let timed = json!({"switch": "tor2", "seq": 152, "time_us": now_us, "ops": []});
     cluster.submit(&timed.to_string()).exits(0);
     cluster.run(
         "edit",
         &["-"],
         r#"{"edits": [{"op": "add_switch", "switch": "spine3", "transit": true}]}"#,
     );
+    cluster.submit(&change("spine1", 2, &[json!({"op": "no such"})])).exits(2);
+    eventually("an alert waits", || {
+        Some(cluster.status()).filter(|it| it["webhooks"][0]["unsent"].as_u64() > Some(1))
+    });
+    std::fs::write(cluster.dir.path().join(MEMORIES), memories(&cluster).to_string()).unwrap();
     eventually("every verdict is stored", || {
         Some(cluster.status()).filter(|it| it["stored"] == it["position"])
     });
@@ -181,6 +240,7 @@ fn write_archive() {
         "--exclude=logs",
         "--exclude=nodes.json",
         ANSWERS,
+        MEMORIES,
         BACKUP,
         "network.json",
         "cluster",
