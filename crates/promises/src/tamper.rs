@@ -26,7 +26,10 @@ pub fn tamper(record: &Record) -> Vec<(&'static str, Promise, bool)> {
 
 const LIES: &[(&str, Promise, Lie)] = &[
     ("an acknowledged change is gone", Promise::Durable, lose_a_change),
-    ("the history has a gap", Promise::SwitchOrder, lose_a_change),
+    ("the history has a gap", Promise::SwitchOrder, |record| {
+        // Only a later change shows a gap, and a gated switch may get just one through.
+        erase_from_history(record, |it| it.switch.as_deref() == Some("spine0"))
+    }),
     ("a watch saw what the history lacks", Promise::Watch, lose_a_change),
     ("the history has a change that nobody sent", Promise::NothingElse, |record| {
         let is_single = |it: &&mut Verdict| it.switch.as_deref() == Some("spine0");
