@@ -11,11 +11,14 @@ mod inputs;
 mod neighbours;
 mod netlink;
 mod observer;
+mod owner;
 mod reporter;
 mod router;
 mod socket_owner;
 mod tcx;
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +35,7 @@ pub use self::fpm::Settings as Fpm;
 use self::inputs::{Input, Inputs};
 use self::neighbours::{Answer, Neighbours, News};
 use self::observer::{Observation, Observer};
+use self::owner::Claim;
 use self::reporter::Reporter;
 
 /// How long a stopping agent waits for its last verdicts.
@@ -40,6 +44,8 @@ const FAREWELL: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(200);
 /// An agent that has ended counts as reporting for a second. This many more tries outlast that.
 const HANDOVER_TRIES: u32 = 20;
+/// An agent that lost the race for the switch has left it blind, so the first comparison is this soon.
+const FIRST_COMPARISON: Duration = Duration::from_secs(5);
 const MOST_OBSERVATIONS: usize = 4096;
 
 pub struct Settings {
@@ -53,6 +59,8 @@ pub struct Settings {
     pub install_within: Duration,
     /// On stopping, have the switch's tables taken to be as last reported. Otherwise it goes stale.
     pub signs_off: bool,
+    /// Take this router for the switch, whatever its addresses.
+    pub is_renumbered: bool,
 }
 
 enum Ended {
@@ -70,15 +78,16 @@ pub async fn run(
     let (inputs, queue, polled) = Inputs::listen(settings.fpm.as_ref())?;
     let observer = Observer::new(settings.fpm.is_some(), polled)?;
     settings.management.iter().flatten().try_for_each(|port| observer.must_have(port))?;
+    let (claim, addresses) = (Claim::of_this_process(), observer.addresses());
     let (mut stop, (end, observed)) = (std::pin::pin!(stop), oneshot::channel());
     std::thread::spawn(move || end.send(observer.run(&queue)));
     let reporting = async {
         tokio::select! {
-            alone = be_alone(client, &settings.switch) => alone?,
+            alone = be_alone(client, &settings, &addresses) => alone?,
             () = &mut stop => return Ok(()),
         }
         while let Ended::Outdated =
-            report(client, &settings, &inputs, stop.as_mut(), &mut tell).await?
+            report(client, &settings, &claim, &inputs, stop.as_mut(), &mut tell).await?
         {}
         Ok(())
     };
@@ -91,6 +100,7 @@ pub async fn run(
 async fn report(
     client: &Client,
     settings: &Settings,
+    claim: &Claim,
     inputs: &Inputs,
     mut stop: std::pin::Pin<&mut impl Future<Output = ()>>,
     mut tell: impl FnMut(&Verdict) -> std::io::Result<()>,
@@ -126,6 +136,7 @@ async fn report(
         network.switch(switch).ports.keys().cloned().collect(),
         last_seq,
         settings.install_within,
+        claim.op(),
     );
     let mut comparisons =
         interval_at(Instant::now() + settings.compare_every, settings.compare_every);
@@ -139,8 +150,9 @@ async fn report(
     // From here on it is a source, and so a blind spot until its tables have been read.
     unseen_us.into_iter().for_each(|it| reporter.handle_unseen_since(it));
     session.mark(mark(reporter.progress().unwrap_or((clock.time_us(began), last_seq)), false));
-    let (mut fetch, mut measurement) = (None, Box::pin(measure_later(client)));
+    let (mut fetch, mut measurement) = (None, Box::pin(look_later(client, &settings.switch)));
     let (mut is_periodic, mut held) = (false, None);
+    let mut first_comparison = Some(Box::pin(tokio::time::sleep(FIRST_COMPARISON)));
     loop {
         tokio::select! {
             () = &mut stop => break,
@@ -156,9 +168,14 @@ async fn report(
                 }
                 reporter.handle_observed(clock.time_us(at), ops);
             }
-            measured = &mut measurement => {
+            (measured, last_seq) = &mut measurement => {
                 measured.into_iter().for_each(|it| clock.correct(it));
-                measurement = Box::pin(measure_later(client));
+                last_seq.into_iter().for_each(|it| reporter.handle_last_seq(it));
+                measurement = Box::pin(look_later(client, &settings.switch));
+            }
+            () = async { first_comparison.as_mut().expect("it is set").await }, if first_comparison.is_some() => {
+                (first_comparison, is_periodic) = (None, true);
+                reporter.handle_comparison_due();
             }
             Some(event) = events.recv() => match event {
                 Event::Acked { id, .. } => reporter.handle_recorded(id),
@@ -184,6 +201,7 @@ async fn report(
             fetched = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
                 fetch = None;
                 let (latest, last_seq, changes, needs_resync): Fetched = fetched;
+                claim.must_stand(&settings.switch, changes.as_deref().unwrap_or_default())?;
                 // Tables hold ids, which an edit of the network may have renumbered.
                 if !same_surroundings(&network, &latest, &settings.switch) {
                     tracing::info!("the network has been edited; starting afresh");
@@ -244,11 +262,19 @@ async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Se
 }
 
 /// Waits until nothing else reports for the switch, since a resync would replace its tables.
-async fn be_alone(client: &Client, switch: &Name) -> anyhow::Result<()> {
+async fn be_alone(
+    client: &Client,
+    Settings { switch, is_renumbered, .. }: &Settings,
+    addresses: &BTreeSet<IpAddr>,
+) -> anyhow::Result<()> {
     client.working().await?;
     client.changes(switch, None).await?;
     for _ in 0..HANDOVER_TRIES {
-        if !interfaces(client).await.0.reporting.contains(switch) {
+        let (heading, declared) = interfaces(client).await;
+        if !is_renumbered {
+            owner::must_be_the_switch(switch, addresses, &declared)?;
+        }
+        if !heading.reporting.contains(switch) {
             return Ok(());
         }
         tokio::time::sleep(RETRY).await;
@@ -288,9 +314,11 @@ async fn status(client: &Client) -> anyhow::Result<serde_json::Value> {
     Ok(client.status().await?.parse()?)
 }
 
-async fn measure_later(client: &Client) -> Option<Clock> {
+/// The cluster's clock, and the switch's last `seq`.
+async fn look_later(client: &Client, switch: &str) -> (Option<Clock>, Option<Seq>) {
     tokio::time::sleep(MEASURE_EVERY).await;
-    Clock::measure(client).await.ok()
+    let last_seq = client.changes(switch, None).await.ok().map(|it| it.0);
+    (Clock::measure(client).await.ok(), last_seq)
 }
 
 /// Whether the cluster has the switch as a blind spot that no further report would end.

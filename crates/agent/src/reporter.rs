@@ -34,6 +34,8 @@ pub struct Reporter {
     switch: SwitchId,
     ports: Vec<Name>,
     install_within: Duration,
+    /// Makes a resync this agent's own.
+    claim: Op,
     /// What the switch has done that can't be reported yet, and how many operations that is.
     waiting: VecDeque<(i64, Vec<Op>)>,
     waiting_ops: usize,
@@ -73,11 +75,18 @@ enum Fetch {
 }
 
 impl Reporter {
-    pub fn new(switch: SwitchId, ports: Vec<Name>, seq: Seq, install_within: Duration) -> Reporter {
+    pub fn new(
+        switch: SwitchId,
+        ports: Vec<Name>,
+        seq: Seq,
+        install_within: Duration,
+        claim: Op,
+    ) -> Reporter {
         Reporter {
             switch,
             ports,
             install_within,
+            claim,
             waiting: VecDeque::new(),
             waiting_ops: 0,
             actual: Tables::default(),
@@ -189,6 +198,13 @@ impl Reporter {
         }
     }
 
+    /// The log has come to this `seq`, perhaps by another's change.
+    pub fn handle_last_seq(&mut self, seq: Seq) {
+        if seq > self.last_sent() {
+            self.handle_comparison_due();
+        }
+    }
+
     pub fn is_under_way(&self, id: u64) -> bool {
         self.under_way.contains_key(&id)
     }
@@ -265,7 +281,9 @@ impl Reporter {
                 break;
             }
         }
-        let id = self.unsent.pop_front()?;
+        // If a rival's claim has the `seq` of a report before it, a claim would depose the winner.
+        let first = self.under_way.keys().next();
+        let id = self.unsent.pop_front_if(|id| !self.under_way[id].resync || first == Some(id))?;
         Some((id, &self.under_way[&id]))
     }
 
@@ -301,7 +319,7 @@ impl Reporter {
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
             let awaited = self.awaited.iter().map(|(op, _)| op.clone());
             let ops = [Op::Clear].into_iter().chain(up).chain(self.actual.to_ops()).chain(awaited);
-            let ops = ops.chain(ended).collect();
+            let ops = ops.chain(ended).chain([self.claim.clone()]).collect();
             return self.send(ops, true);
         };
         let mut ops = recorded.ops_to_reach(&self.actual);
@@ -351,6 +369,10 @@ mod tests {
         }]
     }
 
+    fn claim() -> Op {
+        Op::DeleteUnmodelled { id: "this agent".into() }
+    }
+
     /// Has everything recorded that there is to send.
     fn sent(reporter: &mut Reporter) -> Vec<Change> {
         let next = || {
@@ -363,7 +385,7 @@ mod tests {
 
     /// One that has resynced, and is reading what was recorded.
     fn comparing() -> Reporter {
-        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO);
+        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim());
         reporter.handle_observed(10, route(0, true));
         assert!(sent(&mut reporter)[0].resync);
         reporter.handle_comparison_due();
@@ -391,7 +413,7 @@ mod tests {
         reporter.handle_resync_needed();
         let resync = sent(&mut reporter).remove(0);
         assert!(resync.may_skip() && resync.seq == Seq(3));
-        assert_eq!(resync.ops[1..], [route(0, true), route(1, true)].concat());
+        assert_eq!(resync.ops[1..], [route(0, true), route(1, true), vec![claim()]].concat());
     }
 
     #[test]
@@ -410,7 +432,7 @@ mod tests {
 
     #[test]
     fn the_time_that_no_agent_saw_is_unchecked_until_the_resync() {
-        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(7), Duration::ZERO);
+        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(7), Duration::ZERO, claim());
         reporter.handle_unseen_since(100);
         reporter.handle_observed(500, route(0, true));
         assert_eq!(reporter.progress(), Some((99, Seq(7))));
@@ -422,12 +444,14 @@ mod tests {
 
     #[test]
     fn a_resync_that_is_refused_after_a_gap_is_sent_again() {
-        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO);
+        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim());
         reporter.handle_unseen_since(100);
         reporter.handle_observed(500, route(0, true));
         let ids = Vec::from_iter(std::iter::from_fn(|| Some(reporter.poll_change()?.0)));
-        ids[..2].iter().for_each(|&id| reporter.handle_recorded(id));
-        reporter.handle_refused(ids[2]);
+        assert_eq!(ids.len(), 2, "the claim waits for the reports before it");
+        ids.iter().for_each(|&id| reporter.handle_recorded(id));
+        let resync = reporter.poll_change().unwrap().0;
+        reporter.handle_refused(resync);
         assert!(reporter.poll_fetch().is_some());
         reporter.handle_recorded_changes(Seq(3), Some(Vec::new()), Instant::now());
         assert!(sent(&mut reporter)[0].resync);

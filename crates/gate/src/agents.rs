@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 
 use hopcheck_messages::BlindCause;
-use hopcheck_model::{Change, Network, Op, Step, SwitchId};
+use hopcheck_model::{Network, Step, SwitchId};
 use hopcheck_order::{Sequencer, Trust, TrustedSwitch};
 use serde::{Deserialize, Serialize};
 
 use crate::blobs::{self, Blob, Blobs};
+use crate::owners::Owners;
 use crate::spots::Spot;
 
 const SEEN: &str = "gate.agents";
@@ -28,6 +29,7 @@ struct Seen {
 
 #[derive(Default)]
 pub struct Agents {
+    pub owners: Owners,
     seen: Seen,
     exempt: BTreeMap<SwitchId, Trust>,
     is_seen_unstored: bool,
@@ -45,20 +47,16 @@ impl Seen {
     }
 }
 
-fn is_an_agents(change: &Change) -> bool {
-    change.resync
-        && change.time_us.is_some()
-        && change.ops.iter().any(|op| matches!(op, Op::SetInterfaces(_)))
-}
-
 impl Agents {
     pub(crate) fn new(blobs: &Blobs) -> Self {
         let seen = blobs::read(blobs, SEEN).unwrap_or_default();
-        Self { seen, exempt: blobs::read(blobs, EXEMPT).unwrap_or_default(), ..Self::default() }
+        let exempt = blobs::read(blobs, EXEMPT).unwrap_or_default();
+        Self { owners: Owners::new(blobs), seen, exempt, ..Self::default() }
     }
 
     pub fn handle_placed(&mut self, step: &Step, now_us: u64) {
-        for change in step.changes.iter().filter(|it| is_an_agents(it)) {
+        for change in step.changes.iter().filter(|it| it.is_an_agents_resync()) {
+            self.owners.handle_claim(change.switch, change.seq);
             self.set_exemption(change.switch, None);
             if !self.seen.has(change.switch) {
                 self.seen.insert(change.switch);
@@ -77,7 +75,10 @@ impl Agents {
         if std::mem::take(&mut self.is_seen_unstored) {
             return Some(blobs::write(SEEN, &self.seen));
         }
-        std::mem::take(&mut self.is_exempt_unstored).then(|| blobs::write(EXEMPT, &self.exempt))
+        if std::mem::take(&mut self.is_exempt_unstored) {
+            return Some(blobs::write(EXEMPT, &self.exempt));
+        }
+        self.owners.poll_blob()
     }
 
     pub fn exempt(&self, network: &Network) -> Vec<TrustedSwitch> {

@@ -32,6 +32,7 @@ mod line;
 mod lookup;
 mod memory;
 mod numbering;
+mod owners;
 mod queue;
 mod refused;
 mod reservation;

@@ -35,6 +35,13 @@ impl Change {
         self.resync && self.ops.first() == Some(&Op::Clear)
     }
 
+    /// Whether it is an agent's claim to its switch: a timed resync that lists the interfaces.
+    pub fn is_an_agents_resync(&self) -> bool {
+        self.resync
+            && self.time_us.is_some()
+            && self.ops.iter().any(|op| matches!(op, Op::SetInterfaces(_)))
+    }
+
     /// Tells a repeat from another change with the same `seq`. Two spellings of the same operations
     /// have the same digest, in every release.
     pub fn ops_digest(&self) -> u64 {

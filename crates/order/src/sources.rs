@@ -154,6 +154,8 @@ impl Sources {
         if moment.time_us + self.settings.near_us() < promised_us {
             self.note_fault(index, ClockFault::SteppedBack { by_us: promised_us - moment.time_us });
             let time_us = self.clock.now_us().max(promised_us);
+            // The wait for a time begins when it is heard of, and no report may bring this one.
+            self.latest_heard_us = self.latest_heard_us.max(time_us);
             if seq <= received.next() {
                 self.sources[index].stepped_back_us = time_us.saturating_sub(1);
             }

@@ -93,6 +93,11 @@ impl Observer {
         Ok(())
     }
 
+    pub fn addresses(&self) -> BTreeSet<std::net::IpAddr> {
+        let interfaces = self.router.interfaces().interfaces.values();
+        interfaces.flat_map(|it| &it.addresses).map(|it| it.ip).collect()
+    }
+
     pub fn run(mut self, inputs: &Receiver<Timed>) -> anyhow::Result<()> {
         loop {
             let quiet = Instant::now();

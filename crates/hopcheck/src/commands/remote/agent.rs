@@ -35,6 +35,9 @@ pub struct Args {
     /// When stopped, have the tables taken to be as last reported. Otherwise the switch is then a blind spot
     #[arg(long)]
     sign_off: bool,
+    /// Start although this router's addresses aren't those that the cluster has for the switch
+    #[arg(long)]
+    renumbered: bool,
 }
 
 impl Args {
@@ -57,6 +60,7 @@ impl Args {
             compare_every: Duration::from_secs(self.compare_every_s.into()),
             install_within: Duration::from_secs(self.install_within_s.into()),
             signs_off: self.sign_off,
+            is_renumbered: self.renumbered,
         };
         let tell = |verdict: &_| printer.verdict(verdict).and_then(|()| printer.flush());
         hopcheck_agent::run(&self.server.connect()?, settings, stop, tell).await?;

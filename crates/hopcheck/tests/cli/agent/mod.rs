@@ -5,6 +5,8 @@ mod imported;
 mod lab;
 mod main_job;
 mod nodes;
+mod owners;
+mod pair;
 mod random;
 mod restarts;
 

@@ -2,6 +2,7 @@
 
 use crate::harness::{Cluster, hopcheck};
 use nix::sched::{CloneFlags, setns};
+use nix::sys::signal::Signal;
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -114,12 +115,20 @@ impl Nodes {
         process.kill().and_then(|()| process.wait()).unwrap();
     }
 
+    pub fn signal(&self, router: &str, name: &str, signal: Signal) {
+        let id = self.processes[&format!("{router} {name}")].id();
+        nix::sys::signal::kill(nix::unistd::Pid::from_raw(id.cast_signed()), signal).unwrap();
+    }
+
+    /// `None` while it runs.
+    pub fn exit_code(&mut self, router: &str, name: &str) -> Option<i32> {
+        self.processes.get_mut(&format!("{router} {name}")).unwrap().try_wait().unwrap()?.code()
+    }
+
     /// Stops a process as a service manager does, and waits until it has ended.
     pub fn stop(&mut self, router: &str, name: &str) {
-        let mut process = self.processes.remove(&format!("{router} {name}")).unwrap();
-        let pid = nix::unistd::Pid::from_raw(process.id().cast_signed());
-        nix::sys::signal::kill(pid, nix::sys::signal::Signal::SIGTERM).unwrap();
-        process.wait().unwrap();
+        self.signal(router, name, Signal::SIGTERM);
+        self.processes.remove(&format!("{router} {name}")).unwrap().wait().unwrap();
     }
 
     pub fn path(&self, router: &str, name: &str) -> String {

@@ -66,7 +66,7 @@ fn a_second_agent_for_a_switch_is_turned_away() {
     });
     second.kill().unwrap();
     let said = String::from_utf8(second.wait_with_output().unwrap().stderr).unwrap();
-    assert!(said.contains(r#"another agent is reporting for "leaf1""#), "{said}");
+    assert!(said.contains(r#"has the addresses of "leaf2", not those of "leaf1""#), "{said}");
     assert!(!has_leaf2s_rack());
 }
 

@@ -1,0 +1,121 @@
+//! Two routers with static routes, two links between them, and a host on each. Only r1 has an agent.
+//!
+//! Host N has 10.1.N.10 and fd01:N::10. Link L is 10.2.L.0/24 and fd02:L::/64, with router N at `N`.
+//! Routes go by link 1.
+
+use super::nodes::Nodes;
+use crate::harness::{Cluster, eventually};
+use serde_json::Value;
+use std::ops::{Deref, DerefMut};
+
+pub const H2: &str = "10.1.2.10";
+
+pub struct Pair {
+    nodes: Nodes,
+    pub cluster: Cluster,
+}
+
+impl Deref for Pair {
+    type Target = Nodes;
+
+    fn deref(&self) -> &Nodes {
+        &self.nodes
+    }
+}
+
+impl DerefMut for Pair {
+    fn deref_mut(&mut self) -> &mut Nodes {
+        &mut self.nodes
+    }
+}
+
+impl Pair {
+    /// Runs a script on r1, and imports both routers. No agent runs yet.
+    pub fn imported(script: &str) -> Pair {
+        let nodes = Nodes::new(&["r1", "r2", "h1", "h2"]);
+        for node in ["r1", "r2", "h1", "h2"] {
+            nodes.sh(node, "echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad");
+        }
+        for l in 1..=2 {
+            let [near, far] = [1, 2].map(|n| format!("10.2.{l}.{n}/24 fd02:{l}::{n}/64"));
+            nodes.cable(["r1", &format!("up{l}"), &near], ["r2", &format!("up{l}"), &far]);
+        }
+        for (n, other) in [(1, 2), (2, 1)] {
+            let (router, host) = (format!("r{n}"), format!("h{n}"));
+            let [near, far] = [1, 10].map(|it| format!("10.1.{n}.{it}/24 fd01:{n}::{it}/64"));
+            nodes.cable([&router, "host", &near], [&host, "eth", &far]);
+            nodes.sh(
+                &host,
+                &format!(
+                    "ip route add default via 10.1.{n}.1; ip route add default via fd01:{n}::1"
+                ),
+            );
+            nodes.sh(&router, &format!("ip route add 10.1.{other}.0/24 via 10.2.1.{other}; ip route add fd01:{other}::/64 via fd02:1::{other}"));
+        }
+        for router in ["r1", "r2"] {
+            let count = "ip -o addr show scope link | grep -v tentative | wc -l";
+            eventually("the links are up", || (nodes.sh(router, count) == "3\n").then_some(()));
+        }
+        nodes.sh("r1", script);
+        let model = nodes.import(&["r1", "r2"], None);
+        let cluster = Cluster::start(&model.join("network.json"), &[]);
+        cluster.run("load", &[model.join("base.jsonl").to_str().unwrap()], "").exits(0);
+        let agentless = ["switch", "agentless", "--reason", "static", "r2", "--server"];
+        let said =
+            crate::harness::hopcheck().args(agentless).arg(&cluster.server).output().unwrap();
+        assert!(said.status.success(), "{said:?}");
+        ["r1", "r2"].iter().for_each(|router| nodes.relay(router, &cluster));
+        Pair { nodes, cluster }
+    }
+
+    /// Starts r1's agent, and waits until it has reported the tables.
+    pub fn start_agent(&mut self, flags: &[&str]) {
+        let before = self.seq();
+        let mut agent = self.agent("r1", &self.cluster);
+        agent.args(flags);
+        self.spawn("r1", "agent", agent);
+        eventually("the agent has reported", || (self.seq() > before).then_some(()));
+        self.until_known();
+    }
+
+    pub fn seq(&self) -> u64 {
+        let cut = self.cluster.run("cut", &[], "").exits(0).json();
+        cut[0]["seqs"]["r1"].as_u64().unwrap_or_default()
+    }
+
+    pub fn is_blind(&self) -> bool {
+        self.cluster.status()["blind_spots"].as_array().is_some_and(|it| !it.is_empty())
+    }
+
+    pub fn until_known(&self) {
+        eventually("no switch is blind", || (!self.is_blind()).then_some(()));
+    }
+
+    /// What `trace` says of a ping from h1: how its paths end, or `unmodelled` or `blind`.
+    pub fn traced(&self, dst: &str) -> String {
+        let (src, proto) =
+            if dst.contains(':') { ("fd01:1::10", "58") } else { ("10.1.1.10", "1") };
+        let flags =
+            ["--from", "r1", "--port", "host", "--dst", dst, "--src", src, "--proto", proto];
+        let trace = self.cluster.run("trace", &flags, "").json().remove(0);
+        let list = |key: &str| trace[key].as_array().cloned().unwrap_or_default();
+        let end = |path: &Value| path["end"].as_str().unwrap().to_owned();
+        match () {
+            () if !list("blind_spots").is_empty() => "blind".into(),
+            () if !list("unmodelled").is_empty() => "unmodelled".into(),
+            () => Vec::from_iter(list("paths").iter().map(end)).join("+"),
+        }
+    }
+
+    pub fn pings(&self, dst: &str) -> bool {
+        self.command("h1", "ping").args(["-c1", "-W1", dst]).output().unwrap().status.success()
+    }
+
+    /// Waits until `trace` says this, and a real ping arrives just if that is `delivered`.
+    #[track_caller]
+    pub fn until_traced(&self, dst: &str, end: &str) {
+        eventually(&format!("{dst} is {end}"), || {
+            (self.traced(dst) == end && self.pings(dst) == (end == "delivered")).then_some(())
+        });
+    }
+}
