@@ -4,6 +4,17 @@ use hopcheck_model::{self as model, Notice, Position, Seq};
 
 use crate::{Outcome, Verdict};
 
+impl From<model::Outcome> for Outcome {
+    fn from(outcome: model::Outcome) -> Self {
+        match outcome {
+            model::Outcome::Safe => Outcome::Safe,
+            model::Outcome::Unsafe => Outcome::Unsafe,
+            model::Outcome::Unknown => Outcome::Unknown,
+            model::Outcome::Refused => Outcome::Refused,
+        }
+    }
+}
+
 impl Verdict {
     /// A safe verdict with nothing more to say.
     pub fn safe(id: u64, switch: &str, seq: Seq, position: Position) -> Self {
@@ -12,12 +23,7 @@ impl Verdict {
     }
 
     pub fn encode_verdict(id: u64, verdict: &model::Verdict) -> Self {
-        let result = match verdict.result {
-            model::Outcome::Safe => Outcome::Safe,
-            model::Outcome::Unsafe => Outcome::Unsafe,
-            model::Outcome::Unknown => Outcome::Unknown,
-            model::Outcome::Refused => Outcome::Refused,
-        };
+        let result = Outcome::from(verdict.result);
         let mut message = Self {
             id,
             switch: verdict.switch.as_deref().unwrap_or_default().into(),

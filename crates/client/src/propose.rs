@@ -1,10 +1,11 @@
 //! Dry runs and atomic steps, which take a whole file at once.
 
+use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hopcheck_api::{BATCH_BYTES, Change, Heading, Key, ProposeOptions, ProposeRequest};
-use hopcheck_model::Verdict;
+use hopcheck_model::{Verdict, Violation};
 
 use crate::error::Failure;
 use crate::gateways::Route;
@@ -12,6 +13,9 @@ use crate::{Client, Error};
 
 /// A busy gateway may be silent this long for each line that it is given.
 const GRACE_A_LINE: Duration = Duration::from_micros(100);
+
+/// A verdict's `violations` and `suspected`.
+type Witnesses = (Vec<Violation>, Vec<Violation>);
 
 /// How a file is to be judged. Unless it is a dry run, it must be atomic, and is recorded if safe.
 #[derive(Clone, Debug, Default)]
@@ -28,9 +32,18 @@ impl Client {
     /// those of a dry run are on one cut.
     pub async fn propose(
         &self,
-        Proposal { dry_run, atomic, deadline, key }: Proposal,
+        proposal: Proposal,
         lines: &[(u64, Bytes)],
     ) -> Result<Vec<(u64, Verdict)>, Error> {
+        Ok(self.propose_lazily(proposal, lines).await?.collect())
+    }
+
+    /// The same, but an atomic step's witnesses are copied for a line only when that is taken.
+    pub async fn propose_lazily(
+        &self,
+        Proposal { dry_run, atomic, deadline, key }: Proposal,
+        lines: &[(u64, Bytes)],
+    ) -> Result<impl Iterator<Item = (u64, Verdict)> + use<>, Error> {
         let (attempt, key) = (rand::random(), key.map(String::from).unwrap_or_default());
         let options = ProposeOptions {
             dry_run,
@@ -56,23 +69,31 @@ impl Client {
             let stream = tokio_stream::iter(requests.clone());
             let mut responses = route.stub.propose(stream).await?.into_inner();
             let mut verdicts: Vec<(u64, Verdict)> = Vec::new();
+            let mut shared = Witnesses::default();
             while let Some(response) = responses.message().await? {
                 for message in response.verdicts {
-                    verdicts.push((message.id, message.decode_verdict().map_err(Error::from)?));
+                    let mut verdict = message.decode_verdict().map_err(Error::from)?;
+                    if atomic {
+                        shared = (take(&mut verdict.violations), take(&mut verdict.suspected));
+                    }
+                    verdicts.push((message.id, verdict));
                 }
             }
             verdicts.sort_by_key(|(id, _)| *id);
-            if verdicts.len() == lines.len() { Ok(verdicts) } else { Err(Failure::ended_early()) }
+            let is_whole = verdicts.len() == lines.len();
+            is_whole.then_some((verdicts, shared)).ok_or_else(Failure::ended_early)
         };
         let grace = GRACE_A_LINE.mul_f64(lines.len() as f64);
         let answered = self.gateways.persist_with(grace, None, attempt);
-        tokio::time::timeout(deadline.unwrap_or(Duration::MAX), answered).await.unwrap_or_else(
-            |_| {
-                let overdue = |(id, line): &(u64, Bytes)| {
-                    (*id, Heading::past_deadline(line, None, None, false))
-                };
-                Ok(lines.iter().map(overdue).collect())
-            },
-        )
+        let overdue =
+            |(id, line): &(u64, Bytes)| (*id, Heading::past_deadline(line, None, None, false));
+        let answered = tokio::time::timeout(deadline.unwrap_or(Duration::MAX), answered).await;
+        let (verdicts, (violations, suspected)) = answered
+            .unwrap_or_else(|_| Ok((lines.iter().map(overdue).collect(), Witnesses::default())))?;
+        Ok(verdicts.into_iter().map(move |(id, mut verdict)| {
+            verdict.violations.extend_from_slice(&violations);
+            verdict.suspected.extend_from_slice(&suspected);
+            (id, verdict)
+        }))
     }
 }

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use hopcheck_ledger::{Error, Ledger, Placed, Placement};
-use hopcheck_model::{Change, Judgement, KeyRange, Network, Position, Scope, Target, Targets};
+use hopcheck_model::{Change, Judgement, KeyRange, Position, Scope, Target, Targets};
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
@@ -218,7 +218,6 @@ pub fn feeds(
 
 /// For [`Output::LookUp`](crate::Output::LookUp).
 pub fn repeats(ledger: &Ledger, repeats: &[(Tag, Change)]) -> Result<Vec<(Tag, Answer)>, Error> {
-    let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
     let find = |(_, change): &(Tag, Change)| ledger.find(change.switch, change.seq);
     let placements: Vec<_> = repeats.iter().map(find).collect::<Result<_, _>>()?;
     // They come switch by switch, and are read by position.
@@ -230,7 +229,7 @@ pub fn repeats(ledger: &Ledger, repeats: &[(Tag, Change)]) -> Result<Vec<(Tag, A
     let mut reader = StoredVerdicts { ledger, stretch: Vec::new() };
     let answer = |index: usize| {
         let (tag, change) = &repeats[index];
-        match repeat(&mut reader, change, placements[index], &network) {
+        match repeat(&mut reader, change, placements[index]) {
             Err(Error::NotRetained { .. }) => Ok((*tag, Answer::Refused(FORGOTTEN.into()))),
             answer => Ok((*tag, answer?)),
         }
@@ -245,16 +244,11 @@ fn repeat(
     stored: &mut StoredVerdicts,
     change: &Change,
     placement: Placement,
-    network: &Network,
 ) -> Result<Answer, Error> {
     let refused = |refusal: Refusal| Ok(Answer::Refused(refusal.to_string()));
     match placement {
         Placement::Placed { position, digest } if digest == change.ops_digest() => {
-            let (placed, judgement) = stored.get(position)?;
-            let judgement = Some(judgement).filter(|it| **it != Judgement::default());
-            let unchecked = placed.stamp.is_some_and(|stamp| stamp.unchecked);
-            let change = Some((change.switch, change.seq));
-            Ok(answer_of(change, position, judgement, unchecked, network))
+            stored.get(position)
         }
         Placement::Placed { .. } => refused(Refusal::OtherOps),
         Placement::Skipped => refused(Refusal::Skipped),
@@ -267,22 +261,27 @@ fn repeat(
 /// Repeats are of nearby positions, so verdicts are read a stretch at a time.
 struct StoredVerdicts<'a> {
     ledger: &'a Ledger,
-    stretch: Vec<(Placed, Judgement)>,
+    stretch: Vec<(Position, Answer)>,
 }
 
 impl StoredVerdicts<'_> {
     const STRETCH: u64 = 256;
 
-    fn get(&mut self, position: Position) -> Result<&(Placed, Judgement), Error> {
-        let find = |stretch: &[(Placed, Judgement)]| {
-            stretch.binary_search_by_key(&position, |(placed, _)| placed.position).ok()
+    fn get(&mut self, position: Position) -> Result<Answer, Error> {
+        let find = |stretch: &[(Position, Answer)]| {
+            stretch.binary_search_by_key(&position, |it| it.0).ok()
         };
         if find(&self.stretch).is_none() {
             let before = position.0 - 1;
             let after = (before - before % Self::STRETCH).max(self.ledger.oldest().0).min(before);
             let verdicts = self.ledger.verdicts(Position(after)).take(Self::STRETCH as usize);
-            self.stretch = verdicts.collect::<Result<_, _>>()?;
+            let answer = |(placed, judgement): (Placed, Judgement)| {
+                let judgement = Some(&judgement).filter(|it| **it != Judgement::default());
+                let unchecked = placed.stamp.is_some_and(|stamp| stamp.unchecked);
+                (placed.position, answer_of(placed.position, judgement, unchecked))
+            };
+            self.stretch = verdicts.map(|it| it.map(answer)).collect::<Result<_, _>>()?;
         }
-        Ok(&self.stretch[find(&self.stretch).ok_or(Error::Interrupted)?])
+        Ok(self.stretch[find(&self.stretch).ok_or(Error::Interrupted)?].1.clone())
     }
 }

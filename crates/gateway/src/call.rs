@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::{Stream, StreamExt};
-use hopcheck_api::{Change, SubmitRequest, SubmitResponse};
+use hopcheck_api::{Change, SubmitRequest};
 use hopcheck_model::json::parse_line_of_changes;
 use tonic::Status;
 
-use crate::core::{CallId, Failure, Forbidden, Line, Settings};
+use crate::core::{CallId, Failure, Forbidden, Line, Response, Settings};
 use crate::worker::Worker;
 
 /// A request past this size is parsed on another thread, so that it delays no other client.
@@ -36,7 +36,7 @@ impl Drop for Call {
 
 enum Happened {
     Request(Option<Result<SubmitRequest, Status>>),
-    Response(Option<SubmitResponse>),
+    Response(Option<Response>),
     Failure(Failure),
 }
 
@@ -45,7 +45,7 @@ pub(crate) fn answer<S>(
     worker: Arc<Worker>,
     settings: Settings,
     requests: S,
-) -> impl Stream<Item = Result<SubmitResponse, Status>> + Send + use<S>
+) -> impl Stream<Item = Result<Response, Status>> + Send + use<S>
 where
     S: Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin,
 {
@@ -59,7 +59,7 @@ where
                     Happened::Response(response) => {
                         return Ok(response.map(|it| (it, (call, requests))));
                     }
-                    Happened::Failure(it @ Failure::Stuck) => {
+                    Happened::Failure(it @ (Failure::Stuck | Failure::Replaced)) => {
                         return Err(Status::unavailable(it.to_string()));
                     }
                     Happened::Failure(it) => return Err(Status::unauthenticated(it.to_string())),

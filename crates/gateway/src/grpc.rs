@@ -47,6 +47,7 @@ impl Peer {
             let settings =
                 Settings { acks, ..self.settings(mode, attempt, &key, sending, deadline_ms) };
             call::answer(self.worker, settings, stream::iter(first).chain(rest))
+                .map_ok(|it| it.encode())
         });
         opened.flatten_stream()
     }
@@ -156,7 +157,8 @@ impl Hopcheck for Service {
         let keep_counting = move |_: &_| {
             let _file = &peer.upload;
         };
-        Ok(Response::new(call::answer(peer.worker, settings, file).inspect(keep_counting).boxed()))
+        let responses = call::answer(peer.worker, settings, file).map_ok(|it| it.encode());
+        Ok(Response::new(responses.inspect(keep_counting).boxed()))
     }
 
     async fn edit(&self, request: Request<EditRequest>) -> Answer<JsonLines> {

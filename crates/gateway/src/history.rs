@@ -39,11 +39,13 @@ fn search_of(request: HistoryRequest) -> Result<Search, String> {
         _ => Err(format!("{word:?} is not a result; write safe, unsafe or unknown")),
     };
     let cursor = |text: &str| {
-        let (position, seen) = text.split_once('.')?;
-        Some((Position(position.parse().ok()?), seen.parse().ok()?))
+        let mut parts = text.splitn(3, '.');
+        let place = (Position(parts.next()?.parse().ok()?), parts.next()?.parse().ok()?);
+        Some((place, parts.next().map(str::parse).transpose().ok()?))
     };
     let cursor =
         name(request.cursor).map(|it| cursor(&it).ok_or("`cursor` must be a page's `next`"));
+    let (cursor, log) = cursor.transpose()?.unzip();
     if request.limit > HISTORY_LINES {
         return Err(format!("`limit` may be {HISTORY_LINES} at most; ask for the next page too"));
     }
@@ -57,6 +59,7 @@ fn search_of(request: HistoryRequest) -> Result<Search, String> {
         until: given(&request.until)?,
         turned_down: request.turned_down,
         limit: if request.limit == 0 { DEFAULT_LINES } else { request.limit },
-        cursor: cursor.transpose()?,
+        cursor,
+        log: log.flatten(),
     })
 }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::Stream;
+use futures::{Stream, TryStreamExt};
 use hopcheck_api::{SubmitRequest, SubmitResponse};
 use hopcheck_net::{Config, Transport};
 use tokio::runtime::Handle;
 use tonic::Status;
 
 use crate::call;
-use crate::core::Settings;
+use crate::core::{Response, Settings};
 use crate::worker::Worker;
 
 /// One worker, which lives as long as the runtime that it was started in.
@@ -30,6 +30,6 @@ impl InProcess {
     where
         S: Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin,
     {
-        call::answer(self.0.clone(), settings, requests)
+        call::answer(self.0.clone(), settings, requests).map_ok(Response::encode)
     }
 }

@@ -133,7 +133,7 @@ impl Worker {
         match event {
             Event::Lead(sender) => {
                 *link = Some(sender);
-                self.step(|core, _| core.handle_lead());
+                self.step(|core, _| core.handle_lead(self.directory.lineage()));
             }
             Event::Message(message) => {
                 self.step(|core, now_us| core.handle_message(message, now_us))

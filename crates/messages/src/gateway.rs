@@ -85,7 +85,7 @@ pub enum ToGateway {
     /// Comes first on every link, and again after each edit.
     Network(#[serde(with = "super::packed")] Arc<Network>),
     /// Different tickets' answers come in any order, even those of one switch.
-    Answers(Vec<(Ticket, Answer)>),
+    Answers(#[serde(with = "super::shared")] Vec<(Ticket, Answer)>),
     /// For [`ToLeader::WhichAreHeld`], `held` has those that wait for a `seq` or an `after`.
     Barrier { ticket: Ticket, held: Vec<Ticket> },
     /// The leader is busy, so gather changes for this many microseconds, unless they fill a message.
@@ -105,8 +105,8 @@ pub enum Answer {
     Acked(Position),
     /// Safe, with nothing to add.
     Safe(Position),
-    /// Any other verdict. The gateway adds `meta`.
-    Judged(Box<Verdict>),
+    /// Any other verdict. The gateway adds `switch`, `seq` and `meta`, so a step's lines share it.
+    Judged(Arc<Verdict>),
     Refused(String),
     /// Not final. The gate has given the change this `seq`, which holds if it is then recorded.
     Numbered(Seq),

@@ -71,6 +71,8 @@ pub struct Search {
     pub limit: u32,
     /// The step to go on from, and how many of its lines earlier pages had.
     pub cursor: Option<(Position, u32)>,
+    /// The log that the cursor is of, if it says.
+    pub log: Option<super::Ancestry>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

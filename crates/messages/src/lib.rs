@@ -9,6 +9,7 @@ mod inquiry;
 mod packed;
 mod request;
 mod sent;
+mod shared;
 mod status;
 mod submission;
 
@@ -16,5 +17,6 @@ pub use ancestry::*;
 pub use gateway::*;
 pub use inquiry::*;
 pub use request::*;
+pub use shared::bulk;
 pub use status::*;
 pub use submission::*;

@@ -10,7 +10,7 @@ from typing import Any, Literal, Self
 from urllib.parse import urlencode
 
 from hopcheck._changes import Change, Expect, Op
-from hopcheck._errors import Incomplete, NoPlan, Unreachable
+from hopcheck._errors import Error, Incomplete, NoPlan, Unreachable
 from hopcheck._gateways import Gateways, Interrupted
 from hopcheck._verdicts import Cut, Found, Json, Notice, Trace, Verdict, Violation
 
@@ -107,6 +107,8 @@ class Client:
             lines = self._lines("POST", path, _body(changes), wait_s)
         except Unreachable:
             lines = [_overdue(change) for change in changes]
+        if len(lines) != len(changes):
+            raise Error(f"the gateway gave {len(lines)} verdicts for {len(changes)} changes")
         return [Verdict.from_json(line) for line in lines]
 
     def edit(

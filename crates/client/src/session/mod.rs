@@ -3,6 +3,7 @@
 mod beacon;
 mod driver;
 mod outbox;
+mod reorder;
 mod resend;
 
 use std::sync::Arc;

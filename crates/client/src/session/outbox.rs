@@ -8,6 +8,7 @@ use hopcheck_api::{SubmitRequest, SubmitResponse};
 use hopcheck_model::{Name, Position, Seq};
 use tokio::time::Instant;
 
+use super::reorder::Reorder;
 use super::{Event, resend};
 use crate::Error;
 use crate::error::Failure;
@@ -59,6 +60,7 @@ pub(super) struct Outbox {
     last_at_restart: u64,
     /// Each switch's highest `seq` that was recorded and has its verdict.
     recorded: HashMap<Name, Seq>,
+    reorder: Reorder,
     marks: BTreeMap<Name, (Mark, bool)>,
     has_unsent_marks: bool,
     /// One of those had no line to go with, and might have gone as a datagram.
@@ -164,7 +166,14 @@ impl Outbox {
             held_in: held_in(it),
             is_old: number <= self.last_at_restart,
         });
-        self.unsent = resend::order(&Vec::from_iter(sent), &self.recorded).into();
+        let resend::Order { numbers, shuffled } =
+            resend::order(&Vec::from_iter(sent), &self.recorded);
+        for (number, switch, seq) in shuffled {
+            if self.pending.get(number).is_some_and(|it| !it.is_overdue) {
+                self.reorder.expect(number, switch, seq);
+            }
+        }
+        self.unsent = numbers.into();
         self.unsent.extend(fresh.into_iter().map(|(number, _)| number));
         (self.calls, self.last_at_restart) = (self.calls + 1, last);
         self.marks.values_mut().for_each(|(_, is_sent)| *is_sent = false);
@@ -237,17 +246,21 @@ impl Outbox {
         for message in response.verdicts {
             let verdict = message.decode_verdict().map_err(Error::from)?;
             self.give_up_held |= verdict.leaves_gap();
-            if let (Some(switch), Some(seq), Some(_)) =
-                (&verdict.switch, verdict.seq, verdict.position)
-                && verdict.recorded != Some(false)
-            {
-                let last = self.recorded.entry(switch.clone()).or_insert(seq);
-                *last = seq.max(*last);
+            let is_recorded = verdict.position.is_some() && verdict.recorded != Some(false);
+            let recorded_as = verdict.switch.clone().zip(verdict.seq).filter(|_| is_recorded);
+            if let Some((switch, seq)) = &recorded_as {
+                let last = self.recorded.entry(switch.clone()).or_insert(*seq);
+                *last = (*seq).max(*last);
             }
             self.leave_window(message.id);
             match self.pending.remove(message.id) {
                 Some(Pending { is_overdue: true, .. }) => self.overdue -= 1,
-                Some(Pending { id, .. }) => events.push(Event::Answered { id, verdict }),
+                Some(Pending { id, .. }) => self.reorder.answer(
+                    message.id,
+                    recorded_as,
+                    Event::Answered { id, verdict },
+                    events,
+                ),
                 None => {}
             }
         }
@@ -270,7 +283,8 @@ impl Outbox {
                 let (position, waits_for) =
                     (pending.position, pending.hold.as_ref().map(|it| &*it.0));
                 let verdict = Heading::past_deadline(&pending.line, position, waits_for, needs_seq);
-                events.push(Event::Answered { id: pending.id, verdict });
+                let answer = Event::Answered { id: pending.id, verdict };
+                self.reorder.answer(number, None, answer, events);
                 self.overdue += 1;
             }
         }
@@ -288,94 +302,4 @@ impl Outbox {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use hopcheck_api::Verdict;
-    use hopcheck_model::Reason;
-
-    use super::*;
-
-    fn outbox(lines: &[(&str, u64)], deadline: Option<Instant>) -> Outbox {
-        let mut outbox = Outbox::default();
-        for (id, (switch, seq)) in lines.iter().enumerate() {
-            let line = format!(r#"{{"switch": "{switch}", "seq": {seq}, "ops": []}}"#);
-            outbox.push(id as u64, line.into(), deadline);
-        }
-        outbox
-    }
-
-    fn sent(outbox: &mut Outbox) -> Vec<u64> {
-        outbox.poll_request().unwrap_or_default().changes.iter().map(|it| it.id).collect()
-    }
-
-    fn answer(outbox: &mut Outbox, number: u64) -> Vec<Event> {
-        let verdicts = vec![Verdict::safe(number, "a", Seq(1), Position(1))];
-        let mut events = Vec::new();
-        let response = SubmitResponse { verdicts, ..SubmitResponse::default() };
-        outbox.handle_response(response, &mut events).unwrap();
-        events
-    }
-
-    #[test]
-    fn a_resend_has_the_unanswered_lines_with_each_switch_in_seq_order() {
-        let mut outbox = outbox(&[("c", 1), ("a", 7), ("b", 1), ("a", 6), ("b", 2)], None);
-        assert_eq!(sent(&mut outbox), [1, 2, 3, 4, 5]);
-        answer(&mut outbox, 1);
-        outbox.restart();
-        assert_eq!(sent(&mut outbox), [3, 4, 2, 5]);
-    }
-
-    #[test]
-    fn after_a_call_with_held_lines_the_input_is_read_further_and_unsent_lines_go_first() {
-        let mut outbox = outbox(&[("a", 2), ("a", 3)], None);
-        assert_eq!(sent(&mut outbox), [1, 2]);
-        let holds = [1, 2].map(|id| hopcheck_api::Hold { id, waits_for: "a1".into() }).into();
-        let response = SubmitResponse { holds, ..SubmitResponse::default() };
-        outbox.handle_response(response, &mut Vec::new()).unwrap();
-        while outbox.has_room() {
-            outbox.push(9, r#"{"switch": "b", "ops": []}"#.into(), None);
-        }
-        outbox.restart();
-        assert!(outbox.has_room());
-        assert_eq!(outbox.unsent, Vec::from_iter((3..3 + WINDOW_LINES as u64).chain([1, 2])));
-    }
-
-    #[test]
-    fn a_resync_doesnt_pass_a_line_whose_predecessor_has_been_answered_since_its_hold() {
-        let resent = |is_answered: bool| {
-            let mut outbox = outbox(&[("a", 1), ("a", 2 + u64::from(!is_answered))], None);
-            outbox.push(2, r#"{"switch": "a", "seq": 4, "resync": true, "ops": []}"#.into(), None);
-            outbox.restart();
-            assert_eq!(sent(&mut outbox), [1, 2, 3]);
-            let holds = vec![hopcheck_api::Hold { id: 2, waits_for: "a".into() }];
-            let response = SubmitResponse { holds, ..SubmitResponse::default() };
-            outbox.handle_response(response, &mut Vec::new()).unwrap();
-            answer(&mut outbox, 1);
-            outbox.restart();
-            sent(&mut outbox)
-        };
-        assert_eq!((resent(true), resent(false)), (vec![2, 3], vec![3, 2]));
-    }
-
-    #[test]
-    fn a_first_call_has_the_lines_as_they_were_given() {
-        let mut outbox = outbox(&[("a", 7), ("a", 6)], None);
-        outbox.restart();
-        assert_eq!(sent(&mut outbox), [1, 2]);
-    }
-
-    #[test]
-    fn an_overdue_line_is_answered_once_and_still_delivered() {
-        let start = Instant::now();
-        let deadline = start + Duration::from_secs(1);
-        let (mut outbox, mut events) = (outbox(&[("a", 1)], Some(deadline)), Vec::new());
-        assert_eq!(outbox.handle_time(start, &mut events), Some(deadline));
-        assert_eq!(outbox.handle_time(deadline, &mut events), None);
-        let [Event::Answered { id: 0, verdict }] = &events[..] else { panic!("{events:?}") };
-        assert_eq!((verdict.unknown_reason(), verdict.seq), (Some(Reason::Deadline), Some(Seq(1))));
-        assert!(outbox.is_answered() && !outbox.is_delivered());
-        assert_eq!(sent(&mut outbox), [1]);
-        assert!(answer(&mut outbox, 1).is_empty() && outbox.is_empty());
-    }
-}
+mod tests;

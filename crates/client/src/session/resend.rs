@@ -27,12 +27,19 @@ struct Waits {
     resync: Option<bool>,
 }
 
-/// The numbers of `lines`, which are in the order of those. Of the lines that could go next, any
+pub(super) struct Order {
+    pub numbers: Vec<u64>,
+    /// All the lines of each switch in which a resync may pass some.
+    pub shuffled: Vec<(u64, Name, Seq)>,
+}
+
+/// `lines` are in the order of their numbers. Of the lines that could go next, any
 /// that were held go last, and the others keep their order. `recorded` has each switch's last `seq` that got a verdict.
-pub(super) fn order(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Vec<u64> {
+pub(super) fn order(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Order {
+    let mut shuffled = Vec::new();
     let mut followers = vec![Vec::new(); lines.len()];
     let mut waits = vec![0_usize; lines.len()];
-    for (earlier, later) in pairs(lines, recorded) {
+    for (earlier, later) in pairs(lines, recorded, &mut shuffled) {
         followers[earlier].push(later);
         waits[later] += 1;
     }
@@ -50,13 +57,24 @@ pub(super) fn order(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Vec<u64> {
             waits[later] = waits[later].saturating_sub(1);
         }
     }
-    order
+    Order { numbers: order, shuffled }
 }
 
 /// The indexes of a line, and of one that waits for it.
-fn pairs(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Vec<(usize, usize)> {
+fn pairs(
+    lines: &[Line],
+    recorded: &HashMap<Name, Seq>,
+    shuffled: &mut Vec<(u64, Name, Seq)>,
+) -> Vec<(usize, usize)> {
     let read = |line: &Line| serde_json::from_slice(line.text).unwrap_or_default();
-    let all: Vec<Waits> = lines.iter().map(read).collect();
+    let mut all: Vec<Waits> = lines.iter().map(read).collect();
+    // A line with no `seq` stays behind those that came before it, or it would take one of theirs.
+    let mut highest = HashMap::new();
+    for Waits { switch, seq, .. } in &mut all {
+        let highest = highest.entry(switch.clone()).or_insert(None);
+        *seq = seq.or(*highest);
+        *highest = (*seq).max(*highest);
+    }
     let name = |index: usize| (all[index].switch.as_ref(), all[index].seq);
     let mut sorted: Vec<usize> = (0..all.len()).collect();
     sorted.sort_by_key(|&index| name(index));
@@ -75,6 +93,10 @@ fn pairs(lines: &[Line], recorded: &HashMap<Name, Seq>) -> Vec<(usize, usize)> {
         let is_held = lines[switch[0]].held_in.is_some() && !is_released;
         let passes =
             |index: usize| is_held && lines[index].is_old && all[index].resync == Some(true);
+        if switch[1..].iter().any(|&it| passes(it)) {
+            let named = |&it: &usize| Some((lines[it].number, first.clone()?, all[it].seq?));
+            shuffled.extend(switch.iter().filter_map(named));
+        }
         let waits = |pair: &&[usize]| !passes(pair[1]);
         pairs.extend(switch.windows(2).filter(waits).map(|pair| (pair[0], pair[1])));
     }
@@ -113,6 +135,7 @@ mod tests {
         };
         let lines: Vec<Line> = (0..words.len()).map(line).collect();
         order(&lines, &HashMap::new())
+            .numbers
             .into_iter()
             .map(|it| &words[it as usize][..2])
             .collect::<Vec<_>>()
@@ -131,6 +154,20 @@ mod tests {
         assert_eq!(resent("a2? a3? a4! a5"), "a4 a5 a2 a3");
         assert_eq!(resent("a2? a3 a4!+"), "a2 a3 a4");
         assert_eq!(resent("a2? a3? a1 a4!"), "a1 a2 a3 a4");
+    }
+
+    #[test]
+    fn a_line_with_no_seq_keeps_its_place_among_its_switchs() {
+        let texts =
+            [r#"{"switch": "a", "seq": 1}"#, r#"{"switch": "a"}"#, r#"{"switch": "a", "seq": 3}"#];
+        let line = |(number, text): (u64, &'static str)| Line {
+            number,
+            text: text.as_bytes(),
+            held_in: None,
+            is_old: false,
+        };
+        let lines = Vec::from_iter((0..).zip(texts).map(line));
+        assert_eq!(order(&lines, &HashMap::new()).numbers, [0, 1, 2]);
     }
 
     #[test]

@@ -357,8 +357,9 @@ impl Leader {
     fn tell(&mut self, asker: Asker<Tag>, mut verdicts: Vec<Verdict>) {
         match asker {
             Asker::Changes(tags) => {
-                for (tag, verdict) in tags.into_iter().zip(verdicts.into_iter().cycle()) {
-                    self.outbox.answer(tag, Answer::Judged(Box::new(verdict)));
+                let verdicts = Vec::from_iter(verdicts.into_iter().map(Arc::new));
+                for (tag, verdict) in tags.into_iter().zip(verdicts.iter().cycle()) {
+                    self.outbox.answer(tag, Answer::Judged(verdict.clone()));
                 }
             }
             Asker::Edit(id) => {

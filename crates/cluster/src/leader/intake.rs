@@ -237,7 +237,7 @@ impl Leader {
         let slot = self.window.slot_mut(position);
         slot.waiters.push((tag, index));
         if slot.needs == 0 && !slot.must_be_stored_first() {
-            verdicts::answer_waiters(slot, &self.network, &mut self.outbox);
+            verdicts::answer_waiters(slot, &mut self.outbox);
         } else if is_committed {
             self.outbox.answer(tag, Answer::Acked(position));
         }

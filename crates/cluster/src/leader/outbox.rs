@@ -7,10 +7,12 @@ use hopcheck_model::{Change, KeyRange, Position};
 use hopcheck_order::review::Memory;
 
 use crate::ShardId;
-use crate::message::{Answer, Ticket, ToGateway, ToReplica, ToVerifier};
+use crate::message::{Answer, Ticket, ToGateway, ToReplica, ToVerifier, bulk};
 
 /// Keeps one message of answers, and the work of encoding it, small.
 const ANSWERS_PER_MESSAGE: usize = 4096;
+/// A message also ends with the verdict that takes its witnesses past this.
+const WITNESS_BYTES: usize = 4 << 20;
 
 /// The shell's number for a link. It is never used again in the same term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,7 +52,10 @@ pub enum Output {
 #[derive(Default)]
 pub struct Outbox {
     outputs: VecDeque<Output>,
-    answers: BTreeMap<LinkId, Vec<(Ticket, Answer)>>,
+    /// Each link's, with the bulk of their witnesses.
+    answers: BTreeMap<LinkId, (Vec<(Ticket, Answer)>, usize)>,
+    /// The last step's that was asked for. The repeats of its lines ask one by one.
+    step_answer: Option<(Position, Answer)>,
     /// Answers are gathered until then, and whether that time has yet to come.
     due_us: u64,
     is_gathering: bool,
@@ -63,11 +68,27 @@ impl Outbox {
     }
 
     pub fn answer(&mut self, tag: Tag, answer: Answer) {
-        let answers = self.answers.entry(tag.link).or_default();
+        let (answers, bytes) = self.answers.entry(tag.link).or_default();
+        if let Answer::Judged(verdict) = &answer
+            && answers.last().is_none_or(|(_, last)| !answer.shares_with(last))
+        {
+            if *bytes >= WITNESS_BYTES {
+                self.flush_answers(tag.link);
+                return self.answer(tag, answer);
+            }
+            *bytes += bulk(verdict.violations.iter().chain(&verdict.suspected));
+        }
         answers.push((tag.ticket, answer));
         if answers.len() == ANSWERS_PER_MESSAGE {
             self.flush_answers(tag.link);
         }
+    }
+
+    /// Gives a line the final answer of its step, which is made once for a run of them.
+    pub fn answer_for(&mut self, tag: Tag, step: Position, make: impl FnOnce() -> Answer) {
+        self.step_answer.take_if(|(last, _)| *last != step);
+        let answer = self.step_answer.get_or_insert_with(|| (step, make())).1.clone();
+        self.answer(tag, answer);
     }
 
     /// Sends a message after the answers so far.
@@ -104,14 +125,14 @@ impl Outbox {
 
     pub fn pop(&mut self) -> Option<Output> {
         self.outputs.pop_front().or_else(|| {
-            let (link, answers) =
+            let (link, (answers, _)) =
                 self.answers.first_entry().filter(|_| !self.is_gathering)?.remove_entry();
             Some(Output::Gateway(link, ToGateway::Answers(answers)))
         })
     }
 
     fn flush_answers(&mut self, link: LinkId) {
-        if let Some(answers) = self.answers.remove(&link) {
+        if let Some((answers, _)) = self.answers.remove(&link) {
             self.push(Output::Gateway(link, ToGateway::Answers(answers)));
         }
     }

@@ -3,8 +3,10 @@
 //! A verdict is given out before it is stored. That is sound because it follows from the log: if
 //! this leader dies first, the next one gets the same result from the verifiers.
 
+use std::sync::Arc;
+
 use hopcheck_ledger::Entry;
-use hopcheck_model::{Judgement, Network, Position, Seq, SwitchId, Verdict};
+use hopcheck_model::{Judgement, Network, Position, Seq, Verdict};
 use hopcheck_order::review::Reviewer;
 
 use super::batches::Proposed;
@@ -58,36 +60,23 @@ pub fn note_answer(
     }
     let slot = window.slot_mut(position);
     if !slot.must_be_stored_first() {
-        answer_waiters(slot, network, outbox);
+        answer_waiters(slot, outbox);
     }
 }
 
-pub fn answer_waiters(slot: &mut Slot, network: &Network, outbox: &mut Outbox) {
-    for &(tag, index) in &slot.waiters {
-        let (change, judgement) = (slot.changes.get(index as usize), slot.judgement.as_deref());
-        let answer = answer_of(change.copied(), slot.position, judgement, slot.unchecked, network);
-        outbox.answer(tag, answer);
-    }
+pub fn answer_waiters(slot: &mut Slot, outbox: &mut Outbox) {
+    let answer = || answer_of(slot.position, slot.judgement.as_deref(), slot.unchecked);
+    slot.waiters.iter().for_each(|&(tag, _)| outbox.answer_for(tag, slot.position, answer));
     slot.waiters.clear();
 }
 
-/// The final answer for a change, or for a step that has none. No judgement means safe.
-pub fn answer_of(
-    change: Option<(SwitchId, Seq)>,
-    position: Position,
-    judgement: Option<&Judgement>,
-    unchecked: bool,
-    network: &Network,
-) -> Answer {
+/// The final answer for each of a step's changes. No judgement means safe.
+pub fn answer_of(position: Position, judgement: Option<&Judgement>, unchecked: bool) -> Answer {
     if judgement.is_none() && !unchecked {
         return Answer::Safe(position);
     }
-    Answer::Judged(Box::new(Verdict {
-        switch: change.map(|(switch, _)| network.switch_name(switch).clone()),
-        seq: change.map(|(_, seq)| seq),
-        unchecked,
-        ..Verdict::of_step(position, judgement.cloned().unwrap_or_default())
-    }))
+    let verdict = Verdict::of_step(position, judgement.cloned().unwrap_or_default());
+    Answer::Judged(Arc::new(Verdict { unchecked, ..verdict }))
 }
 
 impl Leader {
@@ -118,8 +107,7 @@ impl Leader {
 
     pub(super) fn note_stored(&mut self, through: Position) {
         self.fleet.marks.stored = through;
-        self.window
-            .remove_through(through, |slot| answer_waiters(slot, &self.network, &mut self.outbox));
+        self.window.remove_through(through, |slot| answer_waiters(slot, &mut self.outbox));
     }
 
     fn has_verdicts_to_store(&mut self) -> bool {

@@ -8,6 +8,7 @@ mod holding;
 mod retries;
 mod ring;
 mod sign_offs;
+mod steps;
 mod strain;
 mod world;
 

@@ -4,18 +4,30 @@ use std::sync::Arc;
 
 use hopcheck_api::{self as api, Heading, Hold};
 use hopcheck_messages::{Answer, Ticket, ToGateway};
-use hopcheck_model::{Judgement, Network, Position, Reason, Seq, Verdict};
+use hopcheck_model::{Judgement, Network, Outcome, Position, Reason, Seq, Verdict};
 
 use super::call::Ask;
-use super::{CallId, Core, Mode};
+use super::{CallId, Core, LineVerdict, Mode};
 
 /// A line's last answer. Its `switch`, `seq` and `meta` are filled in here.
+#[derive(Clone)]
 pub(super) enum Final {
     Safe(Position),
-    Other(Box<Verdict>),
+    Other(Arc<Verdict>),
 }
 
+const MIXED: &str = "the seqs of this atomic step are used up, but not by one step with these \
+                     changes, so none of it is judged";
+
 impl Final {
+    fn refused(reason: &str) -> Self {
+        Final::Other(Verdict::refused(None, None, reason).into())
+    }
+
+    fn is_refusal(&self) -> bool {
+        matches!(self, Final::Other(verdict) if verdict.result == Outcome::Refused)
+    }
+
     fn recorded_at(&self) -> Option<Position> {
         match self {
             Final::Safe(position) => Some(*position),
@@ -37,17 +49,10 @@ impl Core {
                     match answer {
                         Answer::Held(waits_for) => self.hold(ticket, waits_for),
                         Answer::Acked(position) => self.acknowledge(ticket, position),
-                        Answer::Safe(at) => self.settle(ticket, Final::Safe(at), now_us),
-                        Answer::Judged(verdict) => {
-                            self.settle(ticket, Final::Other(verdict), now_us)
-                        }
-                        Answer::Numbered(seq) => {
-                            self.entries
-                                .get_mut(ticket)
-                                .into_iter()
-                                .for_each(|it| it.given_seq = Some(seq));
-                        }
-                        Answer::Refused(reason) => self.refuse(ticket, &reason, now_us),
+                        Answer::Numbered(seq) => self.number(ticket, Some(seq)),
+                        Answer::Safe(at) => self.take(ticket, Final::Safe(at), now_us),
+                        Answer::Judged(it) => self.take(ticket, Final::Other(it), now_us),
+                        Answer::Refused(why) => self.take(ticket, Final::refused(&why), now_us),
                     }
                 }
             }
@@ -63,6 +68,7 @@ impl Core {
         {
             self.deadlines.pop_first();
             let entry = self.entries.get_mut(ticket).expect("only open lines have deadlines");
+            let lane_key = entry.lane_key();
             entry.is_overdue = true;
             let verdict = Heading::past_deadline(
                 &entry.line.json,
@@ -76,7 +82,12 @@ impl Core {
             let call = self.call(id);
             call.untaken += 1;
             call.overdue += 1;
-            call.verdicts.push_back(verdict);
+            call.verdicts.push_back(LineVerdict::Encoded(verdict));
+            if let Some((switch, seq)) = lane_key {
+                call.lanes.entry(switch).or_default().leave(seq, ticket);
+                call.laneless.insert(ticket);
+                call.release(switch);
+            }
             self.wake(id);
         }
     }
@@ -110,9 +121,7 @@ impl Core {
             call.holds.push(Hold { id: entry.line.id, waits_for: waits_for.clone() });
         }
         entry.waits_for = Some(waits_for);
-        if let Some(lane) = entry.change.and_then(|(switch, _)| call.lanes.get_mut(&switch)) {
-            lane.release(|ticket| call.held.contains(&ticket), &mut call.verdicts);
-        }
+        entry.change.into_iter().for_each(|(switch, _)| call.release(switch));
         self.wake(id);
         self.schedule(id);
     }
@@ -140,8 +149,46 @@ impl Core {
         }
     }
 
-    pub(super) fn refuse(&mut self, ticket: Ticket, reason: &str, now_us: u64) {
-        self.settle(ticket, Final::Other(Verdict::refused(None, None, reason).into()), now_us);
+    /// Notes the `seq` that the current leader has given a line that came with none.
+    pub(super) fn number(&mut self, ticket: Ticket, given: Option<Seq>) {
+        let Some(entry) = self.entries.get_mut(ticket) else { return };
+        let before = entry.lane_key();
+        entry.given_seq = given;
+        if let (Some((switch, old)), Some((_, new))) = (before, entry.lane_key())
+            && old != new
+        {
+            let id = entry.call;
+            let call = self.call(id);
+            let lane = call.lanes.entry(switch).or_default();
+            lane.leave(old, ticket);
+            lane.join(new, ticket);
+            call.release(switch);
+            self.wake(id);
+        }
+    }
+
+    /// Takes a leader's final answer. Those of a whole input may come in several messages, and if
+    /// the link ended between them, the next leader would judge the remaining lines by themselves.
+    fn take(&mut self, ticket: Ticket, answer: Final, now_us: u64) {
+        let Some(id) = self.entries.get(ticket).map(|entry| entry.call) else { return };
+        let mode = self.call(id).settings.mode;
+        if !mode.takes_whole_input() {
+            return self.settle(ticket, answer, now_us);
+        }
+        self.unhold(ticket);
+        let call = self.call(id);
+        call.gathered.push((ticket, answer));
+        if call.gathered.len() < call.open {
+            return;
+        }
+        let mut all = std::mem::take(&mut call.gathered);
+        // Lines whose `seq`s are used up are looked up one by one.
+        let fate = |(_, answer): &(_, Final)| (answer.is_refusal(), answer.recorded_at());
+        if mode == Mode::Atomic && all.iter().any(|it| fate(it) != fate(&all[0])) {
+            let mixed = Final::refused(MIXED);
+            all.iter_mut().filter(|it| !it.1.is_refusal()).for_each(|it| it.1 = mixed.clone());
+        }
+        all.into_iter().for_each(|(ticket, answer)| self.settle(ticket, answer, now_us));
     }
 
     pub(super) fn settle(&mut self, ticket: Ticket, answer: Final, now_us: u64) {
@@ -157,49 +204,51 @@ impl Core {
         if let Some(due_us) = call.deadline_of(&entry) {
             self.deadlines.remove(&(due_us, ticket));
         }
+        let (id, lane_key) = (entry.line.id, entry.lane_key());
         let network = self.network.as_ref().expect("a leader sends its network first");
         let named = entry.change.map(|(switch, seq)| (network.switch_name(switch), seq));
         let verdict = match (answer, named, entry.meta) {
             (Final::Safe(position), Some((name, seq)), None)
                 if call.settings.mode == Mode::Record =>
             {
-                api::Verdict::safe(entry.line.id, name, seq, position)
+                LineVerdict::Encoded(api::Verdict::safe(id, name, seq, position))
             }
             (answer, named, meta) => {
-                let mut verdict = match answer {
-                    Final::Safe(position) => Verdict::of_step(position, Judgement::default()),
-                    Final::Other(verdict) => *verdict,
+                let step = match answer {
+                    Final::Safe(position) => {
+                        Verdict::of_step(position, Judgement::default()).into()
+                    }
+                    Final::Other(verdict) => verdict,
                 };
-                if let Some((name, seq)) = named {
-                    let given = entry.given_seq.filter(|_| !verdict.leaves_gap());
-                    let seq = Some(seq).filter(|&own| own > Seq(0)).or(given);
-                    (verdict.switch, verdict.seq) = (Some(name.clone()), seq);
-                }
-                if call.settings.mode != Mode::Record && verdict.is_final() {
-                    verdict.recorded.get_or_insert(verdict.position.is_some());
-                }
-                call.gives_up_held |= verdict.leaves_gap();
-                api::Verdict::encode_verdict(entry.line.id, &Verdict { meta, ..verdict })
+                LineVerdict::of(id, step, |verdict| {
+                    if let Some((name, seq)) = named {
+                        let given = entry.given_seq.filter(|_| !verdict.leaves_gap());
+                        let seq = Some(seq).filter(|&own| own > Seq(0)).or(given);
+                        (verdict.switch, verdict.seq) = (Some(name.clone()), seq);
+                    }
+                    if call.settings.mode != Mode::Record && verdict.is_final() {
+                        verdict.recorded.get_or_insert(verdict.position.is_some());
+                    }
+                    call.gives_up_held |= verdict.leaves_gap();
+                    verdict.meta = meta;
+                })
             }
         };
-        let verdict = Some(verdict).filter(|_| !entry.is_overdue);
-        match &verdict {
-            Some(verdict) => {
-                self.stats.count(verdict.result(), now_us - entry.received_us);
-                call.untaken += 1;
-                self.unread += 1;
-            }
-            None => call.overdue -= 1,
+        if entry.is_overdue {
+            call.overdue -= 1;
+        } else {
+            self.stats.count(verdict.outcome(), now_us - entry.received_us);
+            call.untaken += 1;
+            self.unread += 1;
         }
-        match entry.change {
+        match lane_key {
             Some((switch, seq)) => {
-                let lane = call.lanes.get_mut(&switch).expect("a parsed line is in its lane");
-                lane.answer(seq, ticket, verdict);
-                lane.release(|ticket| call.held.contains(&ticket), &mut call.verdicts);
+                call.lanes.entry(switch).or_default().answer(seq, ticket, verdict);
+                call.release(switch);
             }
             None => {
                 call.laneless.remove(&ticket);
-                call.verdicts.extend(verdict);
+                call.verdicts.extend(Some(verdict).filter(|_| !entry.is_overdue));
             }
         }
         self.wake(entry.call);

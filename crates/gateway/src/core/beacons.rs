@@ -41,7 +41,7 @@ impl Core {
         let (Some(inlet), Some(switch), false) = (self.inlet, switch, report.sign_off) else {
             return;
         };
-        let call = self.call(id);
+        let Some(call) = self.calls.get_mut(&id).filter(|it| it.failure.is_none()) else { return };
         let lit = call.beacon.get_or_insert_with(|| {
             let secret: [u8; 32] = rand::random();
             let key = BeaconKey::new(&secret);

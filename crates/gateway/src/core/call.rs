@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hopcheck_api::{Ack, BATCH_BYTES, Hold, Progress, SubmitResponse, Verdict};
+use hopcheck_api::{Ack, BATCH_BYTES, Hold, Progress, SubmitResponse};
 use hopcheck_messages::{Named, Sending, Ticket};
 use hopcheck_model::json::Refusal;
 use hopcheck_model::{Change, Meta, Position, Seq, SwitchId};
 use hopcheck_net::{Caller, Lapse};
 
+use super::answers::Final;
 use super::lane::Lane;
+use super::response::{LineVerdict, Response};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub(super) u64);
@@ -78,6 +80,8 @@ pub enum Failure {
          moved; send the unanswered changes again, each after those that it waits for"
     )]
     Stuck,
+    #[error("the cluster's log has been restored or replaced; send the unanswered changes again")]
+    Replaced,
     #[error(transparent)]
     Lapsed(Lapse),
 }
@@ -169,6 +173,12 @@ impl Entry {
         self.change.map(|(switch, seq)| (ticket, switch, seq))
     }
 
+    /// Where it is in its call's lanes, if in any.
+    pub fn lane_key(&self) -> Option<(SwitchId, Seq)> {
+        let (switch, seq) = self.change.filter(|_| !self.is_overdue)?;
+        Some((switch, self.given_seq.unwrap_or(seq)))
+    }
+
     pub fn load(&self) -> Load {
         Load { lines: 1, bytes: self.line.json.len() }
     }
@@ -190,7 +200,8 @@ pub(super) enum Ask {
 pub(super) struct Call {
     pub settings: Settings,
     pub unsent: VecDeque<Ticket>,
-    /// Every line that has been sent is in its switch's lane, or if it names none, in `laneless`.
+    /// Every line that has been sent is in its switch's lane, or if it names none or is overdue, in
+    /// `laneless`.
     pub lanes: HashMap<SwitchId, Lane>,
     pub laneless: BTreeSet<Ticket>,
     pub held: BTreeSet<Ticket>,
@@ -199,8 +210,8 @@ pub(super) struct Call {
     pub has_moved: bool,
     /// It is read however much it has held.
     pub is_excused: bool,
-    /// A line of its atomic step has been refused.
-    pub is_broken: bool,
+    /// The current leader's answers so far, if its input is judged as a whole.
+    pub gathered: Vec<(Ticket, Final)>,
     pub failure: Option<Failure>,
     /// How many lines have no final answer, and how many of those are overdue.
     pub open: usize,
@@ -229,7 +240,7 @@ pub(super) struct Call {
     pub is_woken: bool,
     pub holds: Vec<Hold>,
     pub acks: Vec<Ack>,
-    pub verdicts: VecDeque<Verdict>,
+    pub verdicts: VecDeque<LineVerdict>,
     pub is_synced: bool,
 }
 
@@ -245,7 +256,7 @@ impl Call {
             held_bytes: 0,
             has_moved: true,
             is_excused: false,
-            is_broken: false,
+            gathered: Vec::new(),
             failure: None,
             open: 0,
             overdue: 0,
@@ -279,6 +290,13 @@ impl Call {
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
         let laned = self.lanes.values().flat_map(Lane::open_tickets);
         self.unsent.iter().chain(&self.laneless).copied().chain(laned)
+    }
+
+    /// Gives out the verdicts of a switch whose turn has come.
+    pub fn release(&mut self, switch: SwitchId) {
+        if let Some(lane) = self.lanes.get_mut(&switch) {
+            lane.release(|ticket| self.held.contains(&ticket), &mut self.verdicts);
+        }
     }
 
     pub fn has_lines_to_send(&self) -> bool {
@@ -331,21 +349,22 @@ impl Call {
         self.holds.len() + self.verdicts.len() + self.early_reports.len()
     }
 
-    pub fn take_response(&mut self) -> Option<SubmitResponse> {
+    pub fn take_response(&mut self) -> Option<Response> {
         let mut bytes = 0;
         let fits = self.verdicts.iter().take_while(|verdict| {
             let had_room = bytes < BATCH_BYTES;
-            bytes += verdict.json.len();
+            bytes += verdict.bytes();
             had_room
         });
         let count = fits.count();
-        let response = SubmitResponse {
+        let rest = SubmitResponse {
             holds: std::mem::take(&mut self.holds),
             acks: std::mem::take(&mut self.acks),
-            verdicts: self.verdicts.drain(..count).collect(),
+            verdicts: Vec::new(),
             synced: std::mem::take(&mut self.is_synced),
             beacon: self.beacon_news.take(),
         };
-        (response != SubmitResponse::default()).then_some(response)
+        let has_news = count > 0 || rest != SubmitResponse::default();
+        has_news.then(|| Response { verdicts: self.verdicts.drain(..count).collect(), rest })
     }
 }

@@ -3,7 +3,8 @@
 use hopcheck_api::Numbered;
 use hopcheck_messages::{Attempt, Gate, GateMode, Refused, Sending, Ticket, ToLeader};
 use hopcheck_model::{Change, Network, Seq, SwitchId, Verdict, limits};
-use hopcheck_order::Progress;
+use hopcheck_order::{Marks, Progress};
+use hopcheck_uplink::Lineage;
 
 use super::answers::Final;
 use super::call::{Ask, Failure};
@@ -31,7 +32,12 @@ pub(super) fn progress(switch: SwitchId, time_us: i64, seq: u64, sign_off: bool)
 
 impl Core {
     /// There is a new link to a leader, which has heard nothing yet.
-    pub fn handle_lead(&mut self) {
+    pub fn handle_lead(&mut self, lineage: Lineage) {
+        // Lines, sources and beacons go by ids, so their clients must name the switches again.
+        if self.lineage.replace(lineage).is_some_and(|last| last != lineage) {
+            self.calls_where(|_| true).into_iter().for_each(|id| self.fail(id, Failure::Replaced));
+            (self.network, self.past_network, self.marks) = (None, None, Marks::default());
+        }
         self.is_linked = false;
         self.to_leader.clear();
         self.barriers = Numbered::default();
@@ -47,6 +53,9 @@ impl Core {
             tickets.sort_unstable();
             tickets.dedup();
             let resent = tickets.len() - call.unsent.len();
+            call.gathered.clear();
+            tickets.iter().for_each(|&ticket| self.number(ticket, None));
+            let call = self.call(id);
             call.unsent = tickets.into();
             call.wants_sync |= call.asked.take() == Some(Ask::Sync);
             self.stats.resent += resent as u64;
@@ -208,9 +217,7 @@ impl Core {
             Mode::DryRun { atomic } => (GateMode::DryRun, atomic),
             _ => (GateMode::IfSafe, true),
         };
-        // Some refusals may have come before a failover, and the rest must not pass as a smaller step.
-        self.call(id).is_broken |= atomic && !bad.is_empty();
-        if self.call(id).is_broken {
+        if atomic && !bad.is_empty() {
             let reason = "another line of this atomic step is refused, so none is judged";
             bad.extend(whole.drain(..).map(|((ticket, _), _)| {
                 let verdict = Verdict::refused(None, None, reason).into();
@@ -218,7 +225,9 @@ impl Core {
             }));
         }
         if mode == GateMode::DryRun {
-            bad.into_iter().for_each(|it| self.settle(it.ticket, Final::Other(it.verdict), now_us));
+            for Refused { ticket, verdict, .. } in bad {
+                self.settle(ticket, Final::Other(verdict.into()), now_us);
+            }
         } else if !bad.is_empty() {
             self.to_leader.push_back(ToLeader::Refuse(bad));
         }

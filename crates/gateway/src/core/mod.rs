@@ -2,6 +2,8 @@
 //!
 //! - A line is kept until its final answer, and sent again, in its call's order, to each new leader.
 //! - Each line gets exactly one verdict, and a call sees a switch's verdicts in `seq` order.
+//! - The lines of a dry run or an atomic step are settled all at once, by one leader.
+//! - No call outlives the log whose network has read its lines.
 //! - A line is refused only by a network that has every edit answered before the line came.
 //! - Calls take turns towards the leader, and each has a window, so that a flood or a slow reader
 //!   holds up only itself. Nothing is dropped: a call without room isn't read.
@@ -13,6 +15,7 @@ mod crowding;
 mod forward;
 mod lane;
 mod parse;
+mod response;
 mod stats;
 #[cfg(test)]
 mod tests;
@@ -21,15 +24,17 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hopcheck_api::{Numbered, Progress, SubmitResponse};
+use hopcheck_api::{Numbered, Progress};
 use hopcheck_messages::{Named, Ticket, ToLeader};
 use hopcheck_model::Network;
 use hopcheck_order::Marks;
+use hopcheck_uplink::Lineage;
 
 pub use self::beacons::{CORE_BITS, Inlet};
 use self::call::{Ask, Call, Entry, Load};
 pub use self::call::{CallId, Failure, Line, Mode, Sendings, Settings};
 use self::crowding::Crowding;
+pub use self::response::{LineVerdict, Response};
 pub use self::stats::{Stats, WAIT_BOUNDS_US};
 
 /// What one call may have unanswered or unread. Held lines don't count: see [`crowding`].
@@ -47,7 +52,9 @@ const WARY_WINDOW: Load = Load { lines: 256, bytes: 1 << 20 };
 pub struct Forbidden(pub String);
 
 pub struct Core {
-    /// The last that any leader has told of.
+    /// That of the last leader. A switch's id means nothing in another.
+    lineage: Option<Lineage>,
+    /// The last that any leader of that lineage has told of.
     network: Option<Arc<Network>>,
     /// The same with what edits have removed put back, once a line has needed it.
     past_network: Option<Network>,
@@ -84,6 +91,7 @@ impl Core {
     pub fn new(held_changes: usize) -> Self {
         let (calls, entries, barriers, turns, to_leader, woken, deadlines) = Default::default();
         Self {
+            lineage: None,
             network: None,
             past_network: None,
             is_linked: false,
@@ -140,7 +148,7 @@ impl Core {
         time_offset_us: i64,
         now_us: u64,
     ) {
-        let call = self.calls.get_mut(&id).expect("the call is open");
+        let Some(call) = self.calls.get_mut(&id).filter(|it| it.failure.is_none()) else { return };
         for line in lines {
             let entry = Entry::new(id, line, time_offset_us, now_us);
             call.load += entry.load();
@@ -156,7 +164,9 @@ impl Core {
     }
 
     pub fn handle_progress(&mut self, id: CallId, reports: Vec<Progress>) -> Result<(), Forbidden> {
-        let call = self.calls.get_mut(&id).expect("the call is open");
+        let Some(call) = self.calls.get_mut(&id).filter(|it| it.failure.is_none()) else {
+            return Ok(());
+        };
         for report in reports {
             if !call.settings.caller.access.may_change(&report.switch) {
                 return Err(Forbidden(report.switch));
@@ -253,7 +263,7 @@ impl Core {
         None
     }
 
-    pub fn poll_response(&mut self, id: CallId) -> Option<SubmitResponse> {
+    pub fn poll_response(&mut self, id: CallId) -> Option<Response> {
         let response = self.call(id).take_response()?;
         self.call(id).untaken -= response.verdicts.len();
         self.unread -= response.verdicts.len();
@@ -263,10 +273,7 @@ impl Core {
     /// The input has ended and all of it has been answered.
     pub fn is_done(&self, id: CallId) -> bool {
         let call = &self.calls[&id];
-        call.has_ended
-            && call.open == call.overdue
-            && call.verdicts.is_empty()
-            && !call.awaits_leader()
+        call.has_ended && call.open == call.overdue && call.untaken == 0 && !call.awaits_leader()
     }
 
     pub fn network(&self) -> Option<&Arc<Network>> {

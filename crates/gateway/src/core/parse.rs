@@ -45,14 +45,16 @@ impl Core {
             Ok(change) => Some((change.switch, change.seq)),
             Err(bad) => bad.switch.as_ref().and_then(|name| network.switch_id(name)).zip(bad.seq),
         };
-        if entry.change.is_none()
-            && let Some((switch, seq)) = identity
-        {
+        if entry.change.is_none() {
             entry.change = identity;
-            call.laneless.remove(&ticket);
-            call.lanes.entry(switch).or_default().join(seq, ticket);
+            match entry.lane_key() {
+                Some((switch, seq)) => {
+                    call.laneless.remove(&ticket);
+                    call.lanes.entry(switch).or_default().join(seq, ticket);
+                }
+                None => _ = call.laneless.insert(ticket),
+            }
         }
-        call.laneless.extend(entry.change.is_none().then_some(ticket));
         let mut change = parsed.map_err(|bad| Verdict::refused(bad.switch, bad.seq, bad.error))?;
         let name = network.switch_name(change.switch);
         let is_dry = matches!(call.settings.mode, Mode::DryRun { .. });

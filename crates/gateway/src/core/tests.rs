@@ -9,6 +9,10 @@ use hopcheck_net::Access;
 use super::crowding::SEARCH_EVERY_US;
 use super::*;
 
+mod lanes;
+mod restores;
+mod steps;
+
 const NETWORK: &[u8] = br#"{"switches": [{"name": "a"}, {"name": "b"}], "links": []}"#;
 
 /// A core may hold a quarter of these.
@@ -27,7 +31,7 @@ impl Script {
     }
 
     fn new_leader(&mut self) {
-        self.core.handle_lead();
+        self.core.handle_lead(Lineage::default());
         self.tell(ToGateway::Network(parse_network(NETWORK).unwrap().into()));
     }
 
@@ -47,12 +51,13 @@ impl Script {
         self.core.open(settings)
     }
 
-    /// Sends lines written like `a1`, or `a1!` for a malformed one.
+    /// Sends lines written like `a1`, `a` for one with no `seq`, or `a1!` for a malformed one.
     fn send(&mut self, call: CallId, lines: &str) {
         let line = |word: &str| {
             let ops = if word.ends_with('!') { "7" } else { "[]" };
             let (switch, seq) = word.trim_end_matches('!').split_at(1);
-            let json = format!(r#"{{"switch": "{switch}", "seq": {seq}, "ops": {ops}}}"#);
+            let seq = if seq.is_empty() { String::new() } else { format!(r#""seq": {seq},"#) };
+            let json = format!(r#"{{"switch": "{switch}", {seq} "ops": {ops}}}"#);
             Line { id: 0, json: json.into(), parsed: None }
         };
         self.core.handle_lines(call, lines.split(' ').map(line), 0, self.now_us);
@@ -76,7 +81,7 @@ impl Script {
                 ToLeader::IfSafe(more) => changes.extend(more.into_iter().map(|it| (it.0.0, it.2))),
                 ToLeader::Refuse(lines) => {
                     let answers =
-                        lines.into_iter().map(|it| (it.ticket, Answer::Judged(it.verdict)));
+                        lines.into_iter().map(|it| (it.ticket, Answer::Judged(it.verdict.into())));
                     self.tell(ToGateway::Answers(answers.collect()));
                 }
                 ToLeader::Barrier(ticket) => {
@@ -117,7 +122,7 @@ impl Script {
             format!("{}{} {word}", message.switch, message.seq)
         };
         let responses = std::iter::from_fn(|| self.core.poll_response(call));
-        responses.flat_map(|it| it.verdicts).map(brief).collect::<Vec<_>>().join(", ")
+        responses.flat_map(|it| it.encode().verdicts).map(brief).collect::<Vec<_>>().join(", ")
     }
 }
 
@@ -291,7 +296,7 @@ fn a_beacon_takes_only_new_genuine_datagrams_and_ends_with_the_sign_off() {
         let report = Progress { switch: "a".into(), time_us, seq: 0, sign_off };
         script.core.handle_progress(call, vec![report.clone()]).unwrap();
         script.core.handle_beacon_wish(call, &report);
-        script.core.poll_response(call).and_then(|response| response.beacon)
+        script.core.poll_response(call).and_then(|response| response.rest.beacon)
     };
     let beacon = report(&mut script, 1_000_000, false).unwrap();
     assert!(!beacon.is_heard);

@@ -3,25 +3,29 @@
 use std::io::Cursor;
 
 use axum::Extension;
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
+use axum::http::header;
+use axum::response::IntoResponse;
 use futures::{TryStreamExt, stream};
-use hopcheck_api::{Change, EditRequest, Outcome, Progress, SubmitRequest, Verdict};
+use hopcheck_api::{BATCH_BYTES, Change, EditRequest, Outcome, Progress, SubmitRequest};
 use hopcheck_model::input::Input;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tonic::Status;
 
-use super::{Answer, Problem, Query, Shared, lines, object};
+use super::{Answer, JSON_LINES, Problem, Query, Shared, lines, object};
 use crate::call;
-use crate::core::{Mode, Settings};
+use crate::core::{LineVerdict, Mode, Settings};
 use crate::grpc::check_file;
 use crate::questions::json;
 use crate::server::Peer;
 
 /// A long file goes to the core in parts, so that it is pushed back like any stream.
 const PART_LINES: usize = 1024;
+/// A longer answer is written as it is read.
+const WHOLE_ANSWER_BYTES: usize = 16 << 20;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -36,6 +40,7 @@ pub(super) struct Options {
 }
 
 pub(super) async fn submit(
+    State(gateway): Shared,
     Extension(peer): Extension<Peer>,
     Query(options): Query<Options>,
     body: Result<Bytes, BytesRejection>,
@@ -57,13 +62,31 @@ pub(super) async fn submit(
     let settings =
         Settings { is_in_hand: true, ..peer.settings(mode, attempt, &key, sending, deadline_ms) };
     let responses = call::answer(peer.worker, settings, stream::iter(parts));
-    let mut verdicts: Vec<Verdict> = responses.map_ok(|it| it.verdicts).try_concat().await?;
-    let is_long = verdicts.len() > PART_LINES;
-    let write = move || {
-        verdicts.sort_by_key(|verdict| verdict.id);
-        lines(verdicts.into_iter().map(line_of))
-    };
-    Ok(aside_if(is_long, write).await)
+    let mut verdicts: Vec<LineVerdict> = responses.map_ok(|it| it.verdicts).try_concat().await?;
+    if verdicts.len() != changes.len() {
+        return Err(Status::internal("some lines got no verdict; send them again").into());
+    }
+    let bytes: usize = verdicts.iter().map(LineVerdict::bytes).sum();
+    if bytes <= WHOLE_ANSWER_BYTES {
+        let write = move || {
+            verdicts.sort_by_key(LineVerdict::id);
+            lines(verdicts.into_iter().map(line_of))
+        };
+        return Ok(aside_if(bytes > BATCH_BYTES, write).await);
+    }
+    // Each line of an atomic step has all its witnesses, so the whole text may not fit in memory.
+    let texts = gateway.questions.stream(async move |out| {
+        verdicts.sort_by_key(LineVerdict::id);
+        let (mut lines, mut text) = (verdicts.into_iter().map(line_of), String::new());
+        while let Some(line) = lines.next() {
+            text.extend([&line, "\n"]);
+            if text.len() >= BATCH_BYTES || lines.len() == 0 {
+                drop(out.send(Ok(std::mem::take(&mut text))).await);
+            }
+        }
+        Ok(())
+    });
+    Ok(([(header::CONTENT_TYPE, JSON_LINES)], Body::from_stream(texts)).into_response())
 }
 
 #[derive(Deserialize)]
@@ -105,7 +128,8 @@ pub(super) async fn progress(
     Ok(object(format!(r#"{{"reports":{}}}"#, names.len())))
 }
 
-fn line_of(message: Verdict) -> String {
+fn line_of(verdict: LineVerdict) -> String {
+    let message = verdict.encode();
     match (message.result() == Outcome::Refused).then(|| message.decode_verdict()) {
         Some(Ok(mut refusal)) => {
             refusal.reason = refusal.reason.map(|reason| format!("line {}: {reason}", message.id));

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use hopcheck_cluster::message::Search;
+use hopcheck_cluster::message::{Ancestry, Search};
 use hopcheck_ledger::{Error, Ledger, Query, Record};
 use hopcheck_model::json::Json;
 use hopcheck_model::{At, Change, Name, Network, Position, Verdict};
@@ -65,7 +65,16 @@ pub fn locate(ledger: &Ledger, unix_us: u64) -> Result<Vec<String>, Stop> {
 }
 
 /// `latest` is the last position to look at.
-pub fn page(ledger: &Ledger, search: &Search, latest: Position) -> Result<Vec<String>, Stop> {
+pub fn page(
+    ledger: &Ledger,
+    log: &Ancestry,
+    search: &Search,
+    latest: Position,
+) -> Result<Vec<String>, Stop> {
+    if search.log.as_ref().is_some_and(|known| known.fork(log).is_some()) {
+        let problem = "the log has been restored or replaced since the last page; search again";
+        return Err(problem.to_owned().into());
+    }
     let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
     let query = query_of(search, &network, latest)?;
     let (mut lines, mut bytes, mut next, mut named) = (Vec::new(), 0, None, None);
@@ -89,7 +98,7 @@ pub fn page(ledger: &Ledger, search: &Search, latest: Position) -> Result<Vec<St
         ControlFlow::Continue(())
     })?;
     let next = next.or(reached.map(|it| (Position(it.0 - 1), 0)));
-    lines.extend(next.map(|(position, seen)| format!(r#"{{"next":"{position}.{seen}"}}"#)));
+    lines.extend(next.map(|(position, seen)| format!(r#"{{"next":"{position}.{seen}.{log}"}}"#)));
     if next.is_none() && !is_retained(ledger, search)? {
         lines.push(format!(r#"{{"incomplete":true,"retained_from":{}}}"#, ledger.oldest().next()));
     }

@@ -76,7 +76,8 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             if search.cursor.is_none() {
                 history::await_verdicts(serving, &search, latest).await?;
             }
-            work(serving, move |it| history::page(it, &search, latest)).await?
+            let log = super::restores::ancestry(serving.node);
+            work(serving, move |it| history::page(it, &log, &search, latest)).await?
         }
         Inquiry::Locate { unix_us } => {
             work(serving, move |it| history::locate(it, unix_us)).await?

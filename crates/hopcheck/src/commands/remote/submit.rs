@@ -74,7 +74,7 @@ async fn propose(
     let lines = input.map(|line| line.map(|line| (line.number, line.bytes.into())));
     let lines: Vec<_> = lines.collect::<Result<_, _>>()?;
     let spinner = progress::spinner("judging");
-    let verdicts = client.propose(proposal, &lines).await?;
+    let verdicts = client.propose_lazily(proposal, &lines).await?;
     drop(spinner);
     for (line, verdict) in verdicts {
         printer.verdict(&locate(verdict, &file, line))?;

@@ -1,0 +1,109 @@
+//! What is sent again, and what is reported.
+
+use std::time::Duration;
+
+use hopcheck_api::Verdict;
+use hopcheck_model::Reason;
+
+use super::*;
+
+fn outbox(lines: &[(&str, u64)], deadline: Option<Instant>) -> Outbox {
+    let mut outbox = Outbox::default();
+    for (id, (switch, seq)) in lines.iter().enumerate() {
+        let line = format!(r#"{{"switch": "{switch}", "seq": {seq}, "ops": []}}"#);
+        outbox.push(id as u64, line.into(), deadline);
+    }
+    outbox
+}
+
+fn sent(outbox: &mut Outbox) -> Vec<u64> {
+    outbox.poll_request().unwrap_or_default().changes.iter().map(|it| it.id).collect()
+}
+
+fn answer(outbox: &mut Outbox, number: u64) -> Vec<Event> {
+    let verdicts = vec![Verdict::safe(number, "a", Seq(1), Position(1))];
+    let mut events = Vec::new();
+    let response = SubmitResponse { verdicts, ..SubmitResponse::default() };
+    outbox.handle_response(response, &mut events).unwrap();
+    events
+}
+
+#[test]
+fn a_resend_has_the_unanswered_lines_with_each_switch_in_seq_order() {
+    let mut outbox = outbox(&[("c", 1), ("a", 7), ("b", 1), ("a", 6), ("b", 2)], None);
+    assert_eq!(sent(&mut outbox), [1, 2, 3, 4, 5]);
+    answer(&mut outbox, 1);
+    outbox.restart();
+    assert_eq!(sent(&mut outbox), [3, 4, 2, 5]);
+}
+
+#[test]
+fn after_a_call_with_held_lines_the_input_is_read_further_and_unsent_lines_go_first() {
+    let mut outbox = outbox(&[("a", 2), ("a", 3)], None);
+    assert_eq!(sent(&mut outbox), [1, 2]);
+    let holds = [1, 2].map(|id| hopcheck_api::Hold { id, waits_for: "a1".into() }).into();
+    let response = SubmitResponse { holds, ..SubmitResponse::default() };
+    outbox.handle_response(response, &mut Vec::new()).unwrap();
+    while outbox.has_room() {
+        outbox.push(9, r#"{"switch": "b", "ops": []}"#.into(), None);
+    }
+    outbox.restart();
+    assert!(outbox.has_room());
+    assert_eq!(outbox.unsent, Vec::from_iter((3..3 + WINDOW_LINES as u64).chain([1, 2])));
+}
+
+#[test]
+fn a_resync_doesnt_pass_a_line_whose_predecessor_has_been_answered_since_its_hold() {
+    let resent = |is_answered: bool| {
+        let mut outbox = outbox(&[("a", 1), ("a", 2 + u64::from(!is_answered))], None);
+        outbox.push(2, r#"{"switch": "a", "seq": 4, "resync": true, "ops": []}"#.into(), None);
+        outbox.restart();
+        assert_eq!(sent(&mut outbox), [1, 2, 3]);
+        let holds = vec![hopcheck_api::Hold { id: 2, waits_for: "a".into() }];
+        let response = SubmitResponse { holds, ..SubmitResponse::default() };
+        outbox.handle_response(response, &mut Vec::new()).unwrap();
+        answer(&mut outbox, 1);
+        outbox.restart();
+        sent(&mut outbox)
+    };
+    assert_eq!((resent(true), resent(false)), (vec![2, 3], vec![3, 2]));
+}
+
+#[test]
+fn a_first_call_has_the_lines_as_they_were_given() {
+    let mut outbox = outbox(&[("a", 7), ("a", 6)], None);
+    outbox.restart();
+    assert_eq!(sent(&mut outbox), [1, 2]);
+}
+
+#[test]
+fn an_overdue_line_is_answered_once_and_still_delivered() {
+    let start = Instant::now();
+    let deadline = start + Duration::from_secs(1);
+    let (mut outbox, mut events) = (outbox(&[("a", 1)], Some(deadline)), Vec::new());
+    assert_eq!(outbox.handle_time(start, &mut events), Some(deadline));
+    assert_eq!(outbox.handle_time(deadline, &mut events), None);
+    let [Event::Answered { id: 0, verdict }] = &events[..] else { panic!("{events:?}") };
+    assert_eq!((verdict.unknown_reason(), verdict.seq), (Some(Reason::Deadline), Some(Seq(1))));
+    assert!(outbox.is_answered() && !outbox.is_delivered());
+    assert_eq!(sent(&mut outbox), [1]);
+    assert!(answer(&mut outbox, 1).is_empty() && outbox.is_empty());
+}
+
+#[test]
+fn a_resync_that_was_resent_ahead_of_held_lines_is_reported_after_them() {
+    let mut outbox = outbox(&[("a", 2), ("a", 3)], None);
+    outbox.push(2, r#"{"switch": "a", "seq": 4, "resync": true, "ops": []}"#.into(), None);
+    outbox.restart();
+    assert_eq!(sent(&mut outbox), [1, 2, 3]);
+    let holds = vec![hopcheck_api::Hold { id: 1, waits_for: "a".into() }];
+    let mut events = Vec::new();
+    outbox.handle_response(SubmitResponse { holds, ..Default::default() }, &mut events).unwrap();
+    outbox.restart();
+    assert_eq!(sent(&mut outbox), [3, 1, 2]);
+    // Another client has sent `seq` 1.
+    let verdicts = [3, 1, 2].map(|it| Verdict::safe(it, "a", Seq(it + 1), Position(it + 1))).into();
+    outbox.handle_response(SubmitResponse { verdicts, ..Default::default() }, &mut events).unwrap();
+    let answered = |event| if let Event::Answered { id, .. } = event { Some(id) } else { None };
+    assert_eq!(Vec::from_iter(events.into_iter().filter_map(answered)), [0, 1, 2]);
+}

@@ -1,0 +1,86 @@
+//! What a call has to read. The lines of an atomic step share its witnesses until each is encoded.
+
+use std::sync::Arc;
+
+use hopcheck_api::{self as api, SubmitResponse};
+use hopcheck_messages::bulk;
+use hopcheck_model::Verdict;
+
+pub struct Response {
+    pub verdicts: Vec<LineVerdict>,
+    /// All but the verdicts.
+    pub rest: SubmitResponse,
+}
+
+impl Response {
+    pub fn encode(self) -> SubmitResponse {
+        let verdicts = self.verdicts.into_iter().map(LineVerdict::encode).collect();
+        SubmitResponse { verdicts, ..self.rest }
+    }
+}
+
+pub enum LineVerdict {
+    Encoded(api::Verdict),
+    /// It is to get the witnesses of `step`.
+    Witnessed {
+        id: u64,
+        own: Box<Verdict>,
+        step: Arc<Verdict>,
+    },
+}
+
+impl LineVerdict {
+    /// A step's verdict, as `adapt` makes it a line's own.
+    pub(super) fn of(id: u64, step: Arc<Verdict>, adapt: impl FnOnce(&mut Verdict)) -> Self {
+        let mut own = Verdict {
+            switch: step.switch.clone(),
+            reason: step.reason.clone(),
+            detail: step.detail.clone(),
+            violations: Vec::new(),
+            suspected: Vec::new(),
+            meta: None,
+            ..*step
+        };
+        adapt(&mut own);
+        if step.violations.is_empty() && step.suspected.is_empty() {
+            return Self::Encoded(api::Verdict::encode_verdict(id, &own));
+        }
+        Self::Witnessed { id, own: own.into(), step }
+    }
+
+    pub fn id(&self) -> u64 {
+        match self {
+            Self::Encoded(it) => it.id,
+            Self::Witnessed { id, .. } => *id,
+        }
+    }
+
+    pub fn outcome(&self) -> api::Outcome {
+        match self {
+            Self::Encoded(it) => it.result(),
+            Self::Witnessed { own, .. } => own.result.into(),
+        }
+    }
+
+    /// About how many it will take.
+    pub fn bytes(&self) -> usize {
+        const FIELDS: usize = 64;
+        match self {
+            Self::Encoded(it) => FIELDS + it.switch.len() + it.json.len(),
+            Self::Witnessed { own, step, .. } => {
+                let meta = own.meta.as_ref().map_or(0, |it| it.json().len());
+                FIELDS + meta + bulk(step.violations.iter().chain(&step.suspected))
+            }
+        }
+    }
+
+    pub fn encode(self) -> api::Verdict {
+        match self {
+            Self::Encoded(it) => it,
+            Self::Witnessed { id, own, step } => {
+                let Verdict { violations, suspected, .. } = Arc::unwrap_or_clone(step);
+                api::Verdict::encode_verdict(id, &Verdict { violations, suspected, ..*own })
+            }
+        }
+    }
+}

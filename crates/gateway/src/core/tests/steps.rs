@@ -1,0 +1,58 @@
+//! A dry run or an atomic step has one answer.
+
+use hopcheck_model::Outcome;
+
+use super::*;
+
+fn whole(mode: Mode, lines: &str) -> (Script, CallId, Vec<Ticket>) {
+    let mut script = Script::new();
+    let call = script.open(|it| it.mode = mode);
+    script.send(call, lines);
+    script.core.handle_end(call);
+    let tickets = script.forwarded();
+    (script, call, tickets)
+}
+
+#[test]
+fn a_leader_that_answers_only_some_lines_has_answered_none() {
+    for mode in [Mode::Atomic, Mode::DryRun { atomic: true }, Mode::DryRun { atomic: false }] {
+        let (mut script, call, tickets) = whole(mode, "a1 b1 b2");
+        script.unsafe_at(&tickets[..2], 4);
+        assert_eq!(script.read(call), "");
+        script.new_leader();
+        assert_eq!(script.forwarded(), tickets);
+        script.unsafe_at(&tickets[..1], 5);
+        assert_eq!(script.read(call), "");
+        script.unsafe_at(&tickets[1..], 5);
+        assert_eq!(script.read(call), "a1 unsafe, b1 unsafe, b2 unsafe");
+        assert!(script.core.is_done(call));
+    }
+}
+
+#[test]
+fn an_atomic_step_is_a_repeat_only_if_all_its_lines_repeat_one_step() {
+    let at = |position| Answer::Safe(Position(position));
+    for (second, verdicts) in [
+        (at(1), "a1 safe, b1 safe"),
+        (at(2), "a1 refused, b1 refused"),
+        (Answer::Refused("other ops".into()), "a1 refused, b1 refused"),
+    ] {
+        let (mut script, call, tickets) = whole(Mode::Atomic, "a1 b1");
+        script.tell(ToGateway::Answers(tickets.into_iter().zip([at(1), second]).collect()));
+        assert_eq!(script.read(call), verdicts);
+    }
+}
+
+impl Script {
+    /// Turns these lines down, in one message.
+    pub(super) fn unsafe_at(&mut self, tickets: &[Ticket], position: u64) {
+        let verdict = Arc::new(hopcheck_model::Verdict {
+            result: Outcome::Unsafe,
+            position: Some(Position(position)),
+            recorded: Some(false),
+            ..Default::default()
+        });
+        let answers = tickets.iter().map(|&it| (it, Answer::Judged(verdict.clone())));
+        self.tell(ToGateway::Answers(answers.collect()));
+    }
+}

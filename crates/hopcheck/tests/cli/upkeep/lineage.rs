@@ -1,0 +1,36 @@
+//! What was read from one log isn't used in another that has replaced it.
+
+use hopcheck_api::HistoryRequest;
+use hopcheck_client::{Client, Error, Target};
+
+use super::{changes, replace_log, upkeep, wipe};
+use crate::harness::Cluster;
+
+fn page(cluster: &Cluster, cursor: &str) -> Result<Vec<String>, Error> {
+    let request = HistoryRequest { limit: 2, cursor: cursor.into(), ..Default::default() };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(&Target::new(&cluster.server).unwrap());
+        client.lines(async |mut stub| stub.history(request.clone()).await).await
+    })
+}
+
+#[test]
+fn a_search_doesnt_go_on_in_another_log() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.submit(&changes(1..=1)).exits(1);
+    upkeep(&cluster, "log backup saved").exits(0);
+    cluster.submit(&changes(2..=6)).exits(1);
+    let next = |cluster: &Cluster| {
+        let last: serde_json::Value = page(cluster, "").unwrap()[2].parse().unwrap();
+        last["next"].as_str().unwrap().to_owned()
+    };
+    let old = next(&cluster);
+    assert!(page(&cluster, &old).unwrap()[0].contains(r#""position":4"#));
+    replace_log(&mut cluster, |cluster| {
+        wipe(cluster, "log1");
+        upkeep(cluster, "log restore saved --name log1").exits(0);
+    });
+    cluster.submit(&changes(2..=6)).exits(1);
+    assert!(page(&cluster, &old).unwrap_err().to_string().contains("search again"));
+    assert!(page(&cluster, &next(&cluster)).unwrap()[0].contains(r#""position":4"#));
+}

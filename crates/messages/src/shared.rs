@@ -1,0 +1,40 @@
+//! The lines of an atomic step share one verdict, whose witnesses may take megabytes. A message has
+//! it once, however many lines it answers.
+
+use std::sync::Arc;
+
+use hopcheck_model::Violation;
+use serde::{Deserialize, Deserializer, Serializer, de};
+
+use crate::{Answer, Ticket};
+
+/// About how many bytes of JSON these witnesses take.
+pub fn bulk<'a>(witnesses: impl IntoIterator<Item = &'a Violation>) -> usize {
+    let hops = |it: &Violation| it.paths.iter().map(|path| path.hops.len()).sum::<usize>();
+    witnesses.into_iter().map(|it| 200 + 100 * hops(it)).sum()
+}
+
+impl Answer {
+    /// Whether it costs nothing in a message, right after `last`.
+    pub fn shares_with(&self, last: &Answer) -> bool {
+        matches!((self, last), (Answer::Judged(a), Answer::Judged(b)) if Arc::ptr_eq(a, b))
+    }
+}
+
+pub(crate) fn serialize<S: Serializer>(all: &[(Ticket, Answer)], to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(all.iter().enumerate().map(|(index, (ticket, answer))| {
+        (ticket, Some(answer).filter(|it| index == 0 || !it.shares_with(&all[index - 1].1)))
+    }))
+}
+
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Vec<(Ticket, Answer)>, D::Error> {
+    let sent = Vec::<(Ticket, Option<Answer>)>::deserialize(from)?;
+    let mut all = Vec::<(Ticket, Answer)>::with_capacity(sent.len());
+    for (ticket, answer) in sent {
+        let answer = answer.or_else(|| Some(all.last()?.1.clone()));
+        all.push((ticket, answer.ok_or_else(|| de::Error::custom("the first answer is a copy"))?));
+    }
+    Ok(all)
+}
