@@ -40,7 +40,7 @@ mod store;
 mod together;
 mod walk;
 
-pub use audit::Audit;
+pub use audit::{Audit, Excuses};
 pub use decision::{Decision, Method, Odometer};
 pub use diff::Diff;
 pub use doubt::{Among, Detour, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};

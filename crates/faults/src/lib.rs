@@ -13,12 +13,13 @@
 //! | `exact` | audits small tables after every step |
 //! | `probes` | follows a few headers of each fault |
 //! | `register`, `moments`, `blames` | the faults' histories |
-//! | `waivers` | what waivers cover, and for how long |
+//! | `waivers`, `cover` | what is expected of a step, and whether that and the waivers hold all of a fault |
 //! | `sieve`, `stored` | keep replays short; the stored form |
 
 mod alarms;
 mod alerts;
 mod blames;
+mod cover;
 mod exact;
 mod moments;
 mod probes;

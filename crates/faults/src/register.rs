@@ -4,18 +4,20 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopcheck_ledger::Base;
 use hopcheck_model::{
-    Expect, Fault, Header, Judgement, Kind, Moment, Name, Position, TrackedFault, Waiver,
+    Expect, Fault, Header, Kind, Match, Moment, Name, Position, TrackedFault, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::blames::Blames;
+use crate::cover::{Age, Answer};
 use crate::moments::before;
+use crate::waivers::Occasion;
 
 const MOST_CLEARED: usize = 1000;
 /// Past this many open faults, a further one gets no history, so that the log's entry stays small.
 const MOST_OPEN: usize = 10_000;
 /// As many as an audit of a small network lists.
-pub(crate) const STORED_ADDRESSES: usize = 32;
+const STORED_ADDRESSES: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -41,15 +43,19 @@ pub(crate) struct Record {
     pub tracked: TrackedFault,
     /// Headers that have the fault. With none, only an audit can clear it.
     pub probes: BTreeSet<Header>,
-    /// The verdict of the step that opened it had a witness of its kind.
+    /// The headers that were expected by the steps that added to it. `None` from 0.5.0 or before.
     #[serde(default)]
-    pub is_reported: bool,
+    pub meant: Option<Vec<Match>>,
+    #[serde(default)]
+    pub age: Option<Age>,
+    #[serde(skip)]
+    pub answer: Option<Answer>,
     #[serde(default, skip_serializing_if = "Blames::is_empty")]
     pub blames: Blames,
     /// Up to 0.5.0 a record had one blame, whatever its cycle.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     blame: Option<String>,
-    /// If it is expected: the waivers' entries that made it so. `None` until they have been looked up.
+    /// If it is expected: the waivers' entries that made it so.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waived: Option<Vec<Expect>>,
     /// Only a register from 0.4.0 or before says here that its alert fires.
@@ -143,34 +149,47 @@ impl Register {
         own.map(|record| record.tracked.clone()).collect()
     }
 
-    /// The record of a fault that stands, which opens at this moment unless it is open. `judgement`
-    /// is that of the moment's step.
+    /// The record of a fault that stands, which opens at this moment unless it is open. `occasion`
+    /// is the moment's step.
     pub(crate) fn sight(
         &mut self,
         fault: &Fault,
         moment: &Moment,
-        judgement: Option<&Judgement>,
+        occasion: Option<&Occasion>,
     ) -> Option<&mut Record> {
         let id = id_of(fault);
         if self.open.len() >= MOST_OPEN && !self.open.contains_key(&id) {
             return None;
         }
         let open = || {
-            let mut witnesses =
-                judgement.iter().flat_map(|it| it.violations.iter().chain(&it.suspected));
-            Record {
-                tracked: tracked(fault, moment, judgement.is_some_and(Judgement::is_expected)),
+            let (expected, waived) =
+                occasion.map(|it| it.expects(&fault.witness)).unwrap_or_default();
+            let mut record = Record {
+                tracked: tracked(fault, moment, expected),
                 probes: BTreeSet::new(),
-                is_reported: witnesses.any(|it| it.topic() == fault.witness.topic()),
+                meant: Some(Vec::new()),
+                age: None,
+                answer: None,
                 blames: Blames::default(),
                 blame: None,
-                waived: None,
+                waived: Some(waived).filter(|it| !it.is_empty()),
                 firing: false,
-            }
+            };
+            occasion.into_iter().for_each(|it| record.note_meant(it, None, fault));
+            record
         };
         let record = self.open.entry(id.clone()).or_insert_with(open);
-        judgement.into_iter().for_each(|it| record.blames.note(fault, moment, it));
+        occasion.into_iter().for_each(|it| record.blames.note(fault, moment, it.judgement));
         Some(record)
+    }
+
+    /// A release up to 0.5.0 stored only that a fault was expected, and not for which headers.
+    pub(crate) fn upgrade(&mut self) {
+        for record in self.open.values_mut().filter(|it| it.meant.is_none()) {
+            let is_meant =
+                record.tracked.expected && record.waived.as_ref().is_none_or(Vec::is_empty);
+            record.meant = Some(Vec::from_iter(is_meant.then_some(Match::ANY)));
+        }
     }
 
     pub(crate) fn has_expected(&self) -> bool {
@@ -198,6 +217,7 @@ impl Register {
         record.drop_paths();
         record.blames = Blames::default();
         record.probes.clear();
+        record.answer = None;
         self.cleared.push_back(record);
         if self.cleared.len() > MOST_CLEARED {
             self.cleared.pop_front();
@@ -210,12 +230,12 @@ impl Register {
         faults: &[Fault],
         is_complete: bool,
         moment: &Moment,
-        judgement: Option<&Judgement>,
+        occasion: Option<&Occasion>,
     ) {
         let standing: BTreeSet<Name> = faults.iter().map(id_of).collect();
         self.clear_unless(|id| !is_complete || standing.contains(id), moment);
         for fault in faults {
-            if let Some(record) = self.sight(fault, moment, judgement) {
+            if let Some(record) = self.sight(fault, moment, occasion) {
                 record.tracked.fault = fault.clone();
             }
         }
@@ -235,9 +255,13 @@ impl Register {
         };
         let first = self.cleared.iter().find(|it| is_false(it));
         let first = first.filter(|it| it.tracked.opened.position <= since.opened.position);
-        let Record { tracked, is_reported, .. } = first.unwrap_or(earlier).clone();
+        let Record { tracked, waived, meant, .. } = first.unwrap_or(earlier).clone();
         (record.tracked.opened, record.tracked.expected) = (tracked.opened, tracked.expected);
-        (record.is_reported, record.waived) = (is_reported, None);
+        let own = record.meant.get_or_insert_default();
+        for matching in meant.iter().chain(&earlier.meant).flatten() {
+            own.extend((!own.contains(matching)).then_some(*matching));
+        }
+        record.waived = waived;
         record.blames.add_earlier(&earlier.blames);
         self.cleared.retain(|it| !is_false(it));
     }
@@ -247,11 +271,12 @@ impl Record {
     /// `waivers` are those in force.
     pub fn shown(&self, waivers: &[Waiver]) -> TrackedFault {
         let fault = self.blamed(self.tracked.fault.clone());
-        let (expected, waiver) = (self.is_expected(waivers), self.waiver(waivers));
+        let (expected, waiver) =
+            (self.is_expected(waivers), self.waiver(waivers).map(|it| it.id.clone()));
         TrackedFault { fault, expected, waiver, ..self.tracked.clone() }
     }
 
-    fn blamed(&self, mut fault: Fault) -> Fault {
+    pub fn blamed(&self, mut fault: Fault) -> Fault {
         if fault.witness.kind == Kind::Loop && self.blame.is_some() {
             fault.witness.blame.clone_from(&self.blame);
         }
@@ -279,10 +304,14 @@ pub(crate) mod tests {
 
     use super::*;
 
-    pub fn a_loop() -> Fault {
+    pub fn network() -> Network {
         let mut network = Network::default();
         network.add_vrf("default").unwrap();
-        let header = Header::to(VrfId(0), Family::V4, 0).named(&network);
+        network
+    }
+
+    pub fn a_loop() -> Fault {
+        let header = Header::to(VrfId(0), Family::V4, 0).named(&network());
         Fault::new(Violation::new(Kind::Loop, header, Vec::new()), "a loop".into())
     }
 

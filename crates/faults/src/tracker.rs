@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hopcheck_engine::Audit;
 use hopcheck_ledger::{Error, Head, Ledger};
-use hopcheck_model::{Fault, Name, Position};
+use hopcheck_model::{Fault, Name, Position, Waiver};
 
 use crate::exact::Exact;
 use crate::moments::before;
@@ -43,7 +43,8 @@ pub struct Tracker {
 
 /// After an error a tracker is in no known state, so work on a [`Self::fork`].
 impl Tracker {
-    pub fn new(register: Register, limits: Limits) -> Self {
+    pub fn new(mut register: Register, limits: Limits) -> Self {
+        register.upgrade();
         Self { register, limits, ..Self::default() }
     }
 
@@ -86,7 +87,7 @@ impl Tracker {
             (self.exact, self.probes) = Default::default();
         }
         let to = to.max(self.register.through);
-        self.has_begun = true;
+        (self.has_begun, self.register.through_ms) = (true, now_ms);
         let exact = self.exact.take().filter(|it| it.is_usable(ledger, self.limits.whole));
         if !self.is_large && to.0 - self.register.through.0 <= MOST_EXACT_STEPS && !is_late() {
             self.follow_exactly(ledger, exact, (to, now_ms), is_late)?;
@@ -98,14 +99,27 @@ impl Tracker {
             self.probes.follow(ledger, &mut self.register, to, self.limits.looks, now_ms)?;
             self.register.through = to;
         }
-        self.register.through_ms = now_ms;
         let (network, cut) = (network_of(ledger)?, ledger.cut(to)?);
         let seq_of =
             |name: &Name| network.past_switch_id(name).and_then(|it| cut.get(it.index()).copied());
         for record in self.register.open.values_mut() {
             record.tracked.fault.witness.fill_seqs(|name| seq_of(name).unwrap_or_default());
         }
-        self.register.note_waivers(ledger)
+        self.register.note_ages(&network);
+        Ok(())
+    }
+
+    /// Finds out what the waivers in force leave of each fault, if it holds the tables. Otherwise
+    /// the shards must answer [`Register::question`].
+    pub fn answer(&mut self, ledger: &Ledger, waivers: &[Waiver]) -> Result<(), Error> {
+        if let Some((exact, asked)) = self.exact.as_mut().zip(self.register.question(waivers)) {
+            self.register.handle_answer(&asked, &exact.audit_beyond(&asked), &*network_of(ledger)?);
+        }
+        Ok(())
+    }
+
+    pub fn holds_the_tables(&self) -> bool {
+        self.exact.is_some()
     }
 
     fn follow_exactly(
@@ -142,6 +156,7 @@ impl Tracker {
         for Record { tracked, .. } in self.register.open.values_mut() {
             tracked.blast.iter_mut().for_each(|it| it.prefixes = tracked.fault.prefix_count());
         }
+        self.register.note_ages(&*network_of(ledger)?);
         Ok(())
     }
 
@@ -161,6 +176,7 @@ impl Tracker {
         self.register.audited = Some(to);
         self.register.too_complex.clone_from(&audit.too_complex);
         date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)?;
-        self.register.note_waivers(ledger)
+        self.register.note_ages(&network);
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_engine::Audit;
+use hopcheck_engine::{Audit, Excuses};
 use hopcheck_model::{Judgement, Key, KeyRange, Name, Position};
 use hopcheck_order::review::{Found, Review, Task};
 use serde::{Deserialize, Serialize};
@@ -144,6 +144,8 @@ pub enum Question {
     /// Gets [`Response::Audit`].
     AuditIntents,
     Plan(Arc<hopcheck_plan::Script>),
+    /// Gets [`Response::Audit`].
+    AuditBeyond(Arc<Excuses>),
 }
 
 impl Question {
@@ -156,7 +158,15 @@ impl Question {
 
     /// Whether it is answered on a copy of the shard's tables, while the replica goes on.
     pub fn is_audit(&self) -> bool {
-        matches!(self, Question::Audit | Question::AuditIntents)
+        matches!(self, Question::Audit | Question::AuditIntents | Question::AuditBeyond(_))
+    }
+
+    /// Whether one audit answers both.
+    pub fn is_same_audit(&self, other: &Question) -> bool {
+        match (self, other) {
+            (Question::AuditBeyond(own), Question::AuditBeyond(other)) => own == other,
+            _ => std::mem::discriminant(self) == std::mem::discriminant(other),
+        }
     }
 
     /// About how many steps it has judged.

@@ -161,6 +161,7 @@ impl Replica {
             Question::Try(trial) => self.ahead.run(&mut self.engine, trial, &mut self.decisions),
             Question::Plan(script) => Response::Planned(script.run(&mut self.engine)),
             Question::Audit => Response::Audit(self.engine.audit()),
+            Question::AuditBeyond(excuses) => Response::Audit(self.engine.audit_beyond(excuses)),
         });
         self.drop_mirrors_of_trial();
         FromReplica::Respond { id, response }

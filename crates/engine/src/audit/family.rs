@@ -1,6 +1,7 @@
 //! Audits a prefix together with the classes inside it, as a step is judged over a family.
 
 use foldhash::HashMap;
+use hopcheck_model::Match;
 
 use super::{Auditor, Cause};
 use crate::sets::Set;
@@ -76,7 +77,7 @@ impl<'a> Auditor<'a> {
         };
         let ask = |sketch: &mut Sketch| sketch.survey();
         let question = Question { rerouted: &[], ask: &ask, is_doubtful: &is_doubtful };
-        let excused = &self.excused(self.excuses, self.enough_addresses);
+        let excused = &self.excused(self.omits_deniers, self.enough_addresses);
         self.walker.sketch_kin(head, Variant { surveys: true, excused, ..variant }, &question, kin)
     }
 
@@ -104,7 +105,12 @@ impl<'a> Auditor<'a> {
             let guards = survey.cycles.as_ref().and_then(|_| self.cycle_guards(survey, &class()));
             let seen = guards.as_ref().and_then(|guards| cycles_seen.get_mut(guards));
             let has_new_cycles = survey.cycles.is_some() && seen.is_none();
-            if has_new_cycles || open.may_name(dest) || also.may_name(dest) {
+            // A cycle may have been excused in the classes that had it so far.
+            let lacks_a_witness = seen.iter().flat_map(|it| &it.0).any(|cycle| {
+                !self.witnesses.contains_key(cycle) && !self.is_excused(cycle, dest, &Match::ANY)
+            });
+            let has_leads = open.may_name(dest) && !self.has_only_excused_leads(survey, dest);
+            if has_new_cycles || lacks_a_witness || has_leads || also.may_name(dest) {
                 self.single(&class());
                 open = self.open_leads(survey, self.enough_addresses);
                 let cycles = self.tally.own.iter().filter(|it| matches!(it, Cause::Cycle(_)));

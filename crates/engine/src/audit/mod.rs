@@ -5,6 +5,7 @@
 
 mod causes;
 mod deniers;
+mod excuses;
 mod family;
 mod header;
 mod single;
@@ -23,6 +24,7 @@ use crate::store::Plane;
 use crate::walk::{Class, Walker};
 pub(crate) use causes::{Cause, Denier, Standing};
 use deniers::Deniers;
+pub use excuses::Excuses;
 
 /// A fault lists at most this many of its prefixes.
 const MOST_ADDRESSES: usize = 32;
@@ -40,7 +42,11 @@ pub struct Audit {
 }
 
 pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
-    let mut auditor = Auditor::new(plane, walker);
+    audit_with(plane, walker, None)
+}
+
+fn audit_with(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
+    let mut auditor = Auditor { excuses, ..Auditor::new(plane, walker) };
     clip(plane, Area::of(plane, &Match::ANY).collect()).iter().for_each(|it| auditor.area(it));
     auditor.finish()
 }
@@ -59,7 +65,8 @@ struct Auditor<'a> {
     enough_addresses: usize,
     deniers: Option<Deniers>,
     /// Whether the last class to be surveyed both ways had fewer leads without the known deniers.
-    excuses: bool,
+    omits_deniers: bool,
+    excuses: Option<&'a Excuses>,
     tally: tally::Tally,
     too_complex: Vec<String>,
 }
@@ -73,7 +80,8 @@ impl<'a> Auditor<'a> {
             witnesses: BTreeMap::new(),
             enough_addresses: affordable.clamp(1, MOST_ADDRESSES),
             deniers: None,
-            excuses: false,
+            omits_deniers: false,
+            excuses: None,
             tally: Default::default(),
             too_complex: Vec::new(),
         }
@@ -94,6 +102,7 @@ impl<'a> Auditor<'a> {
 
     /// What it has found, and the broken intents.
     fn finish(self) -> Audit {
+        let excuses = self.excuses;
         let Auditor { plane, walker, witnesses, enough_addresses, tally, mut too_complex, .. } =
             self;
         let faults = witnesses.into_iter().map(|(cause, witness)| {
@@ -107,7 +116,7 @@ impl<'a> Auditor<'a> {
         });
         too_complex.dedup();
         let mut audit = Audit { faults: Fault::merge(faults), too_complex };
-        crate::intents::audit(plane, walker, &mut audit);
+        crate::intents::audit(plane, walker, excuses, &mut audit);
         audit
     }
 
@@ -155,10 +164,17 @@ impl<'a> Auditor<'a> {
 
     /// `shown` are the addresses to name, if the class is one header that stands for more.
     fn record(&mut self, standing: &Standing, causes: BTreeMap<Cause, Set>, shown: Option<&str>) {
-        let (class, bdd) = (standing.analysis.class, &mut self.walker.bdd);
-        for (cause, set) in causes {
-            let Some(header) = class.pick(bdd, set) else { continue };
+        let class = standing.analysis.class;
+        for (cause, whole) in causes {
+            let Some(first) = class.pick(&mut self.walker.bdd, whole) else { continue };
             self.tally.own.insert(cause.clone());
+            let set = self.unexcused(class, &cause, whole);
+            let bdd = &mut self.walker.bdd;
+            let header = if set == whole { Some(first) } else { class.pick(bdd, set) };
+            // Past the work limit a set means nothing, and the class is tried again in pieces.
+            let Some(header) = header.filter(|_| set == whole || !bdd.exhausted()) else {
+                continue;
+            };
             if self.witnesses.get(&cause).is_some_and(|it| it.addresses.len() >= MOST_ADDRESSES) {
                 continue;
             }

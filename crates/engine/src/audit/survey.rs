@@ -30,18 +30,18 @@ impl Auditor<'_> {
         let cost = |(survey, open): &(Survey, Leads)| {
             (survey.gave_up, count(open), survey.inconsistent.as_ref().map_or(0, count))
         };
-        let first = look(self, self.excuses);
+        let first = look(self, self.omits_deniers);
         let is_about_denies = first.0.gave_up || first.0.inconsistent.is_some();
-        let is_best = self.excuses && count(&first.1) == 0;
+        let is_best = self.omits_deniers && count(&first.1) == 0;
         if !is_about_denies || is_best || self.known_deniers(enough).next().is_none() {
             return first;
         }
-        let second = look(self, !self.excuses);
+        let second = look(self, !self.omits_deniers);
         if cost(&second) >= cost(&first) {
             return first;
         }
-        self.excuses = !self.excuses;
-        self.walker.hits.audited_without_known_lists += u64::from(self.excuses);
+        self.omits_deniers = !self.omits_deniers;
+        self.walker.hits.audited_without_known_lists += u64::from(self.omits_deniers);
         second
     }
 
@@ -73,6 +73,15 @@ impl Auditor<'_> {
             open.anywhere |= leads.anywhere;
             open.matches.extend(&leads.matches);
         }
+        let mut denials = self.open_denials(survey, enough);
+        open.anywhere |= denials.anywhere;
+        open.matches.append(&mut denials.matches);
+        open
+    }
+
+    /// The part of those that may be inconsistent.
+    pub(super) fn open_denials(&mut self, survey: &Survey, enough: usize) -> Leads {
+        let mut open = Leads::default();
         if let Some(leads) = &survey.inconsistent {
             // A filter that makes a header inconsistent does so with all other denies gone too. So
             // each has a lead of its own, unless something else steers or denies the header.

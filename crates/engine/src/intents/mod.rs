@@ -46,7 +46,7 @@ impl Engine {
     /// The part of an audit that is about intents.
     pub fn audit_intents(&mut self) -> Audit {
         let mut found = Audit::default();
-        audit(&self.plane, &mut self.walker, &mut found);
+        audit(&self.plane, &mut self.walker, None, &mut found);
         found
     }
 }

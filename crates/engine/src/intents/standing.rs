@@ -2,28 +2,38 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Fault, Match, Must, Name, Violation};
+use hopcheck_model::{Fault, Kind, Match, Must, Name, Violation};
 
 use super::findings::{Case, Sought};
 use super::paths::Paths;
 use super::set::Watched;
-use crate::Audit;
 use crate::judge::{Area, clip};
 use crate::sets::Set;
 use crate::store::{Door, Plane, Side};
 use crate::walk::{Class, Vertex, Walker};
+use crate::{Audit, Excuses};
 
-/// Adds one fault for each intent that is broken in the scope.
-pub(crate) fn audit(plane: &Plane, walker: &mut Walker, audit: &mut Audit) {
-    let broken = broken(plane, walker, |_| true, &mut audit.too_complex);
+/// Adds one fault for each intent that is broken in the scope, beyond any excuses.
+pub(crate) fn audit(
+    plane: &Plane,
+    walker: &mut Walker,
+    excuses: Option<&Excuses>,
+    audit: &mut Audit,
+) {
+    let excused = |id: &Name| match excuses {
+        Some(excuses) => excuses.of(&cause_of(id), Kind::Intent, Some(id)),
+        None => Some(Vec::new()),
+    };
+    let broken = broken(plane, walker, excused, &mut audit.too_complex);
     audit.faults.extend(broken.into_values().map(fault));
 }
 
-/// A witness for each of some intents that is broken in the scope.
-pub(crate) fn broken(
+/// A witness for each intent that is broken in the scope, outside the headers that are `excused` for
+/// it. With `None` for those, it isn't sought.
+fn broken(
     plane: &Plane,
     walker: &mut Walker,
-    is_sought: impl Fn(&Name) -> bool,
+    excused: impl Fn(&Name) -> Option<Vec<Match>>,
     too_complex: &mut Vec<String>,
 ) -> BTreeMap<Name, Violation> {
     let mut witnesses = BTreeMap::new();
@@ -31,11 +41,11 @@ pub(crate) fn broken(
     for area in clip(plane, areas.collect()) {
         for (watched, part) in plane.intents.within(area) {
             let id = &watched.intent.id;
-            if is_sought(id)
+            if let Some(excused) = excused(id)
                 && !witnesses.contains_key(id)
                 && may_be_broken(plane, walker, watched, part)
             {
-                let found = in_part(plane, walker, watched, part, too_complex);
+                let found = in_part(plane, walker, (watched, &excused), part, too_complex);
                 witnesses.extend(found.map(|it| (id.clone(), it)));
             }
         }
@@ -44,8 +54,12 @@ pub(crate) fn broken(
 }
 
 pub(crate) fn fault(witness: Violation) -> Fault {
-    let cause = format!("the intent {} is broken", witness.intent.as_deref().unwrap_or_default());
+    let cause = cause_of(witness.intent.as_deref().unwrap_or_default());
     Fault::new(witness, cause)
+}
+
+fn cause_of(id: &str) -> String {
+    format!("the intent {id} is broken")
 }
 
 fn may_be_broken(plane: &Plane, walker: &mut Walker, watched: &Watched, part: Area) -> bool {
@@ -61,7 +75,7 @@ fn may_be_broken(plane: &Plane, walker: &mut Walker, watched: &Watched, part: Ar
 fn in_part(
     plane: &Plane,
     walker: &mut Walker,
-    watched: &Watched,
+    (watched, excused): (&Watched, &[Match]),
     part: Area,
     too_complex: &mut Vec<String>,
 ) -> Option<Violation> {
@@ -76,7 +90,7 @@ fn in_part(
             walker.hits.intent_held_as_around += 1;
             return None;
         }
-        standing(walker, &class, watched).unwrap_or_else(|TooComplex| {
+        standing(walker, &class, watched, excused).unwrap_or_else(|TooComplex| {
             let vrf = plane.network().vrf_name(class.dest.vrf);
             too_complex.push(format!("{} in {vrf}", class.dest.prefix));
             None
@@ -138,13 +152,16 @@ fn standing(
     walker: &mut Walker,
     class: &Class,
     watched: &Watched,
+    excused: &[Match],
 ) -> Result<Option<Violation>, TooComplex> {
     let mut witness = None;
     let cuts = class.in_pieces(1, |class, steps| {
         if witness.is_some() {
             return true;
         }
-        let any = begin(walker, class, watched, steps);
+        let all = begin(walker, class, watched, steps);
+        let excused = class.set_of(&mut walker.bdd, excused);
+        let any = walker.bdd.minus(all, excused);
         let case = Case { class, watched, only_new: false, rules: None };
         let found = class
             .pick(&mut walker.bdd, any)

@@ -3,19 +3,20 @@
 use std::collections::BTreeSet;
 
 use hopcheck_model::{
-    Expect, Header, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row,
-    Step, Violation, Waiver,
+    Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row, Step,
+    Violation, Waiver,
 };
 use hopcheck_oracle::{Finding, Site};
 use serde::{Deserialize, Serialize};
 
 use super::cuts::{Cut, Cuts};
+use super::retrial::{Retrial, is_undone, link_excuses};
 use crate::alerts::Alert;
 use crate::probes::listed_prefixes;
-use crate::waivers::{Given, still_hold};
+use crate::waivers::{Given, covers, is_about, still_hold};
 
-/// An alarm gives up after this many retrials whose witnesses were none of its step's.
-const MOST_IN_VAIN: usize = 4;
+/// An alarm is left to audits after this many retrials in a row that didn't settle it.
+const MOST_RETRIALS: usize = 8;
 /// So many of the findings of a witness's header are followed.
 const MOST_FINDINGS: usize = 16;
 
@@ -42,7 +43,10 @@ pub(crate) struct Alarm {
     /// More than waivers cover its witness.
     #[serde(default)]
     is_meant: bool,
-    /// Witnesses that are gone, or that retrials gave in vain.
+    /// Since it last stood or was waived: how many retrials it has had, and the witnesses that they
+    /// gave in vain.
+    #[serde(default)]
+    retrials: usize,
     misled: Vec<Match>,
 }
 
@@ -65,14 +69,6 @@ pub(crate) enum Phase {
 /// A finding less its kind and header: the row, and a switch with a port or a number of ports.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Place(Row, pub Option<Name>, Option<Name>);
-
-/// A dry run on the latest cut, which takes back what is left of a step and then makes it again.
-/// Whatever the second finds new is still that step's doing.
-#[derive(Clone, Debug)]
-pub struct Retrial {
-    pub undo: Step,
-    pub redo: Step,
-}
 
 /// What a round knows beside the alarm.
 pub(super) struct Evidence<'a> {
@@ -100,6 +96,7 @@ impl Alarm {
             is_waived: false,
             is_deferred: false,
             is_meant: false,
+            retrials: 0,
             misled: Vec::new(),
         }
     }
@@ -116,14 +113,12 @@ impl Alarm {
         Position(self.opened.position.0.saturating_sub(1))
     }
 
-    /// Whether a later verdict may be about its finding again.
-    pub fn may_recur_in(&self, later: &Judgement) -> bool {
-        let mut witnesses = later.violations.iter().chain(&later.suspected);
-        witnesses.any(|it| {
-            it.topic() == self.witness.topic()
-                && (it.header.dst == self.header().dst
-                    || it.blame.is_some() && it.blame == self.witness.blame)
-        })
+    /// Whether it fires or is waived, as these waivers would have it.
+    pub fn is_settled(&self, waivers: &[Waiver]) -> bool {
+        match &self.phase {
+            Phase::Waived(ids) => ids.iter().eq(waivers.iter().map(|it| &it.id)),
+            _ => self.alert.is_some() && !self.is_waived,
+        }
     }
 
     /// Looks at an alarm that was standing or waived.
@@ -154,54 +149,52 @@ impl Alarm {
         let (at, now) = (&evidence.cuts.at, evidence.now);
         let (before, after) = (&at[&self.before()], &at[&self.opened.position]);
         // Nearly every alarm of a wave ends here, after one look.
-        let is_undone = |cut: &Cut| self.is_late || cut.changes_to(before, step).is_empty();
-        if is_undone(now) && step.edits.is_empty() && self.findings_at(now).is_empty() {
+        let is_undone = |cut: &Cut| self.is_late || is_undone(step, before, cut);
+        let is_left = !is_undone(now);
+        if !is_left && self.findings_at(now).is_empty() {
             return self.end(Phase::Over);
         }
         let findings = self.brought(before, after);
         let stands = |cut: &Cut| self.findings_at(cut).iter().any(|it| findings.contains(it));
-        let gone = lulls.iter().map(|lull| &at[lull]).chain([now]).filter(|cut| !stands(cut));
-        let gone: Vec<&Cut> = gone.collect();
-        let mut excuses = self.lasting_excuses(step, given, evidence);
+        let lapses = Vec::from_iter(lulls.iter().map(|lull| &at[lull]).filter(|cut| !stands(cut)));
+        let was_undone = lapses.iter().any(|cut| is_undone(cut));
+        let is_foreign = findings.is_empty() || !lapses.is_empty();
+        let lasts = !is_foreign && stands(now);
+        let header = self.header().resolve(now.oracle.network());
+        let links = header.iter().flat_map(|it| evidence.cuts.local.holding(it));
+        let mut excuses = Vec::from_iter(links.filter_map(|it| it.expectation()));
+        excuses.extend(given.own.iter().cloned());
         self.is_meant = self.is_excused_by(excuses.iter(), now);
-        let waivers = evidence.waivers.iter().map(|it| &it.expect);
-        excuses.extend(waivers.filter(|it| is_about(it, &self.witness)).cloned());
+        excuses.extend(evidence.waivers.iter().map(|it| it.expect.clone()));
+        excuses.retain(|it| is_about(it, &self.witness));
         let is_excused = self.is_excused_by(excuses.iter(), now);
-        let was_undone = gone.iter().any(|cut| is_undone(cut));
-        let is_all_excused = step.ops().all(|(_, op)| {
-            let route = op.route().map(|(vrf, dst)| Match::route(vrf, dst));
-            route.is_some_and(|route| excuses.iter().any(|it| it.matching.covers(&route)))
-        });
-        let is_left = !is_undone(now);
-        // Its verdict was exact about what these waivers cover, so the shards needn't be asked.
-        let is_covered =
-            self.is_deferred && !self.is_late && still_hold(&given.waived, evidence.waivers);
-        self.findings = if gone.is_empty() { findings } else { Vec::new() };
-        let own = self.own_destinations(now.oracle.network());
-        match (gone.is_empty(), is_excused) {
+        // The shards needn't be asked if a verdict was exact about what these waivers cover.
+        let is_covered = excuses.iter().any(|it| it.matching == Match::ANY)
+            || self.is_deferred && !self.is_late && still_hold(&given.waived, evidence.waivers);
+        self.findings = if lasts { findings } else { Vec::new() };
+        match (lasts, is_excused) {
             (true, false) => return self.end(Phase::Standing),
-            (true, true) if is_covered => return self.excuse(evidence.waivers),
-            _ if !step.edits.is_empty() && !self.is_late => return self.end(Phase::Unsettled),
-            (true, true) if !is_left || is_all_excused => return self.excuse(evidence.waivers),
             (false, _) if was_undone || !is_left => return self.end(Phase::Over),
-            (true, true) => {}
-            (false, _) if is_covered => return self.excuse(evidence.waivers),
-            (false, _) if own.is_some_and(|it| self.misled.contains(&it)) => {}
-            (false, _) if self.misled.len() == MOST_IN_VAIN => return self.end(Phase::Unsettled),
-            (false, _) => self.misled.extend(own),
+            _ if is_covered || !is_left => return self.excuse(evidence.waivers),
+            _ if self.retrials >= MOST_RETRIALS => return self.end(Phase::Unsettled),
+            // The last retrial's witness wasn't the step's doing, and mustn't be the next one's too.
+            (false, _) if is_foreign && self.retrials > 0 => {
+                self.misled.extend(self.own_destinations(now.oracle.network()));
+            }
+            _ => {}
         }
-        self.phase = Phase::Retried { is_excused: gone.is_empty() };
+        (self.phase, self.retrials) = (Phase::Retried { is_excused: lasts }, self.retrials + 1);
         let others = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent, Kind::Intent].into_iter();
         let others =
             others.filter(|&kind| kind != self.witness.kind).map(|kind| (kind, Match::ANY));
         let misled = self.misled.iter().map(|&matching| (self.witness.kind, matching));
         let passed =
             others.chain(misled).map(|(kind, matching)| Expect { kind, matching, intent: None });
-        let expect = excuses.into_iter().chain(passed).collect();
-        Some(Retrial {
-            undo: Step { changes: now.changes_to(before, step).into(), ..Step::default() },
-            redo: Step { changes: before.changes_to(now, step).into(), expect, ..Step::default() },
-        })
+        excuses.extend(passed);
+        if self.witness.kind == Kind::BlackHole {
+            excuses.extend(link_excuses(step, evidence.cuts));
+        }
+        Some(Retrial::new(step, [before, now], excuses, evidence.waivers))
     }
 
     /// `judgement` is that of the retrial's second step.
@@ -209,7 +202,7 @@ impl Alarm {
         &mut self,
         retrial: &Retrial,
         judgement: &Judgement,
-        (network, waivers): (&Network, &[Waiver]),
+        network: &Network,
     ) {
         let is_open = |witness: &&Violation| {
             witness.topic() == self.witness.topic()
@@ -229,17 +222,15 @@ impl Alarm {
             None if judgement.doubt == Some(hopcheck_model::Reason::TooComplex) => {
                 self.phase = Phase::Unsettled;
             }
-            None if is_excused => _ = self.excuse(waivers),
+            None if is_excused => _ = self.excuse(&retrial.waivers),
             None => self.phase = Phase::Over,
         }
     }
 
     fn end(&mut self, phase: Phase) -> Option<Retrial> {
-        if phase == Phase::Standing {
-            self.misled.clear();
-            if std::mem::take(&mut self.is_waived) {
-                self.alert = None;
-            }
+        (self.retrials, self.misled) = Default::default();
+        if phase == Phase::Standing && std::mem::take(&mut self.is_waived) {
+            self.alert = None;
         }
         self.phase = phase;
         None
@@ -290,24 +281,6 @@ impl Alarm {
             .collect()
     }
 
-    /// All but waivers that may cover a finding of its kind.
-    fn lasting_excuses(
-        &self,
-        step: &Step,
-        given: &Given,
-        Evidence { cuts, now, .. }: &Evidence,
-    ) -> Vec<Expect> {
-        let header = self.header().resolve(now.oracle.network());
-        let is_changed = |switch| step.changes.iter().any(|it| it.switch == switch);
-        let own = cuts.local.iter().filter(|(switch, _)| is_changed(*switch)).map(|it| it.1);
-        let routed = step.ops().filter_map(|(_, op)| op.route());
-        let local = (header.iter().flat_map(|header| cuts.local.holding(header)))
-            .chain(routed.flat_map(|(vrf, dst)| cuts.local.overlapping(vrf, dst).take(1)))
-            .chain(own);
-        let all = given.own.iter().cloned().chain(local.filter_map(|it| it.expectation()));
-        all.filter(|it| is_about(it, &self.witness)).collect()
-    }
-
     fn is_excused_by<'a>(&self, excuses: impl Iterator<Item = &'a Expect>, now: &Cut) -> bool {
         covers(excuses, &self.witness, self.header().resolve(now.oracle.network()))
     }
@@ -327,17 +300,4 @@ impl Evidence<'_> {
     fn waiver_ids(&self) -> Vec<Name> {
         self.waivers.iter().map(|it| it.id.clone()).collect()
     }
-}
-
-fn is_about(expect: &Expect, witness: &Violation) -> bool {
-    expect.kind == witness.kind && (expect.intent.is_none() || expect.intent == witness.intent)
-}
-
-pub(crate) fn covers<'a>(
-    mut excuses: impl Iterator<Item = &'a Expect>,
-    witness: &Violation,
-    header: Option<Header>,
-) -> bool {
-    header
-        .is_some_and(|header| excuses.any(|it| is_about(it, witness) && it.matching.holds(&header)))
 }

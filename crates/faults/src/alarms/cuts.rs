@@ -27,6 +27,7 @@ pub(super) struct Cuts {
     pub at: BTreeMap<Position, Cut>,
     /// At the last position.
     pub local: LocalPrefixes,
+    pub has_rewrites: bool,
 }
 
 impl Cuts {
@@ -64,7 +65,7 @@ impl Cuts {
             };
             at.insert(position, cut);
         }
-        Ok(Self { at, local: reader.local })
+        Ok(Self { at, local: reader.local, has_rewrites: !targets.is_empty() })
     }
 }
 

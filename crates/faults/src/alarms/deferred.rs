@@ -4,12 +4,12 @@
 //! large maintenance holds up no page. Audits cover those that aren't.
 
 use hopcheck_cluster::waivers_in;
-use hopcheck_ledger::{Error, Ledger, Placement};
-use hopcheck_model::{Network, Notice, Position, Violation, Waiver};
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Position, Violation, Waiver};
 use serde::{Deserialize, Serialize};
 
 use super::STRETCH;
-use super::alarm::{Alarm, covers};
+use super::alarm::Alarm;
 use crate::moments::moment_of;
 use crate::waivers::Given;
 use crate::{network_of, step_at};
@@ -27,8 +27,6 @@ const MOST_UNLOGGED: u64 = 1_000_000;
 pub(super) struct Deferred {
     /// The verdicts through here have been read.
     pub through: Position,
-    /// Some up to here got no alarm.
-    pub passed_over: Position,
     /// No step after this has a waiver, as long as the last one ends at this time.
     until: Option<(Position, u64)>,
 }
@@ -50,9 +48,7 @@ impl Deferred {
         } else if self.until.is_none_or(|it| it.1 != last_end_us) {
             self.until = Some((Position(head.position.0 + MOST_UNLOGGED), last_end_us));
         }
-        if self.through < ledger.oldest() {
-            (self.through, self.passed_over) = (ledger.oldest(), ledger.oldest());
-        }
+        self.through = self.through.max(ledger.oldest());
         if waivers.is_empty() || self.until.is_some_and(|it| it.0 <= self.through) {
             self.through = self.through.max(to);
         }
@@ -72,8 +68,6 @@ impl Deferred {
                     if alarms.len() < room {
                         let opened = moment_of(&placed, &network, unix_ms);
                         alarms.push(Alarm::new(opened, witness, false).deferred());
-                    } else {
-                        self.passed_over = position;
                     }
                 }
                 (self.through, reads) = (position, reads + 1);
@@ -82,21 +76,4 @@ impl Deferred {
         }
         Ok(alarms)
     }
-}
-
-/// The witnesses of an expected late finding that only its change's waivers cover.
-pub(super) fn waived_in<'a>(
-    ledger: &Ledger,
-    notice: &'a Notice,
-    network: &Network,
-) -> Result<Vec<&'a Violation>, Error> {
-    let switch = network.past_switch_id(&notice.switch);
-    let placement = switch.map(|it| ledger.find(it, notice.seq)).transpose()?;
-    let Some(Placement::Placed { position, .. }) = placement else { return Ok(Vec::new()) };
-    let Given { own, waived } = Given::to(ledger, &step_at(ledger, position)?)?;
-    let is_waived = |witness: &&Violation| {
-        let header = witness.header.resolve(network);
-        covers(waived.iter(), witness, header) && !covers(own.iter(), witness, header)
-    };
-    Ok(notice.violations.iter().filter(is_waived).collect())
 }

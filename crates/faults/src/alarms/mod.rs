@@ -8,20 +8,23 @@
 mod alarm;
 mod cuts;
 mod deferred;
+mod late;
+mod lulls;
 mod naming;
+mod retrial;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_ledger::{Base, Error, Head, Ledger};
-use hopcheck_model::{Judgement, Moment, Network, Position, Step, Waiver};
+use hopcheck_model::{Judgement, Kind, Name, Network, Position, Step, Waiver};
 use serde::{Deserialize, Serialize};
 
-pub use self::alarm::Retrial;
-pub(crate) use self::alarm::covers;
 use self::alarm::{Alarm, Evidence, Phase};
 use self::cuts::{Cuts, MOST_REPLAYED};
 use self::deferred::{Deferred, MOST_DEFERRED, ROUND_DEFERRED};
+use self::lulls::Later;
+pub use self::retrial::Retrial;
 use crate::alerts::Alert;
 use crate::moments::moment_of;
 use crate::waivers::Given;
@@ -35,11 +38,7 @@ const ROUND_ALARMS: usize = 250;
 const STRETCH: u64 = 4096;
 /// When alerts are turned on, they go back over this many steps. Audits cover the rest.
 const FIRST_STEPS: u64 = 10_000;
-/// A finding is looked for before this many later verdicts that may have had it anew, among so many.
-const MOST_LULLS: usize = 4;
-const MOST_LATER_VERDICTS: usize = 5000;
 const MOST_MARKS: usize = 1024;
-const MOST_UNSETTLED: usize = 10_000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -57,8 +56,6 @@ pub struct Alarms {
     /// By number.
     alarms: BTreeMap<u64, Alarm>,
     count: u64,
-    /// The steps of alarms that were left to audits.
-    unsettled: BTreeSet<Position>,
     /// Alerts have been off since the last round.
     is_off: bool,
     /// Where the last round looked, and with which waivers.
@@ -99,6 +96,7 @@ impl Alarms {
         let recent = Position(head.stored.0.saturating_sub(FIRST_STEPS));
         if std::mem::take(&mut self.is_off) && self.through < recent {
             (self.began, self.through, self.notices) = (recent, recent, head.notices);
+            self.deferred.through = recent;
             self.marks.clear();
         }
         let last =
@@ -161,13 +159,7 @@ impl Alarms {
             }
         }
         naming::name(ledger, now, &mut self.alarms, &BTreeSet::from_iter(&self.unseen))?;
-        let ended =
-            self.alarms.extract_if(.., |_, it| matches!(it.phase, Phase::Over | Phase::Unsettled));
-        let unsettled = ended.filter(|(_, it)| it.phase == Phase::Unsettled);
-        self.unsettled.extend(unsettled.map(|(_, it)| it.opened.position));
-        while self.unsettled.len() > MOST_UNSETTLED {
-            self.unsettled.pop_first();
-        }
+        self.alarms.retain(|_, it| !matches!(it.phase, Phase::Over | Phase::Unsettled));
         Ok(())
     }
 
@@ -180,7 +172,7 @@ impl Alarms {
         if let Some((retrial, alarm)) =
             self.retrials.remove(&number).zip(self.alarms.get_mut(&number))
         {
-            alarm.handle_retried(&retrial, judgement, (network, &self.looked.1));
+            alarm.handle_retried(&retrial, judgement, network);
             self.unseen.push(number);
         }
     }
@@ -198,7 +190,6 @@ impl Alarms {
             unstored.zip(self.marks.back()).is_some_and(|(a, b)| a.unix_ms + WAIT_MS <= b.unix_ms);
         (self.base, self.is_off) != (older.base, older.is_off)
             || !self.alerts().eq(older.alerts())
-            || self.unsettled != older.unsettled
             || self.deferred.through.0 >= older.deferred.through.0 + STEPS
             || self.through.0 >= older.through.0 + STEPS
             || has_waited
@@ -210,21 +201,19 @@ impl Alarms {
         unwaived.filter_map(|it| it.alert.as_ref())
     }
 
-    /// Whether the verdict at a position is yet to be taken in or settled. It `is_deferred` if
-    /// waivers made it expected.
-    pub(crate) fn awaits(&self, position: Position, is_deferred: bool) -> bool {
-        let through = if is_deferred { self.deferred.through } else { self.through };
-        self.base.is_none() || position > through
+    /// Whether each finding of the verdicts up to a position fires, is waived or is no longer followed.
+    pub(crate) fn settled(&self, waivers: &[Waiver]) -> impl Fn(Position) -> bool + use<> {
+        let open = self.alarms.values().filter(|it| !it.is_settled(waivers));
+        let read =
+            self.base.map_or(Position(0), |_| self.through.min(self.deferred.through).next());
+        let first = open.map(|it| it.opened.position).fold(read, Position::min);
+        move |position| position < first
     }
 
-    /// Whether the findings of the verdict at a position have been followed.
-    pub(crate) fn answers_for(&self, position: Position, is_deferred: bool) -> bool {
-        let is_passed_over = is_deferred && position <= self.deferred.passed_over;
-        position > self.began && !self.unsettled.contains(&position) && !is_passed_over
-    }
-
-    pub(crate) fn looked(&self) -> Position {
-        self.looked.0
+    /// The steps and topics of those that fire.
+    pub(crate) fn firing_steps(&self) -> BTreeSet<(Position, (Kind, Option<&Name>))> {
+        let firing = self.alarms.values().filter(|it| !it.is_waived && it.alert.is_some());
+        firing.map(|it| (it.opened.position, it.witness.topic())).collect()
     }
 
     /// When the service had the oldest verdict that has yet to be taken in.
@@ -289,16 +278,9 @@ impl Alarms {
                 let noted = ledger.notices(ledger.oldest().next(), self.notices, most)?;
                 self.notices = noted.last().map_or(mark.notices, |it| it.number);
                 for notice in noted.into_iter().map(|it| it.notice).filter(|it| it.late) {
-                    let (switch, seq) = (Some(notice.switch.clone()), Some(notice.seq));
-                    let (position, unix_ms) = (notice.position.min(mark.stored), mark.unix_ms);
-                    let opened = Moment { position, switch, seq, unix_ms, ..Moment::default() };
-                    let alarm = |witness| Alarm::new(opened.clone(), witness, true);
-                    if !notice.expected {
-                        notice.violations.iter().for_each(|it| self.add(alarm(it)));
-                    } else if self.deferred_room() > 0 {
-                        let waived = deferred::waived_in(ledger, &notice, &network)?;
-                        waived.into_iter().for_each(|it| self.add(alarm(it).deferred()));
-                    }
+                    let alarms = late::alarms_of(ledger, &notice, (mark.stored, mark.unix_ms))?;
+                    let has_room = !notice.expected || self.deferred_room() > 0;
+                    alarms.into_iter().filter(|_| has_room).for_each(|it| self.add(it));
                 }
             } else {
                 self.marks.pop_front();
@@ -351,13 +333,12 @@ impl Alarms {
                 chosen.push(Due { number, step, given, lulls: Vec::new() });
             }
         }
-        let later = later_witnesses(ledger, first, now)?;
+        let mut later = Later::read(ledger, first, now)?;
         for Due { number, lulls, .. } in &mut chosen {
             let alarm = &self.alarms[number];
-            let after =
-                later.range(alarm.opened.position.next()..).filter(|_| alarm.alert.is_none());
-            let alike = after.filter(|(_, judgement)| alarm.may_recur_in(judgement));
-            lulls.extend(alike.take(MOST_LULLS).map(|(position, _)| Position(position.0 - 1)));
+            if alarm.alert.is_none() {
+                *lulls = later.lulls_of(ledger, alarm)?;
+            }
         }
         Ok(chosen)
     }
@@ -369,18 +350,4 @@ struct Due {
     step: Arc<Step>,
     given: Given,
     lulls: Vec<Position>,
-}
-
-fn later_witnesses(
-    ledger: &Ledger,
-    mut after: Position,
-    now: Position,
-) -> Result<BTreeMap<Position, Judgement>, Error> {
-    let (mut later, end) = (BTreeMap::new(), now.min(Position(after.0 + 4 * MOST_REPLAYED)));
-    while after < end && later.len() < MOST_LATER_VERDICTS {
-        let last = end.min(Position(after.0 + STRETCH));
-        later.append(&mut ledger.exceptions(after.next()..=last)?);
-        after = last;
-    }
-    Ok(later)
 }

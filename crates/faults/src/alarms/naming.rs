@@ -44,6 +44,7 @@ pub(super) fn name(
         let id = cause.as_ref().map(id_of);
         let alike = |it: &&Alarm| {
             (it.header() == alarms[&number].header() || alarms[&number].is_late)
+                && matches!(it.phase, Phase::Standing | Phase::Waived(_))
                 && it.alert.as_ref().is_some_and(|alert| alert.fault() == id.as_deref())
         };
         // A finding that is new again has gone and come back, perhaps by another rule.

@@ -40,7 +40,7 @@ impl From<Stored> for Outbox {
             alerts.insert(key, entry);
         }
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
-        Self { generation, alerts, webhooks, led_ms: None }
+        Self { generation, alerts, webhooks, ..Self::default() }
     }
 }
 

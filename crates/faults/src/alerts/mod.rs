@@ -3,6 +3,7 @@
 //! A webhook that may have heard of an alert is owed its end, even if it is no longer in the settings.
 
 mod alert;
+mod causes;
 mod earlier;
 mod notification;
 mod situation;
@@ -19,7 +20,7 @@ pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
 pub use self::notification::{Listed, Notification, is_alertmanager};
 pub use self::situation::Situation;
 use self::webhook::Webhook;
-use crate::register::{Record, Register};
+use crate::register::Register;
 
 /// An alarm's end waits this long for the tracker to name the change that mended it.
 const NAMING_MS: u64 = 3000;
@@ -43,6 +44,8 @@ pub struct Outbox {
     /// When this leader began to update it.
     #[serde(skip)]
     led_ms: Option<u64>,
+    #[serde(skip)]
+    awaits_an_audit: bool,
 }
 
 /// By fingerprint.
@@ -155,17 +158,8 @@ impl Outbox {
 
     /// Begins and ends alerts.
     pub fn update(&mut self, situation: &Situation) {
-        let Situation { register, alarms, now_ms, .. } = *situation;
+        let Situation { register, alarms, stored, now_ms, .. } = *situation;
         let mut firing = BTreeSet::new();
-        let of_causes = situation.of_causes(|it| self.has_alert_of(it));
-        // A stored copy still lists verdicts that the last leader had looked at, so a new one counts afresh.
-        let led_ms = *self.led_ms.get_or_insert(now_ms);
-        let has_backlog = self.alerts.contains_key(&Alert::of_backlog(0).fingerprint());
-        let of_service = situation.of_service(if has_backlog { 0 } else { led_ms });
-        let of_unmodelled = situation.of_unmodelled(self.alerts.values().map(|it| &it.alert));
-        for alert in of_causes.into_iter().chain(of_service).chain(of_unmodelled) {
-            firing.insert(self.fire(alert));
-        }
         let of_alarms: BTreeMap<_, _> =
             alarms.alerts().map(|it| ((it.position, it.fault()), it)).collect();
         for ((position, _), alert) in of_alarms {
@@ -177,13 +171,38 @@ impl Outbox {
             let is_apart = is_taken || self.alerts.contains_key(&apart.fingerprint());
             firing.insert(self.fire(if is_apart { apart } else { alert.clone() }));
         }
+        let unheld = self.alerts.iter().filter(|(key, _)| !firing.contains(*key));
+        let causes = situation.of_causes(unheld.map(|(_, entry)| entry));
+        // A stored copy still lists verdicts that the last leader had looked at, so a new one counts afresh.
+        let led_ms = *self.led_ms.get_or_insert(now_ms);
+        let has_backlog = self.alerts.contains_key(&Alert::of_backlog(0).fingerprint());
+        let of_service = situation.of_service(if has_backlog { 0 } else { led_ms });
+        let of_unmodelled = situation.of_unmodelled(self.alerts.values().map(|it| &it.alert));
+        for alert in causes.firing.into_iter().chain(of_service).chain(of_unmodelled) {
+            firing.insert(self.fire(alert));
+        }
+        let told = firing.iter().filter_map(|key| self.alerts[key].alert.fault());
+        let told: BTreeSet<String> = told.map(str::to_owned).collect();
+        let mut awaits_an_audit = causes.await_an_audit;
         let ended = self.alerts.extract_if(.., |key, entry| {
-            !firing.contains(key) && {
-                let (since_ms, seen) = *entry.over.get_or_insert((now_ms, alarms.looked()));
-                entry.alert.position.is_none()
-                    || register.through >= seen
-                    || since_ms + NAMING_MS <= now_ms
+            let cause = entry.alert.fault();
+            if firing.contains(key) {
+                return false;
             }
+            let (since_ms, seen) = *entry.over.get_or_insert((now_ms, stored));
+            if cause.is_some_and(|it| causes.undecided.contains(it)) {
+                entry.over = Some((now_ms, seen));
+                return false;
+            }
+            if entry.alert.position.is_none() {
+                return true;
+            }
+            if cause.is_some_and(|it| told.contains(it)) {
+                return register.through >= seen || since_ms + NAMING_MS <= now_ms;
+            }
+            let is_confirmed = register.audited >= Some(seen);
+            awaits_an_audit |= !is_confirmed;
+            is_confirmed
         });
         for (_, Entry { mut alert, over }) in ended {
             let mended = mending_of(&alert, register).map(|at| ("cleared".into(), at.to_string()));
@@ -191,6 +210,7 @@ impl Outbox {
             let ended_ms = over.map_or(now_ms, |it| it.0);
             current(&mut self.webhooks).for_each(|it| it.owe_end(alert.clone(), ended_ms));
         }
+        self.awaits_an_audit = awaits_an_audit;
     }
 
     /// Has every firing alert sent again to each Alertmanager, which forgets them when it restarts.
@@ -219,13 +239,9 @@ impl Outbox {
         }
     }
 
-    /// Whether an alert waits for an audit, to be resolved.
-    pub fn awaits_an_audit(&self, register: &Register) -> bool {
-        register.cleared.iter().any(|it| register.is_unconfirmed(it) && self.has_alert_of(it))
-    }
-
-    fn has_alert_of(&self, record: &Record) -> bool {
-        self.alerts.get(record.tracked.id.as_str()).is_some_and(|it| it.alert.position.is_none())
+    /// Whether an alert waits for an audit, to begin or to end, as of the last update.
+    pub fn awaits_an_audit(&self) -> bool {
+        self.awaits_an_audit
     }
 
     fn fire(&mut self, alert: Alert) -> String {
@@ -234,7 +250,10 @@ impl Outbox {
             current(&mut self.webhooks).for_each(|it| it.owe_firing(&key));
         }
         match self.alerts.get_mut(&key) {
-            Some(entry) => (entry.alert.annotations, entry.over) = (alert.annotations, None),
+            Some(entry) => {
+                let alert = Alert { starts_ms: entry.alert.starts_ms, ..alert };
+                *entry = Entry { alert, over: None };
+            }
             None => _ = self.alerts.insert(key.clone(), Entry { alert, over: None }),
         }
         key

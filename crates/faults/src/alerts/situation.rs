@@ -8,7 +8,7 @@ use hopcheck_model::{Kind, Position, Waiver};
 
 use super::Alert;
 use crate::alarms::Alarms;
-use crate::register::{Record, Register};
+use crate::register::Register;
 
 /// A switch that stalls for a moment pages no one, however short `after_ms` is.
 const LEAST_BLIND_MS: u64 = 5000;
@@ -31,31 +31,6 @@ pub struct Situation<'a> {
 }
 
 impl Situation<'_> {
-    /// The root causes that no alarm answers for, as those of the base. One is resolved only once
-    /// an audit has confirmed that it cleared.
-    pub(super) fn of_causes(&self, has_alert: impl Fn(&Record) -> bool) -> Vec<Alert> {
-        let Situation { register, alarms, waivers, stored, after_ms, now_ms, .. } = *self;
-        // A tracker that is behind may not know yet that a fault has cleared.
-        let known_ms = if register.through >= stored { now_ms } else { register.through_ms };
-        let alarmed: BTreeSet<&str> = alarms.alerts().filter_map(Alert::fault).collect();
-        let begins = |record @ Record { tracked, is_reported, .. }: &Record| {
-            let (position, is_deferred) = (tracked.opened.position, record.is_deferred());
-            let is_theirs = alarms.awaits(position, is_deferred)
-                || *is_reported && alarms.answers_for(position, is_deferred)
-                || alarmed.contains(tracked.id.as_str());
-            tracked.opened.unix_ms.saturating_add(after_ms) <= known_ms && !is_theirs
-        };
-        let open = register.open.values().filter(|it| has_alert(it) || begins(it));
-        let unsure =
-            register.cleared.iter().filter(|it| register.is_unconfirmed(it) && has_alert(it));
-        let meant = |it: &&Record| it.is_expected(waivers) || it.waiver(waivers).is_some();
-        unsure
-            .chain(open)
-            .filter(|it| !meant(it))
-            .map(|it| Alert::of_fault(&it.shown(&[])))
-            .collect()
-    }
-
     /// One for each switch with rules that may lose traffic unseen. `firing` are those that fire now.
     pub(super) fn of_unmodelled<'a>(&self, firing: impl Iterator<Item = &'a Alert>) -> Vec<Alert> {
         let firing = firing.filter(|it| it.unmodelled_switch().is_some());

@@ -2,7 +2,7 @@ use hopcheck_ledger::{Base, Head};
 
 use super::*;
 use crate::register::id_of;
-use crate::register::tests::{a_loop, at};
+use crate::register::tests::{a_loop, at, network};
 use crate::{Alarms, stored};
 
 /// Sends what is due at a time, with the log at a position, and returns whether each alert fires.
@@ -10,6 +10,9 @@ fn send(outbox: &mut Outbox, register: &Register, (now_ms, stored): (u64, u64)) 
     // Alarms that began later than every fault answer for none.
     let mut alarms = Alarms::default();
     alarms.handle_progress(&Head { stored: Position(1_000_000), ..Head::default() }, now_ms);
+    let mut register = register.clone();
+    register.note_ages(&network());
+    let register = &register;
     let (alarms, stored, waivers, blind_spots) = (&alarms, Position(stored), &[][..], &[][..]);
     outbox.handle_settings(&["w".into()], now_ms);
     outbox.update(&Situation {
@@ -38,11 +41,11 @@ fn an_alert_outlasts_clearings_that_no_audit_has_confirmed() {
     for position in [2, 4] {
         register.sight(&fault, &at(position - 1), None);
         register.clear(&id_of(&fault), &at(position));
-        assert!(send(outbox, &register, LATER).is_empty() && outbox.awaits_an_audit(&register));
+        assert!(send(outbox, &register, LATER).is_empty() && outbox.awaits_an_audit());
     }
     register.audited = Some(Position(4));
     assert_eq!(send(outbox, &register, LATER), [false]);
-    assert!(send(outbox, &register, LATER).is_empty() && !outbox.awaits_an_audit(&register));
+    assert!(send(outbox, &register, LATER).is_empty() && !outbox.awaits_an_audit());
 }
 
 #[test]
@@ -76,7 +79,7 @@ fn an_alert_that_an_older_release_fired_is_not_sent_again_but_is_resolved() {
     register.sight(&a_loop(), &at(1), None);
     let mut old = serde_json::to_value(&register).unwrap();
     let record = &mut old["open"][id_of(&a_loop()).as_str()];
-    record.as_object_mut().unwrap().remove("is_reported").unwrap();
+    record.as_object_mut().unwrap().retain(|key, _| key != "meant" && key != "age");
     record["firing"] = true.into();
     for bytes in [[&[1], old.to_string().as_bytes()].concat(), stored::encode(&old)] {
         let mut register: Register = stored::decode(&bytes).unwrap();

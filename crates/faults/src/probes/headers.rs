@@ -10,7 +10,7 @@ use crate::register::id_of;
 pub(crate) const PROBES_PER_FAULT: usize = 8;
 
 /// The distinct headers of a verdict's witnesses. A suspected fault stands on its cut too.
-pub(super) fn headers_of(judgement: &Judgement, network: &Network) -> Vec<Header> {
+pub(crate) fn headers_of(judgement: &Judgement, network: &Network) -> Vec<Header> {
     let witnesses = judgement.violations.iter().chain(&judgement.suspected);
     let headers: BTreeSet<Header> = witnesses.filter_map(|it| it.header.resolve(network)).collect();
     headers.into_iter().take(PROBES_PER_FAULT).collect()

@@ -11,8 +11,8 @@ use hopcheck_model::{Header, Name, Network, Position, Violation};
 use crate::moments::before;
 use crate::network_of;
 use crate::register::{Register, id_of};
-use headers::{PROBES_PER_FAULT, headers_like, headers_of};
-pub(crate) use headers::{causes_behind, listed_prefixes};
+use headers::{PROBES_PER_FAULT, headers_like};
+pub(crate) use headers::{causes_behind, headers_of, listed_prefixes};
 use replay::{Replay, Seen};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.

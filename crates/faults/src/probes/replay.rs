@@ -14,6 +14,7 @@ use super::{PROBES_PER_FAULT, causes_behind};
 use crate::moments::{before, moment_of};
 use crate::register::{Register, id_of};
 use crate::sieve::{Sieve, scope_of};
+use crate::waivers::{Given, Occasion};
 
 /// Looks at probes, times the network's switches, after which a replay stops being thorough.
 const THOROUGH_WORK: usize = 600_000;
@@ -102,14 +103,20 @@ impl<'a> Replay<'a> {
         for verdict in ledger.verdicts(from).take((to.0 - from.0) as usize) {
             let (placed, judgement) = verdict?;
             let joining = joining.get(&placed.position).map_or(&[][..], Vec::as_slice);
-            self.follow(&placed, &judgement, joining, now_ms);
+            self.follow(&placed, (&judgement, Given::to(ledger, &placed)?), joining, now_ms);
         }
         self.catch_up(&before(to, now_ms));
         Ok(())
     }
 
     /// Applies a step. `joining` become probes, and are looked at on both sides of it.
-    fn follow(&mut self, placed: &Placed, judgement: &Judgement, joining: &[Header], now_ms: u64) {
+    fn follow(
+        &mut self,
+        placed: &Placed,
+        (judgement, given): (&Judgement, Given),
+        joining: &[Header],
+        now_ms: u64,
+    ) {
         let footprint = placed.step.footprint();
         if !footprint.touches(self.engine.scope())
             && !self.engine.mirrored().is_written_by(&placed.step)
@@ -121,7 +128,9 @@ impl<'a> Replay<'a> {
                 self.stale.extend(self.seen.keys());
             }
             self.engine.apply(&self.sieve.trimmed(&placed.step));
-            return self.take_alarm(judgement, joining);
+            let network = &self.engine.network().clone();
+            let occasion = Occasion { step: &placed.step, judgement, given, network };
+            return self.take_witnesses(&occasion, joining);
         }
         let is_thorough = self.work < THOROUGH_WORK;
         self.young.retain(|_, since| since.0 + YOUNG_STEPS > placed.position.0);
@@ -138,6 +147,8 @@ impl<'a> Replay<'a> {
         self.engine.apply(&step);
         // The fault may have stood before, or stand still, for a header that is no probe.
         let moment = Moment { unsure: true, ..moment_of(placed, self.engine.network(), now_ms) };
+        let network = &self.engine.network().clone();
+        let occasion = Occasion { step: &placed.step, judgement, given, network };
         let changed = self.changed_switches(&step);
         let mut due: BTreeSet<Header> = joining.iter().copied().collect();
         for (&header, faults) in self.seen.iter().filter(|(header, _)| meets(&footprint, header)) {
@@ -153,13 +164,13 @@ impl<'a> Replay<'a> {
             set.insert(header);
         }
         for header in due {
-            self.look(header, &moment, Some(judgement));
+            self.look(header, &moment, Some(&occasion));
             let is_clean = self.seen[&header].as_ref().is_some_and(Vec::is_empty);
             if is_clean && !self.awaited.contains(&header) {
                 self.seen.remove(&header);
             }
         }
-        self.take_alarm(judgement, joining);
+        self.take_witnesses(&occasion, joining);
         self.settle(&moment);
     }
 
@@ -172,7 +183,13 @@ impl<'a> Replay<'a> {
     }
 
     /// `headers` are those of the witnesses of the step that was just applied.
-    fn take_alarm(&mut self, judgement: &Judgement, headers: &[Header]) {
+    fn take_witnesses(&mut self, occasion: &Occasion, headers: &[Header]) {
+        let judgement = occasion.judgement;
+        let meant = headers.iter().filter(|_| !occasion.given.own.is_empty());
+        for fault in meant.flat_map(|it| self.engine.faults_of(it)) {
+            let Some(record) = self.register.open.get_mut(&id_of(&fault)) else { continue };
+            record.note_meant(occasion, Some(&record.tracked.fault.clone()), &fault);
+        }
         if judgement.unexpected && self.register.has_expected() {
             let kinds = judgement.kinds();
             let ids = headers.iter().flat_map(|it| causes_behind(&mut self.engine, it, &kinds));
@@ -200,7 +217,7 @@ impl<'a> Replay<'a> {
         }
     }
 
-    fn look(&mut self, header: Header, moment: &Moment, judgement: Option<&Judgement>) {
+    fn look(&mut self, header: Header, moment: &Moment, occasion: Option<&Occasion>) {
         self.work += self.engine.network().switch_slots();
         self.looks += 1;
         self.stale.remove(&header);
@@ -211,9 +228,9 @@ impl<'a> Replay<'a> {
                 self.shrunk.push(id.clone());
             }
         }
-        let is_alarm = judgement.is_some_and(|judgement| judgement.unexpected);
+        let is_alarm = occasion.is_some_and(|it| it.judgement.unexpected);
         for fault in &faults {
-            if let Some(record) = self.register.sight(fault, moment, judgement) {
+            if let Some(record) = self.register.sight(fault, moment, occasion) {
                 record.tracked.expected &= !(record.probes.insert(header) && is_alarm);
             }
         }

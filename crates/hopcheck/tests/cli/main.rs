@@ -14,6 +14,7 @@ mod import;
 mod intents;
 mod measure;
 mod overload;
+mod paging;
 mod plan;
 mod promises;
 mod questions;

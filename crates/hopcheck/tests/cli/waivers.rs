@@ -100,6 +100,17 @@ fn more_waived_faults_than_are_followed_hold_up_no_page_and_all_page_at_the_end(
     let deliver = |dst: &String| json!({"op": "set_route", "dst": dst, "action": "deliver"});
     for switch in ["tor1", "tor2"] {
         cluster.submit(&change(switch, 1, &Vec::from_iter(dsts.iter().map(deliver)))).exits(0);
+        // Between the two, tor2 has no route to any of them.
+        if switch == "tor1" {
+            let fault = cluster.run("faults", &[], "").json().remove(0);
+            assert_eq!((&fault["prefixes"], &fault["waiver"]), (&json!(2100), &json!(waiver)));
+            cluster.submit(&null("spine1", 1, "10.1.1.200")).exits(1);
+            pager.until("firing", "10.1.1.200");
+            assert_eq!(pager.fired(), ["spine1 has a null route for 10.1.1.200/32 in default"]);
+            cluster.submit(&delete("spine1", 2, "10.1.1.200")).exits(0);
+            pager.until("resolved", "10.1.1.200");
+            pager.alerts.clear();
+        }
     }
     let lost = (2..).zip(&dsts).map(|(seq, dst)| null("tor1", seq, dst));
     cluster.submit(&String::from_iter(lost)).exits(0);

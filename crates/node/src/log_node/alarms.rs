@@ -88,7 +88,7 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
 
 async fn retry(
     serving: &Background<'_>,
-    Retrial { undo, redo }: &Retrial,
+    Retrial { undo, redo, .. }: &Retrial,
 ) -> Result<Judgement, Stop> {
     let mut targets = serving.node.ledger.head().targets;
     let mut packed =

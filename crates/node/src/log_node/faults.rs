@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
-use hopcheck_engine::Audit;
+use hopcheck_engine::{Audit, Excuses};
 use hopcheck_faults::{Alarms, Limits, Register, Tracker, stored};
 use hopcheck_ledger::{Base, Entry, Error, Ledger};
 use hopcheck_model::{Position, Waiver};
@@ -31,8 +31,8 @@ const LEAST_PAUSE: Duration = Duration::from_millis(200);
 const EXACT: Duration = Duration::from_secs(2);
 /// The log is calm while it has fewer steps than this a second.
 const CALM_RATE: f64 = 200.0;
-/// A tracker in doubt has the shards audited once the log has been calm for this long: if that is
-/// quick or an alert waits for it, and otherwise.
+/// A tracker in doubt has the shards audited at once if an alert waits for that, or else once the log
+/// has been calm for this long: in small tables, and in large ones.
 const CALM: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 /// But no sooner after the last audit than this many times as long as it took.
 const AUDIT_PAUSE_FACTOR: u32 = 10;
@@ -123,6 +123,7 @@ async fn track(serving: &Background<'_>) {
         (Default::default(), Instant::now(), Instant::now());
     loop {
         sleep(pause).await;
+        let Ok((waivers, _)) = in_force(serving).await else { continue };
         let mut state = lock(serving).await;
         let (head, started) = (serving.node.ledger.head(), Instant::now());
         let (base, position) = std::mem::replace(&mut last, (head.base, head.position));
@@ -136,9 +137,11 @@ async fn track(serving: &Background<'_>) {
         if !tracker.is_in_doubt() {
             audited_at = audited_at.max(started - audit_time * AUDIT_PAUSE_FACTOR);
         }
-        let can_wait =
-            tracker.is_large() && !serving.office.desk.tracking.is_awaited.load(Ordering::Relaxed);
-        let is_calm = started - calm_since >= CALM[usize::from(can_wait)];
+        let is_awaited = serving.office.desk.tracking.is_awaited.load(Ordering::Relaxed);
+        let is_calm = is_awaited || started - calm_since >= CALM[usize::from(tracker.is_large())];
+        let lacks_an_answer = tracker.register.lacks_an_answer(&waivers);
+        let needs_the_shards = tracker.is_in_doubt()
+            || !tracker.holds_the_tables() && (is_awaited || lacks_an_answer && tracker.is_large());
         // The faults of a large base are unknown until then, so whoever wants them doesn't wait for calm.
         let is_urgent = tracker.is_large()
             && tracker.register.audited.is_none()
@@ -147,14 +150,15 @@ async fn track(serving: &Background<'_>) {
         let is_due = is_urgent
             || started - audited_at
                 >= if is_calm { audit_time * AUDIT_PAUSE_FACTOR } else { AUDIT_EVERY };
-        let round = match tracker.is_behind(&head) {
+        let round = match tracker.is_behind(&head) || lacks_an_answer && tracker.holds_the_tables()
+        {
             _ if head.is_loading() => Ok(Duration::ZERO),
-            _ if tracker.is_in_doubt() && is_due => audit(serving, &mut state).await.map(|it| {
+            _ if needs_the_shards && is_due => audit(serving, &mut state).await.map(|it| {
                 (audited_at, audit_time) =
                     (Instant::now(), started.elapsed().min(AUDIT_EVERY / AUDIT_PAUSE_FACTOR));
-                it.1
+                it.2
             }),
-            true => advance(serving, &mut state, head.stored, None).await,
+            true => advance(serving, &mut state, head.stored, Audited::No).await,
             false => Ok(Duration::ZERO),
         };
         pause = round
@@ -172,8 +176,10 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
         Some(register) => (None, register),
         None => {
             let mut state = lock(serving).await;
-            let audit = if quick { None } else { Some(audit(serving, &mut state).await?.0) };
-            (audit, Arc::new(state.0.register.clone()))
+            match quick {
+                true => (None, Arc::new(state.0.register.clone())),
+                false => audit(serving, &mut state).await.map(|it| (Some(it.0), it.1.into()))?,
+            }
         }
     };
     let (waivers, now_ms) = in_force(serving).await?;
@@ -211,34 +217,65 @@ pub async fn in_force<S>(serving: &Serving<'_, S>) -> Result<(Vec<Waiver>, u64),
     Ok(waivers.await?)
 }
 
-/// Has the shards audited, and brings the tracker to that cut. Also returns the processor time of that.
+/// What the shards have said of the position that the tracker is to reach.
+enum Audited {
+    No,
+    Whole(Audit),
+    Beyond(Arc<Excuses>, Audit),
+}
+
+/// Has the shards audited, and brings the tracker to that cut. Then it asks them what the excuses
+/// leave of each fault, unless the tracker can tell. Returns the first audit, the register at its
+/// cut, and the processor time of it all.
 async fn audit<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
-) -> Result<(Audit, Duration), Stop> {
+) -> Result<(Audit, Register, Duration), Stop> {
+    let (position, audit) = ask(serving, Question::Audit).await?;
+    let mut spent = advance(serving, state, position, Audited::Whole(audit.clone())).await?;
+    let mut register = state.0.register.clone();
+    let asked = register.question(&in_force(serving).await?.0).map(Arc::new);
+    if let Some(asked) = asked.filter(|_| !state.0.holds_the_tables()) {
+        let (position, left) = ask(serving, Question::AuditBeyond(asked.clone())).await?;
+        register.handle_answer(&asked, &left, &*serving.network()?);
+        spent += advance(serving, state, position, Audited::Beyond(asked, left)).await?;
+    }
+    Ok((audit, register, spent))
+}
+
+/// Returns once the verdicts up to the audit's position are stored.
+async fn ask<S: Sync>(
+    serving: &Serving<'_, S>,
+    question: Question,
+) -> Result<(Position, Audit), Stop> {
     let base = serving.node.ledger.head().base;
-    let (position, audit) = serving.audit_by(Question::Audit).await?;
+    let (position, audit) = serving.audit_by(question).await?;
     let mut progress = serving.node.ledger.progress();
     progress.wait_for(|it| it.stored >= position).await.map(drop).map_err(|_| Stop::Retry)?;
     if serving.node.ledger.head().base != base {
         return Err(Error::Loading.into());
     }
-    let spent = advance(serving, state, position, Some(audit.clone())).await?;
-    Ok((audit, spent))
+    Ok((position, audit))
 }
 
 async fn advance<S: Sync>(
     serving: &Serving<'_, S>,
     state: &mut Locked<'_>,
     to: Position,
-    audit: Option<Audit>,
+    audited: Audited,
 ) -> Result<Duration, Stop> {
-    let (now_ms, mut tracker) = (in_force(serving).await?.1, state.0.fork());
+    let ((waivers, now_ms), mut tracker) = (in_force(serving).await?, state.0.fork());
+    let network = serving.network()?;
     let ledger = serving.node.ledger.clone();
     // Requests wait for the lock that this holds, so it gives way by its pauses, and not by priority.
     let advanced = on_own_thread("faults".into(), STACK_BYTES, async move {
         tracker.advance(&ledger, to, now_ms, &|| thread_time() > EXACT)?;
-        audit.iter().try_for_each(|audit| tracker.reconcile(&ledger, audit, now_ms))?;
+        match &audited {
+            Audited::No => {}
+            Audited::Whole(audit) => tracker.reconcile(&ledger, audit, now_ms)?,
+            Audited::Beyond(asked, audit) => tracker.register.handle_answer(asked, audit, &network),
+        }
+        tracker.answer(&ledger, &waivers)?;
         Ok::<_, Error>((tracker, thread_time()))
     });
     let (tracker, spent) = advanced.await.ok_or(Stop::Retry)??;

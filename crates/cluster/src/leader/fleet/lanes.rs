@@ -7,8 +7,6 @@
 //!   ones first. Where no partner covers for that replica, verdicts get as long again afterwards.
 //! - An audit is made on a copy, and holds nothing up. All who wait for one share the next.
 
-use std::mem::discriminant;
-
 use super::QuestionId;
 use crate::message::Question;
 
@@ -81,8 +79,7 @@ impl Lanes {
         let mut turns = Vec::new();
         if !self.audits.is_empty() && !is_busy(Lane::Audit) {
             let question = self.audits[0].1.clone();
-            let alike =
-                self.audits.extract_if(.., |(_, it)| discriminant(it) == discriminant(&question));
+            let alike = self.audits.extract_if(.., |(_, it)| it.is_same_audit(&question));
             turns.push(Turn {
                 askers: alike.map(|(id, _)| id).collect(),
                 question,

@@ -116,8 +116,9 @@ impl Sender {
                 after_ms: settings.after_ms,
                 now_ms,
             });
-            tracking.is_awaited.store(self.outbox.awaits_an_audit(&register), Ordering::Relaxed);
         }
+        let is_awaited = self.outbox.awaits_an_audit() && !urls.is_empty();
+        tracking.is_awaited.store(is_awaited, Ordering::Relaxed);
         let (lost, givers): (Vec<_>, Vec<_>) = delivery.lost.lock().drain(..).unzip();
         lost.into_iter().for_each(|lost| self.outbox.handle_lost(lost, now_ms));
         if self.outbox.has_news_for(&self.stored) {

@@ -1,0 +1,87 @@
+//! An audit that leaves some headers out, and so says exactly whether they hold all of a fault.
+
+use std::collections::BTreeMap;
+
+use hopcheck_model::{End, Expect, Kind, Match, Name};
+use serde::{Deserialize, Serialize};
+
+use super::{Audit, Auditor, Cause};
+use crate::Engine;
+use crate::sets::Set;
+use crate::sketch::Survey;
+use crate::store::Dest;
+use crate::walk::Class;
+
+/// The root causes that are asked about, and the headers that don't count for them. Nor do a link's
+/// own addresses count for a black hole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excuses {
+    /// By a fault's `cause`.
+    pub own: BTreeMap<String, Vec<Match>>,
+    /// For each of those causes that is of their kind.
+    pub common: Vec<Expect>,
+}
+
+impl Excuses {
+    /// `None` if the cause isn't asked about.
+    pub(crate) fn of(&self, cause: &str, kind: Kind, intent: Option<&Name>) -> Option<Vec<Match>> {
+        let is_about =
+            |it: &&Expect| it.kind == kind && (it.intent.is_none() || it.intent.as_ref() == intent);
+        let common = self.common.iter().filter(is_about).map(|it| it.matching);
+        Some(self.own.get(cause)?.iter().copied().chain(common).collect())
+    }
+}
+
+impl Engine {
+    /// Those of the causes asked about that stand for other headers than their excuses hold, each
+    /// with such a witness.
+    pub fn audit_beyond(&mut self, excuses: &Excuses) -> Audit {
+        let mut audit = super::audit_with(&self.plane, &mut self.walker, Some(excuses));
+        audit.faults.retain(|it| excuses.own.contains_key(&it.cause));
+        audit
+    }
+}
+
+impl Auditor<'_> {
+    fn excuses_of(&self, cause: &Cause) -> Option<Vec<Match>> {
+        let kind = match cause {
+            Cause::Cycle(_) => Kind::Loop,
+            Cause::Loss(..) | Cause::LeakedLoss(_) => Kind::BlackHole,
+            Cause::Deny(..) => Kind::Inconsistent,
+        };
+        self.excuses?.of(&cause.describe(self.plane.network()), kind, None)
+    }
+
+    /// The part of a set of the class's headers that counts for the cause.
+    pub(super) fn unexcused(&mut self, class: &Class, cause: &Cause, set: Set) -> Set {
+        let Some(mut matches) = self.excuses_of(cause) else { return set };
+        if matches!(cause, Cause::Loss(..) | Cause::LeakedLoss(_)) {
+            let local = self.plane.local.overlapping(class.dest.vrf, class.dest.prefix);
+            matches.extend(local.filter(|it| it.excuses(End::Discard)).map(|it| it.matching()));
+        }
+        let excused = class.set_of(&mut self.walker.bdd, &matches);
+        self.walker.bdd.minus(set, excused)
+    }
+
+    /// Whether one excuse of the cause holds every header of the prefix that meets the match.
+    pub(super) fn is_excused(&self, cause: &Cause, dest: Dest, matching: &Match) -> bool {
+        let part = Match { vrf: Some(dest.vrf), dst: Some(dest.prefix.into()), ..*matching };
+        let holds_all = |it: &Match| it.covers(&part) || it.covers(matching);
+        self.excuses_of(cause).is_some_and(|all| all.iter().any(holds_all))
+    }
+
+    /// Whether all that a survey leaves to be looked for in a class is excused, cycles apart. A wide
+    /// fault that is excused would otherwise have each of its classes audited by itself.
+    pub(super) fn has_only_excused_leads(&mut self, survey: &Survey, dest: Dest) -> bool {
+        if self.excuses.is_none() || survey.gave_up {
+            return false;
+        }
+        let enough = self.enough_addresses;
+        let mut open = survey.causes.iter().filter(|it| self.addresses_of(&it.0) < enough);
+        let are_losses_excused = open.all(|(cause, leads)| {
+            let matches = if leads.anywhere { &[Match::ANY][..] } else { &leads.matches };
+            matches.iter().all(|it| !dest.is_named_by(it) || self.is_excused(cause, dest, it))
+        });
+        are_losses_excused && !self.open_denials(survey, enough).may_name(dest)
+    }
+}

@@ -1,0 +1,82 @@
+//! Where a finding may have been gone for a while, so that two brief lives don't count as one.
+//!
+//! One that comes back is new again, so it was gone just before some later verdict of its topic, whose
+//! step touches its header.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Footprint, Judgement, Key, KeyRange, Position, Reason, Violation};
+
+use super::STRETCH;
+use super::alarm::Alarm;
+use super::cuts::MOST_REPLAYED;
+use crate::{network_of, step_at};
+
+const MOST_VERDICTS: usize = 5000;
+/// Each alarm gets so many positions before verdicts with its address or its blame.
+const MOST_ALIKE: usize = 4;
+/// A round's alarms share so many more, since each is a copy of their headers' rules.
+const MOST_SHARED: usize = 256;
+
+/// The verdicts after those of a round's alarms.
+pub(super) struct Later {
+    verdicts: BTreeMap<Position, Judgement>,
+    footprints: BTreeMap<Position, Footprint>,
+    shared: BTreeSet<Position>,
+}
+
+impl Later {
+    pub fn read(ledger: &Ledger, mut after: Position, now: Position) -> Result<Self, Error> {
+        let (mut verdicts, end) = (BTreeMap::new(), now.min(Position(after.0 + 4 * MOST_REPLAYED)));
+        while after < end && verdicts.len() < MOST_VERDICTS {
+            let last = end.min(Position(after.0 + STRETCH));
+            verdicts.append(&mut ledger.exceptions(after.next()..=last)?);
+            after = last;
+        }
+        Ok(Self { verdicts, footprints: BTreeMap::new(), shared: BTreeSet::new() })
+    }
+
+    /// The positions just before the verdicts that may have had the alarm's finding anew.
+    pub fn lulls_of(&mut self, ledger: &Ledger, alarm: &Alarm) -> Result<Vec<Position>, Error> {
+        let Some(header) = alarm.header().resolve(&*network_of(ledger)?) else {
+            return Ok(Vec::new());
+        };
+        let (own, mut lulls, mut alike) = (&alarm.witness, Vec::new(), 0);
+        let is_alike = |it: &Violation| {
+            it.header.dst == own.header.dst || it.blame.is_some() && it.blame == own.blame
+        };
+        for (&position, judgement) in self.verdicts.range(alarm.opened.position.next()..) {
+            let mut witnesses = judgement.violations.iter().chain(&judgement.suspected);
+            let witness = witnesses.find(|it| it.topic() == own.topic());
+            let lull = Position(position.0 - 1);
+            if alike < MOST_ALIKE && witness.is_some_and(is_alike) {
+                alike += 1;
+                lulls.push(lull);
+                continue;
+            }
+            let may_have_it = witness.is_some() || judgement.doubt == Some(Reason::TooComplex);
+            if !may_have_it || self.shared.len() >= MOST_SHARED && !self.shared.contains(&lull) {
+                continue;
+            }
+            let footprint = match self.footprints.get(&position) {
+                Some(known) => known,
+                None => {
+                    let own = step_at(ledger, position)?.step.footprint();
+                    self.footprints.entry(position).or_insert(own)
+                }
+            };
+            let touches = match footprint {
+                Footprint::Everything => true,
+                Footprint::Routes(all) => {
+                    all.iter().any(|&(vrf, dst)| KeyRange::of(vrf, dst).holds(Key::of(&header)))
+                }
+            };
+            if touches {
+                self.shared.insert(lull);
+                lulls.push(lull);
+            }
+        }
+        Ok(lulls)
+    }
+}

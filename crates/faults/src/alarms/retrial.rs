@@ -1,0 +1,69 @@
+//! The dry run that looks for another witness of a step.
+
+use hopcheck_model::{Edit, Expect, Footprint, Network, Step, Waiver};
+
+use super::cuts::{Cut, Cuts};
+
+/// A dry run on the latest cut, which takes back what is left of a step and then makes it again.
+/// Whatever the second finds new is still that step's doing.
+#[derive(Clone, Debug)]
+pub struct Retrial {
+    pub undo: Step,
+    pub redo: Step,
+    /// Those that were in force, and so are in the second's `expect`.
+    pub(super) waivers: Vec<Waiver>,
+}
+
+impl Retrial {
+    /// `before` is the cut before the step.
+    pub(super) fn new(
+        step: &Step,
+        [before, now]: [&Cut; 2],
+        expect: Vec<Expect>,
+        waivers: &[Waiver],
+    ) -> Self {
+        let [back, again] = edits_left(step, before, now);
+        let [undo, redo] = [(now, before, back), (before, now, again)].map(|(from, to, edits)| {
+            Step { changes: from.changes_to(to, step).into(), edits, ..Step::default() }
+        });
+        Self { undo, redo: Step { expect, ..redo }, waivers: waivers.to_vec() }
+    }
+}
+
+/// Whether nothing is left of a step at a cut.
+pub(super) fn is_undone(step: &Step, before: &Cut, cut: &Cut) -> bool {
+    cut.changes_to(before, step).is_empty() && edits_left(step, before, cut)[0].is_empty()
+}
+
+/// The black holes of link subnets that a step can make.
+pub(super) fn link_excuses(step: &Step, cuts: &Cuts) -> Vec<Expect> {
+    match step.footprint() {
+        Footprint::Routes(routes) if !cuts.has_rewrites => {
+            let local = routes.into_iter().flat_map(|(vrf, dst)| cuts.local.overlapping(vrf, dst));
+            local.filter_map(|it| it.expectation()).collect()
+        }
+        _ => cuts.local.iter().filter_map(|(_, it)| it.expectation()).collect(),
+    }
+}
+
+/// The edits that take back those of the step's which still hold, and those that make them again.
+fn edits_left(step: &Step, before: &Cut, now: &Cut) -> [Vec<Edit>; 2] {
+    if step.edits.is_empty() {
+        return Default::default();
+    }
+    let (_, inverse) = apply_all(before.oracle.network(), &step.edits);
+    apply_all(now.oracle.network(), &inverse).into()
+}
+
+/// The edits that the network admits, in turn, and their inverse.
+fn apply_all(network: &Network, edits: &[Edit]) -> (Vec<Edit>, Vec<Edit>) {
+    let (mut network, mut admitted, mut inverses) = (network.clone(), Vec::new(), Vec::new());
+    for edit in edits {
+        let earlier = network.clone();
+        if network.apply(edit).is_ok() {
+            admitted.push(edit.clone());
+            inverses.push(earlier.inverse(edit));
+        }
+    }
+    (admitted, inverses.into_iter().rev().flatten().collect())
+}

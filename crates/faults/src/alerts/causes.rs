@@ -1,0 +1,93 @@
+//! The alerts of root causes, which back the alarms up.
+//!
+//! A cause that stands beyond its excuses fires, unless an alarm fires for it or for its step. An
+//! alert ends only once an audit has shown that its cause is gone or excused, or another fires for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_model::{Fault, Position, TrackedFault};
+
+use super::{Alert, Entry, Situation};
+use crate::cover::Cover;
+use crate::register::Record;
+
+#[derive(Default)]
+pub(super) struct Causes {
+    pub firing: Vec<Alert>,
+    /// The ids of those whose alerts can't be ended yet.
+    pub undecided: BTreeSet<String>,
+    /// Whether an audit would begin or end an alert.
+    pub await_an_audit: bool,
+}
+
+impl Situation<'_> {
+    /// `unheld` are the alerts that no alarm fires.
+    pub(super) fn of_causes<'a>(&self, unheld: impl Iterator<Item = &'a Entry>) -> Causes {
+        let Situation { register, alarms, waivers, stored, after_ms, now_ms, .. } = *self;
+        // A cause takes over the alert of an alarm that has ended, unless it has one of its own.
+        let mut own = BTreeMap::<&str, &Alert>::new();
+        for Entry { alert, .. } in unheld {
+            let Some(id) = alert.fault() else { continue };
+            if own.get(id).is_none_or(|it| it.position.is_some()) {
+                own.insert(id, alert);
+            }
+        }
+        let alarmed: BTreeSet<&str> = alarms.alerts().filter_map(Alert::fault).collect();
+        let (steps, is_settled) = (alarms.firing_steps(), alarms.settled(waivers));
+        // Whatever is behind the log may not know yet that a fault has cleared.
+        let known_ms = |at: Position, at_ms| if at >= stored { now_ms } else { at_ms };
+        let mut causes = Causes::default();
+        for record @ Record { tracked, .. } in register.open.values() {
+            let (id, earlier) = (tracked.id.as_str(), own.get(tracked.id.as_str()).copied());
+            let fires = earlier.is_some_and(|it| it.position.is_none());
+            let is_theirs = alarmed.contains(id)
+                || steps.contains(&(tracked.opened.position, tracked.fault.witness.topic()));
+            match record.cover(waivers) {
+                Cover::Whole(answer) => {
+                    // An alarm may have fired for something that has come since the last answer.
+                    let is_stale = answer.is_some_and(|it| Some(it.position) < register.audited);
+                    if is_stale && earlier.is_some() && !fires {
+                        causes.undecided.insert(id.into());
+                        causes.await_an_audit = true;
+                    }
+                    continue;
+                }
+                Cover::Unknown => causes.await_an_audit |= fires || !is_theirs,
+                Cover::Partial(fault, age, answer) => {
+                    let seen = answer.map(|it| (it.position, it.unix_ms));
+                    let (at, at_ms) = seen.unwrap_or((register.through, register.through_ms));
+                    let due_ms = age.unix_ms.saturating_add(after_ms);
+                    let may_begin = !is_theirs && is_settled(age.position);
+                    if fires || may_begin && due_ms <= known_ms(at, at_ms) {
+                        causes.firing.push(alert_of(record, fault, earlier));
+                        continue;
+                    }
+                    causes.await_an_audit |= may_begin && answer.is_some() && due_ms <= now_ms;
+                }
+            }
+            if fires || earlier.is_some() && !alarmed.contains(id) {
+                causes.undecided.insert(id.into());
+            }
+        }
+        for record in register.cleared.iter().filter(|it| register.is_unconfirmed(it)) {
+            let id = record.tracked.id.as_str();
+            let fires =
+                own.get(id).is_some_and(|it| it.position.is_none() || !alarmed.contains(id));
+            if fires && !register.open.contains_key(id) {
+                causes.await_an_audit = true;
+                if !matches!(record.cover(waivers), Cover::Whole(_)) {
+                    causes.undecided.insert(id.into());
+                }
+            }
+        }
+        causes
+    }
+}
+
+/// It keeps the labels of an `earlier` one, and so goes on as that.
+fn alert_of(record: &Record, left: &Fault, earlier: Option<&Alert>) -> Alert {
+    let shown = TrackedFault { fault: record.blamed(left.clone()), ..record.tracked.clone() };
+    let mut alert = Alert::of_fault(&shown);
+    earlier.inspect(|it| alert.labels.clone_from(&it.labels));
+    alert
+}

@@ -1,0 +1,224 @@
+//! An excuse covers its own headers and no others, and an outage pages for as long as it stands.
+
+use crate::alerts::{others_that_paged, waive_black_hole};
+use crate::faults::{delete, null};
+use crate::harness::webhook::Pager;
+use crate::harness::{Cluster, base, change, route};
+use serde_json::{Value, json};
+
+fn fabric_with(lines: &[String]) -> Cluster {
+    let cluster = Cluster::fabric(&[]);
+    cluster.run("load", &["-"], &(base() + &lines.concat())).exits(0);
+    cluster
+}
+
+fn set(dst: &str, action: &str) -> Value {
+    json!({"op": "set_route", "dst": dst, "action": action})
+}
+
+fn expecting(line: String, dst: &str) -> String {
+    let mut line: Value = line.parse().unwrap();
+    line["expect"] = json!([{"kind": "black_hole", "match": {"dst": dst}}]);
+    format!("{line}\n")
+}
+
+fn waive(cluster: &Cluster, matching: Value) -> String {
+    let matching = matching.to_string();
+    let flags = ["--kind", "black_hole", "--match", &matching, "--reason", "r", "--for", "1h"];
+    cluster.run("waive", &flags, "").exits(0).json()[0]["id"].as_str().unwrap().to_owned()
+}
+
+/// Once later faults have paged, nothing else has fired, and nothing has been resolved.
+#[track_caller]
+fn assert_only_one_fires_throughout(cluster: &Cluster, pager: &mut Pager) {
+    assert_eq!(others_that_paged(cluster, pager).len(), 1, "{:#?}", pager.alerts);
+    assert!(pager.alerts.iter().all(|it| it["status"] == "firing"), "{:#?}", pager.alerts);
+}
+
+/// `ballast` healthy prefixes make the tables too large for the tracker to hold.
+fn waivers_silence_a_fault_of_the_base_just_if_they_hold_all_of_it(ballast: u32) {
+    let filter = |id, dst, dport| {
+        let matching = json!({"dst": dst, "dport": dport});
+        json!({"op": "set_filter", "id": id, "priority": 1, "match": matching, "action": "discard"})
+    };
+    let filters = [filter("a", "10.1.2.0/26", 22), filter("b", "10.1.2.128/26", 23)];
+    let mut lines = vec![change("spine1", 0, &filters)];
+    for thousand in 0..ballast / 1000 {
+        let deliver = |it| set(&format!("2001:db8:{thousand:x}:{it:x}::/64"), "deliver");
+        let ops = Vec::from_iter((0..1000).map(deliver));
+        lines.extend(["tor1", "tor2"].map(|switch| change(switch, 0, &ops)));
+    }
+    let cluster = fabric_with(&lines);
+    waive(&cluster, json!({"dst": "10.1.2.0/26"}));
+    let mut pager = Pager::of(&cluster, "0s");
+    pager.until("firing", "10.1.2.128/26");
+    let second = waive(&cluster, json!({"vrf": "default", "dport": 23}));
+    pager.until("resolved", "spine1 has a filter that discards");
+    assert!(cluster.run("faults", &[], "").json()[0]["waiver"].is_string());
+    pager.alerts.clear();
+    cluster.run("waivers", &["--withdraw", &second], "").exits(0);
+    pager.until("firing", "spine1 has a filter that discards");
+}
+
+#[test]
+fn in_small_tables_waivers_silence_just_what_they_hold() {
+    waivers_silence_a_fault_of_the_base_just_if_they_hold_all_of_it(0);
+}
+
+#[test]
+fn in_large_tables_waivers_silence_just_what_they_hold() {
+    waivers_silence_a_fault_of_the_base_just_if_they_hold_all_of_it(126_000);
+}
+
+#[test]
+fn an_expect_for_one_prefix_leaves_the_fault_of_another_to_page() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let ops = [set("10.1.2.7", "discard"), set("10.7.0.0/24", "deliver")];
+    cluster.submit(&expecting(change("tor1", 1, &ops), "10.1.2.7")).exits(0);
+    pager.until("firing", "10.7.0.0/24");
+    assert_eq!(others_that_paged(&cluster, &mut pager), ["tor2 has no route"]);
+    let faults = cluster.run("faults", &[], "").json();
+    let expected = faults.iter().filter(|it| it["expected"] == true).map(|it| &it["cause"]);
+    assert_eq!(Vec::from_iter(expected), ["tor1 has a null route for 10.1.2.7/32 in default"]);
+}
+
+#[test]
+fn what_changes_expected_of_a_root_cause_pages_no_one_once_the_rest_is_mended() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let dead = |seq, dst| change("tor1", seq, &[route(dst, &[])]);
+    cluster.submit(&dead(1, "10.1.2.9")).exits(1);
+    pager.until("firing", "10.1.2.9");
+    cluster.submit(&expecting(dead(2, "10.1.2.1"), "10.0.0.0/8")).exits(0);
+    cluster.submit(&expecting(dead(3, "10.1.2.2"), "10.1.2.2")).exits(0);
+    cluster.submit(&delete("tor1", 4, "10.1.2.9")).exits(0);
+    pager.until("resolved", "10.1.2.9");
+    pager.alerts.clear();
+    assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
+}
+
+#[test]
+fn an_alert_goes_on_while_half_of_its_prefix_is_lost() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine1", 1, "10.1.2.0/24")).exits(1);
+    pager.until("firing", "by spine1 #1");
+    cluster.submit(&change("spine1", 2, &[route("10.1.2.0/25", &["t2"])])).exits(0);
+    assert_only_one_fires_throughout(&cluster, &mut pager);
+    cluster.submit(&change("spine1", 3, &[route("10.1.2.128/25", &["t2"])])).exits(0);
+    pager.until("resolved", "by spine1 #1");
+}
+
+#[test]
+fn an_alert_goes_on_while_other_rules_keep_its_loop() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let back = |dst: &str| route(dst, &["t1"]);
+    let dsts = ["10.1.2.0", "10.1.2.2"];
+    let ops = dsts.map(|dst| back(&format!("{dst}/31")));
+    let verdict = cluster.submit(&change("spine1", 1, &ops)).json().remove(0);
+    let halves = match verdict["violations"][0]["header"]["dst"] == dsts[0] {
+        true => ["10.1.2.2", "10.1.2.3"],
+        false => ["10.1.2.0", "10.1.2.1"],
+    };
+    pager.until("firing", "by spine1 #1");
+    let script = [
+        change("spine1", 2, &halves.map(back)),
+        delete("spine1", 3, "10.1.2.0/31"),
+        delete("spine1", 4, "10.1.2.2/31"),
+    ];
+    cluster.submit(&script.concat()).exits(0);
+    assert_only_one_fires_throughout(&cluster, &mut pager);
+    cluster.submit(&(delete("spine1", 5, halves[0]) + &delete("spine1", 6, halves[1]))).exits(0);
+    pager.until("resolved", "by spine1 #1");
+}
+
+#[test]
+fn an_outage_pages_although_many_link_subnets_are_among_what_it_loses() {
+    let mut lines = vec![change("tor1", 0, &[route("10.0.0.0/8", &["up1"])])];
+    lines.push(change("spine1", 0, &[set("10.0.0.0/8", "deny")]));
+    for dst in (0..12).map(|it| format!("10.0.{it}.0/31")) {
+        let link = json!({"op": "set_local", "id": dst, "dst": dst, "link": true});
+        lines.push(change("spine1", 0, &[set(&dst, "deliver"), link]));
+    }
+    lines.push(change("spine1", 0, &[set("10.9.0.0/24", "deliver")]));
+    lines.push(change("tor2", 0, &[route("10.9.0.0/24", &["up1"])]));
+    let cluster = fabric_with(&lines);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("tor1", 1, "10.0.0.0/8")).exits(1);
+    assert_eq!(pager.until("firing", "by tor1 #1")["annotations"]["destinations"], "10.9.0.0/24");
+    cluster.submit(&change("tor1", 2, &[route("10.9.0.0/24", &["up1"])])).exits(0);
+    pager.until("resolved", "by tor1 #1");
+}
+
+#[test]
+fn a_waiver_for_a_prefix_leaves_what_is_translated_into_it_to_page() {
+    let translate = json!({"set": {"dst": "10.1.2.7"}, "ports": ["up1"]});
+    let nat = json!({"op": "set_route", "dst": "203.0.113.7", "action": translate});
+    let cluster =
+        fabric_with(&[change("tor1", 0, &[nat]), change("tor2", 0, &[set("203.0.113.7", "deny")])]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine1", 1, "10.1.2.0/24")).exits(1);
+    pager.until("firing", "by spine1 #1");
+    waive_black_hole(&cluster, "10.1.2.0/24");
+    assert_only_one_fires_throughout(&cluster, &mut pager);
+    waive_black_hole(&cluster, "203.0.113.7");
+    pager.until("resolved", "by spine1 #1");
+}
+
+#[test]
+fn a_waiver_that_retires_one_prefix_of_a_change_leaves_the_other_to_page_at_its_end() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let ops = [set("10.1.1.0/24", "discard"), set("10.1.2.9", "discard")];
+    // With the other one waived, the alarm's witness is the prefix that is lost everywhere.
+    let first = waive_black_hole(&cluster, "10.1.2.9");
+    cluster.submit(&change("tor1", 1, &ops)).exits(1);
+    pager.until("firing", "tor1 has lost a destination");
+    cluster.run("waivers", &["--withdraw", &first], "").exits(0);
+    let waiver = waive_black_hole(&cluster, "10.1.0.0/16");
+    pager.until("resolved", "by tor1 #1");
+    pager.alerts.clear();
+    cluster.run("waivers", &["--withdraw", &waiver], "").exits(0);
+    pager.until("firing", "tor1 has a null route for 10.1.2.9/32");
+}
+
+#[test]
+fn what_is_left_of_an_edit_pages_although_its_root_cause_fires() {
+    let hosts = [("h8", "10.8.0.0/24"), ("h9", "10.9.0.0/24")];
+    let cluster = fabric_with(&[
+        change("tor2", 0, &[route("10.1.2.77", &["nowhere"])]),
+        change("spine1", 0, &[set("10.1.2.77", "deliver")]),
+    ]);
+    let edit = |op, more: String| {
+        let edits = hosts.map(|(port, _)| json!({"op": op, "switch": "tor2", "port": port}));
+        cluster
+            .run("edit", &["-"], &format!("{}\n{more}", json!({"edits": edits})))
+            .json()
+            .remove(0)
+    };
+    let own = change("tor2", 1, &hosts.map(|(port, dst)| route(dst, &[port])));
+    edit("add_edge_port", own + &change("tor1", 1, &hosts.map(|(_, dst)| set(dst, "deny"))));
+    Pager::of(&cluster, "0s").until("firing", "tor2 sends out of an unlinked port");
+    Pager::of(&cluster, "1h");
+    let verdict = edit("remove_edge_port", String::new());
+    let shown = usize::from(verdict["violations"][0]["header"]["dst"] == "10.9.0.0");
+    cluster.submit(&change("tor2", 2, &[set(hosts[shown].1, "deliver")])).exits(0);
+    let alert = Pager::of(&cluster, "0s").until("firing", "by the edit of the network");
+    assert_eq!(alert["annotations"]["destinations"], hosts[1 - shown].1);
+}
+
+#[test]
+fn a_brief_finding_that_a_wider_expected_change_brings_back_pages_no_one() {
+    let cluster = Cluster::fabric(&[]);
+    Pager::of(&cluster, "1h");
+    let script = [
+        null("spine1", 1, "10.1.2.9"),
+        delete("spine1", 2, "10.1.2.9"),
+        expecting(null("spine1", 3, "10.1.2.0/24"), "10.1.2.0/24"),
+    ];
+    cluster.submit(&script.concat()).exits(1);
+    let mut pager = Pager::of(&cluster, "0s");
+    assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
+}
