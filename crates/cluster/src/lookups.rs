@@ -1,7 +1,7 @@
 //! Answers the gate's [`Lookup`]s from the ledger.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use foldhash::{HashMap, HashSet};
 use hopcheck_gate::{KeyedLine, LookedUp, Lookup, Retried, Undoing};
@@ -67,7 +67,7 @@ fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing>>, 
     let mut undoings = vec![None; retried.recorded.len()];
     for (switch, originals) in by_switch {
         let first = originals.iter().map(|it| it.position).min().expect("it has one");
-        let later = changes_after(ledger, switch, first)?;
+        let later = changes_at(ledger, switch, first.next()..=retried.through)?;
         let writers = Writers::of(&later);
         for original in originals {
             let is_foreign = |(at, _): &&(Position, Change)| {
@@ -116,12 +116,11 @@ fn originals<'a>(
 }
 
 /// In order.
-fn changes_after(
+fn changes_at(
     ledger: &Ledger,
     switch: SwitchId,
-    position: Position,
+    positions: RangeInclusive<Position>,
 ) -> Result<Vec<(Position, Change)>, Error> {
-    let positions = position.next()..=ledger.head().position;
     let mut changes = Vec::new();
     search_all(ledger, Query { switch: Some(switch), positions, ..Query::default() }, |at, it| {
         let own = it.step.changes.into_iter().rev().filter(|it| it.switch == switch);

@@ -4,116 +4,181 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_messages::Answer;
-use hopcheck_model::{Seq, SwitchId, Verdict};
+use hopcheck_model::{Change, Seq, SwitchId, Verdict};
 use hopcheck_order::{Obstacle, Refusal, Wait};
+use smallvec::SmallVec;
 
 use crate::candidate::Candidate;
-use crate::numbering::number;
+use crate::numbering::{Ahead, Earlier, number};
 use crate::round::must_settle;
 use crate::walks::is_worth_it;
-use crate::{Action, Asker, Gate, View};
+use crate::{Action, Asker, Gate, Spots, View, stray};
+
+/// The candidates that have been chosen so far, and what the next is held against.
+struct Choice<T> {
+    chosen: Vec<Candidate<T>>,
+    ahead: Ahead,
+    /// The attempts of the unnumbered ones that are ahead.
+    attempts: BTreeSet<u64>,
+    /// The `seq`s of the candidates that are being judged, but aren't in the line.
+    aside: BTreeSet<(SwitchId, Seq)>,
+    spots: Option<Spots>,
+}
 
 impl<T: Clone> Gate<T> {
     /// Up to `most` candidates that could be placed one after another behind the line, if all passed.
     /// An edit goes alone.
     pub(crate) fn choose(&mut self, most: usize, view: &View<T>) -> Vec<Candidate<T>> {
-        let (mut chosen, mut assumed, mut aside) =
-            (Vec::new(), self.line.seqs(), self.seqs_aside());
-        let mut spots = None;
-        self.queue.wake(view, self.walks.room(view.now_us), |it| {
-            assumed.get(&it.0) >= Some(&it.1) || aside.contains(&it)
+        let (ahead, aside) = (self.line.ahead(), self.seqs_aside());
+        self.queue.wake(view, &ahead, self.walks.room(view.now_us), |it| {
+            ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it)
         });
-        while chosen.len() < most
+        let unnumbered = self.line.entries.iter().filter(|it| it.candidate.turn.is_some());
+        let attempts = unnumbered.map(|it| it.candidate.attempt).collect();
+        let mut choice = Choice { chosen: Vec::new(), ahead, attempts, aside, spots: None };
+        while choice.chosen.len() < most
+            && choice.chosen.last().is_none_or(|it| it.edit.is_none())
             && self.rounds.is_settled(view)
             && let Some(candidate) = self.queue.ready.pop_front()
         {
-            let is_edit = candidate.edit.is_some();
-            let is_at_rest = self.line.is_empty() && view.committed == view.last();
-            let must_wait = !is_at_rest && (is_edit || must_settle(&candidate.step, view.targets));
-            if must_wait || is_edit && !chosen.is_empty() {
-                if chosen.is_empty() {
-                    self.rounds.settle(view.last());
-                }
+            let turns: SmallVec<[_; 1]> = candidate.turns().collect();
+            if let Some(candidate) = self.consider(candidate, &mut choice, view) {
                 self.queue.ready.push_front(candidate);
                 break;
             }
-            let Some(candidate) = self.refresh(candidate, &assumed, view) else { continue };
-            let contested =
-                candidate.seqs().find(|it| aside.contains(it) || self.queue.is_blinded(*it));
-            match view.sequencer.can_place_after(&assumed, candidate.changes()) {
-                Ok(()) if let Some(wanted) = contested => self.queue.add_rival(candidate, wanted),
-                Ok(()) if candidate.edit.as_ref().is_some_and(|it| it.file.mode.is_none()) => {
-                    // The shards must have it before any round.
-                    self.place(vec![(candidate, None)], view);
-                    self.rounds.settle(view.last().next());
+            self.queue.pass_turns(&turns, &choice.ahead);
+        }
+        choice.chosen
+    }
+
+    /// Gives the candidate back if it has to wait a moment, and all behind it too.
+    fn consider(
+        &mut self,
+        candidate: Candidate<T>,
+        choice: &mut Choice<T>,
+        view: &View<T>,
+    ) -> Option<Candidate<T>> {
+        if self.queue.must_discard(&candidate) {
+            self.queue.discard(candidate);
+            return None;
+        }
+        let is_edit = candidate.edit.is_some();
+        let is_at_rest = self.line.is_empty() && view.committed == view.last();
+        let must_wait = !is_at_rest && (is_edit || must_settle(&candidate.step, view.targets));
+        if must_wait || is_edit && !choice.chosen.is_empty() {
+            if choice.chosen.is_empty() {
+                self.rounds.settle(view.last());
+            }
+            return Some(candidate);
+        }
+        // A copy would get the next `seq`s, so it waits to see what becomes of its original.
+        if candidate.turn.is_some() && choice.attempts.contains(&candidate.attempt) {
+            return Some(candidate);
+        }
+        let candidate = self.refresh(candidate, view)?;
+        let candidate = self.take_turn(candidate, &choice.ahead, view)?;
+        let contested =
+            candidate.seqs().find(|it| choice.aside.contains(it) || self.queue.is_blinded(*it));
+        match view.sequencer.can_place_after(&choice.ahead.seqs, candidate.changes()) {
+            Ok(()) if let Some(wanted) = contested => self.queue.add_rival(candidate, wanted),
+            Ok(()) if candidate.edit.as_ref().is_some_and(|it| it.file.mode.is_none()) => {
+                // The shards must have it before any round.
+                self.place(vec![(candidate, None)], view);
+                self.rounds.settle(view.last().next());
+            }
+            Ok(()) if self.port_checks.must_wait(&candidate, &choice.ahead, view) => {
+                return Some(candidate);
+            }
+            Ok(()) => {
+                let mut candidate = self.check_ports(candidate, &mut choice.aside, view)?;
+                let spots = choice.spots.get_or_insert_with(|| view.spots());
+                candidate.is_walked = spots.has_stall(candidate.asked, view.now_us);
+                let is_worth_it = || is_worth_it(&candidate.step, view.network);
+                if candidate.is_walked && !(is_worth_it() && self.walks.take(view.now_us)) {
+                    self.queue.wait_for_blind(candidate, None);
+                    return None;
                 }
-                Ok(()) => {
-                    let Some(mut candidate) = self.check_ports(candidate, &mut aside, view) else {
-                        continue;
-                    };
-                    let spots = spots.get_or_insert_with(|| view.spots());
-                    candidate.is_walked = spots.has_stall(candidate.asked, view.now_us);
-                    let is_worth_it = || is_worth_it(&candidate.step, view.network);
-                    if candidate.is_walked && !(is_worth_it() && self.walks.take(view.now_us)) {
-                        self.queue.wait_for_blind(candidate, None);
-                        continue;
-                    }
-                    assumed.extend(candidate.seqs());
-                    chosen.push(candidate);
-                    if is_edit {
-                        break;
-                    }
-                }
-                Err((index, obstacle)) => {
-                    self.set_aside(candidate, index, obstacle, &assumed, view)
-                }
+                choice.ahead.push(&candidate);
+                choice.attempts.extend(candidate.turn.as_ref().map(|_| candidate.attempt));
+                choice.chosen.push(candidate);
+            }
+            Err((index, obstacle)) => {
+                self.set_aside(candidate, index, obstacle, &choice.ahead.seqs, view)
             }
         }
-        chosen
+        None
     }
 
     pub(crate) fn refuse_cycles(&mut self, view: &View<T>) {
-        for candidate in self.queue.take_cycle_closers(view) {
-            let refusal = Verdict::refused(None, None, Refusal::Cycle);
-            self.turn_down(candidate, Verdict { recorded: Some(false), ..refusal }, view);
+        for candidate in self.queue.take_cycle_closers(view, &self.line) {
+            self.refuse(candidate, Refusal::Cycle, view);
         }
     }
 
-    /// The `seq`s of the candidates that are being judged, but that the line doesn't count on.
-    fn seqs_aside(&self) -> BTreeSet<(SwitchId, Seq)> {
-        let suspects = self.line.entries.iter().filter(|it| it.is_suspect).map(|it| &it.candidate);
+    fn seqs_aside(&mut self) -> BTreeSet<(SwitchId, Seq)> {
         let explained = self.explanations.iter().map(|it| &it.candidate);
         let yielding = self.overtaking.iter().flat_map(|it| &it.yielding);
-        let aside = suspects.chain(explained).chain(yielding).chain(self.port_checks.candidates());
+        let aside = explained.chain(yielding).chain(self.port_checks.candidates().map(|it| &*it));
         aside.flat_map(Candidate::seqs).collect()
     }
 
     /// Brings the candidate's step up to date, and gives it back unless it is dealt with.
-    fn refresh(
-        &mut self,
-        candidate: Candidate<T>,
-        assumed: &BTreeMap<SwitchId, Seq>,
-        view: &View<T>,
-    ) -> Option<Candidate<T>> {
+    fn refresh(&mut self, candidate: Candidate<T>, view: &View<T>) -> Option<Candidate<T>> {
         let mut candidate = self.unless_turned_down(candidate)?;
         if candidate.edit.is_some() {
             return self.read_edit(candidate, view);
         }
-        if candidate.turn.is_some() {
-            if let Some((_, before)) = self.memory.recorded(candidate.attempt) {
-                number(&mut candidate.step, |it| before.get(&it).copied().unwrap_or_default());
-                self.tell_seqs(&candidate);
-                self.repeat(candidate, view);
-                return None;
-            }
-            let before = |it| assumed.get(&it).copied().unwrap_or_else(|| view.placed_seq(it));
-            number(&mut candidate.step, before);
+        let is_numbered = candidate.turn.is_none();
+        if !is_numbered && let Some((_, before)) = self.memory.recorded(candidate.attempt) {
+            number(&mut candidate.step, |it| before.get(&it).copied().unwrap_or_default());
+            self.tell_seqs(&candidate);
+            self.repeat(candidate, view);
+            return None;
         }
+        let may_repeat = |it: &&Change| is_numbered && view.sequencer.has_taken(it.switch, it.seq);
+        let mut new = candidate.changes().iter().filter(|it| !may_repeat(it));
+        if let Some(problem) = new.find_map(|it| stray(it, view.network)) {
+            self.refuse(candidate, problem, view);
+            return None;
+        }
+        self.queue.renew(&mut candidate, view);
         let waived = view.waived_for(&candidate.step);
         if waived != candidate.step.expect {
             Arc::make_mut(&mut candidate.step).expect = waived;
         }
         Some(candidate)
+    }
+
+    /// Numbers a candidate that came without `seq`s, and gives it back unless an earlier one is in its way.
+    fn take_turn(
+        &mut self,
+        mut candidate: Candidate<T>,
+        ahead: &Ahead,
+        view: &View<T>,
+    ) -> Option<Candidate<T>> {
+        let before = |switch| ahead.seq_of(switch, view.sequencer);
+        match self.queue.turns.earlier(&candidate, ahead) {
+            Some(Earlier::Undecided(switch)) => self.queue.turns.wait(candidate, switch),
+            Some(Earlier::Held { wait, seqs }) => {
+                number(&mut candidate.step, |it| seqs.get(&it).copied().unwrap_or(before(it)));
+                let why = wait.describe(view.network);
+                let why = format!("{why}, behind an earlier change of its switch that has no seq");
+                self.park(candidate, wait, why, view);
+            }
+            None => {
+                if candidate.turn.is_some() {
+                    number(&mut candidate.step, before);
+                }
+                return Some(candidate);
+            }
+        }
+        None
+    }
+
+    /// The ground may pass, and a late copy of the attempt must not be recorded then.
+    pub(crate) fn refuse(&mut self, candidate: Candidate<T>, why: impl ToString, view: &View<T>) {
+        let refusal = Verdict { recorded: Some(false), ..Verdict::refused(None, None, why) };
+        self.turn_down(candidate, refusal, view);
     }
 
     /// Deals with a candidate that can't be placed now.
@@ -127,7 +192,8 @@ impl<T: Clone> Gate<T> {
     ) {
         let (switch, seq) = (candidate.changes()[index].switch, candidate.changes()[index].seq);
         let is_used = |(switch, seq)| seq <= view.placed_seq(switch);
-        let name = view.network.switch_name(switch);
+        let network = candidate.network(view).clone();
+        let name = network.switch_name(switch);
         match obstacle {
             Obstacle::Repeat if candidate.edit.is_none() && candidate.seqs().all(is_used) => {
                 self.repeat(candidate, view);
@@ -140,26 +206,34 @@ impl<T: Clone> Gate<T> {
                 let why = format!(
                     "{name} seq {seq} is used up or comes twice, so none of this step is judged"
                 );
-                let refusal =
-                    Verdict { recorded: Some(false), ..Verdict::refused(None, None, why) };
-                self.turn_down(candidate, refusal, view);
+                self.refuse(candidate, why, view);
             }
             Obstacle::Refused(refusal) => self.out.refuse(candidate.asker, refusal),
+            // It gets a lower `seq` if one that is ahead of it drops out.
+            Obstacle::Taken
+                if candidate.turn.is_some()
+                    && let Some(&last) = assumed.get(&switch) =>
+            {
+                self.queue.add_rival(candidate, (switch, last));
+            }
             Obstacle::Taken => {
                 let why =
                     format!("waits because a report that is held already has {name} seq {seq}");
-                self.park(candidate, Wait { switch, seq }, why);
+                self.park(candidate, Wait { switch, seq }, why, view);
             }
-            Obstacle::Waits(wait) => self.park(candidate, wait, wait.describe(view.network)),
+            Obstacle::Waits(wait) => self.park(candidate, wait, wait.describe(&network), view),
         }
     }
 
-    fn park(&mut self, candidate: Candidate<T>, wait: Wait, why: String) {
+    fn park(&mut self, candidate: Candidate<T>, wait: Wait, why: String, view: &View<T>) {
         let Asker::Changes(tags) = &candidate.asker else {
             return self.out.refuse(candidate.asker, format!("one of its changes {why}"));
         };
+        if candidate.is_withdrawn {
+            return self.queue.discard(candidate);
+        }
         let held = tags.iter().map(|tag| Action::Tell(tag.clone(), Answer::Held(why.clone())));
         self.out.actions.extend(held);
-        self.queue.park(candidate, wait);
+        self.queue.park(candidate, wait, view.last());
     }
 }

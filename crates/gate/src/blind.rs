@@ -223,10 +223,11 @@ impl BlindSpots {
 
     /// These switches, the stale ones, and those that lack an agent.
     pub fn spots<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Spots {
-        let stale = sequencer.stale().map(|(switch, known_us)| {
-            let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.now_us());
-            (switch, Spot { cause: BlindCause::Stale, seq: None, since_us, known_us })
-        });
+        let stale =
+            sequencer.stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
+                let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.now_us());
+                (switch, Spot { cause: BlindCause::Stale, seq: None, since_us, known_us })
+            });
         let mut all: BTreeMap<_, _> = stale.collect();
         all.extend(self.agents.lacking(sequencer, network));
         for (&switch, missing) in &self.missing {

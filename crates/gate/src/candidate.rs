@@ -1,11 +1,12 @@
 //! A step that waits to be judged.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopcheck_model::{Change, Position, Seq, Step, SwitchId, UnknownPorts};
+use hopcheck_model::{Change, Network, Position, Seq, Step, SwitchId, UnknownPorts};
 
 use crate::edit::Edit;
-use crate::numbering::Turn;
+use crate::numbering::{Ahead, Turn};
 use crate::{Asker, KeyedLine, Moment, View};
 
 pub struct Candidate<T> {
@@ -21,7 +22,12 @@ pub struct Candidate<T> {
     pub arrival: u64,
     /// The last position that had been given out when it came.
     pub came_at: Position,
+    /// When it came, or when its last hold ended.
     pub asked: Moment,
+    /// It has been held for a change of this switch, since this position, and `asked` is from before.
+    pub held_for: Option<(SwitchId, Position)>,
+    /// Nobody waits for its answer.
+    pub is_withdrawn: bool,
     pub edit: Option<Box<Edit>>,
     /// Set if the gate gives its changes their `seq`s.
     pub turn: Option<Turn>,
@@ -40,6 +46,24 @@ impl<T> Candidate<T> {
 
     pub fn seqs(&self) -> impl Iterator<Item = (SwitchId, Seq)> + use<'_, T> {
         self.changes().iter().map(|change| (change.switch, change.seq))
+    }
+
+    /// The switches on which it has a turn, some more than once.
+    pub fn turns(&self) -> impl Iterator<Item = SwitchId> + use<'_, T> {
+        self.turn.iter().flat_map(|_| self.changes()).map(|change| change.switch)
+    }
+
+    /// False if the gate has given it `seq`s that skip some, as a resync's may.
+    pub fn is_numbered_after(&self, ahead: &Ahead, view: &View<T>) -> bool {
+        let mut seen = BTreeSet::new();
+        let mut firsts = self.seqs().filter(|(switch, _)| seen.insert(*switch));
+        self.turn.is_none()
+            || firsts.all(|(switch, seq)| seq == ahead.seq_of(switch, view.sequencer).next())
+    }
+
+    /// The network after its step, which has every name that the step uses.
+    pub fn network<'a>(&'a self, view: &'a View<T>) -> &'a Arc<Network> {
+        self.edit.as_ref().map_or(view.network, |edit| &edit.network)
     }
 
     /// False if a waiver that concerns it has come or gone since it joined the line.

@@ -3,19 +3,21 @@
 use std::collections::BTreeMap;
 
 use hopcheck_messages::Answer;
-use hopcheck_model::{Judgement, Position, Seq, SwitchId, Verdict};
+use hopcheck_model::{Judgement, PortRoles, Position, Seq, SwitchId, Verdict};
 
 use crate::candidate::Candidate;
 use crate::line::LineEntry;
-use crate::numbering::seqs_before;
+use crate::numbering::{Ahead, number, seqs_before};
 use crate::slow::must_yield;
 use crate::trial::passes;
 use crate::{Action, Gate, View};
 
 enum Fate {
     Placed,
-    /// What it counted on, a `seq` or a waiver, is no longer so.
+    /// It is a copy, and its original has yet to be decided.
     Again,
+    /// The waivers or the ports' roles aren't those that it joined the line with.
+    AllAgain,
     Yields,
     KeptBack,
 }
@@ -27,26 +29,39 @@ impl<T: Clone> Gate<T> {
         if self.line.is_empty() {
             return false;
         }
-        let (mut passed, mut assumed, mut again) = (Vec::new(), BTreeMap::new(), Vec::new());
-        while let Some(first) = self.line.first_judged() {
-            let fate = self.fate_of(first, &assumed, view);
-            if !matches!(fate, Fate::Placed) && !passed.is_empty() {
+        let (mut passed, mut ahead, mut again) = (Vec::new(), Ahead::default(), Vec::new());
+        while !self.is_paused()
+            && let Some(first) = self.line.first_judged()
+        {
+            let fits = self.queue.turns.earlier(&first.candidate, &ahead).is_none()
+                && view.sequencer.can_place_after(&ahead.seqs, first.candidate.changes()).is_ok()
+                && first.candidate.is_numbered_after(&ahead, view);
+            let fate = fits.then(|| self.fate_of(first, view));
+            if !matches!(fate, Some(Fate::Placed)) && !passed.is_empty() {
                 break;
             }
+            let Some(fate) = fate else {
+                self.drop_misfits(view);
+                continue;
+            };
             let entry = self.line.pop(matches!(fate, Fate::Placed));
             match (fate, &mut self.overtaking) {
                 (Fate::Placed, overtaking) => {
                     overtaking.iter_mut().for_each(|it| it.overtaken.add(entry.ranges()));
-                    assumed.extend(entry.candidate.seqs());
+                    ahead.push(&entry.candidate);
+                    let sets_roles =
+                        entry.candidate.step.ops().any(|it| PortRoles::are_set_by(it.1));
                     passed.push((entry.candidate, Some(entry.judgement)));
+                    // The next must be checked against those.
+                    if sets_roles {
+                        break;
+                    }
                 }
                 (Fate::Yields, Some(overtaking)) => overtaking.yielding.push(entry.candidate),
                 (Fate::KeptBack, _) => self.keep_back(entry, view),
+                (Fate::AllAgain, _) => self.put_first(entry.candidate),
                 _ => again.push(entry.candidate),
             }
-        }
-        if self.line.has_dropped() || !again.is_empty() {
-            again.extend(self.line.drop_followers(assumed, view.sequencer));
         }
         self.queue.put_back(again);
         let has_placed = !passed.is_empty();
@@ -60,21 +75,33 @@ impl<T: Clone> Gate<T> {
         has_placed || self.line.is_empty()
     }
 
-    /// `assumed` has the `seq`s of those that are about to be placed ahead of it.
-    fn fate_of(
-        &self,
-        entry: &LineEntry<T>,
-        assumed: &BTreeMap<SwitchId, Seq>,
-        view: &View<T>,
-    ) -> Fate {
+    /// Renumbers the line, and takes out those whose `seq`, `after` or turn counted on what is no longer so.
+    pub(crate) fn drop_misfits(&mut self, view: &View<T>) {
+        let misfits = self.line.take_misfits(|candidate, ahead| {
+            if candidate.turn.is_some() {
+                number(&mut candidate.step, |switch| ahead.seq_of(switch, view.sequencer));
+            }
+            self.queue.turns.earlier(candidate, ahead).is_none()
+                && view.sequencer.can_place_after(&ahead.seqs, candidate.changes()).is_ok()
+        });
+        self.queue.put_back(misfits);
+    }
+
+    /// Has one that has left the head of the line judged again, still ahead of the rest.
+    fn put_first(&mut self, candidate: Candidate<T>) {
+        self.queue.put_back(self.line.dissolve());
+        self.queue.put_back(vec![candidate]);
+    }
+
+    /// For one that could take the next position.
+    fn fate_of(&self, entry: &LineEntry<T>, view: &View<T>) -> Fate {
         let LineEntry { candidate, judgement, .. } = entry;
         // A copy may pass only if the original isn't turned down.
         let has_original =
             self.explanations.iter().any(|it| it.candidate.attempt == candidate.attempt);
-        if view.sequencer.can_place_after(assumed, candidate.changes()).is_err()
-            || !candidate.has_current_waivers(view)
-            || has_original
-        {
+        if !candidate.has_current_waivers(view) || !self.port_checks.allows(candidate, view) {
+            Fate::AllAgain
+        } else if has_original {
             Fate::Again
         } else if !passes(judgement) {
             Fate::KeptBack
@@ -109,25 +136,26 @@ impl<T: Clone> Gate<T> {
         view: &View<T>,
     ) {
         let Some(candidate) = self.unless_turned_down(candidate) else { return };
-        let (spots, asked, mut detail) = (view.spots(), candidate.asked, None);
+        let network = &*candidate.network(view).clone();
+        let (spots, asked, mut detail) = (view.spots_with(network), candidate.asked, None);
         let revealed = candidate.revealed(view);
         let under_alarm =
-            || spots.under_alarm(&judgement, asked, |it| revealed.contains(&it), view.network);
+            || spots.under_alarm(&judgement, asked, |it| revealed.contains(&it), network);
         match met.or_else(under_alarm) {
             Some(switch) if spots.is_awaited(switch, asked, view.now_us) => {
                 return self.queue.wait_for_blind(candidate, Some(switch));
             }
             Some(switch) if !spots.is_blind(switch, asked) => {
-                return self.queue.put_back(vec![candidate]);
+                return self.put_first(candidate);
             }
             Some(switch) => {
-                let (doubted, why) = spots.doubt(judgement, switch, view.network);
+                let (doubted, why) = spots.doubt(judgement, switch, network);
                 (judgement, detail) = (doubted, Some(why));
             }
             None => {}
         }
         judgement.fill_seqs(|name| {
-            let Some(switch) = view.network.past_switch_id(name) else { return Seq(0) };
+            let Some(switch) = network.past_switch_id(name) else { return Seq(0) };
             let own = candidate.changes().iter().rfind(|change| change.switch == switch);
             own.map_or_else(|| seq_of(switch), |change| change.seq)
         });
@@ -156,6 +184,7 @@ impl<T: Clone> Gate<T> {
     /// Has these take the next positions.
     pub(crate) fn place(&mut self, all: Vec<(Candidate<T>, Option<Judgement>)>, view: &View<T>) {
         for ((candidate, _), position) in all.iter().zip((view.last().0 + 1..).map(Position)) {
+            self.queue.note_placed(candidate, position);
             if let Some(line) = candidate.keyed {
                 self.memory.record_line(position, line);
             }

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hopcheck_model::{Change, Position, Seq, Step, SwitchId, Verdict};
+use hopcheck_model::{Change, Network, Position, Seq, Step, SwitchId, Verdict};
+use smallvec::smallvec;
 
 use crate::gate::Outgoing;
 use crate::trial::{Outcomes, Packed, Role, Trial, entangle};
-use crate::{Answered, Asker, Moment, Pace, Spots, TrialId, View};
+use crate::{Answered, Asker, Moment, Pace, Spots, TrialId, View, stray};
 
 /// How often those that wait for a blind switch are looked at.
 const BLIND_CHECK_US: u64 = 10_000;
@@ -28,14 +29,17 @@ pub struct DryRuns<T> {
 struct DryRun<T> {
     asker: Asker<T>,
     asked: Moment,
+    /// One for each change, or one for all.
     steps: Vec<Arc<Step>>,
+    /// The one after its edits.
+    network: Arc<Network>,
     /// How many of each step's `expect` are its own. The rest are waivers'.
     own_expects: usize,
     /// The blind switches that it makes known, each with the first step that does.
     reveals: BTreeMap<SwitchId, usize>,
 }
 
-impl<T> DryRuns<T> {
+impl<T: Clone> DryRuns<T> {
     pub fn new() -> Self {
         Self {
             early: VecDeque::new(),
@@ -50,7 +54,7 @@ impl<T> DryRuns<T> {
         asker: Asker<T>,
         step: Step,
         atomic: bool,
-        asked: Moment,
+        (asked, network): (Moment, Arc<Network>),
         view: &View<T>,
     ) {
         let own_expects = if atomic { step.expect.len() } else { 0 };
@@ -58,22 +62,33 @@ impl<T> DryRuns<T> {
             true => vec![Arc::new(step)],
             false => step.changes.into_iter().map(|it| Arc::new(it.into())).collect(),
         };
-        self.queue(DryRun { asker, asked, steps, own_expects, reveals: BTreeMap::new() }, view);
+        self.queue(
+            DryRun { asker, asked, steps, network, own_expects, reveals: BTreeMap::new() },
+            view,
+        );
     }
 
     pub fn advance(&mut self, view: &View<T>, out: &mut Outgoing<T>) {
         let is_answered = |id: &TrialId, _: &mut _| out.answered.contains_key(id);
         for (id, run) in Vec::from_iter(self.judged.extract_if(.., is_answered)) {
             let answered = out.answered.remove(&id).expect("it is answered");
-            match run.has_waivers_of(answered.position, view) {
+            // Its cut may be later than the one that it was asked on, and have a new target.
+            let count = run.steps.len();
+            let Some(run) = run.in_network(view, out) else { continue };
+            let is_current = run.steps.len() == count
+                && run.steps.iter().all(|it| it.entangled || !view.targets.is_written_by(it))
+                && run.has_waivers_of(answered.position, view);
+            match is_current {
                 true => self.conclude(run, answered, view, out),
                 false => self.queue(run, view),
             }
         }
         if !self.blinded.is_empty() && view.now_us >= self.next_blind_check_us {
             self.next_blind_check_us = view.now_us + BLIND_CHECK_US;
-            let spots = view.spots();
+            let unedited = view.spots();
             let is_over = |(run, switches): &mut (DryRun<T>, Vec<_>)| {
+                let edited = run.has_edits().then(|| view.spots_with(&run.network));
+                let spots = edited.as_ref().unwrap_or(&unedited);
                 !switches.iter().any(|&it| spots.is_awaited(it, run.asked, view.now_us))
             };
             for (run, _) in Vec::from_iter(self.blinded.extract_if(.., is_over)) {
@@ -81,12 +96,12 @@ impl<T> DryRuns<T> {
             }
         }
         while let Some((_, spots, run)) = self.early.pop_front_if(|it| it.0 <= view.committed) {
-            self.ask(run, &spots, view, out);
+            run.in_network(view, out).into_iter().for_each(|it| self.ask(it, &spots, view, out));
         }
     }
 
     fn queue(&mut self, run: DryRun<T>, view: &View<T>) {
-        self.early.push_back((view.last(), view.spots(), run));
+        self.early.push_back((view.last(), view.spots_with(&run.network), run));
     }
 
     fn ask(&mut self, mut run: DryRun<T>, spots: &Spots, view: &View<T>, out: &mut Outgoing<T>) {
@@ -124,10 +139,11 @@ impl<T> DryRuns<T> {
                 return out.answers.push((run.asker, vec![Verdict::refused(None, None, why)]));
             }
         };
-        let spots = view.spots();
+        let (spots, network) = (view.spots_with(&run.network), &*run.network);
+        seqs.resize(seqs.len().max(network.switch_slots()), Seq(0));
         for (index, judgement) in &judgements {
             let revealed = |switch| run.reveals.get(&switch).is_some_and(|first| first <= index);
-            let under_alarm = spots.under_alarm(judgement, run.asked, revealed, view.network);
+            let under_alarm = spots.under_alarm(judgement, run.asked, revealed, network);
             blinded.extend(under_alarm.map(|switch| (*index, switch)));
         }
         let mut awaited: Vec<_> = blinded.values().copied().collect();
@@ -146,20 +162,55 @@ impl<T> DryRuns<T> {
             }
             let (mut judgement, mut detail) = (judgements.remove(&index).unwrap_or_default(), None);
             if let Some(&switch) = blinded.get(&index) {
-                let (doubted, why) = spots.doubt(judgement, switch, view.network);
+                let (doubted, why) = spots.doubt(judgement, switch, network);
                 (judgement, detail) = (doubted, Some(why));
             }
             let seq_of = |switch: SwitchId| seqs.get(switch.index()).copied();
-            judgement.fill_seqs(|it| {
-                view.network.past_switch_id(it).and_then(seq_of).unwrap_or_default()
-            });
+            judgement
+                .fill_seqs(|it| network.past_switch_id(it).and_then(seq_of).unwrap_or_default());
             Verdict { recorded: Some(false), detail, ..Verdict::of_step(position, judgement) }
         });
         out.answers.push((run.asker, verdicts.collect()));
     }
 }
 
-impl<T> DryRun<T> {
+impl<T: Clone> DryRun<T> {
+    fn has_edits(&self) -> bool {
+        self.steps.iter().any(|step| !step.edits.is_empty())
+    }
+
+    /// Refuses what the edits that were made while it waited have made void, and gives back the rest.
+    fn in_network(mut self, view: &View<T>, out: &mut Outgoing<T>) -> Option<Self> {
+        let mut network = view.network.clone();
+        let mut edits = self.steps.iter().flat_map(|step| &step.edits);
+        if edits.any(|edit| Arc::make_mut(&mut network).apply(edit).is_err()) {
+            out.refuse(self.asker, "the network was edited meanwhile; try again");
+            return None;
+        }
+        // A step may also write to a switch and then remove it.
+        let problem_with = |it| stray(it, view.network).and_then(|_| stray(it, &network));
+        let problems = self.steps.iter().map(|step| step.changes.iter().find_map(problem_with));
+        let problems: Vec<_> = problems.collect();
+        self.network = network;
+        if problems.iter().all(Option::is_none) {
+            return Some(self);
+        } else if let [Some(problem)] = &problems[..] {
+            out.refuse(self.asker, problem);
+            return None;
+        }
+        let (mut tags, steps) = (smallvec![], std::mem::take(&mut self.steps));
+        for ((tag, step), problem) in self.asker.tags().iter().cloned().zip(steps).zip(problems) {
+            match problem {
+                Some(problem) => out.refuse(Asker::Changes(smallvec![tag]), problem),
+                None => {
+                    tags.push(tag);
+                    self.steps.push(step);
+                }
+            }
+        }
+        (!tags.is_empty()).then_some(Self { asker: Asker::Changes(tags), ..self })
+    }
+
     /// False if one has come or gone meanwhile, or was granted on a later cut than this.
     fn has_waivers_of(&self, position: Position, view: &View<T>) -> bool {
         self.steps.iter().all(|step| {

@@ -2,6 +2,9 @@
 //!
 //! One unexpected finding makes a suspect. The verdict needs every kind too, and proving that a kind
 //! is absent can take a hundred times as long.
+//!
+//! The line pauses only for a suspect that isn't slow and that may be cleared, or whose turn others wait for. If that
+//! one isn't turned down after all, it is still first.
 
 use hopcheck_model::{Position, Seq, SwitchId};
 
@@ -16,6 +19,7 @@ pub struct Explanation<T> {
     pub candidate: Candidate<T>,
     /// Nothing has been found, but a shard has left it.
     is_slow: bool,
+    pauses_line: bool,
     committed: Position,
     /// The cut that it would have followed.
     position: Position,
@@ -23,6 +27,11 @@ pub struct Explanation<T> {
 }
 
 impl<T: Clone> Gate<T> {
+    /// Whether nothing may join the line, or leave it.
+    pub(crate) fn is_paused(&self) -> bool {
+        self.explanations.iter().any(|it| it.pauses_line)
+    }
+
     /// For one that would have come next.
     pub(crate) fn explain(&mut self, entry: LineEntry<T>, view: &View<T>) {
         let is_slow = passes(&entry.judgement);
@@ -36,6 +45,7 @@ impl<T: Clone> Gate<T> {
         let switches = (0..view.network.switch_slots() as u32).map(SwitchId);
         self.explanations.push(Explanation {
             trial: self.out.ask(Trial { steps, ..Trial::default() }, pace),
+            pauses_line: !is_slow && (entry.may_be_cleared || entry.candidate.turn.is_some()),
             candidate: entry.candidate,
             is_slow,
             committed: view.committed,
@@ -45,7 +55,7 @@ impl<T: Clone> Gate<T> {
     }
 
     pub(crate) fn finish_explanations(&mut self, view: &View<T>) {
-        let mut again = Vec::new();
+        let (mut again, was_paused) = (Vec::new(), self.is_paused());
         for explanation in std::mem::take(&mut self.explanations) {
             let Explanation { trial, is_slow, committed, .. } = explanation;
             let Some(answered) = self.out.answered.remove(&trial) else {
@@ -74,6 +84,9 @@ impl<T: Clone> Gate<T> {
                 // the shards pass this cut, or a waiver has come.
                 _ => again.push(candidate.made_thorough()),
             }
+        }
+        if was_paused && !self.is_paused() && !again.is_empty() {
+            again.extend(self.line.dissolve());
         }
         self.queue.put_back(again);
     }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_messages::{Attempt, EditFile, HeldStatus};
+use hopcheck_model::Edit::{RemoveSwitch, RemoveVrf};
 use hopcheck_model::{Change, Footprint, Network, Position, Seq, Step, Targets, Verdict};
 use hopcheck_order::Sequencer;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::candidate::Candidate;
 use crate::dry_run::DryRuns;
@@ -24,7 +25,7 @@ use crate::typos::{DryRun, PortChecks};
 use crate::walks::Walks;
 use crate::{
     Action, Answered, Asker, Blobs, EditId, KeyedLine, LookedUp, Moment, Pace, Trial, TrialId,
-    View, cycles,
+    View, cycles, stray,
 };
 
 pub struct Gate<T> {
@@ -118,6 +119,15 @@ impl<T: Clone> Gate<T> {
     pub fn handle_dry_run(&mut self, mut changes: Vec<(T, Change)>, atomic: bool, view: &View<T>) {
         if atomic {
             sort_by_seq(&mut changes);
+        } else {
+            changes.retain(|(tag, change)| {
+                let problem = stray(change, view.network);
+                let asker = || Asker::Changes(smallvec![tag.clone()]);
+                problem.map(|problem| self.out.refuse(asker(), problem)).is_none()
+            });
+        }
+        if changes.is_empty() {
+            return;
         }
         let (asker, step) = unzip(changes);
         let (asked, network) = (Moment::of(view), view.network.clone());
@@ -131,9 +141,16 @@ impl<T: Clone> Gate<T> {
         self.enqueue(Step::default(), Asker::Edit(id), (attempt, None), Some(edit.into()), view);
     }
 
-    /// Drops those of the askers' candidates that wait for another change.
+    /// Nobody waits for these askers' candidates. They are still decided, unless they are or come to be held.
     pub fn handle_withdrawn(&mut self, is_withdrawn: impl Fn(&T) -> bool) {
-        self.queue.take_parked(|it| it.asker.tags().iter().any(&is_withdrawn));
+        let in_line = self.line.entries.iter_mut().map(|it| &mut it.candidate);
+        let explained = self.explanations.iter_mut().map(|it| &mut it.candidate);
+        let yielding = self.overtaking.iter_mut().flat_map(|it| &mut it.yielding);
+        let judged = in_line.chain(explained).chain(yielding);
+        for candidate in judged.chain(self.port_checks.candidates()).chain(self.queue.all()) {
+            candidate.is_withdrawn |= candidate.asker.tags().iter().any(&is_withdrawn);
+        }
+        self.queue.drop_withdrawn();
     }
 
     pub fn handle_answered(&mut self, id: TrialId, answered: Answered) {
@@ -151,7 +168,10 @@ impl<T: Clone> Gate<T> {
 
     /// Call this for every step that gets a position, with the targets from before it.
     pub fn handle_placed(&mut self, position: Position, step: &Step, targets: &Targets) {
-        self.port_checks.roles.learn_step(step);
+        self.port_checks.handle_placed(step);
+        if step.edits.iter().any(|it| matches!(it, RemoveSwitch(_) | RemoveVrf(_))) {
+            self.queue.unpark_where(|_| true);
+        }
         let has_new_target = self.rounds.note_placed(position, step, targets);
         if position <= self.own_through || self.is_idle() {
             return;
@@ -180,19 +200,19 @@ impl<T: Clone> Gate<T> {
     /// it returns none.
     pub fn advance(&mut self, view: &View<T>) -> Vec<Action<T>> {
         self.finish_rounds(view);
+        self.finish_explanations(view);
         // After a step is placed the view is out of date, and after a line has ended reports go first.
         if !self.decide(view) {
             if !self.line.entries.iter().any(|it| it.candidate.is_walked) {
                 self.walks.note_done(view.now_us);
             }
-            self.finish_explanations(view);
             self.refuse_cycles(view);
             self.dry_runs.advance(view, &mut self.out);
             self.start_rounds(view);
             self.ask_for_ports(view);
         }
         self.log_memory();
-        self.ask_about_retries();
+        self.ask_about_retries(view);
         let Outgoing { actions, answers, .. } = &mut self.out;
         actions
             .extend((!answers.is_empty()).then(|| Action::AnswerOnceLogged(answers.split_off(0))));
@@ -251,6 +271,8 @@ impl<T: Clone> Gate<T> {
             arrival: self.queue.count_arrival(),
             came_at: view.last(),
             asked: Moment::of(view),
+            held_for: None,
+            is_withdrawn: false,
             edit,
             turn: None,
             is_thorough: false,

@@ -123,6 +123,15 @@ impl<T> View<'_, T> {
         self.blind.spots(self.sequencer, self.network)
     }
 
+    /// For a step that leaves this network, those that it adds too.
+    pub(crate) fn spots_with(&self, edited: &Network) -> Spots {
+        let mut spots = self.spots();
+        if !std::ptr::eq(edited, &**self.network) {
+            spots.0.append(&mut self.blind.spots(self.sequencer, edited).0);
+        }
+        spots
+    }
+
     /// What the waivers in force add to the step's `expect`.
     pub(crate) fn waived_for(&self, step: &Step) -> Vec<Expect> {
         (self.waivers_of)(step).into_iter().map(|waiver| waiver.expect.clone()).collect()

@@ -1,18 +1,19 @@
 //! The candidates that are being judged, in the order in which they will be decided.
 //!
 //! Each is judged on the committed cut, then the steps placed since, then the candidates before it,
-//! as if those had all passed. When that turns out wrong, by a candidate dropping out or another step
-//! getting in, only the headers of that step can fare differently. So the rest keep their order and
-//! their judgements, and are judged again for those headers alone.
+//! as if those had all passed. When that turns out wrong, only the headers in the footprint of the step
+//! that dropped out or got in can fare differently. So the rest keep their order, and those whose
+//! footprints miss it keep their judgements. A footprint holds whatever the tables are. What the shards
+//! say that a step reaches doesn't, and so never vouches for a judgement here.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use hopcheck_model::{Footprint, Judgement, KeyRange, Scope, Seq, SwitchId};
-use hopcheck_order::Sequencer;
+use hopcheck_model::{Footprint, Judgement, KeyRange, Scope, SwitchId};
 use smallvec::SmallVec;
 
 use crate::candidate::Candidate;
 use crate::footprints::{Footprints, ranges};
+use crate::numbering::Ahead;
 use crate::slow::Proof;
 use crate::trial::{Outcomes, Packed, Role, Trial, passes};
 
@@ -33,6 +34,8 @@ pub struct LineEntry<T> {
     /// Its screening has found something, or a shard has left it as slow. It keeps its place, but
     /// nothing is judged on top of it.
     pub is_suspect: bool,
+    /// It became a suspect on top of another state than the one that it follows, and may well pass.
+    pub may_be_cleared: bool,
     /// What it bears on, if the shards have said so. The footprint says little of a filter or group.
     reach: Option<Vec<KeyRange>>,
     reach_round: Option<u64>,
@@ -43,11 +46,9 @@ pub struct LineEntry<T> {
 
 pub struct Line<T> {
     pub entries: VecDeque<LineEntry<T>>,
-    /// Steps that the entries were judged on top of, and that won't be placed, each with its id.
-    dropped: Vec<(usize, Packed)>,
-    /// What those may have altered.
-    doubted: Footprints,
-    /// What the steps that got in may have.
+    /// An entry has left without being placed, and others may have counted on its `seq`s.
+    pub has_dropped: bool,
+    /// What the steps that got in may have altered.
     intruded: Footprints,
     /// It has a step that no other may be judged on top of, and takes no more.
     pub is_closed: bool,
@@ -59,6 +60,40 @@ impl<T> LineEntry<T> {
     pub fn ranges(&self) -> impl Iterator<Item = KeyRange> {
         let footprint = self.reach.is_none().then(|| ranges(&self.footprint));
         self.reach.iter().flatten().copied().chain(footprint.into_iter().flatten())
+    }
+
+    /// A step that it may have been judged on top of won't come before it.
+    fn note_dropped(&mut self, dropped: &Footprints) {
+        if !dropped.meets(ranges(&self.footprint)) {
+            return;
+        }
+        self.may_be_cleared = self.is_suspect;
+        self.is_unjudged = !self.is_suspect;
+        self.awaited.clear();
+    }
+
+    /// Says whether that makes it a suspect.
+    fn handle_round(&mut self, round: u64, outcomes: &mut Outcomes) -> bool {
+        self.judgement = outcomes.judgements.remove(&self.id).unwrap_or_default();
+        self.blind = outcomes.blinded.remove(&self.id);
+        self.is_unjudged |= self.is_patched && !self.is_plainly_safe();
+        self.is_wide |= outcomes.wide.contains(&self.id);
+        if self.reach_round == Some(round) {
+            self.reach = Some(outcomes.reaches.remove(&self.id).unwrap_or_default());
+        }
+        if let Some(proof) = &self.proof {
+            match proof.updated(std::mem::take(&mut self.judgement)) {
+                Some(judgement) => self.judgement = judgement,
+                None => (self.proof, self.is_unjudged) = (None, true),
+            }
+        }
+        self.is_suspect = outcomes.left.contains(&self.id)
+            || !self.candidate.is_thorough && !passes(&self.judgement);
+        if self.is_suspect {
+            // A later round may have been about to clear it.
+            self.may_be_cleared = !std::mem::take(&mut self.awaited).is_empty();
+        }
+        self.is_suspect
     }
 
     fn is_plainly_safe(&self) -> bool {
@@ -94,8 +129,8 @@ impl<T> LineEntry<T> {
 
 impl<T> Line<T> {
     pub fn new() -> Self {
-        let (entries, dropped, doubted, intruded) = Default::default();
-        Self { entries, dropped, doubted, intruded, is_closed: false, ids: 0 }
+        let (entries, intruded) = Default::default();
+        Self { entries, has_dropped: false, intruded, is_closed: false, ids: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -115,6 +150,7 @@ impl<T> Line<T> {
             is_patched: false,
             is_unjudged: true,
             is_suspect: false,
+            may_be_cleared: false,
             reach: None,
             reach_round: None,
             is_wide: false,
@@ -129,20 +165,20 @@ impl<T> Line<T> {
         self.entries[0].proof = Some(proof);
     }
 
-    /// Whether a step ahead of the entry has dropped out or got in, and may bear on it.
+    /// Whether a step that has got in may bear on the entry.
     fn is_doubted(&self, entry: &LineEntry<T>) -> bool {
         self.intruded.meets(ranges(&entry.footprint))
-            || self.doubted.meets(entry.ranges())
-                && self.dropped.iter().any(|(id, _)| *id < entry.id)
     }
 
     pub fn counted_on(&self) -> impl Iterator<Item = &LineEntry<T>> {
         self.entries.iter().filter(|entry| !entry.is_suspect)
     }
 
-    /// Each switch's last `seq` in the line.
-    pub fn seqs(&self) -> BTreeMap<SwitchId, Seq> {
-        self.counted_on().flat_map(|entry| entry.candidate.seqs()).collect()
+    /// What one that joins the line is behind. A suspect has its `seq`s for as long as its place.
+    pub fn ahead(&self) -> Ahead {
+        let mut ahead = Ahead::default();
+        self.entries.iter().for_each(|entry| ahead.push(&entry.candidate));
+        ahead
     }
 
     /// The first entry, if it is a suspect, or its judgement is that of the next position.
@@ -153,38 +189,40 @@ impl<T> Line<T> {
     }
 
     pub fn pop(&mut self, is_placed: bool) -> LineEntry<T> {
-        let first = self.entries.pop_front().expect("the line has a first entry");
-        if !is_placed {
-            self.note_dropped(&first);
+        let mut first = self.entries.pop_front().expect("the line has a first entry");
+        first.may_be_cleared |= self.is_doubted(&first);
+        self.has_dropped |= !is_placed;
+        if !is_placed && !first.is_suspect {
+            let mut dropped = Footprints::default();
+            dropped.add(ranges(&first.footprint));
+            self.entries.iter_mut().for_each(|entry| entry.note_dropped(&dropped));
         }
         first
     }
 
-    /// Takes out those whose `seq` or `after` counted on one that has dropped out. `assumed` has the
-    /// `seq`s of those that are about to be placed.
-    pub fn drop_followers(
+    /// Takes out those that can't follow the ones before them any more. `fits` may renumber one.
+    pub fn take_misfits(
         &mut self,
-        mut assumed: BTreeMap<SwitchId, Seq>,
-        sequencer: &Sequencer<T>,
+        mut fits: impl FnMut(&mut Candidate<T>, &Ahead) -> bool,
     ) -> Vec<Candidate<T>> {
-        let mut followers = Vec::new();
-        for entry in std::mem::take(&mut self.entries) {
-            if sequencer.can_place_after(&assumed, entry.candidate.changes()).is_ok() {
-                assumed.extend(entry.candidate.seqs().filter(|_| !entry.is_suspect));
+        let (mut misfits, mut ahead, mut dropped) =
+            (Vec::new(), Ahead::default(), Footprints::default());
+        for mut entry in std::mem::take(&mut self.entries) {
+            let first_seqs: SmallVec<[_; 1]> = entry.candidate.seqs().collect();
+            if fits(&mut entry.candidate, &ahead) {
+                if !entry.candidate.seqs().eq(first_seqs) {
+                    entry.packed = Packed::new(&entry.candidate.step);
+                }
+                entry.note_dropped(&dropped);
+                ahead.push(&entry.candidate);
                 self.entries.push_back(entry);
             } else {
-                self.note_dropped(&entry);
-                followers.push(entry.candidate);
+                dropped.add(ranges(&entry.footprint).filter(|_| !entry.is_suspect));
+                misfits.push(entry.candidate);
             }
         }
-        followers
-    }
-
-    fn note_dropped(&mut self, entry: &LineEntry<T>) {
-        if !entry.is_suspect {
-            self.doubted.add(entry.ranges());
-            self.dropped.push((entry.id, entry.packed.clone()));
-        }
+        self.has_dropped = false;
+        misfits
     }
 
     /// Whether a report has got in the way of an entry.
@@ -195,10 +233,6 @@ impl<T> Line<T> {
     /// The destinations on which a report would.
     pub fn scope(&self) -> Scope {
         self.counted_on().flat_map(|entry| ranges(&entry.footprint)).collect()
-    }
-
-    pub fn has_dropped(&self) -> bool {
-        !self.dropped.is_empty()
     }
 
     /// Another step is placed ahead of the line.
@@ -221,19 +255,12 @@ impl<T> Line<T> {
     pub fn cast(&mut self, round: u64, is_hurried: bool, trial: &mut Trial) {
         trial.intruded = self.intruded.to_scope();
         let doubts: Vec<bool> = self.counted_on().map(|entry| self.is_doubted(entry)).collect();
-        self.dropped.sort_unstable_by_key(|(id, _)| *id);
-        let mut dropped = std::mem::take(&mut self.dropped).into_iter().peekable();
         for (entry, is_doubted) in self.entries.iter_mut().filter(|it| !it.is_suspect).zip(doubts) {
-            while let Some((_, packed)) = dropped.next_if(|(id, _)| *id < entry.id) {
-                trial.steps.push((packed, Role::Dropped));
-            }
             let role = if entry.is_unjudged || is_doubted && !entry.can_be_patched() {
                 entry.cast_afresh(round, is_hurried, trial)
             } else if is_doubted {
                 // A report may have altered what its filter or group replaces.
-                if !trial.intruded.ranges().is_empty() {
-                    (entry.reach, entry.reach_round) = (None, None);
-                }
+                (entry.reach, entry.reach_round) = (None, None);
                 entry.is_patched = true;
                 entry.awaited.push(round);
                 Role::Rescreened(entry.id)
@@ -245,40 +272,29 @@ impl<T> Line<T> {
         self.forget_doubts();
     }
 
-    /// For when they bear on no entry.
+    /// For when they bear on no entry but suspects.
     pub fn forget_doubts(&mut self) {
-        self.dropped.clear();
-        (self.doubted, self.intruded) = Default::default();
+        let intruded = std::mem::take(&mut self.intruded);
+        for entry in self.entries.iter_mut().filter(|it| it.is_suspect) {
+            entry.may_be_cleared |= intruded.meets(ranges(&entry.footprint));
+        }
     }
 
     /// Takes in what a round found, or with `None`, that it has to be sent again.
     pub fn handle_round(&mut self, round: u64, mut outcomes: Option<Outcomes>) {
-        for entry in self.entries.iter_mut().filter(|entry| entry.awaited.contains(&round)) {
-            entry.awaited.retain(|awaited| *awaited != round);
-            let Some(outcomes) = &mut outcomes else {
-                entry.is_unjudged = true;
-                continue;
-            };
-            entry.judgement = outcomes.judgements.remove(&entry.id).unwrap_or_default();
-            entry.blind = outcomes.blinded.remove(&entry.id);
-            entry.is_unjudged |= entry.is_patched && !entry.is_plainly_safe();
-            entry.is_wide |= outcomes.wide.contains(&entry.id);
-            if entry.reach_round == Some(round) {
-                entry.reach = Some(outcomes.reaches.remove(&entry.id).unwrap_or_default());
-            }
-            if let Some(proof) = &entry.proof {
-                match proof.updated(std::mem::take(&mut entry.judgement)) {
-                    Some(judgement) => entry.judgement = judgement,
-                    None => (entry.proof, entry.is_unjudged) = (None, true),
+        let mut suspected = Footprints::default();
+        for entry in &mut self.entries {
+            let mut is_new_suspect = false;
+            if let Some(index) = entry.awaited.iter().position(|it| *it == round) {
+                entry.awaited.remove(index);
+                match &mut outcomes {
+                    Some(outcomes) => is_new_suspect = entry.handle_round(round, outcomes),
+                    None => entry.is_unjudged = true,
                 }
             }
-            if outcomes.left.contains(&entry.id)
-                || !entry.candidate.is_thorough && !passes(&entry.judgement)
-            {
-                entry.is_suspect = true;
-                entry.awaited.clear();
-                self.doubted.add(entry.ranges());
-                self.dropped.push((entry.id, entry.packed.clone()));
+            entry.note_dropped(&suspected);
+            if is_new_suspect {
+                suspected.add(ranges(&entry.footprint));
             }
         }
     }

@@ -18,8 +18,9 @@ pub struct Retried {
     pub turned_down: Vec<u64>,
     /// Steps whose `seq`s are used up.
     pub recorded: Vec<(Arc<Step>, KeyedLine)>,
-    /// What has been recorded under their keys.
+    /// What has been recorded under their keys, up to `through`. Nothing later counts.
     pub lines: HashMap<Position, KeyedLine>,
+    pub through: Position,
 }
 
 /// One line of a submission that has a key.

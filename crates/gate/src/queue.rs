@@ -6,9 +6,10 @@ use hopcheck_model::{Position, Seq, SwitchId};
 use hopcheck_order::{Sequencer, Wait};
 
 use crate::candidate::Candidate;
-use crate::numbering::Turns;
+use crate::line::Line;
+use crate::numbering::{Ahead, Turns, number};
 use crate::walks::is_worth_it;
-use crate::{View, cycles};
+use crate::{Moment, View, cycles};
 
 /// How often those that wait for a blind switch are looked at.
 const BLIND_CHECK_US: u64 = 10_000;
@@ -35,7 +36,12 @@ pub struct Queue<T> {
     blinded_seqs: BTreeSet<(SwitchId, Seq)>,
     next_blind_check_us: u64,
     /// For earlier unnumbered steps of their switches.
-    turns: Turns<T>,
+    pub turns: Turns<T>,
+    /// Unnumbered candidates up to this arrival are dropped if they are withdrawn, since one has been
+    /// that they may be behind. Otherwise they would be recorded ahead of its copy.
+    withdrawn_through: u64,
+    /// Each switch's last gated change: its position and `seq`, and when it was asked about.
+    placed: BTreeMap<SwitchId, (Position, Seq, Moment)>,
 }
 
 impl<T> Queue<T> {
@@ -51,6 +57,8 @@ impl<T> Queue<T> {
             blinded_seqs: BTreeSet::new(),
             next_blind_check_us: 0,
             turns: Turns::new(),
+            withdrawn_through: 0,
+            placed: BTreeMap::new(),
         }
     }
 
@@ -60,11 +68,52 @@ impl<T> Queue<T> {
     }
 
     /// Takes one that has just come.
-    pub fn push(&mut self, candidate: Candidate<T>) {
-        match candidate.changes().first() {
-            Some(first) if first.seq == Seq(0) => self.turns.push(candidate),
-            _ => self.ready.push_back(candidate),
+    pub fn push(&mut self, mut candidate: Candidate<T>) {
+        if candidate.changes().first().is_some_and(|first| first.seq == Seq(0)) {
+            self.turns.give(&mut candidate);
         }
+        self.ready.push_back(candidate);
+    }
+
+    pub fn all(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
+        let parked = self.parked.values_mut().flat_map(BTreeMap::values_mut).flatten();
+        let rivals = self.rivals.values_mut().flatten();
+        let waiting = parked.chain(rivals).chain(self.blinded.values_mut().flatten());
+        waiting.chain(self.turns.waiting_mut()).chain(&mut self.ready)
+    }
+
+    pub fn note_placed(&mut self, candidate: &Candidate<T>, position: Position) {
+        let last = |(switch, seq)| (switch, (position, seq, candidate.asked));
+        self.placed.extend(candidate.seqs().map(last));
+    }
+
+    /// A change is installed once it has passed, so one that was held asks about the network as it is
+    /// when the hold ends. Behind a gated change that is when that one asked, or each of a switch's
+    /// changes in turn would wait for the same lagging switch.
+    pub fn renew(&self, candidate: &mut Candidate<T>, view: &View<T>) {
+        let Some((switch, since)) = candidate.held_for.take() else { return };
+        let gated = self.placed.get(&switch);
+        let gated = gated.filter(|&&(at, seq, _)| at > since && seq == view.placed_seq(switch));
+        candidate.asked = gated.map_or_else(|| Moment::of(view), |it| it.2.max(candidate.asked));
+    }
+
+    /// Readies those whose turn on these switches has come.
+    pub fn pass_turns(&mut self, switches: &[SwitchId], ahead: &Ahead) {
+        let due = self.turns.take_due_on(switches, ahead);
+        self.put_in_order(due);
+    }
+
+    /// Puts each before the first that came later.
+    fn put_in_order(&mut self, mut candidates: Vec<Candidate<T>>) {
+        candidates.sort_unstable_by_key(|it| it.arrival);
+        let mut merged = Vec::new();
+        for candidate in candidates {
+            while let Some(first) = self.ready.pop_front_if(|it| it.arrival < candidate.arrival) {
+                merged.push(first);
+            }
+            merged.push(candidate);
+        }
+        self.put_back(merged);
     }
 
     /// Has these judged again before any others.
@@ -78,12 +127,14 @@ impl<T> Queue<T> {
     pub fn wake(
         &mut self,
         view: &View<T>,
+        ahead: &Ahead,
         walks: usize,
         is_judged: impl Fn((SwitchId, Seq)) -> bool,
     ) {
         self.unblind(view, walks);
         self.unpark(view.sequencer);
-        self.ready.extend(self.turns.take_due());
+        let due = self.turns.take_due(ahead);
+        self.put_in_order(due);
         // One attempt for each `seq` that is free again, and all for one that is used up.
         self.rivals.retain(|&(switch, seq), rivals| {
             let is_free =
@@ -95,9 +146,30 @@ impl<T> Queue<T> {
         });
     }
 
-    pub fn park(&mut self, candidate: Candidate<T>, Wait { switch, seq }: Wait) {
+    /// `position` is the last that has been given out.
+    pub fn park(&mut self, mut candidate: Candidate<T>, wait: Wait, position: Position) {
+        candidate.held_for = Some((wait.switch, position));
+        self.turns.set_hold(&candidate, Some(wait));
         self.parked_count += 1;
-        self.parked.entry(switch).or_default().entry(seq).or_default().push(candidate);
+        self.parked.entry(wait.switch).or_default().entry(wait.seq).or_default().push(candidate);
+    }
+
+    /// Drops those that are withdrawn and held.
+    pub fn drop_withdrawn(&mut self) {
+        self.take_parked(|it| it.is_withdrawn).into_iter().for_each(|it| self.discard(it));
+    }
+
+    /// Drops one that is withdrawn.
+    pub fn discard(&mut self, candidate: Candidate<T>) {
+        if candidate.turn.is_some() {
+            self.withdrawn_through = self.arrivals;
+        }
+    }
+
+    pub fn must_discard(&self, candidate: &Candidate<T>) -> bool {
+        candidate.is_withdrawn
+            && candidate.turn.is_some()
+            && candidate.arrival <= self.withdrawn_through
     }
 
     pub fn parked_count(&self) -> usize {
@@ -111,7 +183,22 @@ impl<T> Queue<T> {
         })
     }
 
-    pub fn take_parked(&mut self, is_taken: impl Fn(&Candidate<T>) -> bool) -> Vec<Candidate<T>> {
+    /// Has these held ones looked at again, whatever they wait for.
+    pub fn unpark_where(&mut self, is_woken: impl Fn(&Candidate<T>) -> bool) {
+        let woken = self.extract_parked(is_woken);
+        self.put_in_order(woken);
+    }
+
+    /// Takes some out for good, which frees those that were held only behind their turns.
+    fn take_parked(&mut self, is_taken: impl Fn(&Candidate<T>) -> bool) -> Vec<Candidate<T>> {
+        let taken = self.extract_parked(is_taken);
+        if taken.iter().any(|it| it.turn.is_some()) {
+            self.unpark_where(|it| it.turn.is_some());
+        }
+        taken
+    }
+
+    fn extract_parked(&mut self, is_taken: impl Fn(&Candidate<T>) -> bool) -> Vec<Candidate<T>> {
         let mut taken = Vec::new();
         self.parked.retain(|_, by_seq| {
             by_seq.retain(|_, candidates| {
@@ -120,7 +207,7 @@ impl<T> Queue<T> {
             });
             !by_seq.is_empty()
         });
-        self.parked_count -= taken.len();
+        self.note_unparked(&taken);
         taken
     }
 
@@ -136,18 +223,37 @@ impl<T> Queue<T> {
             }
             !by_seq.is_empty()
         });
-        self.parked_count -= woken.len();
+        self.note_unparked(&woken);
         self.put_back(woken);
+    }
+
+    fn note_unparked(&mut self, candidates: &[Candidate<T>]) {
+        self.parked_count -= candidates.len();
+        candidates.iter().for_each(|it| self.turns.set_hold(it, None));
     }
 
     /// Takes out those that close a cycle of held changes. They are parked anew after each round, so
     /// this looks at all of them now and then, and not at each as it is parked.
-    pub fn take_cycle_closers(&mut self, view: &View<T>) -> Vec<Candidate<T>> {
+    pub fn take_cycle_closers(&mut self, view: &View<T>, line: &Line<T>) -> Vec<Candidate<T>> {
         if self.parked.is_empty() || view.now_us < self.next_cycle_search_us {
             return Vec::new();
         }
-        let mut parked: Vec<_> = self.parked().map(|(_, _, it)| it).collect();
+        let parked = self.parked.values_mut().flat_map(BTreeMap::values_mut).flatten();
+        let mut parked = Vec::from_iter(parked);
         parked.sort_unstable_by_key(|it| it.arrival);
+        // What an unnumbered one waits for depends on the `seq`s that it would get by now.
+        let mut ahead = line.ahead();
+        parked.retain_mut(|it| {
+            if it.turn.is_none() {
+                return true;
+            }
+            let is_sure = self.turns.earlier(it, &ahead).is_none();
+            if is_sure {
+                number(&mut it.step, |switch| ahead.seq_of(switch, view.sequencer));
+                ahead.push(it);
+            }
+            is_sure
+        });
         let steps: Vec<_> = parked.iter().map(|it| it.changes()).collect();
         let lines = steps.iter().map(|it| it.len()).sum::<usize>() + view.sequencer.held().count();
         let closing = cycles::closing(view.sequencer, &steps);
@@ -190,6 +296,9 @@ impl<T> Queue<T> {
         let (spots, mut woken) = (view.spots(), Vec::new());
         self.blinded.retain(|&switch, all| {
             let is_over = |it: &mut Candidate<T>| match switch {
+                Some(switch) if let Some(edit) = &it.edit => {
+                    !view.spots_with(&edit.network).is_awaited(switch, it.asked, view.now_us)
+                }
                 Some(switch) => !spots.is_awaited(switch, it.asked, view.now_us),
                 None if !spots.has_stall(it.asked, view.now_us) => true,
                 None => {

@@ -58,7 +58,7 @@ impl<T: Clone> Gate<T> {
         }
     }
 
-    pub(crate) fn ask_about_retries(&mut self) {
+    pub(crate) fn ask_about_retries(&mut self, view: &View<T>) {
         let Retries { waiting, asked } = &mut self.retries;
         if asked.is_some() || waiting.turned_down.is_empty() && waiting.recorded.is_empty() {
             return;
@@ -69,6 +69,7 @@ impl<T: Clone> Gate<T> {
             turned_down: copies.turned_down.iter().map(|(_, number)| *number).collect(),
             recorded: copies.recorded.iter().map(|(_, step, line)| (step.clone(), *line)).collect(),
             lines: self.memory.lines_under(&keys),
+            through: view.last(),
         })));
     }
 

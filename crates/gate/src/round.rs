@@ -73,6 +73,9 @@ impl<T: Clone> Gate<T> {
         if !view.can_place {
             return;
         }
+        if self.line.has_dropped && !self.is_paused() {
+            self.drop_misfits(view);
+        }
         if self.line.has_conflict() {
             self.reservation.note_conflict(view.now_us);
         }
@@ -115,7 +118,9 @@ impl<T: Clone> Gate<T> {
         let is_wary = self.reservation.is_wanted(view.now_us);
         let is_open = !self.line.is_closed && !is_wary;
         let room = LINE_STEPS - self.line.entries.len();
-        if !(self.line.is_empty() || is_open && is_due && room >= ROUND_STEPS / 4) {
+        if self.is_paused()
+            || !(self.line.is_empty() || is_open && is_due && room >= ROUND_STEPS / 4)
+        {
             return false;
         }
         let mut candidates = self.choose(if is_wary { room } else { room.min(ROUND_STEPS) }, view);
@@ -137,9 +142,12 @@ impl<T: Clone> Gate<T> {
 
     fn ask_round(&mut self, view: &View<T>) {
         let asked_us = self.line.counted_on().map(|it| it.candidate.asked.time_us).max();
+        // An edit is alone in the line.
+        let first = self.line.entries.front();
+        let network = first.map_or(view.network, |it| it.candidate.network(view));
         let mut trial = Trial {
             steps: self.rounds.uncommitted(view),
-            blind: view.spots().known_us(asked_us.unwrap_or(0)),
+            blind: view.spots_with(network).known_us(asked_us.unwrap_or(0)),
             wants_reaches: view.targets.is_empty(),
             ..Trial::default()
         };

@@ -120,6 +120,7 @@ impl<T: Clone> Gate<T> {
             Some(judgement) => {
                 self.queue.put_back(self.line.dissolve());
                 self.line.begin_with(candidate, Proof::new(judgement, overtaken, view.network));
+                self.drop_misfits(view);
             }
             None => self.queue.put_back(vec![candidate]),
         }
@@ -146,6 +147,8 @@ mod tests {
             arrival: switch.into(),
             came_at: Position(0),
             asked: Default::default(),
+            held_for: None,
+            is_withdrawn: false,
             edit: None,
             turn: None,
             is_thorough: false,

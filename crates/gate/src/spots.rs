@@ -17,7 +17,7 @@ const BRIEF_US: u64 = 1_000_000;
 const STALL_US: u64 = 15_000_000;
 
 /// When a question was asked.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment {
     /// By the switches' clocks.
     pub(crate) time_us: u64,

@@ -41,10 +41,8 @@ pub enum Role {
     Judged(usize),
     /// It is judged only as far as it takes to tell whether it has an unexpected finding.
     Screened(usize),
-    /// The same, but only where that can come out otherwise than the last time.
+    /// The same, but only where others have intruded.
     Rescreened(usize),
-    /// It isn't applied, although it was the last time.
-    Dropped,
     /// It is judged in full, but only where others have overtaken it.
     Updated(usize),
 }
@@ -92,10 +90,9 @@ impl Trial {
     pub fn within(&self, range: KeyRange) -> Option<Trial> {
         let intruded: Scope = self.intruded.within(range).collect();
         let own = || self.steps.iter().filter(|(packed, _)| packed.may_touch(range));
-        let (mut is_doubted, mut count) = (!intruded.ranges().is_empty(), 0);
+        let (is_doubted, mut count) = (!intruded.ranges().is_empty(), 0);
         for ((_, role), so_far) in own().zip(1..) {
             match role {
-                Role::Dropped => is_doubted = true,
                 Role::Judged(_) | Role::Screened(_) | Role::Updated(_) => count = so_far,
                 Role::Rescreened(_) if is_doubted => count = so_far,
                 _ => {}

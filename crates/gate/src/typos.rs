@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopcheck_model::json::Malformed;
-use hopcheck_model::{Network, PortRoles, Seq, Step, SwitchId, UnknownPorts, Verdict};
+use hopcheck_model::{Network, Op, PortRoles, Seq, Step, SwitchId, UnknownPorts};
 use hopcheck_order::Obstacle;
 use smallvec::{SmallVec, smallvec};
 
 use crate::candidate::Candidate;
+use crate::numbering::Ahead;
 use crate::{Action, Asker, Gate, Lookup, Moment, View};
 
 pub struct DryRun<T> {
@@ -31,8 +32,9 @@ enum Proposal<T> {
 pub struct PortChecks<T> {
     waiting: Vec<(Proposal<T>, UnknownPorts)>,
     asked: Vec<(Proposal<T>, UnknownPorts)>,
-    /// Until the tables have been read, only those declared by the steps that this gate saw placed.
-    pub roles: PortRoles,
+    roles: PortRoles,
+    /// Until those have been read, what the steps that this gate saw placed do to them.
+    unlearned: Vec<(SwitchId, Op)>,
     reading: RoleReading,
     is_asking: bool,
 }
@@ -46,12 +48,35 @@ enum RoleReading {
 
 impl<T> PortChecks<T> {
     pub fn new() -> Self {
-        let (roles, reading) = (PortRoles::default(), RoleReading::Due);
-        Self { waiting: Vec::new(), asked: Vec::new(), roles, reading, is_asking: false }
+        let (waiting, asked, roles, unlearned) = Default::default();
+        Self { waiting, asked, roles, unlearned, reading: RoleReading::Due, is_asking: false }
     }
 
     pub fn forget_roles(&mut self) {
-        (self.roles, self.reading) = (PortRoles::default(), RoleReading::Due);
+        (self.roles, self.unlearned) = Default::default();
+        self.reading = RoleReading::Due;
+    }
+
+    pub fn handle_placed(&mut self, step: &Step) {
+        for (switch, op) in step.ops().filter(|(_, op)| PortRoles::are_set_by(op)) {
+            match self.reading {
+                RoleReading::Done => self.roles.learn(switch, op),
+                _ => self.unlearned.push((switch, op.clone())),
+            }
+        }
+    }
+
+    /// Whether the candidate keeps off the management ports, as of the last step placed.
+    pub fn allows(&self, candidate: &Candidate<T>, view: &View<T>) -> bool {
+        let mut roles = self.roles.for_step(&candidate.step);
+        candidate.changes().iter().all(|it| roles.check(it, candidate.network(view)).is_ok())
+    }
+
+    /// Whether the roles have yet to be read, or forbid it and may be altered by one that is ahead.
+    pub fn must_wait(&self, candidate: &Candidate<T>, ahead: &Ahead, view: &View<T>) -> bool {
+        self.lacks_roles(&candidate.step, candidate.network(view))
+            || candidate.seqs().any(|(switch, _)| ahead.seqs.contains_key(&switch))
+                && !self.allows(candidate, view)
     }
 
     fn lacks_roles(&self, step: &Step, network: &Network) -> bool {
@@ -59,9 +84,9 @@ impl<T> PortChecks<T> {
             && step.changes.iter().any(|it| PortRoles::bear_on(it, network))
     }
 
-    pub fn candidates(&self) -> impl Iterator<Item = &Candidate<T>> {
-        self.waiting.iter().chain(&self.asked).filter_map(|(proposal, _)| match proposal {
-            Proposal::Gated(candidate) => Some(&**candidate),
+    pub fn candidates(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
+        self.waiting.iter_mut().chain(&mut self.asked).filter_map(|(proposal, _)| match proposal {
+            Proposal::Gated(candidate) => Some(&mut **candidate),
             Proposal::DryRun(_) => None,
         })
     }
@@ -76,10 +101,9 @@ impl<T: Clone> Gate<T> {
         aside: &mut BTreeSet<(SwitchId, Seq)>,
         view: &View<T>,
     ) -> Option<Candidate<T>> {
-        let network = candidate.edit.as_ref().map_or(view.network, |edit| &edit.network);
+        let network = candidate.network(view);
         let mut unknown = UnknownPorts::of(candidate.changes(), network);
-        let is_unread = !unknown.is_empty() && candidate.unknown_ports.is_none();
-        if is_unread || self.port_checks.lacks_roles(&candidate.step, network) {
+        if !unknown.is_empty() && candidate.unknown_ports.is_none() {
             aside.extend(candidate.seqs());
             self.port_checks.waiting.push((Proposal::Gated(candidate.into()), unknown));
             return None;
@@ -89,8 +113,7 @@ impl<T: Clone> Gate<T> {
         let Err(typo) = check_step(&candidate.step, (unknown, roles), network) else {
             return Some(candidate);
         };
-        // A port may come later, and a delayed copy of the attempt must not pass then.
-        self.turn_down(candidate, refusal(typo), view);
+        self.refuse(candidate, typo, view);
         None
     }
 
@@ -154,8 +177,12 @@ impl<T: Clone> Gate<T> {
         // One that began before the base was replaced is void.
         let read = read.filter(|_| self.port_checks.reading != RoleReading::Due);
         let Some((left, roles)) = read else { return self.port_checks.waiting.extend(asked) };
-        self.port_checks.roles.fill_from(roles);
-        self.port_checks.reading = RoleReading::Done;
+        let PortChecks { roles: known, unlearned, reading, .. } = &mut self.port_checks;
+        if std::mem::replace(reading, RoleReading::Done) == RoleReading::Asked {
+            // The reading may have some of these steps, and learning one twice does no harm.
+            *known = roles;
+            std::mem::take(unlearned).iter().for_each(|(switch, op)| known.learn(*switch, op));
+        }
         let mut again = Vec::new();
         for (proposal, mut unknown) in asked {
             unknown.keep(&left);
@@ -174,7 +201,7 @@ impl<T: Clone> Gate<T> {
         let mut roles = self.port_checks.roles.for_step(&step);
         let (Asker::Changes(tags), false) = (&asker, atomic) else {
             return match check_step(&step, (unknown, roles), &network) {
-                Ok(()) => self.dry_runs.start(asker, step, atomic, asked, view),
+                Ok(()) => self.dry_runs.start(asker, step, atomic, (asked, network), view),
                 Err(typo) => self.out.refuse(asker, typo),
             };
         };
@@ -189,7 +216,7 @@ impl<T: Clone> Gate<T> {
             }
         }
         if !kept.is_empty() {
-            self.dry_runs.start(Asker::Changes(kept), step, atomic, asked, view);
+            self.dry_runs.start(Asker::Changes(kept), step, atomic, (asked, network), view);
         }
     }
 }
@@ -202,8 +229,4 @@ fn check_step(
     step.changes.iter().try_for_each(|change| {
         unknown.check(change, network).and_then(|()| roles.check(change, network))
     })
-}
-
-fn refusal(typo: Malformed) -> Verdict {
-    Verdict { recorded: Some(false), ..Verdict::refused(None, None, typo) }
 }

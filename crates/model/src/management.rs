@@ -6,11 +6,19 @@ use std::sync::Arc;
 
 use crate::json::Malformed;
 use crate::typos::exits;
-use crate::{Change, Edit, Interface, Network, Op, Port, PortSet, Prefix, Role, Step, SwitchId};
+use crate::{
+    Action, Change, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step, SwitchId,
+};
 
-/// What the switches have declared of their ports.
+/// What the switches have declared of their ports, and their groups. Edits leave both alone.
 #[derive(Clone, Debug, Default)]
-pub struct PortRoles(BTreeMap<SwitchId, Arc<[Interface]>>);
+pub struct PortRoles(BTreeMap<SwitchId, Arc<Ports>>);
+
+#[derive(Clone, Debug, Default)]
+struct Ports {
+    interfaces: Arc<[Interface]>,
+    groups: BTreeMap<Name, PortSet>,
+}
 
 impl PortRoles {
     /// Whether a [`Self::check`] of this change could fail.
@@ -18,26 +26,28 @@ impl PortRoles {
         let ports = &network.switch(change.switch).ports;
         let mut all = change.ops.iter().filter_map(exits).flat_map(PortSet::iter);
         all.any(|it| ports.get(it) == Some(&Port::Edge))
+            || change.ops.iter().any(|op| group_of(op).is_some())
+    }
+
+    /// Whether there is anything to [`Self::learn`] from it.
+    pub fn are_set_by(op: &Op) -> bool {
+        matches!(
+            op,
+            Op::SetInterfaces(_) | Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::Clear
+        )
     }
 
     pub fn learn(&mut self, switch: SwitchId, op: &Op) {
-        if let Op::SetInterfaces(all) = op {
-            self.0.insert(switch, all.clone());
+        if !Self::are_set_by(op) {
+            return;
         }
-    }
-
-    pub fn learn_step(&mut self, step: &Step) {
-        for edit in &step.edits {
-            if let Edit::AddSwitch { id, .. } | Edit::RemoveSwitch(id) = edit {
-                self.0.insert(*id, Arc::default());
-            }
+        let own = Arc::make_mut(self.0.entry(switch).or_default());
+        match op {
+            Op::SetInterfaces(all) => own.interfaces = all.clone(),
+            Op::SetGroup { id, ports } => _ = own.groups.insert(id.clone(), ports.clone()),
+            Op::DeleteGroup { id } => _ = own.groups.remove(id),
+            _ => own.groups.clear(),
         }
-        step.ops().for_each(|(switch, op)| self.learn(switch, op));
-    }
-
-    /// Takes the switches of which it has learned nothing from an earlier reading.
-    pub fn fill_from(&mut self, earlier: Self) {
-        earlier.0.into_iter().for_each(|(switch, all)| _ = self.0.entry(switch).or_insert(all));
     }
 
     /// A copy with which to check this step.
@@ -46,14 +56,23 @@ impl PortRoles {
         Self(step.changes.iter().filter_map(own).collect())
     }
 
-    /// Checks the next change. The roles that it declares hold for it, and for later ones.
+    /// Checks the next change. The roles and groups that it sets hold for it, and if it passes, for
+    /// later ones.
     pub fn check(&mut self, change: &Change, network: &Network) -> Result<(), Malformed> {
+        let before = self.0.get(&change.switch).cloned().unwrap_or_default();
         change.ops.iter().for_each(|op| self.learn(change.switch, op));
-        let Some(all) = self.0.get(&change.switch) else { return Ok(()) };
+        let checked = self.0.get(&change.switch).map_or(Ok(()), |it| it.check(change, network));
+        checked.inspect_err(|_| _ = self.0.insert(change.switch, before))
+    }
+}
+
+impl Ports {
+    fn check(&self, change: &Change, network: &Network) -> Result<(), Malformed> {
         let switch = network.switch(change.switch);
         let is_edge = |it: &&Interface| switch.ports.get(&it.name) == Some(&Port::Edge);
-        for port in all.iter().filter(|it| it.role == Role::Management).filter(is_edge) {
-            if let Some(index) = change.ops.iter().position(|op| strays(op, port, all, network)) {
+        for port in self.interfaces.iter().filter(|it| it.role == Role::Management).filter(is_edge)
+        {
+            if let Some(index) = change.ops.iter().position(|op| self.strays(op, port, network)) {
                 let problem = format!(
                     "{:?} is a management port of {:?}, and reaches only its own subnet; use another port, or leave out a route that is only for the switch's own sessions",
                     port.name, switch.name
@@ -63,21 +82,32 @@ impl PortRoles {
         }
         Ok(())
     }
+
+    /// A VRF that has only management ports carries none of the network's traffic.
+    fn strays(&self, op: &Op, port: &Interface, network: &Network) -> bool {
+        let exits = exits(op).or_else(|| self.groups.get(group_of(op)?));
+        if !exits.is_some_and(|exits| exits.iter().any(|it| it == port.name)) {
+            return false;
+        }
+        let (vrf, dst) = match op {
+            Op::SetRoute { vrf, dst, .. } => (network.vrf_name(*vrf), Some(*dst)),
+            _ => (&port.vrf, None),
+        };
+        let subnets = port.addresses.iter().map(|it| it.subnet());
+        let carries = |it: &Interface| matches!(it.role, Role::Port | Role::Data | Role::Outside);
+        self.interfaces.iter().any(|it| it.vrf == *vrf && carries(it))
+            && !dst.is_some_and(|dst| management_reaches(subnets, dst))
+    }
 }
 
-/// A VRF that has only management ports carries none of the network's traffic.
-fn strays(op: &Op, port: &Interface, all: &[Interface], network: &Network) -> bool {
-    if !exits(op).is_some_and(|exits| exits.iter().any(|it| it == port.name)) {
-        return false;
-    }
-    let (vrf, dst) = match op {
-        Op::SetRoute { vrf, dst, .. } => (network.vrf_name(*vrf), Some(*dst)),
-        _ => (&port.vrf, None),
+/// The group that it forwards to.
+fn group_of(op: &Op) -> Option<&Name> {
+    let action = match op {
+        Op::SetRoute { action, .. } => action,
+        Op::SetFilter(filter) => &filter.action,
+        _ => return None,
     };
-    let subnets = port.addresses.iter().map(|it| it.subnet());
-    let carries = |it: &Interface| matches!(it.role, Role::Port | Role::Data | Role::Outside);
-    all.iter().any(|it| it.vrf == *vrf && carries(it))
-        && !dst.is_some_and(|dst| management_reaches(subnets, dst))
+    if let Action::Group(id) = action.forwarding() { Some(id) } else { None }
 }
 
 /// Whether a route with no gateway is for a management port's own subnet. One with no known

@@ -8,7 +8,7 @@
 //! outage, when every report is old, it therefore starts afresh, and the backlog is still sorted.
 //! A crowd of sources that falls behind together is waited for longer: see [`Backlog`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use hopcheck_model::{Seq, SwitchId};
 
@@ -57,6 +57,8 @@ pub(crate) struct Sources {
     reported_us: Vec<u64>,
     sources: Vec<Source>,
     count: usize,
+    /// Those of them that the network lacks.
+    removed: BTreeSet<SwitchId>,
     pub roster: Roster,
     pub backlog: Backlog,
     watermark_us: u64,
@@ -84,6 +86,7 @@ impl Sources {
             reported_us: Vec::new(),
             sources: Vec::new(),
             count: 0,
+            removed: BTreeSet::new(),
             roster: Roster::default(),
             backlog: Backlog::default(),
             watermark_us: 0,
@@ -299,13 +302,25 @@ impl Sources {
         self.settings.rewind_us
     }
 
+    /// How many the network has.
     pub fn count(&self) -> usize {
-        self.count
+        self.count - self.removed.len()
+    }
+
+    pub fn removed(&self) -> &BTreeSet<SwitchId> {
+        &self.removed
+    }
+
+    pub fn set_removed(&mut self, is_removed: impl Fn(SwitchId) -> bool) {
+        if self.count() > 0 {
+            self.stay_active();
+        }
+        self.removed = self.iter().map(|it| it.0).filter(|&it| is_removed(it)).collect();
     }
 
     /// Whether a late report may yet have the present judged again.
     pub fn is_active(&self) -> bool {
-        self.count > 0 || self.is_held || self.clock.steady_us() < self.active_until_us
+        self.count() > 0 || self.is_held || self.clock.steady_us() < self.active_until_us
     }
 
     /// The time up to which all of a source's changes have surely arrived.
@@ -351,6 +366,7 @@ impl Sources {
             self.sources[index] = Source { trusted_until_us, fault, ..Source::default() };
             self.reported_us[index] = NOT_A_SOURCE;
             self.roster.remove(switch);
+            self.removed.remove(&switch);
             self.count -= 1;
             self.moved = true;
             self.stay_active();

@@ -26,6 +26,9 @@ pub enum Timing {
     Reported,
     /// The report's arrival, because the switch's clock is plainly wrong.
     Guessed,
+    /// Untimed, and passed by the gate. The gate has seen to the blind spots and its answer says to
+    /// install the step, so the verdict is that of the cut, and is never weighed.
+    Gated,
 }
 
 impl Stamp {
@@ -36,6 +39,10 @@ impl Stamp {
 
     /// Whether steps that were installed after this one took their positions before it.
     pub fn is_late(&self) -> bool {
-        self.timing != Timing::Untimed && self.behind_us > 0
+        self.is_timed() && self.behind_us > 0
+    }
+
+    pub fn is_timed(&self) -> bool {
+        matches!(self.timing, Timing::Reported | Timing::Guessed)
     }
 }

@@ -45,7 +45,7 @@ impl Doubts {
         let blur_us =
             |past: &Past| if past.stamp.timing == Timing::Guessed { review.blur_us } else { 0 };
         // An untimed step counts as installed at its position, so no clock is in question.
-        let is_timed = |past: &&Past| past.stamp.timing != Timing::Untimed;
+        let is_timed = |past: &&Past| past.stamp.is_timed();
         let near_us = if own.is_none_or(|own| is_timed(&own)) { review.near_us } else { 0 };
         let on_time = own.filter(|own| own.stamp.at_us == time_us && is_timed(own));
         let mut doubts = Self::default();
@@ -96,7 +96,9 @@ impl Doubts {
         if order == Order::Positions && own.is_some_and(|own| time_us < own.stamp.as_of_us()) {
             for past in &steps[..done] {
                 let list = match past.stamp.timing {
-                    Timing::Untimed if past.stamp.as_of_us() + near_us > time_us => {
+                    Timing::Untimed | Timing::Gated
+                        if past.stamp.as_of_us() + near_us > time_us =>
+                    {
                         &mut doubts.stale
                     }
                     _ if past.stamp.at_us > time_us + near_us => &mut doubts.stale,

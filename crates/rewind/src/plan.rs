@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use hopcheck_engine::Spread;
 use hopcheck_model::{Match, Network, Position, Scope, Violation};
-use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
 use crate::budget::Budget;
@@ -196,7 +195,7 @@ impl<'a> Planner<'a, '_> {
 
 /// Those of the steps that may have come on either side of `own`.
 fn rivals<'a>(own: &Past, steps: &[&'a Past], review: &Review) -> Vec<&'a Past> {
-    let is_timed = |it: &Past| it.stamp.timing != Timing::Untimed && !it.stamp.unchecked;
+    let is_timed = |it: &Past| it.stamp.is_timed() && !it.stamp.unchecked;
     let is_rival = |it: &&Past| {
         is_timed(own)
             && is_timed(it)

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{Key, KeyRange, Position, Scope};
-use hopcheck_order::Timing;
 use hopcheck_order::review::{Found, Review, Task};
 
 use crate::budget::Budget;
@@ -180,7 +179,7 @@ impl History {
     ) -> (Vec<Named>, Scope) {
         // Thousands of steps can be close, so only the longest range from each key is kept.
         let (mut named, mut lasts) = (Vec::new(), BTreeMap::new());
-        for own in self.between(fresh.clone()).filter(|own| own.stamp.timing != Timing::Untimed) {
+        for own in self.between(fresh.clone()).filter(|own| own.stamp.is_timed()) {
             let others = || {
                 self.around(own.stamp.at_us, review.near_us)
                     .filter(|it| it.position != own.position)

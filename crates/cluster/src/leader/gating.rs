@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_gate::{
-    Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, LookedUp, Lookup, Moment, Pace,
-    RefusedLines, Repeat, Spots, TrialId, View,
+    Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, Ground, LookedUp, Lookup, Moment,
+    Pace, RefusedLines, Repeat, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
-use hopcheck_model::{Change, Judgement, Position, Seq, Step, SwitchId, Verdict};
+use hopcheck_model::{Change, Position, Seq, Step, SwitchId, Verdict};
+use hopcheck_order::{Stamp, Timing};
 
 use super::batches::Proposed;
 use super::fleet::Lane;
@@ -135,7 +136,9 @@ impl Leader {
         let earlier = changes.iter().find_map(|((_, sending), _)| self.earlier_refusal(*sending));
         let refusal = earlier.or_else(|| {
             let problem = |((_, sending), it): &(_, Change)| {
-                self.problem_with(it, records).map(|problem| (*sending, problem))
+                // The gate refuses such a line of a dry run alone.
+                let is_common = |it: &(Ground, _)| records || atomic || it.0 != Ground::Names;
+                self.problem_with(it, records).filter(is_common).map(|it| (*sending, it))
             };
             let (sending, (ground, why)) = changes.iter().find_map(problem)?;
             records.then(|| self.gating.refused.insert(sending, ground));
@@ -155,7 +158,7 @@ impl Leader {
         }
     }
 
-    /// Drops the link's candidates that wait for another change: all, or those with these tickets.
+    /// Nobody waits for the link's candidates any more: all, or those with these tickets.
     pub(super) fn withdraw(&mut self, link: LinkId, tickets: Option<Vec<Ticket>>) {
         let tickets: Option<foldhash::HashSet<Ticket>> = tickets.map(FromIterator::from_iter);
         self.gating.gate.handle_withdrawn(|tag| {
@@ -287,14 +290,17 @@ impl Leader {
                 let placed = self.sequencer.place(&step.changes, self.now_us);
                 let (position, stamp) = placed.expect("the gate has seen that it can be placed");
                 if let (Asker::Edit(id), Some(network)) = (&asker, network) {
+                    self.sequencer.handle_network(&network);
                     self.network = network;
                     self.unannounced.push_back((position, self.network.clone()));
                     self.end_edit(*id, EditOutcome::Placed(position));
                 }
-                // Weighing a timed alarm needs what the shards keep of judging it.
-                let judged = judgement.filter(|it| stamp.is_none() || *it == Judgement::default());
+                let stamp = stamp.map(|it| match judgement {
+                    Some(_) => Stamp { timing: Timing::Gated, ..it },
+                    None => it,
+                });
                 let waiters = asker.tags().iter().copied().zip(0..).collect();
-                self.place(Placed { position, step, stamp }, waiters, judged);
+                self.place(Placed { position, step, stamp }, waiters, judgement);
             }
             Action::Reserve(scope) => self.sequencer.reserve(scope),
             Action::Try(id, trial, pace) => {

@@ -3,9 +3,9 @@
 //! A gateway sends each change encoded as the log will hold it. Most are placed by their [`Outline`]
 //! and copied. One is decoded only if something has to hold it, alter it or look into it.
 
-use hopcheck_gate::Ground;
+use hopcheck_gate::{Ground, stray};
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Change, Name, Network, Op, Outline, Target, Verdict, VrfId};
+use hopcheck_model::{Change, Outline, Target, Verdict};
 use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
 
@@ -255,33 +255,4 @@ impl Leader {
         });
         status.held = held.collect();
     }
-}
-
-/// A gateway checks a change against the network that it has, which an edit may have overtaken.
-fn stray(change: &Change, network: &Network) -> Option<String> {
-    let mut switches = change.after.iter().map(|(switch, _)| *switch).chain([change.switch]);
-    if let Some(switch) = switches.find(|&it| !network.has_switch(it)) {
-        let name = (switch.index() < network.switch_slots()).then(|| network.switch_name(switch));
-        return Some(removed("switch", name));
-    }
-    let expected = change.expect.iter().filter_map(|it| it.matching.vrf);
-    let mut vrfs = change.ops.iter().flat_map(vrfs_of).chain(expected);
-    let vrf = vrfs.find(|&it| !network.has_vrf(it))?;
-    Some(removed("VRF", (vrf.index() < network.vrf_slots()).then(|| network.vrf_name(vrf))))
-}
-
-fn vrfs_of(op: &Op) -> impl Iterator<Item = VrfId> {
-    let own = match op {
-        Op::SetFilter(filter) => filter.matching.vrf,
-        Op::SetUnmodelled(rule) => rule.matching.vrf,
-        Op::SetLocal(local) => Some(local.vrf),
-        _ => op.route().map(|(vrf, _)| vrf),
-    };
-    let rewrite = op.rewrite().into_iter();
-    let led_to = rewrite.flat_map(|it| it.encap.iter().map(|outer| outer.vrf).chain(it.set.vrf));
-    own.into_iter().chain(led_to)
-}
-
-fn removed(what: &str, name: Option<&Name>) -> String {
-    format!("the network no longer has the {what} {:?}", name.map_or("", Name::as_str))
 }

@@ -29,7 +29,8 @@ impl Leader {
 
     /// Refuses a report that leaves a gap.
     pub(super) fn refuse_report(&mut self, tag: Tag, switch: SwitchId, why: Verdict) {
-        if self.network.has_switch(switch) {
+        // A switch that has been removed may be added again.
+        if switch.index() < self.network.switch_slots() {
             let (seq, received) =
                 (why.seq.unwrap_or_default(), self.sequencer.received_seq(switch));
             self.gating.blind.handle_refused(switch, seq, received, self.now_us);

@@ -39,18 +39,19 @@ impl Ahead {
         trial: &Trial,
         decisions: &mut Decisions,
     ) -> Response {
-        let (mut tried, mut doubted) = (Tried::default(), trial.intruded.clone());
+        let mut tried = Tried::default();
         // How many of the steps that are applied are known to be the trial's.
         let mut count = 0;
         for (packed, role) in &trial.steps {
             let id = match *role {
                 Role::Judged(id) | Role::Screened(id) => Some(id),
-                Role::Rescreened(id) if !doubted.ranges().is_empty() => Some(id),
+                Role::Rescreened(id) if !trial.intruded.ranges().is_empty() => Some(id),
                 Role::Updated(id) if !trial.overtaken.ranges().is_empty() => Some(id),
                 _ => None,
             };
-            let is_given = id.is_none() && !matches!(role, Role::Dropped);
-            if is_given && self.0.get(count).is_some_and(|applied| applied.bytes == packed.bytes) {
+            if id.is_none()
+                && self.0.get(count).is_some_and(|applied| applied.bytes == packed.bytes)
+            {
                 count += 1;
                 continue;
             }
@@ -60,12 +61,6 @@ impl Ahead {
                 continue;
             }
             self.keep(count, engine);
-            if matches!(role, Role::Dropped) {
-                let reach = engine.reach(&step, &engine.inverse(&step));
-                let own = reach.ranges.into_iter().flat_map(|range| engine.scope().within(range));
-                doubted = doubted.ranges().iter().copied().chain(own).collect();
-                continue;
-            }
             if !admits(engine.network(), &step) {
                 return Response::Failed("the network was edited meanwhile; try again".into());
             }
@@ -85,7 +80,7 @@ impl Ahead {
             let depth = match role {
                 Role::Judged(_) => Depth::Verdict,
                 Role::Updated(_) => Depth::VerdictWithin(&trial.overtaken, &trial.witnessed),
-                Role::Rescreened(_) => Depth::AlarmWithin(&doubted),
+                Role::Rescreened(_) => Depth::AlarmWithin(&trial.intruded),
                 _ => Depth::Alarm,
             };
             let judgement = decisions.watch(engine, (None, step), |engine| {

@@ -105,7 +105,7 @@ fn the_gated_change_that_closes_a_cycle_is_refused_and_its_seq_stays_free() {
     }
 }
 
-fn empty(switch: u32, seq: u64, after: &[(u32, u64)]) -> Change {
+pub fn empty(switch: u32, seq: u64, after: &[(u32, u64)]) -> Change {
     let after = after.iter().map(|&(switch, seq)| (SwitchId(switch), Seq(seq))).collect();
     Change { after, ..Change::new(SwitchId(switch), Seq(seq), Vec::new()) }
 }
@@ -165,7 +165,7 @@ fn a_change_that_passed_on_one_base_is_judged_again_if_another_is_loaded_first()
 }
 
 /// Has the switches of the ring report for a while, all but `stalled` up to the present.
-fn run_with_stall(world: &mut World, ticks: usize, stalled: (u32, u64)) {
+pub fn run_with_stall(world: &mut World, ticks: usize, stalled: (u32, u64)) {
     for _ in 0..ticks {
         let now_us = world.leader.now_us();
         for switch in 0..world.leader.network().switch_slots() as u32 {

@@ -3,13 +3,18 @@
 
 mod filters;
 mod gate;
+mod gate_changes;
+mod gate_edits;
 mod gate_queue;
+mod gate_turns;
 mod holding;
+mod lines;
 mod retries;
 mod ring;
 mod sign_offs;
 mod steps;
 mod strain;
+mod unseen_holds;
 mod world;
 
 use std::collections::BTreeSet;

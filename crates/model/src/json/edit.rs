@@ -30,22 +30,31 @@ pub fn is_edit_line(line: &[u8]) -> bool {
 
 /// The step is good for this very network: its additions carry the ids that are free in it.
 pub fn parse_edit_line(network: &Network, line: &[u8]) -> Result<EditLine, Malformed> {
+    let mut network = network.clone();
+    let (step, meta) = apply_edit_line(&mut network, line)?;
+    Ok(EditLine { step, network, meta })
+}
+
+/// The same, in place. A malformed line may leave some of its edits made.
+pub(super) fn apply_edit_line(
+    edited: &mut Network,
+    line: &[u8],
+) -> Result<(Step, Option<Meta>), Malformed> {
     let mut raw: RawLine = parse_line(line)?;
     let raw_edits = raw.edits.require("edits", "[{\"op\": \"add_link\", ...}]")?;
     at_most(raw_edits.len(), limits::OPS, "edits")?;
     at_most(raw.expect.len(), limits::MATCHES, "expect")?;
-    let mut edited = network.clone();
     let edits = each("edits", raw_edits, |Object(raw)| {
-        let edits = raw.resolve(&edited)?;
+        let edits = raw.resolve(edited)?;
         edits
             .iter()
             .try_for_each(|edit| edited.apply(edit))
             .map_err(|it| Malformed::new("", it))?;
         Ok(edits)
     })?;
-    let expect = each("expect", raw.expect, |expect| expect.0.resolve(&edited))?;
+    let expect = each("expect", raw.expect, |expect| expect.0.resolve(edited))?;
     let step = Step { edits: edits.concat(), expect, ..Step::default() };
-    Ok(EditLine { step, network: edited, meta: raw.meta.0.map(meta).transpose()? })
+    Ok((step, raw.meta.0.map(meta).transpose()?))
 }
 
 #[derive(Default, Deserialize)]

@@ -1,6 +1,7 @@
 //! Parses the parts of questions about a cut.
 
-use super::{Malformed, is_edit_line, parse_edit_line, parse_match};
+use super::edit::apply_edit_line;
+use super::{Malformed, is_edit_line, parse_match};
 use crate::{Change, Header, KeyRange, Masked, Name, Network, Prefix, Scope, Step, SwitchId};
 
 /// Parses a header, which is written like a `match` of single values. Only `dst` is needed.
@@ -71,10 +72,9 @@ pub fn parse_step(
     for (number, line) in lines {
         let located = |error: Malformed| format!("line {number}: {error}");
         if is_edit_line(line.as_ref()) {
-            let mut edits = parse_edit_line(&network, line.as_ref()).map_err(located)?;
-            step.edits.append(&mut edits.step.edits);
-            step.expect.append(&mut edits.step.expect);
-            network = edits.network;
+            let (mut own, _) = apply_edit_line(&mut network, line.as_ref()).map_err(located)?;
+            step.edits.append(&mut own.edits);
+            step.expect.append(&mut own.expect);
         } else {
             step.changes.push(parse_change(&network, line.as_ref()).map_err(located)?);
         }

@@ -47,7 +47,7 @@ impl<T> Holds<T> {
         }
     }
 
-    /// Drops abandoned changes until the weight is no more than `most`. The switch that has most of
+    /// Drops abandoned changes that are held, until the weight is no more than `most`. The switch that has most of
     /// them loses its last, so that one sender's flood costs the others nothing.
     pub fn shed(&mut self, most: usize, mut dropped: impl FnMut(Waiting<T>)) {
         let counts = self.switches().map(|it| (self.lanes[it.index()].abandoned.len(), it));
@@ -57,7 +57,7 @@ impl<T> Holds<T> {
             && let Some((count, switch)) = counts.pop()
         {
             let lane = &self.lanes[switch.index()];
-            let Some(&seq) = lane.abandoned.iter().rfind(|it| !lane.queue[it].released) else {
+            let Some(&seq) = lane.abandoned.last().filter(|it| **it > lane.assured) else {
                 continue;
             };
             dropped(self.remove(switch, seq).expect("an abandoned change is here"));

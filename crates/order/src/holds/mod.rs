@@ -4,6 +4,7 @@
 //! a timed change is when its time has come. The changes held never wait for each other in a cycle.
 
 mod abandoned;
+mod assured;
 mod cycles;
 mod ranks;
 
@@ -47,6 +48,8 @@ struct Lane<T> {
     placed: Seq,
     /// No change up to this one is missing.
     received: Seq,
+    /// No change up to this one is held.
+    assured: Seq,
     /// Boxed, or a node would span dozens of cache lines.
     queue: BTreeMap<Seq, Box<Waiting<T>>>,
     /// Resyncs in `queue` that are `after` an earlier change which has yet to come: its `seq`, and theirs.
@@ -64,6 +67,7 @@ impl<T> Lane<T> {
         Self {
             placed,
             received: placed,
+            assured: placed,
             queue: BTreeMap::new(),
             bound_resyncs: BTreeSet::new(),
             put_off: Vec::new(),
@@ -160,16 +164,6 @@ impl<T> Holds<T> {
         }
     }
 
-    /// What a held change waits for: the first gap in its switch's numbers, or else the change
-    /// before it, or else its first unmet `after`.
-    pub fn wait(&self, change: &Change) -> Option<Wait> {
-        let received = self.received(change.switch);
-        if change.seq > received && !change.may_skip() {
-            return Some(Wait { switch: change.switch, seq: received.next() });
-        }
-        wait_of(change, |switch| self.placed(switch))
-    }
-
     /// How many changes of a switch are here.
     pub fn count_of(&self, switch: SwitchId) -> usize {
         self.lanes.get(switch.index()).map_or(0, |lane| lane.queue.len())
@@ -206,6 +200,7 @@ impl<T> Holds<T> {
         lane.bound_resyncs.extend(bound_resync(&waiting.change));
         lane.queue.insert(seq, Box::new(waiting));
         lane.extend_received(Seq(0));
+        self.assure(switch, seq);
         self.consider(switch, seq);
     }
 
@@ -243,6 +238,7 @@ impl<T> Holds<T> {
         let lane = self.lane(switch);
         lane.placed = seq;
         lane.extend_received(seq);
+        self.assure(switch, seq);
         let mut skipped = Vec::new();
         if self.is_empty() {
             return skipped;

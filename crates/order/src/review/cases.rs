@@ -6,7 +6,7 @@ use hopcheck_model::{Footprint, Kind, Position, Reason, Step, SwitchId, Violatio
 
 use super::Found;
 use super::alarms::{Alarms, Topic, topic};
-use crate::{Stamp, Timing};
+use crate::Stamp;
 
 /// A late finding is due within a second, so a narrow suspicion is searched this often.
 const NARROW_SEARCH_US: u64 = 500_000;
@@ -119,7 +119,7 @@ impl Cases {
         if let Some(change) = step.changes.first().filter(|_| stamp.unchecked) {
             self.unchecked.insert(position, (change.switch, stamp));
             return;
-        } else if stamp.timing == Timing::Untimed {
+        } else if !stamp.is_timed() {
             return;
         } else if stamp.is_late() {
             self.late.insert(position, stamp);

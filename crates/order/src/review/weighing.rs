@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Footprint, Judgement, Network, Position, Prefix, Reason, Step, SwitchId};
 
 use super::Found;
-use crate::{Sequencer, Settings, Stamp, Timing};
+use crate::{Sequencer, Settings, Stamp};
 
 /// Each stage has this many. More would only queue up in
 /// the shards, where each would rewind on its own.
@@ -61,7 +61,7 @@ impl Weighing {
         deadline_us: u64,
     ) {
         let switch = step.changes.first().map(|change| change.switch);
-        let stage = if stamp.timing == Timing::Untimed { Stage::First } else { Stage::Wary };
+        let stage = if stamp.is_timed() { Stage::Wary } else { Stage::First };
         let (footprint, must_wait) = (step.footprint(), false);
         let accused =
             Accused { stamp, switch, footprint, judgement, deadline_us, stage, must_wait };
@@ -95,7 +95,7 @@ impl Weighing {
         };
         let is_ready = |accused: &Accused| {
             let as_of_us = accused.stamp.as_of_us();
-            let is_timed = accused.stamp.timing != Timing::Untimed;
+            let is_timed = accused.stamp.is_timed();
             let near_us = if is_timed { settings.near_us() } else { 0 };
             // The switch that sent a late report is likely to be catching up right now.
             let own_us = accused

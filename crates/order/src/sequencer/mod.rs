@@ -145,14 +145,13 @@ impl<T> Sequencer<T> {
         self.sources.set_trust(switch, trust);
     }
 
-    /// Forgets the sources that the network no longer has.
-    pub(crate) fn forget_removed(&mut self, network: &Network) {
-        for switch in self.sources().into_iter().filter(|&it| !network.has_switch(it)) {
-            self.sources.dismiss(switch, self.holds.received(switch));
-        }
+    /// Call this after [`Self::resume`], and after each edit. A source that the network lacks is in
+    /// nobody's way, but is as far behind as ever if it is added again.
+    pub fn handle_network(&mut self, network: &Network) {
+        self.sources.set_removed(|switch| !network.has_switch(switch));
     }
 
-    /// Takes a change. If `seq` or `after` holds it back, returns what it waits for.
+    /// Takes a change. If it is held, returns what it waits for. Otherwise it never will be.
     pub fn handle_change(&mut self, change: Change, tag: T, now_us: u64) -> Option<Wait> {
         self.sources.handle_wall_time(now_us);
         let time_us = change.time_us.filter(|_| self.settings.is_some());

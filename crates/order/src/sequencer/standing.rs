@@ -10,17 +10,10 @@ const LISTED_PER_SWITCH: usize = 100;
 const LISTED: usize = 10_000;
 
 impl<T> Sequencer<T> {
-    /// What a change waits for, if `seq` or `after` holds it back. Waiting for the time of a change
-    /// to come doesn't count, since that ends by itself.
+    /// What a change waits for, if it can't be placed until another comes. Waiting for its own or
+    /// another's time or turn doesn't count, since that ends by itself.
     pub fn waits_for(&self, switch: SwitchId, seq: Seq) -> Option<Wait> {
-        let waiting = self.holds.get(switch, seq)?;
-        let first = self.holds.queue(switch).next()?;
-        if first.released && seq <= self.holds.received(switch) && waiting.change.after.is_empty() {
-            return None;
-        }
-        self.holds
-            .wait(&waiting.change)
-            .filter(|wait| self.holds.get(wait.switch, wait.seq).is_none_or(|it| !it.released))
+        self.holds.wait(&self.holds.get(switch, seq)?.change)
     }
 
     /// Whether this `seq` is used up, or a change with it is waiting.
@@ -115,8 +108,14 @@ impl<T> Sequencer<T> {
         let laned = self.holds.switches().count();
         let others = self.sources.iter().map(|it| it.0).filter(move |it| it.index() >= laned);
         let all = self.holds.switches().chain(others);
+        let all = all.filter(|switch| !self.sources.removed().contains(switch));
         let known = all.filter_map(|switch| Some((switch, self.known_until_us(switch)?)));
         known.filter(move |&(_, known_us)| known_us < time_us)
+    }
+
+    /// The sources that an edit has removed, each with its `known_until_us`.
+    pub fn removed_sources(&self) -> impl Iterator<Item = (SwitchId, u64)> {
+        self.sources.removed().iter().filter_map(|&it| Some((it, self.known_until_us(it)?)))
     }
 
     /// Whether all that is going to be placed in time order up to this time has been, as of the last poll.

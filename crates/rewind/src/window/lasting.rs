@@ -8,7 +8,6 @@
 use foldhash::HashSet;
 use hopcheck_engine::{Among, Doubt};
 use hopcheck_model::{Prefix, Reason, Violation};
-use hopcheck_order::Timing;
 
 use super::{Cut, Window, last_of};
 use crate::doubts::is_by_stale_switch;
@@ -26,7 +25,7 @@ impl Window<'_> {
     /// `Stale`, if there is one that rests on a stale switch. One with an unsure cycle goes to [`Self::unsure`].
     pub(super) fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
         let own = self.steps[self.own];
-        let near_us = if own.stamp.timing == Timing::Untimed { 0 } else { self.review.near_us };
+        let near_us = if own.stamp.is_timed() { self.review.near_us } else { 0 };
         let until_us = self.steps[last_of(cut)].stamp.at_us + near_us;
         let unsure = self.review.unsure.iter().filter(|&&(_, known_us)| known_us < until_us);
         let stale: Vec<Doubt> = unsure.map(|&(switch, _)| Doubt::all_of(switch)).collect();

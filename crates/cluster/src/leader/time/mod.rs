@@ -35,6 +35,7 @@ impl Leader {
     pub(super) fn resume_time(&mut self, head: &Head, memory: Memory) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
+        self.sequencer.handle_network(&self.network);
         self.log_roster();
         stored::migration(head, &memory).iter().for_each(|entry| self.log(entry));
         if memory.floor.is_some() {

@@ -134,7 +134,7 @@ impl Reviewer {
 
     /// Steps that an earlier leader placed and that have no final verdict are only noted so, before any new one.
     pub fn note_timing(&mut self, position: Position, stamp: Option<Stamp>) {
-        let is_untimed = stamp.is_none_or(|it| it.timing == Timing::Untimed);
+        let is_untimed = stamp.is_none_or(|it| !it.is_timed());
         self.untimed_from = is_untimed.then(|| self.untimed_from.unwrap_or(position));
         self.last_unstamped = stamp.map_or(position, |_| self.last_unstamped);
     }
@@ -166,7 +166,9 @@ impl Reviewer {
     ) {
         // With no source left nothing can bear on it, and stamps may end before a shard could look.
         let is_last = self.untimed_from.is_some_and(|first| first <= position);
-        if position < self.last_unstamped || is_last && sequencer.unsure(u64::MAX).next().is_none()
+        if stamp.timing == Timing::Gated
+            || position < self.last_unstamped
+            || is_last && sequencer.unsure(u64::MAX).next().is_none()
         {
             return self.rule(stamp, Found::new(position, judgement));
         }
@@ -213,7 +215,7 @@ impl Reviewer {
                 self.begin_pass(Lane::Quick, sequencer);
                 self.begin_pass(Lane::Main, sequencer);
                 self.publish(sequencer, network);
-                self.remember(sequencer, network, unruled);
+                self.remember(sequencer, unruled);
             }
         }
         self.actions.pop_front()
@@ -295,11 +297,10 @@ impl Reviewer {
         }
     }
 
-    fn remember<T>(&mut self, sequencer: &mut Sequencer<T>, network: &Network, unruled: Position) {
+    fn remember<T>(&mut self, sequencer: &mut Sequencer<T>, unruled: Position) {
         if self.memory.floor.is_some() && sequencer.steady_us() < self.next_memory_us {
             return;
         }
-        sequencer.forget_removed(network);
         self.shed(sequencer);
         self.next_memory_us = sequencer.steady_us() + REMEMBER_EVERY_US;
         let drafts =
