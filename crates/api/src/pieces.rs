@@ -2,7 +2,7 @@
 
 use prost::Message;
 
-use crate::{BATCH_BYTES, JsonLines, TablesResponse};
+use crate::{BATCH_BYTES, InverseResponse, JsonLines, TablesResponse};
 
 /// It leaves room for the fields around a text.
 pub const MOST_REPLY_BYTES: usize = (4 << 20) - 1024;
@@ -42,6 +42,13 @@ impl JsonLines {
         }
         self.lines.extend(lines);
         self.continues = next.continues;
+    }
+}
+
+impl InverseResponse {
+    /// Just itself, if it fits.
+    pub fn split(self) -> Vec<InverseResponse> {
+        pieces(&self.change).map(|change| Self { change, ..self }).collect()
     }
 }
 

@@ -48,7 +48,12 @@ impl Client {
     pub async fn inverse(&self, switch: &str, seq: Seq) -> Result<InverseResponse, Error> {
         let request = InverseRequest { switch: switch.into(), seq: seq.0 };
         let attempt = async |mut route: Route| {
-            Ok::<_, Failure>(route.stub.inverse(request.clone()).await?.into_inner())
+            let mut pieces = route.stub.inverse_in_pieces(request.clone()).await?.into_inner();
+            let mut whole = pieces.message().await?.ok_or_else(Failure::ended_early)?;
+            while let Some(piece) = pieces.message().await? {
+                whole.change += &piece.change;
+            }
+            Ok(whole)
         };
         self.gateways.persist(None, attempt).await
     }

@@ -153,11 +153,13 @@ pub fn supply(
             {}
         }
         Need::Steps(_, mut after, targets) => loop {
+            let latest = ledger.progress().borrow().position;
             let feed = match feed(ledger, &scope, &targets, after) {
                 Err(Error::NotRetained { .. }) => return Ok(_ = send(Supply::Gone)),
                 feed => feed?,
             };
-            let is_last = feed.through.0 - after.0 < FEED_STEPS as u64;
+            let is_last = feed.through == after
+                || feed.through >= latest && feed.through.0 - after.0 < FEED_STEPS as u64;
             after = feed.through;
             if !send(Supply::Feed(feed)) || is_last {
                 break;
@@ -200,12 +202,18 @@ pub fn feeds(
     bounds: &[Position],
 ) -> Result<Vec<(Position, Bytes)>, Error> {
     let (scope, through) = (Scope::from(range), bounds[bounds.len() - 1]);
-    let sifted = match ledger.sift_steps(bounds[0], through, |vrf, dst| scope.touches(vrf, dst)) {
-        Ok((sifted, reached)) if reached == through => sifted,
-        Ok(_) | Err(Error::NotRetained { .. }) => return Ok(Vec::new()),
-        Err(error) => return Err(error),
-    };
-    let mut own = sifted.iter().filter(|it| it.step.footprint().touches(&scope)).peekable();
+    let (mut own, mut after) = (Vec::new(), bounds[0]);
+    while after < through {
+        match ledger.sift_steps(after, through, |vrf, dst| scope.touches(vrf, dst)) {
+            Ok((sifted, reached)) if reached > after => {
+                own.extend(sifted.into_iter().filter(|it| it.step.footprint().touches(&scope)));
+                after = reached;
+            }
+            Ok(_) | Err(Error::NotRetained { .. }) => return Ok(Vec::new()),
+            Err(error) => return Err(error),
+        }
+    }
+    let mut own = own.iter().peekable();
     let feed = |&end: &Position| {
         let mut steps = Vec::new();
         while let Some(placed) = own.next_if(|placed| placed.position <= end) {

@@ -32,7 +32,10 @@ impl Questions {
             }
             Reply::Verdicts(lines) => lines.into_iter().next().map(|line| Verdict {
                 recorded: mode.and(Some(true)),
-                ..Verdict::of_step(line.position, line.judgement.map(|it| *it).unwrap_or_default())
+                ..Verdict::of_step(
+                    line.position,
+                    line.judgement.as_deref().cloned().unwrap_or_default(),
+                )
             }),
             _ => None,
         };

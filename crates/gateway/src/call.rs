@@ -9,7 +9,6 @@ use std::task::{Context, Poll};
 
 use futures::{Stream, StreamExt};
 use hopcheck_api::{Change, SubmitRequest};
-use hopcheck_model::json::parse_line_of_changes;
 use tonic::Status;
 
 use crate::core::{CallId, Failure, Forbidden, Line, Response, Settings};
@@ -119,12 +118,11 @@ impl Call {
         if lines.iter().map(|line| line.json.len()).sum::<usize>() <= INLINE_BYTES {
             return lines;
         }
-        let Some(network) = self.worker.state.lock().core.network().cloned() else { return lines };
+        let Some(parser) = self.worker.state.lock().core.parser().cloned() else { return lines };
         let needs_seq = self.needs_seq;
         let parse = move || {
             for line in &mut lines {
-                line.parsed =
-                    Some(Box::new(parse_line_of_changes(&network, &line.json, needs_seq)));
+                line.parsed = Some(Box::new(parser.parse(&line.json, needs_seq)));
             }
             lines
         };

@@ -123,6 +123,7 @@ impl Hopcheck for Service {
     type TrustStream = Replies<JsonLines>;
     type AlertsStream = Replies<JsonLines>;
     type TablesStream = Replies<TablesResponse>;
+    type InverseInPiecesStream = Replies<InverseResponse>;
     type PulseStream = Replies<PulseResponse>;
 
     async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Answer<SubmitResponse> {
@@ -172,7 +173,15 @@ impl Hopcheck for Service {
         &self,
         request: Request<InverseRequest>,
     ) -> Result<Response<InverseResponse>, Status> {
-        self.0.questions.inverse(request.into_inner()).await.map(Response::new)
+        let pieces = self.0.questions.inverse(request.into_inner()).await?.split();
+        let too_long = |_| Status::out_of_range("the inverse is over 4 MiB; call InverseInPieces");
+        let [whole] = <[_; 1]>::try_from(pieces).map_err(too_long)?;
+        Ok(Response::new(whole))
+    }
+
+    async fn inverse_in_pieces(&self, request: Request<InverseRequest>) -> Answer<InverseResponse> {
+        let pieces = self.0.questions.inverse(request.into_inner()).await?.split();
+        Ok(Response::new(stream::iter(pieces).map(Ok).boxed()))
     }
 
     async fn changes(

@@ -1,10 +1,11 @@
 //! Follows the verdicts from a position on, across changes of leader and restores.
 
 use futures::stream::BoxStream;
-use hopcheck_api::{self as api, WatchRequest, WatchResponse};
+use hopcheck_api::{self as api, BATCH_BYTES, WatchRequest, WatchResponse};
 use hopcheck_messages::{Ancestry, Reply, Request, Watched};
 use hopcheck_model::{Network, Notice, Position, Restored, Resume, Verdict};
 use hopcheck_uplink::BEAT;
+use prost::Message;
 use tokio::sync::mpsc::Sender;
 use tonic::Status;
 
@@ -47,19 +48,15 @@ impl Questions {
         let mut replies = self.open(&Request::Watch { from, until }).await;
         let mut seen_before = cursor.skip;
         while let Some(reply) = replies.next().await? {
-            let mut verdicts = match reply {
-                Reply::Watching { from: Position(start), log, latest } => {
+            let (verdicts, notice) = match reply {
+                Reply::Watching { from: Position(start), skip, log, latest } => {
                     if let Some(fork) = fork(cursor, known.as_ref(), &log, latest) {
                         // A first response has no entry, and leaves the cursor where it was.
                         cursor.from = Some(start);
-                        let first =
-                            WatchResponse { verdicts: vec![], resume: Some(cursor.clone()) };
-                        let verdicts = vec![cross(cursor, fork, known.is_some(), &log)];
-                        for response in
-                            [first, WatchResponse { verdicts, resume: Some(cursor.clone()) }]
-                        {
-                            drop(out.send(Ok(response)).await);
-                        }
+                        send(out, Vec::new(), cursor).await;
+                        let lines = self.lines_at(fork).await;
+                        let notice = cross(cursor, (fork, lines), known.is_some(), &log);
+                        send(out, vec![notice], cursor).await;
                         return Ok(Ended::Restored);
                     }
                     if let Some(wanted) = cursor.from.filter(|&it| it > 0 && it < start) {
@@ -68,29 +65,62 @@ impl Questions {
                         );
                         return Err(Status::out_of_range(problem).into());
                     }
+                    if cursor.from.is_none() {
+                        (cursor.skip, seen_before) = (skip, skip);
+                    }
                     (cursor.from, cursor.log) = (Some(start), log.to_string());
-                    Vec::new()
+                    send(out, Vec::new(), cursor).await;
+                    continue;
                 }
-                Reply::Verdicts(all) => {
-                    all.into_iter().map(|it| encode(it, &replies.network)).collect()
-                }
-                Reply::Late(finding) => vec![api::Verdict::encode_notice(&finding)],
+                Reply::Verdicts(all) => (all, None),
+                Reply::Late(notice) => (Vec::new(), Some(notice)),
                 _ => continue,
             };
-            verdicts.retain(|verdict| {
-                if verdict.position != cursor.from {
-                    (cursor.from, cursor.skip, seen_before) = (verdict.position, 0, 0);
+            let mut is_new = |cursor: &mut WatchRequest, Position(position)| {
+                if Some(position) != cursor.from {
+                    (cursor.from, cursor.skip, seen_before) = (Some(position), 0, 0);
                 }
                 let is_new = seen_before == 0;
                 seen_before = seen_before.saturating_sub(1);
                 cursor.skip += u64::from(is_new);
                 is_new
-            });
-            // If the reader has gone, this task is about to be dropped.
-            drop(out.send(Ok(WatchResponse { verdicts, resume: Some(cursor.clone()) })).await);
+            };
+            let (mut entries, mut bytes) = (Vec::new(), 0);
+            for verdict in verdicts {
+                if is_new(cursor, verdict.position) {
+                    entries.push(encode(verdict, &replies.network));
+                    bytes += entries.last().map_or(0, Message::encoded_len);
+                }
+                if bytes >= BATCH_BYTES {
+                    bytes = 0;
+                    send(out, std::mem::take(&mut entries), cursor).await;
+                }
+            }
+            let notice = notice.filter(|it| is_new(cursor, it.position));
+            entries.extend(notice.as_ref().map(api::Verdict::encode_notice));
+            if !entries.is_empty() {
+                send(out, entries, cursor).await;
+            }
         }
         Ok(Ended::Done)
     }
+
+    /// How many verdicts the step at a position has. None if there is no step, or it isn't retained.
+    async fn lines_at(&self, position: Position) -> Option<u64> {
+        let lines = |reply| if let Reply::Verdicts(all) = reply { all.len() as u64 } else { 0 };
+        let request = Request::Watch { from: Some(position), until: Some(position) };
+        let count = self.ask(request, move |_, all| all.into_iter().map(lines).sum());
+        count.await.ok().filter(|count| *count > 0)
+    }
+}
+
+async fn send(
+    out: &Sender<Result<WatchResponse, Status>>,
+    verdicts: Vec<api::Verdict>,
+    cursor: &WatchRequest,
+) {
+    // If the reader has gone, this task is about to be dropped.
+    drop(out.send(Ok(WatchResponse { verdicts, resume: Some(cursor.clone()) })).await);
 }
 
 /// The last position that `log` shares with the one that the cursor is of, if that is another. One
@@ -107,13 +137,22 @@ fn fork(
 }
 
 /// Moves the cursor into `log`, and returns the notice that says so. It goes back only if it is
-/// sure to be of another log.
-fn cross(cursor: &mut WatchRequest, fork: Position, is_sure: bool, log: &Ancestry) -> api::Verdict {
+/// sure to be of another log. The logs share the `lines` of the step at the fork, but each has notices
+/// of its own after them.
+fn cross(
+    cursor: &mut WatchRequest,
+    (fork, lines): (Position, Option<u64>),
+    is_sure: bool,
+    log: &Ancestry,
+) -> api::Verdict {
     let from = cursor.from.unwrap_or_default();
     let seen = Position(from.saturating_sub(u64::from(cursor.skip == 0)));
     let void_through = Some(seen).filter(|seen| is_sure && *seen > fork);
     if void_through.is_some() {
-        (cursor.from, cursor.skip) = (Some(fork.next().0), 0);
+        let (from, skip) = lines.map_or((fork.next(), 0), |lines| (fork, lines));
+        (cursor.from, cursor.skip) = (Some(from.0), skip);
+    } else if is_sure && from == fork.0 {
+        cursor.skip = cursor.skip.min(lines.unwrap_or(0));
     }
     cursor.log = log.to_string();
     let from = Position(cursor.from.unwrap_or_default());
@@ -128,7 +167,8 @@ fn encode(watched: Watched, network: &Network) -> api::Verdict {
     match (switch.zip(seq), &meta, &judgement, unchecked) {
         (Some((switch, seq)), None, None, false) => api::Verdict::safe(0, switch, seq, position),
         _ => {
-            let verdict = Verdict::of_step(position, judgement.map(|it| *it).unwrap_or_default());
+            let verdict =
+                Verdict::of_step(position, judgement.as_deref().cloned().unwrap_or_default());
             let detail = sets_intents.then(|| api::NEW_INTENTS.to_owned());
             let verdict =
                 Verdict { switch: switch.cloned(), seq, meta, unchecked, detail, ..verdict };

@@ -1,5 +1,14 @@
 //! The command line: one module for each family of commands, and the printing that they share.
 
+/// Takes the place of the standard one in the whole crate. That panics if standard error is closed or
+/// full, and a remark that can't be made mustn't end a command.
+macro_rules! eprintln {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stderr(), $($text)*);
+    }};
+}
+
 mod allocator;
 pub mod commands;
 pub mod output;

@@ -1,6 +1,7 @@
 //! The `hopcheck` command.
 
 use hopcheck::{Cli, Exit};
+use std::io::Write;
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -11,7 +12,7 @@ fn main() -> ExitCode {
         // A reader such as `head` has had enough, which needs no message.
         let kind = error.downcast_ref::<std::io::Error>().map(std::io::Error::kind);
         if kind != Some(std::io::ErrorKind::BrokenPipe) {
-            eprintln!("error: {error:#}");
+            _ = writeln!(std::io::stderr(), "error: {error:#}");
         }
         Exit::Failure
     });

@@ -65,15 +65,18 @@ impl Ledger {
 
     /// The steps in `(after, through]`, as far as there are any, and how far that is. One that has an
     /// [`Outline`] is left out, and isn't decoded, unless `is_wanted` accepts one of its routes.
+    /// It stops short once it has a few megabytes.
     pub fn sift_steps(
         &self,
         mut after: Position,
         through: Position,
         is_wanted: impl Fn(VrfId, Prefix) -> bool,
     ) -> Result<(Vec<Placed>, Position), Error> {
-        let mut steps = Vec::new();
-        while let Some((page, range)) =
-            self.next_page(after, |state| state.head.position.min(through))?
+        const MOST_BYTES: usize = 4 << 20;
+        let (mut steps, mut bytes) = (Vec::new(), 0);
+        while bytes < MOST_BYTES
+            && let Some((page, range)) =
+                self.next_page(after, |state| state.head.position.min(through))?
         {
             for record in encoded_records(&page) {
                 let (position, record) = record?;
@@ -86,6 +89,7 @@ impl Ledger {
                 if !Outline::read(record).is_some_and(|(outline, _)| is_foreign(outline)) {
                     let (step, stamp) = postcard::from_bytes(record).map_err(Error::bad_entry)?;
                     steps.push(Placed { position, step, stamp });
+                    bytes += record.len();
                 }
             }
             if after < *range.start() {

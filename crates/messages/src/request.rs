@@ -23,7 +23,7 @@ pub enum Request {
     /// Gets [`Reply::Cut`], at the latest position if none is named.
     Cut(Option<Position>),
     /// Gets [`Reply::Watching`], and then [`Reply::Verdicts`] and [`Reply::Late`] in position
-    /// order. Both bounds are inclusive. With no `from`, it starts after the latest position.
+    /// order. Both bounds are inclusive. With no `from`, it starts with whatever comes next.
     Watch {
         from: Option<Position>,
         until: Option<Position>,
@@ -91,13 +91,15 @@ pub enum Reply {
         position: Position,
         seqs: Vec<(SwitchId, Seq)>,
     },
-    /// Where the watch starts: its own `from`, or the oldest position retained.
+    /// Where the watch starts: its own `from`, or the oldest position retained. One with no `from`
+    /// starts at the latest, where notices may yet come, and is to `skip` the entries so far.
     Watching {
         from: Position,
+        skip: u64,
         log: super::Ancestry,
         latest: Position,
     },
-    Verdicts(Vec<Watched>),
+    Verdicts(#[serde(with = "super::shared::watched")] Vec<Watched>),
     Late(Notice),
     Faults {
         position: Position,
@@ -138,8 +140,8 @@ pub struct Watched {
     pub position: Position,
     pub change: Option<(SwitchId, Seq)>,
     pub meta: Option<Meta>,
-    /// `None` is safe.
-    pub judgement: Option<Box<Judgement>>,
+    /// `None` is safe. The changes of a step share it.
+    pub judgement: Option<Arc<Judgement>>,
     pub unchecked: bool,
     pub sets_intents: bool,
 }

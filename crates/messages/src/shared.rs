@@ -38,3 +38,26 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
     }
     Ok(all)
 }
+
+/// Only a step's first line is sent with the judgement.
+pub(crate) mod watched {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::Watched;
+
+    pub fn serialize<S: Serializer>(all: &[Watched], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(all.iter().enumerate().map(|(index, line)| {
+            let is_first = index == 0 || all[index - 1].position != line.position;
+            Watched { judgement: line.judgement.clone().filter(|_| is_first), ..line.clone() }
+        }))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Watched>, D::Error> {
+        let mut all = Vec::<Watched>::deserialize(from)?;
+        for step in all.chunk_by_mut(|a, b| a.position == b.position) {
+            let (first, rest) = step.split_first_mut().expect("no chunk is empty");
+            rest.iter_mut().for_each(|line| line.judgement.clone_from(&first.judgement));
+        }
+        Ok(all)
+    }
+}

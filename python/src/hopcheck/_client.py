@@ -5,13 +5,15 @@ import secrets
 import time
 import warnings
 from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from typing import Any, Literal, Self
-from urllib.parse import urlencode
+from urllib.parse import parse_qs, urlencode
 
 from hopcheck._changes import Change, Expect, Op
 from hopcheck._errors import Error, Incomplete, NoPlan, Unreachable
-from hopcheck._gateways import Gateways, Interrupted
+from hopcheck._gateways import Gateways, Interrupted, lines_of
 from hopcheck._verdicts import Cut, Found, Json, Notice, Trace, Verdict, Violation
 
 # The gateway's own answer to a deadline says more than ours, so it is given time to come.
@@ -35,6 +37,38 @@ def _path(name: str, **query: object) -> str:
 
 def _body(lines: Iterable[Mapping[str, Any]]) -> bytes:
     return "".join(json.dumps(line) + "\n" for line in lines).encode()
+
+
+def _integer(digits: str) -> int | Decimal:
+    try:
+        return int(digits)
+    except ValueError:
+        # A `meta` may have more digits than Python will convert.
+        return Decimal(digits)
+
+
+def _parse(line: bytes) -> Json:
+    try:
+        raw: Json = json.loads(line)
+    except ValueError:
+        raw = json.loads(line, parse_int=_integer)
+    return raw
+
+
+def _verdicts(lines: Iterable[bytes], atomic: bool) -> list[Verdict]:
+    """The lines of an atomic step share its witnesses, which may be large."""
+    verdicts: list[Verdict] = []
+    for raw in map(_parse, lines):
+        if not (atomic and verdicts):
+            verdicts.append(Verdict.from_json(raw))
+            continue
+        first = verdicts[0]
+        shared = {key: first.raw[key] for key in ("violations", "suspected") if key in first.raw}
+        own = Verdict.from_json(raw | dict.fromkeys(shared, ()))
+        verdicts.append(
+            replace(own, violations=first.violations, suspected=first.suspected, raw=raw | shared)
+        )
+    return verdicts
 
 
 def _seconds(duration: timedelta) -> int:
@@ -103,13 +137,16 @@ class Client:
         once = {"key": key} if key else {"attempt": _attempt()}
         path = _path("changes", **flags, deadline_ms=deadline_ms, sending=_attempt(), **once)
         wait_s = math.inf if deadline_ms is None else deadline_ms / 1000 + _DEADLINE_GRACE_S
+        body = _body(changes)
         try:
-            lines = self._lines("POST", path, _body(changes), wait_s)
+            verdicts = self._gateways.fetch(
+                "POST", path, body, time.monotonic() + wait_s, lambda it: _verdicts(it, atomic)
+            )
         except Unreachable:
-            lines = [_overdue(change) for change in changes]
-        if len(lines) != len(changes):
-            raise Error(f"the gateway gave {len(lines)} verdicts for {len(changes)} changes")
-        return [Verdict.from_json(line) for line in lines]
+            verdicts = [Verdict.from_json(_overdue(change)) for change in changes]
+        if len(verdicts) != len(changes):
+            raise Error(f"the gateway gave {len(verdicts)} verdicts for {len(changes)} changes")
+        return verdicts
 
     def edit(
         self, edits: Iterable[Mapping[str, Any]], *, if_safe: bool = False, dry_run: bool = False
@@ -126,7 +163,7 @@ class Client:
         Install a round in any order, and finish it before the next. The changes come back with
         `seq` and `after` to that effect. Nothing is recorded.
         """
-        lines = self._lines("POST", _path("plan", effort=effort), _body(changes), math.inf)
+        lines = self._lines("POST", _path("plan", effort=effort), _body(changes), self._timeout_s)
         if lines[0]["plan"] != "found":
             raise NoPlan(lines)
         ordered = iter(lines[0]["changes"])
@@ -305,18 +342,17 @@ class Client:
             try:
                 with self._gateways.open("GET", path, None, math.inf) as response:
                     start = int(response.headers["hopcheck-from"])
+                    if first := parse_qs(response.headers.get("hopcheck-resume", "")):
+                        start, skip = int(first["from"][0]), int(first["skip"][0])
                     log = response.headers["hopcheck-log"]
-                    rest = b""
-                    while block := response.read1():
-                        *lines, rest = (rest + block).split(b"\n")
-                        for raw in map(json.loads, lines):
-                            if "restored" in raw:
-                                resume = raw["restored"]["resume"]
-                                start, skip, log = resume["from"], resume["skip"], resume["log"]
-                            else:
-                                skip = skip + 1 if raw["position"] == start else 1
-                                start = raw["position"]
-                            yield (Verdict if "result" in raw else Notice).from_json(raw)
+                    for raw in map(_parse, lines_of(response)):
+                        if "restored" in raw:
+                            resume = raw["restored"]["resume"]
+                            start, skip, log = resume["from"], resume["skip"], resume["log"]
+                        else:
+                            skip = skip + 1 if raw["position"] == start else 1
+                            start = raw["position"]
+                        yield (Verdict if "result" in raw else Notice).from_json(raw)
                     return
             except Interrupted:
                 continue
@@ -325,8 +361,8 @@ class Client:
         return self._lines("GET", _path(name, **query), None, self._timeout_s)
 
     def _lines(self, method: str, path: str, body: bytes | None, wait_s: float) -> list[Json]:
-        answer = self._gateways.fetch(method, path, body, time.monotonic() + wait_s)
-        return [json.loads(line) for line in answer.splitlines()]
+        until = time.monotonic() + wait_s
+        return self._gateways.fetch(method, path, body, until, lambda it: list(map(_parse, it)))
 
 
 def _overdue(change: Mapping[str, Any]) -> Json:

@@ -8,8 +8,9 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http.client import HTTPConnection, HTTPException, HTTPResponse
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 from hopcheck import _standing
@@ -24,10 +25,22 @@ _RETRY_S = 0.02
 # A gateway is used for this long after the log was asked whether its credential stands.
 _LEASE_S = 30.0
 _STANDING_S = 3.0
+# A large call can itself make a gateway miss its checks, and would do so to the next. It gets this
+# much grace for each byte, and twice as much after each move.
+_GRACE_A_BYTE_S = 1e-7
+# A machine that loses power closes no connection, so TCP must ask whether an idle one still stands.
+# macOS has the first option under the name of the second.
+_KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPALIVE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 5}
+
+_T = TypeVar("_T")
 
 
 class Interrupted(Exception):
     """A gateway has failed in the middle of a call, which can be made again."""
+
+
+class _Outdone(Interrupted):
+    """The call has left its gateway for a better one."""
 
 
 class _Connection(HTTPConnection):
@@ -38,6 +51,10 @@ class _Connection(HTTPConnection):
 
     def connect(self) -> None:
         super().connect()
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for name, value in _KEEPALIVE.items():
+            if hasattr(socket, name):
+                self.sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
         if self._tls:
             self.sock = self._tls.wrap_socket(self.sock, server_hostname=SERVER_NAME)
             self.holder = Holder.of(self.sock)
@@ -73,22 +90,34 @@ class Gateways:
             while connections:
                 connections.pop().close()
 
-    def fetch(self, method: str, path: str, body: bytes | None, until: float) -> bytes:
-        """The whole answer. `until` is a time by `time.monotonic`, and may be infinite."""
+    def fetch(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        until: float,
+        read: Callable[[Iterator[bytes]], _T],
+    ) -> _T:
+        """What `read` makes of the lines of a whole answer.
+
+        `until` is a time by `time.monotonic`, and may be infinite.
+        """
+        grace_s = len(body or b"") * _GRACE_A_BYTE_S
         while True:
             try:
-                with self.open(method, path, body, until) as response:
-                    return response.read()
+                with self.open(method, path, body, until, grace_s) as response:
+                    return read(lines_of(response))
             except Interrupted as error:
+                grace_s *= 2 if isinstance(error, _Outdone) else 1
                 if time.monotonic() >= until:
                     raise Unreachable(str(error)) from error
 
     @contextlib.contextmanager
     def open(
-        self, method: str, path: str, body: bytes | None, until: float
+        self, method: str, path: str, body: bytes | None, until: float, grace_s: float = 0
     ) -> Iterator[HTTPResponse]:
-        """One attempt. It is interrupted at `until`, or when another gateway would do better."""
-        address, done = self._current, threading.Event()
+        """One attempt. It ends at `until`, or once its gateway has been outdone for `grace_s`."""
+        address, done, outdone = self._current, threading.Event(), threading.Event()
         try:
             connection = self._idle[address].pop()
         except IndexError:
@@ -98,13 +127,16 @@ class Gateways:
                 connection.connect()
             if self._lease_left_s(connection.holder) < _LEASE_S / 3:
                 self._renew(address, connection.holder, until)
-            watch = (address, connection.sock, connection.holder, until, done)
+            watch = (address, connection.sock, connection.holder, until, grace_s, done, outdone)
             threading.Thread(target=self._watch_over, args=watch, daemon=True).start()
             # A gateway that turns a credential down may close before a long body is sent. Its
             # reason can still be read, and must be, or the call would be sent again without end.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 connection.request(method, path, body)
             response = connection.getresponse()
+            # Headers that are cut off pass for whole ones, of an answer that is empty.
+            if response.length is None and not response.chunked:
+                raise HTTPException("the answer was cut off")
             if response.status != 200:
                 raise _failure(response)
             yield response
@@ -115,7 +147,7 @@ class Gateways:
             if not isinstance(error, OSError | HTTPException):
                 raise
             self._leave(address)
-            raise Interrupted(f"{address}: {error}") from error
+            raise (_Outdone if outdone.is_set() else Interrupted)(f"{address}: {error}") from error
         finally:
             done.set()
         self._idle[address].append(connection)
@@ -146,16 +178,23 @@ class Gateways:
         sock: socket.socket,
         holder: Holder | None,
         until: float,
+        grace_s: float,
         done: threading.Event,
+        outdone: threading.Event,
     ) -> None:
+        outdone_at = math.inf
         while not done.wait(_CHECK_S):
             better = self._better_than(address)
+            outdone_at = min(outdone_at, time.monotonic()) if better else math.inf
+            better = better if time.monotonic() + _CHECK_S >= outdone_at + grace_s else None
             if not better and self._lease_left_s(holder) < _LEASE_S / 3:
                 with contextlib.suppress(OSError):
                     self._renew(address, holder, until)
             is_over = time.monotonic() >= until or self._lease_left_s(holder) <= 0
             if (better or is_over) and not done.is_set():
-                self._current = better or self._current
+                if better:
+                    self._current = better
+                    outdone.set()
                 with contextlib.suppress(OSError):
                     socket.socket.shutdown(sock, socket.SHUT_RDWR)
                 return
@@ -165,6 +204,20 @@ class Gateways:
         if not others or _is_ready(address):
             return None
         return next(filter(_is_ready, others), None)
+
+
+def lines_of(response: HTTPResponse) -> Iterator[bytes]:
+    """The lines as they come. It raises if the answer is cut off."""
+    pieces: list[bytes] = []
+    while block := response.read1(1 << 20):
+        *ends, rest = block.split(b"\n")
+        for end in ends:
+            yield b"".join([*pieces, end])
+            pieces.clear()
+        pieces.append(rest)
+    if response.length or any(pieces):
+        raise HTTPException("the answer was cut off")
+    response.close()
 
 
 def _is_ready(address: str) -> bool:

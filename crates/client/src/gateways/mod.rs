@@ -229,6 +229,14 @@ impl Gateways {
         self.wait_for(|health| is_working(health).then_some(())).await;
     }
 
+    /// Returns once the cluster has been within reach for `length` without a break.
+    pub async fn working_for(&self, length: Duration) {
+        let outage = || self.wait_for(|health| (!is_working(health)).then_some(()));
+        while timeout(length, outage()).await.is_ok() {
+            self.working().await;
+        }
+    }
+
     fn describe(&self, health: &[Health]) -> String {
         let each = self.all.iter().zip(health).map(|(gateway, health)| {
             let state = match &health.standing {
@@ -276,3 +284,6 @@ fn best(health: &[Health], home: usize) -> Option<usize> {
     };
     first(Standing::Fresh).or_else(|| first(Standing::Leaderless))
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

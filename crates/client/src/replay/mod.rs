@@ -17,7 +17,7 @@ use hopcheck_api::unix_us;
 use hopcheck_model::Verdict;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use self::insist::Insister;
 use self::pacer::{Pacer, Switch};
@@ -25,6 +25,7 @@ pub use self::trace::{NoTime, Share, Trace};
 use crate::{Client, Error, Event, Session, SessionOptions};
 
 /// After the trace, lines that stay held for this long with nothing else happening are given up.
+/// An outage doesn't count, since another process's line that they wait for can't get in during one.
 const HELD_PATIENCE: Duration = Duration::from_secs(2);
 /// With a deadline, a cluster that is out of reach delays the start by no more than this.
 const SETUP_PATIENCE: Duration = Duration::from_secs(3);
@@ -79,6 +80,7 @@ impl Clock {
 
 /// Switches that are connected and, in a timed trace, known to the service as sources.
 pub struct Replay {
+    client: Client,
     trace: Trace,
     options: ReplayOptions,
     switches: Vec<Switch>,
@@ -130,10 +132,22 @@ impl Replay {
             let synced = futures::future::join_all(sessions.map(Session::sync));
             tokio::select! {
                 _ = timeout(patience.max(10 * SETUP_PATIENCE), synced) => {}
+                _ = client.outage_lasting(patience), if options.deadline.is_some() => {}
                 Some(ended) = drivers.join_next() => ended.expect("a session doesn't panic")?,
             }
         }
-        Ok(Self { trace, options, switches, reporter, drivers, events, offset_us, offset_error_us })
+        let client = client.clone();
+        Ok(Self {
+            client,
+            trace,
+            options,
+            switches,
+            reporter,
+            drivers,
+            events,
+            offset_us,
+            offset_error_us,
+        })
     }
 
     /// Whether the progress reports travel together.
@@ -185,7 +199,7 @@ impl Replay {
         let (mut has_ended, mut has_finished, mut batch) = (false, false, Vec::new());
         while tally.unanswered > 0 || !has_finished {
             let is_idle = has_ended && !has_finished && tally.unanswered == tally.held.len();
-            let patience = if tally.unanswered == 0 { Duration::ZERO } else { HELD_PATIENCE };
+            let has_held = tally.unanswered > 0;
             tokio::select! {
                 biased;
                 1.. = self.events.recv_many(&mut batch, 4096) => for (instant, event) in batch.drain(..) {
@@ -200,7 +214,7 @@ impl Replay {
                 },
                 _ = &mut pacer, if !has_ended => has_ended = true,
                 Some(ended) = self.drivers.join_next() => ended.expect("a session doesn't panic")?,
-                () = sleep(patience), if is_idle => {
+                () = async { if has_held { self.client.gateways.working_for(HELD_PATIENCE).await } }, if is_idle => {
                     sessions.iter().for_each(|session| session.finish(true));
                     has_finished = true;
                 }

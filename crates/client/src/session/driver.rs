@@ -22,6 +22,9 @@ use crate::gateways::{Gateways, RETRY, Route};
 const GRACE: Duration = Duration::from_millis(300);
 /// After a failover, sessions get their own connections back at a random time in this range.
 const REDIAL_MS: std::ops::Range<u64> = 1000..5000;
+/// A gateway that is parsing a line may be silent this long for each whole MiB of it.
+const GRACE_A_MIB: Duration = Duration::from_millis(50);
+const MOST_DOUBLINGS: u32 = 6;
 
 pub(super) struct Driver<F> {
     gateways: Arc<Gateways>,
@@ -63,6 +66,7 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
             Some(home) => self.gateways.dial_own(home).await,
             None => None,
         };
+        let mut slow_moves = 0;
         loop {
             let (route, bare) = match own.take() {
                 Some((route, bare)) => (route, Some(bare)),
@@ -92,7 +96,7 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
             // The set polls its future only when that one is woken, and not for every answer.
             let reasons_to_move = futures::stream::FuturesUnordered::from_iter([async {
                 tokio::select! {
-                    () = self.must_leave(&route) => None,
+                    () = self.must_leave(&route, &mut slow_moves) => None,
                     new = move_home => Some(new),
                 }
             }]);
@@ -109,11 +113,19 @@ impl<F: FnMut(Event) + Send + 'static> Driver<F> {
     }
 
     /// An idle session stays where it is, so that closing its connection delays no busy one.
-    async fn must_leave(&self, route: &Route) {
+    ///
+    /// A very long line can itself make a gateway fall silent, and would do so to the next. It earns a
+    /// grace, which doubles with each of the `slow_moves` made in a row with such a line unanswered.
+    async fn must_leave(&self, route: &Route, slow_moves: &mut u32) {
         loop {
             self.gateways.outdone(route).await;
             self.shared.until(|it| it.has_business() || it.is_finished).await;
+            let mib = (self.shared.state.lock().outbox.longest_line_bytes() >> 20) as u32;
+            if mib > 0 {
+                sleep(GRACE_A_MIB * (mib << *slow_moves)).await;
+            }
             if self.gateways.outdone(route).now_or_never().is_some() {
+                *slow_moves = if mib > 0 { MOST_DOUBLINGS.min(*slow_moves + 1) } else { 0 };
                 return;
             }
         }
@@ -230,5 +242,28 @@ impl Drop for HangUp<'_> {
         (state.call, state.beacon) = (state.call + 1, None);
         drop(state);
         self.0.update(|_| ());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateways::tests::Scripted;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_long_line_earns_a_silent_gateway_time_and_more_after_each_move() {
+        for (bytes, waits_ms) in [(100, [0, 0, 0]), (20 << 20, [1000, 2000, 4000])] {
+            let (gateways, (state, changed)) = (Scripted::new(2), Default::default());
+            let shared = Arc::new(Shared { state, deadline: None, changed });
+            shared.state.lock().outbox.push(0, vec![0; bytes].into(), None);
+            let driver = Driver::new(gateways.0.clone(), shared, SessionOptions::default(), drop);
+            let (route, mut slow_moves) = (gateways.0.choose(0).await.unwrap(), 0);
+            gateways.set_silent(0, true);
+            for wait_ms in waits_ms {
+                let began = Instant::now();
+                driver.must_leave(&route, &mut slow_moves).await;
+                assert_eq!(began.elapsed().as_millis() / 100, wait_ms / 100);
+            }
+        }
     }
 }

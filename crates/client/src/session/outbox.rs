@@ -72,6 +72,8 @@ pub(super) struct Outbox {
     pub is_finished: bool,
     give_up_held: bool,
     has_sent_end: bool,
+    /// The gateway has yet to be told that no later line of this call releases a held one.
+    gives_up_early: bool,
 }
 
 impl Outbox {
@@ -140,6 +142,10 @@ impl Outbox {
         self.pending.iter().all(|(_, it)| it.position.is_some() || it.hold.is_some())
     }
 
+    pub fn longest_line_bytes(&self) -> usize {
+        self.pending.iter().map(|(_, it)| it.line.len()).max().unwrap_or(0)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
     }
@@ -180,11 +186,14 @@ impl Outbox {
         self.has_unsent_marks = !self.marks.is_empty();
         self.sync = self.sync.map(|_| false);
         self.has_sent_end = false;
+        // A gateway that is full of held lines would never read as far as the end.
+        self.gives_up_early = self.is_finished && self.give_up_held && held_bytes > 0;
     }
 
     /// The next request, if there is anything to say.
     pub fn poll_request(&mut self) -> Option<SubmitRequest> {
-        let mut request = SubmitRequest::default();
+        let give_up_held = std::mem::take(&mut self.gives_up_early);
+        let mut request = SubmitRequest { give_up_held, ..SubmitRequest::default() };
         let mut bytes = 0;
         while bytes < REQUEST_BYTES
             && let Some(number) = self.unsent.pop_front()

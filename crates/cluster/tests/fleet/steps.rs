@@ -1,7 +1,9 @@
 //! The lines of an atomic step share one verdict, on the leader and on the link to a gateway.
+//! Large steps reach a replica in small messages.
 
-use hopcheck_cluster::message::{Answer, GateMode, ToGateway};
-use hopcheck_model::{Change, Expect, Kind};
+use hopcheck_cluster::message::{Answer, Assignment, GateMode, Need, Supply, ToGateway};
+use hopcheck_cluster::{ShardId, reads};
+use hopcheck_model::{Change, Expect, KeyRange, Kind, Meta, Position};
 
 use crate::gate_queue::{ring_world, route};
 use crate::world::World;
@@ -34,4 +36,27 @@ fn a_steps_witnesses_are_kept_and_sent_once() {
     (0..2).for_each(|_| ask(&mut world, GateMode::IfSafe, &step));
     world.run_until("it is stored", |it| it.leader.status().stored.0 == 1);
     ask(&mut world, GateMode::IfSafe, &step);
+}
+
+#[test]
+fn a_replica_that_is_behind_gets_large_steps_a_few_at_a_time() {
+    let mut world = ring_world();
+    let meta = Meta::parse(&format!("{:?}", "x".repeat(500_000))).ok();
+    for seq in 1..=60 {
+        world.submit(Change { meta: meta.clone(), ..route(1, seq, "10.0.8.0/24", "host") });
+        world.run_until("it is answered", World::is_answered);
+    }
+    let assignment = Assignment { shard: ShardId(0), range: KeyRange::ALL, base: Some(7) };
+    let (mut reached, mut sizes) = (Position(0), Vec::new());
+    let take = |supply| {
+        if let Supply::Feed(feed) = supply {
+            assert_eq!(std::mem::replace(&mut reached, feed.through), feed.after);
+            sizes.push(feed.steps.len());
+        }
+        true
+    };
+    reads::supply(&world.ledger, Need::Steps(assignment, Position(0), Default::default()), take)
+        .unwrap();
+    assert_eq!((reached, sizes.iter().sum::<usize>() / 500_000), (Position(60), 60));
+    assert!(sizes.iter().all(|&bytes| bytes < 8 << 20), "{sizes:?}");
 }

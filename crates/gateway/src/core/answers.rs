@@ -7,7 +7,7 @@ use hopcheck_messages::{Answer, Ticket, ToGateway};
 use hopcheck_model::{Judgement, Network, Outcome, Position, Reason, Seq, Verdict};
 
 use super::call::Ask;
-use super::{CallId, Core, LineVerdict, Mode};
+use super::{CallId, Core, LineVerdict, Mode, Parser};
 
 /// A line's last answer. Its `switch`, `seq` and `meta` are filled in here.
 #[derive(Clone)]
@@ -93,8 +93,11 @@ impl Core {
     }
 
     fn handle_network(&mut self, network: Arc<Network>) {
-        (self.is_linked, self.past_network) = (true, None);
-        if self.network.replace(network).is_some() {
+        self.is_linked = true;
+        // What was parsed aside holds for as long as its parser is the current one.
+        if self.network() == Some(&network)
+            || self.network.replace(Parser::new(network).into()).is_some()
+        {
             return;
         }
         for id in self.calls_where(|_| true) {
@@ -118,7 +121,7 @@ impl Core {
             self.crowding.held += entry.load();
         }
         if !entry.is_overdue {
-            call.holds.push(Hold { id: entry.line.id, waits_for: waits_for.clone() });
+            call.holds.push_back(Hold { id: entry.line.id, waits_for: waits_for.clone() });
         }
         entry.waits_for = Some(waits_for);
         entry.change.into_iter().for_each(|(switch, _)| call.release(switch));
@@ -205,7 +208,7 @@ impl Core {
             self.deadlines.remove(&(due_us, ticket));
         }
         let (id, lane_key) = (entry.line.id, entry.lane_key());
-        let network = self.network.as_ref().expect("a leader sends its network first");
+        let network = &self.network.as_ref().expect("a leader sends its network first").network;
         let named = entry.change.map(|(switch, seq)| (network.switch_name(switch), seq));
         let verdict = match (answer, named, entry.meta) {
             (Final::Safe(position), Some((name, seq)), None)

@@ -37,7 +37,7 @@ impl Core {
 
     /// Call it for a report on the stream that asks for a beacon, once that has been taken.
     pub fn handle_beacon_wish(&mut self, id: CallId, report: &Progress) {
-        let switch = self.network.as_ref().and_then(|network| network.switch_id(&report.switch));
+        let switch = self.network().and_then(|network| network.switch_id(&report.switch));
         let (Some(inlet), Some(switch), false) = (self.inlet, switch, report.sign_off) else {
             return;
         };

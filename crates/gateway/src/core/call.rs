@@ -8,12 +8,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use hopcheck_api::{Ack, BATCH_BYTES, Hold, Progress, SubmitResponse};
 use hopcheck_messages::{Named, Sending, Ticket};
-use hopcheck_model::json::Refusal;
-use hopcheck_model::{Change, Meta, Position, Seq, SwitchId};
+use hopcheck_model::{Meta, Position, Seq, SwitchId};
 use hopcheck_net::{Caller, Lapse};
 
 use super::answers::Final;
 use super::lane::Lane;
+use super::parse::Parsed;
 use super::response::{LineVerdict, Response};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -101,7 +101,7 @@ pub struct Line {
     pub id: u64,
     pub json: Bytes,
     /// For input so large that the caller has parsed it on another thread.
-    pub parsed: Option<Box<Result<Change, Box<Refusal>>>>,
+    pub parsed: Option<Box<Parsed>>,
 }
 
 impl From<hopcheck_api::Change> for Line {
@@ -234,12 +234,16 @@ pub(super) struct Call {
     /// The one barrier that is out.
     pub asked: Option<Ask>,
     pub gives_up_held: bool,
+    /// Its client has asked for that, so it isn't ended for being stuck: it `is_stuck` instead.
+    pub asks_to_give_up: bool,
+    /// Its held lines are given up without waiting for the end of its input.
+    pub is_stuck: bool,
     pub has_ended: bool,
     pub has_said_farewell: bool,
     pub has_turn: bool,
     pub is_woken: bool,
-    pub holds: Vec<Hold>,
-    pub acks: Vec<Ack>,
+    pub holds: VecDeque<Hold>,
+    pub acks: VecDeque<Ack>,
     pub verdicts: VecDeque<LineVerdict>,
     pub is_synced: bool,
 }
@@ -271,12 +275,14 @@ impl Call {
             refusable_through: None,
             doubts_network: false,
             asked: None,
+            asks_to_give_up: false,
+            is_stuck: false,
             has_ended: false,
             has_said_farewell: false,
             has_turn: false,
             is_woken: false,
-            holds: Vec::new(),
-            acks: Vec::new(),
+            holds: VecDeque::new(),
+            acks: VecDeque::new(),
             verdicts: VecDeque::new(),
             is_synced: false,
         }
@@ -324,7 +330,9 @@ impl Call {
             () if self.doubts_network => self.unsent.back().map(|&last| Ask::Network(last)),
             () if !self.unsent.is_empty() => None,
             () if self.wants_sync => Some(Ask::Sync),
-            () if self.has_ended && self.gives_up_held && all_held => Some(Ask::Held),
+            () if (self.has_ended || self.is_stuck) && self.gives_up_held && all_held => {
+                Some(Ask::Held)
+            }
             () => self.owes_farewell().then_some(Ask::Farewell),
         }
     }
@@ -349,22 +357,28 @@ impl Call {
         self.holds.len() + self.verdicts.len() + self.early_reports.len()
     }
 
+    /// A line's hold, acknowledgement and verdict come in that order.
     pub fn take_response(&mut self) -> Option<Response> {
-        let mut bytes = 0;
-        let fits = self.verdicts.iter().take_while(|verdict| {
-            let had_room = bytes < BATCH_BYTES;
-            bytes += verdict.bytes();
-            had_room
-        });
-        let count = fits.count();
+        const FIELDS: usize = 24;
+        let mut room = BATCH_BYTES;
+        let holds = take_fitting(&mut self.holds, &mut room, |it| FIELDS + it.waits_for.len());
+        let acks = take_fitting(&mut self.acks, &mut room, |_| FIELDS);
+        let verdicts = take_fitting(&mut self.verdicts, &mut room, LineVerdict::bytes);
         let rest = SubmitResponse {
-            holds: std::mem::take(&mut self.holds),
-            acks: std::mem::take(&mut self.acks),
+            holds,
+            acks,
             verdicts: Vec::new(),
             synced: std::mem::take(&mut self.is_synced),
             beacon: self.beacon_news.take(),
         };
-        let has_news = count > 0 || rest != SubmitResponse::default();
-        has_news.then(|| Response { verdicts: self.verdicts.drain(..count).collect(), rest })
+        let has_news = !verdicts.is_empty() || rest != SubmitResponse::default();
+        has_news.then_some(Response { verdicts, rest })
     }
+}
+
+/// The first items, through the one that uses up the `room`.
+fn take_fitting<T>(items: &mut VecDeque<T>, room: &mut usize, bytes: fn(&T) -> usize) -> Vec<T> {
+    let fits = |item: &&T| std::mem::replace(room, room.saturating_sub(bytes(item))) > 0;
+    let count = items.iter().take_while(fits).count();
+    items.drain(..count).collect()
 }

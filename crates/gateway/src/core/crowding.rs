@@ -4,7 +4,8 @@
 //! But once this core or the leader is **crowded** with them, a call that has a few is no longer read.
 //! Of senders that send each change after those that it waits for, the one with the earliest unsent
 //! change has none held, so they never wait for each other. Any other may be **stuck**: it is ended,
-//! with nothing refused, so that its client can send the awaited lines first.
+//! with nothing refused, so that its client can send the awaited lines first. If the client has
+//! asked to give up held lines, they are answered `held` instead, and the call is read on.
 
 use super::call::{Call, Failure, Load};
 use super::{CORE_WINDOW, CallId, Core, LEAST_WINDOW};
@@ -89,6 +90,9 @@ impl Core {
             if call.settings.is_in_hand && call.gives_way() {
                 call.is_excused = true;
                 self.wake(id);
+            } else if call.asks_to_give_up {
+                call.is_stuck = true;
+                self.schedule(id);
             } else {
                 self.stats.stuck_calls += 1;
                 self.fail(id, Failure::Stuck);

@@ -36,7 +36,7 @@ impl Core {
         // Lines, sources and beacons go by ids, so their clients must name the switches again.
         if self.lineage.replace(lineage).is_some_and(|last| last != lineage) {
             self.calls_where(|_| true).into_iter().for_each(|id| self.fail(id, Failure::Replaced));
-            (self.network, self.past_network, self.marks) = (None, None, Marks::default());
+            (self.network, self.marks) = (None, Marks::default());
         }
         self.is_linked = false;
         self.to_leader.clear();

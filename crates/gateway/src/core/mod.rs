@@ -34,6 +34,7 @@ pub use self::beacons::{CORE_BITS, Inlet};
 use self::call::{Ask, Call, Entry, Load};
 pub use self::call::{CallId, Failure, Line, Mode, Sendings, Settings};
 use self::crowding::Crowding;
+pub use self::parse::{Parsed, Parser};
 pub use self::response::{LineVerdict, Response};
 pub use self::stats::{Stats, WAIT_BOUNDS_US};
 
@@ -55,9 +56,7 @@ pub struct Core {
     /// That of the last leader. A switch's id means nothing in another.
     lineage: Option<Lineage>,
     /// The last that any leader of that lineage has told of.
-    network: Option<Arc<Network>>,
-    /// The same with what edits have removed put back, once a line has needed it.
-    past_network: Option<Network>,
+    network: Option<Arc<Parser>>,
     /// The current leader has sent its network.
     is_linked: bool,
     /// As the last leader said.
@@ -93,7 +92,6 @@ impl Core {
         Self {
             lineage: None,
             network: None,
-            past_network: None,
             is_linked: false,
             has_base: false,
             calls,
@@ -171,7 +169,7 @@ impl Core {
             if !call.settings.caller.access.may_change(&report.switch) {
                 return Err(Forbidden(report.switch));
             }
-            let Some(network) = &self.network else {
+            let Some(Parser { network, .. }) = self.network.as_deref() else {
                 call.early_reports.push(report);
                 continue;
             };
@@ -193,9 +191,10 @@ impl Core {
         self.schedule(id);
     }
 
-    /// At the end of the input, the call's held lines are to be answered, not waited for.
+    /// At the end of the input, or once it is stuck, the call's held lines are to be answered, not waited for.
     pub fn handle_give_up(&mut self, id: CallId) {
-        self.call(id).gives_up_held = true;
+        let call = self.call(id);
+        (call.gives_up_held, call.asks_to_give_up) = (true, true);
     }
 
     /// The call will send nothing more.
@@ -277,6 +276,10 @@ impl Core {
     }
 
     pub fn network(&self) -> Option<&Arc<Network>> {
+        self.network.as_ref().map(|it| &it.network)
+    }
+
+    pub fn parser(&self) -> Option<&Arc<Parser>> {
         self.network.as_ref()
     }
 

@@ -1,16 +1,54 @@
 //! Reads a line, and says what the leader is to know of a bad one.
 
+use std::sync::{Arc, OnceLock};
+
 use hopcheck_messages::{Refused, Ticket};
-use hopcheck_model::json::{parse_line_of_changes, refusal_anywhere};
+use hopcheck_model::json::{Refusal, parse_line_of_changes, refusal_anywhere};
 use hopcheck_model::{Change, Edit, Network, SwitchId, Verdict, VrfId, limits};
 
 use super::{CallId, Core, Mode};
+
+/// Reads lines against one network, on any thread.
+pub struct Parser {
+    pub(super) network: Arc<Network>,
+    /// The same with what edits have removed put back, once a line has needed it.
+    past: OnceLock<Network>,
+}
+
+pub struct Parsed(Result<Change, Bad>);
+
+struct Bad {
+    refusal: Box<Refusal>,
+    /// Whether some other network would take it.
+    could_pass: bool,
+    by: Arc<Parser>,
+}
+
+impl Parser {
+    pub(super) fn new(network: Arc<Network>) -> Self {
+        Self { network, past: OnceLock::new() }
+    }
+
+    pub fn parse(self: &Arc<Self>, json: &[u8], needs_seq: bool) -> Parsed {
+        Parsed(parse_line_of_changes(&self.network, json, needs_seq).or_else(|refusal| {
+            let could_pass = refusal_anywhere(json, needs_seq).is_none();
+            // It may be a copy of a change that was taken before an edit, which only the leader can tell.
+            let past =
+                could_pass.then(|| self.past.get_or_init(|| with_the_removed(&self.network)));
+            let change = past.and_then(|past| parse_line_of_changes(past, json, needs_seq).ok());
+            change.ok_or_else(|| Bad { refusal, could_pass, by: self.clone() })
+        }))
+    }
+}
 
 impl Core {
     pub(super) fn refused(&self, ticket: Ticket, verdict: Box<Verdict>) -> Refused {
         let entry = self.entry(ticket);
         let settings = &self.calls[&entry.call].settings;
-        let could_pass = refusal_anywhere(&entry.line.json, settings.needs_seq()).is_none();
+        let could_pass = match entry.line.parsed.as_deref() {
+            Some(Parsed(Err(bad))) => bad.could_pass,
+            _ => true,
+        };
         let sending = could_pass.then(|| settings.sending.of(ticket, &entry.line));
         let reporter =
             self.reporter(entry.call, &verdict).filter(|_| settings.mode == Mode::Record);
@@ -20,30 +58,25 @@ impl Core {
     /// The switch that a refused line is a report of, if its sender may speak for one.
     fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<SwitchId> {
         let access = &self.calls[&id].settings.caller.access;
-        self.network
-            .as_ref()?
-            .switch_id(refusal.switch.as_ref().filter(|it| access.may_change(it))?)
+        self.network()?.switch_id(refusal.switch.as_ref().filter(|it| access.may_change(it))?)
     }
 
     /// Reads a line, and gives it its place in its switch's lane if it has none yet.
     pub(super) fn parse(&mut self, ticket: Ticket) -> Result<Change, Box<Verdict>> {
-        let network = self.network.as_ref().expect("a linked core has a network");
+        let parser = self.network.as_ref().expect("a linked core has a network");
+        let network = &parser.network;
         let entry = self.entries.get_mut(ticket).expect("an unsent line is open");
         let call = self.calls.get_mut(&entry.call).expect("an open line has its call");
-        let parsed = match entry.line.parsed.take() {
-            // A failure may have come from an older network.
-            Some(parsed) if parsed.is_ok() || !call.may_refuse(ticket) => *parsed,
-            _ => parse_line_of_changes(network, &entry.line.json, call.settings.needs_seq()),
+        let holds = |Parsed(it): &Parsed| {
+            it.as_ref().err().is_none_or(|bad| !bad.could_pass || Arc::ptr_eq(&bad.by, parser))
         };
-        // It may be a copy of a change that was taken before an edit, which only the leader can tell.
-        let parsed = parsed.or_else(|bad| {
-            let past = self.past_network.get_or_insert_with(|| with_the_removed(network));
-            parse_line_of_changes(past, &entry.line.json, call.settings.needs_seq())
-                .map_err(|_| bad)
-        });
+        let Parsed(parsed) = (entry.line.parsed.take().map(|it| *it).filter(holds))
+            .unwrap_or_else(|| parser.parse(&entry.line.json, call.settings.needs_seq()));
         let identity = match &parsed {
             Ok(change) => Some((change.switch, change.seq)),
-            Err(bad) => bad.switch.as_ref().and_then(|name| network.switch_id(name)).zip(bad.seq),
+            Err(Bad { refusal, .. }) => {
+                refusal.switch.as_ref().and_then(|name| network.switch_id(name)).zip(refusal.seq)
+            }
         };
         if entry.change.is_none() {
             entry.change = identity;
@@ -55,7 +88,13 @@ impl Core {
                 None => _ = call.laneless.insert(ticket),
             }
         }
-        let mut change = parsed.map_err(|bad| Verdict::refused(bad.switch, bad.seq, bad.error))?;
+        // A bad line comes here again once the network is confirmed, and may be very long.
+        let mut change = parsed.map_err(|bad| {
+            let Refusal { switch, seq, error } = &*bad.refusal;
+            let refusal = Verdict::refused(switch.clone(), *seq, error);
+            entry.line.parsed = Some(Parsed(Err(bad)).into());
+            refusal
+        })?;
         let name = network.switch_name(change.switch);
         let is_dry = matches!(call.settings.mode, Mode::DryRun { .. });
         if !is_dry && let Err(reason) = call.settings.caller.may_record(name, &change) {

@@ -11,6 +11,7 @@ use super::*;
 
 mod lanes;
 mod restores;
+mod sizes;
 mod steps;
 
 const NETWORK: &[u8] = br#"{"switches": [{"name": "a"}, {"name": "b"}], "links": []}"#;

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tonic::Status;
 
-use super::{Answer, JSON_LINES, Problem, Query, Shared, lines, object};
+use super::{Answer, JSON_LINES, Nothing, Problem, Query, Shared, lines, object};
 use crate::call;
 use crate::core::{LineVerdict, Mode, Settings};
 use crate::grpc::check_file;
@@ -52,7 +52,7 @@ pub(super) async fn submit(
         Options { atomic: false, .. } => Mode::Record,
         _ => return Err(Status::invalid_argument("`atomic` needs `if_safe` or `dry_run`").into()),
     };
-    let changes = read(body).await?;
+    let changes = read(body, &peer).await?;
     // A call takes no part while it has no room, and a deadline counts from when a line is taken.
     let is_whole = mode.takes_whole_input() || options.deadline_ms.is_some();
     let part = |part: &[Change]| Ok(SubmitRequest { changes: part.to_vec(), ..Default::default() });
@@ -103,10 +103,11 @@ struct Report {
 pub(super) async fn progress(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
+    _: Query<Nothing>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     let mut progress = Vec::new();
-    for Change { id, json } in read(body).await? {
+    for Change { id, json } in read(body, &peer).await? {
         let Report { switch, time_us, seq, sign_off } = serde_json::from_slice(&json)
             .map_err(|error| Status::invalid_argument(format!("line {id}: {error}")))?;
         if time_us <= 0 {
@@ -156,25 +157,39 @@ pub(super) async fn edit(
     if !dry_run {
         peer.must_be_admin("edit the network")?;
     }
-    let request = EditRequest { lines: read(body).await?, dry_run, if_safe, attempt };
+    let request = EditRequest { lines: read(body, &peer).await?, dry_run, if_safe, attempt };
     Ok(object(gateway.questions.of(&peer).edit(request).await?.concat()))
 }
 
 /// The lines of a body, with their numbers as ids. One JSON value is one line, however it is laid out.
-pub(super) async fn read(body: Result<Bytes, BytesRejection>) -> Result<Vec<Change>, Problem> {
-    let body = body?;
+/// They count towards what the gateway has in hand, at their unpacked size, for as long as `peer` lives.
+pub(super) async fn read(
+    body: Result<Bytes, BytesRejection>,
+    peer: &Peer,
+) -> Result<Vec<Change>, Problem> {
+    let (body, upload) = (body?, peer.upload.clone());
     let is_large = body.len() > call::INLINE_BYTES || !body.starts_with(b"{");
     let split = move || {
         if serde_json::from_slice::<IgnoredAny>(&body).is_ok() {
             return Ok(vec![Change { id: 1, json: body }]);
         }
         let unreadable = |error| Status::invalid_argument(format!("{error}"));
-        let (mut changes, mut bytes) = (Vec::new(), 0);
+        let (mut changes, mut bytes, packed) = (Vec::<Change>::new(), 0, body.len());
         for line in Input::new("the body", Cursor::new(body)).map_err(unreadable)? {
             let line = line.map_err(unreadable)?;
             bytes += line.bytes.len();
             changes.push(Change { id: line.number, json: line.bytes.into() });
             check_file(changes.len(), bytes)?;
+            upload.count(bytes.max(packed))?;
+        }
+        let is_unfinished = |it: &Change| {
+            serde_json::from_slice::<IgnoredAny>(&it.json).is_err_and(|it| it.is_eof())
+        };
+        if changes.first().is_some_and(is_unfinished) {
+            let whole = Vec::from_iter(changes.iter().map(|it| &it.json[..])).join(&b'\n');
+            if serde_json::from_slice::<IgnoredAny>(&whole).is_ok() {
+                return Ok(vec![Change { id: 1, json: whole.into() }]);
+            }
         }
         Ok(changes)
     };

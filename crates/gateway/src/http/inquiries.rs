@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use tonic::Status;
 
 use super::changes::read;
-use super::{Answer, Query, Shared, lines, object};
+use super::{Answer, Nothing, Query, Shared, lines, object};
 use crate::questions::json;
 use crate::server::Peer;
 
@@ -123,12 +123,13 @@ pub(super) fn within(dst: Option<String>, vrf: String) -> Result<Vec<Destination
 
 pub(super) async fn diff(
     State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
     Query(Between { from, to, dst, vrf }): Query<Between>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     let within = within(dst, vrf)?;
     let (from, to) = (gateway.locate(from).await?, gateway.locate(to).await?);
-    let request = DiffRequest { from, to, proposed: read(body).await?, within };
+    let request = DiffRequest { from, to, proposed: read(body, &peer).await?, within };
     Ok(lines(gateway.patiently(gateway.questions.diff(request)).await?))
 }
 
@@ -140,10 +141,11 @@ pub(super) struct Effort {
 
 pub(super) async fn plan(
     State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
     Query(Effort { effort }): Query<Effort>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
-    let request = PlanRequest { changes: read(body).await?, effort };
+    let request = PlanRequest { changes: read(body, &peer).await?, effort };
     Ok(lines(gateway.patiently(gateway.questions.plan(request)).await?))
 }
 
@@ -160,7 +162,7 @@ pub(super) struct Replacing {
     allow_empty: bool,
 }
 
-pub(super) async fn intents(State(gateway): Shared) -> Answer {
+pub(super) async fn intents(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(lines(gateway.patiently(gateway.questions.intents(IntentsRequest::default())).await?))
 }
 
@@ -175,7 +177,7 @@ pub(super) async fn set_intents(
     Ok(lines(gateway.questions.of(&peer).intents(request).await?))
 }
 
-pub(super) async fn waivers(State(gateway): Shared) -> Answer {
+pub(super) async fn waivers(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(lines(gateway.patiently(gateway.questions.waivers(WaiversRequest::default())).await?))
 }
 
@@ -234,6 +236,7 @@ struct Trust {
 pub(super) async fn trust(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
+    _: Query<Nothing>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     use hopcheck_api::trust_request::Term;

@@ -16,6 +16,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use hopcheck_monitor::HostNames;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tonic::{Code, Status};
 
@@ -108,6 +109,11 @@ fn lines(lines: impl IntoIterator<Item = String>) -> Response {
 /// The query string. Every type that it is read into denies unknown fields: a misspelt `dry_run`
 /// must not record anything.
 struct Query<T>(T);
+
+/// The query of a call that takes no parameters.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Nothing {}
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Problem;

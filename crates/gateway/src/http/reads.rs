@@ -14,7 +14,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
-use super::{Answer, JSON_LINES, Query, Shared, lines, object, text_of};
+use super::{Answer, JSON_LINES, Nothing, Query, Shared, lines, object, text_of};
 use crate::Gateway;
 use crate::core::WAIT_BOUNDS_US;
 use crate::questions;
@@ -47,19 +47,19 @@ impl Gateway {
     }
 }
 
-pub(super) async fn status(State(gateway): Shared) -> Answer {
+pub(super) async fn status(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(object(questions::json(&gateway.patiently(gateway.questions.status()).await?)))
 }
 
-pub(super) async fn network(State(gateway): Shared) -> Answer {
+pub(super) async fn network(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(object(gateway.patiently(gateway.questions.network()).await?.concat()))
 }
 
-pub(super) async fn audit(State(gateway): Shared) -> Answer {
+pub(super) async fn audit(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(lines(gateway.patiently(gateway.questions.audit()).await?))
 }
 
-pub(super) async fn waits(State(gateway): Shared) -> Answer {
+pub(super) async fn waits(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(object(json!({"bounds_us": WAIT_BOUNDS_US, "counts": gateway.stats().waits}).to_string()))
 }
 
@@ -122,6 +122,13 @@ pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> A
     let Span { from, until, skip, log, safe_per_second } = span;
     let (before, further) = from.map(At::as_start).unzip();
     let from = gateway.locate(before).await?.zip(further).map(|(at, more)| at + more);
+    // A time that is just ahead is waited for, and what comes meanwhile is part of the watch.
+    let from = match (from, until) {
+        (None, Some(At::Time(_))) => {
+            Some(gateway.patiently(gateway.questions.status()).await?.position.next().0)
+        }
+        _ => from,
+    };
     let until = gateway.locate(until).await?;
     let mut responses = gateway.questions.watch(WatchRequest { from, until, skip, log });
     // The first says where the watch starts, and has no verdicts.
@@ -141,9 +148,11 @@ pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> A
     let text = responses.map_ok(move |response| {
         text_of(response.verdicts.into_iter().filter(&mut is_shown).map(Verdict::into_json))
     });
+    let (position, skip) = (start.from.unwrap_or_default(), start.skip);
     let headers = [
         (header::CONTENT_TYPE.as_str(), JSON_LINES.into()),
-        ("hopcheck-from", start.from.unwrap_or_default().to_string()),
+        ("hopcheck-from", (position + u64::from(from.is_none() && skip > 0)).to_string()),
+        ("hopcheck-resume", format!("from={position}&skip={skip}")),
         ("hopcheck-log", start.log),
     ];
     Ok((headers, Body::from_stream(text.boxed())).into_response())

@@ -12,13 +12,16 @@ const ADDRESSES_SHOWN: usize = 8;
 pub struct Plain<'a, T>(pub &'a T);
 
 /// Displays users' text with control characters spelled out, so it can't steer a terminal.
+/// So are the two others that XML forbids.
 pub struct Escaped<T>(pub T);
 
 impl<T: AsRef<str>> Display for Escaped<T> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        self.0.as_ref().chars().try_for_each(|c| match c.is_control() {
-            true => c.escape_default().fmt(f),
-            false => f.write_char(c),
+        self.0.as_ref().chars().try_for_each(|c| {
+            match c.is_control() || matches!(c, '\u{fffe}' | '\u{ffff}') {
+                true => c.escape_default().fmt(f),
+                false => f.write_char(c),
+            }
         })
     }
 }

@@ -87,7 +87,7 @@ fn test_case(verdict: &Verdict) -> TestCase {
     let kinds: Vec<String> = verdict.kinds().iter().map(ToString::to_string).collect();
     status
         .set_type(if is_unchecked { "unchecked".into() } else { verdict.result.to_string() })
-        .set_message(verdict.reason.clone().unwrap_or(kinds.join(", ")))
+        .set_message(Escaped(verdict.reason.clone().unwrap_or(kinds.join(", "))).to_string())
         .set_description(Plain(verdict).to_string());
     let switch = Escaped(verdict.switch.as_deref().unwrap_or("network")).to_string();
     let mut case =

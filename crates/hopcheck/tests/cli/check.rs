@@ -34,6 +34,22 @@ fn a_loop_is_raised_once_with_the_cut_on_its_hops() {
 }
 
 #[test]
+fn a_switch_that_after_names_twice_is_refused() {
+    let line = r#"{"switch": "tor1", "seq": 1, "ops": [], "after": {"tor2": 5, "tor2": 0}}"#;
+    assert!(check(line).exits(2).stdout.contains("names a switch twice"));
+}
+
+#[test]
+fn a_report_has_no_character_that_xml_forbids() {
+    let dir = fabric();
+    let args = ["check", "--network", "network.json", "--junit", "report.xml", "-"];
+    let odd_field = r#"{"switch": "tor1", "seq": 1, "ops": [], "\uffff": 1}"#;
+    Run::new(dir.path(), &args, &(change("tor\u{fffe}", 1, &[]) + odd_field)).exits(2);
+    let report = std::fs::read_to_string(dir.path().join("report.xml")).unwrap();
+    assert!(report.contains("fffe") && !report.contains(['\u{fffe}', '\u{ffff}']), "{report}");
+}
+
+#[test]
 fn plain_output_says_what_breaks_and_where() {
     let text = run("check", &[], &bounce(1)).exits(1).stdout;
     for part in ["UNSAFE  spine1 #1", "loop for traffic from", "10.1.2.0/24", "out t1", "blame:"] {

@@ -1,5 +1,7 @@
 //! A cluster that is offered far more than it can hold.
 
+mod sizes;
+
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;

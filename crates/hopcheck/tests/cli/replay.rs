@@ -1,5 +1,7 @@
 //! `replay`, and clients that ride out the loss of a gateway or the leader.
 
+mod outages;
+
 use crate::harness::*;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};

@@ -5,7 +5,7 @@ use super::field::{AnyNames, Field, Names, Object, Text, at_most, each, forbid, 
 use super::matching::{RawMatch, match_field};
 use super::op::RawOp;
 use crate::{Change, Expect, Kind, Meta, Name, Network, Seq, Verdict, limits};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -88,12 +88,36 @@ struct RawChange<'a> {
     switch: Field<Text<'a>>,
     seq: u64,
     ops: Field<Vec<Object<RawOp<'a>>>>,
+    #[serde(deserialize_with = "each_switch_once")]
     after: BTreeMap<Text<'a>, u64>,
     time_us: Field<i64>,
     resync: bool,
     expect: Vec<Object<RawExpect<'a>>>,
     meta: Field<&'a RawValue>,
     at_us: Field<u64>,
+}
+
+fn each_switch_once<'de: 'a, 'a, D: Deserializer<'de>>(
+    from: D,
+) -> Result<BTreeMap<Text<'a>, u64>, D::Error> {
+    struct Seqs<'a>(BTreeMap<Text<'a>, u64>);
+    impl<'de: 'a, 'a> de::Visitor<'de> for Seqs<'a> {
+        type Value = BTreeMap<Text<'a>, u64>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a map")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(mut self, mut map: A) -> Result<Self::Value, A::Error> {
+            while let Some((switch, seq)) = map.next_entry()? {
+                if self.0.insert(switch, seq).is_some() {
+                    return Err(de::Error::custom("names a switch twice; keep its highest seq"));
+                }
+            }
+            Ok(self.0)
+        }
+    }
+    from.deserialize_map(Seqs(BTreeMap::new()))
 }
 
 /// Parses a change that need not have a `seq` yet.

@@ -53,7 +53,8 @@ pub async fn await_verdicts(
     if may_miss { Err(Stop::Retry) } else { Ok(()) }
 }
 
-pub fn locate(ledger: &Ledger, unix_us: u64) -> Result<Vec<String>, Stop> {
+/// Which position a time names isn't known until it has come.
+pub async fn await_time(unix_us: u64) -> Result<(), Stop> {
     let now_us = crate::process::Clock::start().now_us();
     if unix_us > now_us + CLOCKS_DIFFER_US {
         let (time, now) = (At::Time(unix_us), At::Time(now_us));
@@ -61,7 +62,8 @@ pub fn locate(ledger: &Ledger, unix_us: u64) -> Result<Vec<String>, Stop> {
             format!("{time} is yet to come: it is {now}, and a time with no zone is UTC").into()
         );
     }
-    Ok(vec![ledger.position_at(unix_us)?.to_string()])
+    tokio::time::sleep(Duration::from_micros(unix_us.saturating_sub(now_us))).await;
+    Ok(())
 }
 
 /// `latest` is the last position to look at.

@@ -80,7 +80,8 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             work(serving, move |it| history::page(it, &log, &search, latest)).await?
         }
         Inquiry::Locate { unix_us } => {
-            work(serving, move |it| history::locate(it, unix_us)).await?
+            history::await_time(unix_us).await?;
+            work(serving, move |it| Ok(vec![it.position_at(unix_us)?.to_string()])).await?
         }
         Inquiry::Plan { changes, effort } => {
             super::plan::serve(serving, changes, effort.unwrap_or(hopcheck_plan::DEFAULT_EFFORT))

@@ -158,9 +158,10 @@ impl Serving<'_> {
                 self.send(Reply::Status(Box::new(status))).await
             }
             Request::Cut(position) => self.cut(position.unwrap_or(latest)).await,
-            Request::Watch { from, until } => {
-                watch::serve(self, from.unwrap_or(latest.next()), until).await
-            }
+            Request::Watch { from, until } => match from {
+                Some(from) => watch::serve(self, from, until).await,
+                None => watch::serve_after(self, latest, until).await,
+            },
             Request::Edit(file) => super::amend::edit(self, file).await,
             Request::Inverse { switch, seq } => super::amend::inverse(self, &switch, seq).await,
             Request::Changes { switch, after } => super::amend::changes(self, &switch, after).await,

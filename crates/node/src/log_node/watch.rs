@@ -1,12 +1,16 @@
 //! Follows stored verdicts and notices, from the ledger alone.
 
-use hopcheck_cluster::message::{Reply, Watched};
+use std::sync::Arc;
+
+use hopcheck_cluster::message::{Reply, Watched, bulk};
 use hopcheck_ledger::{Error, Ledger, Noted, Placed};
 use hopcheck_model::{Judgement, Position};
 
 use super::requests::{Serving, Stop};
 
 const PAGE: usize = 4096;
+/// A page also ends with the step that takes it past this.
+const PAGE_BYTES: usize = 1 << 20;
 
 /// How far a watch has got.
 #[derive(Clone, Copy)]
@@ -22,12 +26,39 @@ pub async fn serve(
     from: Position,
     until: Option<Position>,
 ) -> Result<(), Stop> {
+    follow(serving, (from, 0), until).await
+}
+
+/// Starts with whatever comes next, which may be a notice that stands at `latest`.
+pub async fn serve_after(
+    serving: &mut Serving<'_>,
+    latest: Position,
+    until: Option<Position>,
+) -> Result<(), Stop> {
+    let start = move |ledger: &Ledger| {
+        if latest <= ledger.oldest() || until.is_some_and(|until| until <= latest) {
+            return Ok((latest.next(), 0));
+        }
+        let placed = ledger.steps(Position(latest.0 - 1)).next().ok_or(Error::Interrupted)??;
+        let notices = ledger.notices(latest, 0, usize::MAX)?;
+        let notices = notices.iter().filter(|it| it.position == latest).count();
+        Ok((latest, (placed.step.changes.len().max(1) + notices) as u64))
+    };
+    let start = serving.read(start).await?;
+    follow(serving, start, until).await
+}
+
+async fn follow(
+    serving: &mut Serving<'_>,
+    (from, skip): (Position, u64),
+    until: Option<Position>,
+) -> Result<(), Stop> {
     let ledger = &serving.node.ledger;
     let mut progress = ledger.progress();
     let from = if from == Position(0) { ledger.oldest().next() } else { from };
     let until = until.unwrap_or(Position(u64::MAX));
     let (log, latest) = (super::restores::ancestry(serving.node), progress.borrow().position);
-    serving.send(Reply::Watching { from, log, latest }).await?;
+    serving.send(Reply::Watching { from, skip, log, latest }).await?;
     let mut place = Place { after: Position(from.0 - 1), notices: 0 };
     let mut named = None;
     if from > until {
@@ -61,7 +92,18 @@ fn page(
     until: Position,
 ) -> Result<(Vec<Reply>, Place), Error> {
     let wanted = (until.0 - place.after.0).min(PAGE as u64) as usize;
-    let verdicts: Vec<_> = ledger.verdicts(place.after).take(wanted).collect::<Result<_, _>>()?;
+    let (mut verdicts, mut bytes) = (Vec::new(), 0);
+    for verdict in ledger.verdicts(place.after).take(wanted) {
+        let (placed, judgement) = verdict?;
+        let metas =
+            placed.step.changes.iter().map(|it| it.meta.as_ref().map_or(0, |it| it.json().len()));
+        bytes += metas.map(|meta| size_of::<Watched>() + meta).sum::<usize>();
+        bytes += bulk(judgement.violations.iter().chain(&judgement.suspected));
+        verdicts.push((placed.position, Vec::from_iter(lines_of(&placed, judgement))));
+        if bytes >= PAGE_BYTES {
+            break;
+        }
+    }
     // Read second, these include every notice that stands before the last of those verdicts.
     let notices = ledger.notices(place.after.max(from), place.notices, PAGE)?;
     let more_notices = notices.len() == PAGE;
@@ -74,19 +116,19 @@ fn page(
             replies.push(Reply::Late(notice));
         }
         let may_miss_a_notice = more_notices && notices.peek().is_none();
-        let Some((placed, judgement)) = verdicts.next().filter(|_| !may_miss_a_notice) else {
+        let Some((position, step)) = verdicts.next().filter(|_| !may_miss_a_notice) else {
             return Ok((replies, place));
         };
-        place.after = placed.position;
+        place.after = position;
         match replies.last_mut() {
-            Some(Reply::Verdicts(lines)) => lines.extend(lines_of(&placed, judgement)),
-            _ => replies.push(Reply::Verdicts(lines_of(&placed, judgement).collect())),
+            Some(Reply::Verdicts(lines)) => lines.extend(step),
+            _ => replies.push(Reply::Verdicts(step)),
         }
     }
 }
 
 fn lines_of(placed: &Placed, judgement: Judgement) -> impl Iterator<Item = Watched> {
-    let judgement = (judgement != Judgement::default()).then(|| Box::new(judgement));
+    let judgement = (judgement != Judgement::default()).then(|| Arc::new(judgement));
     let changes = &placed.step.changes;
     (0..changes.len().max(1)).map(move |index| Watched {
         position: placed.position,

@@ -1,7 +1,6 @@
 //! A switch's id belongs to one lineage of the log.
 
 use hopcheck_model::SwitchId;
-use hopcheck_model::json::parse_line_of_changes;
 
 use super::*;
 
@@ -14,7 +13,7 @@ fn nothing_that_one_logs_network_has_read_reaches_another_log() {
     script.send(call, "b1");
     assert_eq!(script.forwarded().len(), 1);
     let json = br#"{"switch": "b", "seq": 2, "ops": []}"#;
-    let parsed = parse_line_of_changes(script.core.network().unwrap(), json, true);
+    let parsed = script.core.parser().unwrap().parse(json, true);
 
     script.core.handle_lead(Lineage { generation: 1, ..Lineage::default() });
     assert_eq!(script.core.failure(call), Some(&Failure::Replaced));

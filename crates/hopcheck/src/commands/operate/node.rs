@@ -56,6 +56,8 @@ pub fn run(config: Config, name: &str) -> anyhow::Result<()> {
 pub fn start_logging() {
     let filter = EnvFilter::try_from_env("HOPCHECK_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // It would report a failure to write to standard error there, and panic.
+    let logger = logger.log_internal_errors(false);
     if std::io::stderr().is_terminal() {
         logger.init();
     } else {

@@ -63,9 +63,14 @@ impl WatchArgs {
         let client = self.server.connect()?;
         let (before, further) = self.from.map(At::as_start).unzip();
         let from = client.locate(before).await?.zip(further).map(|(at, more)| Position(at + more));
+        // A time that is just ahead is waited for, and what comes meanwhile is part of the watch.
+        let start = match (from, self.until) {
+            (None, Some(At::Time(_))) => Some(status_of(&client).await?.position.next()),
+            _ => from,
+        };
         let until = client.locate(self.until).await?.map(Position);
         tokio::select! {
-            ended = client.watch(from, until, print) => ended.map_err(super::plain_error)?,
+            ended = client.watch(start, until, print) => ended.map_err(super::plain_error)?,
             never = mention_blind_spots(&client) => match never {},
         }
         if from.is_none() && !has_printed {

@@ -24,7 +24,7 @@ const QUIET_HOLD: Duration = Duration::from_secs(2);
 pub struct Args {
     #[command(flatten)]
     server: Server,
-    /// Answer `unknown` for a change that has no verdict after this long
+    /// Answer `unknown` for a change that has no verdict this long after it was read
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<u64>,
     /// Judge the changes, in order, on top of the latest cut, and record nothing
