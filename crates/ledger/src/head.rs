@@ -104,7 +104,7 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Clock {
     pub elapsed_us: u64,
-    last_unix_us: Option<u64>,
+    pub last_unix_us: Option<u64>,
 }
 
 impl Clock {

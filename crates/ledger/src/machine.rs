@@ -113,6 +113,12 @@ impl Machine for LedgerMachine {
         Ok(())
     }
 
+    fn changed_at_us(&self, later: &[Bytes]) -> u64 {
+        let batches = later.iter().filter_map(|entry| Batch::open_entry(entry));
+        let applied_us = self.ledger.state().clock.last_unix_us.unwrap_or(0);
+        batches.map(|(unix_us, ..)| unix_us).fold(applied_us, u64::max)
+    }
+
     fn snapshot(&mut self) -> io::Result<SnapshotWriter> {
         self.session()?.seal()?;
         let write = manifest::capture(&self.ledger.state());

@@ -48,13 +48,23 @@ pub(crate) struct Applier {
     applied: Coverage,
     pub waiting: Waiting,
     pub growth: Arc<Growth>,
+    /// Raised to [`Machine::changed_at_us`] as entries are applied.
+    pub changed_at_us: Arc<AtomicU64>,
 }
 
 impl Applier {
     /// `machine` has been restored from the current snapshot.
     pub fn new(host: SharedHost, machine: SharedMachine, snapshots: Snapshots) -> Self {
         let applied = snapshots.current().map(|s| s.manifest.covers.clone()).unwrap_or_default();
-        Self { host, machine, snapshots, applied, waiting: Arc::default(), growth: Arc::default() }
+        Self {
+            host,
+            machine,
+            snapshots,
+            applied,
+            waiting: Arc::default(),
+            growth: Arc::default(),
+            changed_at_us: Arc::default(),
+        }
     }
 }
 
@@ -107,9 +117,10 @@ impl RaftStateMachine<Types> for Applier {
                 let proposal = waiting.lock().pop_front_if(|(proposed, _)| *proposed == id);
                 proposal.map(|(_, proposer)| proposer.send(id.index));
             }
-            Ok(())
+            Ok(machine.changed_at_us(&[]))
         };
-        self.host.offload(Lane::Apply, apply).await?;
+        let changed_at_us = self.host.offload(Lane::Apply, apply).await?;
+        self.changed_at_us.fetch_max(changed_at_us, Ordering::Relaxed);
         responders.into_iter().for_each(|responder| responder.send(()));
         Ok(())
     }

@@ -25,6 +25,8 @@ pub enum LogError {
     Locked(PathBuf),
     #[error("the log stopped: {0}")]
     Stopped(String),
+    #[error("the log has been recovered from another node; start this one again")]
+    Displaced,
     #[error("{0}")]
     Refused(String),
 }

@@ -6,15 +6,18 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hopcheck_net::{Config, Role};
+use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::LogError;
 use crate::error::{damaged, is_damage};
 use crate::host::SharedHost;
+use crate::raft::Payload;
 use crate::snapshot::Snapshots;
 use crate::store::{Condition, Contents, Record, Segments};
+use crate::{Index, LogError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 
@@ -44,6 +47,17 @@ pub(crate) struct Opened {
     pub segments: Segments,
     pub contents: Contents,
     pub snapshots: Snapshots,
+}
+
+impl Opened {
+    /// The machine's entries that come after the snapshot.
+    pub fn unapplied(&self) -> impl Iterator<Item = (Index, &Bytes)> {
+        let first = self.snapshots.current().and_then(|it| it.manifest.covers.last).next_index();
+        self.contents.entries.range(first..).filter_map(|(index, entry)| match &entry.payload {
+            Payload::Data(bytes) => Some((*index, bytes)),
+            Payload::Blank | Payload::Members(_) => None,
+        })
+    }
 }
 
 /// The log has every switch's rules and the alerts' webhook, which other users may not read.
@@ -145,8 +159,8 @@ impl Folder {
         Ok(Opened { segments, contents, snapshots })
     }
 
-    /// Empties the folder. What it held replaces the last thing set aside, in case an operator
-    /// finds that no better copy is left.
+    /// Empties the folder. What it held is kept, in case an operator finds that no better copy is
+    /// left.
     pub fn set_aside(&self) -> io::Result<()> {
         self.begin_epoch();
         let aside = self.fresh_aside()?;
@@ -171,7 +185,8 @@ impl Folder {
     fn fresh_aside(&self) -> io::Result<PathBuf> {
         let aside = self.root.join("set-aside");
         if aside.exists() {
-            fs::remove_dir_all(&aside)?;
+            let mut older = (1u64..).map(|number| aside.with_extension(number.to_string()));
+            fs::rename(&aside, older.find(|it| !it.exists()).expect("a free name"))?;
         }
         fs::create_dir(&aside)?;
         Ok(aside)

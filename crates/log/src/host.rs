@@ -7,7 +7,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{io, thread};
 
 use futures::FutureExt;
@@ -47,6 +47,8 @@ pub trait Host: Send + Sync + 'static {
 
     /// Whether the disk under `folder` has enough room left for the log to grow.
     fn has_room(&self, folder: &Path) -> bool;
+
+    fn unix_us(&self) -> u64;
 }
 
 pub(crate) type SharedHost = Arc<dyn Host>;
@@ -141,5 +143,9 @@ impl Host for RealHost {
         const RESERVE_BYTES: u64 = 256 << 20;
         let Ok(disk) = rustix::fs::statvfs(folder) else { return true };
         disk.f_bavail * disk.f_frsize >= RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20)
+    }
+
+    fn unix_us(&self) -> u64 {
+        UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
     }
 }

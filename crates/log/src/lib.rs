@@ -3,8 +3,9 @@
 //! Consensus is openraft's. Around it, this crate has:
 //!
 //! - the disk: `store` (votes and entries), `snapshot` and `folder`;
-//! - the links: `wire`, `peer` (asking), `serve` (answering) and `transfer`;
-//! - a node's life: `run`, `rejoin` (old and empty disks), `supervise`, `timers` and `lead`;
+//! - the links: `wire`, `peer` (asking), `serve` and `votes` (answering), and `transfer`;
+//! - a node's life: `run`, `rejoin` (old and empty disks), `history` (disks of another log),
+//!   `supervise`, `timers` and `lead`;
 //! - an operator's tools: [`Admin`] for a running log and [`StoppedNode`] for a lost one.
 //!
 //! An entry is acknowledged only when a quorum has synced it, and stays in the log through any
@@ -15,6 +16,7 @@ mod applier;
 mod error;
 mod folder;
 mod handle;
+mod history;
 mod host;
 mod lead;
 mod machine;
@@ -34,11 +36,13 @@ mod supervise;
 mod survey;
 mod timers;
 mod transfer;
+mod votes;
 mod wire;
 
 pub use admin::Admin;
 pub use error::{Deposed, LogError};
 pub use handle::{Log, Proposal, SERVICE};
+pub use history::History;
 pub use host::{Host, Job, Lane};
 pub use machine::{Index, Machine, SnapshotWriter};
 pub use recover::{Holdings, StoppedNode};

@@ -31,6 +31,13 @@ pub trait Machine: Send + 'static {
     /// Applies a committed entry.
     fn apply(&mut self, index: Index, entry: Bytes) -> io::Result<()>;
 
+    /// When the last change was logged, in Unix microseconds, counting `later` entries that are
+    /// not applied yet. A node doesn't give up its log for a restore that was made before then.
+    /// With no `later` entries it must be quick.
+    fn changed_at_us(&self, _later: &[Bytes]) -> u64 {
+        0
+    }
+
     /// Captures the state as of the last entry applied. No entry is applied during this call, so
     /// leave the slow work to the writer. One writer runs at a time.
     fn snapshot(&mut self) -> io::Result<SnapshotWriter>;

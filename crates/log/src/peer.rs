@@ -25,7 +25,7 @@ use crate::applier::Handed;
 use crate::error::is_damage;
 use crate::raft::{Member, NodeId, Types, Vote};
 use crate::replica::Replica;
-use crate::wire::{Appended, Declined, Reply, Request};
+use crate::wire::{Appended, Declined, RaftRequest, Reply, Request};
 use crate::{LogError, transfer};
 
 /// After this much silence a link is dropped, since a new one recovers faster from a partition.
@@ -108,9 +108,13 @@ impl Peer {
         Ok(reply)
     }
 
+    fn in_history(&self, request: RaftRequest) -> Request {
+        Request::Raft(self.replica.history().expect("Raft starts once there is one"), request)
+    }
+
     /// Raft makes a new `Peer` for each of these, so the link is left for the next.
-    async fn ask_once<T: DeserializeOwned>(&mut self, request: Request) -> RpcResult<T> {
-        let reply = self.ask(request).await?;
+    async fn ask_once<T: DeserializeOwned>(&mut self, request: RaftRequest) -> RpcResult<T> {
+        let reply = self.ask(self.in_history(request)).await?;
         self.idle.take().into_iter().for_each(|link| self.replica.spares.keep(link));
         Ok(reply)
     }
@@ -134,7 +138,7 @@ impl Peer {
         };
         let _holds_off_purging = self.replica.transfers.clone();
         let mut link = self.take_link().await?;
-        let request = Request::Snapshot(vote, snapshot.manifest.clone());
+        let request = self.in_history(RaftRequest::Snapshot(vote, snapshot.manifest.clone()));
         timeout(self.silence(), call::<()>(&mut link, &request)).await??;
         if let Err(error) = transfer::send(&self.replica.host, &snapshot, &mut link).await {
             if is_damage(&error) {
@@ -202,7 +206,7 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
         if self.peer.replica.is_muted.load(Ordering::Relaxed) {
             return Err(CallError::Muted);
         }
-        self.link.sender.feed(&Request::Append(request.into()));
+        self.link.sender.feed(&self.peer.in_history(RaftRequest::Append(request.into())));
         self.unanswered.push_back(self.link.sender.unflushed_bytes());
         if self.unanswered.len() == 1 {
             self.restart_deadline();
@@ -259,7 +263,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
-        self.ask_once(Request::Vote(request)).await
+        self.ask_once(RaftRequest::Vote(request)).await
     }
 
     async fn pre_vote(
@@ -267,7 +271,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
-        self.ask_once(Request::PreVote(request)).await
+        self.ask_once(RaftRequest::PreVote(request)).await
     }
 
     async fn transfer_leader(
@@ -275,7 +279,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<TransferLeaderResponse<Types>> {
-        self.ask_once(Request::HandOver(request)).await
+        self.ask_once(RaftRequest::HandOver(request)).await
     }
 
     async fn full_snapshot(

@@ -78,6 +78,19 @@ impl Members {
         Self { voters: vec![nodes.keys().copied().collect()], nodes }
     }
 
+    /// During a change, a node that is in both sets comes twice.
+    pub fn voter_ids(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().flatten().copied()
+    }
+
+    /// The names of the nodes that pass `test`, in order.
+    pub fn names(&self, test: impl Fn(NodeId) -> bool) -> Vec<String> {
+        let concerned = self.nodes.iter().filter(|(id, _)| test(**id));
+        let mut names: Vec<_> = concerned.map(|(_, member)| member.name.clone()).collect();
+        names.sort();
+        names
+    }
+
     /// Whether the nodes that pass `test` are a majority of some set of voters.
     pub fn any_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
         self.voters.iter().any(|set| 2 * set.iter().filter(|id| test(**id)).count() > set.len())

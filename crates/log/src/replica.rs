@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use hopcheck_net::Config;
@@ -12,14 +12,15 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use crate::LogError;
 use crate::handle::Shared;
 use crate::host::SharedHost;
-use crate::raft::{LogId, NodeId, Types};
+use crate::raft::{LogId, Members, NodeId, Types};
+use crate::rejoin::{Heard, latest_members};
 use crate::snapshot::Snapshots;
 use crate::spares::Spares;
 use crate::store::Store;
-use crate::wire::Report;
+use crate::wire::{LeastTerm, Report};
+use crate::{History, LogError};
 
 /// A peer whose last report is older than this counts as out of reach.
 const RECENT: Duration = Duration::from_secs(1);
@@ -39,6 +40,12 @@ pub(crate) struct Replica {
     pub reports: watch::Sender<BTreeMap<NodeId, (Option<Instant>, Report)>>,
     /// No entry that this node may have acknowledged before it started is later than this.
     pub floor: Mutex<Option<LogId>>,
+    /// What it asks its peers to store, until it has caught up.
+    pub least_term: Mutex<Option<LeastTerm>>,
+    /// Held by whoever writes a vote before Raft runs, and while Raft is started.
+    pub starting: tokio::sync::Mutex<()>,
+    /// See [`crate::Machine::changed_at_us`].
+    pub changed_at_us: Arc<AtomicU64>,
     /// Set once its own log has reached the floor.
     pub caught_up: AtomicBool,
     /// See [`Report::is_current`].
@@ -66,14 +73,28 @@ impl Replica {
         self.shared.is_reached.load(Ordering::Relaxed)
     }
 
+    /// It doesn't change while Raft runs.
+    pub fn history(&self) -> Option<History> {
+        self.store.contents().history()
+    }
+
     pub fn report(&self) -> Report {
-        let contents = self.store.contents();
-        let in_snapshot = || Some(self.snapshots.current()?.manifest.covers.members.clone());
+        let (contents, synced) = (self.store.contents(), self.store.synced());
+        let snapshot = self.snapshots.current();
+        let covers = snapshot.as_ref().map(|snapshot| &snapshot.manifest.covers);
+        let (vote, last) = (contents.head.vote, contents.last_id());
+        // A leader sends entries before it has synced them, and may do that later.
+        let may_lead = vote.is_some_and(|vote| vote.leader_id.node_id == self.id);
+        let stored = if may_lead { last } else { synced.last };
         Report {
-            vote: contents.head.vote,
-            last: contents.last_id(),
-            members: contents.members().cloned().or_else(in_snapshot),
-            condition: contents.head.condition,
+            history: contents.history(),
+            vote,
+            stored_term: synced.head.vote.map_or(0, |vote| vote.leader_id.term),
+            last,
+            promised: stored.max(covers.and_then(|covers| covers.last)),
+            changed_at_us: self.changed_at_us.load(Ordering::Relaxed),
+            members: contents.members().or(covers.map(|covers| &covers.members)).cloned(),
+            condition: synced.head.condition,
             caught_up: self.is_caught_up(),
             is_current: self.is_current.load(Ordering::Relaxed),
             is_disk_full: self.store.is_disk_full(),
@@ -81,14 +102,37 @@ impl Replica {
         }
     }
 
-    /// This node's own report, or a peer's if it is within reach.
+    fn is_recent(&self, heard_at: Option<Instant>) -> bool {
+        heard_at.is_some_and(|at| at.elapsed() < RECENT.max(2 * self.election_timeout()))
+    }
+
+    /// This node's own report, or a peer's if it is within reach. One of another history is never
+    /// caught up with this one.
     pub fn recent_report(&self, id: NodeId) -> Option<Report> {
         if id == self.id {
             return Some(self.report());
         }
-        let reports = self.reports.borrow();
-        let (at, report) = reports.get(&id)?;
-        ((*at)?.elapsed() < RECENT.max(2 * self.election_timeout())).then(|| report.clone())
+        let (history, reports) = (self.history(), self.reports.borrow());
+        let (_, report) = reports.get(&id).filter(|(at, _)| self.is_recent(*at))?;
+        Some(Report { caught_up: report.caught_up && report.history == history, ..report.clone() })
+    }
+
+    /// What this node has to go by, to take part in the log.
+    pub fn heard(&self) -> Heard {
+        let (own, all) = ((self.id, self.report()), self.reports.borrow());
+        let recent = all.iter().filter(|(_, (at, _))| self.is_recent(*at));
+        Heard {
+            me: self.id,
+            reports: recent.map(|(id, (_, report))| (*id, report.clone())).chain([own]).collect(),
+            listed: Members::listed_in(&self.config),
+            raised: *self.least_term.lock(),
+        }
+    }
+
+    /// The members according to the most complete log of this node's history.
+    pub fn latest_members(&self) -> Members {
+        let reports = self.all_reports();
+        latest_members(&reports, reports[&self.id].held(), &Members::listed_in(&self.config))
     }
 
     /// This node's own report and the last of each peer, however old.

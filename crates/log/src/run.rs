@@ -6,7 +6,7 @@ use std::time::Duration;
 use hopcheck_net::{Config, Link};
 use openraft::SnapshotPolicy;
 use openraft::alias::LeaderIdOf;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{MutexGuard, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -16,14 +16,15 @@ use crate::handle::Shared;
 use crate::host::{Lane, STOP_PATIENCE};
 use crate::lead::{Order, lead};
 use crate::peer::Peers;
-use crate::raft::{Entry, LogId, Members, Payload, Raft, Types, Vote, node_id};
-use crate::rejoin::{Step, next_step};
+use crate::raft::{Entry, LogId, Members, Payload, Raft, Types, node_id};
+use crate::rejoin::{Promises, Step};
 use crate::replica::Replica;
 use crate::serve::serve;
 use crate::store::{Record, Store};
 use crate::supervise::{Supervisor, hand_over};
 use crate::survey::survey;
-use crate::{Condition, LogError, LogStatus};
+use crate::votes::abstention;
+use crate::{Condition, History, LogError, LogStatus};
 
 /// How often a node that can't rejoin says why.
 const REMINDER: Duration = Duration::from_secs(5);
@@ -63,9 +64,14 @@ impl Launch {
 
     async fn run_once(&mut self, inbox: &mut Inbox) -> Result<Ending, LogError> {
         let (folder, machine) = (self.folder.clone(), self.machine.clone());
-        let open = move || folder.open(|snapshot| machine.lock().restore(snapshot));
+        let open = move || {
+            let opened = folder.open(|snapshot| machine.lock().restore(snapshot))?;
+            let later: Vec<_> = opened.unapplied().map(|(_, bytes)| bytes.clone()).collect();
+            let changed_at_us = machine.lock().changed_at_us(&later);
+            Ok((opened, changed_at_us))
+        };
         let opened = self.folder.host.offload(Lane::Apply, open).await;
-        let opened = opened.map_err(LogError::disk(self.folder.root()))?;
+        let (opened, changed_at_us) = opened.map_err(LogError::disk(self.folder.root()))?;
         let (store, writing) = Store::new(&self.folder, opened.segments, opened.contents);
         let (failures, mut failed) = mpsc::unbounded_channel();
         let name = self.folder.owner.name.clone();
@@ -81,6 +87,9 @@ impl Launch {
             spares: Default::default(),
             reports: Default::default(),
             floor: Default::default(),
+            least_term: Default::default(),
+            starting: Default::default(),
+            changed_at_us: Arc::new(changed_at_us.into()),
             caught_up: Default::default(),
             is_current: Default::default(),
             office: Default::default(),
@@ -136,17 +145,19 @@ impl Launch {
         started: &watch::Sender<Option<Raft>>,
         orders: &mut mpsc::UnboundedReceiver<Order>,
     ) -> Result<Ending, LogError> {
-        let Some(records) = rejoin(replica).await else { return Ok(Ending::StartOver) };
+        let Some((records, starting)) = rejoin(replica).await else { return Ok(Ending::StartOver) };
         replica.store.write(records).await.map_err(LogError::disk(&replica.root))?;
 
         let snapshots = replica.snapshots.clone();
-        let applier = Applier::new(replica.host.clone(), self.machine.clone(), snapshots);
+        let mut applier = Applier::new(replica.host.clone(), self.machine.clone(), snapshots);
+        applier.changed_at_us = replica.changed_at_us.clone();
         let (waiting, growth) = (applier.waiting.clone(), applier.growth.clone());
         let settings = Arc::new(raft_settings(&self.config));
         let (peers, store) = (Peers(replica.clone()), replica.store.clone());
         let raft = Raft::new(replica.id, settings, peers, store, applier).await;
         let raft = raft.map_err(LogError::stopped)?;
         started.send_replace(Some(raft.clone()));
+        drop(starting);
         tokio::select! {
             biased;
             error = Supervisor::new(replica, &raft, growth).run() => Err(error),
@@ -157,23 +168,23 @@ impl Launch {
 
 /// Waits until the node may take part, sets its floor, and returns what it must store first.
 /// Returns nothing if it has to start over.
-async fn rejoin(replica: &Replica) -> Option<Vec<Record>> {
-    let listed = Members::listed_in(&replica.config);
+async fn rejoin(replica: &Replica) -> Option<(Vec<Record>, MutexGuard<'_, ()>)> {
     let mut news = replica.reports.subscribe();
-    let mut reminded_at = Instant::now();
-    let mut records = Vec::new();
-    let (vote, floor) = loop {
-        match next_step(replica.id, &replica.all_reports(), &listed) {
-            Step::StartOver => return None,
-            Step::Join { vote, floor } => break (vote, floor),
-            Step::Found { vote, floor } => {
-                let first = first_entry(listed);
-                if replica.report().last.is_none() && floor.is_none_or(|id| id == first.id) {
-                    records.push(Record::Entry(first));
-                }
-                records.push(Record::Condition(Condition::Whole));
-                break (vote.or(Some(Vote::new(1, 0))), floor);
+    let (began_at, mut reminded_at) = (Instant::now(), Instant::now());
+    loop {
+        let starting = replica.starting.lock().await;
+        // Until then, a peer that is silent may just not have been asked yet.
+        let has_asked_all = began_at.elapsed() >= replica.election_timeout();
+        match replica.heard().next_step() {
+            Step::Join(history, promises) => {
+                return Some((adopt(replica, history, promises), starting));
             }
+            Step::Found(history, promises) => {
+                return Some((found(replica, history, promises), starting));
+            }
+            Step::StartOver if has_asked_all => return None,
+            Step::RaiseTerm(least) if has_asked_all => *replica.least_term.lock() = Some(least),
+            Step::StartOver | Step::RaiseTerm(_) => {}
             Step::Wait(obstacle) => {
                 if reminded_at.elapsed() >= REMINDER {
                     tracing::warn!("can't rejoin the log: {obstacle}");
@@ -181,14 +192,46 @@ async fn rejoin(replica: &Replica) -> Option<Vec<Record>> {
                 }
                 let waiting_for = Some(obstacle.to_string());
                 *replica.shared.status.lock() = LogStatus { waiting_for, ..LogStatus::of(replica) };
-                _ = timeout(Duration::from_secs(1), news.changed()).await;
             }
         }
-    };
-    let leader_of = |vote: Option<Vote>| vote.map(|vote| vote.leader_id);
-    let higher = vote.filter(|_| leader_of(vote) > leader_of(replica.report().vote));
+        drop(starting);
+        _ = timeout(replica.election_timeout(), news.changed()).await;
+    }
+}
+
+/// Sets the floor, and returns the records that put the disk in `history` with that vote.
+fn adopt(replica: &Replica, history: History, Promises { vote, floor }: Promises) -> Vec<Record> {
     *replica.floor.lock() = floor;
-    Some(higher.map(Record::Vote).into_iter().chain(records).collect())
+    let (own, mut records) = (replica.report(), Vec::new());
+    let is_new = own.history != Some(history);
+    if is_new {
+        // It has at most the first entry of another founding, which says nothing of this one.
+        let was_whole = own.condition == Condition::Whole;
+        records.extend(was_whole.then_some(Record::Condition(Condition::Blank)));
+        records.push(Record::Truncate(0));
+    }
+    let vote = vote.unwrap_or(abstention(1));
+    if is_new || own.vote.is_none_or(|own| own.leader_id < vote.leader_id) {
+        records.push(Record::Vote(vote));
+    }
+    records.push(Record::History(history));
+    records
+}
+
+fn found(replica: &Replica, begun: Option<History>, promises: Promises) -> Vec<Record> {
+    let history = begun.unwrap_or_else(|| History {
+        generation: 0,
+        began_us: replica.host.unix_us(),
+        author: replica.id,
+    });
+    let (own, first) = (replica.report(), first_entry(Members::listed_in(&replica.config)));
+    let mut records = adopt(replica, history, promises);
+    let is_empty = own.last.is_none() || own.history != Some(history);
+    if is_empty && promises.floor.is_none_or(|id| id == first.id) {
+        records.push(Record::Entry(first));
+    }
+    records.push(Record::Condition(Condition::Whole));
+    records
 }
 
 /// Every founder writes this by itself. Its id is a hash of the members, so two first entries

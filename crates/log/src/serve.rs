@@ -7,9 +7,9 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use hopcheck_net::{Link, LinkError};
 use openraft::ReadPolicy;
-use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::SnapshotResponse;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::applier::Handed;
 use crate::host::Lane;
@@ -17,39 +17,48 @@ use crate::members::set_members;
 use crate::raft::{Raft, Types, Vote};
 use crate::replica::Replica;
 use crate::snapshot::{Manifest, Snapshot};
-use crate::transfer;
-use crate::wire::{Append, Appended, Declined, Reply, Request};
+use crate::votes::{pre_vote, refusal, store_term};
+use crate::wire::{Append, Appended, Declined, RaftRequest, Reply, Request};
+use crate::{History, transfer};
+
+/// How long a report waits for a term to be stored. A full disk must not silence the node.
+const RAISING: Duration = Duration::from_millis(100);
 
 /// Answers the requests on one link. Raft is there only once the node has rejoined.
 pub(crate) async fn serve(
     replica: Arc<Replica>,
-    raft: watch::Receiver<Option<Raft>>,
+    started: watch::Receiver<Option<Raft>>,
     mut link: Link,
 ) -> Result<(), LinkError> {
     link.move_here()?;
     loop {
         let request = link.receiver.recv().await?;
-        let raft = raft.borrow().clone();
+        let raft = started.borrow().clone();
         match (request, raft) {
             (Request::Report, _) => link.sender.feed(&Reply::Ok(replica.report())),
+            (Request::RaiseTerm(least), _) => {
+                _ = timeout(RAISING, store_term(&replica, &started, least)).await;
+                link.sender.feed(&Reply::Ok(replica.report()));
+            }
             (Request::Status, _) => link.sender.feed(&Reply::Ok(&*replica.shared.status.lock())),
             (_, None) => link.sender.feed(&Reply::<()>::Err(Declined::Rejoining)),
-            (Request::Append(first), Some(raft)) => return append_all(&raft, first, link).await,
-            (Request::Vote(request), Some(raft)) => {
+            (Request::Raft(history, _), _) if Some(history) != replica.history() => {
+                link.sender.feed(&Reply::<()>::Err(Declined::OtherHistory));
+            }
+            (Request::Raft(history, RaftRequest::Append(first)), Some(raft)) => {
+                return append_all(&raft, history, first, link).await;
+            }
+            (Request::Raft(_, RaftRequest::Vote(request)), Some(raft)) => {
                 let reply = match refusal(&replica, &request) {
                     Some(refusal) => Ok(refusal),
                     None => raft.vote(request).await.map_err(Declined::failed),
                 };
                 link.sender.feed(&reply);
             }
-            (Request::PreVote(request), Some(raft)) => {
-                let reply = match refusal(&replica, &request) {
-                    Some(refusal) => Ok(refusal),
-                    None => raft.pre_vote(request).await.map_err(Declined::failed),
-                };
-                link.sender.feed(&reply);
+            (Request::Raft(_, RaftRequest::PreVote(request)), Some(raft)) => {
+                link.sender.feed(&pre_vote(&replica, &raft, request).await);
             }
-            (Request::HandOver(request), Some(raft)) => {
+            (Request::Raft(_, RaftRequest::HandOver(request)), Some(raft)) => {
                 // The node named would campaign at once, which only one that has caught up may do.
                 let reply = match *request.to_node_id() != replica.id || replica.is_caught_up() {
                     true => raft.handle_transfer_leader(request).await.map_err(Declined::failed),
@@ -57,7 +66,7 @@ pub(crate) async fn serve(
                 };
                 link.sender.feed(&reply);
             }
-            (Request::Snapshot(vote, manifest), Some(raft)) => {
+            (Request::Raft(_, RaftRequest::Snapshot(vote, manifest)), Some(raft)) => {
                 link.sender.send(&Reply::Ok(())).await?;
                 let reply = install(&replica, &raft, vote, manifest, &mut link).await;
                 if let Err(error) = &reply {
@@ -80,16 +89,13 @@ pub(crate) async fn serve(
     }
 }
 
-/// A node that may have forgotten entries judges a candidate by its floor, as well as by its log.
-fn refusal(replica: &Replica, request: &VoteRequest<Types>) -> Option<VoteResponse<Types>> {
-    let floor = *replica.floor.lock();
-    let own = replica.report();
-    let vote = own.vote.unwrap_or(Vote::new(0, replica.id));
-    (request.last_log_id < floor).then(|| VoteResponse::new(vote, own.last, false))
-}
-
 /// The sender's window bounds how many appends wait here for the disk.
-async fn append_all(raft: &Raft, first: Append, mut link: Link) -> Result<(), LinkError> {
+async fn append_all(
+    raft: &Raft,
+    history: History,
+    first: Append,
+    mut link: Link,
+) -> Result<(), LinkError> {
     let append = |append: Append| raft.append_entries(append.into()).map_ok(Appended::from);
     let mut waiting = FuturesOrdered::from_iter([append(first)]);
     loop {
@@ -103,7 +109,7 @@ async fn append_all(raft: &Raft, first: Append, mut link: Link) -> Result<(), Li
                 link.sender.flush().await?;
             }
             request = link.receiver.recv() => match request? {
-                Request::Append(next) => waiting.push_back(append(next)),
+                Request::Raft(of, RaftRequest::Append(next)) if of == history => waiting.push_back(append(next)),
                 _ => return Err(LinkError::Refused("this link is for appends only".into())),
             },
         }

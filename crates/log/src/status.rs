@@ -3,10 +3,9 @@
 use hopcheck_net::Node;
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{GENERATION_SHIFT, Member, Members, NodeId};
-use crate::rejoin::latest_members;
+use crate::raft::{GENERATION_SHIFT, Member, NodeId};
 use crate::replica::Replica;
-use crate::{Condition, Index};
+use crate::{Condition, History, Index};
 
 /// One leader's time in office. A later leader has a greater term.
 #[derive(
@@ -30,6 +29,8 @@ pub enum Leadership {
 pub struct LogStatus {
     /// The latest Raft term that this node knows of. It rises with each election.
     pub term: u64,
+    /// Which log its disk is of. Terms and entries of two can't be compared.
+    pub history: Option<History>,
     pub leader: Option<String>,
     /// Whether this node has learned what it may have promised before it started, and so votes.
     pub caught_up: bool,
@@ -76,7 +77,7 @@ impl LogStatus {
     pub(crate) fn of(replica: &Replica) -> Self {
         let own = replica.report();
         let reports = replica.all_reports();
-        let members = latest_members(&reports, &Members::listed_in(&replica.config));
+        let members = replica.latest_members();
         let snapshot = replica.snapshots.current().and_then(|s| s.manifest.covers.last);
         let member_status = |(id, member): (&NodeId, &Member)| {
             let recent = replica.recent_report(*id);
@@ -90,7 +91,8 @@ impl LogStatus {
                     && recent.is_some_and(|report| {
                         report.caught_up && report.is_current && !report.is_disk_full
                     }),
-                durable_index: reports.get(id).and_then(|report| Some(report.last?.index)),
+                durable_index: (reports.get(id).filter(|report| report.history == own.history))
+                    .and_then(|report| Some(report.last?.index)),
             }
         };
         let mut listed: Vec<_> = members.nodes.iter().map(member_status).collect();
@@ -98,6 +100,7 @@ impl LogStatus {
         let log_bytes = replica.store.contents().weight_bytes;
         Self {
             term: own.vote.map_or(0, |vote| vote.leader_id.term),
+            history: own.history,
             leader: None,
             caught_up: own.caught_up,
             has_recovered: false,

@@ -10,11 +10,12 @@ use openraft::{RaftMetrics, ServerState, TokioInstant};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Growth;
-use crate::raft::{LogId, Members, NodeId, Raft, Types};
-use crate::rejoin::{Step, next_step};
+use crate::raft::{LogId, NodeId, Raft, Types};
+use crate::rejoin::Step;
 use crate::replica::Replica;
 use crate::store::Record;
 use crate::timers::{Standing, Timers};
+use crate::wire::{LeastTerm, Report};
 use crate::{Condition, Leadership, LogError, LogStatus};
 
 /// For how long a handover may hold up a shutdown, and how often one is tried by a leader that
@@ -57,13 +58,16 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    /// Returns only when Raft has failed.
+    /// Returns only when Raft has failed, or the node must leave its history.
     pub async fn run(mut self) -> LogError {
         let mut roles = self.raft.server_metrics();
         loop {
             let metrics = self.raft.metrics().borrow_watched().clone();
             if let Err(fatal) = &metrics.running_state {
                 return LogError::stopped(fatal);
+            }
+            if self.is_displaced() {
+                return LogError::Displaced;
             }
             self.catch_up(&metrics);
             let campaigns = self.watch_leader(&metrics);
@@ -76,18 +80,37 @@ impl<'a> Supervisor<'a> {
         }
     }
 
+    /// Whether the node belongs in another history than the one that it runs in.
+    fn is_displaced(&self) -> bool {
+        let history = self.replica.history();
+        let is_other = |report: &Report| report.held().is_some_and(|held| Some(held) != history);
+        if !self.replica.reports.borrow().values().any(|(_, report)| is_other(report)) {
+            return false;
+        }
+        match self.replica.heard().next_step() {
+            Step::StartOver => true,
+            Step::Join(other, _) | Step::RaiseTerm(LeastTerm { history: other, .. }) => {
+                Some(other) != history
+            }
+            Step::Wait(_) | Step::Found(..) => false,
+        }
+    }
+
     fn catch_up(&self, metrics: &Metrics) {
         let replica = self.replica;
         let condition = replica.store.contents().head.condition;
         if !replica.is_caught_up() {
-            let mut floor = replica.floor.lock();
-            // The floor may be an entry that was never committed, and that its holder has since
-            // lost in a crash. Later reports give a floor that is just as safe.
-            let listed = Members::listed_in(&replica.config);
-            if let Step::Join { floor: later, .. } | Step::Found { floor: later, .. } =
-                next_step(replica.id, &replica.all_reports(), &listed)
-            {
-                *floor = later.min(*floor);
+            let (mut floor, history) = (replica.floor.lock(), replica.history());
+            // The floor may be an entry that was never committed, and whose holder has since lost
+            // it in a crash, or gone. Later reports give a floor that is just as safe.
+            match replica.heard().next_step() {
+                Step::Join(of, later) | Step::Found(Some(of), later) if Some(of) == history => {
+                    *floor = later.floor.min(*floor);
+                }
+                Step::RaiseTerm(least) if self.is_leaderless(metrics) => {
+                    *replica.least_term.lock() = Some(least);
+                }
+                _ => {}
             }
             if replica.store.contents().last_id() < *floor {
                 return;
@@ -95,11 +118,20 @@ impl<'a> Supervisor<'a> {
             tracing::info!("caught up with the log, and voting");
             replica.caught_up.store(true, Ordering::Relaxed);
         }
-        // A chosen node vouches for its empty peers until they have its entries.
-        let vouches = condition == Condition::Chosen && !has_committed_in_term(metrics);
+        // A chosen node vouches for its empty peers until a quorum has its entries.
+        let is_whole = |id| {
+            let has_them = |it: Report| it.caught_up && it.condition == Condition::Whole;
+            id == replica.id || replica.recent_report(id).is_some_and(has_them)
+        };
+        let vouches = condition == Condition::Chosen
+            && !(has_committed_in_term(metrics) && replica.latest_members().any_majority(is_whole));
         if condition != Condition::Whole && !vouches {
             drop(replica.store.write(vec![Record::Condition(Condition::Whole)]));
         }
+    }
+
+    fn is_leaderless(&self, metrics: &Metrics) -> bool {
+        self.timers.is_leader_silent(metrics.last_leader_contact.map(instant))
     }
 
     /// Publishes who leads, and says whether to campaign.

@@ -10,7 +10,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::peer::Peer;
 use crate::raft::{Member, Members, NodeId};
-use crate::rejoin::latest_members;
 use crate::replica::Replica;
 use crate::spares::refill;
 use crate::wire::Request;
@@ -28,7 +27,7 @@ pub(crate) async fn survey(replica: &Arc<Replica>) -> Infallible {
         // The members on an old disk may all have been replaced by those in the cluster file.
         let mut wanted =
             if replica.is_caught_up() { BTreeMap::new() } else { listed.nodes.clone() };
-        wanted.extend(latest_members(&replica.all_reports(), &listed).nodes);
+        wanted.extend(replica.latest_members().nodes);
         wanted.remove(&replica.id);
         let unwanted = asked.extract_if(.., |id, (member, _)| wanted.get(id) != Some(member));
         unwanted.for_each(|(_, (_, task))| task.abort());
@@ -55,7 +54,9 @@ async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) -> Infal
     let mut peer = Peer::new(replica.clone(), member);
     let mut was_reachable = false;
     loop {
-        match peer.ask(Request::Report).await.inspect_err(|_| replica.spares.forget(&name)) {
+        let least_term = replica.least_term.lock().filter(|_| !replica.is_caught_up());
+        let request = least_term.map_or(Request::Report, Request::RaiseTerm);
+        match peer.ask(request).await.inspect_err(|_| replica.spares.forget(&name)) {
             Ok(report) => {
                 was_reachable = true;
                 replica

@@ -6,15 +6,29 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Condition;
 use crate::raft::{Entry, LogId, Members, Types, Vote};
 use crate::snapshot::Manifest;
+use crate::{Condition, History};
 
 /// Each is answered with a [`Reply`] of the type named.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// [`Report`].
     Report,
+    /// [`Report`], made after an attempt to store that term.
+    RaiseTerm(LeastTerm),
+    /// Declined by a node of another history.
+    Raft(History, RaftRequest),
+    /// [`crate::LogStatus`].
+    Status,
+    /// [`Manifest`], then the files come back.
+    Backup,
+    /// `()`, once the voters are exactly these.
+    SetMembers(Members),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RaftRequest {
     /// [`Appended`]. Many can be under way on one link, which then carries nothing else.
     Append(Append),
     /// `VoteResponse`.
@@ -25,12 +39,13 @@ pub(crate) enum Request {
     HandOver(TransferLeaderRequest<Types>),
     /// `()`, then the files go over, then `SnapshotResponse`.
     Snapshot(Vote, Manifest),
-    /// [`crate::LogStatus`].
-    Status,
-    /// [`Manifest`], then the files come back.
-    Backup,
-    /// `()`, once the voters are exactly these.
-    SetMembers(Members),
+}
+
+/// A node that has stored this helps no leader or candidate of a lower term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LeastTerm {
+    pub history: History,
+    pub term: u64,
 }
 
 pub(crate) type Reply<T> = Result<T, Declined>;
@@ -39,6 +54,8 @@ pub(crate) type Reply<T> = Result<T, Declined>;
 pub(crate) enum Declined {
     #[error("it is still learning from its peers what it had promised")]
     Rejoining,
+    #[error("its disk holds another log")]
+    OtherHistory,
     #[error("it doesn't lead the log")]
     NotLeading,
     #[error("{0}")]
@@ -115,8 +132,15 @@ impl From<Appended> for AppendResult<Types> {
 /// What a node holds. It gives this at any time, even before it takes part in the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
+    pub history: Option<History>,
     pub vote: Option<Vote>,
+    /// The term of the last vote that is synced.
+    pub stored_term: u64,
     pub last: Option<LogId>,
+    /// The last entry that it can have acknowledged or, as the leader, be counting copies of.
+    pub promised: Option<LogId>,
+    /// See [`crate::Machine::changed_at_us`].
+    pub changed_at_us: u64,
     pub members: Option<Members>,
     pub condition: Condition,
     pub caught_up: bool,
@@ -125,4 +149,16 @@ pub(crate) struct Report {
     pub is_disk_full: bool,
     /// See [`crate::Log::set_reached`].
     pub is_reached: bool,
+}
+
+impl Report {
+    /// Every founder writes the first entry by itself, so that one is no loss.
+    pub fn has_entries(&self) -> bool {
+        self.last.is_some_and(|last| last.index > 0)
+    }
+
+    /// The history that the disk has something of. A node that holds none may join any.
+    pub fn held(&self) -> Option<History> {
+        self.history.filter(|_| self.has_entries())
+    }
 }

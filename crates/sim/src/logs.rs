@@ -30,6 +30,8 @@ pub struct Logs {
     running: Arc<Mutex<BTreeMap<String, Running>>>,
     /// The node that is being replaced, and whether the log has let go of it.
     leaving: Arc<Mutex<Option<(String, bool)>>>,
+    /// Whether a running node may stop because an operator has restored the log without it.
+    pub may_be_displaced: bool,
     bug: Option<Bug>,
     failures: Failures,
 }
@@ -74,6 +76,7 @@ impl Logs {
             config,
             running: Arc::default(),
             leaving: Arc::default(),
+            may_be_displaced: false,
             bug,
             failures: failures.clone(),
         }
@@ -111,11 +114,17 @@ impl Logs {
         let opener = Opener { config, logs: self.clone(), environment: environment.clone() };
         while let Err(error) = node(&opener).await {
             let never_opened = !self.running.lock().contains_key(name);
-            if !(disk.is_blown() || never_opened && disk.state().is_full) {
+            let is_displaced =
+                self.may_be_displaced && error.to_string().contains("start this one again");
+            if !(is_displaced || disk.is_blown() || never_opened && disk.state().is_full) {
                 self.failures.report(format!("{name} stopped: {error:#}"));
             }
             dice.sleep_ms(500, 1000).await;
         }
+    }
+
+    pub fn status(&self, name: &str) -> Option<LogStatus> {
+        Some(self.running.lock().get(name)?.log.status())
     }
 
     pub fn leader(&self) -> Option<String> {

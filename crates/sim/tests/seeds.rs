@@ -24,6 +24,17 @@ fn the_log_keeps_its_entries_under_every_fault() {
 }
 
 #[test]
+fn a_forgotten_acknowledgement_or_vote_counts_for_nothing() {
+    assert_reached(&pass(Scenario::Forgetting, 0..24), "forgotten_entries forgotten_votes");
+}
+
+#[test]
+fn logs_of_different_histories_neither_mix_nor_erase_each_other() {
+    let outcome = pass(Scenario::Histories, 0..48);
+    assert_reached(&outcome, "second_foundings drills restores restores_in_any_order");
+}
+
+#[test]
 fn the_cluster_keeps_its_promises() {
     assert_reached(
         &pass(Scenario::Cluster, 0..8),

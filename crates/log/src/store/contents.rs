@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{Entry, LogId, Members, Payload, Vote};
+use crate::History;
+use crate::raft::{Entry, LogId, Members, Payload, Vote, generation};
 
 /// What a node knows about its own disk. It can never know that the disk is not an old copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,9 @@ pub(crate) struct Head {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
     pub condition: Condition,
+    /// A segment has it after the others, and only if there is one.
+    #[serde(skip)]
+    pub history: Option<History>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +44,8 @@ pub(crate) enum Record {
     Condition(Condition),
     /// Ends a segment, to tell a complete one from one that has lost its tail.
     Seal,
+    /// All that follows is of this history.
+    History(History),
 }
 
 impl Head {
@@ -48,6 +54,7 @@ impl Head {
             Record::Vote(vote) => self.vote = Some(*vote),
             Record::Purge(id) => self.purged = self.purged.max(Some(*id)),
             Record::Condition(condition) => self.condition = *condition,
+            Record::History(history) => self.history = Some(*history),
             Record::Entry(_) | Record::Truncate(_) | Record::Seal => {}
         }
     }
@@ -81,7 +88,9 @@ impl Contents {
                 let kept = self.entries.split_off(&(id.index + 1));
                 std::mem::replace(&mut self.entries, kept)
             }
-            Record::Vote(_) | Record::Condition(_) | Record::Seal => BTreeMap::new(),
+            Record::Vote(_) | Record::Condition(_) | Record::Seal | Record::History(_) => {
+                BTreeMap::new()
+            }
         };
         self.weight_bytes -= dropped.values().map(Entry::weight_bytes).sum::<u64>();
         dropped
@@ -89,6 +98,13 @@ impl Contents {
 
     pub fn last_id(&self) -> Option<LogId> {
         self.entries.values().next_back().map(|entry| entry.id).or(self.head.purged)
+    }
+
+    /// Earlier releases stored none. A snapshot with no vote has lost the segments that said which.
+    pub fn history(&self) -> Option<History> {
+        let has_entries = || self.last_id().is_some_and(|last| last.index > 0);
+        let earlier = || self.head.vote.filter(|_| has_entries());
+        self.head.history.or_else(|| Some(History::unnamed(generation(Some(earlier()?)))))
     }
 
     /// The latest members among the entries, committed or not.

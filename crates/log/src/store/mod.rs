@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use contents::Condition;
-pub(crate) use contents::{Contents, Record};
+pub(crate) use contents::{Contents, Head, Record};
 use openraft::alias::EntryOf;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{LogIdOptionExt, RaftLogReader};
@@ -25,7 +25,7 @@ use writer::{Submission, Writer};
 
 use crate::folder::Folder;
 use crate::host::{Lane, SharedHost};
-use crate::raft::{LogId, Types, Vote, generation};
+use crate::raft::{LogId, Types, Vote};
 
 /// What one request to a follower carries at most, unless a single entry is larger.
 const REQUEST_BYTES: u64 = 1 << 20;
@@ -37,6 +37,20 @@ pub(crate) struct Store {
     /// Bounded by its users: the leader's proposals and each stream of appends have a window.
     queue: mpsc::UnboundedSender<Submission>,
     is_full: Arc<AtomicBool>,
+    synced: Arc<Mutex<Synced>>,
+}
+
+/// What a restart would find.
+#[derive(Clone, Copy)]
+pub(crate) struct Synced {
+    pub head: Head,
+    pub last: Option<LogId>,
+}
+
+impl Synced {
+    fn of(contents: &Contents) -> Self {
+        Self { head: contents.head, last: contents.last_id() }
+    }
 }
 
 impl Store {
@@ -49,13 +63,19 @@ impl Store {
         let (queue, queued) = mpsc::unbounded_channel();
         let is_full = Arc::<AtomicBool>::default();
         let writing = Writer::new(folder.clone(), segments, is_full.clone()).run(queued);
+        let synced = Arc::new(Mutex::new(Synced::of(&contents)));
         let contents = Arc::new(Mutex::new(contents));
-        (Self { host: folder.host.clone(), contents, queue, is_full }, writing)
+        (Self { host: folder.host.clone(), contents, queue, is_full, synced }, writing)
     }
 
     /// Includes what is not durable yet.
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock()
+    }
+
+    /// It has all that the node has acknowledged.
+    pub fn synced(&self) -> Synced {
+        *self.synced.lock()
     }
 
     pub fn is_disk_full(&self) -> bool {
@@ -77,6 +97,11 @@ impl Store {
                 self.host.run(Lane::Background, Box::new(move || drop(dropped)));
             }
         }
+        let (synced, then) = (self.synced.clone(), Synced::of(&contents));
+        let durable = move || {
+            *synced.lock() = then;
+            durable();
+        };
         // If the writer has failed, the node is stopping, and nothing more is acknowledged.
         _ = self.queue.send(Submission { records, durable: Box::new(durable) });
     }
@@ -126,12 +151,7 @@ impl RaftLogStorage<Types> for Store {
         self.clone()
     }
 
-    /// Every message of a recovered log passes here first, and must not mix with an older history.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        if generation(Some(*vote)) > generation(self.contents().head.vote) {
-            let reason = "the log has been recovered from another node; start this one again";
-            return Err(io::Error::other(reason));
-        }
         self.write(vec![Record::Vote(*vote)]).await
     }
 

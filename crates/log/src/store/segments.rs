@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contents::{Condition, Contents, Head, Record};
 use super::frame::{self, FORMAT, Frames};
+use crate::History;
 use crate::folder::{Folder, Owner};
 use crate::host::Lane;
 
@@ -24,6 +25,23 @@ struct Opening {
     format: u32,
     owner: Owner,
     head: Head,
+}
+
+impl Opening {
+    fn push(&self, write: &mut Vec<u8>) {
+        match self.head.history {
+            Some(history) => frame::push(write, 0, &(self, history)),
+            None => frame::push(write, 0, self),
+        }
+    }
+
+    fn read(frames: &mut Frames) -> io::Result<Option<Self>> {
+        let Ok(Some((mut opening, history))) = frames.read::<(Self, History)>() else {
+            return frames.read();
+        };
+        opening.head.history = Some(history);
+        Ok(Some(opening))
+    }
 }
 
 /// One segment that is, or will be, written to.
@@ -97,7 +115,7 @@ impl Segments {
             let path = segment_path(folder, number);
             let bytes = fs::read(&path)?;
             let mut frames = Frames::new(&bytes);
-            let opening = frames.read::<Opening>()?;
+            let opening = Opening::read(&mut frames)?;
             opening.as_ref().map(|opening| folder.check_owner(&opening.owner)).transpose()?;
             ended |= sealed.back().is_some_and(|(last, _)| last + 1 != number);
             let Some(opening) = opening.as_ref().filter(|_| !ended) else {
@@ -143,7 +161,7 @@ impl Segments {
         self.write.clear();
         if self.live.length == 0 {
             let owner = self.folder.owner.clone();
-            frame::push(&mut self.write, 0, &Opening { format: FORMAT, owner, head: self.head });
+            Opening { format: FORMAT, owner, head: self.head }.push(&mut self.write);
         }
         for record in records {
             frame::push(&mut self.write, self.live.length, record);

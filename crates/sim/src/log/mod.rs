@@ -4,6 +4,7 @@
 //! entries have a gap, a read misses an acknowledged entry, a node stops by itself, or the log
 //! doesn't come back once the faults end.
 
+pub mod forgetting;
 mod history;
 
 use std::collections::VecDeque;
@@ -32,18 +33,9 @@ struct Run {
 
 pub fn run(seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
     let mut world = World::new(seed);
-    let failures = Failures::default();
-    let logs = Logs::new(&world, bug, &failures, log_nodes(seed));
-    let run = Run { logs: logs.clone(), history: Arc::default(), failures: failures.clone(), bug };
-    let history = run.history.clone();
-    let program: Program = Rc::new(move |environment| {
-        let run = run.clone();
-        Box::pin(async move {
-            run.logs.keep_running(&environment, |opener| run.clone().node(opener).boxed()).await;
-        })
-    });
+    let run = Run::start(&mut world, bug, log_nodes(seed));
+    let (Run { logs, history, failures, .. }, program) = (run.clone(), run.program());
     let founders = logs.listed();
-    founders.iter().for_each(|name| world.add(name, program.clone()));
 
     let mut faults = Faults::new(&world);
     let replace_at_ms = world.dice.within(1000, 2 * FAULTS_MS);
@@ -79,6 +71,26 @@ pub fn run(seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
 }
 
 impl Run {
+    fn start(world: &mut World, bug: Option<Bug>, count: usize) -> Self {
+        let failures = Failures::default();
+        let logs = Logs::new(world, bug, &failures, count);
+        let run = Self { logs, history: Arc::default(), failures, bug };
+        run.logs.listed().iter().for_each(|name| world.add(name, run.program()));
+        run
+    }
+
+    fn program(&self) -> Program {
+        let run = self.clone();
+        Rc::new(move |environment| {
+            let run = run.clone();
+            Box::pin(async move {
+                run.logs
+                    .keep_running(&environment, |opener| run.clone().node(opener).boxed())
+                    .await;
+            })
+        })
+    }
+
     async fn node(self, opener: &Opener) -> anyhow::Result<()> {
         let environment = &opener.environment;
         let mut links = environment.network.listen(&environment.name);

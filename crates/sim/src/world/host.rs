@@ -27,6 +27,9 @@ impl SimulatedHost {
             tokio::spawn(work(environment.clone(), lane, jobs));
             sender
         });
+        // A node that asked only itself would never found a log with its peers.
+        let is_empty = !environment.disk.folder().join("log/segments").exists();
+        let bug = bug.filter(|bug| *bug != Bug::TrustOwnDisk || !is_empty);
         Arc::new(Self { environment: environment.clone(), lanes, bug })
     }
 }
@@ -88,6 +91,10 @@ impl Host for SimulatedHost {
 
     fn has_room(&self, _: &Path) -> bool {
         !self.environment.disk.state().is_full
+    }
+
+    fn unix_us(&self) -> u64 {
+        self.environment.network.unix_us()
     }
 }
 

@@ -1,0 +1,67 @@
+//! Which log a disk belongs to, and when it gives that up for another.
+//!
+//! Two foundings, or two restores, give the same ids to different entries, and Raft would take one
+//! for the other. So a node acknowledges and votes within one [`History`] only, and no message of
+//! another reaches its Raft. Only an operator's restore or recovery makes it leave one.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{Members, NodeId, generation};
+use crate::wire::Report;
+
+/// All the entries that descend from one founding, restore or recovery. This is a stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct History {
+    /// 0 for a founding. It is also the high half of each term.
+    pub generation: u64,
+    /// By the clock of the node that began it. No node begins two in one microsecond.
+    pub began_us: u64,
+    /// That node.
+    pub(crate) author: NodeId,
+}
+
+impl History {
+    /// That of a disk from a release which stored none. It matches only others of its kind.
+    pub(crate) fn unnamed(generation: u64) -> Self {
+        Self { generation, began_us: generation * 1_000_000, author: 0 }
+    }
+
+    /// Whether node `me` is to give this up, because an operator has since restored or recovered
+    /// the cluster that it is in. A restore for other addresses is a copy, such as a drill. One
+    /// that is older than a change in this history was decided without knowing of that change.
+    pub(crate) fn is_replaced(
+        self,
+        me: NodeId,
+        reports: &BTreeMap<NodeId, Report>,
+        listed: &Members,
+    ) -> bool {
+        let holders = reports.values().filter(|report| report.history == Some(self));
+        let in_use_us = holders.map(|report| report.changed_at_us).fold(self.began_us, u64::max);
+        let lists_me = |members: &Members| members.nodes.get(&me) == listed.nodes.get(&me);
+        reports.values().any(|report| {
+            report.held().is_some_and(|other| {
+                other.generation >= self.generation.max(1)
+                    && other.began_us > in_use_us
+                    // A restore writes its vote last, so one that was cut short has none.
+                    && other.generation == generation(report.vote)
+                    && report.members.as_ref().is_some_and(lists_me)
+            })
+        })
+    }
+}
+
+impl fmt::Display for History {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let at =
+            humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(self.began_us));
+        match (self.generation, self.began_us) {
+            (_, 0) => write!(f, "the log founded by an earlier release"),
+            (0, _) => write!(f, "the log founded at {at}"),
+            _ => write!(f, "the log restored or recovered at {at}"),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What a node must learn from its peers, at every start, before it takes part in the log.
+//!
+//! Its disk may be empty or an old copy, and nothing on it can say so. It may therefore have
+//! acknowledged entries, and cast votes, that it no longer knows of. So the node asks until it has
+//! heard from another member of every quorum that it can have been in. Then:
+//!
+//! - It adopts the highest vote that it heard of, so it can't help a leader that it had deposed.
+//! - The latest entry that it heard of from a voter is its **floor**. It votes for no candidate whose
+//!   log ends before the floor, and doesn't campaign until its own log has reached it.
+//!
+//! A silent peer may be a leader or a candidate that still counts a forgotten promise, towards a
+//! quorum that it has yet to complete. So if one is silent, the node first has the others store a
+//! term that is too high for it, and takes the floor from what they hold after that.
+//!
+//! A peer answers from its disk even while it is itself rejoining, so all can restart at once. One
+//! whose disk is of another [`History`] counts as one whose disk is lost.
+
+mod obstacle;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) use obstacle::Obstacle;
+
+use crate::raft::{LogId, Members, NodeId, Vote};
+use crate::wire::{LeastTerm, Report};
+use crate::{Condition, History};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    Wait(Obstacle),
+    /// An operator has recovered the log without this node, whose entries may contradict it.
+    StartOver,
+    /// No node has any entry but the first: the cluster is new. With no history, begin one.
+    Found(Option<History>, Promises),
+    /// Have the peers store this term, and then ask again.
+    RaiseTerm(LeastTerm),
+    Join(History, Promises),
+}
+
+/// The most that the node can have promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Promises {
+    pub vote: Option<Vote>,
+    pub floor: Option<LogId>,
+}
+
+/// The members according to the most complete log of `history`, or of any if there is none, or else
+/// to the cluster file.
+pub(crate) fn latest_members(
+    reports: &BTreeMap<NodeId, Report>,
+    history: Option<History>,
+    listed: &Members,
+) -> Members {
+    let known = reports.values().filter(|report| report.members.is_some());
+    let known = known.filter(|report| history.is_none() || report.history == history);
+    let latest = known.max_by_key(|report| (report.held(), report.last));
+    latest.and_then(|report| report.members.as_ref()).unwrap_or(listed).clone()
+}
+
+/// What a node has heard since it started.
+pub(crate) struct Heard {
+    pub me: NodeId,
+    /// Its own, and those of the peers that are within reach.
+    pub reports: BTreeMap<NodeId, Report>,
+    /// The members in its cluster file.
+    pub listed: Members,
+    /// That of an earlier [`Step::RaiseTerm`].
+    pub raised: Option<LeastTerm>,
+}
+
+impl Heard {
+    pub fn next_step(&self) -> Step {
+        let own = &self.reports[&self.me];
+        let is_replaced = |it: &History| it.is_replaced(self.me, &self.reports, &self.listed);
+        if let Some(held) = own.held() {
+            return if is_replaced(&held) { Step::StartOver } else { self.join(held) };
+        }
+        // At most one of these is whole on enough disks to be joined.
+        let held: BTreeSet<_> = self.reports.values().filter_map(Report::held).collect();
+        let steps = held.into_iter().filter(|it| !is_replaced(it)).map(|it| self.join(it));
+        let best = steps.max_by_key(|step| !matches!(step, Step::Wait(_)));
+        match best.unwrap_or_else(|| self.found()) {
+            // Damage has left entries, and nothing that says which history they are of.
+            Step::Join(..) if own.has_entries() => Step::StartOver,
+            step => step,
+        }
+    }
+
+    fn is_silent(&self, id: NodeId) -> bool {
+        !self.reports.contains_key(&id)
+    }
+
+    fn found(&self) -> Step {
+        let members = latest_members(&self.reports, None, &self.listed);
+        // Every other disk may have been lost, and a silent one have all that is left.
+        if members.voter_ids().any(|id| self.is_silent(id)) {
+            return Step::Wait(Obstacle::Silent(members.names(|id| self.is_silent(id))));
+        }
+        // A disk that is not whole was about to copy a history that had begun without it.
+        let founders = members.voter_ids().map(|id| &self.reports[&id]);
+        let begun =
+            founders.filter(|it| it.condition == Condition::Whole).find_map(|it| it.history);
+        if self.reports.values().any(|it| it.condition == Condition::Damaged || it.has_entries()) {
+            let lost = Step::Wait(Obstacle::Lost(members.names(|id| !self.is_silent(id))));
+            return begun.map_or(lost, |history| self.join(history));
+        }
+        let first = members.voter_ids().min();
+        if begun.is_none() && first != Some(self.me) {
+            return Step::Wait(Obstacle::Founder(members.names(|id| Some(id) == first)));
+        }
+        let ours = self.reports.values().filter(|it| begun.is_some() && it.history == begun);
+        let floor = ours.clone().map(|report| report.promised).max().flatten();
+        Step::Found(begun, Promises { vote: highest_vote(ours), floor })
+    }
+
+    fn join(&self, history: History) -> Step {
+        let members = latest_members(&self.reports, Some(history), &self.listed);
+        let ours = |id| self.reports.get(&id).filter(|report| report.history == Some(history));
+        let all_ours = || self.reports.keys().filter_map(|id| ours(*id));
+        let vote = highest_vote(all_ours());
+        // What only a learner has was never committed, and no one who has it can be elected.
+        let floor = members.voter_ids().filter_map(ours).map(|it| it.promised).max().flatten();
+        let join = Step::Join(history, Promises { vote, floor });
+
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for (id, member) in &members.nodes {
+            if let Some(held) = self.reports.get(id).and_then(Report::held) {
+                holders.entry(held).or_default().push(member.name.clone());
+            }
+        }
+        holders.values_mut().for_each(|names| names.sort());
+        let is_divided = holders.keys().any(|held| *held != history);
+        let is_silent = |id| self.is_silent(id);
+        let has_silent = members.voter_ids().any(is_silent);
+
+        // A chosen disk stands for those that are empty. It stands for those that are silent only
+        // until its history has begun, since it may be an old copy like any other.
+        let any_is = |condition| all_ours().any(|report| report.condition == condition);
+        let is_chosen = any_is(Condition::Chosen) && !is_divided;
+        if is_chosen && !any_is(Condition::Whole) && members.any_majority(|id| !is_silent(id)) {
+            return join;
+        }
+        let is_whole = |it: &Report| matches!(it.condition, Condition::Whole | Condition::Chosen);
+        let is_unknown = |id| !ours(id).is_some_and(is_whole);
+        let is_alone = members.voter_ids().all(|id| id == self.me);
+        let is_unheard = !is_alone && members.any_majority(|id| id == self.me || is_silent(id));
+        if is_unheard || members.any_majority(is_unknown) && (has_silent || !is_chosen) {
+            return Step::Wait(match (is_divided, has_silent) {
+                (true, _) => Obstacle::Divided(holders),
+                (false, true) => Obstacle::Silent(members.names(is_silent)),
+                (false, false) => Obstacle::Lost(members.names(is_unknown)),
+            });
+        }
+
+        // A leader that is being removed is no voter, and may not have been asked.
+        let is_outsider = |vote: Vote| {
+            vote.committed && members.voter_ids().all(|id| id != vote.leader_id.node_id)
+        };
+        if is_alone || !has_silent && !all_ours().filter_map(|it| it.vote).any(is_outsider) {
+            return join;
+        }
+        let Some(least) = self.raised.filter(|it| it.history == history) else {
+            // No candidate is more than one term ahead of those that granted its pre-vote.
+            let term = vote.map_or(0, |vote| vote.leader_id.term) + 2;
+            return Step::RaiseTerm(LeastTerm { history, term });
+        };
+        let is_behind = |id| ours(id).is_none_or(|report| report.stored_term < least.term);
+        if members.any_majority(|id| id == self.me || is_behind(id)) {
+            return Step::Wait(Obstacle::OldTerm(
+                members.names(|id| id != self.me && is_behind(id)),
+            ));
+        }
+        join
+    }
+}
+
+fn highest_vote<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<Vote> {
+    let highest = reports.filter_map(|report| report.vote).max_by_key(|vote| vote.leader_id);
+    highest.map(|vote| Vote { committed: false, ..vote })
+}

@@ -1,0 +1,280 @@
+//! An operator's mistakes and restores put several logs on the log nodes' disks.
+//!
+//! Each run plays one story, in an order and with pauses that its seed draws. In the end all nodes
+//! must hold one log, which has every acknowledged entry that the operator didn't give up.
+
+mod node;
+
+use std::fs;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use hopcheck_log::{Admin, Host, LogError, StoppedNode};
+use hopcheck_net::Config;
+use parking_lot::Mutex;
+
+use crate::faults::Faults;
+use crate::logs::{Logs, log_nodes};
+use crate::world::World;
+use crate::world::host::SimulatedHost;
+use crate::{Failures, Outcome, RECOVERY_MS};
+use node::{Entry, Record};
+
+const OPERATOR: &str = "operator";
+
+struct Stage {
+    world: World,
+    logs: Logs,
+    failures: Failures,
+    record: Arc<Mutex<Record>>,
+    /// Entries that must be kept, besides those in the record.
+    kept: Vec<Entry>,
+}
+
+pub fn run(seed: u64) -> Result<Outcome, String> {
+    let (mut world, failures) = (World::new(seed), Failures::default());
+    let mut logs = Logs::new(&world, None, &failures, log_nodes(seed));
+    logs.may_be_displaced = true;
+    let record = Arc::<Mutex<Record>>::default();
+    for name in logs.listed() {
+        let shared = (logs.clone(), record.clone());
+        let program = move |environment| {
+            let (logs, record) = shared.clone();
+            async move {
+                logs.keep_running(&environment, |it| node::run(it, record.clone()).boxed()).await
+            }
+            .boxed()
+        };
+        world.add(&name, Rc::new(program));
+    }
+    let mut stage = Stage { world, logs, failures, record, kept: Vec::new() };
+    stage.age()?;
+    let story = match seed % 4 {
+        0 => stage.found_again().map(|()| "second_foundings"),
+        1 => stage.bring_in_a_drill().map(|()| "drills"),
+        _ => stage.restore(),
+    }?;
+    let ended_ms = stage.world.now_ms;
+    stage.settle()?;
+    stage.check()?;
+    Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), ended_ms, [(story, 1)]))
+}
+
+impl Stage {
+    /// All start with no disk mounted, and then get their disks back one at a time.
+    fn found_again(&mut self) -> Result<(), String> {
+        self.stop_all();
+        let mounted = |stage: &Self, name: &str| stage.world.data_dir(name);
+        let unmounted = |stage: &Self, name: &str| mounted(stage, name).with_extension("disk");
+        self.kept = self.take_acknowledged();
+        for name in self.shuffled() {
+            fs::rename(mounted(self, &name), unmounted(self, &name)).expect("a data folder");
+            self.world.start(&name);
+        }
+        self.age()?;
+        for name in self.shuffled() {
+            self.world.kill(&name);
+            self.world.disk(&name).replace(false);
+            fs::rename(unmounted(self, &name), mounted(self, &name)).expect("a data folder");
+            self.world.start(&name);
+            self.wait(0, 1500)?;
+        }
+        // The second log's entries are on the folders that the disks now hide.
+        self.take_acknowledged();
+        Ok(())
+    }
+
+    /// A backup is restored on a spare machine, which later takes a node's place.
+    fn bring_in_a_drill(&mut self) -> Result<(), String> {
+        let (backup, name) = (self.back_up()?, self.shuffled().remove(0));
+        let (mut config, spare) = (self.logs.config.lock().clone(), self.world.data_dir("spare"));
+        let is_elsewhere = self.world.dice.percent(50);
+        for node in &mut config.nodes {
+            node.data_dir = Some(spare.clone());
+            node.address += if is_elsewhere { "0" } else { "" };
+        }
+        self.choose(config, &name, Some(backup))?;
+        // At the same addresses, only a later change tells a drill from a restore.
+        if !is_elsewhere {
+            self.settle()?;
+        }
+        self.stop_all();
+        self.world.disk(&name).replace(false);
+        fs::rename(spare, self.world.data_dir(&name)).expect("a data folder");
+        self.start_all(self.shuffled())?;
+        self.wait(2000, 3000)?;
+        self.world.kill(&name);
+        self.world.disk(&name).replace(false);
+        self.world.start(&name);
+        Ok(())
+    }
+
+    /// Different backups are restored on one node or more, and the nodes start in any order.
+    fn restore(&mut self) -> Result<&'static str, String> {
+        let mut order = self.shuffled();
+        let count = self.world.dice.pick(&[1, 1, 2, order.len()]);
+        let mut backups = Vec::new();
+        for _ in 0..count {
+            backups.push(self.back_up()?);
+            self.wait(10, 200)?;
+        }
+        self.stop_all();
+        self.take_acknowledged();
+        for (name, backup) in order.iter().zip(backups) {
+            self.world.disk(name).replace(false);
+            let config = self.logs.config.lock().clone();
+            self.choose(config, name, Some(backup))?;
+        }
+        order[..count].reverse();
+        let last_chosen = order[0].clone();
+        if self.world.dice.percent(40) {
+            // As the manual says. Nothing more may be asked of the operator.
+            self.start_all(order)?;
+            return Ok("restores");
+        }
+        self.start_all(self.shuffled())?;
+        self.wait(3000, 4000)?;
+        let is_waiting = |name: &String| self.logs.status(name).is_some_and(|it| !it.caught_up);
+        if !order.iter().any(is_waiting) {
+            return Ok("restores_in_any_order");
+        }
+        // The operator settles for the log that has been in use.
+        self.stop_all();
+        let last_leader = self.record.lock().acknowledged.last().map(|(_, name)| name.clone());
+        let config = self.logs.config.lock().clone();
+        self.choose(config, &last_leader.unwrap_or(last_chosen), None)?;
+        self.logs.listed().iter().for_each(|name| self.world.start(name));
+        Ok("restores_refused")
+    }
+
+    fn shuffled(&self) -> Vec<String> {
+        let mut names = self.logs.listed();
+        names.sort_by_cached_key(|_| self.world.dice.within(0, 1000));
+        names
+    }
+
+    fn stop_all(&mut self) {
+        self.logs.listed().iter().for_each(|name| self.world.kill(name));
+    }
+
+    fn start_all(&mut self, order: Vec<String>) -> Result<(), String> {
+        order.iter().try_for_each(|name| {
+            self.world.start(name);
+            self.wait(0, self.world.dice.pick(&[0, 20, 1000]))
+        })
+    }
+
+    fn take_acknowledged(&mut self) -> Vec<Entry> {
+        self.record.lock().acknowledged.drain(..).map(|(entry, _)| entry).collect()
+    }
+
+    /// Gives the log some entries, and a few elections.
+    fn age(&mut self) -> Result<(), String> {
+        for _ in 0..self.world.dice.within(0, 3) {
+            self.settle()?;
+            if let Some(leader) = self.logs.leader() {
+                self.world.kill(&leader);
+                self.world.start(&leader);
+            }
+        }
+        self.settle()
+    }
+
+    fn back_up(&mut self) -> Result<PathBuf, String> {
+        let folder = self.world.data_dir(&format!("backup{}", self.world.now_ms));
+        let (config, target) = (self.logs.config.lock().clone(), folder.clone());
+        self.operate(move |host| {
+            let (admin, target) = (Admin::on(host, &config), target.clone());
+            async move { admin.backup(&target, |_, _| {}).await.map(drop) }
+        })?;
+        Ok(folder)
+    }
+
+    /// Restores a backup on a stopped node, or with none, recovers from its disk.
+    fn choose(
+        &mut self,
+        config: Config,
+        name: &str,
+        backup: Option<PathBuf>,
+    ) -> Result<(), String> {
+        let name = name.to_owned();
+        self.operate(move |host| {
+            let node = StoppedNode::open_on(host, &config, &name);
+            std::future::ready(node.and_then(|mut node| match &backup {
+                Some(backup) => node.restore(backup).map(drop),
+                None => node.recover().map(drop),
+            }))
+        })
+    }
+
+    /// Runs an operator's command to its end, as a process of its own.
+    fn operate<F>(
+        &mut self,
+        command: impl Fn(Arc<dyn Host>) -> F + Send + Sync + 'static,
+    ) -> Result<(), String>
+    where
+        F: Future<Output = Result<(), LogError>> + Send,
+    {
+        let (command, outcome) = (Arc::new(command), Arc::new(Mutex::new(None)));
+        let told = outcome.clone();
+        let program = move |environment| {
+            let (command, told) = (command.clone(), told.clone());
+            async move {
+                let ended = command(SimulatedHost::start(&environment, None)).await;
+                *told.lock() = Some(ended);
+            }
+            .boxed()
+        };
+        self.world.add(OPERATOR, Rc::new(program));
+        self.wait_until(|_| outcome.lock().is_some())?;
+        self.world.remove(OPERATOR);
+        let ended = outcome.lock().take().expect("it has ended");
+        ended.map_err(|error| format!("an operator's command failed: {error}"))
+    }
+
+    fn wait(&mut self, least_ms: u64, most_ms: u64) -> Result<(), String> {
+        let end_ms = self.world.now_ms + self.world.dice.within(least_ms, most_ms);
+        self.wait_until(|stage| stage.world.now_ms >= end_ms)
+    }
+
+    fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<(), String> {
+        let deadline_ms = self.world.now_ms + RECOVERY_MS;
+        while !is_done(self) {
+            if self.world.now_ms > deadline_ms {
+                return Err(format!("the log didn't come back:{}", self.logs.describe()));
+            }
+            self.world.step();
+            self.failures.check(self.world.now_ms)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for more entries to be acknowledged, and for every node to have one of them.
+    fn settle(&mut self) -> Result<(), String> {
+        let goal = self.record.lock().acknowledged.len() + self.world.dice.within(5, 40) as usize;
+        self.wait_until(|stage| {
+            let record = stage.record.lock();
+            record.acknowledged.get(goal).is_some_and(|(entry, _)| {
+                record.machines.values().all(|machine| machine.0.lock().contains(entry))
+            })
+        })?;
+        self.wait_until(|stage| stage.logs.have_applied(0))
+    }
+
+    fn check(&mut self) -> Result<(), String> {
+        let wanted = [self.kept.clone(), self.take_acknowledged()].concat();
+        let record = self.record.lock();
+        let mut logs: Vec<_> = record.machines.values().map(|it| it.0.lock().clone()).collect();
+        logs.sort_by_key(Vec::len);
+        let longest = logs.pop().expect("a log node");
+        if !logs.iter().all(|log| longest.starts_with(log)) {
+            return Err("the nodes take different logs for one".into());
+        }
+        match wanted.iter().filter(|entry| !longest.contains(entry)).count() {
+            0 => Ok(()),
+            lost => Err(format!("{lost} acknowledged entries are lost")),
+        }
+    }
+}
