@@ -20,14 +20,16 @@ pub struct History {
     pub generation: u64,
     /// By the clock of the node that began it. No node begins two in one microsecond.
     pub began_us: u64,
-    /// That node.
+    /// Whether it began from a node's disk, whose last entries may never have been committed.
+    pub is_recovery: bool,
+    /// The node that began it.
     pub(crate) author: NodeId,
 }
 
 impl History {
     /// That of a disk from a release which stored none. It matches only others of its kind.
     pub(crate) fn unnamed(generation: u64) -> Self {
-        Self { generation, began_us: generation * 1_000_000, author: 0 }
+        Self { generation, began_us: generation * 1_000_000, is_recovery: false, author: 0 }
     }
 
     /// Whether node `me` is to give this up, because an operator has since restored or recovered
@@ -58,10 +60,11 @@ impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let at =
             humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(self.began_us));
-        match (self.generation, self.began_us) {
-            (_, 0) => write!(f, "the log founded by an earlier release"),
-            (0, _) => write!(f, "the log founded at {at}"),
-            _ => write!(f, "the log restored or recovered at {at}"),
+        match self {
+            Self { began_us: 0, .. } => write!(f, "the log founded by an earlier release"),
+            Self { generation: 0, .. } => write!(f, "the log founded at {at}"),
+            Self { is_recovery: true, .. } => write!(f, "the log recovered at {at}"),
+            _ => write!(f, "the log restored at {at}"),
         }
     }
 }

@@ -71,7 +71,7 @@ impl StoppedNode {
             let name = &self.folder.owner.name;
             return Err(LogError::Refused(format!("`{name}` has no data to recover from")));
         };
-        self.choose(self.next_history(self.opened.contents.last_id())).map(|()| holdings)
+        self.choose(self.next_history(self.opened.contents.last_id(), true)).map(|()| holdings)
     }
 
     /// Makes a backup the cluster's log. The node must have no data. Returns the last index.
@@ -89,7 +89,7 @@ impl StoppedNode {
             Ok((manifest.covers.last.ok_or_else(incomplete)?, manifest))
         };
         let (last, manifest) = check().map_err(LogError::disk(backup))?;
-        let history = self.next_history(Some(last));
+        let history = self.next_history(Some(last), false);
         // If this is cut short, the backup must not pass for part of what the folder was in before.
         self.write(&[Record::Condition(Condition::Blank), Record::History(history)])?;
         self.opened
@@ -112,12 +112,12 @@ impl StoppedNode {
     }
 
     /// The clock puts it above generations that a backup, or a lagging disk, never heard of.
-    fn next_history(&self, last: Option<LogId>) -> History {
+    fn next_history(&self, last: Option<LogId>, is_recovery: bool) -> History {
         let of_last = last.map_or(0, |last| last.leader_id.term >> GENERATION_SHIFT);
         let known = generation(self.opened.contents.head.vote).max(of_last);
         let began_us = self.folder.host.unix_us();
         let generation = (began_us / 1_000_000 + 1).max(known + 1);
-        History { generation, began_us, author: node_id(&self.folder.owner.name) }
+        History { generation, began_us, is_recovery, author: node_id(&self.folder.owner.name) }
     }
 
     fn choose(&mut self, history: History) -> Result<(), LogError> {

@@ -222,6 +222,7 @@ fn found(replica: &Replica, begun: Option<History>, promises: Promises) -> Vec<R
     let history = begun.unwrap_or_else(|| History {
         generation: 0,
         began_us: replica.host.unix_us(),
+        is_recovery: false,
         author: replica.id,
     });
     let (own, first) = (replica.report(), first_entry(Members::listed_in(&replica.config)));

@@ -33,7 +33,8 @@ impl Ancestry {
             return Some(Position(0));
         }
         let pairs = self.restores.iter().zip(&other.restores);
-        let shared = pairs.take_while(|(a, b)| a.unix_s == b.unix_s).count();
+        let key = |it: &Restore| (it.unix_s, it.kept_through);
+        let shared = pairs.take_while(|(a, b)| key(a) == key(b)).count();
         let apart = self.restores[shared..].iter().chain(&other.restores[shared..]);
         apart.map(|it| it.kept_through).min()
     }
@@ -76,6 +77,7 @@ mod tests {
             ("7", "7.100-5.200-9", Some(5)),
             ("7.100-5", "7.100-5.200-9", Some(9)),
             ("7.100-5", "7.200-9", Some(5)),
+            ("7.100-9", "7.100-5", Some(5)),
             ("7.100-9", "7.200-5", Some(5)),
         ] {
             let logs = [a, b].map(|it| it.parse::<Ancestry>().unwrap());

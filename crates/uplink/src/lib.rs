@@ -40,6 +40,8 @@ pub struct Lineage {
     pub founded_us: u64,
     /// Rises with each recovery or restore.
     pub generation: u64,
+    /// Tells apart two restores of one generation.
+    pub began_us: u64,
 }
 
 /// What a log node sends down a link.
@@ -170,7 +172,7 @@ where
             let is_followed = self.followed.as_ref().is_some_and(|it| it.dialer == dialer);
             match heard {
                 Heard::Lead { term, lineage, members, sender, keep, reached }
-                    if self.followed.as_ref().is_none_or(|it| it.term < term) =>
+                    if self.is_news(term, lineage) =>
                 {
                     self.followed = Some(Followed { dialer, term, _keep: keep });
                     self.learn_members(members);
@@ -200,6 +202,15 @@ where
                 _ => {}
             }
         }
+    }
+
+    /// Whether to follow this leader. Terms of two logs can't be compared.
+    fn is_news(&self, term: u64, lineage: Lineage) -> bool {
+        let known = self.lineage();
+        self.followed.as_ref().is_none_or(|followed| match lineage == known {
+            true => followed.term < term,
+            false => known.generation < lineage.generation,
+        })
     }
 
     /// Tries once. The other gateways and verifiers know nearly the same.

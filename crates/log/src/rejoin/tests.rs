@@ -3,9 +3,9 @@ use openraft::alias::LeaderIdOf;
 use super::*;
 use crate::raft::{GENERATION_SHIFT, Member, Types};
 
-const REAL: History = History { generation: 0, began_us: 10, author: 1 };
-const SECOND: History = History { generation: 0, began_us: 500, author: 1 };
-const RESTORED: History = History { generation: 7, began_us: 300, author: 1 };
+const REAL: History = History { generation: 0, began_us: 10, is_recovery: false, author: 1 };
+const SECOND: History = History { generation: 0, began_us: 500, is_recovery: false, author: 1 };
+const RESTORED: History = History { generation: 7, began_us: 300, is_recovery: false, author: 1 };
 const RESTORED_TERM: u64 = 7 << GENERATION_SHIFT;
 
 fn members(ids: &[NodeId]) -> Members {

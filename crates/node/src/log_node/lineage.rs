@@ -20,8 +20,10 @@ pub fn of(node: &LogNode) -> Lineage {
     // Up to release 0.4.0 it was the eight bytes alone.
     let bare = head.blobs.get(BLOB).and_then(|it| it[..].try_into().ok());
     let founded = bare.or_else(|| head.value(BLOB, FORMAT_VERSION));
+    let status = node.log.status();
     Lineage {
         founded_us: founded.map_or(0, u64::from_le_bytes),
-        generation: node.log.status().generation(),
+        generation: status.generation(),
+        began_us: status.history.map_or(0, |it| it.began_us),
     }
 }

@@ -32,9 +32,13 @@ pub async fn note(node: &LogNode, term: Term) -> Result<(), Deposed> {
     let (head, mut restores) = (node.ledger.head(), ancestry(node).restores);
     // Release 0.5.0 noted only the blind spots, and the log has since moved on.
     let noted = restores.last().map_or(0, |it| it.unix_s).max(BlindSpots::generation(&head.blobs));
-    let unix_s = node.log.status().generation();
+    let status = node.log.status();
+    let unix_s = status.generation();
     if unix_s > noted {
-        let kept_through = head.position;
+        // A recovered disk's last steps may never have been committed, and the old log have given
+        // their positions to others. A verdict is logged only once its step is committed.
+        let is_recovery = status.history.is_some_and(|it| it.is_recovery);
+        let kept_through = if is_recovery { head.stored } else { head.position };
         tracing::warn!(%kept_through, "the log was restored or recovered; later changes are lost");
         restores.push(Restore { unix_s, kept_through, lost_through: None });
         log(node, term, &restores).await?;

@@ -230,6 +230,8 @@ impl Source {
         lost: &str,
         printer: &mut Printer,
     ) -> anyhow::Result<()> {
+        // A generation is the next whole second, which no later restore may share.
+        std::thread::sleep(Duration::from_secs(1) - Duration::from_nanos(UNIX_EPOCH.elapsed()?.subsec_nanos().into()));
         let (name, config) = (&self.name, Config::load(&self.config)?);
         let done = format!("`{name}` is now the source of the log");
         let Kept { position, unix_us } = hopcheck_node::kept_by(&config, name, node)
