@@ -29,4 +29,3 @@ covers every change that it acknowledged. If all of them restarted too, `status`
 ## Not done
 
 - The lost changes aren't listed. The other log nodes have them in `set-aside`, which nothing reads.
-- `recover` from a deposed leader may keep a few entries that were never committed. A watch is then told of a cut that is too late by those.

@@ -1,5 +1,6 @@
 //! What an operator asks of a running log: its status, a backup, or other members.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
@@ -41,14 +42,34 @@ impl Admin {
 
     /// Each log node's own status, or why it gave none.
     pub async fn statuses(&self) -> Vec<(Node, Result<LogStatus, String>)> {
-        let ask = async |node: &Node| -> Result<_, CallError> {
-            let asking =
-                async { call(&mut self.host.connect(node.clone()).await?, &Request::Status).await };
-            timeout(ANSWER, asking).await?
-        };
         let nodes = self.config.nodes_with(Role::Log);
-        join_all(nodes.map(async |node| (node.clone(), ask(node).await.map_err(|e| e.to_string()))))
-            .await
+        join_all(nodes.map(async |node| (node.clone(), self.status_of(node).await))).await
+    }
+
+    async fn status_of(&self, node: &Node) -> Result<LogStatus, String> {
+        let asking =
+            async { call(&mut self.host.connect(node.clone()).await?, &Request::Status).await };
+        let answered = async { timeout(ANSWER, asking).await? };
+        answered.await.map_err(|error: CallError| error.to_string())
+    }
+
+    /// The node that says that it leads, for each history that has one. A follower's word is not
+    /// enough: it also hears a leader that has no quorum. The cluster file may no longer list it.
+    pub async fn leaders(&self, statuses: &[(Node, Result<LogStatus, String>)]) -> Vec<Node> {
+        let mut known: Vec<_> = statuses.iter().filter_map(|it| it.1.as_ref().ok()).collect();
+        known.sort_by_key(|status| status.term);
+        let named = known.iter().filter_map(|it| Some((it.history, self.leader_in(it)?)));
+        let mut leaders = Vec::new();
+        for node in named.collect::<BTreeMap<_, _>>().into_values() {
+            let own = match statuses.iter().find(|(asked, _)| asked.name == node.name) {
+                Some((_, status)) => status.clone(),
+                None => self.status_of(&node).await,
+            };
+            if own.is_ok_and(|status| status.leader.as_ref() == Some(&node.name)) {
+                leaders.push(node);
+            }
+        }
+        leaders
     }
 
     /// Makes the log's members exactly the log nodes of the cluster file. New ones must be running.
@@ -84,7 +105,6 @@ impl Admin {
         Ok(manifest.covers.last.map_or(0, |last| last.index))
     }
 
-    /// The leader may be a node that the cluster file no longer lists.
     async fn ask_leader<T: DeserializeOwned>(
         &self,
         request: &Request,
@@ -92,9 +112,14 @@ impl Admin {
         let deadline = Instant::now() + FIND_LEADER;
         loop {
             let statuses = self.statuses().await;
-            let known = statuses.iter().filter_map(|(_, status)| status.as_ref().ok());
-            let latest = known.filter(|status| status.leader.is_some()).max_by_key(|s| s.term);
-            if let Some(leader) = latest.and_then(|status| self.leader_in(status)) {
+            let mut leaders = self.leaders(&statuses).await;
+            if let [one, other, ..] = &leaders[..] {
+                return Err(LogError::Refused(format!(
+                    "the cluster file has nodes of two logs, led by {} and by {}",
+                    one.name, other.name
+                )));
+            }
+            if let Some(leader) = leaders.pop() {
                 let asking = async {
                     let mut link = self.host.connect(leader).await?;
                     Ok((call(&mut link, request).await?, link))

@@ -6,14 +6,16 @@ use std::time::Duration;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::peer::call;
 use crate::raft::{Member, Members, NodeId, Raft};
 use crate::replica::Replica;
-use crate::wire::{Declined, Reply};
+use crate::wire::{Declined, Reply, Report, Request};
 
 /// How long a new node may stay out of reach before the change is given up.
 const ABSENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(50);
 
 /// New nodes first follow without a vote, and the voters change only once all of them have caught
 /// up, so the log is never less available than before. Asking again finishes an interrupted change.
@@ -25,6 +27,13 @@ pub(crate) async fn set_members(replica: &Replica, raft: &Raft, wanted: Members)
     let current = || Members::from(raft.metrics().borrow_watched().membership_config.membership());
     let changing = async {
         let before = current();
+        refuse_a_log_of_their_own(replica, raft, &wanted)?;
+        for (id, member) in &wanted.nodes {
+            let in_use = before.nodes.get(id).filter(|logged| *logged != member);
+            if in_use.is_some_and(|logged| replica.node_of(logged).address != member.address) {
+                require_answer(replica, member).await?;
+            }
+        }
         if wanted.nodes.iter().any(|(id, member)| before.nodes.get(id) != Some(member)) {
             change(replica, raft, ChangeMembers::SetNodes(wanted.nodes.clone())).await?;
         }
@@ -33,6 +42,7 @@ pub(crate) async fn set_members(replica: &Replica, raft: &Raft, wanted: Members)
                 await_caught_up(replica, raft, *id, member).await?;
             }
         }
+        await_healthy_majority(replica, &wanted).await?;
         let voters: BTreeSet<_> = wanted.nodes.keys().copied().collect();
         let unwanted = |members: Members| &members.nodes.into_keys().collect() - &voters;
         let learners = &unwanted(before.clone()) - &before.voters.into_iter().flatten().collect();
@@ -46,6 +56,51 @@ pub(crate) async fn set_members(replica: &Replica, raft: &Raft, wanted: Members)
         changed = changing => changed,
         _ = office.changed() => Err(Declined::NotLeading),
     }
+}
+
+/// New nodes that are listed with none of the old ones found a second log, and are all its members.
+fn refuse_a_log_of_their_own(replica: &Replica, raft: &Raft, wanted: &Members) -> Reply<()> {
+    let stored = raft.metrics().borrow_watched().membership_config.clone();
+    let are_founders = stored.log_id().is_none_or(|id| id.index == 0)
+        && Members::from(stored.membership()).voters == wanted.voters;
+    if are_founders && replica.report().changed_at_us == 0 {
+        return Err(Declined::failed(
+            "nothing was changed: these nodes have founded a log of their own, which has recorded \
+             no change. If they are to replace others, stop them, empty their folders, and replace \
+             one node at a time",
+        ));
+    }
+    Ok(())
+}
+
+/// A wrong address in the log would cut a working member off.
+async fn require_answer(replica: &Replica, member: &Member) -> Reply<()> {
+    let asking = async {
+        call::<Report>(&mut replica.host.connect(member.node()).await?, &Request::Report).await
+    };
+    timeout(ABSENCE, asking).await.ok().and_then(Result::ok).map(drop).ok_or_else(|| absent(member))
+}
+
+fn absent(Member { name, address }: &Member) -> Declined {
+    Declined::Failed(format!("`{name}` doesn't answer at {address}; start it and try again"))
+}
+
+/// With fewer, the change could be neither finished nor undone.
+async fn await_healthy_majority(replica: &Replica, wanted: &Members) -> Reply<()> {
+    let is_healthy =
+        |id| replica.recent_report(id).is_some_and(|it| it.caught_up && !it.is_disk_full);
+    let began_at = Instant::now();
+    while !wanted.any_majority(is_healthy) {
+        if began_at.elapsed() > ABSENCE {
+            return Err(Declined::Failed(format!(
+                "the voters weren't changed, because the log would stop: of those in the cluster \
+                 file, {} are down, behind or full. Check that the file is the current one",
+                wanted.names(|id| !is_healthy(id)).join(" and ")
+            )));
+        }
+        sleep(POLL).await;
+    }
+    Ok(())
 }
 
 async fn change(replica: &Replica, raft: &Raft, edit: ChangeMembers<NodeId, Member>) -> Reply<()> {
@@ -63,15 +118,16 @@ async fn await_caught_up(replica: &Replica, raft: &Raft, id: NodeId, member: &Me
     loop {
         match replica.recent_report(id) {
             Some(report) if report.caught_up && report.last >= goal => return Ok(()),
-            Some(_) => heard_at = Instant::now(),
-            None if heard_at.elapsed() > ABSENCE => {
-                let Member { name, address } = member;
-                let reason =
-                    format!("`{name}` doesn't answer at {address}; start it and try again");
-                return Err(Declined::Failed(reason));
+            Some(report) if report.held().is_some_and(|it| Some(it) != replica.history()) => {
+                return Err(Declined::Failed(format!(
+                    "`{}` holds another log; stop it, move its `data_dir` away, and start it again",
+                    member.name
+                )));
             }
+            Some(_) => heard_at = Instant::now(),
+            None if heard_at.elapsed() > ABSENCE => return Err(absent(member)),
             None => {}
         }
-        sleep(Duration::from_millis(50)).await;
+        sleep(POLL).await;
     }
 }

@@ -93,7 +93,7 @@ impl Peer {
         {
             return Ok(link);
         }
-        let connecting = self.replica.host.connect(self.member.node_in(&self.replica.config));
+        let connecting = self.replica.host.connect(self.replica.node_of(&self.member));
         Ok(timeout(self.silence() / 2, connecting).await??)
     }
 

@@ -53,11 +53,9 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    /// The cluster file's address wins over the log's, so that a copy of a cluster that is started
-    /// elsewhere never reaches the original.
-    pub fn node_in(&self, config: &Config) -> Node {
-        let listed = config.node(&self.name).cloned();
-        listed.unwrap_or_else(|_| Node::new(&self.name, Role::Log, &self.address))
+    /// At the address that the log has.
+    pub fn node(&self) -> Node {
+        Node::new(&self.name, Role::Log, &self.address)
     }
 }
 

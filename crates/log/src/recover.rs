@@ -65,6 +65,14 @@ impl StoppedNode {
         self.opened.contents.history()
     }
 
+    /// The names of the voters, as far as this disk knows.
+    pub fn voters(&self) -> Vec<String> {
+        let snapshot = self.opened.snapshots.current();
+        let in_snapshot = snapshot.as_ref().map(|it| &it.manifest.covers.members);
+        let members = self.opened.contents.members().or(in_snapshot);
+        members.map(|it| it.names(|id| it.voter_ids().any(|voter| voter == id))).unwrap_or_default()
+    }
+
     /// Makes this node's log the cluster's. Whatever only other nodes had is given up.
     pub fn recover(&mut self) -> Result<Holdings, LogError> {
         let Some(holdings) = self.holdings() else {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use hopcheck_net::Config;
+use hopcheck_net::{Config, Node};
 use openraft::alias::LeaderIdOf;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::handle::Shared;
 use crate::host::SharedHost;
-use crate::raft::{LogId, Members, NodeId, Types};
+use crate::raft::{LogId, Member, Members, NodeId, Types};
 use crate::rejoin::{Heard, latest_members};
 use crate::snapshot::Snapshots;
 use crate::spares::Spares;
@@ -46,6 +46,8 @@ pub(crate) struct Replica {
     pub starting: tokio::sync::Mutex<()>,
     /// See [`crate::Machine::changed_at_us`].
     pub changed_at_us: Arc<AtomicU64>,
+    /// The addresses, by name, that have come into the log since this node caught up.
+    pub newly_logged: Mutex<BTreeMap<String, String>>,
     /// Set once its own log has reached the floor.
     pub caught_up: AtomicBool,
     /// See [`Report::is_current`].
@@ -63,6 +65,14 @@ pub(crate) struct Replica {
 impl Replica {
     pub fn election_timeout(&self) -> Duration {
         Duration::from_millis(self.config.log.election_timeout_ms)
+    }
+
+    /// The cluster file's address wins over the log's, so that a copy of a cluster that is started
+    /// elsewhere never reaches the original. But one logged since the file was read is newer.
+    pub fn node_of(&self, member: &Member) -> Node {
+        let is_newer = self.newly_logged.lock().get(&member.name) == Some(&member.address);
+        let listed = self.config.node(&member.name).ok().filter(|_| !is_newer);
+        listed.cloned().unwrap_or_else(|| member.node())
     }
 
     pub fn is_caught_up(&self) -> bool {

@@ -88,6 +88,7 @@ impl Launch {
             reports: Default::default(),
             floor: Default::default(),
             least_term: Default::default(),
+            newly_logged: Default::default(),
             starting: Default::default(),
             changed_at_us: Arc::new(changed_at_us.into()),
             caught_up: Default::default(),

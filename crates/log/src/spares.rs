@@ -55,7 +55,7 @@ pub(crate) async fn refill(replica: &Replica, member: &Member) -> Infallible {
         sleep(REFILL).await;
         if replica.recent_report(node_id(&member.name)).is_some() {
             let lacking = WANTED - replica.spares.open_to(&member.name, |links| links.len());
-            let open = |_| replica.host.connect(member.node_in(&replica.config));
+            let open = |_| replica.host.connect(replica.node_of(member));
             let opened = join_all((0..lacking).map(open)).await;
             opened.into_iter().flatten().for_each(|link| replica.spares.keep(link));
         }

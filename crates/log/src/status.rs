@@ -84,7 +84,7 @@ impl LogStatus {
             let voter = members.voters.iter().any(|voters| voters.contains(id));
             MemberStatus {
                 name: member.name.clone(),
-                address: member.node_in(&replica.config).address,
+                address: replica.node_of(member).address,
                 voter,
                 reachable: recent.is_some(),
                 caught_up: voter

@@ -10,7 +10,7 @@ use openraft::{RaftMetrics, ServerState, TokioInstant};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Growth;
-use crate::raft::{LogId, NodeId, Raft, Types};
+use crate::raft::{LogId, Members, NodeId, Raft, Types};
 use crate::rejoin::Step;
 use crate::replica::Replica;
 use crate::store::Record;
@@ -39,6 +39,8 @@ pub(crate) struct Supervisor<'a> {
     /// An entry that the leader has committed, and since when this node has known that.
     applying: (Instant, Option<LogId>),
     has_recovered: bool,
+    /// The members at the last tick, if the node had caught up by then.
+    members: Option<Members>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -55,6 +57,7 @@ impl<'a> Supervisor<'a> {
             outdone_since: None,
             applying: (now, None),
             has_recovered: false,
+            members: None,
         }
     }
 
@@ -70,6 +73,7 @@ impl<'a> Supervisor<'a> {
                 return LogError::Displaced;
             }
             self.catch_up(&metrics);
+            self.note_addresses();
             let campaigns = self.watch_leader(&metrics);
             self.publish_status(&metrics);
             // Raft takes no commands while it waits for a full disk, and this loop must go on.
@@ -130,6 +134,17 @@ impl<'a> Supervisor<'a> {
         }
     }
 
+    fn note_addresses(&mut self) {
+        let replica = self.replica;
+        let now = replica.is_caught_up().then(|| replica.report().members).flatten();
+        if let (Some(before), Some(now)) = (&self.members, &now) {
+            let new = now.nodes.iter().filter(|(id, member)| before.nodes.get(id) != Some(member));
+            let addresses = new.map(|(_, member)| (member.name.clone(), member.address.clone()));
+            replica.newly_logged.lock().extend(addresses);
+        }
+        self.members = now;
+    }
+
     fn is_leaderless(&self, metrics: &Metrics) -> bool {
         self.timers.is_leader_silent(metrics.last_leader_contact.map(instant))
     }
@@ -164,11 +179,24 @@ impl<'a> Supervisor<'a> {
         let leader = leader.and_then(|id| metrics.membership_config.get_node(&id));
         replica.shared.announce(
             leader
-                .map(|member| member.node_in(&replica.config))
+                .map(|member| replica.node_of(member))
                 .map_or(Leadership::Unknown, Leadership::Following),
         );
         let may_campaign = !leads && replica.is_caught_up() && !replica.store.is_disk_full();
-        may_campaign && self.timers.poll_campaign(heard_at)
+        may_campaign && self.is_founded() && self.timers.poll_campaign(heard_at)
+    }
+
+    /// A founder that has stored nothing looks like a lost disk, so the first election waits for all.
+    fn is_founded(&self) -> bool {
+        let own = self.replica.report();
+        own.has_entries() || {
+            let reports = self.replica.all_reports();
+            let has_stored = |it: &Report| it.history == own.history && it.stored_term > 0;
+            self.replica
+                .latest_members()
+                .voter_ids()
+                .all(|id| reports.get(&id).is_some_and(has_stored))
+        }
     }
 
     /// The peer to hand over to, if this node leads and can't do the job.

@@ -25,8 +25,8 @@ const RECOVERY_MS: u64 = 30_000;
 pub enum Scenario {
     /// The log alone, with a machine that checks every entry
     Log,
-    /// Five log nodes, one of which forgets a promise that a hidden leader or candidate counts
-    Forgetting,
+    /// Log nodes that restart with a promise forgotten, or with a peer that is dead or full
+    Rejoining,
     /// Log nodes whose disks come to hold several logs, by second foundings, drills and restores
     Histories,
     /// Log nodes, verifiers and gateways, with every answer decided again from scratch
@@ -90,7 +90,7 @@ impl Outcome {
 pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
     let run = || match scenario {
         Scenario::Log => log::run(seed, bug),
-        Scenario::Forgetting => log::forgetting::run(seed),
+        Scenario::Rejoining => log::rejoining::run(seed),
         Scenario::Histories => histories::run(seed),
         Scenario::Cluster => cluster::run(seed, bug, false),
         Scenario::Overload => cluster::run(seed, bug, true),

@@ -24,8 +24,9 @@ fn the_log_keeps_its_entries_under_every_fault() {
 }
 
 #[test]
-fn a_forgotten_acknowledgement_or_vote_counts_for_nothing() {
-    assert_reached(&pass(Scenario::Forgetting, 0..24), "forgotten_entries forgotten_votes");
+fn a_restarted_node_neither_breaks_a_forgotten_promise_nor_waits_for_ever() {
+    let outcome = pass(Scenario::Rejoining, 0..64);
+    assert_reached(&outcome, "forgotten_entries forgotten_votes dead_holders full_holders");
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Looking after a cluster: old and lost disks, backups, replacing a log node, and certificates.
 
 mod access;
+mod histories;
 mod lineage;
+mod members;
 mod outages;
 mod relays;
 mod restores;

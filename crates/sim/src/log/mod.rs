@@ -4,8 +4,8 @@
 //! entries have a gap, a read misses an acknowledged entry, a node stops by itself, or the log
 //! doesn't come back once the faults end.
 
-pub mod forgetting;
 mod history;
+pub mod rejoining;
 
 use std::collections::VecDeque;
 use std::rc::Rc;

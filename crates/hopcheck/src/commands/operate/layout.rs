@@ -1,6 +1,6 @@
 //! The cluster file of a cluster on loopback, from `up`'s flags and from what its folder holds.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use hopcheck_model::json::{self, Json};
 use hopcheck_net::{Config, Node, Role};
@@ -71,6 +71,15 @@ impl Layout {
              node`, or choose another --dir",
             path.display()
         );
+        let logs: Vec<_> = earlier.iter().flat_map(|it| it.nodes_with(Role::Log)).collect();
+        let is_made = |name: &str| (1..=logs.len()).any(|it| name == format!("{}{it}", Role::Log));
+        if let Some(Node { name, .. }) = logs.iter().find(|node| !is_made(&node.name)) {
+            bail!(
+                "{} has the log node `{name}`, which `up` didn't make and would drop. Start its \
+                 nodes with `hopcheck node`",
+                path.display()
+            );
+        }
         self.keep_network(dir, earlier.is_some())?;
         let mut config = earlier.unwrap_or_else(|| {
             Config::new(format!("local-{:016x}", rand::random::<u64>()), NETWORK_FILE, Vec::new())

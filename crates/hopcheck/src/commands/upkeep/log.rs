@@ -1,11 +1,12 @@
 //! `hopcheck log`: the state of the log nodes, replacing one, backups, and recovery.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use hopcheck_log::{Admin, Condition, Holdings, LogStatus, StoppedNode};
-use hopcheck_net::{Config, Role};
+use hopcheck_net::{Config, Node, Role};
 use hopcheck_node::Kept;
 use serde_json::json;
 
@@ -120,7 +121,7 @@ async fn status(admin: &Admin, printer: &mut Printer) -> anyhow::Result<()> {
             )?,
         }
     }
-    if !statuses.iter().any(|(_, status)| status.as_ref().is_ok_and(|s| s.leader.is_some())) {
+    if admin.leaders(&statuses).await.is_empty() {
         printer.raise(Exit::Failure);
     }
     Ok(())
@@ -192,28 +193,46 @@ impl Source {
     async fn open_unless_outdone(&self, needs_all: bool) -> anyhow::Result<StoppedNode> {
         let config = Config::load(&self.config)?;
         let node = StoppedNode::open(&config, &self.name)?;
-        let mut objections = String::new();
-        for (other, status) in Admin::new(&config, &self.name)?.statuses().await {
-            let name = other.name;
-            if let Ok(LogStatus { leader: Some(leader), .. }) = &status {
-                bail!(
-                    "the log is running, led by {leader}; `{}` will catch up when started",
-                    self.name
-                );
-            }
-            match status {
-                _ if name == self.name || self.give_up.contains(&name) => {}
-                Ok(LogStatus { last_term, last_index, .. })
-                    if last_index > 0
-                        && Some(Holdings { last_term, last_index }) > node.holdings() =>
-                {
-                    objections += &format!("\n  {name} has a more complete log");
+        let admin = Admin::new(&config, &self.name)?;
+        let statuses = admin.statuses().await;
+        if let Some(Node { name: leader, .. }) = admin.leaders(&statuses).await.first() {
+            bail!(
+                "the log is running, led by {leader}; start `{}` to have it catch up, or stop the \
+                 log nodes to replace their log",
+                self.name
+            );
+        }
+        let is_kept = |name: &String| *name != self.name && !self.give_up.contains(name);
+        let (mut objections, mut voters) = (String::new(), BTreeSet::from_iter(node.voters()));
+        for (Node { name, .. }, status) in statuses {
+            let objection = match status {
+                Ok(LogStatus { history, last_term, last_index, members, .. }) if last_index > 0 => {
+                    match history.filter(|it| node.history().is_some_and(|own| own != *it)) {
+                        Some(other) => Some(format!("holds another log, {other}")),
+                        None => {
+                            voters.extend(
+                                members.into_iter().filter(|it| it.voter).map(|it| it.name),
+                            );
+                            let has_more =
+                                Some(Holdings { last_term, last_index }) > node.holdings();
+                            has_more.then(|| "has a more complete log".into())
+                        }
+                    }
                 }
-                Err(error) if needs_all => {
-                    objections += &format!("\n  {name} may have a more complete log: {error}");
-                }
-                _ => {}
+                Err(error) if needs_all => Some(format!("may have a more complete log: {error}")),
+                _ => None,
+            };
+            if let Some(objection) = objection.filter(|_| is_kept(&name)) {
+                objections += &format!("\n  {name} {objection}");
             }
+        }
+        // These aren't asked: if the folder is a copy, their addresses are the original's.
+        let is_unlisted = |name: &String| config.nodes_with(Role::Log).all(|it| it.name != *name);
+        for name in voters.iter().filter(|name| needs_all && is_kept(name) && is_unlisted(name)) {
+            objections += &format!(
+                "\n  {name} votes in this log and may have more, but the cluster file lacks it; \
+                 use the current file"
+            );
         }
         ensure!(
             objections.is_empty(),
@@ -231,7 +250,10 @@ impl Source {
         printer: &mut Printer,
     ) -> anyhow::Result<()> {
         // A generation is the next whole second, which no later restore may share.
-        std::thread::sleep(Duration::from_secs(1) - Duration::from_nanos(UNIX_EPOCH.elapsed()?.subsec_nanos().into()));
+        std::thread::sleep(
+            Duration::from_secs(1)
+                - Duration::from_nanos(UNIX_EPOCH.elapsed()?.subsec_nanos().into()),
+        );
         let (name, config) = (&self.name, Config::load(&self.config)?);
         let done = format!("`{name}` is now the source of the log");
         let Kept { position, unix_us } = hopcheck_node::kept_by(&config, name, node)

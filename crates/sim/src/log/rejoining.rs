@@ -1,10 +1,11 @@
-//! One of five log nodes forgets a promise, which a peer that it can't reach goes on counting.
+//! A log node restarts with a floor that is too low to be safe, or too high to be reached.
 //!
-//! Random faults almost never line up like this, so each run plays one of two stories, with the
-//! roles, the pauses and the kind of bad disk drawn from its seed.
+//! Random faults almost never line up like this, so each run plays one story, with the roles, the
+//! pauses and the kind of bad disk drawn from its seed.
 
 use super::Run;
 use crate::faults::Faults;
+use crate::logs::Logs;
 use crate::world::World;
 use crate::{Outcome, RECOVERY_MS};
 
@@ -14,28 +15,33 @@ struct Stage {
     names: Vec<String>,
 }
 
+type Story = fn(&mut Stage, &str) -> Result<(), String>;
+
+/// Each with its number of log nodes. It is given the leader's name.
+const STORIES: [(&str, usize, Story); 4] = [
+    ("forgotten_entries", 5, Stage::forget_an_entry),
+    ("forgotten_votes", 5, Stage::forget_a_vote),
+    ("dead_holders", 5, Stage::lose_the_holder_of_the_floor),
+    ("full_holders", 3, Stage::fill_the_holder_of_the_floor),
+];
+
 pub fn run(seed: u64) -> Result<Outcome, String> {
+    let (name, count, story) = STORIES[seed as usize % STORIES.len()];
     let mut world = World::new(seed);
-    let run = Run::start(&mut world, None, 5);
+    let run = Run::start(&mut world, None, count);
     let mut stage = Stage { names: run.logs.listed(), world, run };
     stage.until_all_have_more()?;
     stage.names.iter().for_each(|name| stage.world.disk(name).take_copy());
     stage.until_all_have_more()?;
 
     let leader = stage.run.logs.leader().ok_or("there is no leader")?;
-    let is_vote = seed % 2 == 1;
-    if is_vote {
-        stage.forget_a_vote(&leader)?
-    } else {
-        stage.forget_an_entry(&leader)?
-    }
+    story(&mut stage, &leader)?;
 
     let ended_ms = stage.world.now_ms;
     stage.mend_all();
     stage.names.iter().for_each(|name| stage.world.start(name));
     stage.until_all_have_more()?;
-    let counts = [("forgotten_votes", is_vote.into()), ("forgotten_entries", (!is_vote).into())];
-    Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), ended_ms, counts))
+    Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), ended_ms, [(name, 1)]))
 }
 
 impl Stage {
@@ -56,7 +62,7 @@ impl Stage {
         self.world.start(leader);
         self.wait(300, 900)?;
 
-        [leader, &late].into_iter().for_each(|name| self.world.kill(name));
+        [leader, &late].into_iter().for_each(|name| self.kill(name));
         self.mend_all();
         self.wait(2000, 4000)
     }
@@ -91,8 +97,51 @@ impl Stage {
         self.wait(50, 200)
     }
 
-    fn restart_on_a_bad_disk(&mut self, name: &str) -> Result<(), String> {
+    /// Only the old leader has the last entry. It reports that, and dies. The four others must go on.
+    fn lose_the_holder_of_the_floor(&mut self, leader: &str) -> Result<(), String> {
+        let mut others = self.others_than(leader);
+        others.iter().for_each(|name| self.kill(name));
+        self.wait(40, 80)?;
+        self.kill(leader);
+        let early = [(); 2].map(|()| self.draw(&mut others));
+        [leader, &early[0], &early[1]].into_iter().for_each(|name| self.world.start(name));
+        self.wait(100, 500)?;
+        // They join while it is heard, or only after it has gone.
+        if self.world.dice.percent(50) {
+            others.iter().for_each(|name| self.world.start(name));
+            self.wait(30, 80)?;
+        }
+        self.kill(leader);
+        others.iter().for_each(|name| self.world.start(name));
+        self.until(|_, _| true)
+    }
+
+    /// Only a full disk's memory has the last entry. The two others must go on.
+    fn fill_the_holder_of_the_floor(&mut self, leader: &str) -> Result<(), String> {
+        let mut others = self.others_than(leader);
+        let [full, behind] = [(); 2].map(|()| self.draw(&mut others));
+        self.kill(&behind);
+        self.wait(10, 20)?;
+        for name in [leader, &full] {
+            self.world.disk(name).state().is_full = true;
+        }
+        self.wait(40, 80)?;
+        self.kill(leader);
+        self.world.disk(leader).state().is_full = false;
+        [leader, &behind].into_iter().for_each(|name| self.world.start(name));
+        self.until(|_, _| true)?;
+        self.world.disk(&full).state().is_full = false;
+        Ok(())
+    }
+
+    /// What it has sent into a cut never arrives.
+    fn kill(&mut self, name: &str) {
+        self.world.network.reset(name);
         self.world.kill(name);
+    }
+
+    fn restart_on_a_bad_disk(&mut self, name: &str) -> Result<(), String> {
+        self.kill(name);
         self.world.disk(name).replace(self.world.dice.percent(50));
         self.world.start(name);
         self.wait(300, 900)
@@ -134,9 +183,14 @@ impl Stage {
     }
 
     fn until_all_have_more(&mut self) -> Result<(), String> {
+        self.until(Logs::have_applied)
+    }
+
+    /// Waits for a new entry to be acknowledged, and for `is_done` with its index.
+    fn until(&mut self, is_done: fn(&Logs, u64) -> bool) -> Result<(), String> {
         let acknowledged = |run: &Run| run.history.lock().last_acknowledged;
         let (goal, deadline_ms) = (acknowledged(&self.run) + 20, self.world.now_ms + RECOVERY_MS);
-        while acknowledged(&self.run) < goal || !self.run.logs.have_applied(goal) {
+        while acknowledged(&self.run) < goal || !is_done(&self.run.logs, goal) {
             if self.world.now_ms > deadline_ms {
                 return Err(format!("the log didn't come back:{}", self.run.logs.describe()));
             }

@@ -1,0 +1,138 @@
+//! Disks of different logs in one cluster: second foundings, drills, and restores that compete.
+
+use super::relays::Relays;
+use super::{CONFIG, await_log_status, changes, history, replace_log, upkeep, wipe};
+use crate::harness::{Cluster, Run, change, eventually};
+use std::fs;
+
+const LOGS: [&str; 3] = ["log1", "log2", "log3"];
+const DIVIDED: &str = "the disks hold different logs";
+
+fn rename(cluster: &Cluster, from: &str, to: &str) {
+    fs::rename(cluster.folder().join(from), cluster.folder().join(to)).unwrap();
+}
+
+fn assert_nothing_is_set_aside(cluster: &Cluster) {
+    for name in LOGS {
+        assert!(!cluster.folder().join(name).join("log/set-aside").exists(), "{name}");
+    }
+}
+
+#[test]
+fn disks_that_are_mounted_one_at_a_time_bring_back_every_change() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.submit(&changes(1..=10)).exits(1);
+    let before = history(&cluster);
+    replace_log(&mut cluster, |it| {
+        LOGS.iter().for_each(|name| rename(it, name, &format!("{name}.disk")))
+    });
+    eventually("a new log runs", || (cluster.status()["position"] == 0).then_some(()));
+
+    for name in LOGS {
+        cluster.kill(name);
+        wipe(&cluster, name);
+        rename(&cluster, &format!("{name}.disk"), name);
+        cluster.restart(name);
+        if name == "log1" {
+            await_log_status(&cluster, DIVIDED);
+            cluster.run("submit", &["--if-safe", "-"], &change("tor1", 1, &[])).exits(2);
+        }
+    }
+    assert_eq!(cluster.submit(&changes(11..=11)).verdicts(), ["spine1 11 unsafe loop"]);
+    assert_eq!(history(&cluster)[..10], before);
+    assert_nothing_is_set_aside(&cluster);
+}
+
+#[test]
+fn a_folder_from_a_drill_displaces_nothing() {
+    let mut cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    let file = fs::read_to_string(cluster.dir.path().join(CONFIG)).unwrap();
+    fs::create_dir(cluster.folder().join("spare")).unwrap();
+    // At other addresses it is a copy. At the same, it is older than the next change.
+    for (host, seq) in [("127.0.0.2:", 1), ("127.0.0.1:", 3)] {
+        cluster.submit(&changes(seq..=seq)).exits(1);
+        cluster.stop();
+        let spare = "cluster/spare/cluster.toml";
+        fs::write(cluster.dir.path().join(spare), file.replace("127.0.0.1:", host)).unwrap();
+        let restore = ["log", "restore", "saved", "--name", "log3", "--config", spare];
+        Run::new(cluster.dir.path(), &restore, "").exits(0);
+        cluster.resume();
+        let is_later = host == "127.0.0.1:";
+        if is_later {
+            cluster.submit(&changes(seq + 1..=seq + 1)).exits(0);
+        }
+        let before = history(&cluster);
+
+        replace_log(&mut cluster, |it| {
+            wipe(it, "log3");
+            rename(it, "spare/log3", "log3");
+        });
+        await_log_status(&cluster, DIVIDED);
+        cluster.submit(&changes(seq + 1..=seq + 1)).exits(0);
+        assert_eq!(history(&cluster)[..before.len()], before);
+        assert_nothing_is_set_aside(&cluster);
+        cluster.kill("log3");
+        wipe(&cluster, "log3");
+        cluster.restart("log3");
+        eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    }
+}
+
+#[test]
+fn of_restores_on_every_node_the_last_wins_and_the_others_are_kept() {
+    let mut cluster = Cluster::fabric(&[]);
+    for (seq, name) in (1..).zip(LOGS) {
+        cluster.submit(&changes(seq..=seq));
+        upkeep(&cluster, &format!("log backup of-{name}")).exits(0);
+    }
+    let all = history(&cluster);
+    LOGS.iter().for_each(|name| cluster.kill(name));
+    for name in ["log1", "log3", "log2"] {
+        wipe(&cluster, name);
+        upkeep(&cluster, &format!("log restore of-{name} --name {name}")).exits(0);
+    }
+    ["log1", "log2"].iter().for_each(|name| cluster.restart(name));
+    await_log_status(&cluster, ": leader;");
+    cluster.restart("log3");
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    assert_eq!(history(&cluster), all[..2]);
+
+    cluster.stop();
+    upkeep(&cluster, "log recover --name log2 --give-up log1,log3").exits(0);
+    cluster.resume();
+    for aside in ["set-aside", "set-aside.1"] {
+        assert!(cluster.folder().join("log3/log").join(aside).join("segments").exists(), "{aside}");
+    }
+}
+
+#[test]
+fn a_recovery_does_not_vouch_for_steps_that_a_deposed_leader_never_committed() {
+    let mut cluster = Cluster::fabric(&[]);
+    let relays = Relays::insert(&mut cluster, std::time::Duration::ZERO);
+    cluster.submit(&changes(1..=1)).exits(1);
+    history(&cluster);
+    // Its peers can't be reached, but it stays in office for long enough to take a change.
+    let file = cluster.dir.path().join(CONFIG);
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    config.log.election_timeout_ms = 5000;
+    replace_log(&mut cluster, |_| config.save(&file).unwrap());
+    let leader =
+        eventually("there is a leader", || Some(cluster.status()["leader"].as_str()?.to_owned()));
+    relays.cut(&leader, &LOGS);
+    cluster.run("submit", &["--deadline-ms", "2000", "-"], &change("tor1", 1, &[])).exits(3);
+
+    let others: Vec<_> = LOGS.into_iter().filter(|name| *name != leader).collect();
+    config.log = Default::default();
+    let gateways = ["gateway1", "gateway2"];
+    gateways.iter().for_each(|name| cluster.kill(name));
+    replace_log(&mut cluster, |it| {
+        config.save(&file).unwrap();
+        others.iter().for_each(|name| wipe(it, name));
+        upkeep(it, &format!("log recover --name {leader} --give-up {}", others.join(","))).exits(0);
+        relays.heal();
+    });
+    gateways.iter().for_each(|name| cluster.restart(name));
+    let restore = eventually("it is noted", || cluster.status()["restores"].get(0).cloned());
+    assert_eq!(restore["kept_through"], 1);
+}

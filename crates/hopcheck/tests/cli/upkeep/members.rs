@@ -1,0 +1,114 @@
+//! Commands that are given a cluster file whose log nodes aren't the log's members.
+
+use super::{CONFIG, await_log_status, changes, history, upkeep, wipe};
+use crate::harness::{Background, Cluster, Run, eventually, free_ports, hopcheck};
+use hopcheck_net::{Config, Node, Role};
+use std::process::Stdio;
+use std::{fs, thread, time};
+
+/// Writes a copy of the cluster file with other log nodes. Those that have a port are new.
+fn write_file(cluster: &Cluster, file: &str, logs: &[(&str, Option<u16>)]) {
+    let mut config = Config::load(&cluster.dir.path().join(CONFIG)).unwrap();
+    config.nodes.retain(|it| it.role != Role::Log || logs.contains(&(&it.name, None)));
+    for (name, port) in logs.iter().filter_map(|(name, port)| Some((name, (*port)?))) {
+        let data_dir = Some(cluster.folder().join(format!("{name}-{port}")));
+        let node = Node::new(*name, Role::Log, format!("127.0.0.1:{port}"));
+        config.nodes.push(Node { data_dir, ..node });
+    }
+    config.save(&cluster.dir.path().join(file)).unwrap();
+}
+
+fn run(cluster: &Cluster, words: &str, file: &str) -> Run {
+    let args: Vec<_> = words.split(' ').chain(["--config", file]).collect();
+    Run::new(cluster.dir.path(), &args, "")
+}
+
+fn start(cluster: &Cluster, name: &str, file: &str) -> Background {
+    let mut node = hopcheck();
+    node.args(["node", "--name", name, "--config"]).arg(cluster.dir.path().join(file));
+    Background::start(node.stderr(Stdio::null()))
+}
+
+const FIRST_THREE: [(&str, Option<u16>); 3] = [("log1", None), ("log2", None), ("log3", None)];
+
+#[test]
+fn a_file_that_lacks_members_can_neither_stop_the_log_nor_drop_their_changes() {
+    let mut cluster = Cluster::fabric(&["--log-nodes", "5"]);
+    write_file(&cluster, "three.toml", &FIRST_THREE);
+    cluster.submit(&changes(1..=1)).exits(1);
+    ["log2", "log3"].iter().for_each(|name| cluster.kill(name));
+    let refusal = run(&cluster, "log members", "three.toml").exits(2).stderr;
+    assert!(refusal.contains("log2 and log3 are down"), "{refusal}");
+    cluster.submit(&changes(2..=2)).exits(0);
+    upkeep(&cluster, "log members").exits(0);
+
+    cluster.stop();
+    let recover = "log recover --name log1 --give-up log2,log3";
+    let refusal = run(&cluster, recover, "three.toml").exits(2).stderr;
+    assert!(refusal.contains("log4 votes") && refusal.contains("log5 votes"), "{refusal}");
+    run(&cluster, &format!("{recover},log4,log5"), "three.toml").exits(0);
+}
+
+#[test]
+fn a_leader_with_no_quorum_is_not_said_to_run_the_log() {
+    let mut cluster = Cluster::fabric(&["--log-nodes", "5"]);
+    cluster.submit(&changes(1..=1)).exits(1);
+    let leader = cluster.leader();
+    let logs = ["log1", "log2", "log3", "log4", "log5"];
+    let others: Vec<_> = logs.into_iter().filter(|name| *name != leader).collect();
+    others[..3].iter().for_each(|name| cluster.kill(name));
+    await_log_status(&cluster, &format!("{leader}: knows of no leader"));
+    // Its one follower hears it half of the time.
+    for _ in 0..30 {
+        let status = upkeep(&cluster, "log status");
+        let claims = status.stdout.contains(": leader;");
+        status.exits(if claims { 0 } else { 2 });
+        thread::sleep(time::Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn new_nodes_that_found_a_log_of_their_own_are_no_success() {
+    let (cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    let new = [("log4", Some(port)), ("log5", Some(port + 1)), ("log6", Some(port + 2))];
+    write_file(&cluster, "new.toml", &new);
+    let _nodes = new.map(|(name, _)| start(&cluster, name, "new.toml"));
+    eventually("they have a leader", || {
+        run(&cluster, "log status", "new.toml").stdout.contains(": leader;").then_some(())
+    });
+    let refusal = run(&cluster, "log members", "new.toml").exits(2).stderr;
+    assert!(refusal.contains("founded a log of their own"), "{refusal}");
+}
+
+#[test]
+fn a_name_can_be_used_again_at_another_address() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    cluster.submit(&changes(1..=2)).exits(1);
+    cluster.kill("log3");
+    wipe(&cluster, "log3");
+    let mut node = None;
+    for new in [("log4", Some(port)), ("log3", Some(port + 1))] {
+        write_file(&cluster, "next.toml", &[FIRST_THREE[0], FIRST_THREE[1], new]);
+        let started = start(&cluster, new.0, "next.toml");
+        run(&cluster, "log members", "next.toml").exits(0);
+        drop(node.replace(started));
+    }
+    // Going back to the old address would cut the node off.
+    let refusal = upkeep(&cluster, "log members").exits(2).stderr;
+    assert!(refusal.contains("`log3` doesn't answer at"), "{refusal}");
+    cluster.kill("log1");
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
+    assert_eq!(history(&cluster).len(), 3);
+}
+
+#[test]
+fn up_leaves_a_file_alone_in_which_a_log_node_was_replaced() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    cluster.stop();
+    let file = cluster.dir.path().join(CONFIG);
+    let edited = fs::read_to_string(&file).unwrap().replace("log3", "log4");
+    fs::write(&file, &edited).unwrap();
+    let run = Run::new(cluster.dir.path(), &["up", "--dir=cluster", &format!("--port={port}")], "");
+    assert!(run.exits(2).stderr.contains("`log4`, which `up` didn't make"));
+    assert_eq!(fs::read_to_string(file).unwrap(), edited);
+}
