@@ -3,8 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Write};
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 
 use crate::{netlink, tcx};
@@ -27,12 +31,21 @@ const LEGACY_BRIDGE_TABLES: (&str, &str) = ("ebtables-legacy.txt", "ebtables-leg
 /// These can have no filters.
 const CLASSLESS: [&str; 8] = ["noqueue", "noop", "pfifo_fast", "pfifo", "bfifo", "mq", "fq", "tbf"];
 
+/// Before the second try of a dump, and before the third.
+const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
+/// A command that takes longer has failed.
+const LONGEST: Duration = Duration::from_secs(120);
+
 #[derive(Clone, Default)]
 pub struct Dumps {
     /// Each with the name of its file.
     pub texts: Vec<(&'static str, String)>,
     /// What is there and couldn't be dumped, and why.
     pub unread: Vec<(&'static str, String)>,
+    /// `nexthop_compat_mode` is 0.
+    pub hides_next_hops: bool,
+    /// Only to notice a change. `ip` lists them too.
+    xdp: Vec<(u32, Vec<u8>)>,
 }
 
 impl Dumps {
@@ -40,7 +53,7 @@ impl Dumps {
     pub fn of_announced() -> anyhow::Result<Dumps> {
         let mut dumps = Dumps::default();
         for (name, command) in REQUIRED {
-            dumps.texts.push((name, output(command, "")?));
+            dumps.texts.push((name, output(command)?));
         }
         dumps.texts.push(("tc-filters.txt", tc_filters(dumps.text("qdisc.txt"))?));
         // nft lists only the names of iptables's extensions, so without these they are unmodelled.
@@ -49,13 +62,17 @@ impl Dumps {
             ("ip6tables.txt", "ip6tables-nft-save", r#""family": "ip6""#),
         ] {
             if dumps.text("nft.json").contains(family) {
-                dumps.texts.extend(output(command, "").ok().map(|text| (name, text)));
+                let text = output_if(command, &["isn't on the PATH", "incompatible"]);
+                dumps.texts.extend(text.ok().flatten().map(|text| (name, text)));
             }
         }
         if netlink::has_ipsec() {
-            dumps.texts.push(("xfrm.txt", output("ip xfrm policy", "")?));
+            dumps.texts.push(("xfrm.txt", output("ip xfrm policy")?));
             // Before Linux 5.15 there is no default but to accept.
-            let default = output("ip xfrm policy getdefault", "").ok();
+            let default = output_if(
+                "ip xfrm policy getdefault",
+                &["is unknown", "Invalid argument", "not supported"],
+            )?;
             dumps.texts.extend(default.map(|text| ("xfrm-default.txt", text)));
         }
         Ok(dumps)
@@ -73,7 +90,7 @@ impl Dumps {
         let legacy = LEGACY_TABLES.iter().filter(|it| lists_some(it.2)).map(|it| (it.0, it.1));
         let has_ebtables = file("/proc/modules").is_some_and(|it| it.contains("ebtable_"));
         for (name, command) in legacy.chain(has_ebtables.then_some(LEGACY_BRIDGE_TABLES)) {
-            match output(command, "") {
+            match output(command) {
                 Ok(text) => dumps.texts.push((name, text)),
                 Err(error) => dumps.unread.push((command, format!("{error:#}"))),
             }
@@ -84,18 +101,36 @@ impl Dumps {
                 dumps.unread.push(("tcx", format!("the agent may not call bpf(2): {error}")))
             }
         }
+        match netlink::xdp_programs() {
+            Ok(programs) => dumps.xdp = programs,
+            Err(error) => dumps.unread.push(("XDP", format!("{error:#}"))),
+        }
         dumps.texts.extend(file("/proc/net/ip_vs").map(|text| ("ipvs.txt", text)));
+        let mode = file("/proc/sys/net/ipv4/nexthop_compat_mode");
+        dumps.hides_next_hops = mode.is_some_and(|it| it.trim() == "0");
         dumps
     }
 
     pub fn extend(&mut self, other: &Dumps) {
         self.texts.extend_from_slice(&other.texts);
         self.unread.extend_from_slice(&other.unread);
+        self.hides_next_hops |= other.hides_next_hops;
+    }
+
+    /// How long it is at least until a member of an nftables set times out.
+    pub fn shortest_lifetime(&self) -> Option<Duration> {
+        let seconds = |rest: &str| {
+            rest.trim_start().split(|it: char| !it.is_ascii_digit()).next()?.parse::<u32>().ok()
+        };
+        let all = self.text("nft.json").split(r#""expires":"#).skip(1).filter_map(seconds);
+        all.min().map(|it| Duration::from_secs(it.into()))
     }
 
     /// Whether they differ only in dates, counters and IPVS's real servers.
     pub fn has_the_rules_of(&self, other: &Dumps) -> bool {
-        self.unread == other.unread && self.rules().eq(other.rules())
+        (&self.unread, &self.xdp, self.hides_next_hops)
+            == (&other.unread, &other.xdp, other.hides_next_hops)
+            && self.rules().eq(other.rules())
     }
 
     fn rules(&self) -> impl Iterator<Item = &str> {
@@ -123,7 +158,7 @@ impl Dumps {
             let named = tables(self.text(dump))?;
             if named.iter().flatten().any(is_own) {
                 // If the rules have changed in between, another reading follows.
-                let pairs = tables(&output(command, "")?)?.into_iter().zip(named);
+                let pairs = tables(&output(command)?)?.into_iter().zip(named);
                 names.extend(pairs.filter_map(|(number, name)| {
                     Some((number?.parse::<u32>().ok()?, name.filter(is_own)?))
                 }));
@@ -158,19 +193,42 @@ fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
     }
     // Most routers have none, which one process can show.
     let batch = String::from_iter(places.iter().map(|it| format!("filter show {it}\n")));
-    if places.is_empty() || output("tc -batch -", &batch).is_ok_and(|it| it.is_empty()) {
+    if places.is_empty() || run("tc -batch -", &batch).is_ok_and(|it| it.is_empty()) {
         return Ok(String::new());
     }
-    let listing = |place: &String| match output(&format!("tc filter show {place}"), "") {
-        Ok(text) => Ok(format!("{place}\n{text}")),
-        // Another reading follows.
-        Err(error) if error.to_string().contains("Cannot find device") => Ok(String::new()),
-        Err(error) => Err(error),
+    let listing = |place: &String| {
+        // If it has gone, another reading follows.
+        let text = output_if(&format!("tc filter show {place}"), &["Cannot find device"])?;
+        Ok(text.map(|text| format!("{place}\n{text}")).unwrap_or_default())
     };
     places.iter().map(listing).collect()
 }
 
-fn output(command: &str, input: &str) -> anyhow::Result<String> {
+/// Gives a dump three tries.
+pub fn thrice<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    for pause in PAUSES {
+        match attempt() {
+            Ok(done) => return Ok(done),
+            Err(error) => tracing::debug!("{error:#}; trying again"),
+        }
+        std::thread::sleep(pause);
+    }
+    attempt()
+}
+
+fn output(command: &str) -> anyhow::Result<String> {
+    thrice(|| run(command, ""))
+}
+
+/// `None` if it fails with one of these excuses.
+fn output_if(command: &str, excuses: &[&str]) -> anyhow::Result<Option<String>> {
+    thrice(|| match run(command, "") {
+        Err(error) if excuses.iter().any(|it| error.to_string().contains(it)) => Ok(None),
+        done => done.map(Some),
+    })
+}
+
+fn run(command: &str, input: &str) -> anyhow::Result<String> {
     let mut words = command.split(' ');
     let program = words.next().unwrap_or_default();
     let mut process = Command::new(program);
@@ -194,9 +252,21 @@ fn output(command: &str, input: &str) -> anyhow::Result<String> {
     let mut stdin = child.stdin.take().expect("it is piped");
     let output = std::thread::scope(|scope| {
         scope.spawn(move || stdin.write_all(input.as_bytes()));
+        let (pid, (_running, ended)) =
+            (Pid::from_raw(child.id().cast_signed()), mpsc::channel::<()>());
+        scope.spawn(move || {
+            if ended.recv_timeout(LONGEST) == Err(mpsc::RecvTimeoutError::Timeout) {
+                _ = kill(pid, Signal::SIGKILL);
+            }
+        });
         child.wait_with_output()
     })?;
     let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "`{command}` failed: {}", complaint.trim());
+    ensure!(
+        output.status.success(),
+        "`{command}` failed ({}): {}",
+        output.status,
+        complaint.trim()
+    );
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }

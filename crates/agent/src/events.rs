@@ -1,87 +1,131 @@
-//! What one of the kernel's datagrams says.
+//! What the kernel's messages say.
 
 use hopcheck_model::Prefix;
-use netlink_packet_core::{NLM_F_EXCL, NLM_F_REPLACE, NetlinkBuffer};
+use netlink_packet_core::{NLM_F_APPEND, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE, NetlinkBuffer};
 
-use crate::netlink::{self, DELETE_ROUTE, NEW_NEXT_HOP, NEW_ROUTE};
-use crate::router::Route;
+use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, NEW_NEXT_HOP, NEW_ROUTE};
+use crate::next_hops::NextHop;
+use crate::route::Route;
+use crate::routes::NextHopUse;
 
 const NEW_LINK: u16 = 16;
-const NEW_RULE: u16 = 32;
-const DELETE_RULE: u16 = 33;
+const DELETE_LINK: u16 = 17;
+const NEW_ADDRESS: u16 = 20;
+const DELETE_ADDRESS: u16 = 21;
 const NEW_QDISC: u16 = 36;
 const DELETE_QDISC: u16 = 37;
 const NEW_TC_FILTER: u16 = 44;
 const DELETE_TC_FILTER: u16 = 45;
 const NEW_NETCONF: u16 = 80;
-const UP_WITH_CARRIER: u32 = 1 | 1 << 16;
+const DELETE_NETCONF: u16 = 81;
+const IPV4: u8 = 2;
+const UP: u32 = 1;
+/// `IFF_RUNNING`. Without it `ip` says `NO-CARRIER`.
+const CARRIER: u32 = 1 << 6;
 
+#[derive(Clone)]
+pub enum KernelEvent {
+    Route(RouteEvent),
+    /// The routes that use it change, or go, with no message.
+    NextHopDeleted([NextHopUse; 2]),
+    Reconfigured(Reconfiguration),
+}
+
+#[derive(Clone)]
 pub struct RouteEvent {
     pub dst: Prefix,
     pub route: Route,
-    pub is_new: bool,
-    /// No other route with its table and metric is left.
-    pub is_alone: bool,
-    /// None was there before it either.
-    pub was_absent: bool,
+    pub how: How,
+}
+
+/// What was done among the routes with one [key](Route::key).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum How {
+    /// There were none.
+    First,
+    Before,
+    After,
+    Replaced,
+    /// Only its flags have changed.
+    Updated,
+    Deleted,
+}
+
+/// Something other than a route has changed, and only a reading can tell how.
+#[derive(Clone, Default)]
+pub struct Reconfiguration {
+    /// The index of the one that it is about. One command may bring several messages about it.
+    pub interface: Option<u32>,
+    pub link: Option<Link>,
+    /// Names the address, forwarding switch, qdisc or `tc` filter that was set or deleted.
+    pub setting: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Link {
+    Shut,
+    NoCarrier,
+    Up,
 }
 
 impl RouteEvent {
     pub fn parse(message: &NetlinkBuffer<&[u8]>) -> anyhow::Result<Option<Self>> {
-        let is_new = message.message_type() == NEW_ROUTE;
-        let is_alone = message.flags() & (NLM_F_REPLACE | NLM_F_EXCL) != 0;
-        let was_absent = is_new && message.flags() & NLM_F_EXCL != 0;
-        let route = netlink::route(message)?;
-        Ok(route.map(|(dst, it)| Self {
-            dst,
-            route: Route::new(&it),
-            is_new,
-            is_alone,
-            was_absent,
-        }))
+        let has = |flag| message.flags() & flag != 0;
+        let how = match message.message_type() {
+            DELETE_ROUTE => How::Deleted,
+            _ if has(NLM_F_EXCL) => How::First,
+            _ if has(NLM_F_REPLACE) => How::Replaced,
+            _ if has(NLM_F_APPEND) => How::After,
+            _ if has(NLM_F_CREATE) => How::Before,
+            _ => How::Updated,
+        };
+        Ok(netlink::route(message)?.map(|(dst, it)| Self { dst, route: Route::new(&it), how }))
+    }
+
+    /// Whether the kernel may have done it by itself, because of what happened to this interface.
+    pub fn may_follow_from(&self, interface: Option<u32>) -> bool {
+        (self.how == How::Deleted || self.route.is_the_kernels())
+            && self.route.hops.iter().any(|it| Some(it.interface) == interface)
     }
 }
 
-#[derive(Default)]
-pub struct Events {
-    pub routes: Vec<RouteEvent>,
-    /// Interfaces, by index, and whether they are up.
-    pub links: Vec<(u32, bool)>,
-    /// The `ip rule`s, forwarding switches, qdiscs and `tc` filters that were set or deleted, each by bytes that name it.
-    pub settings: Vec<Vec<u8>>,
-    /// Something other than routes has changed, which only a new reading can tell in full.
-    pub reconfigures: bool,
-}
-
-impl Events {
-    pub fn parse(datagram: &[u8]) -> anyhow::Result<Self> {
-        let mut events = Self::default();
-        for message in netlink::split(datagram) {
-            let payload = message.payload();
-            let word = |at: usize| Some(u32::from_ne_bytes(*payload.get(at..)?.first_chunk()?));
-            match message.message_type() {
-                NEW_ROUTE | DELETE_ROUTE => {
-                    events.routes.extend(RouteEvent::parse(&message)?);
-                    continue;
-                }
-                // The kernel follows it with a message for each route that it alters.
-                NEW_NEXT_HOP => continue,
-                // A bridge tells of its ports in a family of its own.
-                NEW_LINK if payload.first() == Some(&0) => {
-                    let is_up = word(8).map(|flags| flags & UP_WITH_CARRIER == UP_WITH_CARRIER);
-                    events.links.extend(word(4).zip(is_up));
-                }
-                NEW_RULE | DELETE_RULE => events.settings.push(payload.to_vec()),
-                // The family, the interface, and the name of the one setting that follows.
-                NEW_NETCONF if payload.len() == 20 => events.settings.push(payload[..16].to_vec()),
-                // The family, the interface, the handle and the parent.
-                NEW_QDISC | DELETE_QDISC | NEW_TC_FILTER | DELETE_TC_FILTER => {
-                    events.settings.extend(payload.get(..16).map(<[u8]>::to_vec))
-                }
-                _ => {}
+impl KernelEvent {
+    pub fn parse(message: &NetlinkBuffer<&[u8]>) -> anyhow::Result<Option<Self>> {
+        let payload = message.payload();
+        let word = |at: usize| Some(u32::from_ne_bytes(*payload.get(at..)?.first_chunk()?));
+        let part = |range| payload.get(range).map(<[u8]>::to_vec);
+        let (interface, link, setting) = match message.message_type() {
+            NEW_ROUTE | DELETE_ROUTE => return Ok(RouteEvent::parse(message)?.map(Self::Route)),
+            // The kernel follows it with a message for each route that it alters, or those are unmodelled.
+            NEW_NEXT_HOP => return Ok(None),
+            DELETE_NEXT_HOP => {
+                let (id, NextHop { hop, .. }) = NextHop::parse(payload)?;
+                let uses = [NextHopUse::Id(id), NextHopUse::Target(hop.target())];
+                return Ok(Some(Self::NextHopDeleted(uses)));
             }
-            events.reconfigures = true;
-        }
-        Ok(events)
+            // A bridge tells of its ports in a family of its own.
+            NEW_LINK if payload.first() == Some(&0) => {
+                let link = word(8).map(|flags| match (flags & UP, flags & CARRIER) {
+                    (0, _) => Link::Shut,
+                    (_, 0) => Link::NoCarrier,
+                    _ => Link::Up,
+                });
+                (word(4), link, None)
+            }
+            // The interface, and the address. IPv6 tells of one again when it has been checked.
+            NEW_ADDRESS | DELETE_ADDRESS if payload.first() == Some(&IPV4) => {
+                (word(4), None, part(4..16))
+            }
+            NEW_LINK | DELETE_LINK | NEW_ADDRESS | DELETE_ADDRESS => (word(4), None, None),
+            // The family, the interface, and the name of the one setting that follows.
+            NEW_NETCONF if payload.len() == 20 => (word(8), None, part(0..16)),
+            NEW_NETCONF | DELETE_NETCONF => (word(8), None, None),
+            // The family, the interface, the handle and the parent.
+            NEW_QDISC | DELETE_QDISC | NEW_TC_FILTER | DELETE_TC_FILTER => {
+                (word(4), None, part(0..16))
+            }
+            _ => (None, None, None),
+        };
+        Ok(Some(Self::Reconfigured(Reconfiguration { interface, link, setting })))
     }
 }

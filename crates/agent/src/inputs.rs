@@ -1,6 +1,8 @@
 //! The threads that read the router's sockets, and do nothing else.
 
-use std::sync::mpsc::{self, Receiver};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -23,13 +25,18 @@ const POLL_REST: u32 = 10;
 /// Past this many, the kernel's socket fills and says so, and zebra is made to connect again.
 const MOST_QUEUED: usize = 1 << 18;
 
+/// A receipt can be dropped like any message.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+
 pub enum Input {
     Begin(Neighbours, Observations),
     /// The cluster has told of other switches' interfaces.
     Neighbours(News),
     Kernel(Vec<u8>),
-    /// Something of this name has changed, and only a reading can tell how.
-    Changed(&'static str),
+    /// Something has changed, and only a reading can tell how.
+    Changed,
+    /// All that one socket had when this was asked for has been passed on.
+    Receipt(u32),
     /// What the kernel announces no change of is now so.
     Polled(Dumps),
     /// The kernel has dropped messages.
@@ -47,23 +54,64 @@ pub type Timed = (Instant, Input);
 #[derive(Clone)]
 pub struct Inputs(mpsc::SyncSender<Timed>);
 
+/// The observer's end.
+pub struct Queue {
+    receiver: Receiver<Timed>,
+    /// Each with its protocol.
+    sockets: Vec<(Arc<Socket>, isize)>,
+    last_receipt: u32,
+}
+
+impl Queue {
+    pub fn next(&self, patience: Duration) -> Result<Timed, RecvTimeoutError> {
+        self.receiver.recv_timeout(patience)
+    }
+
+    /// Returns what is waiting, which includes all that the kernel has announced until now.
+    pub fn drain(&mut self) -> anyhow::Result<Vec<Timed>> {
+        let (mut inputs, mut awaited) = (Vec::new(), BTreeMap::new());
+        for socket in &self.sockets {
+            self.last_receipt = self.last_receipt.wrapping_add(1);
+            awaited.insert(self.last_receipt, socket);
+        }
+        let mut ask_at = Instant::now();
+        while !awaited.is_empty() {
+            if ask_at <= Instant::now() {
+                for (&number, (socket, protocol)) in &awaited {
+                    netlink::ask_for_receipt(socket, *protocol, number)?;
+                }
+                ask_at = Instant::now() + ASK_AGAIN;
+            }
+            match self.next(ASK_AGAIN) {
+                Ok((_, Input::Receipt(number))) => _ = awaited.remove(&number),
+                input => inputs.extend(input),
+            }
+        }
+        Ok(inputs)
+    }
+}
+
 impl Inputs {
     /// Also returns the dumps that [`Input::Polled`] will replace.
-    pub fn listen(fpm: Option<&fpm::Settings>) -> anyhow::Result<(Inputs, Receiver<Timed>, Dumps)> {
+    pub fn listen(fpm: Option<&fpm::Settings>) -> anyhow::Result<(Inputs, Queue, Dumps)> {
         const DENIED: &str = "can't follow the kernel; run with CAP_NET_ADMIN";
         let (sender, receiver) = mpsc::sync_channel(MOST_QUEUED);
         let inputs = Inputs(sender);
-        let routing = netlink::subscribe(NETLINK_ROUTE, &ROUTING_GROUPS).context(DENIED)?;
-        inputs.follow(routing, |bytes| Some(Input::Kernel(bytes)));
-        let nftables = netlink::subscribe(NETLINK_NETFILTER, &[NFTABLES_GROUP]).context(DENIED)?;
-        inputs.follow(nftables, |bytes| {
-            netlink::ends_a_transaction(&bytes).then_some(Input::Changed("nftables"))
-        });
+        let mut queue = Queue { receiver, sockets: Vec::new(), last_receipt: 0 };
+        let mut follow = |protocol, groups: &[u32], meaning| {
+            let socket = Arc::new(netlink::subscribe(protocol, groups).context(DENIED)?);
+            queue.sockets.push((socket.clone(), protocol));
+            inputs.follow(socket, meaning);
+            anyhow::Ok(())
+        };
+        follow(NETLINK_ROUTE, &ROUTING_GROUPS, |bytes| Some(Input::Kernel(bytes)))?;
+        follow(NETLINK_NETFILTER, &[NFTABLES_GROUP], |bytes| {
+            netlink::ends_a_transaction(&bytes).then_some(Input::Changed)
+        })?;
         if netlink::has_ipsec() {
-            let ipsec = netlink::subscribe(NETLINK_XFRM, &IPSEC_GROUPS).context(DENIED)?;
-            inputs.follow(ipsec, |bytes| {
-                netlink::changes_a_policy(&bytes).then_some(Input::Changed("IPsec"))
-            });
+            follow(NETLINK_XFRM, &IPSEC_GROUPS, |bytes| {
+                netlink::changes_a_policy(&bytes).then_some(Input::Changed)
+            })?;
         }
         if let Some(settings) = fpm {
             let (server, inputs) = (fpm::Server::bind(settings)?, inputs.clone());
@@ -71,14 +119,21 @@ impl Inputs {
         }
         let polled = Dumps::of_unannounced();
         inputs.poll(polled.clone());
-        Ok((inputs, receiver, polled))
+        Ok((inputs, queue, polled))
     }
 
-    fn follow(&self, socket: Socket, meaning: fn(Vec<u8>) -> Option<Input>) {
+    fn follow(&self, socket: Arc<Socket>, meaning: fn(Vec<u8>) -> Option<Input>) {
         let inputs = self.clone();
         std::thread::spawn(move || {
             loop {
-                let input = socket.recv_from_full().map_or(Some(Input::Lost), |it| meaning(it.0));
+                let Ok((bytes, _)) = socket.recv_from_full() else {
+                    // The kernel tells of a loss ahead of older messages, and goes on dropping new
+                    // ones until those have been read.
+                    netlink::discard_backlog(&socket);
+                    inputs.send(Input::Lost);
+                    continue;
+                };
+                let input = netlink::receipt(&bytes).map(Input::Receipt).or_else(|| meaning(bytes));
                 input.into_iter().for_each(|it| inputs.send(it));
             }
         });

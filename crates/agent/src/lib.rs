@@ -3,17 +3,22 @@
 //! Threads read the kernel's and zebra's sockets as fast as they fill, so the router never waits.
 //! The `observer` turns what they read into operations, and the `reporter` numbers and sends those.
 
+mod awaited;
 mod clock;
+mod doubts;
 mod dumps;
 mod events;
 mod fpm;
 mod inputs;
 mod neighbours;
 mod netlink;
+mod next_hops;
 mod observer;
 mod owner;
 mod reporter;
+mod route;
 mod router;
+mod routes;
 mod socket_owner;
 mod tcx;
 
@@ -80,7 +85,7 @@ pub async fn run(
     settings.management.iter().flatten().try_for_each(|port| observer.must_have(port))?;
     let (claim, addresses) = (Claim::of_this_process(), observer.addresses());
     let (mut stop, (end, observed)) = (std::pin::pin!(stop), oneshot::channel());
-    std::thread::spawn(move || end.send(observer.run(&queue)));
+    std::thread::spawn(move || end.send(observer.run(queue)));
     let reporting = async {
         tokio::select! {
             alone = be_alone(client, &settings, &addresses) => alone?,
@@ -137,6 +142,10 @@ async fn report(
         last_seq,
         settings.install_within,
         claim.op(),
+        {
+            let network = network.clone();
+            Box::new(move |op| Json(&network, op).to_string().len())
+        },
     );
     let mut comparisons =
         interval_at(Instant::now() + settings.compare_every, settings.compare_every);

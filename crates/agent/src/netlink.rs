@@ -5,24 +5,30 @@ use std::io;
 use anyhow::Context;
 use hopcheck_model::{Family, Prefix};
 use netlink_packet_core::{
-    NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage, NetlinkPayload,
+    NLM_F_ACK, NLM_F_DUMP, NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage, NetlinkPayload,
+    NlasIterator,
 };
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteFlags, RouteMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_sys::Socket;
 use netlink_sys::protocols::{NETLINK_ROUTE, NETLINK_XFRM};
+use nix::libc;
 
 pub const NEW_ROUTE: u16 = 24;
 pub const DELETE_ROUTE: u16 = 25;
 pub const NEW_NEXT_HOP: u16 = 104;
 pub const DELETE_NEXT_HOP: u16 = 105;
+const NOTHING: u16 = 1;
+const GET_LINK: u16 = 18;
+const GET_ROUTE: u16 = 26;
 const DONE: u16 = 3;
 const ERROR: u16 = 2;
 /// nftables's `NFT_MSG_NEWGEN`.
 const NEW_GENERATION: u16 = 10 << 8 | 15;
 /// IPsec's messages that a policy was added, deleted, updated, has expired or was flushed, and of the default.
 const POLICY_CHANGES: [u16; 7] = [0x13, 0x14, 0x19, 0x1b, 0x1d, 0x27, 0x28];
-const MOST_DUMPS: usize = 3;
+/// The kernel makes none larger for a dump, unless one message needs it.
+const DATAGRAM_BYTES: usize = 32 << 10;
 
 /// The messages in a datagram, or in one of zebra's frames.
 pub fn split(mut bytes: &[u8]) -> impl Iterator<Item = NetlinkBuffer<&[u8]>> {
@@ -75,41 +81,104 @@ pub fn ip(address: &RouteAddress) -> Option<std::net::IpAddr> {
     }
 }
 
-/// All routes of all tables, and whether the kernel says that none changed meanwhile.
-pub fn dump_routes() -> anyhow::Result<Dump> {
-    (1..MOST_DUMPS).fold(try_to_dump(), |dump, _| dump.or_else(|_| try_to_dump()))
+/// The kernel's answer to a request for a list, not yet parsed.
+pub struct Dump {
+    datagrams: Vec<Vec<u8>>,
 }
 
-type Dump = (Vec<(Prefix, RouteMessage)>, bool);
+impl Dump {
+    pub fn of_routes(family: Family) -> anyhow::Result<Dump> {
+        let mut header = [0; 12];
+        header[0] = if family == Family::V4 { libc::AF_INET } else { libc::AF_INET6 } as u8;
+        Self::ask(GET_ROUTE, &header).context("the kernel couldn't list its routes")
+    }
 
-fn try_to_dump() -> anyhow::Result<Dump> {
-    let socket = subscribe(NETLINK_ROUTE, &[])?;
-    let mut request = NetlinkMessage::from(RouteNetlinkMessage::GetRoute(RouteMessage::default()));
-    request.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
-    request.finalize();
-    let mut bytes = vec![0; request.buffer_len()];
-    request.serialize(&mut bytes);
-    socket.send(&bytes, 0)?;
-    read_dump(|| Ok(socket.recv_from_full()?.0))
-}
+    fn ask(kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {
+        crate::dumps::thrice(|| {
+            let socket = subscribe(NETLINK_ROUTE, &[])?;
+            // The kernel makes its datagrams as large as the largest buffer that it has been given.
+            socket.send(&request(NOTHING, NLM_F_ACK, 0, &[]), 0)?;
+            socket.recv(&mut Vec::with_capacity(DATAGRAM_BYTES), 0)?;
+            socket.send(&request(kind, NLM_F_DUMP, 0, payload), 0)?;
+            Self::read(|| Ok(socket.recv_from_full()?.0))
+        })
+    }
 
-fn read_dump(mut receive: impl FnMut() -> io::Result<Vec<u8>>) -> anyhow::Result<Dump> {
-    let (mut routes, mut is_whole) = (Vec::new(), true);
-    loop {
-        for message in split(&receive()?) {
-            is_whole &= message.flags() & NLM_F_DUMP_INTR == 0;
+    fn read(mut receive: impl FnMut() -> io::Result<Vec<u8>>) -> anyhow::Result<Dump> {
+        let mut datagrams = Vec::new();
+        loop {
+            let datagram = receive()?;
+            let end = split(&datagram).find(|it| matches!(it.message_type(), DONE | ERROR));
             // A dump that fails half-way ends as usual, with the error in its last message.
-            let code = message.payload().first_chunk().map_or(0, |it| i32::from_ne_bytes(*it));
-            match message.message_type() {
-                DONE if code >= 0 => return Ok((routes, is_whole)),
-                DONE | ERROR => {
-                    let error = io::Error::from_raw_os_error(code.saturating_neg());
-                    return Err(error).context("the kernel couldn't list its routes");
+            let code =
+                end.map(|it| it.payload().first_chunk().map_or(0, |it| i32::from_ne_bytes(*it)));
+            datagrams.push(datagram);
+            match code {
+                Some(0..) => return Ok(Dump { datagrams }),
+                Some(code) => {
+                    return Err(io::Error::from_raw_os_error(code.saturating_neg()).into());
                 }
-                _ => routes.extend(route(&message)?),
+                None => {}
             }
         }
     }
+
+    pub fn messages(&self) -> impl Iterator<Item = NetlinkBuffer<&[u8]>> {
+        self.datagrams.iter().flat_map(|it| split(it)).filter(|it| it.message_type() != DONE)
+    }
+
+    /// Whether the kernel made the list in one pass.
+    pub fn is_in_one_piece(&self) -> bool {
+        self.datagrams.iter().map(Vec::len).sum::<usize>() < DATAGRAM_BYTES / 2
+    }
+}
+
+/// The index of each interface that has XDP programs, with what the kernel says of them.
+pub fn xdp_programs() -> anyhow::Result<Vec<(u32, Vec<u8>)>> {
+    const HEADER_BYTES: usize = 16;
+    const XDP: u16 = 43;
+    /// An interface with none has only the attribute that says so.
+    const EMPTY_BYTES: usize = 8;
+    let programs = |message: NetlinkBuffer<&[u8]>| {
+        let (header, attributes) = message.payload().split_at_checked(HEADER_BYTES)?;
+        let xdp =
+            NlasIterator::new(attributes).map_while(Result::ok).find(|it| it.kind() == XDP)?;
+        let index = u32::from_ne_bytes(*header[4..].first_chunk()?);
+        (xdp.value().len() > EMPTY_BYTES).then(|| (index, xdp.value().to_vec()))
+    };
+    Ok(Dump::ask(GET_LINK, &[0; HEADER_BYTES])?.messages().filter_map(programs).collect())
+}
+
+fn request(kind: u16, flags: u16, number: u32, payload: &[u8]) -> Vec<u8> {
+    const HEADER_BYTES: usize = 16;
+    let mut bytes = [&[0; HEADER_BYTES], payload].concat();
+    let length = bytes.len() as u32;
+    let mut header = NetlinkBuffer::new(&mut bytes);
+    header.set_length(length);
+    header.set_message_type(kind);
+    header.set_flags(NLM_F_REQUEST | flags);
+    header.set_sequence_number(number);
+    bytes
+}
+
+/// Asks for a [receipt], which comes after all that the kernel has announced on this socket so far.
+pub fn ask_for_receipt(socket: &Socket, protocol: isize, number: u32) -> io::Result<usize> {
+    // To find that there is no such link, the kernel waits for any command that is half done.
+    let no_link = [&[0; 4][..], &i32::MAX.to_ne_bytes(), &[0; 8]].concat();
+    let (kind, payload) =
+        if protocol == NETLINK_ROUTE { (GET_LINK, &no_link[..]) } else { (NOTHING, &[][..]) };
+    socket.send(&request(kind, NLM_F_ACK, number, payload), 0)
+}
+
+/// Its number, if the datagram is one.
+pub fn receipt(datagram: &[u8]) -> Option<u32> {
+    split(datagram).next().filter(|it| it.message_type() == ERROR).map(|it| it.sequence_number())
+}
+
+/// Throws away all that waits on the socket.
+pub fn discard_backlog(socket: &Socket) {
+    let next = || socket.recv(&mut &mut [0; 16][..], libc::MSG_DONTWAIT);
+    while !next().is_err_and(|it| it.raw_os_error() != Some(libc::ENOBUFS)) {}
 }
 
 /// A kernel that is built without IPsec has no such sockets.
@@ -133,9 +202,9 @@ mod tests {
     fn a_dump_that_ends_in_an_error_is_no_table() {
         let done = |code: i32| {
             let header = [&20u32.to_ne_bytes()[..], &DONE.to_ne_bytes(), &[0; 10]].concat();
-            read_dump(|| Ok([&header[..], &code.to_ne_bytes()].concat()))
+            Dump::read(|| Ok([&header[..], &code.to_ne_bytes()].concat()))
         };
-        assert!(done(0).is_ok_and(|(routes, is_whole)| routes.is_empty() && is_whole));
-        assert!(format!("{:#}", done(-12).unwrap_err()).contains("os error 12"));
+        assert!(done(0).is_ok_and(|dump| dump.messages().count() == 0));
+        assert!(format!("{:#}", done(-12).err().unwrap()).contains("os error 12"));
     }
 }

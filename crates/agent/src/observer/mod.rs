@@ -1,35 +1,38 @@
 //! Follows the router, and says what each event does to its tables.
 //!
+//! Every state that it tells of is one that the router had, or lies under an unmodelled rule.
+//!
 //! A route message is applied as it is. Everything else makes it read the whole state again: the
 //! kernel removes routes with no message when a link or a next hop goes, and drops messages when it
-//! has too many. Route and link messages that come during a reading are still told one by one, each
-//! at its own time. Where a state may have gone unseen even so, that is told too.
+//! has too many. `reading` takes that, and `splice` tells it among the messages that came meanwhile.
+//! Where the states between can't be told, there is a **gap**: a rule for all headers stands until a
+//! whole state is known again, and the difference is then told as one change.
 
 mod reading;
+mod splice;
+mod zebra;
 
-use std::collections::BTreeSet;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
 use hopcheck_model::{Op, Prefix, Tables};
-use netlink_packet_route::route::RouteType;
 use tokio::sync::mpsc::Sender;
 
+use self::zebra::Zebra;
+use crate::doubts::Doubt;
 use crate::dumps::Dumps;
-use crate::events::{Events, RouteEvent};
-use crate::fpm::NextHops;
-use crate::inputs::{Input, Timed};
+use crate::events::{KernelEvent, Reconfiguration, RouteEvent};
+use crate::inputs::{Input, Queue, Timed};
 use crate::neighbours::Neighbours;
-use crate::netlink::{self, DELETE_NEXT_HOP, DELETE_ROUTE, NEW_NEXT_HOP, NEW_ROUTE};
-use crate::reporter::{unchecked, unknown_tables};
-use crate::router::{Route, Router};
+use crate::netlink;
+use crate::router::Router;
+use crate::routes::NextHopUse;
 
 const TICK: Duration = Duration::from_millis(10);
-/// Zebra doesn't mark the end of the routes that it sends on connecting. This much quiet does.
-const SETTLED: Duration = Duration::from_millis(500);
-const ZEBRA: &str = "zebra";
 
-/// The first has the whole tables. One with no operations says that nothing happened until then.
+/// The first that lists interfaces has the whole tables. One with no operations says that nothing
+/// happened until then.
 pub struct Observation {
     pub at: Instant,
     pub ops: Vec<Op>,
@@ -37,53 +40,57 @@ pub struct Observation {
 
 pub type Observations = Sender<Observation>;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Source {
-    Kernel,
-    ZebraGone,
-    /// Zebra is sending its routes, and last did at this time.
-    ZebraSettling(Instant),
-    Zebra,
-}
-
 /// An input, with the kernel's datagram parsed.
 enum Event {
-    Kernel(Events),
+    Kernel(KernelEvent),
     Other(Input),
 }
 
+/// Events that have yet to be applied.
+type Batch = VecDeque<(Instant, Event)>;
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Gap {
+    /// Every route message has been applied.
+    OfStates,
+    /// Routes may be wrong too.
+    OfRoutes,
+}
+
 pub struct Observer {
-    source: Source,
+    /// `None` if routes come from the kernel.
+    zebra: Option<Zebra>,
     router: Router,
     polled: Dumps,
-    next_hops: NextHops,
     listener: Option<(Neighbours, Observations)>,
-    /// As the listener has been told.
+    /// As the listener has been told, and up to when.
     tables: Tables,
-    /// When a message came whose effect only a reading can tell.
-    unclear: Option<Instant>,
-    /// Routes changed during the last reading, so another is due once they stand still.
+    told_at: Instant,
+    gap: Option<Gap>,
+    /// The events that are being applied are parts of one change, which is told after them.
+    is_gathering: bool,
+    /// A route changed during the last reading, which didn't confirm it. Another is due when it is quiet.
     is_unsure: bool,
-    /// The settings that changed during the last reading, which may not have seen that.
-    unread: Vec<Vec<u8>>,
+    /// When something expires, of which the kernel says nothing, and from when that may be looked into.
+    expiry: Option<Instant>,
+    rested_at: Instant,
 }
 
 impl Observer {
     /// Fails if the router can't be read.
     pub fn new(has_fpm: bool, polled: Dumps) -> anyhow::Result<Observer> {
-        let source = if has_fpm { Source::ZebraGone } else { Source::Kernel };
-        let (router, next_hops, tables) =
-            (Router::read(false, &polled)?.0, Default::default(), Default::default());
         Ok(Observer {
-            source,
-            router,
+            zebra: has_fpm.then(Zebra::default),
+            router: Router::new(Dumps::of_announced()?, false)?,
             polled,
-            next_hops,
             listener: None,
-            tables,
-            unclear: None,
+            tables: Tables::default(),
+            told_at: Instant::now(),
+            gap: None,
+            is_gathering: false,
             is_unsure: false,
-            unread: Vec::new(),
+            expiry: None,
+            rested_at: Instant::now(),
         })
     }
 
@@ -98,154 +105,138 @@ impl Observer {
         interfaces.flat_map(|it| &it.addresses).map(|it| it.ip).collect()
     }
 
-    pub fn run(mut self, inputs: &Receiver<Timed>) -> anyhow::Result<()> {
+    pub fn run(mut self, mut queue: Queue) -> anyhow::Result<()> {
         loop {
-            let quiet = Instant::now();
-            match inputs.recv_timeout(TICK) {
-                Ok(input) => self.handle(input, inputs),
+            let now = Instant::now();
+            let input = match self.expiry.take_if(|it| now >= self.rested_at.max(*it)) {
+                // After what is waiting, which is older.
+                Some(_) => Ok([queue.drain()?, vec![(now, Input::Changed)]]
+                    .into_iter()
+                    .flatten()
+                    .collect()),
+                None => queue.next(TICK).map(|it| vec![it]),
+            };
+            match input {
+                Ok(inputs) => self.handle(inputs, &mut queue)?,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
-                Err(RecvTimeoutError::Timeout) if self.is_unsure => {
-                    self.handle((quiet, Input::Compare), inputs)
+                Err(RecvTimeoutError::Timeout) if self.is_unsure && now >= self.rested_at => {
+                    self.handle(vec![(now, Input::Compare)], &mut queue)?
                 }
-                Err(RecvTimeoutError::Timeout) => self.handle_quiet(quiet),
-            }?;
+                // Without zebra it says nothing, not even that time has passed, so the switch goes stale.
+                Err(RecvTimeoutError::Timeout) if self.is_telling() => self.tell(now, Vec::new()),
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+            self.see_if_zebra_has_settled()?;
         }
     }
 
-    /// Without zebra it says nothing, not even that time has passed, so the switch goes stale.
-    fn handle_quiet(&mut self, quiet: Instant) -> anyhow::Result<()> {
-        match self.source {
-            Source::ZebraSettling(last) if quiet > last + SETTLED => {
-                self.source = Source::Zebra;
-                return self.tell_everything(quiet);
-            }
-            Source::Kernel | Source::Zebra => self.tell(quiet, Vec::new()),
-            _ => {}
+    fn handle(&mut self, inputs: Vec<Timed>, queue: &mut Queue) -> anyhow::Result<()> {
+        let is_comparison = inputs.iter().any(|it| matches!(it.1, Input::Compare));
+        let mut batch = self.events_of(inputs)?;
+        self.apply_what_needs_no_reading(&mut batch)?;
+        if is_comparison || self.gap.is_some() || !batch.is_empty() {
+            self.read(batch, queue)?;
         }
         Ok(())
     }
 
-    fn handle(&mut self, (at, input): Timed, inputs: &Receiver<Timed>) -> anyhow::Result<()> {
-        let event = self.event_of(input)?;
-        let is_comparison = matches!(event, Event::Other(Input::Compare));
-        let mut batch = vec![(at, event)];
-        if !batch[0].1.reconfigures() && !is_comparison {
-            self.apply(batch.remove(0))?;
-            if self.unclear.is_none() {
-                return Ok(());
+    fn events_of(&mut self, inputs: Vec<Timed>) -> anyhow::Result<Batch> {
+        let reconfigured = |interface| {
+            KernelEvent::Reconfigured(Reconfiguration { interface, ..Reconfiguration::default() })
+        };
+        let mut batch = Batch::new();
+        for (at, input) in inputs {
+            match input {
+                Input::Kernel(datagram) => {
+                    for message in netlink::split(&datagram) {
+                        let event = match (KernelEvent::parse(&message)?, &self.zebra) {
+                            (Some(KernelEvent::Route(RouteEvent { route, .. })), Some(_)) => {
+                                let interface = route.hops.first().map(|it| it.interface);
+                                route.is_own().then(|| reconfigured(interface))
+                            }
+                            (Some(KernelEvent::NextHopDeleted(_)), Some(_)) => None,
+                            (event, _) => event,
+                        };
+                        batch.extend(event.map(|it| (at, Event::Kernel(it))));
+                    }
+                }
+                Input::Polled(dumps) => {
+                    self.polled = dumps;
+                    batch.push_back((at, Event::Kernel(reconfigured(None))));
+                }
+                Input::Changed => batch.push_back((at, Event::Kernel(reconfigured(None)))),
+                other => batch.push_back((at, Event::Other(other))),
             }
         }
-        while self.read(std::mem::take(&mut batch), inputs)? {}
+        Ok(batch)
+    }
+
+    /// Stops at the first event that needs one. In a gap none does, since a reading follows anyway.
+    fn apply_what_needs_no_reading(&mut self, batch: &mut Batch) -> anyhow::Result<()> {
+        while let Some((_, event)) = batch.front_mut() {
+            event.reconfigure_if(|it| self.uses(it));
+            if self.gap.is_none() && event.reconfiguration().is_some() {
+                break;
+            }
+            batch.pop_front().into_iter().try_for_each(|it| self.apply(it))?;
+        }
         Ok(())
     }
 
-    fn event_of(&mut self, input: Input) -> anyhow::Result<Event> {
-        Ok(match input {
-            Input::Kernel(datagram) => {
-                let mut events = Events::parse(&datagram)?;
-                if self.source != Source::Kernel {
-                    events.reconfigures |= events.routes.drain(..).any(|it| it.route.is_own());
-                }
-                Event::Kernel(events)
-            }
-            Input::Polled(dumps) => {
-                self.polled = dumps;
-                Event::Other(Input::Changed("what is polled"))
-            }
-            other => Event::Other(other),
-        })
+    fn uses(&self, next_hop: &NextHopUse) -> bool {
+        self.router.routes.count_uses(std::iter::empty())(next_hop) > 0
     }
 
     /// Does what can be done with no reading.
     fn apply(&mut self, (at, event): (Instant, Event)) -> anyhow::Result<()> {
         match event {
-            Event::Kernel(Events { routes, links, .. }) => {
-                for (index, is_up) in links {
-                    if self.router.hold(index, is_up) {
-                        self.tell_everything(at)?;
-                    }
+            Event::Kernel(KernelEvent::Route(event)) => self.change_routes(at, vec![event])?,
+            Event::Kernel(KernelEvent::NextHopDeleted(uses)) => {
+                if uses.iter().any(|it| self.uses(it)) {
+                    self.open_gap(at, Gap::OfStates, "a next hop was deleted during a reading");
                 }
-                self.change_routes(at, routes)?;
             }
-            Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
+            Event::Other(Input::Lost) => {
+                self.open_gap(self.told_at, Gap::OfRoutes, "the kernel dropped messages")
+            }
             Event::Other(Input::Begin(neighbours, observations)) => {
                 self.listener = Some((neighbours, observations));
-                self.tables = Tables::default();
+                (self.tables, self.gap) = (Tables::default(), Some(Gap::OfRoutes));
+                self.doubt_without_zebra(at);
             }
             Event::Other(Input::Neighbours(news)) => {
                 if self.listener.as_mut().is_some_and(|it| it.0.handle_news(news)) {
                     self.tell_everything(at)?;
                 }
             }
-            Event::Other(Input::ZebraConnected) => {
-                (self.router.routes, self.next_hops) = Default::default();
-                self.source = Source::ZebraSettling(at);
-            }
-            // The routes are then neither gone nor unchanged: they aren't known.
-            Event::Other(Input::ZebraGone) => {
-                self.source = Source::ZebraGone;
-                if self.tables != Tables::default() && !self.tables.unmodelled.contains_key(ZEBRA) {
-                    self.tell(
-                        at,
-                        vec![unknown_tables(ZEBRA, "the agent has lost zebra's stream of routes")],
-                    );
-                }
-            }
-            Event::Other(_) => {}
+            Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
+            Event::Other(Input::ZebraConnected) => self.handle_zebra(at, true),
+            Event::Other(Input::ZebraGone) => self.handle_zebra(at, false),
+            Event::Kernel(KernelEvent::Reconfigured(_)) | Event::Other(_) => {}
         }
         Ok(())
     }
 
-    /// One frame is one change: zebra replaces a route by deleting and adding it.
-    fn handle_frame(&mut self, at: Instant, frame: &[u8]) -> anyhow::Result<()> {
-        let (mut routes, mut moved) = (Vec::new(), BTreeSet::new());
-        for message in netlink::split(frame) {
-            match message.message_type() {
-                NEW_ROUTE | DELETE_ROUTE => routes.extend(RouteEvent::parse(&message)?),
-                kind @ (NEW_NEXT_HOP | DELETE_NEXT_HOP) => {
-                    moved.extend(self.next_hops.handle(message.payload(), kind == NEW_NEXT_HOP)?);
-                }
-                _ => {}
-            }
-        }
-        for (&dst, known) in self.router.routes.iter().take_while(|_| !moved.is_empty()) {
-            let users =
-                known.iter().filter(|it| it.next_hop_id.is_some_and(|id| moved.contains(&id)));
-            let again = |route: &Route| RouteEvent {
-                dst,
-                route: route.clone(),
-                is_new: true,
-                is_alone: true,
-                was_absent: false,
-            };
-            routes.splice(0..0, users.map(again));
-        }
-        for RouteEvent { route, .. } in &mut routes {
-            match route.next_hop_id.map(|id| self.next_hops.resolve(id)) {
-                Some(Some(hops)) => route.hops = hops,
-                Some(None) if route.kind == RouteType::Unicast => route.kind = RouteType::BlackHole,
-                _ => {}
-            }
-        }
-        if let Source::ZebraSettling(last) = &mut self.source {
-            *last = at;
-        }
-        self.change_routes(at, routes)
-    }
-
     fn change_routes(&mut self, at: Instant, events: Vec<RouteEvent>) -> anyhow::Result<()> {
-        let is_told = self.knows_routes() && !events.is_empty();
+        let is_told = self.is_telling() && !events.is_empty();
         let prefixes: BTreeSet<Prefix> = events.iter().map(|it| it.dst).collect();
-        let before =
-            (is_told && self.router.can_lower_apart(&events)).then(|| self.lower(&prefixes));
+        let around = self.listener.as_ref().and_then(|it| it.0.surroundings());
+        let around = around.filter(|it| is_told && self.router.can_lower_apart(&events, it));
+        let before = around.map(|it| self.router.route_tables(&prefixes, it));
+        let mut is_clear = true;
         for event in events {
-            if self.source != Source::Kernel {
-                self.router.apply_zebras(event);
-            } else if !self.router.apply_kernels(event) {
-                self.unclear.get_or_insert(at);
+            self.expiry = reading::earliest(self.expiry, reading::look_after(&event.route));
+            match self.zebra {
+                Some(_) => self.router.routes.apply_zebras(event),
+                None => is_clear &= self.router.routes.apply_kernels(event, false),
             }
         }
-        match before.map(|before| (before, self.lower(&prefixes))) {
+        match before.zip(around.map(|it| self.router.route_tables(&prefixes, it))) {
+            _ if !is_clear => self.open_gap(
+                at,
+                Gap::OfRoutes,
+                "one of several routes with the same metric changed",
+            ),
             // The filters make way for an unmodelled route.
             Some((before, after))
                 if before.unmodelled == after.unmodelled || self.tables.filters.is_empty() =>
@@ -259,19 +250,29 @@ impl Observer {
     }
 
     fn knows_routes(&self) -> bool {
-        matches!(self.source, Source::Kernel | Source::Zebra)
+        self.zebra.as_ref().is_none_or(Zebra::has_sent_all)
     }
 
-    fn lower(&self, prefixes: &BTreeSet<Prefix>) -> Tables {
-        let around = self.listener.as_ref().and_then(|it| it.0.surroundings());
-        around.map(|it| self.router.route_tables(prefixes, it)).unwrap_or_default()
+    /// Whether `router` is a state that the router had, and someone is there to be told.
+    fn is_telling(&self) -> bool {
+        self.knows_routes() && self.gap.is_none() && !self.is_gathering && self.listener.is_some()
+    }
+
+    fn has_told_tables(&self) -> bool {
+        !self.tables.interfaces.is_empty()
     }
 
     fn tell_everything(&mut self, at: Instant) -> anyhow::Result<()> {
-        let knows_routes = self.knows_routes();
-        let Some((neighbours, _)) = self.listener.as_mut().filter(|_| knows_routes) else {
-            return Ok(());
-        };
+        if self.is_telling() {
+            let ops = self.news()?;
+            self.tell(at, ops);
+        }
+        Ok(())
+    }
+
+    /// What takes the listener to `router`.
+    fn news(&mut self) -> anyhow::Result<Vec<Op>> {
+        let Some((neighbours, _)) = &mut self.listener else { return Ok(Vec::new()) };
         let (interfaces, around) = neighbours.declare(self.router.interfaces());
         let (mut tables, local) = self.router.tables(around)?;
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
@@ -283,19 +284,27 @@ impl Observer {
         let mut ops = self.tables.ops_to_reach(&tables);
         removals.retain(|op| !ops.contains(op));
         ops.append(&mut removals);
-        self.tell(at, ops);
-        Ok(())
+        Ok(ops)
     }
 
-    fn tell_of_a_gap(&mut self, at: Instant, why: &str) {
-        if self.knows_routes() && self.tables != Tables::default() {
-            tracing::warn!(why, "a state may have gone unseen while the tables were read");
-            unchecked().into_iter().for_each(|op| self.tell(at, vec![op]));
+    fn open_gap(&mut self, at: Instant, gap: Gap, why: &str) {
+        if self.gap.is_none() && self.knows_routes() && self.has_told_tables() {
+            tracing::warn!(why, "a state may have gone unseen");
+            self.tell(at, vec![Doubt::Reading.begin()]);
+        }
+        self.gap = self.gap.filter(|it| *it > gap).or(Some(gap));
+    }
+
+    /// The rule ends in a change of its own, so that what follows gets a firm verdict.
+    fn end_doubt(&mut self, at: Instant, doubt: Doubt) {
+        if doubt.is_in(&self.tables) {
+            self.tell(at, vec![doubt.end()]);
         }
     }
 
     fn tell(&mut self, at: Instant, ops: Vec<Op>) {
         ops.iter().for_each(|op| self.tables.apply(op));
+        self.told_at = self.told_at.max(at);
         if let Some((_, observations)) = &self.listener {
             drop(observations.blocking_send(Observation { at, ops }));
         }
@@ -303,25 +312,24 @@ impl Observer {
 }
 
 impl Event {
-    fn of_kernel(&self) -> Option<&Events> {
-        if let Self::Kernel(events) = self { Some(events) } else { None }
+    fn route(&self) -> Option<&RouteEvent> {
+        if let Self::Kernel(KernelEvent::Route(event)) = self { Some(event) } else { None }
     }
 
-    /// Names those that it changes, and that only a reading can see.
-    fn settings(&self) -> Vec<Vec<u8>> {
-        match self {
-            Self::Kernel(events) => events.settings.clone(),
-            Self::Other(Input::Changed(name)) => vec![name.as_bytes().into()],
-            Self::Other(_) => Vec::new(),
+    fn reconfiguration(&self) -> Option<&Reconfiguration> {
+        if let Self::Kernel(KernelEvent::Reconfigured(it)) = self { Some(it) } else { None }
+    }
+
+    /// Most next hops are deleted once nothing uses them. For the others a reading is needed.
+    fn reconfigure_if(&mut self, is_used: impl Fn(&NextHopUse) -> bool) {
+        if matches!(self, Self::Kernel(KernelEvent::NextHopDeleted(all)) if all.iter().any(is_used))
+        {
+            *self = Self::Kernel(KernelEvent::Reconfigured(Reconfiguration::default()));
         }
     }
 
-    fn reconfigures(&self) -> bool {
-        match self {
-            Self::Kernel(events) => events.reconfigures,
-            Self::Other(input) => {
-                matches!(input, Input::Begin(..) | Input::Changed(_) | Input::Lost)
-            }
-        }
+    /// Whether a reading that it came during may be of no one state.
+    fn spoils_a_reading(&self) -> bool {
+        self.reconfiguration().is_some() || matches!(self, Self::Other(Input::Lost))
     }
 }

@@ -1,123 +1,224 @@
-//! Reads the whole router, and tells the outcome among the events that came meanwhile.
+//! Reads the whole router.
 //!
-//! A reading takes tens of milliseconds, and shows only how things are at its end. So the routes and
-//! ports that those events name start from what was known of them, and go through each event.
+//! A reading takes tens of milliseconds or more. It counts only if nothing but routes changed
+//! meanwhile, and says nothing certain of those routes: each may be there as it was before any of
+//! its messages, or after.
 
-use std::collections::{BTreeMap, HashSet};
-use std::sync::mpsc::Receiver;
-use std::time::Instant;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
-use hopcheck_model::Prefix;
+use hopcheck_model::{Family, Prefix};
 
-use super::{Event, Observer, Source};
-use crate::inputs::{Input, Timed};
-use crate::router::{Route, Router};
+use super::{Batch, Event, Gap, Observer};
+use crate::doubts::Doubt;
+use crate::dumps::Dumps;
+use crate::events::{How, KernelEvent};
+use crate::inputs::Queue;
+use crate::netlink::{self, Dump};
+use crate::route::Route;
+use crate::router::Router;
+use crate::routes::Routes;
 
-type Batch = Vec<(Instant, Event)>;
+/// After so many spoiled readings, what waits to be told is given up for a gap.
+const MOST_SPOILED: usize = 6;
+/// Readings that no event calls for take no more than one part in this many of a core.
+const REST: u32 = 10;
+/// For a hundredth of a second at either side of its end, a lifetime is listed as none.
+const AFTER_EXPIRY: Duration = Duration::from_millis(30);
+/// A route that has expired comes back with no message if it is renewed before it is collected.
+const WHILE_EXPIRED: Duration = Duration::from_secs(1);
 
-impl Observer {
-    /// `batch` has the events that haven't been applied. Says whether another reading is needed.
-    pub(super) fn read(
-        &mut self,
-        mut batch: Batch,
-        inputs: &Receiver<Timed>,
-    ) -> anyhow::Result<bool> {
-        let began = Instant::now();
-        let (fresh, is_whole) = Router::read(self.source == Source::Kernel, &self.polled)?;
-        let mut is_overtaken = false;
-        for (at, input) in inputs.try_iter().collect::<Vec<_>>() {
-            // However early it came, this reading had the dumps that it replaces.
-            is_overtaken |= matches!(input, Input::Polled(_));
-            batch.push((at, self.event_of(input)?));
-        }
-        let ended = batch.last().map_or(began, |it| it.0.max(began));
-        // The reading takes effect with the first event that called for it.
-        let unclear = self.unclear.take();
-        let first = batch.iter().position(|it| it.1.reconfigures() || unclear.is_some());
-        let mut later = batch.split_off(first.unwrap_or(batch.len()));
-        batch.into_iter().try_for_each(|event| self.apply(event))?;
-        let at = unclear.or(later.first().map(|it| it.0)).unwrap_or(ended);
+pub(super) struct Reading {
+    pub router: Router,
+    /// What the kernel announced meanwhile.
+    pub meanwhile: Vec<KernelEvent>,
+    /// IPv6's list begins again after a change, and passes over as many routes as it had given. So
+    /// after a deletion it may lack any route.
+    pub may_lack_ipv6: bool,
+    pub ended: Instant,
+}
 
-        is_overtaken |= later.iter().any(|(at, event)| *at > began && event.reconfigures());
-        let has_gap = self.hide_a_state(&later, began);
-        let read = self.start_from(fresh, &later);
-        if let Some(place) =
-            later.iter().position(|it| matches!(it.1, Event::Other(Input::Begin(..))))
-        {
-            self.apply(later.remove(place))?;
-        }
-        if has_gap {
-            self.tell_of_a_gap(at, "the kernel dropped messages, or a setting changed twice");
-        }
-        self.tell_everything(at)?;
-        later.into_iter().try_for_each(|event| self.apply(event))?;
-        if let Some(at) = self.unclear {
-            self.tell_of_a_gap(at, "one of several routes with the same metric changed");
-        }
+pub(super) fn earliest(a: Option<Instant>, b: Option<Instant>) -> Option<Instant> {
+    a.into_iter().chain(b).min()
+}
 
-        // The reading has the last word on all that had stopped changing when it began.
-        let mut has_news = !is_overtaken && !std::mem::take(&mut self.router.held_down).is_empty();
-        self.is_unsure = !is_whole;
-        for (dst, (last, routes)) in read {
-            if self.router.routes.get(&dst).map_or(&[][..], Vec::as_slice) == routes {
-                continue;
-            } else if last < began {
-                self.router.replace(dst, routes);
-                has_news = true;
-            } else {
-                self.is_unsure = true;
+/// When to look whether the route has expired.
+pub(super) fn look_after(route: &Route) -> Option<Instant> {
+    route.expiry.0.map(|it| it + AFTER_EXPIRY)
+}
+
+impl Reading {
+    pub fn changed_meanwhile(&self) -> BTreeSet<Prefix> {
+        let dst =
+            |it: &KernelEvent| if let KernelEvent::Route(it) = it { Some(it.dst) } else { None };
+        self.meanwhile.iter().filter_map(dst).collect()
+    }
+
+    /// Takes from `known` what the dump may have passed over. Says whether there was any.
+    pub fn make_whole(&mut self, known: &Routes) -> bool {
+        let mut has_added = false;
+        let all = self.may_lack_ipv6.then(|| known.iter()).into_iter().flatten();
+        for (dst, route) in all.filter(|it| it.0.family() == Family::V6 && !it.1.has_expired()) {
+            if !self.router.routes.get(dst).iter().any(|it| it.key() == route.key()) {
+                let rivals = known.get(dst).iter().filter(|it| it.key() == route.key());
+                self.router.routes.edit(dst, |routes| routes.extend(rivals.cloned()));
+                has_added = true;
             }
         }
-        if has_news {
-            self.tell_everything(ended)?;
-        }
-        Ok(is_overtaken || self.unclear.is_some())
+        has_added
     }
+}
 
-    /// Whether a state came and went that neither the messages nor a reading can show.
-    fn hide_a_state(&mut self, events: &Batch, began: Instant) -> bool {
-        let mut seen: HashSet<Vec<u8>> = std::mem::take(&mut self.unread).into_iter().collect();
-        let unread = events.iter().filter(|it| it.0 > began);
-        self.unread = unread.flat_map(|it| it.1.settings()).collect();
-        events.iter().any(|(_, event)| {
-            matches!(event, Event::Other(Input::Lost))
-                || event.settings().into_iter().any(|setting| !seen.insert(setting))
-        })
-    }
-
-    /// Takes on a reading, less what the events name. Returns what it had for their prefixes, each
-    /// with the time of its last event.
-    fn start_from(
-        &mut self,
-        mut fresh: Router,
-        events: &Batch,
-    ) -> BTreeMap<Prefix, (Instant, Vec<Route>)> {
-        let kernel = || events.iter().filter_map(|(at, event)| Some((*at, event.of_kernel()?)));
-        let mut read = BTreeMap::new();
-        for (at, event) in kernel().flat_map(|(at, it)| it.routes.iter().map(move |it| (at, it))) {
-            let entry = read.entry(event.dst).or_insert_with(|| {
-                let routes = fresh.replace(event.dst, self.router.replace(event.dst, Vec::new()));
-                if event.was_absent {
-                    fresh.forget_rivals(event);
+impl Observer {
+    /// Reads until all of `batch` has been told, and there is no gap.
+    pub(super) fn read(&mut self, mut batch: Batch, queue: &mut Queue) -> anyhow::Result<()> {
+        for count in 1.. {
+            batch.append(&mut self.events_of(queue.drain()?)?);
+            self.apply_what_needs_no_reading(&mut batch)?;
+            let earlier = batch.len();
+            let reading = self.take_reading(&mut batch, queue)?;
+            self.find_used_next_hops(&mut batch);
+            let is_spoiled = batch.range(earlier..).any(|it| it.1.spoils_a_reading());
+            let is_comparison = self.gap.is_none() && earlier == 0 && !is_spoiled;
+            if is_comparison {
+                self.compare(reading, std::mem::take(&mut batch))?;
+            } else {
+                self.apply_what_needs_no_reading(&mut batch)?;
+                let restless =
+                    (is_spoiled && count >= MOST_SPOILED).then_some("the router keeps changing");
+                if let Some(why) = self.why_unclear(&batch).or(restless) {
+                    let at = batch.front().map_or(reading.ended, |it| it.0);
+                    self.open_gap(at, Gap::OfStates, why);
+                    self.apply_what_needs_no_reading(&mut batch)?;
                 }
-                (at, routes)
-            });
-            entry.0 = at;
+                match self.gap {
+                    Some(gap) => {
+                        self.try_to_end(gap, reading, is_spoiled, count >= MOST_SPOILED)?
+                    }
+                    None if is_spoiled => continue,
+                    None => self.splice(reading, std::mem::take(&mut batch), earlier)?,
+                }
+            }
+            if self.gap.is_none() {
+                break;
+            }
         }
-        if self.source != Source::Kernel {
+        Ok(())
+    }
+
+    /// Adds the events that came meanwhile to `batch`.
+    fn take_reading(&mut self, batch: &mut Batch, queue: &mut Queue) -> anyhow::Result<Reading> {
+        let began = Instant::now();
+        let mut dumps = Dumps::of_announced()?;
+        dumps.extend(&self.polled);
+        let mut expiry = dumps.shortest_lifetime().map(|it| began + it);
+        let mut router = Router::new(dumps, self.zebra.is_none())?;
+        let ipv4 = Dump::of_routes(Family::V4)?;
+        let (ipv6_began, ipv6) = (Instant::now(), Dump::of_routes(Family::V6)?);
+        let mut events = self.events_of(queue.drain()?)?;
+        let ended = Instant::now();
+
+        // A kernel without IPv6 lists every family instead.
+        for (family, dump) in [(Family::V4, &ipv4), (Family::V6, &ipv6)] {
+            for message in dump.messages() {
+                let Some((dst, route)) = netlink::route(&message)? else { continue };
+                let route = Route::new(&route);
+                if route.has_expired() {
+                    expiry = earliest(expiry, Some(ended + WHILE_EXPIRED));
+                } else if dst.family() == family {
+                    expiry = earliest(expiry, look_after(&route));
+                    router.add_dumped(dst, route);
+                }
+            }
+        }
+        let known = self.router.routes.iter().filter_map(|it| look_after(it.1));
+        self.expiry = earliest(expiry, known.filter(|it| *it > began).min());
+        self.rested_at = Instant::now() + began.elapsed() * REST;
+        self.is_unsure = false;
+
+        let deletes_ipv6 = |(at, event): &(Instant, Event)| {
+            let route = event.route().filter(|_| *at >= ipv6_began);
+            route.is_some_and(|it| it.how == How::Deleted && it.dst.family() == Family::V6)
+        };
+        let may_lack_ipv6 = !ipv6.is_in_one_piece() && events.iter().any(deletes_ipv6);
+        let kernels =
+            |it: &(_, Event)| if let Event::Kernel(it) = &it.1 { Some(it.clone()) } else { None };
+        let meanwhile = events.iter().filter_map(kernels).collect();
+        batch.append(&mut events);
+        Ok(Reading { router, meanwhile, may_lack_ipv6, ended })
+    }
+
+    /// Of the routes that have messages in the batch, this is found as those are applied.
+    fn find_used_next_hops(&self, batch: &mut Batch) {
+        if self.gap.is_none() {
+            let named = BTreeSet::from_iter(batch.iter().filter_map(|it| Some(it.1.route()?.dst)));
+            let count = self.router.routes.count_uses(named.into_iter());
+            batch.iter_mut().for_each(|it| it.1.reconfigure_if(|it| count(it) > 0));
+        }
+    }
+
+    /// Nothing called for the reading, so the messages have the last word on their prefixes.
+    fn compare(&mut self, mut reading: Reading, batch: Batch) -> anyhow::Result<()> {
+        let mut unconfirmed = reading.changed_meanwhile();
+        unconfirmed.retain(|&dst| self.router.routes.get(dst) != reading.router.routes.get(dst));
+        batch.into_iter().try_for_each(|it| self.apply(it))?;
+        if self.gap.is_some() {
+            return Ok(());
+        }
+        for dst in reading.changed_meanwhile() {
+            let known = self.router.routes.get(dst);
+            let read = reading.router.routes.replace(dst, known.to_vec());
+            self.is_unsure |= read != known && unconfirmed.contains(&dst);
+        }
+        self.is_unsure |= reading.make_whole(&self.router.routes);
+        self.adopt(reading.router);
+        self.tell_everything(reading.ended)
+    }
+
+    /// Every event has been applied to the old state. The new one is the reading, after its messages.
+    fn try_to_end(
+        &mut self,
+        gap: Gap,
+        mut reading: Reading,
+        is_spoiled: bool,
+        is_overdue: bool,
+    ) -> anyhow::Result<()> {
+        let mut is_whole = !(is_spoiled || reading.may_lack_ipv6 && gap == Gap::OfRoutes);
+        let (changed, routes) = (reading.changed_meanwhile(), &mut reading.router.routes);
+        let read = Vec::from_iter(changed.into_iter().map(|dst| (dst, routes.get(dst).to_vec())));
+        for event in std::mem::take(&mut reading.meanwhile) {
+            is_whole &= match event {
+                KernelEvent::Route(event) => routes.apply_kernels(event, true),
+                KernelEvent::NextHopDeleted(all) => {
+                    all.iter().all(|it| routes.count_uses(std::iter::empty())(it) == 0)
+                }
+                KernelEvent::Reconfigured(_) => false,
+            };
+        }
+        let is_known = |dst| self.router.routes.get(dst) == routes.get(dst);
+        self.is_unsure = read.iter().any(|(dst, read)| routes.get(*dst) != read && !is_known(*dst));
+        let at = reading.ended;
+        if is_whole {
+            self.is_unsure |= reading.make_whole(&self.router.routes);
+            self.adopt(reading.router);
+            self.gap = None;
+            self.end_doubt(at, Doubt::Reading);
+            self.tell_everything(at)?;
+        } else if self.knows_routes() && self.has_told_tables() {
+            self.tell(at, Vec::new());
+        } else if self.knows_routes() && is_overdue {
+            tracing::warn!("the router keeps changing while it is read");
+            self.adopt(reading.router);
+            let ops = [self.news()?, vec![Doubt::Reading.begin()]].concat();
+            self.tell(at, ops);
+        }
+        Ok(())
+    }
+
+    pub(super) fn adopt(&mut self, mut fresh: Router) {
+        if self.zebra.is_some() {
             fresh.routes = std::mem::take(&mut self.router.routes);
         }
-        let links = kernel().flat_map(|(_, it)| &it.links).map(|&(index, _)| index);
-        let was_down =
-            |&index: &u32| self.router.port(index).is_some_and(|it| self.tables.down.contains(it));
-        fresh.held_down = links.filter(was_down).collect();
-        // A port goes down in one change with the routes that it takes along.
-        let first = events.first().and_then(|it| it.1.of_kernel());
-        first
-            .iter()
-            .flat_map(|it| &it.links)
-            .for_each(|&(index, is_up)| _ = fresh.hold(index, is_up));
         self.router = fresh;
-        read
     }
 }

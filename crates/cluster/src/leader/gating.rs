@@ -121,13 +121,9 @@ impl Leader {
     /// The switches whose progress has been reported in the last second.
     pub fn reporting(&self) -> Vec<hopcheck_model::Name> {
         let since_us = self.sequencer.now_us().saturating_sub(1_000_000);
-        let is_live = |&switch: &SwitchId| {
-            self.network.has_switch(switch)
-                && self.sequencer.reports_progress(switch)
-                && self.sequencer.known_until_us(switch) > Some(since_us)
-        };
-        let all = (0..self.network.switch_slots() as u32).map(SwitchId);
-        all.filter(is_live).map(|it| self.network.switch_name(it).clone()).collect()
+        let live =
+            self.sequencer.reporting_after(since_us).filter(|&it| self.network.has_switch(it));
+        live.map(|it| self.network.switch_name(it).clone()).collect()
     }
 
     pub(super) fn handle_gate(&mut self, link: LinkId, gate: message::Gate) {

@@ -65,7 +65,10 @@ impl Leader {
                 }
             }
             ToLeader::Progress(reports) => {
-                let known = |it: &hopcheck_order::Progress| self.network.has_switch(it.switch);
+                let known = |it: &hopcheck_order::Progress| {
+                    self.network.has_switch(it.switch)
+                        && !self.gating.blind.agents.owners.has_outdated(it, &self.sequencer)
+                };
                 let reports: Vec<_> = reports.into_iter().filter(known).collect();
                 self.sequencer.handle_progress(&reports, self.now_us);
             }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Port, Role};
+use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Port, Prefix, Role};
 use hopcheck_model::{SwitchId, TunnelEnd};
 
 use crate::cabling;
@@ -113,6 +113,14 @@ impl Surroundings {
         };
         let peers = network.switch(switch).ports.iter().filter_map(peer).collect();
         Surroundings { network, switch, peers, directory }
+    }
+
+    /// If so, a route for this prefix has a say in the host route that leads to that neighbour.
+    pub fn has_a_neighbour_in(&self, dst: Prefix) -> bool {
+        self.peers
+            .values()
+            .flat_map(|it| &it.addresses)
+            .any(|&it| dst.covers(crate::device::host(it)))
     }
 
     /// Tells a device what its own dumps don't show: its ports' roles, and its neighbours on shared segments.

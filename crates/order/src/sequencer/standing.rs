@@ -59,6 +59,12 @@ impl<T> Sequencer<T> {
         self.sources.roster.reports_progress(switch) && !self.is_vouched_for(switch)
     }
 
+    /// The switches whose progress reports have passed this time, vouched for or not.
+    pub fn reporting_after(&self, time_us: u64) -> impl Iterator<Item = SwitchId> {
+        let recent = self.sources.iter().filter(move |it| it.1 > time_us).map(|it| it.0);
+        recent.filter(|&it| self.sources.roster.reports_progress(it))
+    }
+
     /// Whether an alarm about this time may have taken the switch's tables to be as reported.
     pub(crate) fn was_trusted_since(&self, switch: SwitchId, time_us: u64) -> bool {
         self.sources.was_trusted_since(switch, time_us)

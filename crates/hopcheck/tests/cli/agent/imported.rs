@@ -1,6 +1,6 @@
 //! A fabric with management ports is imported, and then gets its agents. Pings are the judge.
 
-use super::lab::{Lab, ROUTERS};
+use super::lab::{FPM_ROUTER, Lab, ROUTERS};
 use super::main_job::until_clean;
 use super::{history, next_seq, until_blind, until_shown};
 use crate::harness::webhook::Pager;
@@ -8,7 +8,7 @@ use crate::harness::{change, eventually, hopcheck};
 use hopcheck_needs::needs;
 use serde_json::{Value, json};
 
-fn answers_ping(lab: &Lab, dst: &str) -> bool {
+pub fn answers_ping(lab: &Lab, dst: &str) -> bool {
     let ping = ["-c", "2", "-i", "0.05", "-W", "0.5", dst];
     lab.command("h1", "ping").args(ping).output().unwrap().status.success()
 }
@@ -20,7 +20,7 @@ fn until_ping(lab: &Lab, dst: &str, is_answered: bool) {
 }
 
 /// Waits until pings from h1 and the trace agree. One that is lost may be traced to leaf2's unmodelled rule.
-fn until_both(lab: &Lab, dst: &str, is_delivered: bool) {
+pub fn until_both(lab: &Lab, dst: &str, is_delivered: bool) {
     until_ping(lab, dst, is_delivered);
     eventually(&format!("the trace delivers {dst}: {is_delivered}"), || {
         let flags = [
@@ -53,10 +53,11 @@ fn withdrawal(lab: &Lab) -> Value {
     lab.cluster.run("submit", &["--dry-run", "--atomic", "-"], &lines.join("\n")).json().remove(0)
 }
 
-fn start_agents(lab: &mut Lab, routers: &[&str]) {
+pub fn start_agents(lab: &mut Lab, routers: &[&str]) {
     routers.iter().for_each(|router| lab.start_agent(router));
     for router in routers {
         eventually("the agent has reported", || (next_seq(lab, router) > 1).then_some(()));
+        until_blind(lab, router, false);
     }
 }
 
@@ -86,8 +87,7 @@ fn a_withdrawn_rack_pages(lab: &Lab, pager: &mut Pager) {
 #[test]
 fn agents_start_quietly_and_a_default_route_for_management_hides_no_lost_rack() {
     let mut lab = Lab::imported(true);
-    // Alerts wait while BGP converges, and then look at all that has happened.
-    Pager::of(&lab.cluster, "1h");
+    let mut pager = Pager::of(&lab.cluster, "0s");
     lab.cluster.run("audit", &[], "").exits(0);
     assert_eq!(withdrawal(&lab)["result"], "unsafe");
     let tables = |lab: &Lab| ROUTERS.map(|it| lab.cluster.run("show", &[it], "").exits(0).stdout);
@@ -96,12 +96,25 @@ fn agents_start_quietly_and_a_default_route_for_management_hides_no_lost_rack() 
     until_clean(&lab);
     assert_eq!(tables(&lab), imported);
     for verdict in history(&lab) {
+        // The rule that stands until zebra has sent its routes is set, and deleted.
+        let is_zebras = verdict["switch"] == FPM_ROUTER && verdict["seq"].as_u64() <= Some(2);
         assert!(
             verdict["result"] == "safe"
+                || is_zebras && verdict["reason"] == "unmodelled"
                 || verdict["reason"] == "stale" && verdict["suspected"].is_null(),
             "{verdict}"
         );
     }
+    // Alerts come in order, so any false one is ahead of this.
+    lab.sh("leaf1", "ip route add blackhole 10.1.2.99");
+    pager.until("firing", "10.1.2.99");
+    lab.sh("leaf1", "ip route del 10.1.2.99");
+    pager.until("resolved", "10.1.2.99");
+    let faults = pager.alerts.iter().filter(|it| it["labels"]["alertname"] == "HopcheckFault");
+    faults.for_each(|it| assert!(it.to_string().contains("10.1.2.99"), "{it}"));
+
+    // Alerts wait while BGP converges, and then look at all that has happened.
+    Pager::of(&lab.cluster, "1h");
     lab.sh("spine2", "ip link set down2 down");
     until_shown(&lab, "spine2", "10.1.2.0/24", false);
     until_both(&lab, "10.1.2.10", true);

@@ -1,16 +1,20 @@
 //! Agents on real FRR routers, with real packets as the judge.
 
+mod controllers;
 mod guards;
 mod imported;
 mod lab;
 mod main_job;
+mod messages;
 mod nodes;
 mod owners;
 mod pair;
 mod random;
+mod readings;
 mod restarts;
+mod zebra;
 
-use crate::harness::{change, eventually, route};
+use crate::harness::{Cluster, change, eventually, route};
 use hopcheck_needs::needs;
 use lab::{FPM_ROUTER, Lab, ROUTERS};
 use serde_json::{Value, json};
@@ -21,8 +25,12 @@ const FLOWS: usize = 64;
 
 /// Every verdict and late finding so far.
 fn history(lab: &Lab) -> Vec<Value> {
-    let until = lab.cluster.status()["stored"].to_string();
-    lab.cluster.run("watch", &["--from", "0", "--until", &until], "").json()
+    watched(&lab.cluster)
+}
+
+fn watched(cluster: &Cluster) -> Vec<Value> {
+    let until = cluster.status()["stored"].to_string();
+    cluster.run("watch", &["--from", "0", "--until", &until], "").json()
 }
 
 /// Waits for an alarm of this kind for this destination, and returns its witness.

@@ -3,6 +3,7 @@
 use super::pair::{H2, Pair};
 use crate::harness::{eventually, hopcheck};
 use hopcheck_needs::needs;
+use nix::sys::signal::Signal;
 
 /// Starts an agent for r1 on this router.
 fn start(pair: &mut Pair, router: &str, name: &str, flags: &[&str]) {
@@ -61,4 +62,30 @@ fn of_two_agents_that_start_together_one_stays() {
     assert!(said.contains(r#"another agent is reporting for "r1""#), "{said}");
     assert_followed(&pair);
     assert!(names.iter().all(|&it| it == loser || pair.exit_code("r1", it).is_none()));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_agent_that_was_replaced_while_it_was_paused_ends_and_speaks_for_nobody() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(&[]);
+    pair.signal("r1", "agent", Signal::SIGSTOP);
+    start(&mut pair, "r1", "successor", &[]);
+    eventually("the successor has reported", || {
+        let said = std::fs::read_to_string(pair.path("r1", "successor.out")).unwrap();
+        (said.lines().count() >= 3).then_some(())
+    });
+    pair.kill("r1", "successor");
+    eventually("r1 has been stale for a while", || {
+        pair.cluster.status()["stale"][0]["behind_us"].as_i64().filter(|&it| it > 2_000_000)
+    });
+    pair.signal("r1", "agent", Signal::SIGCONT);
+    eventually("the first agent ends", || {
+        assert!(pair.is_blind(), "its progress reports were believed");
+        pair.exit_code("r1", "agent")
+    });
+    let (_, said) = until_failed(&mut pair, "r1", &["agent"]);
+    assert!(said.contains("took it over"), "{said}");
+    pair.start_agent(&[]);
+    assert_followed(&pair);
 }

@@ -1,18 +1,23 @@
 //! Two routers with static routes, two links between them, and a host on each. Only r1 has an agent.
 //!
 //! Host N has 10.1.N.10 and fd01:N::10. Link L is 10.2.L.0/24 and fd02:L::/64, with router N at `N`.
-//! Routes go by link 1.
+//! Packets go to h2 by link 1, and come back by link 2.
 
 use super::nodes::Nodes;
 use crate::harness::{Cluster, eventually};
 use serde_json::Value;
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 pub const H2: &str = "10.1.2.10";
+pub const H2_V6: &str = "fd01:2::10";
+/// No comparison mends what the agent gets wrong.
+pub const SELDOM: &[&str] = &["--compare-every-s", "3600"];
 
 pub struct Pair {
     nodes: Nodes,
     pub cluster: Cluster,
+    last_marker: AtomicU16,
 }
 
 impl Deref for Pair {
@@ -30,8 +35,7 @@ impl DerefMut for Pair {
 }
 
 impl Pair {
-    /// Runs a script on r1, and imports both routers. No agent runs yet.
-    pub fn imported(script: &str) -> Pair {
+    pub fn wire() -> Nodes {
         let nodes = Nodes::new(&["r1", "r2", "h1", "h2"]);
         for node in ["r1", "r2", "h1", "h2"] {
             nodes.sh(node, "echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad");
@@ -50,12 +54,18 @@ impl Pair {
                     "ip route add default via 10.1.{n}.1; ip route add default via fd01:{n}::1"
                 ),
             );
-            nodes.sh(&router, &format!("ip route add 10.1.{other}.0/24 via 10.2.1.{other}; ip route add fd01:{other}::/64 via fd02:1::{other}"));
+            nodes.sh(&router, &format!("ip route add 10.1.{other}.0/24 via 10.2.{n}.{other}; ip route add fd01:{other}::/64 via fd02:{n}::{other}"));
         }
         for router in ["r1", "r2"] {
             let count = "ip -o addr show scope link | grep -v tentative | wc -l";
             eventually("the links are up", || (nodes.sh(router, count) == "3\n").then_some(()));
         }
+        nodes
+    }
+
+    /// Runs a script on r1, and imports both routers. No agent runs yet.
+    pub fn imported(script: &str) -> Pair {
+        let nodes = Self::wire();
         nodes.sh("r1", script);
         let model = nodes.import(&["r1", "r2"], None);
         let cluster = Cluster::start(&model.join("network.json"), &[]);
@@ -65,7 +75,7 @@ impl Pair {
             crate::harness::hopcheck().args(agentless).arg(&cluster.server).output().unwrap();
         assert!(said.status.success(), "{said:?}");
         ["r1", "r2"].iter().for_each(|router| nodes.relay(router, &cluster));
-        Pair { nodes, cluster }
+        Pair { nodes, cluster, last_marker: 0.into() }
     }
 
     /// Starts r1's agent, and waits until it has reported the tables.
@@ -74,8 +84,41 @@ impl Pair {
         let mut agent = self.agent("r1", &self.cluster);
         agent.args(flags);
         self.spawn("r1", "agent", agent);
-        eventually("the agent has reported", || (self.seq() > before).then_some(()));
+        eventually("the agent has resynced", || {
+            let last = self.cluster.run("history", &["--switch", "r1", "--limit", "3"], "").json();
+            last.into_iter()
+                .find(|it| it["seq"].as_u64() > Some(before) && it["ops"][0]["op"] == "clear")
+        });
         self.until_known();
+    }
+
+    /// Runs `ip` commands on r1, one a line.
+    pub fn batch(&self, commands: &str) {
+        let path = self.path("r1", "batch");
+        std::fs::write(&path, format!("{commands}\n")).unwrap();
+        self.sh("r1", &format!("ip -batch {path}"));
+    }
+
+    /// Makes one more change, and waits until that has its verdict.
+    pub fn until_all_is_reported(&self) {
+        let dst = format!("fd99::{:x}/128", self.last_marker.fetch_add(1, Relaxed) + 1);
+        self.batch(&format!("route add blackhole {dst}"));
+        eventually("the last route is reported", || {
+            self.cluster.run("show", &["r1", "--dst", &dst], "").stdout.contains(&dst).then_some(())
+        });
+        let position = self.cluster.status()["position"].as_u64();
+        eventually("it is judged", || {
+            (self.cluster.status()["stored"].as_u64() >= position).then_some(())
+        });
+    }
+
+    pub fn shown(&self) -> String {
+        self.cluster.run("show", &["r1"], "").exits(0).stdout
+    }
+
+    /// With the late findings.
+    pub fn verdicts(&self) -> Vec<Value> {
+        super::watched(&self.cluster)
     }
 
     pub fn seq(&self) -> u64 {

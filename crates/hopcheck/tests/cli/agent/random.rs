@@ -40,6 +40,17 @@ const COMMANDS: &[&str] = &[
     "tc qdisc <add|add|del> dev <host|next> <clsact|root pfifo limit <0|100>>",
     "tc filter add dev host <ingress|egress> u32 match u8 0 0 <flowid 1:1|action mirred egress redirect dev spare>",
 ];
+/// Routes that a message alone hardly tells apart, and those that have a say in a neighbour's.
+const RIVALS: &[&str] = &[
+    "ip route <append|prepend|del> 10.<1|2>.0.0/16 via <172.16.@.2|172.16.~.1> <||mtu 1400|proto static>",
+    "ip route <append|prepend|del> KIND 10.<1|2>.0.0/16",
+    "ip route <add|replace|del> 10.<1|2>.0.0/16 tos <0x10|0x08> via 172.16.@.2",
+    "ip -6 route <add|append|del> fd00:<1|2>::/32 <||from fd09::/64> <via fd16:@::2|via fd16:~::1|dev host>",
+    "ip route <add|del> <blackhole 172.16.@.<0/30|2>|172.16.@.<0/25|2> dev next>",
+    "ip -6 route <add|del> blackhole fd16:@::<0/126|2>",
+    "ip nexthop replace id <1|2> <blackhole|via 172.16.@.2 dev next>; ip route <append|replace> 10.<1|2>.0.0/16 nhid <1|2>",
+    "sleep 0.0<1|3>",
+];
 const WORDS: [(&str, &str); 6] = [
     ("DST4", "<0.0.0.0/0|10.0.0.0/8|10.<1|2|3>.0.0/16|10.<1|2|3>.<0|1>.0/24|10.<1|2>.0.9>"),
     ("DST6", "<::/0|fd00::/16|fd00:<1|2|3>::/32|fd00:<1|2>::9>"),
@@ -57,8 +68,8 @@ fn numbered(text: &str, router: usize) -> String {
     text.replace('@', &number(0)).replace('+', &number(1)).replace('~', &number(2))
 }
 
-fn draw(rng: &mut StdRng, router: usize) -> String {
-    let command = COMMANDS.choose(rng).unwrap().to_string();
+fn draw(rng: &mut StdRng, commands: &[&str], router: usize) -> String {
+    let command = commands.choose(rng).unwrap().to_string();
     let mut text = WORDS.iter().fold(command, |text, (word, choices)| text.replace(word, choices));
     while let Some(start) = text.rfind('<') {
         let end = start + text[start..].find('>').unwrap();
@@ -99,10 +110,11 @@ fn wire() -> Nodes {
     nodes
 }
 
-fn configure(nodes: &Nodes, rng: &mut StdRng, count: usize, done: &mut String) {
+fn configure(nodes: &Nodes, rng: &mut StdRng, commands: &[&str], count: usize, done: &mut String) {
     for (number, router) in ROUTERS.into_iter().enumerate() {
         let script = String::from_iter(
-            (0..count).map(|_| format!("({}) > /dev/null 2>&1 || true\n", draw(rng, number))),
+            (0..count)
+                .map(|_| format!("({}) > /dev/null 2>&1 || true\n", draw(rng, commands, number))),
         );
         *done += &format!("# {router}\n{script}");
         nodes.sh(router, &script);
@@ -149,35 +161,50 @@ fn until_alike(
     }
 }
 
-fn try_seed(seed: u64) -> BTreeSet<String> {
+/// Each agent compares as often as `periods` says.
+fn try_seed(seed: u64, commands: &[&str], periods: [&str; 3], count: usize) -> BTreeSet<String> {
     let (mut nodes, rng) = (wire(), &mut StdRng::seed_from_u64(seed));
     let mut done = format!("seed {seed}\n");
-    configure(&nodes, rng, 30, &mut done);
+    configure(&nodes, rng, commands, 30, &mut done);
     let model = nodes.import(&ROUTERS, Some(CABLING));
     let cluster = Cluster::start(&model.join("network.json"), &[]);
     cluster.run("load", &[model.join("base.jsonl").to_str().unwrap()], "").exits(0);
-    for router in ROUTERS {
+    for (router, period) in ROUTERS.into_iter().zip(periods) {
         nodes.relay(router, &cluster);
-        nodes.spawn(router, "agent", nodes.agent(router, &cluster));
+        let mut agent = nodes.agent(router, &cluster);
+        agent.args(["--compare-every-s", period]);
+        nodes.spawn(router, "agent", agent);
         crate::harness::eventually("the agent has reported", || {
             std::fs::read(nodes.path(router, "agent.out")).ok().filter(|it| !it.is_empty())
         });
     }
     let mut seen = until_alike(&nodes, &cluster, &model, true, &done);
     for _ in 0..ROUNDS {
-        configure(&nodes, rng, 12, &mut done);
+        configure(&nodes, rng, commands, count, &mut done);
         seen.extend(until_alike(&nodes, &cluster, &model, false, &done));
     }
     seen
 }
 
+pub fn seeds() -> std::ops::Range<u64> {
+    let named = std::env::var("HOPCHECK_SEEDS").unwrap_or("0..3".into());
+    let (first, last) = named.split_once("..").unwrap();
+    first.parse().unwrap()..last.parse().unwrap()
+}
+
+#[needs("root", "nft", "tc", "iptables-legacy")]
+#[test]
+fn agents_need_no_comparison_to_get_rival_routes_right() {
+    for (seed, others) in seeds().zip([0, 6, COMMANDS.len()].into_iter().cycle()) {
+        try_seed(seed, &[RIVALS, RIVALS, &COMMANDS[..others]].concat(), ["3600"; 3], 40);
+    }
+}
+
 #[needs("root", "nft", "tc", "iptables-legacy")]
 #[test]
 fn agents_report_what_import_reads() {
-    let named = std::env::var("HOPCHECK_SEEDS").unwrap_or("0..3".into());
-    let (first, last) = named.split_once("..").unwrap();
-    let seeds = first.parse().unwrap()..last.parse().unwrap();
-    let seen = Vec::from_iter(seeds.flat_map(try_seed)).concat();
+    let seen = seeds().flat_map(|seed| try_seed(seed, COMMANDS, ["60"; 3], 12));
+    let seen = Vec::from_iter(seen).concat();
     for sort in
         ["management", "lan (to r", "doesn't have its next hop", "set_filter", "tc on", "encap"]
     {

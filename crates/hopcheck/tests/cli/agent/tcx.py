@@ -1,4 +1,7 @@
-"""Has a BPF program drop all that arrives by the named port, until this process ends."""
+"""Has a BPF program drop all that arrives by the named port, until this process ends.
+
+It is attached to `tcx`, or with a second argument to XDP.
+"""
 
 import ctypes
 import platform
@@ -7,7 +10,8 @@ import socket
 import struct
 import sys
 
-PROG_LOAD, LINK_CREATE, SCHED_CLS, TCX_INGRESS, DROP = 5, 28, 3, 46, 2
+PROG_LOAD, LINK_CREATE = 5, 28
+PROGRAM_TYPE, HOOK, DROP = (6, 37, 1) if sys.argv[2:] else (3, 46, 2)
 
 
 def bpf(command: int, fields: bytes) -> int:
@@ -21,6 +25,6 @@ def bpf(command: int, fields: bytes) -> int:
 code = ctypes.create_string_buffer(struct.pack("BBhiBBhi", 0xB7, 0, 0, DROP, 0x95, 0, 0, 0))
 licence = ctypes.create_string_buffer(b"MIT")
 addresses = ctypes.addressof(code), ctypes.addressof(licence)
-program = bpf(PROG_LOAD, struct.pack("IIQQ", SCHED_CLS, 2, *addresses))
-bpf(LINK_CREATE, struct.pack("III", program, socket.if_nametoindex(sys.argv[1]), TCX_INGRESS))
+program = bpf(PROG_LOAD, struct.pack("IIQQ", PROGRAM_TYPE, 2, *addresses))
+bpf(LINK_CREATE, struct.pack("III", program, socket.if_nametoindex(sys.argv[1]), HOOK))
 signal.pause()

@@ -6,29 +6,23 @@
 //! still lacks after a while is flagged and corrected. No sockets and no clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Change, Match, Meta, Name, Op, Seq, SwitchId, Tables, Unmodelled};
+use hopcheck_model::{Change, Meta, Name, Op, Seq, SwitchId, Tables, limits};
+
+use crate::awaited::Awaited;
+use crate::doubts::Doubt;
 
 /// With this many reports unanswered, as in an outage, later ones wait.
 const MOST_UNDER_WAY: usize = 4096;
 /// With this many operations waiting, the oldest changes are merged into one.
 const MOST_WAITING_OPS: usize = 100_000;
-const UNCHECKED: &str = "unchecked";
+/// A change that is too large for a line is sent in pieces of so many bytes.
+const PIECE_BYTES: usize = 8 << 20;
+/// A change with no more operations than this isn't weighed.
+const FEW_OPS: usize = 100;
 const UNCHECKED_META: &str = r#"{"unchecked": "the agent didn't see every state of this switch"}"#;
 const NEVER_INSTALLED: &str = r#"{"agent": "a recorded change never showed up on the switch"}"#;
-
-pub fn unknown_tables(id: &str, why: &str) -> Op {
-    let (id, why) = (id.into(), why.into());
-    Op::SetUnmodelled(Arc::new(Unmodelled { id, matching: Match::ANY, hook: None, why }))
-}
-
-/// Two changes that stand for states that went unseen. Their verdicts are `unknown`.
-pub fn unchecked() -> [Op; 2] {
-    let why = "the agent didn't see every state of this switch";
-    [unknown_tables(UNCHECKED, why), Op::DeleteUnmodelled { id: UNCHECKED.into() }]
-}
 
 pub struct Reporter {
     switch: SwitchId,
@@ -36,12 +30,16 @@ pub struct Reporter {
     install_within: Duration,
     /// Makes a resync this agent's own.
     claim: Op,
+    /// How many bytes an operation takes in a line.
+    weigh: Box<dyn Fn(&Op) -> usize>,
     /// What the switch has done that can't be reported yet, and how many operations that is.
     waiting: VecDeque<(i64, Vec<Op>)>,
     waiting_ops: usize,
     /// The switch's tables before that, and the time up to which they are known.
     actual: Tables,
     time_us: Option<i64>,
+    /// More has been observed than whether zebra is away.
+    has_tables: bool,
     /// The local prefixes whose end has yet to be recorded. They outlast a resync's `clear`.
     ended_local: BTreeSet<Name>,
     /// The service's tables after `seq`. `None` until a resync is recorded.
@@ -57,8 +55,7 @@ pub struct Reporter {
     merged: usize,
     /// Since when no agent had seen the switch, until that has been reported.
     unseen_us: Option<i64>,
-    /// What others have recorded and the switch doesn't show yet, and since when.
-    awaited: Vec<(Op, Instant)>,
+    awaited: Awaited,
     /// Once a controller has been seen, reports go one at a time, so that none overtakes a refusal.
     is_shared: bool,
     is_flagged: bool,
@@ -81,16 +78,19 @@ impl Reporter {
         seq: Seq,
         install_within: Duration,
         claim: Op,
+        weigh: Box<dyn Fn(&Op) -> usize>,
     ) -> Reporter {
         Reporter {
             switch,
             ports,
             install_within,
             claim,
+            weigh,
             waiting: VecDeque::new(),
             waiting_ops: 0,
             actual: Tables::default(),
             time_us: None,
+            has_tables: false,
             ended_local: BTreeSet::new(),
             recorded: None,
             seq,
@@ -101,7 +101,7 @@ impl Reporter {
             behind_us: None,
             merged: 0,
             unseen_us: None,
-            awaited: Vec::new(),
+            awaited: Awaited::default(),
             is_shared: false,
             is_flagged: false,
             fetch: Fetch::Idle,
@@ -143,6 +143,8 @@ impl Reporter {
         if ops.is_empty() {
             return;
         }
+        let zebra = Doubt::Zebra.end();
+        self.has_tables |= ops.iter().any(|op| op.written() != zebra.written());
         for op in &ops {
             self.actual.apply(op);
             match op {
@@ -151,10 +153,11 @@ impl Reporter {
                 _ => {}
             }
         }
-        self.awaited.retain(|(awaited, _)| !ops.iter().any(|op| op.written() == awaited.written()));
+        self.awaited.handle_written(&ops);
         if self.flows() {
             self.send(ops, false);
         } else {
+            self.awaited.handle_unreported(&ops);
             self.behind_us.get_or_insert(time_us);
             self.merged += 1;
         }
@@ -185,6 +188,7 @@ impl Reporter {
             // Later reports may have been recorded all the same. The fetch will tell.
             self.behind_us = self.under_way.values().next().and_then(|change| change.time_us);
             self.merged += self.under_way.len();
+            self.under_way.values().for_each(|it| self.awaited.handle_unreported(&it.ops));
             self.under_way.clear();
             self.acknowledged.clear();
             self.unsent.clear();
@@ -255,15 +259,10 @@ impl Reporter {
             );
         }
         self.is_shared |= !foreign.is_empty();
-        self.awaited.extend(foreign.into_iter().map(|op| (op, now)));
+        self.awaited.handle_recorded(foreign, now);
         let unlike = recorded.ops_to_reach(&self.actual);
-        self.awaited
-            .retain(|(awaited, _)| unlike.iter().any(|op| op.written() == awaited.written()));
-        for (op, _) in self.awaited.extract_if(.., |(_, since)| now - *since >= self.install_within)
-        {
-            tracing::error!(key = ?op.written(), "a recorded change never showed up on the switch");
-            self.is_flagged = true;
-        }
+        self.awaited.confirm(&unlike, &self.actual, &self.ports);
+        self.is_flagged |= self.awaited.give_up(self.install_within, now);
         if !unlike.is_empty() {
             self.behind_us.get_or_insert(self.time_us.unwrap_or_default());
         }
@@ -296,11 +295,10 @@ impl Reporter {
 
     /// The rule stands for the whole time, so that no rewind judges others on tables that were gone.
     fn send_gap(&mut self, since_us: i64) {
-        let [begin, end] = unchecked();
         let time_us = self.time_us.replace(since_us - 1);
-        self.send(vec![begin], false);
+        self.send(vec![Doubt::Unseen.begin()], false);
         self.time_us = self.time_us.max(time_us);
-        self.send(vec![end], false);
+        self.send(vec![Doubt::Unseen.end()], false);
     }
 
     fn catch_up(&mut self, since_us: i64) {
@@ -309,29 +307,68 @@ impl Reporter {
         if let Some(since_us) = unseen_us.or(has_merged.then_some(since_us)) {
             self.send_gap(since_us);
         }
+        self.awaited.handle_caught_up();
         let ended = self.ended_local.iter().map(|id| Op::DeleteLocal { id: id.clone() });
         let Some(recorded) = &self.recorded else {
             if self.time_us.is_none() {
                 return;
             }
+            // With no tables yet, a resync would take the recorded routes away.
+            if !self.has_tables {
+                let is_away = Doubt::Zebra.is_in(&self.actual);
+                return self.send(
+                    vec![if is_away { Doubt::Zebra.begin() } else { Doubt::Zebra.end() }],
+                    false,
+                );
+            }
             // `clear` leaves port states alone, so those that were recorded as down are set too.
             let up = self.ports.iter().filter(|port| !self.actual.down.contains(*port));
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
-            let awaited = self.awaited.iter().map(|(op, _)| op.clone());
+            let awaited = self.awaited.ops().cloned();
             let ops = [Op::Clear].into_iter().chain(up).chain(self.actual.to_ops()).chain(awaited);
             let ops = ops.chain(ended).chain([self.claim.clone()]).collect();
             return self.send(ops, true);
         };
         let mut ops = recorded.ops_to_reach(&self.actual);
         ops.extend(Vec::from_iter(ended.filter(|op| !ops.contains(op))));
-        ops.retain(|op| !self.awaited.iter().any(|(awaited, _)| awaited.written() == op.written()));
+        self.awaited.spare(&mut ops);
         if !ops.is_empty() {
             self.send(ops, false);
         }
     }
 
-    fn send(&mut self, ops: Vec<Op>, resync: bool) {
-        let is_gap = matches!(&ops[..], [op] if op.written() == unchecked()[1].written());
+    /// The states between the pieces of a change never existed, so they lie under a rule.
+    fn send(&mut self, mut ops: Vec<Op>, mut resync: bool) {
+        let bytes = |op: &Op| (self.weigh)(op) + 1;
+        let fits = ops.len() <= FEW_OPS
+            || ops.len() <= limits::OPS
+                && ops.iter().map(bytes).sum::<usize>() <= limits::LINE_BYTES - PIECE_BYTES;
+        if fits {
+            return self.send_whole(ops, resync);
+        }
+        // These make the first piece a resync, and this agent's claim.
+        let leads =
+            |op: &mut Op| matches!(op, Op::Clear | Op::SetInterfaces(_)) || *op == self.claim;
+        let first = ops.extract_if(.., leads).chain([Doubt::Pieces.begin()]).collect();
+        let (mut pieces, mut room) = (vec![first], 0);
+        for op in ops {
+            let size = bytes(&op);
+            if size > room {
+                pieces.push(Vec::new());
+                room = PIECE_BYTES;
+            }
+            room = room.saturating_sub(size);
+            pieces.last_mut().expect("there is a first").push(op);
+        }
+        for piece in pieces.into_iter().chain([vec![Doubt::Pieces.end()]]) {
+            self.send_whole(piece, std::mem::take(&mut resync));
+        }
+    }
+
+    fn send_whole(&mut self, ops: Vec<Op>, resync: bool) {
+        let is_of =
+            |doubt: Doubt| matches!(&ops[..], [op] if op.written() == doubt.end().written());
+        let is_gap = is_of(Doubt::Unseen) || is_of(Doubt::Reading);
         let is_flagged = !is_gap && std::mem::take(&mut self.is_flagged);
         let meta = is_gap.then_some(UNCHECKED_META).or(is_flagged.then_some(NEVER_INSTALLED));
         let meta = meta.map(|it| Meta::parse(it).expect("it is JSON"));
@@ -355,105 +392,4 @@ impl Reporter {
 }
 
 #[cfg(test)]
-mod tests {
-    use hopcheck_model::{Action, Family, Prefix, VrfId};
-
-    use super::*;
-
-    fn route(number: u32, is_there: bool) -> Vec<Op> {
-        let (vrf, dst) = (VrfId(0), Prefix::host(Family::V4, u128::from(number) << 96));
-        vec![if is_there {
-            Op::SetRoute { vrf, dst, action: Action::Deliver }
-        } else {
-            Op::DeleteRoute { vrf, dst }
-        }]
-    }
-
-    fn claim() -> Op {
-        Op::DeleteUnmodelled { id: "this agent".into() }
-    }
-
-    /// Has everything recorded that there is to send.
-    fn sent(reporter: &mut Reporter) -> Vec<Change> {
-        let next = || {
-            let (id, change) = reporter.poll_change().map(|(id, it)| (id, it.clone()))?;
-            reporter.handle_recorded(id);
-            Some(change)
-        };
-        std::iter::from_fn(next).collect()
-    }
-
-    /// One that has resynced, and is reading what was recorded.
-    fn comparing() -> Reporter {
-        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim());
-        reporter.handle_observed(10, route(0, true));
-        assert!(sent(&mut reporter)[0].resync);
-        reporter.handle_comparison_due();
-        assert!(reporter.poll_fetch().is_some());
-        reporter
-    }
-
-    #[test]
-    fn a_brief_fault_during_a_comparison_is_reported_at_its_own_time() {
-        let mut reporter = comparing();
-        reporter.handle_observed(100, route(0, false));
-        reporter.handle_observed(200, route(0, true));
-        assert!(sent(&mut reporter).is_empty() && reporter.progress().unwrap().0 < 100);
-        reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
-        let changes = sent(&mut reporter).into_iter().map(|it| (it.time_us.unwrap(), it.ops));
-        assert_eq!(Vec::from_iter(changes), [(101, route(0, false)), (201, route(0, true))]);
-    }
-
-    #[test]
-    fn a_resync_skips_a_report_that_is_held() {
-        let mut reporter = comparing();
-        reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
-        reporter.handle_observed(100, route(1, true));
-        assert_eq!(reporter.poll_change().map(|it| it.1.seq), Some(Seq(2)));
-        reporter.handle_resync_needed();
-        let resync = sent(&mut reporter).remove(0);
-        assert!(resync.may_skip() && resync.seq == Seq(3));
-        assert_eq!(resync.ops[1..], [route(0, true), route(1, true), vec![claim()]].concat());
-    }
-
-    #[test]
-    fn changes_that_had_to_be_merged_are_called_unchecked() {
-        let mut reporter = comparing();
-        for number in 0..MOST_WAITING_OPS as u32 + 2 {
-            reporter.handle_observed(100 + i64::from(number), route(number / 2, number % 2 == 1));
-        }
-        reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
-        let changes = sent(&mut reporter);
-        assert_eq!([&changes[0].ops[..], &changes[1].ops].concat(), unchecked());
-        assert!(changes[0].meta.is_some() && changes[0].time_us == Some(100));
-        assert_eq!(changes[1].time_us, Some(102));
-        assert_eq!(changes.len(), 2 + MOST_WAITING_OPS);
-    }
-
-    #[test]
-    fn the_time_that_no_agent_saw_is_unchecked_until_the_resync() {
-        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(7), Duration::ZERO, claim());
-        reporter.handle_unseen_since(100);
-        reporter.handle_observed(500, route(0, true));
-        assert_eq!(reporter.progress(), Some((99, Seq(7))));
-        let changes = sent(&mut reporter);
-        assert_eq!([&changes[0].ops[..], &changes[1].ops].concat(), unchecked());
-        let brief = changes.iter().map(|it| (it.seq.0, it.time_us.unwrap(), it.resync));
-        assert_eq!(Vec::from_iter(brief), [(8, 100, false), (9, 501, false), (10, 502, true)]);
-    }
-
-    #[test]
-    fn a_resync_that_is_refused_after_a_gap_is_sent_again() {
-        let mut reporter = Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim());
-        reporter.handle_unseen_since(100);
-        reporter.handle_observed(500, route(0, true));
-        let ids = Vec::from_iter(std::iter::from_fn(|| Some(reporter.poll_change()?.0)));
-        assert_eq!(ids.len(), 2, "the claim waits for the reports before it");
-        ids.iter().for_each(|&id| reporter.handle_recorded(id));
-        let resync = reporter.poll_change().unwrap().0;
-        reporter.handle_refused(resync);
-        assert!(reporter.poll_fetch().is_some());
-        reporter.handle_recorded_changes(Seq(3), Some(Vec::new()), Instant::now());
-        assert!(sent(&mut reporter)[0].resync);
-    }
-}
+mod tests;

@@ -1,0 +1,166 @@
+//! Tells a reading at the time of what called for it, and then the route messages that came after.
+//!
+//! That can be done if it has one cause: a single message, or those about one interface with nothing
+//! between them but the routes that the kernel adds and deletes for it. The state after the cause is
+//! the reading, less what the later messages did.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use hopcheck_model::{Family, Prefix};
+
+use super::reading::Reading;
+use super::{Batch, Event, Observer};
+use crate::events::{How, Link};
+use crate::inputs::Input;
+use crate::route::{DEAD, Key, LINK_DOWN, Route};
+use crate::routes::Routes;
+
+/// The place of each message about the link, and what it says.
+fn links(batch: &Batch) -> impl Iterator<Item = (usize, Link)> {
+    batch.iter().enumerate().filter_map(|(place, it)| Some((place, it.1.reconfiguration()?.link?)))
+}
+
+impl Observer {
+    /// Why the states that these events led through can't be told. The first is a reconfiguration.
+    pub(super) fn why_unclear(&self, batch: &Batch) -> Option<&'static str> {
+        let interface = batch.front()?.1.reconfiguration()?.interface;
+        let last = batch.iter().rposition(|it| it.1.spoils_a_reading())?;
+        let mut settings = HashSet::new();
+        for (place, (_, event)) in batch.range(..=last).enumerate() {
+            let is_part = match (event, event.reconfiguration(), event.route()) {
+                (_, Some(it), _) => {
+                    (place == 0 || interface.is_some() && it.interface == interface)
+                        && it.setting.as_ref().is_none_or(|it| settings.insert(it))
+                }
+                (.., Some(route)) => route.may_follow_from(interface),
+                (Event::Other(input), ..) => !matches!(input, Input::Lost | Input::Zebra(_)),
+                _ => true,
+            };
+            if !is_part {
+                return Some("several things changed at once");
+            }
+        }
+        match self.turns(batch, interface)[..] {
+            [] | [_] => None,
+            // What it takes along when it is shut stays gone, so the reading still shows that.
+            [(0, Link::Shut), _] => None,
+            _ => Some("a link went down and up"),
+        }
+    }
+
+    /// The messages with which the link stops or starts working.
+    fn turns(&self, batch: &Batch, interface: Option<u32>) -> Vec<(usize, Link)> {
+        let mut is_up = interface.is_some_and(|it| self.router.is_up(it));
+        let turns = |it: &(_, Link)| std::mem::replace(&mut is_up, it.1 == Link::Up) != is_up;
+        links(batch).filter(turns).collect()
+    }
+
+    /// The first `earlier` events came before the reading began.
+    pub(super) fn splice(
+        &mut self,
+        mut reading: Reading,
+        mut batch: Batch,
+        earlier: usize,
+    ) -> anyhow::Result<()> {
+        let interface = batch.iter().find_map(|it| it.1.reconfiguration()?.interface);
+        let last =
+            batch.iter().rposition(|it| it.1.reconfiguration().is_some()).unwrap_or_default();
+        let follows =
+            |it: &&(_, Event)| it.1.route().is_some_and(|it| it.may_follow_from(interface));
+        let whole = last + 1 + batch.range(last + 1..earlier).take_while(follows).count();
+        let turns = self.turns(&batch, interface);
+        let time_of = |turn: Option<&(usize, Link)>| batch[turn.map_or(0, |it| it.0)].0;
+        let (first_at, last_at) = (time_of(turns.first()), time_of(turns.last()));
+        let reopened =
+            links(&batch).find(|it| turns.len() == 2 && it.1 != Link::Shut).map(|it| it.0);
+        let link = interface.zip(links(&batch).last().map(|it| it.1));
+
+        let first_part = reopened.unwrap_or(whole);
+        self.gather(&mut batch, first_part)?;
+        self.is_unsure |= reading.make_whole(&self.router.routes);
+        let (changed, may_lack) = (reading.changed_meanwhile(), reading.may_lack_ipv6);
+        let read = take_back(&mut reading.router.routes, &self.router.routes, &batch, link);
+        let is_doubtful = |dst: &Prefix| read[dst] != reading.router.routes.get(*dst);
+        let unconfirmed = HashSet::<Prefix>::from_iter(read.keys().copied().filter(is_doubtful));
+        self.adopt(reading.router);
+        if reopened.is_some() {
+            self.router.held_down = interface;
+            self.tell_everything(first_at)?;
+            self.gather(&mut batch, whole - first_part)?;
+            self.router.held_down = None;
+        }
+        self.tell_everything(last_at)?;
+        batch.into_iter().try_for_each(|it| self.apply(it))?;
+
+        // The reading has the last word on all that had stopped changing when it began.
+        let mut has_news = false;
+        for (dst, routes) in read {
+            if self.router.routes.get(dst) == routes {
+                continue;
+            } else if changed.contains(&dst) || may_lack {
+                self.is_unsure |= unconfirmed.contains(&dst);
+            } else {
+                self.router.routes.replace(dst, routes);
+                has_news = true;
+            }
+        }
+        if has_news {
+            self.tell_everything(reading.ended)?;
+        }
+        Ok(())
+    }
+
+    /// Applies so many events, and tells of none.
+    fn gather(&mut self, batch: &mut Batch, count: usize) -> anyhow::Result<()> {
+        self.is_gathering = true;
+        batch.drain(..count).try_for_each(|it| self.apply(it))?;
+        self.is_gathering = false;
+        Ok(())
+    }
+}
+
+/// Takes out of a dump what these events did. Returns what it had for their prefixes.
+///
+/// A route that they name was as `known` has it, unless the kernel had flushed it. `link` is an
+/// interface whose state has changed, and with it the flags of its next hops.
+fn take_back(
+    dump: &mut Routes,
+    known: &Routes,
+    events: &Batch,
+    link: Option<(u32, Link)>,
+) -> BTreeMap<Prefix, Vec<Route>> {
+    let mut firsts: BTreeMap<Prefix, HashMap<Key, How>> = BTreeMap::new();
+    for event in events.iter().filter_map(|it| it.1.route()) {
+        firsts.entry(event.dst).or_default().entry(event.route.key()).or_insert(event.how);
+    }
+    // Whether a next hop with no carrier is dead is a setting, which the other routes show.
+    let flags_in = |family| {
+        let (interface, _) = link.filter(|it| it.1 == Link::NoCarrier && !firsts.is_empty())?;
+        let mut hops = dump.iter().filter(|it| it.0.family() == family).flat_map(|it| &it.1.hops);
+        hops.find(|it| it.interface == interface && it.flags & LINK_DOWN != 0)
+            .map(|it| it.flags & DEAD)
+    };
+    let dead = [Family::V4, Family::V6].map(flags_in);
+    let reflag = |dst: Prefix, mut route: Route| {
+        let flags = match link.map(|it| it.1) {
+            Some(Link::Up) => 0,
+            Some(Link::NoCarrier) if route.next_hop_id.is_none() => {
+                LINK_DOWN | dead[usize::from(dst.family() == Family::V6)].unwrap_or_default()
+            }
+            _ => LINK_DOWN | DEAD,
+        };
+        for hop in route.hops.iter_mut().filter(|hop| link.is_some_and(|it| it.0 == hop.interface))
+        {
+            hop.flags = hop.flags & !(LINK_DOWN | DEAD) | flags;
+        }
+        route
+    };
+    let take_back = |(dst, firsts): (Prefix, HashMap<Key, How>)| {
+        let was_there = |it: &&Route| firsts.get(&it.key()).is_some_and(|&how| how != How::First);
+        let named = known.get(dst).iter().filter(was_there).map(|it| reflag(dst, it.clone()));
+        let others = dump.get(dst).iter().filter(|it| !firsts.contains_key(&it.key())).cloned();
+        let routes = others.chain(named).collect();
+        (dst, dump.replace(dst, routes))
+    };
+    firsts.into_iter().map(take_back).collect()
+}

@@ -1,0 +1,129 @@
+use hopcheck_model::{Action, Family, Prefix, VrfId};
+
+use super::*;
+
+fn route(number: u32, is_there: bool) -> Vec<Op> {
+    let (vrf, dst) = (VrfId(0), Prefix::host(Family::V4, u128::from(number) << 96));
+    vec![if is_there {
+        Op::SetRoute { vrf, dst, action: Action::Deliver }
+    } else {
+        Op::DeleteRoute { vrf, dst }
+    }]
+}
+
+fn unchecked() -> [Op; 2] {
+    [Doubt::Unseen.begin(), Doubt::Unseen.end()]
+}
+
+fn claim() -> Op {
+    Op::DeleteUnmodelled { id: "this agent".into() }
+}
+
+/// Has everything recorded that there is to send.
+fn sent(reporter: &mut Reporter) -> Vec<Change> {
+    let next = || {
+        let (id, change) = reporter.poll_change().map(|(id, it)| (id, it.clone()))?;
+        reporter.handle_recorded(id);
+        Some(change)
+    };
+    std::iter::from_fn(next).collect()
+}
+
+/// One that has resynced, and is reading what was recorded.
+fn comparing() -> Reporter {
+    let mut reporter =
+        Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim(), Box::new(|_| 64));
+    reporter.handle_observed(10, route(0, true));
+    assert!(sent(&mut reporter)[0].resync);
+    reporter.handle_comparison_due();
+    assert!(reporter.poll_fetch().is_some());
+    reporter
+}
+
+#[test]
+fn a_brief_fault_during_a_comparison_is_reported_at_its_own_time() {
+    let mut reporter = comparing();
+    reporter.handle_observed(100, route(0, false));
+    reporter.handle_observed(200, route(0, true));
+    assert!(sent(&mut reporter).is_empty() && reporter.progress().unwrap().0 < 100);
+    reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+    let changes = sent(&mut reporter).into_iter().map(|it| (it.time_us.unwrap(), it.ops));
+    assert_eq!(Vec::from_iter(changes), [(101, route(0, false)), (201, route(0, true))]);
+}
+
+#[test]
+fn a_resync_skips_a_report_that_is_held() {
+    let mut reporter = comparing();
+    reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+    reporter.handle_observed(100, route(1, true));
+    assert_eq!(reporter.poll_change().map(|it| it.1.seq), Some(Seq(2)));
+    reporter.handle_resync_needed();
+    let resync = sent(&mut reporter).remove(0);
+    assert!(resync.may_skip() && resync.seq == Seq(3));
+    assert_eq!(resync.ops[1..], [route(0, true), route(1, true), vec![claim()]].concat());
+}
+
+#[test]
+fn changes_that_had_to_be_merged_are_called_unchecked() {
+    let mut reporter = comparing();
+    for number in 0..MOST_WAITING_OPS as u32 + 2 {
+        reporter.handle_observed(100 + i64::from(number), route(number / 2, number % 2 == 1));
+    }
+    reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+    let changes = sent(&mut reporter);
+    assert_eq!([&changes[0].ops[..], &changes[1].ops].concat(), unchecked());
+    assert!(changes[0].meta.is_some() && changes[0].time_us == Some(100));
+    assert_eq!(changes[1].time_us, Some(102));
+    assert_eq!(changes.len(), 2 + MOST_WAITING_OPS);
+}
+
+#[test]
+fn the_time_that_no_agent_saw_is_unchecked_until_the_resync() {
+    let mut reporter =
+        Reporter::new(SwitchId(0), Vec::new(), Seq(7), Duration::ZERO, claim(), Box::new(|_| 64));
+    reporter.handle_unseen_since(100);
+    reporter.handle_observed(500, route(0, true));
+    assert_eq!(reporter.progress(), Some((99, Seq(7))));
+    let changes = sent(&mut reporter);
+    assert_eq!([&changes[0].ops[..], &changes[1].ops].concat(), unchecked());
+    let brief = changes.iter().map(|it| (it.seq.0, it.time_us.unwrap(), it.resync));
+    assert_eq!(Vec::from_iter(brief), [(8, 100, false), (9, 501, false), (10, 502, true)]);
+}
+
+#[test]
+fn a_resync_that_is_refused_after_a_gap_is_sent_again() {
+    let mut reporter =
+        Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim(), Box::new(|_| 64));
+    reporter.handle_unseen_since(100);
+    reporter.handle_observed(500, route(0, true));
+    let ids = Vec::from_iter(std::iter::from_fn(|| Some(reporter.poll_change()?.0)));
+    assert_eq!(ids.len(), 2, "the claim waits for the reports before it");
+    ids.iter().for_each(|&id| reporter.handle_recorded(id));
+    let resync = reporter.poll_change().unwrap().0;
+    reporter.handle_refused(resync);
+    assert!(reporter.poll_fetch().is_some());
+    reporter.handle_recorded_changes(Seq(3), Some(Vec::new()), Instant::now());
+    assert!(sent(&mut reporter)[0].resync);
+}
+
+#[test]
+fn a_resync_that_is_too_large_for_a_line_goes_in_pieces_under_a_rule() {
+    const OP_BYTES: usize = 1 << 16;
+    let weigh = Box::new(|_: &Op| OP_BYTES);
+    let mut reporter =
+        Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim(), weigh);
+    let interfaces = serde_json::from_str(r#"[{"name": "lo"}]"#).unwrap();
+    let routes = (0..2000).flat_map(|it| route(it, true));
+    let ops = Vec::from_iter(routes.chain([Op::SetInterfaces(interfaces)]));
+    reporter.handle_observed(10, ops.clone());
+    let changes = sent(&mut reporter);
+    assert!(changes[0].is_an_agents_resync() && changes[0].may_skip());
+    assert!(changes[0].ops.contains(&claim()) && changes[1..].iter().all(|it| !it.resync));
+    let mut recorded = Tables::default();
+    for (place, change) in changes.iter().enumerate() {
+        assert!(change.ops.len() * OP_BYTES < limits::LINE_BYTES);
+        change.ops.iter().for_each(|op| recorded.apply(op));
+        assert_eq!(recorded.unmodelled.is_empty(), place == changes.len() - 1);
+    }
+    assert_eq!(recorded, Tables::from_iter(&ops));
+}

@@ -1,0 +1,203 @@
+//! What changes while the agent reads the router, or while the kernel drops its messages.
+
+use super::pair::{H2, Pair, SELDOM};
+use crate::harness::eventually;
+use hopcheck_needs::needs;
+use nix::sys::signal::Signal;
+use rand::prelude::*;
+use serde_json::Value;
+use std::collections::BTreeSet;
+
+impl Pair {
+    /// The agent finds all their messages at once, and can read only the state after the last.
+    fn unseen(&self, commands: &str) {
+        self.signal("r1", "agent", Signal::SIGSTOP);
+        self.batch(commands);
+        self.signal("r1", "agent", Signal::SIGCONT);
+    }
+
+    /// Those for h2's IPv4 subnet, in these lists of the verdicts and late findings.
+    fn witnesses(&self, lists: &[&str]) -> Vec<Value> {
+        let verdicts = self.verdicts();
+        let lists =
+            verdicts.iter().flat_map(|it| lists.iter().filter_map(|&key| it[key].as_array()));
+        let is_h2s = |it: &&Value| it["header"]["dst"].as_str().unwrap().starts_with("10.1.2.");
+        lists.flatten().filter(is_h2s).cloned().collect()
+    }
+
+    fn assert_h2_was_never_cut_off(&self) {
+        self.until_all_is_reported();
+        self.until_traced(H2, "delivered");
+        assert_eq!(self.witnesses(&["violations", "suspected"]), [Value::Null; 0]);
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_comparison_undoes_no_route_that_changes_while_it_reads() {
+    let mut pair = Pair::imported("");
+    let host = |it: u32| format!("{}.{}", it / 256, it % 256);
+    let filler = |it| {
+        format!(
+            "route add 100.64.{0} via 10.1.1.10\nroute add fd64::{it:x} via fd01:1::10\n",
+            host(it)
+        )
+    };
+    pair.batch(&String::from_iter((0..5000).map(filler)));
+    pair.start_agent(&["--compare-every-s", "1"]);
+    let before = pair.seq();
+    // The kernel's list of IPv6 routes loses its place when those early in it change.
+    let script = "for it in $(seq 1000); do echo route add blackhole 10.9.$((it / 256)).$((it % 256)); \
+        echo route del fd64::$(printf %x $it); echo route add fd65::$it via fd01:1::10; sleep 0.004; done | ip -batch -";
+    pair.sh("r1", script);
+    pair.until_all_is_reported();
+    assert_eq!(pair.seq() - before, 3 * 1000 + 1, "one report for each command");
+    assert_eq!(pair.shown().matches("discard").count(), 1000 + 1);
+    pair.until_traced("10.9.0.7", "discard");
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_link_that_is_shut_after_its_traffic_has_moved_raises_no_alarm_and_one_shut_before_does() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(SELDOM);
+    for first in ["addr add 10.2.2.50/24 dev up2", "link set up1 mtu 1400"] {
+        pair.unseen(&format!("{first}\nroute replace 10.1.2.0/24 via 10.2.2.2\nlink set up1 down"));
+        pair.assert_h2_was_never_cut_off();
+        pair.batch("link set up1 up");
+        pair.until_traced("10.2.1.2", "delivered");
+        pair.batch("route replace 10.1.2.0/24 via 10.2.1.2");
+        pair.until_all_is_reported();
+    }
+    pair.unseen("addr add 10.2.2.51/24 dev up2\nlink set up1 down");
+    eventually("the loss is certain", || pair.witnesses(&["violations"]).pop());
+    pair.until_traced(H2, "no_route");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_route_that_went_with_its_link_stays_gone_when_another_comes_for_its_prefix() {
+    let mut pair = Pair::imported("ip route add 10.1.2.0/23 via 10.2.2.2");
+    pair.start_agent(SELDOM);
+    pair.unseen("link set up1 down\nroute add 10.1.2.0/24 via 10.2.2.2 metric 20");
+    pair.assert_h2_was_never_cut_off();
+    assert!(pair.verdicts().iter().all(|it| it["meta"].is_null()), "one link leaves no gap");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn messages_from_before_an_overflow_are_not_applied_to_the_tables_after_it() {
+    let mut pair = Pair::imported("ip route add 10.1.0.0/16 via 10.2.1.2");
+    pair.start_agent(SELDOM);
+    let filler = "route add 100.64.0.1 via 10.1.1.10 table 77\nroute del 100.64.0.1 table 77\n"
+        .repeat(50_000);
+    pair.unseen(&format!(
+        "route del 10.1.2.0/24\nroute add blackhole 10.9.0.0/16\n{filler}\
+         route add 10.1.2.0/24 via 10.2.1.2\nroute del 10.1.0.0/16\nroute del 10.9.0.0/16"
+    ));
+    eventually("the agent says that it missed some", || {
+        pair.verdicts().into_iter().find(|it| it["meta"]["unchecked"].is_string())
+    });
+    pair.assert_h2_was_never_cut_off();
+    pair.until_traced("10.9.0.1", "no_route");
+}
+
+/// The routes in 10.9.0.0/16, the ports that are down, and the policy that makes a route in 10.8.0.0/16.
+/// `None` if the agent doesn't vouch for the state.
+fn gist(base: &str) -> Option<BTreeSet<String>> {
+    let lines = base.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    let own = lines.filter(|it| it["switch"] == "r1");
+    let ops = Vec::from_iter(own.flat_map(|it| it["ops"].as_array().unwrap().clone()));
+    let is_wanted = |op: &&Value| {
+        let is_inside = |dst: &str| dst.starts_with("10.9.") || dst.starts_with("10.8.");
+        op["op"] == "set_port"
+            || op["op"] != "set_local"
+                && [&op["dst"], &op["match"]["dst"]]
+                    .iter()
+                    .any(|it| it.as_str().is_some_and(is_inside))
+    };
+    let brief = |op: &Value| {
+        format!("{} {} {} {}", op["dst"], op["match"]["dst"], op["action"], op["port"])
+    };
+    let is_firm = ops.iter().all(|op| op["op"] != "set_unmodelled");
+    is_firm.then(|| ops.iter().filter(is_wanted).map(brief).collect())
+}
+
+fn draw(rng: &mut StdRng) -> String {
+    let (link, number) = (rng.random_range(1..=2), rng.random_range(0..3));
+    let (dst, metric) = (format!("10.9.{number}.0/24"), ["", "metric 9"].choose(rng).unwrap());
+    let [add, change, state] =
+        [["add", "del"], ["replace", "append"], ["up", "down"]].map(|it| *it.choose(rng).unwrap());
+    match rng.random_range(0..12) {
+        0..4 => format!("route {change} {dst} via 10.2.{link}.2 {metric}"),
+        4 => format!("route {change} blackhole {dst} {metric}"),
+        5 => format!("route del {dst}"),
+        6 => format!("link set up{link} {state}"),
+        7 => format!("link set up{link} up"),
+        8 => format!("link set up{link} mtu {}", 1400 + number),
+        9 => format!(
+            "nexthop replace id {link} via 10.2.{link}.2 dev up{link}\nroute replace {dst} nhid {link}"
+        ),
+        10 => format!("nexthop del id {link}"),
+        _ => format!("rule {add} pref 100 to 10.8.{number}.0/24 prohibit"),
+    }
+}
+
+/// The kernel refuses some commands, and takes a moment to see a link's carrier.
+fn script_of(command: &str) -> String {
+    let raised = command.strip_prefix("link set ").and_then(|it| it.strip_suffix(" up"));
+    let wait =
+        raised.map(|it| format!("; until grep -q up /sys/class/net/{it}/operstate; do :; done"));
+    format!("ip {command} 2> /dev/null || true{}", wait.unwrap_or_default())
+}
+
+/// One router gets the commands one at a time, and is imported after each. Another gets them in
+/// bursts, under an agent. `HOPCHECK_SEEDS=FIRST..LAST` names other seeds.
+#[needs("root", "nft", "ping")]
+#[test]
+fn every_firm_state_that_is_reported_is_one_that_the_router_had() {
+    for seed in super::random::seeds() {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let commands = Vec::from_iter((0..60).map(|_| draw(rng))).join("\n");
+        let commands = Vec::from_iter(commands.lines());
+        let slow = Pair::wire();
+        let state = || {
+            let model = slow.import(&["r1"], None);
+            gist(&std::fs::read_to_string(model.join("base.jsonl")).unwrap()).unwrap()
+        };
+        let mut states = vec![state()];
+        for command in &commands {
+            slow.sh("r1", &script_of(command));
+            states.push(state());
+        }
+
+        let mut pair = Pair::imported("");
+        pair.start_agent(&["--compare-every-s", if seed % 2 == 0 { "1" } else { "3600" }]);
+        let (mut rest, mut done) = (&commands[..], 0);
+        while let Some(burst) =
+            rest.split_off(..rng.random_range(1..6).min(rest.len())).filter(|it| !it.is_empty())
+        {
+            let pause = ["0", "0", "0.01", "0.03"].choose(rng).unwrap();
+            let script = burst.iter().map(|it| format!("{}; sleep {pause}\n", script_of(it)));
+            pair.sh("r1", &String::from_iter(script));
+            done += burst.len();
+            if rest.is_empty() || rng.random_bool(0.6) {
+                pair.until_all_is_reported();
+                let shown = eventually("the state is firm", || gist(&pair.shown()));
+                assert_eq!(shown, states[done], "seed {seed}: {:#?}", &commands[..done]);
+            }
+        }
+        let mut later = &states[..];
+        for verdict in pair.verdicts().iter().filter(|it| it["result"].is_string()) {
+            let at = verdict["position"].to_string();
+            let shown = pair.cluster.run("show", &["r1", "--at", &at], "").exits(0).stdout;
+            let Some(state) = gist(&shown) else { continue };
+            let place = later.iter().position(|it| *it == state);
+            let from = states.len() - later.len();
+            later = &later[place.unwrap_or_else(|| {
+                panic!("seed {seed}: {state:#?} doesn't follow {:#?}", &commands[..from])
+            })..];
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Routes from zebra count only once it has sent them all. The test plays zebra, so that it sets the pace.
+
+use super::pair::{H2, Pair};
+use crate::harness::eventually;
+use hopcheck_needs::needs;
+use std::io::Write;
+use std::net::{Ipv4Addr, TcpStream};
+use std::time::Duration;
+
+const ADDRESS: &str = "127.0.0.1:2620";
+
+fn attribute(kind: u16, value: &[u8]) -> Vec<u8> {
+    [&(4 + value.len() as u16).to_ne_bytes(), &kind.to_ne_bytes(), value].concat()
+}
+
+fn frame(kind: u16, payload: &[u8]) -> Vec<u8> {
+    let length = 16 + payload.len() as u16;
+    let header = [&u32::from(length).to_ne_bytes()[..], &kind.to_ne_bytes(), &[0; 10]].concat();
+    [&[1, 1], &(4 + length).to_be_bytes(), &header[..], payload].concat()
+}
+
+/// For a /24 in the main table.
+fn route(dst: Ipv4Addr, next_hop: u32) -> Vec<u8> {
+    let header = vec![2, 24, 0, 0, 254, 186, 0, 1, 0, 0, 0, 0];
+    frame(
+        24,
+        &[header, attribute(1, &dst.octets()), attribute(30, &next_hop.to_ne_bytes())].concat(),
+    )
+}
+
+fn next_hop(id: u32, attributes: &[Vec<u8>]) -> Vec<u8> {
+    frame(
+        104,
+        &[vec![2, 0, 0, 0, 0, 0, 0, 0], attribute(1, &id.to_ne_bytes()), attributes.concat()]
+            .concat(),
+    )
+}
+
+fn to_r2(pair: &Pair, id: u32) -> Vec<u8> {
+    let index: u32 = pair.sh("r1", "cat /sys/class/net/up1/ifindex").trim().parse().unwrap();
+    next_hop(id, &[attribute(5, &index.to_ne_bytes()), attribute(6, &[10, 2, 1, 2])])
+}
+
+fn to_h2(next_hop: u32) -> Vec<u8> {
+    route(Ipv4Addr::new(10, 1, 2, 0), next_hop)
+}
+
+fn started() -> Pair {
+    let mut pair = Pair::imported("");
+    let mut agent = pair.agent("r1", &pair.cluster);
+    agent.args(["--fpm", ADDRESS]);
+    pair.spawn("r1", "agent", agent);
+    pair
+}
+
+fn connect(pair: &Pair) -> TcpStream {
+    eventually("the agent listens", || pair.within("r1", || TcpStream::connect(ADDRESS).ok()))
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn the_recorded_routes_stay_under_a_rule_until_zebra_has_sent_all_of_its_own() {
+    let pair = started();
+    eventually("the rule is set", || pair.shown().contains("set_unmodelled").then_some(()));
+    assert!(pair.shown().contains("10.1.2.0/24"));
+    let mut zebra = connect(&pair);
+    zebra.write_all(&to_r2(&pair, 1)).unwrap();
+    let filler = |it: u32| route(Ipv4Addr::from(100 << 24 | it << 8), 1);
+    zebra.write_all(&Vec::from_iter((0..1000).flat_map(filler))).unwrap();
+    // As long as zebra rests when its buffer is full.
+    std::thread::sleep(Duration::from_secs(1));
+    zebra.write_all(&to_h2(1)).unwrap();
+    // From then on it is never quiet.
+    let (_churning, ended) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        while ended
+            .recv_timeout(Duration::from_millis(5))
+            .is_err_and(|it| it == std::sync::mpsc::RecvTimeoutError::Timeout)
+        {
+            _ = zebra.write_all(&filler(0));
+        }
+    });
+    pair.until_traced(H2, "delivered");
+    let lost = pair.cluster.run("history", &["--prefix", "10.1.2.0/24", "--exact"], "").exits(0);
+    assert_eq!(lost.json().len(), 1, "only the resync writes it");
+    assert!(lost.stdout.contains(r#""clear""#));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_route_is_unmodelled_until_its_next_hops_have_come_and_then_follows_them() {
+    let pair = started();
+    let mut zebra = connect(&pair);
+    let mut send = |bytes: Vec<u8>, end: &str| {
+        zebra.write_all(&bytes).unwrap();
+        eventually(end, || (pair.traced(H2) == end).then_some(()));
+    };
+    send(to_h2(1), "unmodelled");
+    send(next_hop(1, &[attribute(4, &[])]), "discard");
+    send(to_r2(&pair, 1), "delivered");
+    let members = [1u32, 0, 2, 0].map(u32::to_ne_bytes).concat();
+    send([next_hop(3, &[attribute(2, &members)]), to_h2(3)].concat(), "unmodelled");
+    send(to_r2(&pair, 2), "delivered");
+}

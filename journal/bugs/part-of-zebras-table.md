@@ -1,0 +1,8 @@
+# Part of zebra's table passed for all of it
+
+- **Found by** a model tester (`feeds`: `fpm-partial-table`, `fpm-never-settles`, `fpm-no-zebra-yet`).
+- **It showed** as false black holes after a pause in the stream, as an agent that never reported under churn, and as `safe` verdicts before zebra had connected.
+- **Cause.** Half a second with no frame was taken for the table's end, but zebra rests for a second when its buffer is full. The `zebra` rule was set only when a stream ended.
+- **Fix.** The rule is set at the start, by a change that leaves the recorded routes alone. It ends when the table has grown by at most 100 prefixes in 3 s for which the agent was awake (`observer/zebra.rs`).
+- **Tests.** `agent::zebra::the_recorded_routes_stay_under_a_rule_until_zebra_has_sent_all_of_its_own`.
+- **Cost.** An agent with `--fpm` is blind for 3 s after zebra connects, and its first verdict is `unknown`. FPM has no end mark, so a zebra that stalls for longer in mid-table still misleads it.

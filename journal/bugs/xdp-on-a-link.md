@@ -1,0 +1,8 @@
+# An XDP program on a BPF link went unnoticed
+
+- **Found by** a model tester (`feeds`: `xdp-by-link`).
+- **It showed** as `delivered` while the program dropped every packet.
+- **Cause.** The kernel sends no message for it, and XDP wasn't polled.
+- **Fix.** It is polled, over netlink.
+- **Tests.** `agent::messages::an_xdp_program_on_a_bpf_link_is_noticed`.
+- **Cost.** A dump of the links five times a second.
