@@ -1,8 +1,11 @@
 """A watch misses nothing at its ends, or where a restore has cut the log."""
 
 import contextlib
+import itertools
 import json
+import re
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
@@ -10,9 +13,10 @@ from decimal import Decimal
 from http.client import HTTPConnection
 from pathlib import Path
 
-from conftest import PATIENCE_S, Cluster, call, eventually, route
+import pytest
+from conftest import HOPCHECK, PATIENCE_S, Cluster, call, eventually, route
 
-from hopcheck import Client, Notice
+from hopcheck import Client, Notice, Rejected, Verdict
 
 
 def now_us() -> int:
@@ -90,3 +94,41 @@ def test_a_number_of_any_length_in_meta_is_read(cluster: Cluster, client: Client
     call(cluster.gateways[0], "/v1/changes", line.encode())
     assert next(client.watch(1, 1)).raw["meta"] == [Decimal(digits), 7]
     assert next(client.history()).verdict.meta == [Decimal(digits), 7]
+
+
+def test_a_watch_from_a_time_gets_a_notice_that_comes_before_any_change(
+    cluster: Cluster, client: Client
+) -> None:
+    suspect_a_loop(client)
+    # Times are kept to the millisecond.
+    time.sleep(0.05)
+    start = datetime.now(UTC)
+    end_the_suspicion(client)
+    assert [(type(it), it.position) for it in client.watch(start, 2)] == [(Notice, 1), (Verdict, 2)]
+    flags = ["--json", "--server", cluster.server, "--from", start.isoformat(), "--until", "2"]
+    printed = subprocess.run([HOPCHECK, "watch", *flags], capture_output=True, check=False).stdout
+    assert [json.loads(line)["position"] for line in printed.splitlines()] == [1, 2]
+
+
+def test_a_watch_from_before_the_retained_history_is_rejected(tmp_path: Path) -> None:
+    cluster, config = Cluster(tmp_path), tmp_path / "cluster/cluster.toml"
+    with cluster.running():
+        cluster.load()
+    settings = {"changes": 1, "hours": 0, "rewind_s": 1, "snapshot_after_kib": 64}
+    text = config.read_text()
+    for name, value in settings.items():
+        text, count = re.subn(rf"(?m)^{name} = .*$", f"{name} = {value}", text)
+        assert count == 1, text
+    config.write_text(text)
+    seqs = itertools.count(1)
+
+    def has_dropped_some() -> bool:
+        client.submit({"switch": "tor1", "seq": next(seqs), "ops": []} for _ in range(1000))
+        return bool(client.status()["retained_from"] > 1)
+
+    with cluster.running(), Client(cluster.server) as client:
+        eventually(has_dropped_some)
+        status, _, answer = call(cluster.gateways[0], "/v1/watch?from=1")
+        assert (status, "no longer retained" in answer) == (400, True)
+        with pytest.raises(Rejected, match="no longer retained"):
+            next(client.watch(1))

@@ -99,10 +99,18 @@ impl Client {
         &self,
         from: Option<Position>,
         until: Option<Position>,
-        mut report: impl FnMut(Vec<Watched>) -> std::io::Result<()>,
+        report: impl FnMut(Vec<Watched>) -> std::io::Result<()>,
     ) -> Result<(), Error> {
         let (from, until) = (from.map(|it| it.0), until.map(|it| it.0));
-        let mut request = WatchRequest { from, until, ..WatchRequest::default() };
+        self.follow(WatchRequest { from, until, ..WatchRequest::default() }, report).await
+    }
+
+    /// The same, for any start that the API has.
+    pub async fn follow(
+        &self,
+        mut request: WatchRequest,
+        mut report: impl FnMut(Vec<Watched>) -> std::io::Result<()>,
+    ) -> Result<(), Error> {
         let attempt = async |mut route: Route| {
             let mut responses = route.stub.watch(request.clone()).await?.into_inner();
             while let Some(response) = responses.message().await? {

@@ -24,6 +24,9 @@ impl Questions {
     ) -> BoxStream<'static, Result<WatchResponse, Status>> {
         let questions = self.clone();
         self.stream(async move |out| {
+            if let (true, Some(from)) = (std::mem::take(&mut cursor.after), cursor.from) {
+                questions.start_after(Position(from), &mut cursor).await;
+            }
             loop {
                 match questions.follow(&mut cursor, &out).await {
                     Ok(Ended::Done) => return Ok(()),
@@ -52,10 +55,8 @@ impl Questions {
                 Reply::Watching { from: Position(start), skip, log, latest } => {
                     if let Some(fork) = fork(cursor, known.as_ref(), &log, latest) {
                         // A first response has no entry, and leaves the cursor where it was.
-                        cursor.from = Some(start);
                         send(out, Vec::new(), cursor).await;
-                        let lines = self.lines_at(fork).await;
-                        let notice = cross(cursor, (fork, lines), known.is_some(), &log);
+                        let notice = self.cross(cursor, fork, known.is_some(), &log).await;
                         send(out, vec![notice], cursor).await;
                         return Ok(Ended::Restored);
                     }
@@ -105,12 +106,39 @@ impl Questions {
         Ok(Ended::Done)
     }
 
-    /// How many verdicts the step at a position has. None if there is no step, or it isn't retained.
-    async fn lines_at(&self, position: Position) -> Option<u64> {
+    /// Puts the cursor between the verdicts at a position and the notices that stand there.
+    async fn start_after(&self, position: Position, cursor: &mut WatchRequest) {
         let lines = |reply| if let Reply::Verdicts(all) = reply { all.len() as u64 } else { 0 };
         let request = Request::Watch { from: Some(position), until: Some(position) };
         let count = self.ask(request, move |_, all| all.into_iter().map(lines).sum());
-        count.await.ok().filter(|count| *count > 0)
+        // There is no step at 0, and the one at the oldest cut isn't retained.
+        cursor.skip = count.await.unwrap_or(0);
+        cursor.from = Some(position.0.saturating_add(u64::from(cursor.skip == 0)));
+    }
+
+    /// Moves the cursor into `log`, and returns the notice that says so. It goes back only if it is
+    /// sure to be of another log. The logs share the verdicts at the fork, but not the notices there.
+    async fn cross(
+        &self,
+        cursor: &mut WatchRequest,
+        fork: Position,
+        is_sure: bool,
+        log: &Ancestry,
+    ) -> api::Verdict {
+        let (from, skip) = (cursor.from.unwrap_or_default(), cursor.skip);
+        let seen = Position(from.saturating_sub(u64::from(skip == 0)));
+        let void_through = Some(seen).filter(|seen| is_sure && *seen > fork);
+        if void_through.is_some() || is_sure && from == fork.0 {
+            self.start_after(fork, cursor).await;
+            if from == fork.0 {
+                (cursor.from, cursor.skip) = (Some(from), cursor.skip.min(skip));
+            }
+        }
+        cursor.log = log.to_string();
+        let from = Position(cursor.from.unwrap_or_default());
+        let resume = Resume { from, skip: cursor.skip, log: cursor.log.clone() };
+        let restored = Some(Box::new(Restored { void_through, resume }));
+        api::Verdict::encode_notice(&Notice { position: fork, restored, ..Notice::default() })
     }
 }
 
@@ -134,31 +162,6 @@ fn fork(
     let from = cursor.from.filter(|it| *it > 0)?;
     let last = log.restores.last().filter(|_| from > latest.next().0);
     known.map_or(last.map(|it| it.kept_through), |known| known.fork(log))
-}
-
-/// Moves the cursor into `log`, and returns the notice that says so. It goes back only if it is
-/// sure to be of another log. The logs share the `lines` of the step at the fork, but each has notices
-/// of its own after them.
-fn cross(
-    cursor: &mut WatchRequest,
-    (fork, lines): (Position, Option<u64>),
-    is_sure: bool,
-    log: &Ancestry,
-) -> api::Verdict {
-    let from = cursor.from.unwrap_or_default();
-    let seen = Position(from.saturating_sub(u64::from(cursor.skip == 0)));
-    let void_through = Some(seen).filter(|seen| is_sure && *seen > fork);
-    if void_through.is_some() {
-        let (from, skip) = lines.map_or((fork.next(), 0), |lines| (fork, lines));
-        (cursor.from, cursor.skip) = (Some(from.0), skip);
-    } else if is_sure && from == fork.0 {
-        cursor.skip = cursor.skip.min(lines.unwrap_or(0));
-    }
-    cursor.log = log.to_string();
-    let from = Position(cursor.from.unwrap_or_default());
-    let resume = Resume { from, skip: cursor.skip, log: cursor.log.clone() };
-    let restored = Some(Box::new(Restored { void_through, resume }));
-    api::Verdict::encode_notice(&Notice { position: fork, restored, ..Notice::default() })
 }
 
 fn encode(watched: Watched, network: &Network) -> api::Verdict {

@@ -120,17 +120,16 @@ pub(super) struct Span {
 
 pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> Answer {
     let Span { from, until, skip, log, safe_per_second } = span;
-    let (before, further) = from.map(At::as_start).unzip();
-    let from = gateway.locate(before).await?.zip(further).map(|(at, more)| at + more);
     // A time that is just ahead is waited for, and what comes meanwhile is part of the watch.
-    let from = match (from, until) {
+    let (from, after) = match (from.map(At::as_start), until) {
+        (Some((at, further)), _) => (gateway.locate(Some(at)).await?, further > 0),
         (None, Some(At::Time(_))) => {
-            Some(gateway.patiently(gateway.questions.status()).await?.position.next().0)
+            (Some(gateway.patiently(gateway.questions.status()).await?.position.0), true)
         }
-        _ => from,
+        (None, _) => (None, false),
     };
     let until = gateway.locate(until).await?;
-    let mut responses = gateway.questions.watch(WatchRequest { from, until, skip, log });
+    let mut responses = gateway.questions.watch(WatchRequest { from, until, skip, log, after });
     // The first says where the watch starts, and has no verdicts.
     let first = gateway.patiently(responses.try_next()).await?;
     let start = first.and_then(|it| it.resume).unwrap_or_default();
@@ -151,7 +150,10 @@ pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> A
     let (position, skip) = (start.from.unwrap_or_default(), start.skip);
     let headers = [
         (header::CONTENT_TYPE.as_str(), JSON_LINES.into()),
-        ("hopcheck-from", (position + u64::from(from.is_none() && skip > 0)).to_string()),
+        (
+            "hopcheck-from",
+            (position + u64::from((after || from.is_none()) && skip > 0)).to_string(),
+        ),
         ("hopcheck-resume", format!("from={position}&skip={skip}")),
         ("hopcheck-log", start.log),
     ];

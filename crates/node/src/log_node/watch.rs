@@ -58,7 +58,8 @@ async fn follow(
     let from = if from == Position(0) { ledger.oldest().next() } else { from };
     let until = until.unwrap_or(Position(u64::MAX));
     let (log, latest) = (super::restores::ancestry(serving.node), progress.borrow().position);
-    serving.send(Reply::Watching { from, skip, log, latest }).await?;
+    let start = from.max(ledger.oldest().next());
+    serving.send(Reply::Watching { from: start, skip, log, latest }).await?;
     let mut place = Place { after: Position(from.0 - 1), notices: 0 };
     let mut named = None;
     if from > until {

@@ -2,6 +2,7 @@
 
 use super::{Server, status_of};
 use crate::output::{Escaped, Printer, progress};
+use hopcheck_api::WatchRequest;
 use hopcheck_client::{Client, Watched};
 use hopcheck_model::{At, Position};
 use std::collections::BTreeSet;
@@ -61,19 +62,19 @@ impl WatchArgs {
             printer.flush()
         };
         let client = self.server.connect()?;
-        let (before, further) = self.from.map(At::as_start).unzip();
-        let from = client.locate(before).await?.zip(further).map(|(at, more)| Position(at + more));
         // A time that is just ahead is waited for, and what comes meanwhile is part of the watch.
-        let start = match (from, self.until) {
-            (None, Some(At::Time(_))) => Some(status_of(&client).await?.position.next()),
-            _ => from,
+        let (from, after) = match (self.from.map(At::as_start), self.until) {
+            (Some((at, further)), _) => (client.locate(Some(at)).await?, further > 0),
+            (None, Some(At::Time(_))) => (Some(status_of(&client).await?.position.0), true),
+            (None, _) => (None, false),
         };
-        let until = client.locate(self.until).await?.map(Position);
+        let until = client.locate(self.until).await?;
+        let request = WatchRequest { from, until, after, ..WatchRequest::default() };
         tokio::select! {
-            ended = client.watch(start, until, print) => ended.map_err(super::plain_error)?,
+            ended = client.follow(request, print) => ended.map_err(super::plain_error)?,
             never = mention_blind_spots(&client) => match never {},
         }
-        if from.is_none() && !has_printed {
+        if self.from.is_none() && !has_printed {
             eprintln!("note: that position has passed; to see past verdicts, give --from too");
         }
         Ok(())
