@@ -3,7 +3,7 @@
 use crate::shards::Shards;
 use crate::{Case, Tally, Turn, Way};
 use hopcheck_engine::Settings;
-use hopcheck_model::{Fault, Judgement, Kind, Name, Scope, Step, Violation};
+use hopcheck_model::{Fault, Judgement, Kind, Name, Reason, Scope, Step, Violation};
 use hopcheck_oracle::Oracle;
 use std::collections::{BTreeSet, HashSet};
 use std::fmt;
@@ -24,7 +24,21 @@ impl fmt::Display for Mismatch {
 }
 
 pub fn compare(case: &Case) -> Result<Tally, Mismatch> {
-    let mut run = Run::default();
+    outcome(case, Run::default())
+}
+
+/// Likewise, with limits so low that sketches and walks through nested tunnels give up.
+pub fn compare_at_low_limits(case: &Case, seed: u64) -> Result<Tally, Mismatch> {
+    let low = Settings {
+        sketch_steps: [2, 4, 12, 40][seed as usize % 4],
+        sketch_hops: [2, 4, 400][seed as usize % 3],
+        nesting_limit: seed % 5 * 20,
+        ..Settings::tiny()
+    };
+    outcome(case, Run { low: Some(low), ..Run::default() })
+}
+
+fn outcome(case: &Case, mut run: Run) -> Result<Tally, Mismatch> {
     match caught(|| run.all_turns(case)) {
         Ok(()) => Ok(run.tally),
         Err(problem) => Err(Mismatch { problem, ..run.place }),
@@ -43,6 +57,8 @@ pub(crate) fn caught(work: impl FnOnce() -> Result<(), String>) -> Result<(), St
 struct Run {
     place: Mismatch,
     tally: Tally,
+    /// The settings of the only set-up.
+    low: Option<Settings>,
 }
 
 const CHECKER: &str = "the checker itself";
@@ -51,7 +67,10 @@ impl Run {
     fn all_turns(&mut self, case: &Case) -> Result<(), String> {
         let mut oracle = case.oracle();
         self.place.set_up = "loading";
-        let mut set_ups = set_ups(case);
+        let mut set_ups = match self.low {
+            Some(low) => vec![Shards::new("low limits", case, low, &case.cuts)],
+            None => set_ups(case),
+        };
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
             self.place.turn = number;
             // The last set-up judges every step, since those that set a scene can be the hardest.
@@ -88,6 +107,10 @@ impl Run {
         for shards in set_ups {
             self.place.set_up = shards.name;
             let answer = shards.judge(step, take_back);
+            if self.low.is_some() && answer.doubt == Some(Reason::TooComplex) {
+                self.tally.add("too complex", 1);
+                continue;
+            }
             if gist(&answer) != gist(&truth) || answer.doubt.is_some() {
                 return Err(format!(
                     "the engine says\n{}\nand the checker\n{}",
@@ -109,6 +132,7 @@ impl Run {
     fn count(&mut self, truth: &Judgement) {
         let outcome =
             if truth.is_expected() { "expected".into() } else { truth.outcome().to_string() };
+        self.tally.add("steps", 1);
         self.tally.add(format!("verdicts: {outcome}"), 1);
         for witness in &truth.violations {
             self.tally.add(format!("new: {}", witness.kind), 1);
@@ -123,10 +147,13 @@ impl Run {
         let standing = oracle.standing(&Scope::everything(), |_| true);
         let truth: Topics = standing.into_keys().map(|it| (it.kind, it.intent)).collect();
         self.tally.add(if truth.is_empty() { "audits: clean" } else { "audits: with faults" }, 1);
-        let (mut first_causes, mut confirmed) = (None, HashSet::new());
+        let (true_causes, mut confirmed) = (oracle.causes(), HashSet::new());
         for shards in set_ups {
             self.place.set_up = shards.name;
-            let faults = shards.audit().ok_or("the audit was too complex")?;
+            let faults = match shards.audit() {
+                None if self.low.is_some() => continue,
+                faults => faults.ok_or("the audit was too complex")?,
+            };
             let found = topics(faults.iter().map(|fault| &fault.witness));
             if found != truth {
                 return Err(format!("the audit has {found:?}, and the checker {truth:?}"));
@@ -138,10 +165,12 @@ impl Run {
                 confirmation
                     .map_err(|error| format!("audit: {error}\n{}", show_witness(witness)))?;
             }
-            let causes: Vec<String> = faults.into_iter().map(|fault| fault.cause).collect();
-            let first = first_causes.get_or_insert_with(|| causes.clone());
-            if *first != causes {
-                return Err(format!("the audit's causes are {causes:#?}, but were {first:#?}"));
+            let own = faults.into_iter().filter(|fault| fault.witness.intent.is_none());
+            let causes = own.map(|fault| fault.cause).collect();
+            if causes != true_causes {
+                let lacked = Vec::from_iter(true_causes.difference(&causes));
+                let added = Vec::from_iter(causes.difference(&true_causes));
+                return Err(format!("the audit lacks the causes {lacked:?}, and adds {added:?}"));
             }
         }
         Ok(())

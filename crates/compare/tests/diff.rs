@@ -16,9 +16,8 @@ fn delivers(oracle: &Oracle, shift: &Shift) -> bool {
 }
 
 /// Returns how many shifts were checked.
-fn check(seed: u64) -> usize {
-    let case =
-        random_case(seed, Features { no_intents: true, no_edits: true, ..Features::default() });
+fn check(seed: u64, features: Features) -> usize {
+    let case = random_case(seed, Features { no_intents: true, no_edits: true, ..features });
     let plain = Settings { shortcuts: false, ..Settings::default() };
     let mut targets = Targets::default();
     targets.note(case.base.iter().flat_map(|line| &line.ops));
@@ -78,5 +77,18 @@ fn check(seed: u64) -> usize {
 
 #[test]
 fn a_diff_is_the_same_with_and_without_sketches_and_its_examples_are_true() {
-    assert!((0..400).into_par_iter().map(check).sum::<usize>() > 1000);
+    let checked = (0..400).into_par_iter().map(|seed| check(seed, Features::default()));
+    assert!(checked.sum::<usize>() > 1000);
+}
+
+#[test]
+fn likewise_on_networks_that_nearly_work() {
+    let plain = Features { no_rewrites: true, ..Features::default() };
+    for features in [
+        Features { probing: true, ..plain },
+        Features { tiers: true, ..plain },
+        Features { rollouts: true, ..plain },
+    ] {
+        assert!((0..40).into_par_iter().map(|seed| check(seed, features)).sum::<usize>() > 40);
+    }
 }

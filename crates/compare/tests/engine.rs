@@ -33,6 +33,25 @@ fn fabrics_that_nearly_work_get_the_same_answers() {
 }
 
 #[test]
+fn searches_that_give_up_alter_no_answer() {
+    let low = Features { low_limits: true, ..Features::default() };
+    let plain = compare_seeds(0..300, Features { no_rewrites: true, ..low });
+    let plain = plain.unwrap_or_else(|failure| panic!("{failure}"));
+    assert_eq!(plain.get("too complex"), 0, "{plain}");
+    let nested = compare_seeds(0..100, Features { only_rewrites: true, ..low });
+    let nested = nested.unwrap_or_else(|failure| panic!("{failure}"));
+    assert!((1..nested.get("steps") / 4).contains(&nested.get("too complex")), "{nested}");
+}
+
+#[test]
+fn long_roll_outs_get_the_same_verdicts_and_audits() {
+    let rollouts = Features { rollouts: true, no_intents: true, ..Features::default() };
+    let features = Features { longer: Some(4), no_rewrites: true, ..rollouts };
+    let tally = compare_seeds(0..16, features).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(tally.get("audits: with faults") > 20, "{tally}");
+}
+
+#[test]
 fn handovers_in_any_order_get_the_same_answers() {
     let handovers = Features { handovers: true, ..Features::default() };
     let tally = compare_seeds(0..100, handovers).unwrap_or_else(|failure| panic!("{failure}"));

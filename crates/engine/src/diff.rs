@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{End, Reachability, Scope, Shift, Step, SwitchId, VrfId};
+use hopcheck_model::{
+    End, Header, Match, Prefix, Reachability, Scope, Shift, Step, SwitchId, VrfId,
+};
 
 use crate::intents::moved_classes;
 use crate::judge::{Area, Comparison, Upstream, areas, changed_pairs, changed_switches};
-use crate::sets::Set;
+use crate::sets::{Bdd, Set};
 use crate::store::{Plane, Side, Sided};
 use crate::walk::{Analysis, Class, Tracer, Vertex, Walker};
 use crate::{Engine, Settings};
@@ -79,7 +81,7 @@ impl Diff {
             self.compare(walker, class, class);
         }
         self.work += (walker.bdd.steps() - steps) as usize;
-        !walker.bdd.exhausted()
+        !walker.has_given_up()
     }
 
     /// `class` is all or a part of `whole`, by which a shift is named.
@@ -92,6 +94,7 @@ impl Diff {
         let bdd = &mut walker.bdd;
         for reachability in [Reachability::Lost, Reachability::Gained] {
             let (mut from, mut example, mut partly) = (BTreeSet::new(), None, false);
+            let mut sets = Vec::new();
             for entry in &entries {
                 let Sided { before, after } = Sided::from_fn(|side: Side| {
                     entry.vertices[side].map_or(Set::NONE, |it| sides[side].fate(it).delivered)
@@ -105,9 +108,16 @@ impl Diff {
                 let Some(header) = class.pick(bdd, set) else { continue };
                 partly |= class.focus.is_some() || class.pick(bdd, !set).is_some();
                 from.insert(entry.state.switch);
-                example.get_or_insert((entry, set, header));
+                example.get_or_insert((entry, header));
+                sets.push(set);
             }
-            let Some((entry, set, header)) = example.filter(|_| !bdd.exhausted()) else { continue };
+            let Some((entry, header)) = example else { continue };
+            sets.sort_unstable();
+            sets.dedup();
+            let hull = hull(bdd, class, &sets, &header);
+            if bdd.exhausted() {
+                continue;
+            }
             let path = |side: Side| {
                 let tracer = Tracer::new(&sides[side], bdd, header);
                 let start = entry.vertices[side].map(|_| std::slice::from_ref(&entry.state))?;
@@ -131,9 +141,26 @@ impl Diff {
                 after: path(Side::After),
             });
             shift.partly |= partly;
-            name(shift, whole.addresses(bdd, set, &header));
+            name(shift, whole.addresses(bdd, hull, &header));
         }
     }
+}
+
+/// The smallest prefix that holds all the sets' headers. `header` is one of them.
+fn hull(bdd: &mut Bdd, class: &Class, sets: &[Set], header: &Header) -> Set {
+    let around = |bdd: &mut Bdd, length| {
+        let prefix = Prefix::new(header.family, header.dst, length);
+        class.set_of(bdd, [&Match::route(header.vrf, prefix)])
+    };
+    let lengths = Vec::from_iter(class.dest.prefix.length()..=header.family.width());
+    let wide_enough = lengths[1..].partition_point(|&length| {
+        let inside = around(bdd, length);
+        sets.iter().all(|&set| {
+            let outside = bdd.minus(set, inside);
+            class.pick(bdd, outside).is_none()
+        })
+    });
+    around(bdd, lengths[wide_enough])
 }
 
 fn name(shift: &mut Shift, addresses: String) {

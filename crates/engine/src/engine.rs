@@ -82,6 +82,7 @@ impl Engine {
         look: impl FnOnce(&Plane, &mut Walker) -> T,
     ) -> T {
         self.plane.open(step);
+        self.walker.nesting = Default::default();
         let Walker { sketcher, fans, digests, charts, hits, .. } = &mut self.walker;
         self.plane.routes.take_altered().for_each(|cell| digests.forget(cell));
         sketcher.open(&self.plane, fans, digests, || {

@@ -117,7 +117,7 @@ fn meet(plane: &Plane, walker: &mut Walker, switches: &[SwitchId]) -> Option<Swi
         (0, walker.bdd.steps().saturating_add(plane.settings.work_limit));
     areas(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(|(class, count)| {
         let met = meet_in(walker, &class, switches, &mut visits);
-        let is_spent = walker.bdd.exhausted() || walker.bdd.steps() > most_steps;
+        let is_spent = walker.has_given_up() || walker.bdd.steps() > most_steps;
         let gives_up = is_spent || count > MOST_CLASSES && visits > MOST_VISITS;
         met.or(switches.first().copied().filter(|_| gives_up))
     })

@@ -1,10 +1,16 @@
-//! Sizes and limits. Only `work_limit` and `visits_in_doubt` can alter an answer, and only by a doubt.
+//! Sizes and limits. Only `work_limit`, `nesting_limit` and `visits_in_doubt` can alter an answer, and only by a doubt.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// Steps of symbolic work allowed for one class, past which the answer is `too_complex`.
     pub work_limit: u64,
-    /// Past this many, an audit cuts the class in two if that leaves each half fewer filters.
+    /// Likewise, the arcs of one graph for packets that have more than one outer header.
+    pub nesting_limit: u64,
+    /// What one sketch may spend. Realistic ones take a few hundred steps.
+    pub sketch_steps: u64,
+    /// Longer paths are left to the exact core, which doesn't recurse.
+    pub sketch_hops: u32,
+    /// Past this many steps, an audit cuts the class in two if that leaves each half fewer filters.
     pub steps_before_halving: u64,
     /// A prefix that more switches than this have is stored packed, and is walked on its own.
     pub most_leaf_rules: usize,
@@ -27,6 +33,9 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             work_limit: 4_000_000,
+            nesting_limit: 2_000_000,
+            sketch_steps: 100_000,
+            sketch_hops: 400,
             steps_before_halving: 200_000,
             most_leaf_rules: 64,
             block_slots: 64,

@@ -9,7 +9,7 @@ import { topology } from "./topology.js";
 /** Up to this many paths can be told apart in one drawing. */
 const DRAWN_TOGETHER = 4;
 
-function showTrace({ position, header, complete, paths, unmodelled = [], blind_spots: blind = [] }, from) {
+function showTrace({ position, header, complete, too_complex: tooComplex, paths, unmodelled = [], blind_spots: blind = [] }, from) {
   const delivered = paths.filter((path) => path.end === "delivered");
   const failed = paths.filter((path) => path.end !== "delivered");
   const choices = [...failed, ...delivered].map((path, index) => {
@@ -20,13 +20,14 @@ function showTrace({ position, header, complete, paths, unmodelled = [], blind_s
     choices.unshift({ header, paths, name: "all" });
   }
   const found = `${complete ? "" : "the first "}${count(paths.length)}`;
-  const [summary, state] = unmodelled.length || blind.length
+  const [summary, state] = unmodelled.length || blind.length || tooComplex
     ? ["the real paths may differ from these", ["unknown", "doubt"]]
     : [`${count(delivered.length)} of ${found} paths delivered`, ["trace", failed.length ? "bad" : "good"]];
   showHeading(`${from} to ${header.dst} at position ${count(position)}: ${summary}`, state, [
     ["Unmodelled rules", unmodelled.join("; ")],
     ["Blind switches", blind.join("; ")],
-    ["Paths", !complete && "There are more, which end like these. Raise Most paths to list them."],
+    ["Paths", tooComplex ? "There are more, through too many nested tunnels to say how they end."
+      : !complete && "There are more, which end like these. Raise Most paths to list them."],
   ]);
   showWitnesses(choices);
 }

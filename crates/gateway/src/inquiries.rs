@@ -126,10 +126,8 @@ impl Questions {
                         network = own;
                         response.position = Some(position.0);
                         response.network = json(&Json(&network, &*network));
-                        let present = intents
-                            .iter()
-                            .filter(|it| it.matching.vrf.is_none_or(|vrf| network.has_vrf(vrf)));
-                        response.intents = present.map(|it| json(&Json(&network, it))).collect();
+                        let line = |it| hopcheck_model::json::held_intent_line(&network, it);
+                        response.intents = intents.iter().map(line).collect();
                     }
                     Ok(Some(Reply::Cut { seqs, .. })) => {
                         let named = |(id, seq): (SwitchId, Seq)| {
@@ -166,16 +164,7 @@ impl Questions {
     }
 }
 
-/// Leaves out the rules of removed switches and VRFs, which act on nothing and which no file can name.
-fn base_lines(network: &Network, switch: SwitchId, mut ops: Vec<Op>) -> Vec<String> {
-    let vrf_of = |op: &Op| match op {
-        Op::SetFilter(filter) => filter.matching.vrf,
-        Op::SetUnmodelled(rule) => rule.matching.vrf,
-        op => op.route().map(|(vrf, _)| vrf),
-    };
-    ops.retain(|op| {
-        network.has_switch(switch) && vrf_of(op).is_none_or(|vrf| network.has_vrf(vrf))
-    });
+fn base_lines(network: &Network, switch: SwitchId, ops: Vec<Op>) -> Vec<String> {
     let line = |ops: &[Op]| json(&Json(network, &Change::new(switch, Seq(0), ops.to_vec())));
     ops.chunks(OPS_PER_LINE).map(line).collect()
 }

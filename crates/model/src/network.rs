@@ -123,6 +123,15 @@ impl Network {
         (0..).zip(&self.vrfs).filter(|(_, vrf)| vrf.present).map(|(id, vrf)| (VrfId(id), &vrf.name))
     }
 
+    /// An id that was skipped has no name.
+    pub fn removed_switches(&self) -> impl Iterator<Item = &Name> {
+        self.switches.iter().filter(|it| !it.present && !it.name.is_empty()).map(|it| &it.name)
+    }
+
+    pub fn removed_vrfs(&self) -> impl Iterator<Item = &Name> {
+        self.vrfs.iter().filter(|it| !it.present && !it.name.is_empty()).map(|it| &it.name)
+    }
+
     /// Each link once.
     pub fn links(&self) -> impl Iterator<Item = [(SwitchId, &Name); 2]> {
         self.switches().flat_map(|(id, switch)| {

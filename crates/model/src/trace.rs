@@ -13,6 +13,9 @@ pub struct Trace {
     pub header: NamedHeader,
     /// Whether `paths` has them all. If not, it still has one for each way and place of ending.
     pub complete: bool,
+    /// Tunnels inside tunnels had too many ends to follow, so some ways of ending may be missing too.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub too_complex: bool,
     pub paths: Vec<Path>,
     /// The rules on the way that the model can't express, for people. With any, the real paths may differ.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -69,7 +69,7 @@ impl Numbering {
 impl<'a> Graph<'a> {
     /// `first` is the stack that packets start with.
     pub fn new(cut: &'a Cut, sets: &mut Sets, first: Stack) -> Graph<'a> {
-        Graph::of_switches(cut, sets, first, |_| true)
+        Graph::of_switches(cut, sets, first, |_| true, usize::MAX)
     }
 
     /// As if only these switches had starts.
@@ -78,6 +78,7 @@ impl<'a> Graph<'a> {
         sets: &mut Sets,
         first: Stack,
         has_starts: impl Fn(SwitchId) -> bool,
+        nested_ends: usize,
     ) -> Graph<'a> {
         // A VRF that the network lacks has no headers.
         let exists = cut.network.has_vrf(sets.block.range.first.vrf);
@@ -92,7 +93,7 @@ impl<'a> Graph<'a> {
             arrival: port.cloned().into(),
             stack: first.clone(),
         });
-        let (graph, nodes) = Graph::from(cut, sets, states, Bdd::TRUE);
+        let (graph, nodes) = Graph::explore(cut, sets, states, Bdd::TRUE, nested_ends);
         let start = |((switch, port), node): ((SwitchId, Option<&'a Name>), _)| {
             let is_entry = port.is_some() || !cut.network.switch(switch).transit;
             Start { switch, port, is_entry, node }
@@ -107,10 +108,20 @@ impl<'a> Graph<'a> {
         states: impl Iterator<Item = State>,
         headers: Bdd,
     ) -> (Graph<'a>, Vec<NodeId>) {
+        Graph::explore(cut, sets, states, headers, usize::MAX)
+    }
+
+    fn explore(
+        cut: &'a Cut,
+        sets: &mut Sets,
+        states: impl Iterator<Item = State>,
+        headers: Bdd,
+        nested_ends: usize,
+    ) -> (Graph<'a>, Vec<NodeId>) {
         let mut numbering = Numbering::default();
         let firsts = states.map(|state| numbering.id(cut, state)).collect();
         let mut hops = Hops::new(cut, sets);
-        hops.only = headers;
+        (hops.only, hops.nested_ends_left) = (headers, nested_ends);
         let mut nodes = Vec::new();
         while let Some(state) = numbering.states.get(nodes.len()).cloned() {
             let moves = hops.moves(&state).into_iter().map(

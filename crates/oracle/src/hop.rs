@@ -13,6 +13,10 @@ use std::hash::{Hash, Hasher};
 use std::net::IpAddr;
 use std::rc::Rc;
 
+/// The limit on nested tunnels for questions about one header, which a cluster's leader answers. A
+/// tunnel to N ends that is routed into itself has N^4 stacks.
+pub(crate) const MOST_NESTED_ENDS: usize = 5000;
+
 /// One header of a stack. A field that isn't set is the starting header's. The VRF is always set.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Layer {
@@ -131,6 +135,10 @@ pub(crate) struct Hops<'a, 's> {
     sets: &'s mut Sets,
     /// The headers whose moves are asked for.
     pub only: Bdd,
+    /// How many more ends of tunnels inside tunnels may be followed, beside one for each rewrite.
+    pub nested_ends_left: usize,
+    /// Whether some were left out.
+    pub has_omitted: bool,
     filtered: HashMap<(SwitchId, Stage, Option<&'a Name>, Stack), Choices<'a>>,
     routed: HashMap<(SwitchId, Stack), Choices<'a>>,
 }
@@ -141,6 +149,8 @@ impl<'a, 's> Hops<'a, 's> {
             cut,
             sets,
             only: Bdd::TRUE,
+            nested_ends_left: usize::MAX,
+            has_omitted: false,
             filtered: HashMap::default(),
             routed: HashMap::default(),
         }
@@ -256,7 +266,7 @@ impl<'a, 's> Hops<'a, 's> {
             Some(Action::Discard) => End::Discard,
             Some(Action::Permit) => unreachable!("only filters permit"),
             Some(Action::Rewrite(rewrite)) => {
-                for stack in rewritten(&state.stack, rewrite) {
+                for stack in rewritten(&state.stack, rewrite, self.ends(&state.stack, rewrite)) {
                     let next = stack.map(|stack| State { stack, ..state.clone() });
                     match (next, &rewrite.then) {
                         (Ok(next), Some(then)) => self.forward(&next, when, then, moves),
@@ -271,6 +281,19 @@ impl<'a, 's> Hops<'a, 's> {
             Some(forward) => return self.forward(state, when, forward, moves),
         };
         moves.push(Move::portless(when, action, Err(end)));
+    }
+
+    /// Past the limit, only the end that the packet is already bound for, or else the first.
+    fn ends(&mut self, stack: &[Layer], rewrite: &'a Rewrite) -> &'a [Header] {
+        let is_nested = stack.len() - usize::from(rewrite.decap) > 1;
+        let more = if is_nested { rewrite.encap.len().saturating_sub(1) } else { 0 };
+        if let Some(left) = self.nested_ends_left.checked_sub(more) {
+            self.nested_ends_left = left;
+            return &rewrite.encap;
+        }
+        self.has_omitted = true;
+        let again = rewrite.encap.iter().position(|it| Layer::constant(it) == *outermost(stack));
+        &rewrite.encap[again.unwrap_or(0)..][..1]
     }
 
     fn forward(
@@ -323,7 +346,7 @@ impl<'a, 's> Hops<'a, 's> {
 }
 
 /// The stack on each path after a rewrite, or how the path ends instead.
-fn rewritten(stack: &[Layer], rewrite: &Rewrite) -> Vec<Result<Stack, End>> {
+fn rewritten(stack: &[Layer], rewrite: &Rewrite, ends: &[Header]) -> Vec<Result<Stack, End>> {
     let mut stack = stack[..stack.len() - usize::from(rewrite.decap)].to_vec();
     let Some(layer) = stack.last_mut() else { return vec![Err(End::Delivered)] };
     layer.fields = layer.fields.then(&rewrite.set, layer.family);
@@ -334,5 +357,5 @@ fn rewritten(stack: &[Layer], rewrite: &Rewrite) -> Vec<Result<Stack, End>> {
         return vec![Err(End::Loop)];
     }
     let under = |outer| Ok(stack.iter().copied().chain([Layer::constant(outer)]).collect());
-    rewrite.encap.iter().map(under).collect()
+    ends.iter().map(under).collect()
 }

@@ -212,7 +212,13 @@ impl Oracle {
     /// Likewise, as far as the starts of these switches have them. It looks only downstream of those.
     pub fn findings_from(&self, header: &Header, switches: &[SwitchId]) -> Vec<Finding> {
         let (sets, first) = (&mut Sets::of_one(header), [hop::Layer::constant(header)].into());
-        let graph = graph::Graph::of_switches(&self.cut, sets, first, |it| switches.contains(&it));
+        let graph = graph::Graph::of_switches(
+            &self.cut,
+            sets,
+            first,
+            |it| switches.contains(&it),
+            hop::MOST_NESTED_ENDS,
+        );
         let found = findings::findings(&graph, sets, &self.cut.intents, &[]);
         found.all.into_iter().map(|(finding, _)| finding).collect()
     }

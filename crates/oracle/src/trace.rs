@@ -2,7 +2,7 @@
 
 use crate::Oracle;
 use crate::cut::Cut;
-use crate::hop::{Arrival, Hops, Layer, Move, State, outermost};
+use crate::hop::{Arrival, Hops, Layer, MOST_NESTED_ENDS, Move, State, outermost};
 use crate::sets::Sets;
 use crate::table::Table;
 use crate::witness::headers;
@@ -26,6 +26,7 @@ struct States {
     came_by: Vec<Option<Choice>>,
     looked_up: Vec<Key>,
     unmodelled: BTreeSet<String>,
+    too_complex: bool,
 }
 
 /// The numbers of a state and of one of its steps.
@@ -44,7 +45,8 @@ impl Oracle {
         let states =
             States::new(&self.cut, header, State { switch, arrival: arrival.into(), stack });
         let mut ways = states.first_ways(most + 1);
-        let complete = ways.len() <= most;
+        let (too_complex, complete) =
+            (states.too_complex, ways.len() <= most && !states.too_complex);
         if !complete {
             let mut chosen = states.one_for_each_ending();
             let known: HashSet<Vec<Choice>> = chosen.iter().cloned().collect();
@@ -55,8 +57,15 @@ impl Oracle {
         let paths = ways.iter().map(|way| states.path(way)).collect();
         let (header, unmodelled) =
             (header.named(self.network()), Vec::from_iter(states.unmodelled));
-        let trace =
-            Trace { position: None, header, complete, paths, unmodelled, blind_spots: Vec::new() };
+        let trace = Trace {
+            position: None,
+            header,
+            complete,
+            too_complex,
+            paths,
+            unmodelled,
+            blind_spots: Vec::new(),
+        };
         (trace, states.looked_up.iter().map(|&key| KeyRange { first: key, last: key }).collect())
     }
 }
@@ -65,11 +74,13 @@ impl States {
     fn new(cut: &Cut, header: &Header, start: State) -> States {
         let mut sets = Sets::of_one(header);
         let mut hops = Hops::new(cut, &mut sets);
+        hops.nested_ends_left = MOST_NESTED_ENDS;
         let mut states = States {
             steps: Vec::new(),
             came_by: vec![None],
             looked_up: Vec::new(),
             unmodelled: BTreeSet::new(),
+            too_complex: false,
         };
         // No state from before the first link is the same as one after it.
         let mut found = vec![(start, false)];
@@ -108,7 +119,7 @@ impl States {
             }
             states.steps.push(steps);
         }
-        states
+        States { too_complex: hops.has_omitted, ..states }
     }
 
     /// Up to `most` paths, depth first.

@@ -168,9 +168,12 @@ class Trace:
     """Rules on the way that hopcheck can't express. With any, the real paths may differ."""
     blind_spots: tuple[str, ...] = ()
     """Switches on the way whose tables aren't known. Likewise."""
+    too_complex: bool = False
+    """Nested tunnels had too many ends to follow, so some ways of ending may be missing."""
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
         paths = tuple(map(Path.from_json, raw["paths"]))
         unmodelled, blind = tuple(raw.get("unmodelled", ())), tuple(raw.get("blind_spots", ()))
-        return cls(raw["position"], paths, raw["complete"], unmodelled, blind)
+        too_complex = raw.get("too_complex", False)
+        return cls(raw["position"], paths, raw["complete"], unmodelled, blind, too_complex)

@@ -65,6 +65,9 @@ pub struct Features {
     /// Take this many times as many steps
     #[arg(long, value_name = "TIMES")]
     pub longer: Option<usize>,
+    /// Set the limits on work so low that quick searches give up, and allow `too_complex`
+    #[arg(long)]
+    pub low_limits: bool,
     /// Compare the verdicts of the proof and the core, which the engine doesn't use yet
     #[arg(long)]
     pub successor: bool,

@@ -36,6 +36,7 @@ impl Engine {
         let (plane, walker) = (&self.plane, &mut self.walker);
         let (view, header) = (plane.view(Side::After), witness.header.resolve(plane.network())?);
         let class = class_of(plane, walker, &header)?;
+        let omissions = walker.nesting.omissions;
         let entries = view.network.switches().flat_map(|(switch, _)| {
             view.entry_ports(switch).map(move |port| State { switch, arrival: port.cloned() })
         });
@@ -65,7 +66,7 @@ impl Engine {
                 blast.cut_off += if is_cut_off { count } else { 0 };
             }
         }
-        Some(blast)
+        Some(blast).filter(|_| walker.nesting.omissions == omissions)
     }
 }
 

@@ -131,7 +131,9 @@ impl<'a> Auditor<'a> {
 
     /// A cause stands in a class just if it does in one of its pieces.
     fn look_for(&mut self, class: &Class, sought: Sought) {
-        match class.in_pieces(1, |piece, steps| self.attempt(piece, sought, steps)) {
+        let omissions = self.walker.nesting.omissions;
+        let cuts = class.in_pieces(1, |piece, steps| self.attempt(piece, sought, steps));
+        match cuts.filter(|_| self.walker.nesting.omissions == omissions) {
             Some(cuts) => self.walker.hits.audited_in_halves += cuts as u64,
             None => {
                 let vrf = self.plane.network().vrf_name(class.dest.vrf);

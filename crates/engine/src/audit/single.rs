@@ -49,7 +49,13 @@ impl Auditor<'_> {
                 return self.exactly(class);
             }
         }
-        if let Some(cycles) = survey.cycles {
+        if survey.gave_up {
+            survey = self.best_survey(class, variant, 1).0;
+        }
+        if survey.gave_up {
+            let switches = Vec::from_iter(self.plane.network().switches().map(|it| it.0));
+            self.look_for(class, Sought::CyclesFrom(&switches));
+        } else if let Some(cycles) = survey.cycles {
             self.look_for(class, Sought::CyclesFrom(&cycles.switches));
             if cycles.are_hidden {
                 self.hidden_cycles(class, &cycles.switches);

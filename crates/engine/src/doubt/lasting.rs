@@ -110,7 +110,7 @@ impl Engine {
             let mut new = NewFindings { query, bdd, classes: Vec::new(), written, is_whole };
             for class in all {
                 let found = new.query.new_in(walker, &class);
-                new.is_whole &= !walker.bdd.exhausted();
+                new.is_whole &= !walker.has_given_up();
                 let sets = import(&mut new.bdd, &walker.bdd, found.values().copied());
                 let area = Area { dest: class.dest, focus: class.focus };
                 if !found.is_empty() {
@@ -133,7 +133,7 @@ impl Engine {
                 prepare(plane, walker);
                 let class = Area { dest, ..*area }.first_class(plane);
                 let (found, _) = new.query.list(walker, &class, Side::After, &new.query.doubts);
-                new.is_whole &= !walker.bdd.exhausted();
+                new.is_whole &= !walker.has_given_up();
                 let own = facts.iter().map(|fact| found.get(fact).copied().unwrap_or_default());
                 let (own, bdd) = (import(&mut new.bdd, &walker.bdd, own), &mut new.bdd);
                 let part = whole.set_of(bdd, [&Match::route(dest.vrf, dest.prefix)]);

@@ -9,7 +9,7 @@ use super::firm::{Firm, all_switches};
 use super::prior::Prior;
 use super::unmodelled;
 use crate::chart::Suspect;
-use crate::judge::{Area, Comparison, areas, blame, changed_switches, may_gain};
+use crate::judge::{Area, Comparison, Expectations, areas, blame, changed_switches, may_gain};
 use crate::overlay::pieces;
 use crate::sets::Set;
 use crate::store::{Dest, Plane, Side};
@@ -43,7 +43,9 @@ pub(super) fn weigh(
 ) -> Vec<Violation> {
     let (rules, kinds, firm) = (unmodelled::rules(plane), Vec::new(), Vec::new());
     let visits_left = plane.settings.visits_in_doubt;
-    let mut scales = Scales { plane, walker, step, doubts, rules, kinds, firm, visits_left };
+    let expectations = Expectations::of(step);
+    let mut scales =
+        Scales { plane, walker, step, expectations, doubts, rules, kinds, firm, visits_left };
     let mut headers = Vec::new();
     for witness in open {
         let Some(header) = witness.header.resolve(plane.network()) else { continue };
@@ -75,6 +77,7 @@ struct Scales<'a> {
     plane: &'a Plane,
     walker: &'a mut Walker,
     step: &'a Step,
+    expectations: Expectations<'a>,
     doubts: &'a Mask,
     /// The unmodelled rules among them.
     rules: Mask,
@@ -101,7 +104,8 @@ impl<'a> Scales<'a> {
         let first = homes.iter().filter(|_| by_sets).map(|&id| Class::new(plane, id));
         let rest = classes.filter(|class| !homes.contains(&class.id));
         for mut class in first.chain(rest).flat_map(|it| pieces(&it)).take(most_classes) {
-            if self.kinds.is_empty() || comparisons == 0 || self.visits_left == 0 {
+            let is_spent = self.visits_left == 0 || self.walker.nesting.omissions > 0;
+            if self.kinds.is_empty() || comparisons == 0 || is_spent {
                 break;
             }
             if !by_sets {
@@ -187,7 +191,9 @@ impl<'a> Scales<'a> {
                 let faced = ports.zip(hop.out.as_ref()).and_then(|(ports, out)| ports.get(out));
                 matches!(faced, Some(Port::Link { peer, .. }) if mask.has_ports_of(*peer))
             });
-        denials_in_doubt || analysis.unsure(walker, mask).iter().any(|set| !set.is_empty())
+        denials_in_doubt
+            || analysis.unsure(walker, mask).iter().any(|set| !set.is_empty())
+            || walker.has_given_up()
     }
 
     /// With `only`, it looks at the findings of that switch's entries alone.
@@ -205,9 +211,7 @@ impl<'a> Scales<'a> {
         let mut prior = None;
         let mut found: Vec<Violation> = Vec::new();
         for &kind in &self.kinds {
-            let expected = self.step.expectations().filter(|expect| expect.kind == kind);
-            let unexpected =
-                !class.set_of(&mut walker.bdd, expected.map(|expect| &expect.matching));
+            let unexpected = self.expectations.unexpected(&mut walker.bdd, class, kind, None);
             let mut new = comparison.new_from_entries(&mut walker.bdd, kind, Set::ALL);
             if only.is_none() {
                 new.extend(comparison.new_causes(walker, kind, Set::ALL));
@@ -235,7 +239,7 @@ impl<'a> Scales<'a> {
         if prior.is_some() && found.is_empty() {
             self.visits_left = self.visits_left.saturating_sub(switches.len());
         }
-        if !walker.bdd.exhausted() {
+        if !walker.has_given_up() {
             self.kinds.retain(|&kind| found.iter().all(|witness| witness.kind != kind));
             self.firm.append(&mut found);
         }

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Action, Must, Port, PortSet, SwitchId};
+use hopcheck_model::{Action, Must, Port, PortSet, Prefix, SwitchId};
 
 use super::places::Share;
 use super::range::Range;
 use super::set::Watched;
 use crate::judge::{Area, areas};
-use crate::store::{Plane, Side, Sided};
+use crate::store::{Dest, Plane, Side, Sided};
 use crate::walk::Fans;
 
 /// A step with more route edits than this isn't searched for those that deliver.
@@ -94,10 +94,13 @@ fn proves_enough(range: &Range, watched: &Watched) -> bool {
 /// more through.
 pub(super) fn acting_switches(plane: &Plane, area: &Area) -> Vec<SwitchId> {
     let (delta, view) = (&plane.delta, plane.view(Side::After));
-    let inside = &delta.routes[delta.routes.partition_point(|edit| edit.dest < area.dest)..];
-    let inside = inside.iter().take_while(|edit| area.dest.contains(edit.dest));
+    let inside = plane.edits_within(area.dest).iter();
     // An area of a narrowed scope may lie inside an edited prefix.
-    let around = delta.routes.iter().filter(|edit| plane.narrowed && edit.dest.contains(area.dest));
+    let lengths = 0..if plane.narrowed { area.dest.prefix.length() } else { 0 };
+    let around = lengths.flat_map(|length| {
+        let prefix = Prefix::new(area.dest.family(), area.dest.prefix.bits(), length);
+        plane.edits_of(Dest { prefix, ..area.dest })
+    });
     let mut switches: Vec<SwitchId> = inside.chain(around).map(|edit| edit.switch).collect();
     switches.extend(delta.replugged.iter().chain(&delta.refiltered));
     switches.extend(delta.refiltered.iter().flat_map(|&switch| view.config(switch).peers.iter()));

@@ -11,7 +11,7 @@ use super::ranges::acting_switches;
 use super::set::Watched;
 use super::sift::{Look, sift};
 use crate::hurry::Pace;
-use crate::judge::{Area, HALVING_FACTOR, areas, blame, changed_switches};
+use crate::judge::{Area, Expectations, HALVING_FACTOR, areas, blame, changed_switches};
 use crate::store::{Dest, Plane};
 use crate::walk::{Class, Mask, Walker};
 
@@ -23,7 +23,8 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, judgement: 
     if plane.intents.is_empty() || judgement.doubt.is_some() {
         return;
     }
-    let search = Search { walker, step, judgement, again: None, witnesses: BTreeMap::new() };
+    let (expectations, witnesses) = (&Expectations::of(step), BTreeMap::new());
+    let search = Search { walker, step, expectations, judgement, again: None, witnesses };
     let witnesses = search.run(plane);
     judgement.violations.extend(witnesses);
 }
@@ -43,7 +44,8 @@ pub(crate) fn surely_broken(
     let visits_left = &Cell::new(plane.settings.visits_in_doubt);
     let (judgement, again) =
         (&mut Judgement::default(), Some(Again { rules, broken, visits_left }));
-    Search { walker, step, judgement, again, witnesses: BTreeMap::new() }.run(plane)
+    let (expectations, witnesses) = (&Expectations::of(step), BTreeMap::new());
+    Search { walker, step, expectations, judgement, again, witnesses }.run(plane)
 }
 
 /// A second search, which allows for unmodelled rules.
@@ -59,6 +61,7 @@ struct Again<'a> {
 struct Search<'a> {
     walker: &'a mut Walker,
     step: &'a Step,
+    expectations: &'a Expectations<'a>,
     judgement: &'a mut Judgement,
     again: Option<Again<'a>>,
     witnesses: BTreeMap<Name, Violation>,
@@ -102,11 +105,13 @@ impl Search<'_> {
 
     /// Looks at these intents in those of the head's classes whose fate may move against them.
     fn where_moved(&mut self, head: &Class, numbers: &[usize]) {
-        let (plane, Search { walker, step, judgement, again, witnesses }) = (head.plane, self);
+        let (plane, Search { walker, step, expectations, judgement, again, witnesses }) =
+            (head.plane, self);
         moved_classes(walker, head, &mut |walker, class, moves| {
             let mut search = Search {
                 walker,
                 step,
+                expectations,
                 judgement,
                 again: *again,
                 witnesses: std::mem::take(witnesses),
@@ -140,6 +145,7 @@ impl Search<'_> {
     fn is_settled(&self, watched: &Watched) -> bool {
         let is_own = |it: &Violation| it.intent.as_ref() == Some(&watched.intent.id);
         self.judgement.doubt.is_some()
+            || self.walker.nesting.omissions > 0
             || self
                 .again
                 .is_some_and(|it| it.visits_left.get() == 0 || !it.broken.iter().any(is_own))
@@ -181,10 +187,7 @@ impl Search<'_> {
         self.walker.tidy(&plane.settings);
         let bdd = &mut self.walker.bdd;
         bdd.allow(steps);
-        let expected = self.step.expectations().filter(|expect| {
-            expect.kind == Kind::Intent && expect.intent.as_ref().is_none_or(|own| own == id)
-        });
-        let preferred = !class.set_of(bdd, expected.map(|expect| &expect.matching));
+        let preferred = self.expectations.unexpected(bdd, class, Kind::Intent, Some(id));
         let headers = watched.headers(bdd, class);
         let any =
             if self.witnesses.contains_key(id) { bdd.and(headers, preferred) } else { headers };

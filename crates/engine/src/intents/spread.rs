@@ -47,7 +47,7 @@ pub(super) fn may_find(
     only_new: bool,
 ) -> bool {
     let (head, routes) = (part.first_class(plane), &plane.routes);
-    let edited = plane.delta.routes.iter().filter(|edit| part.dest.contains(edit.dest));
+    let edited = plane.edits_within(part.dest).iter();
     switches.any(|switch| {
         let leaves = routes.leaves().column_within(switch, part.dest).flat_map(|it| it.leaves());
         let inside =

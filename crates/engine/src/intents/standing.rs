@@ -154,7 +154,7 @@ fn standing(
     watched: &Watched,
     excused: &[Match],
 ) -> Result<Option<Violation>, TooComplex> {
-    let mut witness = None;
+    let (mut witness, omissions) = (None, walker.nesting.omissions);
     let cuts = class.in_pieces(1, |class, steps| {
         if witness.is_some() {
             return true;
@@ -169,6 +169,7 @@ fn standing(
         witness = found.filter(|_| !walker.bdd.exhausted()).map(|(witness, _)| witness);
         !walker.bdd.exhausted()
     });
-    walker.hits.intent_in_halves += cuts.ok_or(TooComplex)? as u64;
+    walker.hits.intent_in_halves +=
+        cuts.filter(|_| walker.nesting.omissions == omissions).ok_or(TooComplex)? as u64;
     Ok(witness)
 }

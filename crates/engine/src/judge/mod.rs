@@ -11,6 +11,7 @@ mod acyclic;
 mod blame;
 mod clip;
 mod exact;
+mod expectations;
 mod family;
 mod gains;
 mod reach;
@@ -37,6 +38,7 @@ use search::Search;
 pub(crate) use blame::blame;
 pub(crate) use clip::{clip, clip_to};
 pub(crate) use exact::Comparison;
+pub(crate) use expectations::Expectations;
 pub(crate) use gains::changed_pairs;
 pub(crate) use gains::gaining;
 pub(crate) use gains::may_gain;
@@ -93,7 +95,14 @@ pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, known: Know
     }
     crate::doubt::note_filters(plane, walker);
     crate::intents::judge(plane, walker, step, &mut judgement);
-    crate::doubt::qualify(plane, walker, step, judgement)
+    let mut judgement = crate::doubt::qualify(plane, walker, step, judgement);
+    if walker.nesting.omissions > 0 {
+        walker.sketcher.stirred += 1;
+        let suspected = std::mem::take(&mut judgement.violations);
+        judgement.merge(Judgement { suspected, ..Judgement::too_complex() });
+        judgement.unexpected = false;
+    }
+    judgement
 }
 
 struct Judge<'a> {

@@ -5,8 +5,9 @@
 
 use std::rc::Rc;
 
-use hopcheck_model::{Expect, Judgement, Kind, Match, Step, Violation};
+use hopcheck_model::{Judgement, Kind, Step, Violation};
 
+use super::Expectations;
 use crate::kinds::Kinds;
 use crate::sets::{Bdd, Set};
 use crate::sketch::Entries;
@@ -28,12 +29,14 @@ pub(super) struct Search<'a> {
     /// The entries that may have them, if a chart has told.
     pub only_from: Option<Rc<Entries>>,
     known: Known,
+    expectations: Expectations<'a>,
     judgement: Judgement,
 }
 
 impl<'a> Search<'a> {
     pub fn new(step: &'a Step, known: Known) -> Self {
-        Self { step, kinds: Kinds::all(), only_from: None, known, judgement: Judgement::default() }
+        let (expectations, judgement) = (Expectations::of(step), Judgement::default());
+        Self { step, kinds: Kinds::all(), only_from: None, known, expectations, judgement }
     }
 
     /// Whether the kind needs no witness but an unexpected one.
@@ -44,16 +47,14 @@ impl<'a> Search<'a> {
 
     /// Whether no finding of this kind, in any class, can alter the judgement.
     pub fn is_settled(&self, kind: Kind) -> bool {
-        let expects_all = |it: &Expect| it.kind == kind && it.matching == Match::ANY;
         self.known.told.has(kind)
             || self.has_witness(kind)
-                && (self.judgement.unexpected || self.step.expectations().any(expects_all))
+                && (self.judgement.unexpected || self.expectations.blanket.has(kind))
     }
 
     /// Whether every kind is still sought for every header.
     pub fn is_blank(&self) -> bool {
-        let passes_over =
-            !self.known.witnessed.is_empty() && self.step.expectations().next().is_some();
+        let passes_over = !self.known.witnessed.is_empty() && !self.expectations.is_empty();
         !passes_over
             && self.known.told.is_empty()
             && self.judgement.violations.is_empty()
@@ -75,8 +76,7 @@ impl<'a> Search<'a> {
 
     /// The class's headers that `expect` doesn't cover for this kind.
     pub fn unexpected(&self, bdd: &mut Bdd, class: &Class, kind: Kind) -> Set {
-        let expectations = self.step.expectations().filter(|expect| expect.kind == kind);
-        !class.set_of(bdd, expectations.map(|expect| &expect.matching))
+        self.expectations.unexpected(bdd, class, kind, None)
     }
 
     /// The class's headers for which a new finding of this kind would alter the judgement.

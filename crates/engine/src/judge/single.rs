@@ -259,7 +259,8 @@ impl<'a> Judge<'a> {
                 if self.walker.bdd.steps() - steps > self.plane.settings.work_limit {
                     self.oversized += 1;
                 }
-                if self.oversized > MOST_OVERSIZED && !self.search.is_over() {
+                let is_spent = self.oversized > MOST_OVERSIZED || self.walker.nesting.omissions > 0;
+                if is_spent && !self.search.is_over() {
                     self.search.give_up();
                 }
             }

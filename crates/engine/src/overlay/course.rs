@@ -13,7 +13,9 @@ use smallvec::{SmallVec, smallvec};
 use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::store::{ActionId, Door, Side, StackId, View, end_of, only_tunnels};
-use crate::walk::{Class, Effect, FanId, GuardId, Landing, Packet, Spot, Target, Vertex, Walker};
+use crate::walk::{
+    Class, Effect, FanId, GuardId, Landing, Packet, STACK_WORK, Spot, Target, Vertex, Walker,
+};
 
 /// A walk that gets this deep rules nothing out.
 const MOST_DEPTH: usize = 512;
@@ -102,6 +104,8 @@ pub(super) struct Course<'a, 'p> {
     /// Of the last action that was worked out, and the stack that it acted on.
     effects: Option<(StackId, Action, Effects)>,
     depth: usize,
+    /// On packets with more than one outer header.
+    nested_work: u64,
     /// Whether a choice has had unlike colours, and whether anything may be denied.
     is_uneven: bool,
     denies: bool,
@@ -128,6 +132,7 @@ impl<'a, 'p> Course<'a, 'p> {
             tolls,
             effects,
             depth,
+            nested_work: 0,
             is_uneven,
             denies,
             room,
@@ -158,7 +163,9 @@ impl<'a, 'p> Course<'a, 'p> {
 
     /// Works a vertex out once.
     fn visit(&mut self, vertex: Vertex, work_out: impl FnOnce(&mut Self) -> Colour) -> Colour {
-        if self.depth == MOST_DEPTH || self.room.is_all() {
+        self.nested_work += STACK_WORK * u64::from(vertex.depth() > 1);
+        let is_spent = self.nested_work > self.view.plane.settings.nesting_limit;
+        if self.depth == MOST_DEPTH || is_spent || self.room.is_all() {
             self.room = Kinds::all();
             return Colour::NONE;
         }

@@ -49,8 +49,9 @@ impl Engine {
                 ops.entry(rule.switch).or_default().push(op);
             }
         }
-        // The engine may not be told when a filter outside its scope is replaced, so none may stay.
-        for (switch, _) in self.plane.network().switches() {
+        // The engine may not be told when a filter outside its scope is replaced, so none may stay,
+        // not even on a removed switch.
+        for switch in (0..self.plane.network().switch_slots() as u32).map(SwitchId) {
             let filters = self.plane.filters(switch).iter();
             for filter in filters.filter(|it| !self.plane.keeps_filter(&it.matching)) {
                 ops.entry(switch).or_default().push(Op::DeleteFilter { id: filter.id.clone() });

@@ -94,7 +94,7 @@ impl Sketcher {
     }
 
     fn labels_differ(&mut self, class: &Class, switch: SwitchId, pair: DoorPair) -> bool {
-        self.next_epoch();
+        self.next_epoch(&class.plane.settings);
         let labels = Sided::from_fn(|side| {
             let way = class.plane.view(side).doorway(Door { switch, index: pair.indexes[side]? });
             let label = way
@@ -108,7 +108,7 @@ impl Sketcher {
 
     /// Whether a filter of the switch sends some of the class out of other ports than it did.
     fn filters_lead_elsewhere(&mut self, fans: &mut Fans, class: &Class, switch: SwitchId) -> bool {
-        self.next_epoch();
+        self.next_epoch(&class.plane.settings);
         let views = Sided::from_fn(|side| class.plane.view(side));
         let acls =
             views.after.config(switch).arrivals.ways.iter().filter_map(|way| way.acl.as_ref());

@@ -13,7 +13,7 @@ use super::labels::Detail;
 use super::memo::Value;
 use super::outcome::{Outcome, OutcomeId};
 use super::survey::Cycles;
-use super::{MOST_STEPS, Sketcher, flag};
+use super::{Sketcher, flag};
 
 use crate::audit::Denier;
 use crate::sets::Set;
@@ -101,10 +101,10 @@ impl<'a> Sketch<'a> {
         rerouted: &[SwitchId],
         variant: Variant<'a>,
     ) -> Self {
-        sketcher.next_epoch();
+        sketcher.next_epoch(&class.plane.settings);
         // After a host's own sketch there is only the exact core, which costs far more.
         if variant.surveys || variant.detail == Detail::OwnClass && class.dest.is_host() {
-            sketcher.outcomes.bdd.allow(MOST_STEPS * 10);
+            sketcher.outcomes.bdd.allow(class.plane.settings.sketch_steps * 10);
         }
         rerouted.iter().for_each(|switch| sketcher.flags[switch.index()] |= flag::REROUTED);
         let taken_over = || {

@@ -9,9 +9,7 @@ use super::Sketch;
 use super::outcome::OutcomeId;
 use crate::store::{Side, Sided};
 
-/// Paths longer than this are left to the exact core, which doesn't recurse.
-const MOST_HOPS: u32 = 400;
-/// Likewise a cycle whose outcomes haven't settled after this many walks.
+/// A cycle whose outcomes haven't settled after this many walks is left to the exact core.
 const MOST_ROUNDS: u32 = 40;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -125,7 +123,7 @@ impl Sketch<'_> {
             }
             return guess;
         }
-        if self.hops >= MOST_HOPS {
+        if self.hops >= self.class.plane.settings.sketch_hops {
             self.sketcher.outcomes.bdd.give_up();
         }
         self.hops += 1;

@@ -74,10 +74,9 @@ use labels::Labels;
 use memo::Memo;
 use outcome::Outcomes;
 
-/// What one sketch may spend. Realistic ones take a few hundred steps.
-const MOST_STEPS: u64 = 100_000;
-/// One from every entry of a large network takes more, and the exact core would take far more still.
-const MOST_STEPS_FOR_A_SWITCH: u64 = 32;
+/// A sketch gets its steps once for each so many switches. One from every entry of a large network
+/// takes many, and the exact core would take far more still.
+const SWITCHES_PER_ALLOWANCE: u64 = 3125;
 
 /// What a walk must know of a switch, kept in one byte so that most switches cost no other look-up.
 mod flag {
@@ -191,7 +190,7 @@ impl Sketcher {
         self.labels.fence().iter().any(outline::is_blunt) || self.labels.fences_off_some(acl, dest)
     }
 
-    fn next_epoch(&mut self) {
+    fn next_epoch(&mut self, settings: &Settings) {
         if self.epoch >= u32::MAX - 3 {
             self.visited.fill(0);
             (self.epoch, self.memos) = (0, Vec::new());
@@ -202,7 +201,8 @@ impl Sketcher {
         if self.outcomes.bdd.exhausted() {
             self.forget_sets();
         }
-        self.outcomes.bdd.allow(MOST_STEPS.max(self.flags.len() as u64 * MOST_STEPS_FOR_A_SWITCH));
+        let switches = SWITCHES_PER_ALLOWANCE.max(self.flags.len() as u64);
+        self.outcomes.bdd.allow(settings.sketch_steps * switches / SWITCHES_PER_ALLOWANCE);
     }
 
     fn forget_sets(&mut self) {

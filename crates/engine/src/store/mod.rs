@@ -34,6 +34,7 @@ pub(crate) use filters::Filters;
 pub(crate) use index::Index;
 pub(crate) use leaves::{Cell, LeafId};
 pub(crate) use plane::{FilterEdit, GroupEdit, Plane, RouteEdit, Side, Sided, View};
+pub(crate) use prefixed::ByPrefix;
 pub(crate) use rewrites::{Rewrites, end_of, is_mark, only_tunnels, reads_dscp};
 pub(crate) use routes::{ClassId, Routes, Trunk, TrunkId};
 pub(crate) use rows::RowId;

@@ -235,6 +235,13 @@ impl Plane {
         &edits[..edits.partition_point(|edit| edit.dest == dest)]
     }
 
+    /// The open step's edits of a prefix and of those inside it.
+    pub fn edits_within(&self, dest: Dest) -> &[RouteEdit] {
+        let edits =
+            &self.delta.routes[self.delta.routes.partition_point(|edit| edit.dest < dest)..];
+        &edits[..edits.partition_point(|edit| dest.contains(edit.dest))]
+    }
+
     /// Whether the open step wrote to a prefix strictly inside this one.
     pub fn is_edited_inside(&self, dest: Dest) -> bool {
         let next =

@@ -6,7 +6,7 @@ use hopcheck_model::{Prefix, Target};
 
 use super::Dest;
 
-pub(super) struct ByPrefix<T> {
+pub(crate) struct ByPrefix<T> {
     map: BTreeMap<Target, T>,
     /// Includes the length of every key.
     lengths: BTreeSet<u8>,

@@ -1,5 +1,6 @@
 //! Builds a [`Graph`] from the tables: the rules of one hop, over sets of headers.
 
+use std::mem::take;
 use std::rc::Rc;
 
 use foldhash::HashMap;
@@ -9,7 +10,9 @@ use super::acting::Acting;
 use super::cycles::Components;
 use super::graph::Arrow;
 use super::rewrite::{Effect, Packet};
-use super::{Class, Ending, FanId, Graph, GuardId, Landing, Spot, Target, Vertex, Walker};
+use super::{
+    Class, Ending, FanId, Graph, GuardId, Landing, STACK_WORK, Spot, Target, Vertex, Walker,
+};
 use crate::sets::Set;
 use crate::store::{ActionId, Door, StackId, View};
 
@@ -40,19 +43,32 @@ impl Graph {
         roots: impl IntoIterator<Item = Vertex>,
         goes_on: impl Fn(Vertex) -> bool,
     ) -> Self {
-        let packets = HashMap::default();
-        let mut builder = Builder { graph: Graph::default(), walker, view, class, packets };
+        let (graph, packets) = Default::default();
+        let mut builder = Builder { graph, walker, view, class, packets, nested_work: 0 };
         roots.into_iter().for_each(|root| _ = builder.enter(root));
+        let roots = builder.graph.len();
         while let Some(&vertex) = builder.graph.vertices.get(builder.graph.arc_starts.len()) {
             builder.graph.arc_starts.push(builder.graph.arcs.len() as u32);
             if goes_on(vertex) {
                 builder.expand(vertex);
+            }
+            let nesting = &mut builder.walker.nesting;
+            if builder.nested_work > class.plane.settings.nesting_limit && !nesting.is_spent {
+                nesting.is_spent = true;
+                builder.graph.keep_only_roots(roots);
             }
         }
         let mut graph = builder.graph;
         graph.arc_starts.push(graph.arcs.len() as u32);
         graph.components = Components::of(&graph);
         graph
+    }
+
+    fn keep_only_roots(&mut self, roots: usize) {
+        let (mut vertices, mut ids) = (take(&mut self.vertices), take(&mut self.ids));
+        vertices.truncate(roots);
+        ids.retain(|_, id| (*id as usize) < roots);
+        *self = Graph { vertices, ids, ..Graph::default() };
     }
 }
 
@@ -62,6 +78,8 @@ struct Builder<'a, 'p> {
     view: View<'p>,
     class: &'a Class<'p>,
     packets: HashMap<StackId, Rc<Packet<'p>>>,
+    /// On packets with more than one outer header.
+    nested_work: u64,
 }
 
 impl<'p> Builder<'_, 'p> {
@@ -104,6 +122,7 @@ impl<'p> Builder<'_, 'p> {
 
     fn arc(&mut self, stack: StackId, to: Spot, set: Set) {
         if !set.is_empty() {
+            self.nested_work += u64::from(stack.depth() > 1);
             let to = self.enter(Vertex::at(stack, to));
             self.graph.arcs.push(Arrow { to, set });
         }
@@ -135,7 +154,11 @@ impl<'p> Builder<'_, 'p> {
         barred: Option<&Name>,
         set: Set,
     ) {
-        for (effect, set) in self.walker.effects(self.class, stack, action, set) {
+        let effects = self.walker.effects(self.class, stack, action, set);
+        if stack.depth() > 0 {
+            self.nested_work += STACK_WORK * effects.len().saturating_sub(1) as u64;
+        }
+        for (effect, set) in effects {
             match effect {
                 Effect::Inside(stack) => self.arc(stack, Spot::Inside(switch), set),
                 Effect::Act(stack, action) => {

@@ -25,6 +25,7 @@ mod guard;
 mod halves;
 mod hooks;
 mod mask;
+mod nesting;
 mod onward;
 mod ports;
 mod rewrite;
@@ -44,6 +45,7 @@ pub(crate) use fan::{FanId, Fans, Spoke, Target};
 pub(crate) use graph::{Ending, Graph, Spot, Vertex, VertexId};
 pub(crate) use guard::{GuardId, Guards};
 pub(crate) use mask::{Mask, Masked};
+pub(crate) use nesting::{Nesting, STACK_WORK};
 pub(crate) use rewrite::{Effect, Packet};
 pub(crate) use trace::Tracer;
 pub(crate) use tunnel::{Ends, Landing, Search, Tunnels};
@@ -61,6 +63,7 @@ pub(crate) struct Walker {
     pub guards: Guards,
     pub fans: Fans,
     pub tunnels: Tunnels,
+    pub nesting: Nesting,
     pub sketcher: Sketcher,
     pub digests: Digests,
     pub charts: Charts,
@@ -103,12 +106,18 @@ impl Walker {
             guards: Guards::new(),
             fans: Fans::new(),
             tunnels: Tunnels::default(),
+            nesting: Nesting::default(),
             sketcher: Sketcher::new(),
             digests: Digests::default(),
             charts: Charts::default(),
             hits: Hits::default(),
             room: Room::default(),
         }
+    }
+
+    /// Whether a limit on work may have kept a finding from being seen.
+    pub fn has_given_up(&self) -> bool {
+        self.bdd.exhausted() || self.nesting.omissions > 0
     }
 
     /// What the filters at a door of this stage do within the class.
@@ -124,6 +133,7 @@ impl Walker {
 
     /// Drops what a closed step made invalid.
     pub fn forget(&mut self, closed: &Closed) {
+        self.nesting = Nesting::default();
         self.tunnels.forget();
         self.tunnels.forget_filters(&closed.switches);
         self.fans.forget(closed);

@@ -235,10 +235,11 @@ impl Walker {
             }
             None => settings(&mut self.bdd, class, below.inner, &rewrite.set, set),
         };
-        let mut effects = SmallVec::new();
+        let (mut effects, ends) =
+            (SmallVec::new(), self.nesting.ends(&below.outer, &rewrite.encap));
         for (inner, set) in variants {
             let plain = rewrite.encap.is_empty().then_some(None);
-            for pushed in rewrite.encap.iter().map(Some).chain(plain) {
+            for pushed in ends.iter().map(Some).chain(plain) {
                 let outer = below.outer.iter().chain(pushed).copied().collect();
                 let stack = stacks.id(Stack { inner, outer });
                 let then = rewrite.then.as_ref();

@@ -127,3 +127,64 @@ fn a_plan_for_a_cluster_starts_from_its_cut() {
     );
     cluster.run("submit", &["--if-safe", "-"], &plan.stdout).exits(0);
 }
+
+#[test]
+fn an_export_keeps_what_names_a_removed_switch_or_vrf() {
+    let cluster = Cluster::fabric(&[]);
+    let edit = |edits: Value| cluster.run("edit", &["-"], &json!({"edits": edits}).to_string());
+    edit(json!([{"op": "add_vrf", "vrf": "red"}])).exits(0);
+    let tenant = [
+        json!({"op": "set_route", "dst": "10.9.0.0/24", "action": {"lookup": "red"}}),
+        json!({"op": "set_route", "vrf": "red", "dst": "10.9.0.0/24", "action": "deliver"}),
+    ];
+    cluster.submit(&change("tor1", 1, &tenant)).exits(0);
+    let intent = json!({"id": "apart", "must": "avoid", "via": [{"switch": "spine2"}],
+        "match": {"vrf": "red"}});
+    cluster.run("intents", &["-"], &intent.to_string()).exits(0);
+    edit(json!([{"op": "remove_vrf", "vrf": "red"}, {"op": "remove_switch", "switch": "spine2"}]));
+
+    assert!(cluster.run("show", &["tor1"], "").exits(0).stdout.contains(r#""lookup":"red""#));
+    let lost = cluster.run("diff", &["--from", "3", "--to", "4", "--dst", "10.9.0.0/24"], "");
+    let vrfs = Vec::from_iter(lost.json().iter().map(|it| it["header"]["vrf"].clone()));
+    assert!(vrfs.contains(&json!("red")) && vrfs.contains(&json!("default")), "{lost:?}");
+
+    cluster.run("export", &["--out", "cut"], "").exits(0);
+    let ends = [["tor1", "up2", "spine2", "t1"], ["tor2", "up2", "spine2", "t2"]];
+    let links = ends.map(|link| json!({"op": "add_link", "link": link}));
+    let back =
+        json!([{"op": "add_switch", "switch": "spine2", "transit": true}, links[0], links[1]]);
+    let check = [&["check", "--from-scratch", "--intents", "intents.jsonl"], &FILES[..], &["-"]];
+    let line = json!({"edits": back}).to_string();
+    // The spine comes back with its routes, so nothing is lost on it.
+    Run::new(&cluster.dir.path().join("cut"), &check.concat(), &line).exits(0);
+    edit(back).exits(0);
+}
+
+#[test]
+fn a_trace_into_a_tunnel_that_is_routed_into_itself_ends_and_shows_the_loop() {
+    let ends = (1..=100).map(|it| json!({"type": "vxlan", "dst": format!("10.255.0.{it}")}));
+    let tunnel = json!({"encap": Vec::from_iter(ends)});
+    let op = json!({"op": "set_route", "dst": "0.0.0.0/0", "action": tunnel});
+    let args = [&["trace"], &FILES[..], &["--from", "tor1", "--dst", "192.0.2.1", "-"]].concat();
+    let trace = Run::new(fabric().path(), &args, &change("tor1", 1, &[op])).exits(3).json();
+    assert_eq!(
+        (&trace[0]["too_complex"], &trace[0]["paths"][0]["end"]),
+        (&json!(true), &json!("loop"))
+    );
+}
+
+#[test]
+fn narrowed_drafts_follow_a_rewrite_out_of_their_prefix() {
+    let cluster = Cluster::fabric(&[]);
+    let nat =
+        json!({"op": "set_route", "dst": "10.9.0.0/24", "action": {"set": {"dst": "10.1.2.7"}}});
+    let changes = change("tor2", 1, &[route("10.9.0.0/24", &["h"])]) + &change("tor1", 1, &[nat]);
+    cluster.submit(&changes).exits(0);
+    cluster.run("export", &["--out", "cut"], "").exits(0);
+    for source in [&["--server", &cluster.server], &FILES[..]] {
+        let args = [&["intents", "suggest", "--dst", "10.9.0.0/24"], source].concat();
+        let drafts = Run::new(&cluster.dir.path().join("cut"), &args, "").exits(0).json();
+        let ids = Vec::from_iter(drafts.iter().map(|it| it["id"].as_str().unwrap()));
+        assert_eq!(ids, ["owner of 10.9.0.0/24 in default", "reach 10.9.0.0/24 in default"]);
+    }
+}

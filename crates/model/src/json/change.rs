@@ -1,7 +1,9 @@
 //! Parses a line of a change file, a trace or a base.
 
 use super::Malformed;
-use super::field::{AnyNames, Field, Names, Object, Text, at_most, each, forbid, parse_line};
+use super::field::{
+    AnyNames, Field, Names, Object, Text, WithRemoved, at_most, each, forbid, parse_line,
+};
 use super::matching::{RawMatch, match_field};
 use super::op::RawOp;
 use crate::{Change, Expect, Kind, Meta, Name, Network, Seq, Verdict, limits};
@@ -67,7 +69,7 @@ fn numbered(network: &impl Names, line: &[u8], needs_seq: bool) -> Result<Change
 
 /// Parses a line of a base, whose `seq` is 0 or absent.
 pub fn parse_base_line(network: &Network, line: &[u8]) -> Result<Change, Malformed> {
-    let change = parse_proposal(network, line)?;
+    let change = unnumbered(&WithRemoved(network), line)?;
     if change.seq != Seq(0) {
         let problem = "must be 0 or absent in a base; remove it, or send this line as a change";
         return Err(Malformed::new("seq", problem));

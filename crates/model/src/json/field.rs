@@ -81,6 +81,19 @@ impl Names for Network {
     }
 }
 
+/// For tables and intents as they stand, which outlast the switches and VRFs that they name.
+pub struct WithRemoved<'a>(pub &'a Network);
+
+impl Names for WithRemoved<'_> {
+    fn switch(&self, name: &str) -> Option<SwitchId> {
+        self.0.past_switch_id(name)
+    }
+
+    fn vrf(&self, name: &str) -> Option<VrfId> {
+        self.0.past_vrf_id(name)
+    }
+}
+
 /// For checking a line without the network.
 pub struct AnyNames;
 

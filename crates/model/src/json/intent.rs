@@ -1,8 +1,8 @@
 //! Parses an intents file.
 
-use super::field::{Field, Object, Text, at_most, each, forbid, parse_line};
+use super::field::{Field, Object, Text, WithRemoved, at_most, each, forbid, parse_line};
 use super::matching::{RawMatch, match_field};
-use super::{FileError, Malformed, place};
+use super::{FileError, Json, Malformed, place};
 use crate::input::Input;
 use crate::{Intent, Match, Must, Network, Place, Switch, limits};
 use serde::Deserialize;
@@ -39,6 +39,7 @@ struct RawIntent<'a> {
     to: Field<RawPlaces<'a>>,
     via: Field<RawPlaces<'a>>,
     ports: Field<u32>,
+    may_be_empty: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -65,9 +66,19 @@ pub fn parse_held_intent(network: &Network, line: &[u8]) -> Result<Intent, Malfo
     parse(network, line, false)
 }
 
+/// A line of an intents file for an intent that a cluster holds.
+pub fn held_intent_line(network: &Network, intent: &Intent) -> String {
+    let line = Json(network, intent).to_string();
+    match line.strip_suffix('}').filter(|_| parse_intent(network, line.as_bytes()).is_err()) {
+        Some(open) => format!(r#"{open},"may_be_empty":true}}"#),
+        None => line,
+    }
+}
+
 fn parse(network: &Network, line: &[u8], must_match: bool) -> Result<Intent, Malformed> {
-    let places = |field, raw, picks| places(field, raw, picks, must_match.then_some(network));
     let mut raw: RawIntent = parse_line(line)?;
+    let must_match = must_match && !raw.may_be_empty;
+    let places = |field, raw, picks| places(field, raw, picks, must_match.then_some(network));
     let id = raw.id.require("id", "\"a-name\"")?.name("id")?;
     let word = raw.must.require("must", "\"reach\"")?;
     let must = word.word("must")?;
@@ -93,16 +104,22 @@ fn parse(network: &Network, line: &[u8], must_match: bool) -> Result<Intent, Mal
     ];
     forbid(&unused, &word.0)?;
     at_most(raw.except.len(), limits::MATCHES, "except")?;
-    let sound = |matching: Match| match must_match {
-        true => matching.check_not_empty().map(|()| matching),
-        false => Ok(matching),
+    let matching = |raw: Option<Object<RawMatch>>| match must_match {
+        true => match_field(raw, network).and_then(|it| {
+            it.check_not_empty().map(|()| it).map_err(|error| error.inside("match"))
+        }),
+        false => match_field(raw, &WithRemoved(network)),
+    };
+    let except = |Object(raw): Object<RawMatch>| match must_match {
+        true => raw.resolve(network).and_then(|it: Match| it.check_not_empty().map(|()| it)),
+        false => raw.resolve(&WithRemoved(network)),
     };
     Ok(Intent {
         id,
         must,
         from: raw.from.0.map(|from| places("from", from, from_picks)).transpose()?,
-        matching: sound(match_field(raw.matching.0, network)?).map_err(|it| it.inside("match"))?,
-        except: each("except", raw.except, |except| except.0.resolve(network).and_then(sound))?,
+        matching: matching(raw.matching.0)?,
+        except: each("except", raw.except, except)?,
         to: raw.to.0.map(|to| places("to", to, Picks::Deliveries)).transpose()?,
         via,
         ports,

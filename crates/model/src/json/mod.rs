@@ -16,7 +16,7 @@ pub use change::{
     refusal_anywhere,
 };
 pub use edit::{EditLine, is_edit_line, parse_edit_line};
-pub use intent::{parse_held_intent, parse_intent, read_intents};
+pub use intent::{held_intent_line, parse_held_intent, parse_intent, read_intents};
 pub use matching::parse_match;
 pub use network::{parse_network, read_network};
 pub use question::{find_state, parse_header, parse_scope, parse_step};

@@ -19,6 +19,8 @@ struct RawNetwork<'a> {
     vrfs: Field<Vec<Text<'a>>>,
     switches: Field<Vec<Object<RawSwitch<'a>>>>,
     links: Vec<Vec<Text<'a>>>,
+    removed_vrfs: Vec<Text<'a>>,
+    removed_switches: Vec<Text<'a>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -48,6 +50,14 @@ pub fn parse_network(text: &[u8]) -> Result<Network, Malformed> {
     })?;
     each("links", raw.links, |link| {
         network.apply(&Edit::AddLink(link_ends(&link, &network)?)).map_err(refused)
+    })?;
+    each("removed_vrfs", raw.removed_vrfs, |vrf| {
+        let id = network.add_vrf(&vrf.name("")?).map_err(refused)?;
+        network.apply(&Edit::RemoveVrf(id)).map_err(refused)
+    })?;
+    each("removed_switches", raw.removed_switches, |switch| {
+        let id = network.add_switch(&switch.name("")?, true).map_err(refused)?;
+        network.apply(&Edit::RemoveSwitch(id)).map_err(refused)
     })?;
     Ok(network)
 }

@@ -45,6 +45,7 @@ pub fn find_state(
 }
 
 /// The keys of some prefixes, each in a VRF or, with an empty name, in all. None at all is everything.
+/// Removed VRFs count, since their routes stay, and a diff may span the removal.
 pub fn parse_scope<'a>(
     network: &Network,
     prefixes: impl IntoIterator<Item = (&'a str, &'a str)>,
@@ -53,9 +54,10 @@ pub fn parse_scope<'a>(
     for (vrf, text) in prefixes {
         let prefix: Prefix = text.parse().map_err(|error| format!("{text:?}: {error}"))?;
         if vrf.is_empty() {
-            ranges.extend(network.vrfs().map(|(vrf, _)| KeyRange::of(vrf, prefix)));
+            let vrfs = (0..network.vrf_slots() as u32).map(crate::VrfId);
+            ranges.extend(vrfs.map(|vrf| KeyRange::of(vrf, prefix)));
         } else {
-            let id = network.vrf_id(vrf).ok_or_else(|| format!("there is no VRF {vrf:?}"))?;
+            let id = network.past_vrf_id(vrf).ok_or_else(|| format!("there is no VRF {vrf:?}"))?;
             ranges.push(KeyRange::of(id, prefix));
         }
     }

@@ -272,7 +272,7 @@ object!(Switch, |_, switch, map| {
     optional(&mut map, "edge_ports", edge_ports)?;
 });
 
-// Removed switches and VRFs are left out, so reading the file back may give other ids.
+// Removed switches and VRFs come last, so reading the file back may give other ids.
 object!(Network, |_, network, map| {
     map.serialize_entry("vrfs", &List(|| network.vrfs().map(|(_, name)| name)))?;
     let switches = || network.switches().map(|(_, switch)| Json(network, switch));
@@ -283,4 +283,8 @@ object!(Network, |_, network, map| {
         })
     };
     map.serialize_entry("links", &List(links))?;
+    let vrfs = Vec::from_iter(network.removed_vrfs());
+    optional(&mut map, "removed_vrfs", (!vrfs.is_empty()).then_some(vrfs))?;
+    let switches = Vec::from_iter(network.removed_switches());
+    optional(&mut map, "removed_switches", (!switches.is_empty()).then_some(switches))?;
 });

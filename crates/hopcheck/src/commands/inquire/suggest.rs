@@ -50,11 +50,17 @@ impl Args {
         let (network, within) = (self.source.network()?, self.within.destinations());
         let scope = json::parse_scope(&network, within.iter().map(|it| (&*it.vrf, &*it.prefix)));
         let scope: Scope = scope.map_err(anyhow::Error::msg)?;
-        let empty = || Surveyed {
-            engine: Engine::new(network.clone(), scope.clone()),
-            delivering: BTreeMap::new(),
+        let load = |held: &Scope, within| {
+            let engine = || Engine::new(network.clone(), held.clone());
+            let empty = || Surveyed { engine: engine(), delivering: BTreeMap::new() };
+            self.source.load(&network, within, empty).map(|(surveyed, _)| surveyed)
         };
-        let (mut surveyed, _) = self.source.load(&network, within, empty)?;
+        // Rewrites send packets to routes outside the scope, and a file may not be read twice.
+        let narrowed = self.source.server().map(|_| load(&scope, within)).transpose()?;
+        let mut surveyed = match narrowed.filter(|it| it.engine.unmirrored().is_empty()) {
+            Some(narrowed) => narrowed,
+            None => load(&Scope::everything(), Vec::new())?,
+        };
         let mut owned = owned(surveyed.owners());
         owned.retain(|it| scope.covers(it.dest.0, it.dest.1));
         owned.sort_by_key(|it| std::cmp::Reverse(it.dest.1.family().width() - it.dest.1.length()));

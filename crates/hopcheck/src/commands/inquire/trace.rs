@@ -83,6 +83,9 @@ impl Args {
             );
             printer.raise(Exit::Unknown);
         }
+        if trace.too_complex {
+            printer.raise(Exit::Unknown);
+        }
         printer.admit_blind(trace.blind_spots.len(), trace.blind_spots.iter().cloned());
         Ok(printer.either(&trace, plain(&trace))?)
     }
@@ -115,6 +118,10 @@ fn plain(trace: &Trace) -> String {
         *ends.entry(path.end).or_default() += 1;
     }
     let ends: Vec<String> = ends.iter().map(|(end, count)| format!("{count} {end}")).collect();
-    let more = if trace.complete { "" } else { " There are more, which end like these." };
+    let more = match (trace.complete, trace.too_complex) {
+        (true, _) => "",
+        (_, false) => " There are more, which end like these.",
+        (_, true) => " There are more, through too many nested tunnels to say how they end.",
+    };
     format!("{text}\nPaths: {}.{more}", ends.join(", "))
 }
