@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_ledger::{Base, Error, Ledger};
-use hopcheck_model::{Edit, Name, Op, Position, Scope, SwitchId, Unmodelled};
+use hopcheck_model::{Name, Op, Position, Scope, SwitchId, Unmodelled};
 
 use crate::following::{can_follow, follow};
 
@@ -38,11 +38,6 @@ impl UnmodelledIndex {
         if let Some(old) = old.filter(|it| can_follow(ledger, &head, it.base, it.position)) {
             rules.clone_from(&old.rules);
             follow(ledger, (old.position, head.position), |_, step| {
-                for edit in &step.edits {
-                    if let Edit::AddSwitch { id, .. } | Edit::RemoveSwitch(id) = edit {
-                        rules.remove(id);
-                    }
-                }
                 step.ops().for_each(|(switch, op)| apply(&mut rules, switch, op));
             })?;
         } else {
@@ -51,8 +46,9 @@ impl UnmodelledIndex {
             }
         }
         let network = head.setup.ok_or(Error::NoNetwork)?.network;
-        rules.retain(|&switch, own| network.has_switch(switch) && !own.is_empty());
-        let standing = rules.iter().map(|(&switch, own)| {
+        rules.retain(|_, own| !own.is_empty());
+        // A removed switch keeps its tables, and has them again if it is added back.
+        let standing = rules.iter().filter(|it| network.has_switch(*it.0)).map(|(&switch, own)| {
             let name = network.switch_name(switch);
             let earlier = old.and_then(|it| it.standing.get(name)).map_or(&[][..], |it| it);
             let dated = own.values().map(|rule| {

@@ -17,11 +17,16 @@ pub struct Waiver {
     /// The names in the senders' credentials, where they had any.
     pub granted_by: Option<Name>,
     pub withdrawn_by: Option<Name>,
+    /// It covers no finding, but ends the warning for the unmodelled rules inside its match.
+    pub is_for_unmodelled: bool,
 }
 
 impl Waiver {
     /// Whether a step with this footprint can have a finding that it covers.
     pub fn concerns(&self, footprint: &Footprint) -> bool {
+        if self.is_for_unmodelled {
+            return false;
+        }
         let Footprint::Routes(routes) = footprint else { return true };
         routes.iter().any(|&(vrf, dst)| self.expect.matching.overlaps(&Match::route(vrf, dst)))
     }

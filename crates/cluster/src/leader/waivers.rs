@@ -7,26 +7,38 @@ use hopcheck_model::{Expect, Footprint, Name, Step, Targets, Waiver};
 use super::Leader;
 
 const BLOB: &str = "waivers";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const MOST_ACTIVE: usize = 256;
 /// Past this many, the oldest that have expired are forgotten.
 const MOST_KEPT: usize = 1024;
 
 pub fn waivers_in(head: &Head) -> Vec<Waiver> {
-    if head.version_of(BLOB) != Some(1) {
-        return head.value(BLOB, FORMAT_VERSION).unwrap_or_default();
-    }
-    let upgrade = |(id, expect, reason, after, granted_us, expires_us)| Waiver {
-        id,
-        expect,
-        reason,
-        after,
-        granted_us,
-        expires_us,
-        granted_by: None,
-        withdrawn_by: None,
+    let upgrade = |(id, expect, reason, after, granted_us, expires_us),
+                   (granted_by, withdrawn_by)| {
+        let is_for_unmodelled = false;
+        Waiver {
+            id,
+            expect,
+            reason,
+            after,
+            granted_us,
+            expires_us,
+            granted_by,
+            withdrawn_by,
+            is_for_unmodelled,
+        }
     };
-    head.value::<Vec<_>>(BLOB, 1).into_iter().flatten().map(upgrade).collect()
+    match head.version_of(BLOB) {
+        Some(1) => {
+            let all = head.value::<Vec<_>>(BLOB, 1).into_iter().flatten();
+            all.map(|it| upgrade(it, (None, None))).collect()
+        }
+        Some(2) => {
+            let all = head.value::<Vec<_>>(BLOB, 2).into_iter().flatten();
+            all.map(|(first, senders)| upgrade(first, senders)).collect()
+        }
+        _ => head.value(BLOB, FORMAT_VERSION).unwrap_or_default(),
+    }
 }
 
 impl Leader {
@@ -39,7 +51,7 @@ impl Leader {
     pub fn grant_waiver(
         &mut self,
         id: Name,
-        expect: Expect,
+        (expect, is_for_unmodelled): (Expect, bool),
         reason: String,
         length_us: u64,
         sender: Option<Name>,
@@ -65,6 +77,7 @@ impl Leader {
             expires_us: now_us + length_us,
             granted_by: sender,
             withdrawn_by: None,
+            is_for_unmodelled,
         });
         self.log_waivers();
         Ok(())

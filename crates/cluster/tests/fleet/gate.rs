@@ -221,7 +221,7 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
             for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
                 world
                     .leader
-                    .grant_waiver(id.into(), expect, "a test".into(), u64::MAX / 2, None)
+                    .grant_waiver(id.into(), (expect, false), "a test".into(), u64::MAX / 2, None)
                     .unwrap();
             }
         };
@@ -265,7 +265,10 @@ fn a_dry_run_counts_a_waiver_only_on_a_cut_that_has_it() {
     world.submit(change(0, Vec::new()));
     world.tick();
     for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
-        world.leader.grant_waiver(id.into(), expect, "a test".into(), u64::MAX / 2, None).unwrap();
+        world
+            .leader
+            .grant_waiver(id.into(), (expect, false), "a test".into(), u64::MAX / 2, None)
+            .unwrap();
     }
     let back = crate::ring::set_route("10.0.2.0/24", "left");
     world.submit_step(GateMode::DryRun, vec![change(1, vec![back])]);

@@ -58,12 +58,12 @@ impl Alert {
         alert
     }
 
-    /// Its labels change with the rules, so that one more on the same switch pages too.
+    /// Its labels change with the rules, so that one more, or another under the same id, pages too.
     pub fn of_unmodelled(switch: &str, rules: &[&Unmodelled], since_ms: u64) -> Self {
         let summary = format!("{switch} has rules that can't be checked, and may lose traffic");
         let mut alert = Self::new(UNMODELLED, "warning", &summary, since_ms);
-        let ids = json!(Vec::from_iter(rules.iter().map(|it| &it.id))).to_string();
-        let digest = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(ids.as_bytes()));
+        let whole = serde_json::to_vec(rules).expect("they are plain data");
+        let digest = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&whole));
         alert.labels.extend([("switch".into(), switch.into()), ("rules".into(), digest)]);
         let shown = rules.iter().take(SHOWN_RULES).map(|it| format!("{} ({})", it.id, it.why));
         let more = rules.len().checked_sub(SHOWN_RULES).filter(|&it| it > 0);
@@ -75,6 +75,11 @@ impl Alert {
     /// The switch whose unmodelled rules it is about.
     pub fn unmodelled_switch(&self) -> Option<&str> {
         self.labels.get("switch").filter(|_| self.name() == UNMODELLED).map(String::as_str)
+    }
+
+    /// The switch that it calls blind.
+    pub fn blind_switch(&self) -> Option<&str> {
+        self.labels.get("switch").filter(|_| self.name() == BLIND_SPOT).map(String::as_str)
     }
 
     pub fn of_backlog(since_ms: u64) -> Self {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use super::{Alert, Entry, Outbox, Webhook};
+use super::{Alert, Entry, Outbox, Sightings, Webhook};
 use crate::register::Register;
 
 /// An outbox of any release. 0.5.0 had one `webhook`, and kept what it was owed among the alerts.
@@ -14,6 +14,7 @@ pub(super) struct Stored {
     generation: u64,
     alerts: BTreeMap<String, StoredEntry>,
     webhooks: BTreeMap<String, Webhook>,
+    blind: Sightings,
     webhook: String,
 }
 
@@ -27,7 +28,7 @@ struct StoredEntry {
 }
 
 impl From<Stored> for Outbox {
-    fn from(Stored { generation, alerts: entries, mut webhooks, webhook }: Stored) -> Self {
+    fn from(Stored { generation, alerts: entries, mut webhooks, blind, webhook }: Stored) -> Self {
         let (mut alerts, mut only) = (BTreeMap::new(), Webhook::default());
         for (key, StoredEntry { entry, ended_ms, is_due }) in entries {
             if let Some(ended_ms) = ended_ms {
@@ -40,7 +41,7 @@ impl From<Stored> for Outbox {
             alerts.insert(key, entry);
         }
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
-        Self { generation, alerts, webhooks, ..Self::default() }
+        Self { generation, alerts, webhooks, blind, ..Self::default() }
     }
 }
 

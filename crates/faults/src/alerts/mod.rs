@@ -3,6 +3,7 @@
 //! A webhook that may have heard of an alert is owed its end, even if it is no longer in the settings.
 
 mod alert;
+mod blind;
 mod causes;
 mod earlier;
 mod notification;
@@ -17,6 +18,7 @@ use hopcheck_model::{Moment, Position};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
+use self::blind::Sightings;
 pub use self::notification::{Listed, Notification, is_alertmanager};
 pub use self::situation::Situation;
 use self::webhook::Webhook;
@@ -41,6 +43,7 @@ pub struct Outbox {
     alerts: Firing,
     /// By URL.
     webhooks: BTreeMap<String, Webhook>,
+    blind: Sightings,
     /// When this leader began to update it.
     #[serde(skip)]
     led_ms: Option<u64>,
@@ -78,6 +81,7 @@ impl Outbox {
         let mut pairs = self.webhooks.values().zip(older.webhooks.values());
         self.generation != older.generation
             || !self.alerts.keys().eq(older.alerts.keys())
+            || self.blind.has_news_for(&older.blind)
             || !self.webhooks.keys().eq(older.webhooks.keys())
             || pairs.any(|(own, older)| own.has_news_for(older))
     }
@@ -113,7 +117,7 @@ impl Outbox {
             }
         }
         if urls.is_empty() {
-            self.alerts.clear();
+            (self.alerts, self.blind) = Default::default();
         }
         let mut left = Vec::from_iter(self.webhooks.values().filter_map(|it| it.left_ms));
         left.sort_unstable();
@@ -176,7 +180,9 @@ impl Outbox {
         // A stored copy still lists verdicts that the last leader had looked at, so a new one counts afresh.
         let led_ms = *self.led_ms.get_or_insert(now_ms);
         let has_backlog = self.alerts.contains_key(&Alert::of_backlog(0).fingerprint());
-        let of_service = situation.of_service(if has_backlog { 0 } else { led_ms });
+        let mut of_service =
+            self.blind.update(situation, self.alerts.values().map(|it| &it.alert), led_ms);
+        of_service.extend(situation.of_backlog(if has_backlog { 0 } else { led_ms }));
         let of_unmodelled = situation.of_unmodelled(self.alerts.values().map(|it| &it.alert));
         for alert in causes.firing.into_iter().chain(of_service).chain(of_unmodelled) {
             firing.insert(self.fire(alert));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hopcheck_cluster::message::BlindSpot;
 use hopcheck_cluster::{Standing, UnmodelledIndex};
-use hopcheck_model::{Kind, Position, Waiver};
+use hopcheck_model::{Match, Position, Waiver};
 
 use super::Alert;
 use crate::alarms::Alarms;
@@ -19,8 +19,9 @@ const BACKLOG_MS: u64 = 60_000;
 pub struct Situation<'a> {
     pub register: &'a Register,
     pub alarms: &'a Alarms,
-    /// Those in force.
+    /// Those in force for findings, and the matches of those for unmodelled rules.
     pub waivers: &'a [Waiver],
+    pub accepted: &'a [Match],
     pub blind_spots: &'a [BlindSpot],
     /// `None` until they have been read.
     pub unmodelled: Option<&'a UnmodelledIndex>,
@@ -36,14 +37,11 @@ impl Situation<'_> {
         let firing = firing.filter(|it| it.unmodelled_switch().is_some());
         let Some(index) = self.unmodelled else { return firing.cloned().collect() };
         let paged = BTreeSet::from_iter(firing.filter_map(Alert::unmodelled_switch));
-        let is_waived = |it: &Standing| {
-            let mut all = self.waivers.iter().map(|waiver| &waiver.expect);
-            all.any(|own| own.kind == Kind::BlackHole && own.matching.covers(&it.rule.matching))
-        };
+        let is_waived =
+            |it: &Standing| self.accepted.iter().any(|own| own.covers(&it.rule.matching));
         let alerts = index.standing.iter().filter_map(|(switch, all)| {
             let is_old = |it: &Standing| {
-                it.since_ms.saturating_add(self.after_ms.max(LEAST_BLIND_MS)) <= self.now_ms
-                    || it.is_inherited && paged.contains(switch.as_str())
+                self.is_lasting(it.since_ms) || it.is_inherited && paged.contains(switch.as_str())
             };
             let mut due = Vec::from_iter(all.iter().filter(|it| is_old(it) && !is_waived(it)));
             let since_ms = due.iter().map(|it| it.since_ms).max()?;
@@ -53,15 +51,15 @@ impl Situation<'_> {
         alerts.collect()
     }
 
-    /// What keeps the service from seeing faults. No verdict counts as waiting before `led_ms`.
-    pub(super) fn of_service(&self, led_ms: u64) -> Vec<Alert> {
-        let Situation { alarms, blind_spots, after_ms, now_ms, .. } = *self;
-        let is_old = |since_ms: u64, age_ms: u64| since_ms.saturating_add(age_ms) <= now_ms;
-        let blind = blind_spots.iter().map(|it| (it, it.since_us / 1000));
-        let blind = blind.filter(|it| is_old(it.1, after_ms.max(LEAST_BLIND_MS)));
-        let blind = blind.map(|(it, since_ms)| Alert::of_blind_spot(&it.switch, &it.why, since_ms));
-        let most_ms = after_ms.saturating_add(BACKLOG_MS);
-        let backlog = alarms.waiting_since_ms().filter(|&it| is_old(it.max(led_ms), most_ms));
-        blind.chain(backlog.map(Alert::of_backlog)).collect()
+    /// No verdict counts as waiting before `led_ms`.
+    pub(super) fn of_backlog(&self, led_ms: u64) -> Option<Alert> {
+        let most_ms = self.after_ms.saturating_add(BACKLOG_MS);
+        let is_old = |since_ms: &u64| led_ms.max(*since_ms).saturating_add(most_ms) <= self.now_ms;
+        self.alarms.waiting_since_ms().filter(is_old).map(Alert::of_backlog)
+    }
+
+    /// Whether a blind spot or an unmodelled rule is old enough to page.
+    pub(super) fn is_lasting(&self, since_ms: u64) -> bool {
+        since_ms.saturating_add(self.after_ms.max(LEAST_BLIND_MS)) <= self.now_ms
     }
 }

@@ -20,6 +20,7 @@ fn send(outbox: &mut Outbox, register: &Register, (now_ms, stored): (u64, u64)) 
         alarms,
         waivers,
         blind_spots,
+        accepted: &[],
         unmodelled: None,
         stored,
         after_ms: 10,
@@ -173,6 +174,7 @@ fn a_new_leader_pages_for_no_backlog_that_it_has_not_had_time_for_and_ends_none_
             alarms: &alarms,
             waivers: &[],
             blind_spots: &[],
+            accepted: &[],
             unmodelled: None,
             stored: Position(5),
             after_ms: 0,
@@ -185,4 +187,45 @@ fn a_new_leader_pages_for_no_backlog_that_it_has_not_had_time_for_and_ends_none_
     assert!(fires(&mut outbox, 360_000));
     let stored = serde_json::to_string(&outbox).unwrap();
     assert!(fires(&mut serde_json::from_str(&stored).unwrap(), 361_000));
+}
+
+#[test]
+fn a_blind_spot_is_as_old_as_the_leaders_have_seen_it_whatever_its_own_date() {
+    let fires = |outbox: &mut Outbox, now_ms: u64, since_ms: Option<u64>| {
+        let spot = |since_ms: u64| {
+            let own = serde_json::json!({"switch": "s0", "cause": "stale", "since_us": since_ms * 1000, "why": ""});
+            serde_json::from_value(own).unwrap()
+        };
+        outbox.update(&Situation {
+            register: &Register::default(),
+            alarms: &Alarms::default(),
+            waivers: &[],
+            accepted: &[],
+            blind_spots: &Vec::from_iter(since_ms.map(spot)),
+            unmodelled: None,
+            stored: Position(0),
+            after_ms: 10_000,
+            now_ms,
+        });
+        !outbox.alerts.is_empty()
+    };
+    // Its date moves along, or is an hour ahead. Every third second has a new leader.
+    for ahead_ms in [0, 3_600_000] {
+        let (mut outbox, mut stored) = (Outbox::default(), Outbox::default());
+        for second in 0..20 {
+            let now_ms = 100_000 + second * 1000;
+            assert_eq!(
+                fires(&mut outbox, now_ms, Some(now_ms + ahead_ms)),
+                second >= 10,
+                "{second}"
+            );
+            if outbox.has_news_for(&stored) {
+                stored = stored::decode(&stored::encode(&outbox)).unwrap();
+            }
+            if second % 3 == 2 {
+                outbox = stored.clone();
+            }
+        }
+        assert!(!fires(&mut outbox, 130_000, None) && !fires(&mut outbox, 131_000, Some(0)));
+    }
 }

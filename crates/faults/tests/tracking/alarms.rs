@@ -50,6 +50,7 @@ fn paged_kinds(alarms: &Alarms) -> BTreeSet<String> {
         alarms,
         waivers,
         blind_spots,
+        accepted: &[],
         unmodelled: None,
         stored: Position(0),
         after_ms: 0,

@@ -156,8 +156,46 @@ fn each_unmodelled_rule_that_lasts_pages_until_it_is_gone_or_waived() {
 
     cluster.submit(&change("spine1", 3, &[json!({"op": "delete_unmodelled", "id": "nat"})]));
     let rack = r#"{"dst": "10.1.2.0/24"}"#;
-    let flags = ["--kind", "black_hole", "--match", rack, "--reason", "known", "--for", "1h"];
+    let flags = ["--kind", "unmodelled", "--match", rack, "--reason", "known", "--for", "1h"];
     let third = pager.until("firing", r#""why":"other"#);
     cluster.run("waive", &flags, "").exits(0);
     assert_eq!(pager.until("resolved", r#""why":"other"#)["labels"], third["labels"]);
+}
+
+#[test]
+fn a_rule_pages_anew_when_it_is_replaced_or_its_switch_comes_back() {
+    let cluster = Cluster::fabric(&[]);
+    let edit = |op| cluster.run("edit", &["-"], &json!({"edits": [op]}).to_string()).json();
+    let add = json!({"op": "add_switch", "switch": "spare", "transit": true});
+    edit(add.clone());
+    let mut pager = crate::harness::webhook::Pager::of(&cluster, "0s");
+    cluster.submit(&change("spare", 1, &[unmodelled("10.1.1.0/24")]));
+    let first = pager.until("firing", "nat (a NAT rule)");
+    cluster.submit(&change("spare", 2, &[unmodelled("10.0.0.0/8")]));
+    assert_eq!(pager.until("resolved", "nat (a NAT rule)")["labels"], first["labels"]);
+    let is_next = |it: &&Value| it["status"] == "firing" && it["labels"] != first["labels"];
+    let second = pager.alerts.iter().find(is_next).unwrap().clone();
+    edit(json!({"op": "remove_switch", "switch": "spare"}));
+    pager.until("resolved", second["labels"]["rules"].as_str().unwrap());
+    pager.alerts.clear();
+    edit(add);
+    assert_eq!(pager.until("firing", "nat (a NAT rule)")["labels"], second["labels"]);
+}
+
+#[test]
+fn the_waiver_that_ends_a_rules_warning_silences_no_outage() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = crate::harness::webhook::Pager::of(&cluster, "0s");
+    let waive = |kind| {
+        let flags = ["--kind", kind, "--reason", "known", "--for", "1h"];
+        cluster.run("waive", &flags, "").exits(0).json().remove(0)
+    };
+    let other = waive("black_hole");
+    cluster.submit(&change("spine1", 1, &[unmodelled("10.1.1.0/24")]));
+    pager.until("firing", "nat (a NAT rule)");
+    cluster.run("waivers", &["--withdraw", other["id"].as_str().unwrap()], "").exits(0);
+    assert_eq!(waive("unmodelled")["expect"]["kind"], "unmodelled");
+    pager.until("resolved", "nat (a NAT rule)");
+    cluster.submit(&crate::faults::null("spine2", 1, "10.1.1.0/24")).exits(1);
+    pager.until("firing", "spine2 has a null route");
 }

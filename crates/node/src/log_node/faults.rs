@@ -208,11 +208,11 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
     Ok(faults.iter().map(line).chain(gap).chain(unmodelled(switches)).collect())
 }
 
-/// The waivers in force, and the Unix time in milliseconds.
+/// The waivers in force for findings, and the Unix time in milliseconds.
 pub async fn in_force<S>(serving: &Serving<'_, S>) -> Result<(Vec<Waiver>, u64), Stop> {
     let waivers = serving.office.call(|leader| {
         let active = leader.waivers().iter().filter(|it| leader.now_us() < it.expires_us);
-        (active.cloned().collect(), leader.now_us() / 1000)
+        (active.filter(|it| !it.is_for_unmodelled).cloned().collect(), leader.now_us() / 1000)
     });
     Ok(waivers.await?)
 }

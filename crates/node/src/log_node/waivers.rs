@@ -5,11 +5,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use hopcheck_cluster::Leader;
 use hopcheck_cluster::message::WaiverOrder;
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Name, Network, Waiver};
+use hopcheck_model::{Expect, Kind, Name, Network, Waiver};
+use serde_json::{Value, json};
 
 use super::inquiries::line;
 use super::requests::{Serving, Stop};
 
+const UNMODELLED: &str = "unmodelled";
 const MOST_REASON_BYTES: usize = 1024;
 const MOST_SECONDS: u64 = 366 * 86_400;
 
@@ -19,8 +21,7 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
     let concerned = match order {
         None => None,
         Some(WaiverOrder::Grant { attempt, expect, reason, seconds, sender }) => {
-            let expect =
-                json::parse_expect(&network, expect.as_bytes()).map_err(|it| it.to_string())?;
+            let (expect, is_for_unmodelled) = parse(&network, &expect)?;
             if let Some(id) = &expect.intent {
                 let setup = serving.node.ledger.head().setup;
                 if !setup.is_some_and(|it| it.intents.iter().any(|it| it.id == *id)) {
@@ -40,7 +41,15 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
             let id = Name::from(format!("{:012x}", attempt & 0xffff_ffff_ffff));
             let own = id.clone();
             office
-                .call(move |it| it.grant_waiver(own, expect, reason, seconds * 1_000_000, sender))
+                .call(move |it| {
+                    it.grant_waiver(
+                        own,
+                        (expect, is_for_unmodelled),
+                        reason,
+                        seconds * 1_000_000,
+                        sender,
+                    )
+                })
                 .await??;
             Some(id)
         }
@@ -60,13 +69,28 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
     Ok(shown.map(|waiver| describe(waiver, &network, now_us)).collect())
 }
 
+/// Also says whether its kind is `unmodelled`, which has a match like a black hole's.
+fn parse(network: &Network, text: &str) -> Result<(Expect, bool), String> {
+    let unmodelled = text.parse::<Value>().ok().filter(|it| it["kind"] == UNMODELLED);
+    let rewritten = unmodelled.map(|mut it| {
+        it["kind"] = json!(Kind::BlackHole);
+        it.to_string()
+    });
+    let expect = json::parse_expect(network, rewritten.as_deref().unwrap_or(text).as_bytes());
+    Ok((expect.map_err(|it| it.to_string())?, rewritten.is_some()))
+}
+
 fn describe(waiver: &Waiver, network: &Network, now_us: u64) -> String {
     let time =
         |us| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(us)).to_string();
-    line(&serde_json::json!({
+    let mut expect = json!(Json(network, &waiver.expect));
+    if waiver.is_for_unmodelled {
+        expect["kind"] = UNMODELLED.into();
+    }
+    line(&json!({
         "id": waiver.id,
         "active": now_us < waiver.expires_us,
-        "expect": Json(network, &waiver.expect),
+        "expect": expect,
         "reason": waiver.reason,
         "after_position": waiver.after,
         "granted": time(waiver.granted_us),

@@ -11,7 +11,8 @@ use std::time::Duration;
 pub struct GrantArgs {
     #[command(flatten)]
     server: Server,
-    #[arg(long, value_parser = ["loop", "black_hole", "inconsistent", "intent"])]
+    /// `unmodelled` covers no finding, but ends the alert for the unmodelled rules inside the match
+    #[arg(long, value_parser = ["loop", "black_hole", "inconsistent", "intent", "unmodelled"])]
     kind: String,
     /// The headers, like '{"dst": "10.1.0.0/24"}' [default: all]
     #[arg(long = "match", value_name = "JSON", value_parser = |text: &str| text.parse::<Value>())]

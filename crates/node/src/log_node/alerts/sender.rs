@@ -105,11 +105,19 @@ impl Sender {
                     serving.office.call(|it| it.blind_spots().statuses(it.network())).await?;
                 self.ask_at = Instant::now() + ASK_EVERY;
             }
+            let accepted = serving.office.call(|leader| {
+                let active = leader.waivers().iter().filter(|it| leader.now_us() < it.expires_us);
+                Vec::from_iter(
+                    active.filter(|it| it.is_for_unmodelled).map(|it| it.expect.matching),
+                )
+            });
+            let accepted = accepted.await?;
             let unmodelled = delivery.unmodelled.borrow().clone();
             self.outbox.update(&Situation {
                 register: &register,
                 alarms: &alarms,
                 waivers: &waivers,
+                accepted: &accepted,
                 blind_spots: &self.blind_spots,
                 unmodelled: unmodelled.as_deref(),
                 stored: serving.node.ledger.head().stored,
