@@ -2,6 +2,7 @@
 
 mod alarms;
 mod history;
+mod paging;
 
 use std::sync::Arc;
 

@@ -1,0 +1,115 @@
+//! A leader's tracker, alarms and outbox, as the node runs them, on a clock that the test moves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_cluster::reads;
+use hopcheck_engine::Engine;
+use hopcheck_faults::{Alarms, Limits, Outbox, Situation, Tracker, stored};
+use hopcheck_ledger::Ledger;
+use hopcheck_model::{Scope, Step, Waiver};
+
+pub const AFTER_MS: u64 = 10_000;
+const URL: &str = "w";
+
+pub struct Leader {
+    tracker: Tracker,
+    alarms: Alarms,
+    outbox: Outbox,
+    /// What the webhook takes to be firing: each alert's kind, by its labels.
+    paged: BTreeMap<String, String>,
+}
+
+fn shard(ledger: &Ledger) -> Engine {
+    let head = ledger.head();
+    reads::engine_at(ledger, head.stored, &Scope::everything(), &head.targets, |_| true).unwrap()
+}
+
+impl Leader {
+    pub fn new(limits: Limits) -> Self {
+        let (alarms, outbox, paged) = Default::default();
+        Self { tracker: Tracker::new(Default::default(), limits), alarms, outbox, paged }
+    }
+
+    pub fn fail_over(&mut self) {
+        let register = stored::decode(&self.tracker.register.encode()).unwrap();
+        self.tracker = Tracker::new(register, self.tracker.limits);
+        self.alarms = stored::decode(&stored::encode(&self.alarms)).unwrap();
+        self.outbox = stored::decode(&stored::encode(&self.outbox)).unwrap();
+    }
+
+    pub fn paged_kinds(&self) -> BTreeSet<&str> {
+        self.paged.values().map(String::as_str).collect()
+    }
+
+    /// Whether another round would do nothing.
+    pub fn is_idle(&self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) -> bool {
+        !self.alarms.has_work(&ledger.head(), waivers, now_ms - AFTER_MS)
+            && self.alarms.poll_retrial().is_none()
+            && !self.outbox.awaits_an_audit()
+    }
+
+    /// The shards audit only when an alert waits for that, or if they are `asked` to.
+    pub fn track(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64, asked: bool) {
+        let (head, tracker) = (ledger.head(), &mut self.tracker);
+        tracker.advance(ledger, head.stored, now_ms, &|| false).unwrap();
+        if !tracker.holds_the_tables() && (asked || self.outbox.awaits_an_audit()) {
+            let mut shard = shard(ledger);
+            tracker.reconcile(ledger, &shard.audit(), now_ms).unwrap();
+            if let Some(excuses) = tracker.register.question(waivers) {
+                let left = shard.audit_beyond(&excuses);
+                tracker.register.handle_answer(&excuses, &left, shard.network());
+            }
+        }
+        tracker.answer(ledger, waivers).unwrap();
+    }
+
+    /// The retrials that the last round wanted, and then the next round.
+    pub fn follow(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
+        let head = ledger.head();
+        self.alarms.handle_progress(&head, now_ms);
+        while let Some((number, retrial)) = self.alarms.poll_retrial() {
+            let (mut shard, mut targets) = (shard(ledger), head.targets.clone());
+            let [undo, redo] = [&retrial.undo, &retrial.redo]
+                .map(|step| Step { entangled: targets.note_step(step), ..step.clone() });
+            let mut network = (**shard.network()).clone();
+            let judgement =
+                match undo.edits.iter().chain(&redo.edits).all(|it| network.apply(it).is_ok()) {
+                    true => {
+                        shard.apply(&undo);
+                        shard.judge(&redo)
+                    }
+                    false => hopcheck_model::Judgement::too_complex(),
+                };
+            self.alarms.handle_retried(number, &judgement, shard.network());
+        }
+        if self.alarms.has_work(&head, waivers, now_ms - AFTER_MS) {
+            self.alarms.round(ledger, waivers, now_ms - AFTER_MS).unwrap();
+        }
+    }
+
+    pub fn send(&mut self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) {
+        self.outbox.handle_settings(&[URL.into()], now_ms);
+        self.outbox.update(&Situation {
+            register: &self.tracker.register,
+            alarms: &self.alarms,
+            waivers,
+            accepted: &[],
+            blind_spots: &[],
+            unmodelled: None,
+            stored: ledger.head().stored,
+            after_ms: AFTER_MS,
+            now_ms,
+        });
+        while let Some(due) = self.outbox.poll_notification(URL, now_ms) {
+            for alert in due.for_receiver()["alerts"].as_array().unwrap() {
+                let (labels, kind) =
+                    (alert["labels"].to_string(), alert["labels"]["kind"].as_str());
+                match kind.filter(|_| alert["status"] == "firing") {
+                    Some(kind) => self.paged.insert(labels, kind.into()),
+                    None => self.paged.remove(&labels),
+                };
+            }
+            self.outbox.handle_sent(URL);
+        }
+    }
+}

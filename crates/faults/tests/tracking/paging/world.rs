@@ -1,0 +1,200 @@
+//! A small fabric that is broken and mended at random. It has so few headers that each can be followed.
+
+use std::sync::Arc;
+
+use hopcheck_engine::Engine;
+use hopcheck_ledger::{Batch, Entry, Ledger, LedgerMachine, Placed, Rules};
+use hopcheck_log::Machine;
+use hopcheck_model::{
+    Change, Edit, Expect, Header, Judgement, Network, Position, Prefix, Scope, Seq, Step, Targets,
+    VrfId, Waiver, json,
+};
+use hopcheck_oracle::Oracle;
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+const NETWORK: &str = r#"{"switches": [{"name": "tor1", "edge_ports": ["h"]}, {"name": "tor2", "edge_ports": ["h"]},
+    {"name": "spine1", "transit": true}, {"name": "spine2", "transit": true}],
+    "links": [["tor1", "up1", "spine1", "t1"], ["tor1", "up2", "spine2", "t1"],
+              ["tor2", "up1", "spine1", "t2"], ["tor2", "up2", "spine2", "t2"]]}"#;
+const SWITCHES: [&str; 4] = ["tor1", "tor2", "spine1", "spine2"];
+/// tor1 has the first four addresses, and tor2 the next four.
+const PREFIXES: [&str; 9] = [
+    "10.0.0.0/29",
+    "10.0.0.0/30",
+    "10.0.0.4/30",
+    "10.0.0.0/31",
+    "10.0.0.2/31",
+    "10.0.0.4/31",
+    "10.0.0.6/31",
+    "10.0.0.3",
+    "10.0.0.5",
+];
+pub const LINK_SUBNETS: [&str; 2] = ["10.0.0.0", "10.0.0.4"];
+/// tor1 may translate it into one of tor2's.
+const OUTSIDE: &str = "10.0.0.8";
+
+pub struct World {
+    pub rng: StdRng,
+    pub oracle: Oracle,
+    pub waivers: Vec<Waiver>,
+    engine: Engine,
+    targets: Targets,
+    machine: LedgerMachine,
+    _dir: tempfile::TempDir,
+    entries: u64,
+    seqs: [u64; 4],
+    /// What takes back each step that hasn't been.
+    undos: Vec<Step>,
+}
+
+pub fn headers() -> impl Iterator<Item = Header> {
+    let hosts = (0..=8).map(|it| format!("10.0.0.{it}").parse::<Prefix>().unwrap());
+    hosts.map(|it| Header::to(VrfId(0), it.family(), it.bits()))
+}
+
+fn route(dst: &str, action: Value) -> Value {
+    json!({"op": "set_route", "dst": dst, "action": action})
+}
+
+fn change(network: &Network, switch: &str, ops: Vec<Value>) -> Change {
+    let line = json!({"switch": switch, "ops": ops}).to_string();
+    json::parse_proposal(network, line.as_bytes()).unwrap()
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let network = Arc::new(json::parse_network(NETWORK.as_bytes()).unwrap());
+        let mut base = Vec::new();
+        for (rack, dst) in [(1, PREFIXES[1]), (2, PREFIXES[2])] {
+            let link =
+                json!({"op": "set_local", "id": "l", "dst": LINK_SUBNETS[rack - 1], "link": true});
+            base.push((SWITCHES[rack - 1], vec![route(dst, json!({"ports": ["h"]})), link]));
+            base.push((SWITCHES[2 - rack], vec![route(dst, json!({"ports": ["up1", "up2"]}))]));
+            let down = route(dst, json!({"ports": [format!("t{rack}")]}));
+            base.extend(SWITCHES[2..].iter().map(|&spine| (spine, vec![down.clone()])));
+        }
+        if seed.is_multiple_of(3) {
+            let translation = json!({"set": {"dst": "10.0.0.6"}, "ports": ["up1"]});
+            base.push(("tor1", vec![route(OUTSIDE, translation)]));
+            base.push(("tor2", vec![route(OUTSIDE, "deny".into())]));
+        }
+        let (mut rules, mut targets) = (Rules::default(), Targets::default());
+        let mut engine = Engine::new(network.clone(), Scope::everything());
+        let mut oracle = Oracle::new(network.clone());
+        for Change { switch, ops, .. } in base.into_iter().map(|it| change(&network, it.0, it.1)) {
+            ops.iter().for_each(|op| rules.push(switch, op));
+            targets.note(&ops);
+            engine.load(switch, &ops);
+            oracle.load(switch, &ops);
+        }
+        engine.finish_load();
+        let start = [Entry::Start(network), Entry::BaseBegin { load: 1 }];
+        let (_dir, machine) =
+            crate::store([start, [Entry::BaseRules(rules), Entry::BaseDone]].concat());
+        let (rng, (waivers, seqs, undos)) = (StdRng::seed_from_u64(seed), Default::default());
+        Self { rng, oracle, waivers, engine, targets, machine, _dir, entries: 4, seqs, undos }
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        self.machine.ledger()
+    }
+
+    /// Grants a waiver, or ends one.
+    pub fn toggle_waiver(&mut self, now_ms: u64) {
+        if self.rng.random_ratio(self.waivers.len().min(2) as u32, 2) {
+            self.waivers.remove(self.rng.random_range(..self.waivers.len()));
+            return;
+        }
+        let waiver = Waiver {
+            id: self.rng.next_u64().to_string().into(),
+            expect: self.random_expect(),
+            reason: String::new(),
+            after: self.ledger().head().position,
+            granted_us: now_ms * 1000,
+            expires_us: u64::MAX / 2,
+            granted_by: None,
+            withdrawn_by: None,
+            is_for_unmodelled: false,
+        };
+        self.waivers.push(waiver);
+        self.log(Entry::value("waivers", 3, &self.waivers));
+    }
+
+    /// Records a step. It returns that without the waivers, and its verdict.
+    pub fn step(&mut self) -> (Step, Judgement) {
+        let own = match self.rng.random_ratio(self.undos.len().min(4) as u32, 5) {
+            true => self.random_mend(),
+            false => self.random_harm(),
+        };
+        let mut step = own.clone();
+        for change in &mut step.changes {
+            self.seqs[change.switch.index()] += 1;
+            change.seq = Seq(self.seqs[change.switch.index()]);
+        }
+        step.expect.extend(self.waivers.iter().map(|it| it.expect.clone()));
+        step.entangled = self.targets.note_step(&step);
+        let (position, judgement) =
+            (self.ledger().head().position.next(), self.engine.judge(&step));
+        self.oracle.apply(&step);
+        let own = Step { entangled: step.entangled, ..own };
+        let steps = vec![Placed { position, step: Arc::new(step), stamp: None }];
+        self.log(Entry::Batch(Batch { unix_us: 0, steps }));
+        let exception: Option<(Position, _)> =
+            (!judgement.is_safe()).then(|| (position, judgement.clone()));
+        self.log(Entry::Verdicts { through: position, exceptions: Vec::from_iter(exception) });
+        (own, judgement)
+    }
+
+    fn log(&mut self, entry: Entry) {
+        self.entries += 1;
+        self.machine.apply(self.entries, entry.encode()).unwrap();
+    }
+
+    fn random_expect(&mut self) -> Expect {
+        let kind = if self.rng.random_ratio(1, 4) { "loop" } else { "black_hole" };
+        let dst = PREFIXES.choose(&mut self.rng).unwrap();
+        let matching = if self.rng.random_ratio(1, 8) { json!({}) } else { json!({"dst": dst}) };
+        let text = json!({"kind": kind, "match": matching}).to_string();
+        json::parse_expect(self.oracle.network(), text.as_bytes()).unwrap()
+    }
+
+    /// Takes back the last harm, or one operation of it.
+    fn random_mend(&mut self) -> Step {
+        let mut undo = self.undos.pop().expect("there is one");
+        if let Some(change) = undo.changes.first_mut().filter(|it| it.ops.len() > 1) {
+            let one = change.ops.remove(self.rng.random_range(..change.ops.len()));
+            let part = Change::new(change.switch, Seq(0), vec![one]);
+            self.undos.push(undo);
+            return part.into();
+        }
+        undo
+    }
+
+    /// Some of it mends part of an earlier harm, or takes the place of its rules.
+    fn random_harm(&mut self) -> Step {
+        let (network, rng) = (self.oracle.network().clone(), &mut self.rng);
+        let switch = *SWITCHES.choose(rng).unwrap();
+        let ports = if switch.starts_with("tor") { ["up1", "up2"] } else { ["t1", "t2"] };
+        let mut dsts = PREFIXES;
+        dsts.shuffle(rng);
+        let count = rng.random_range(1..=2);
+        let ops = dsts[..count].iter().map(|dst| match rng.random_range(0..12) {
+            0..3 => route(dst, "discard".into()),
+            3..5 => json!({"op": "delete_route", "dst": dst}),
+            5 => route(dst, json!({"ports": []})),
+            6 => json!({"op": "set_port", "port": ports.choose(rng), "up": false}),
+            _ => route(dst, json!({"ports": [ports.choose(rng)]})),
+        });
+        let mut step = Step::from(change(&network, switch, ops.collect()));
+        if let Some(link) = network.links().choose(rng).filter(|_| rng.random_ratio(1, 8)) {
+            step.edits.push(Edit::RemoveLink(link.map(|(switch, port)| (switch, port.clone()))));
+        }
+        if self.rng.random_ratio(1, 4) {
+            let expect = self.random_expect();
+            step.changes[0].expect.push(expect);
+        }
+        self.undos.push(self.engine.inverse(&step));
+        step
+    }
+}
