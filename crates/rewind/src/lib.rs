@@ -31,7 +31,7 @@ mod window;
 use std::collections::BTreeMap;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Judgement, Key, KeyRange, Position, Scope};
+use hopcheck_model::{Judgement, Key, KeyRange, Position, Scope, Violation};
 use hopcheck_order::review::{Found, Review, Task};
 
 use budget::Budget;
@@ -121,6 +121,18 @@ impl History {
         if scope.ranges().is_empty() {
             return Vec::new();
         }
+        let network = engine.network().clone();
+        let cause_of = |witness: &Violation| {
+            let header = witness.header.resolve(&network)?;
+            touched.iter().rev().find(|past| past.reach.iter().any(|it| it.holds(&header)))
+        };
+        let meant = |witness: &Violation| {
+            Vec::from_iter(
+                cause_of(witness)
+                    .into_iter()
+                    .flat_map(|it| verdict::expected_by(&it.step, witness)),
+            )
+        };
         let mut replay = Replay::new(
             self.since(as_of_us, review),
             (&scope, &rewritten),
@@ -129,14 +141,13 @@ impl History {
             |position| position > at,
             engine,
         );
-        let witnesses = verdict::standing(&mut replay, &scope, as_of_us);
+        let witnesses = verdict::standing(&mut replay, &scope, as_of_us, meant);
         drop(replay);
         let found = witnesses.into_iter().filter_map(|witness| {
-            let header = witness.header.resolve(engine.network())?;
-            let cause =
-                touched.iter().rev().find(|past| past.reach.iter().any(|it| it.holds(&header)))?;
+            let cause = cause_of(&witness)?;
+            let unexpected = !verdict::expects(&cause.step, &witness, &network);
             let judgement =
-                Judgement { violations: vec![witness], unexpected: true, ..Judgement::default() };
+                Judgement { violations: vec![witness], unexpected, ..Judgement::default() };
             Some(Found::new(cause.position, judgement))
         });
         Found::merge(found)

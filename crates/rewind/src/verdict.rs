@@ -1,7 +1,7 @@
 //! Judges a step of a replay, and sorts its witnesses into firm and suspected.
 
 use hopcheck_engine::{Doubt, Effort, Engine};
-use hopcheck_model::{Judgement, Kind, Reason, Scope, Violation};
+use hopcheck_model::{Expect, Judgement, Kind, Match, Network, Reason, Scope, Step, Violation};
 use hopcheck_order::Stamp;
 use hopcheck_order::review::{Found, Review};
 
@@ -33,7 +33,7 @@ pub(crate) fn judge(
         None => judge_news(engine, own, scope, review),
     };
     let mut open = std::mem::take(&mut judgement.violations);
-    open.retain(|witness| !review.has_told(own.position, witness));
+    open.retain(|witness| !is_told(own, witness, review, engine.network()));
     let mut is_crowded = order == Order::Time && judgement.doubt == Some(Reason::TooComplex);
     if open.is_empty() {
         let nothing = Found::new(own.position, Judgement::default());
@@ -55,7 +55,9 @@ pub(crate) fn judge(
             return open.to_vec();
         }
         engine.apply(&own.undo);
-        engine.weigh(&own.step, scope, doubts, open, effort)
+        let mut firm = engine.weigh(&own.step, scope, doubts, open, effort);
+        firm.retain(|witness| !is_told(own, witness, review, engine.network()));
+        firm
     };
     let (mut firm, mut reason, mut found) = (Vec::new(), Reason::Stale, Vec::new());
     if !is_by_stale_switch(own, time_us, review) {
@@ -95,6 +97,27 @@ pub(crate) fn judge(
     found
 }
 
+/// Whether an alarm about the step stands for this witness too. If the step expects some findings of
+/// its topic, the alarm may have been one of those, which says nothing of the others.
+pub(crate) fn is_told(own: &Past, witness: &Violation, review: &Review, network: &Network) -> bool {
+    review.has_told(own.position, witness)
+        && (expected_by(&own.step, witness).next().is_none()
+            || expects(&own.step, witness, network))
+}
+
+/// The headers for which a step expects findings of the witness's topic.
+pub(crate) fn expected_by(step: &Step, witness: &Violation) -> impl Iterator<Item = Match> {
+    let is_about = |it: &&Expect| {
+        it.kind == witness.kind && (it.intent.is_none() || it.intent == witness.intent)
+    };
+    step.expectations().filter(is_about).map(|it| it.matching)
+}
+
+pub(crate) fn expects(step: &Step, witness: &Violation, network: &Network) -> bool {
+    let header = witness.header.resolve(network);
+    header.is_some_and(|header| expected_by(step, witness).any(|it| it.holds(&header)))
+}
+
 /// Whether a weighing goes back to a late step's own time. A brief one is followed by one that does.
 pub(crate) fn looks_back(stamp: Stamp, review: &Review) -> bool {
     stamp.is_late() && !stamp.unchecked && !review.task.is_brief()
@@ -108,14 +131,22 @@ pub(crate) fn judge_news(
     scope: &Scope,
     review: &Review,
 ) -> Judgement {
-    let told: Vec<Kind> = review.told_of(own.position).map(|(kind, _)| kind).collect();
+    let mut told: Vec<Kind> = review.told_of(own.position).map(|(kind, _)| kind).collect();
+    told.retain(|&kind| own.step.expectations().all(|it| it.kind != kind));
     engine.judge_within(&own.step, scope, &told)
 }
 
-/// The firm witnesses of what stands before the upcoming step.
-pub(crate) fn standing(replay: &mut Replay, scope: &Scope, time_us: u64) -> Vec<Violation> {
+/// The firm witnesses of what stands before the upcoming step. Where they can be, they are outside the
+/// headers that are `meant`.
+pub(crate) fn standing(
+    replay: &mut Replay,
+    scope: &Scope,
+    time_us: u64,
+    meant: impl Fn(&Violation) -> Vec<Match>,
+) -> Vec<Violation> {
     let (done, review) = (replay.next, replay.review);
     let (engine, steps) = replay.engine();
     let doubts = Doubts::new(steps, done, None, time_us, Order::Positions, review);
-    doubts.choices().flat_map(|doubts| engine.firm_faults(scope, &doubts)).collect()
+    let faults = engine.faults_within(scope, meant);
+    doubts.choices().flat_map(|doubts| engine.firm_faults(&faults, &doubts)).collect()
 }

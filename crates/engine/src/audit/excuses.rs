@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Expect, Kind, Match, Name};
+use hopcheck_model::{End, Expect, Fault, Kind, Match, Name, Scope, Step, Violation};
 use serde::{Deserialize, Serialize};
 
 use super::{Audit, Auditor, Cause};
@@ -11,6 +11,9 @@ use crate::sets::Set;
 use crate::sketch::Survey;
 use crate::store::Dest;
 use crate::walk::Class;
+
+/// Each new witness may have excuses of its own, up to this many times.
+const MOST_AUDITS: usize = 4;
 
 /// The root causes that are asked about, and the headers that don't count for them. Nor do a link's
 /// own addresses count for a black hole.
@@ -39,6 +42,41 @@ impl Engine {
         let mut audit = super::audit_with(&self.plane, &mut self.walker, Some(excuses));
         audit.faults.retain(|it| excuses.own.contains_key(&it.cause));
         audit
+    }
+
+    /// The faults that stand in a part of the scope. `meant` gives the headers that may excuse a
+    /// witness, and a fault that stands for others too has one of those.
+    pub fn faults_within(
+        &mut self,
+        part: &Scope,
+        meant: impl Fn(&Violation) -> Vec<Match>,
+    ) -> Vec<Fault> {
+        let (mut faults, mut excuses) = (self.audit_within(part).faults, Excuses::default());
+        for _ in 0..MOST_AUDITS {
+            let mut has_news = false;
+            for Fault { witness, cause, .. } in &faults {
+                let (header, matches) = (witness.header.resolve(self.network()), meant(witness));
+                let holds =
+                    |all: &[Match]| header.is_some_and(|own| all.iter().any(|it| it.holds(&own)));
+                if holds(&matches) && !excuses.own.get(cause).is_some_and(|it| holds(it)) {
+                    excuses.own.entry(cause.clone()).or_default().extend(matches);
+                    has_news = true;
+                }
+            }
+            if !has_news {
+                break;
+            }
+            let left = self.across_within(&Step::default(), Some(part), |plane, walker| {
+                super::audit_with(plane, walker, Some(&excuses))
+            });
+            for fault in faults.iter_mut().filter(|it| excuses.own.contains_key(&it.cause)) {
+                left.faults
+                    .iter()
+                    .find(|it| it.cause == fault.cause)
+                    .inspect(|it| fault.clone_from(it));
+            }
+        }
+        faults
     }
 }
 

@@ -22,7 +22,7 @@ mod unmodelled;
 mod weigh;
 
 use hopcheck_model::{
-    Header, Judgement, Key, Kind, Match, Name, Row, Scope, Step, SwitchId, Violation,
+    Fault, Header, Judgement, Key, Kind, Match, Name, Row, Scope, Step, SwitchId, Violation,
 };
 
 use crate::Engine;
@@ -75,9 +75,8 @@ impl Engine {
         })
     }
 
-    /// A firm witness for each root cause in `scope` whose header in the audit has one.
-    pub fn firm_faults(&mut self, scope: &Scope, doubts: &[Doubt]) -> Vec<Violation> {
-        let audit = self.audit_within(scope);
+    /// A firm witness for each of an audit's faults whose header has one.
+    pub fn firm_faults(&mut self, faults: &[Fault], doubts: &[Doubt]) -> Vec<Violation> {
         let firm_witness = |witness: Violation| {
             let (header, kind) = (witness.header.resolve(self.network())?, witness.kind);
             self.with_firm(&header, doubts, |walker, comparison, firm| {
@@ -98,7 +97,7 @@ impl Engine {
                 )
             })
         };
-        audit.faults.into_iter().map(|fault| fault.witness).filter_map(firm_witness).collect()
+        faults.iter().map(|fault| fault.witness.clone()).filter_map(firm_witness).collect()
     }
 
     /// Each switch and port that is a step of a cycle for the header. A rewrite's step has no port.

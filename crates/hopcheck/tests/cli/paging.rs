@@ -4,6 +4,7 @@ use crate::alerts::{others_that_paged, waive_black_hole};
 use crate::faults::{delete, null};
 use crate::harness::webhook::Pager;
 use crate::harness::{Cluster, base, change, route};
+use crate::time::{now_us, settled, timed};
 use serde_json::{Value, json};
 
 fn fabric_with(lines: &[String]) -> Cluster {
@@ -221,4 +222,42 @@ fn a_brief_finding_that_a_wider_expected_change_brings_back_pages_no_one() {
     cluster.submit(&script.concat()).exits(1);
     let mut pager = Pager::of(&cluster, "0s");
     assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
+}
+
+#[test]
+fn the_audit_of_a_report_that_is_too_old_goes_by_its_expect() {
+    for (meant, is_expected) in [("10.1.2.0/24", true), ("10.1.2.0/25", false)] {
+        let cluster = Cluster::fabric(&[]);
+        let mut pager = Pager::of(&cluster, "0s");
+        // The fault stands already, so the report's verdict has nothing to say of it.
+        cluster.submit(&expecting(null("spine1", 1, "10.1.2.0/24"), "10.1.2.0/24")).exits(0);
+        let again = timed("spine1", 2, now_us() - 86_400_000_000, 0, set("10.1.2.0/24", "discard"));
+        cluster.submit(&expecting(again, meant)).exits(3);
+        let is_audit = |it: &Value| it["audit"] == true && it["seq"] == 2;
+        let lines = settled(&cluster, |lines| lines.iter().any(is_audit));
+        let audit = lines.into_iter().find(is_audit).unwrap();
+        assert_eq!(audit["expected"] == true, is_expected, "{audit}");
+        let dst = if is_expected { "10.1.2.0" } else { "10.1.2.128" };
+        assert_eq!(audit["violations"][0]["header"]["dst"], dst);
+        assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
+    }
+}
+
+#[test]
+fn an_expected_verdict_hides_no_late_finding_of_its_kind() {
+    let steer = |port| route("10.1.2.0/24", &[port]);
+    let cluster = fabric_with(&[change("tor1", 0, &[steer("up2")])]);
+    let time_us = now_us();
+    let mut both: Value = timed("tor1", 1, time_us - 400_000, 0, steer("up1")).parse().unwrap();
+    both["ops"].as_array_mut().unwrap().push(set("10.1.1.7", "discard"));
+    let back = timed("tor1", 2, time_us - 200_000, 0, steer("up2"));
+    cluster.submit(&(expecting(both.to_string(), "10.1.1.7") + &back));
+    cluster.submit(&timed("spine1", 1, time_us - 600_000, 0, set("10.1.2.0/24", "discard")));
+    let is_told = |it: &Value| it["late"] == true && it["expected"] != true;
+    let lines = settled(&cluster, |lines| lines.iter().any(is_told));
+    let late = lines.into_iter().find(is_told).unwrap();
+    assert_eq!(
+        (&late["switch"], &late["violations"][0]["header"]["dst"]),
+        (&json!("tor1"), &json!("10.1.2.0"))
+    );
 }

@@ -8,19 +8,19 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 const STALL_MS: i64 = 6000;
 
-fn timed(switch: &str, seq: u64, time_us: i64, at_ms: i64, op: Value) -> String {
+pub fn timed(switch: &str, seq: u64, time_us: i64, at_ms: i64, op: Value) -> String {
     format!(
         "{}\n",
         json!({"switch": switch, "seq": seq, "time_us": time_us, "at_us": at_ms * 1000, "ops": [op]})
     )
 }
 
-fn now_us() -> i64 {
+pub fn now_us() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_micros() as i64
 }
 
 /// Everything that `watch` has, once nothing is under review.
-fn settled(cluster: &Cluster, is_there: impl Fn(&[Value]) -> bool) -> Vec<Value> {
+pub fn settled(cluster: &Cluster, is_there: impl Fn(&[Value]) -> bool) -> Vec<Value> {
     eventually("the reviews are over", || {
         let status = cluster.status();
         let is_quiet = status["late_reports"] == 0 && status["suspicions"] == 0;

@@ -19,17 +19,19 @@ struct Alarm {
     header: Option<NamedHeader>,
     is_rewritten: bool,
     is_questioned: bool,
+    is_expected: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Alarms(BTreeMap<Position, BTreeMap<Topic, Alarm>>);
 
 impl Alarms {
-    /// Returns the witnesses that are news.
+    /// Returns the witnesses that are news. An unexpected one is, after an expected one of its topic.
     pub fn raise(
         &mut self,
         step: Position,
         witnesses: &[Violation],
+        is_expected: bool,
         can_rewind: bool,
     ) -> Vec<Violation> {
         let is_news = |witness: &&Violation| {
@@ -37,9 +39,14 @@ impl Alarms {
                 header: can_rewind.then(|| witness.header.clone()),
                 is_rewritten: witness.hops().any(|hop| !hop.headers.is_empty()),
                 is_questioned: false,
+                is_expected,
             };
             let known = self.0.entry(step).or_default();
-            let is_news = !known.contains_key(&topic(witness));
+            let is_news =
+                known.get(&topic(witness)).is_none_or(|it| it.is_expected && !is_expected);
+            if is_news {
+                known.remove(&topic(witness));
+            }
             known.entry(topic(witness)).or_insert(alarm).is_questioned = false;
             is_news
         };
@@ -48,6 +55,12 @@ impl Alarms {
 
     pub fn stands(&self, step: Position, topic: &Topic) -> bool {
         self.0.get(&step).and_then(|all| all.get(topic)).is_some_and(|it| !it.is_questioned)
+    }
+
+    /// Whether an alarm stands that says all that a finding of the topic would.
+    pub fn tells_of(&self, step: Position, topic: &Topic, is_expected: bool) -> bool {
+        let known = self.0.get(&step).and_then(|all| all.get(topic));
+        known.is_some_and(|it| !it.is_questioned && (is_expected || !it.is_expected))
     }
 
     /// Those that stand, of the steps from here on.

@@ -151,7 +151,7 @@ impl Cases {
     /// Takes note of a final verdict.
     pub fn handle_verdict(&mut self, stamp: Stamp, ruling: &Found) {
         let Found { position, ref judgement, .. } = *ruling;
-        self.alarms.raise(position, &judgement.violations, !stamp.unchecked);
+        self.alarms.raise(position, &judgement.violations, !judgement.unexpected, !stamp.unchecked);
         // The past of an unchecked step is gone, and its audit takes the place of a review.
         if !judgement.suspected.is_empty() && !stamp.unchecked {
             // What rests on an unmodelled rule, or was too complex, can never be ruled out.
@@ -170,8 +170,9 @@ impl Cases {
         fresh: impl FnOnce() -> Suspicion,
     ) -> Option<Content> {
         let Found { position, judgement, .. } = found;
-        let violations = self.alarms.raise(*position, &judgement.violations, true);
-        let is_open = |witness| !self.alarms.stands(*position, &topic(witness));
+        let expected = !judgement.unexpected;
+        let violations = self.alarms.raise(*position, &judgement.violations, expected, true);
+        let is_open = |witness| !self.alarms.tells_of(*position, &topic(witness), expected);
         if judgement.doubt == Some(Reason::Stale) && judgement.suspected.iter().any(is_open) {
             let fresh = fresh();
             let note = |known: &mut Suspicion| {
@@ -184,7 +185,7 @@ impl Cases {
         }
         (!violations.is_empty()).then_some(Content::Late {
             violations,
-            expected: !judgement.unexpected,
+            expected,
             audit: false,
             unsure_cycle: found.swap.as_ref().is_some_and(|it| it.has_unsure_cycle),
         })

@@ -82,7 +82,7 @@ impl Recall {
         }
         let notices = change.and_then(|change| self.notices.remove(&change)).unwrap_or_default();
         for notice in &notices {
-            self.cases.alarms.raise(position, &notice.violations, !notice.audit);
+            self.cases.alarms.raise(position, &notice.violations, notice.expected, !notice.audit);
         }
         if position < self.resume_from || notices.iter().any(|it| !it.withdrawn.is_empty()) {
             self.cases.suspicions.remove(&position);

@@ -13,7 +13,7 @@ use crate::history::Past;
 use crate::inert::Mix;
 use crate::plan::Rivalry;
 use crate::reach::{self, Part};
-use crate::verdict::judge_news;
+use crate::verdict::{is_told, judge_news};
 
 /// With no more cuts than this, it is quicker to try them than to look for idle rivals.
 const FEW_CUTS: usize = 16;
@@ -103,7 +103,7 @@ impl Window<'_> {
         cut[self.own] = true;
         let position = self.steps[self.own].position;
         open.retain(|it| {
-            !self.review.has_told(position, it)
+            !is_told(self.steps[self.own], it, self.review, self.engine.network())
                 && trial.known.iter().all(|known| known.topic() != it.topic())
         });
         let mut judgement = Judgement { unexpected, ..Judgement::default() };

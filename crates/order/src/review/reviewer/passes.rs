@@ -293,12 +293,13 @@ impl Reviewer {
             Task::Audit { at, .. } => {
                 self.next_audit_us = began_us + (sequencer.steady_us() - began_us) * AUDIT_SHARE;
                 for Found { position, judgement, .. } in found {
+                    let expected = !judgement.unexpected;
                     let violations =
-                        self.cases.alarms.raise(position, &judgement.violations, false);
+                        self.cases.alarms.raise(position, &judgement.violations, expected, false);
                     if !violations.is_empty() {
                         let content = Content::Late {
                             violations,
-                            expected: false,
+                            expected,
                             audit: true,
                             unsure_cycle: false,
                         };
