@@ -11,7 +11,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 
-use crate::{netlink, tcx};
+use crate::{bpf, netlink};
 
 const REQUIRED: [(&str, &str); 6] = [
     ("addr.json", "ip -j -d addr"),
@@ -79,7 +79,7 @@ impl Dumps {
     }
 
     /// Those that have to be polled. A command runs only if the kernel may have something for it to list.
-    pub fn of_unannounced() -> Dumps {
+    pub fn of_unannounced(links: &mut bpf::Links) -> Dumps {
         let mut dumps = Dumps::default();
         let file = |path| std::fs::read_to_string(path).ok().filter(|it| !it.is_empty());
         // A list that only root may read could have anything.
@@ -95,8 +95,8 @@ impl Dumps {
                 Err(error) => dumps.unread.push((command, format!("{error:#}"))),
             }
         }
-        match tcx::listing() {
-            Ok(text) => dumps.texts.push(("bpf.txt", text)),
+        match bpf::tcx_listing() {
+            Ok(text) => dumps.texts.push(("bpf.txt", text + &links.netfilter_listing())),
             Err(error) => {
                 dumps.unread.push(("tcx", format!("the agent may not call bpf(2): {error}")))
             }

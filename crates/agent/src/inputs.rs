@@ -12,7 +12,7 @@ use netlink_sys::protocols::{NETLINK_NETFILTER, NETLINK_ROUTE, NETLINK_XFRM};
 use crate::dumps::Dumps;
 use crate::neighbours::{Neighbours, News};
 use crate::observer::Observations;
-use crate::{fpm, netlink};
+use crate::{bpf, fpm, netlink};
 
 /// The kernel's multicast groups for links, `tc`, addresses, rules, forwarding, routes and next hops.
 const ROUTING_GROUPS: [u32; 11] = [1, 4, 5, 9, 8, 19, 24, 25, 7, 11, 32];
@@ -117,8 +117,9 @@ impl Inputs {
             let (server, inputs) = (fpm::Server::bind(settings)?, inputs.clone());
             std::thread::spawn(move || server.serve(&inputs));
         }
-        let polled = Dumps::of_unannounced();
-        inputs.poll(polled.clone());
+        let mut links = bpf::Links::default();
+        let polled = Dumps::of_unannounced(&mut links);
+        inputs.poll(polled.clone(), links);
         Ok((inputs, queue, polled))
     }
 
@@ -139,12 +140,12 @@ impl Inputs {
         });
     }
 
-    fn poll(&self, mut last: Dumps) {
+    fn poll(&self, mut last: Dumps, mut links: bpf::Links) {
         let inputs = self.clone();
         std::thread::spawn(move || {
             loop {
                 let began = Instant::now();
-                let dumps = Dumps::of_unannounced();
+                let dumps = Dumps::of_unannounced(&mut links);
                 let took = began.elapsed();
                 if !dumps.has_the_rules_of(&last) {
                     last = dumps.clone();

@@ -4,6 +4,7 @@
 //! The `observer` turns what they read into operations, and the `reporter` numbers and sends those.
 
 mod awaited;
+mod bpf;
 mod clock;
 mod doubts;
 mod dumps;
@@ -20,7 +21,6 @@ mod route;
 mod router;
 mod routes;
 mod socket_owner;
-mod tcx;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;

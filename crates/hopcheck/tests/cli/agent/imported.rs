@@ -205,7 +205,7 @@ fn whatever_loses_the_pings_is_not_taken_to_deliver_them() {
 
     until_both(&lab, dst, true);
     let mut program = lab.command("leaf1", "python3");
-    program.args(["-c", include_str!("tcx.py"), "host"]);
+    program.args(["-c", include_str!("bpf.py"), "host", "tcx"]);
     lab.spawn("leaf1", "tcx", program);
     until_both(&lab, dst, false);
     lab.kill("leaf1", "tcx");

@@ -159,6 +159,7 @@ fn wire() -> Nodes {
             );
         }
     }
+    ROUTERS.iter().for_each(|router| nodes.until_settled(router));
     nodes
 }
 

@@ -67,14 +67,21 @@ fn what_expires_leaves_the_model() {
 
 #[needs("root", "nft", "ping", "python3")]
 #[test]
-fn an_xdp_program_on_a_bpf_link_is_noticed() {
+fn a_program_on_a_bpf_link_is_noticed_on_its_own_router() {
     let mut pair = started("");
-    let mut program = pair.command("r1", "python3");
-    program.args(["-c", include_str!("tcx.py"), "host", "xdp"]);
-    pair.spawn("r1", "xdp", program);
-    pair.until_traced(H2, "unmodelled");
-    pair.kill("r1", "xdp");
-    pair.until_traced(H2, "delivered");
+    let attach = |pair: &mut Pair, node, port, hook| {
+        let mut program = pair.command(node, "python3");
+        program.args(["-c", include_str!("bpf.py"), port, hook]);
+        pair.spawn(node, "bpf", program);
+    };
+    // A host forwards nothing, so this one drops nothing.
+    attach(&mut pair, "h2", "eth", "netfilter");
+    for hook in ["xdp", "netfilter"] {
+        attach(&mut pair, "r1", "host", hook);
+        pair.until_traced(H2, "unmodelled");
+        pair.kill("r1", "bpf");
+        pair.until_traced(H2, "delivered");
+    }
 }
 
 #[needs("root", "nft", "ping")]

@@ -1,6 +1,6 @@
 //! Network namespaces, each with a folder, and the processes that run in them.
 
-use crate::harness::{Cluster, hopcheck};
+use crate::harness::{Cluster, eventually, hopcheck};
 use nix::sched::{CloneFlags, setns};
 use nix::sys::signal::Signal;
 use std::collections::HashMap;
@@ -71,6 +71,16 @@ impl Nodes {
             self.cable(end, [hub, &port, ""]);
             self.sh(hub, &format!("ip link set {port} master {bridge}"));
         }
+    }
+
+    /// Waits until each port has its carrier and a checked link-local address. Those come a second or
+    /// two after a cable, and an agent may have to call that time unchecked.
+    pub fn until_settled(&self, node: &str) {
+        eventually("the links have settled", || {
+            let all = self.sh(node, "ip addr");
+            let has_all = all.matches("inet6 fe80:").count() >= all.matches("link/ether").count();
+            (has_all && !all.contains("tentative") && !all.contains("NO-CARRIER")).then_some(())
+        });
     }
 
     /// Dumps the routers and imports them. Returns the folder with `network.json` and `base.jsonl`.

@@ -56,10 +56,7 @@ impl Pair {
             );
             nodes.sh(&router, &format!("ip route add 10.1.{other}.0/24 via 10.2.{n}.{other}; ip route add fd01:{other}::/64 via fd02:{n}::{other}"));
         }
-        for router in ["r1", "r2"] {
-            let count = "ip -o addr show scope link | grep -v tentative | wc -l";
-            eventually("the links are up", || (nodes.sh(router, count) == "3\n").then_some(()));
-        }
+        ["r1", "r2"].iter().for_each(|router| nodes.until_settled(router));
         nodes
     }
 

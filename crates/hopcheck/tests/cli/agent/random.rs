@@ -161,25 +161,30 @@ fn until_alike(
     }
 }
 
-/// Each agent compares as often as `periods` says.
-fn try_seed(seed: u64, commands: &[&str], periods: [&str; 3], count: usize) -> BTreeSet<String> {
+/// The agents compare every `period_s`. Each round has `count` commands for each router.
+fn try_seed(
+    seed: u64,
+    commands: &[&str],
+    period_s: &str,
+    (rounds, count): (usize, usize),
+) -> BTreeSet<String> {
     let (mut nodes, rng) = (wire(), &mut StdRng::seed_from_u64(seed));
     let mut done = format!("seed {seed}\n");
     configure(&nodes, rng, commands, 30, &mut done);
     let model = nodes.import(&ROUTERS, Some(CABLING));
     let cluster = Cluster::start(&model.join("network.json"), &[]);
     cluster.run("load", &[model.join("base.jsonl").to_str().unwrap()], "").exits(0);
-    for (router, period) in ROUTERS.into_iter().zip(periods) {
+    for router in ROUTERS {
         nodes.relay(router, &cluster);
         let mut agent = nodes.agent(router, &cluster);
-        agent.args(["--compare-every-s", period]);
+        agent.args(["--compare-every-s", period_s]);
         nodes.spawn(router, "agent", agent);
         crate::harness::eventually("the agent has reported", || {
             std::fs::read(nodes.path(router, "agent.out")).ok().filter(|it| !it.is_empty())
         });
     }
     let mut seen = until_alike(&nodes, &cluster, &model, true, &done);
-    for _ in 0..ROUNDS {
+    for _ in 0..rounds {
         configure(&nodes, rng, commands, count, &mut done);
         seen.extend(until_alike(&nodes, &cluster, &model, false, &done));
     }
@@ -195,15 +200,16 @@ pub fn seeds() -> std::ops::Range<u64> {
 #[needs("root", "nft", "tc", "iptables-legacy")]
 #[test]
 fn agents_need_no_comparison_to_get_rival_routes_right() {
-    for (seed, others) in seeds().zip([0, 6, COMMANDS.len()].into_iter().cycle()) {
-        try_seed(seed, &[RIVALS, RIVALS, &COMMANDS[..others]].concat(), ["3600"; 3], 40);
+    // The rounds are short, since any reading would mend a mistake before it is looked for.
+    for (seed, others) in seeds().zip([0, 0, 6].into_iter().cycle()) {
+        try_seed(seed, &[RIVALS, &COMMANDS[..others]].concat(), "3600", (12, 6));
     }
 }
 
 #[needs("root", "nft", "tc", "iptables-legacy")]
 #[test]
 fn agents_report_what_import_reads() {
-    let seen = seeds().flat_map(|seed| try_seed(seed, COMMANDS, ["60"; 3], 12));
+    let seen = seeds().flat_map(|seed| try_seed(seed, COMMANDS, "60", (ROUNDS, 12)));
     let seen = Vec::from_iter(seen).concat();
     for sort in
         ["management", "lan (to r", "doesn't have its next hop", "set_filter", "tc on", "encap"]

@@ -1,6 +1,6 @@
 """Has a BPF program drop all that arrives by the named port, until this process ends.
 
-It is attached to `tcx`, or with a second argument to XDP.
+The second argument is the hook. That of netfilter is for all IPv4 that is forwarded.
 """
 
 import ctypes
@@ -11,7 +11,9 @@ import struct
 import sys
 
 PROG_LOAD, LINK_CREATE = 5, 28
-PROGRAM_TYPE, HOOK, DROP = (6, 37, 1) if sys.argv[2:] else (3, 46, 2)
+HOOKS = {"tcx": (3, 46, 2), "xdp": (6, 37, 1), "netfilter": (32, 45, 0)}
+PROGRAM_TYPE, HOOK, DROP = HOOKS[sys.argv[2]]
+IPV4, FORWARD, PRIORITY = 2, 2, 7
 
 
 def bpf(command: int, fields: bytes) -> int:
@@ -25,6 +27,9 @@ def bpf(command: int, fields: bytes) -> int:
 code = ctypes.create_string_buffer(struct.pack("BBhiBBhi", 0xB7, 0, 0, DROP, 0x95, 0, 0, 0))
 licence = ctypes.create_string_buffer(b"MIT")
 addresses = ctypes.addressof(code), ctypes.addressof(licence)
-program = bpf(PROG_LOAD, struct.pack("IIQQ", PROGRAM_TYPE, 2, *addresses))
-bpf(LINK_CREATE, struct.pack("III", program, socket.if_nametoindex(sys.argv[1]), HOOK))
+program = bpf(PROG_LOAD, struct.pack("IIQQ44xI", PROGRAM_TYPE, 2, *addresses, HOOK))
+if sys.argv[2] == "netfilter":
+    bpf(LINK_CREATE, struct.pack("7I", program, 0, HOOK, 0, IPV4, FORWARD, PRIORITY))
+else:
+    bpf(LINK_CREATE, struct.pack("III", program, socket.if_nametoindex(sys.argv[1]), HOOK))
 signal.pause()
