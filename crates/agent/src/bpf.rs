@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
 use nix::libc;
@@ -76,8 +76,12 @@ fn is_on_our_netfilter(id: u32) -> Option<bool> {
         |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
     let line = format!("link_id:\t{id}\n");
     let holds_it = |process: &Path| {
-        entries(&process.join("fdinfo"))
-            .any(|it| fs::read_to_string(it).is_ok_and(|it| it.contains(&line)))
+        let is_bpf = |it: &PathBuf| {
+            fs::read_link(it).is_ok_and(|it| it.to_string_lossy().starts_with("anon_inode:bpf"))
+        };
+        let details =
+            |it: PathBuf| fs::read_to_string(process.join("fdinfo").join(it.file_name()?)).ok();
+        entries(&process.join("fd")).filter(is_bpf).filter_map(details).any(|it| it.contains(&line))
     };
     let namespace = |process: &Path| fs::read_link(process.join("ns/net")).ok();
     let holders = entries(Path::new("/proc")).filter(|it| holds_it(it));

@@ -26,7 +26,8 @@ pub struct Routes {
 fn uses_of(routes: &[Route]) -> impl Iterator<Item = NextHopUse> {
     let by_id = routes.iter().filter_map(|route| Some((route.next_hop_id?, &route.hops)));
     by_id.flat_map(|(id, hops)| {
-        hops.iter().map(|it| NextHopUse::Target(it.target())).chain([NextHopUse::Id(id)])
+        let known = hops.iter().filter(|it| it.interface != 0);
+        known.map(|it| NextHopUse::Target(it.target())).chain([NextHopUse::Id(id)])
     })
 }
 
