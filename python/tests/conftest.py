@@ -94,10 +94,10 @@ class Cluster:
         (folder / "network.json").write_text(json.dumps(NETWORK))
 
     @contextlib.contextmanager
-    def running(self) -> Iterator[None]:
+    def running(self, *more: str) -> Iterator[None]:
         flags = ["--dir", "cluster", "--network", "network.json", "--port", str(self.port)]
         with subprocess.Popen(
-            [HOPCHECK, "up", *flags], cwd=self.folder, stdout=subprocess.PIPE, text=True
+            [HOPCHECK, "up", *flags, *more], cwd=self.folder, stdout=subprocess.PIPE, text=True
         ) as up:
             try:
                 assert up.stdout is not None

@@ -12,7 +12,7 @@ from typing import Any
 
 import pytest
 from conftest import ODD_SPINE, Cluster, eventually, healthy_base, route
-from selenium.webdriver import Chrome, ChromeOptions, ChromeService
+from selenium.webdriver import ActionChains, Chrome, ChromeOptions, ChromeService
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
@@ -465,3 +465,138 @@ def test_a_link_to_a_position_that_a_restore_lost_opens_nothing_else(
         page.shows("#witness-title", "at position 1: 2 of 2 paths delivered")
         page.follow(links[1])
         page.shows("#witness-title", "position 2, which a restore has since lost")
+
+
+def seconds_ago(change: Change, seconds: float) -> Change:
+    return {**change, "time_us": int(time.time_ns() // 1000 - seconds * 1e6)}
+
+
+def test_an_expired_suspicion_is_not_green(blank_page: Page, tmp_path: Path) -> None:
+    page, cluster = blank_page, Cluster(tmp_path)
+    with cluster.running("--rewind-s", "4"), Client(cluster.server) as client:
+        cluster.load()
+        page.open(cluster)
+        client.progress({"tor1": 0}, time.time_ns() // 1000)
+        [verdict] = client.submit([seconds_ago(route("spine1", 1, 2, "t1"), 0)])
+        assert (verdict.result, verdict.reason) == ("unknown", "stale")
+        page.shows("#feed .badge.doubt", "expired")
+        assert page.texts("#feed .badge.good") == []
+
+
+def test_each_notice_at_a_position_opens_itself(page: Page, client: Client) -> None:
+    client.submit([seconds_ago(route("tor1", 1, 2, "up2"), 1)])
+    client.submit([seconds_ago(route("spine1", 1, 2, "t1"), 2)])
+    page.shows("#feed li", "late finding")
+    page.click("#feed li:has(.bad) button")
+    page.shows("#witness-title", "late finding")
+    page.follow(page.browser.current_url.replace("sort=late", "sort=withdrawn"))
+    page.shows("#witness-title", "not shown")
+
+
+@pytest.mark.parametrize("trouble", ["blind", "unmodelled", "verifiers", "gateway1"])
+def test_no_faults_are_claimed_where_that_is_not_known(
+    page: Page, cluster: Cluster, client: Client, trouble: str
+) -> None:
+    says_none = "return document.getElementById('faults').dataset.empty == 'None.'"
+    page.shows("#figures div", "Open faults0")
+    eventually(lambda: page.run(says_none))
+    nat: Op = {"op": "set_unmodelled", "id": "nat", "why": "NAT"}
+    if trouble == "blind":
+        client.submit([route("spine1", 1, 999)])
+    elif trouble == "unmodelled":
+        client.submit([{"switch": "spine1", "seq": 1, "ops": [nat]}])
+    stopped = [it["name"] for it in cluster.nodes() if trouble in (it["name"], it["role"] + "s")]
+    try:
+        for name in stopped:
+            cluster.signal(name, signal.SIGSTOP)
+        page.shows("#figures div", "Open faultsnot known")
+        page.shows("#faults-note", "There may be some")
+        assert not page.run(says_none)
+    finally:
+        for name in stopped:
+            cluster.signal(name, signal.SIGCONT)
+
+
+def test_a_trace_says_when_it_is_not_of_the_state_that_had_the_fault(
+    page: Page, client: Client
+) -> None:
+    client.submit([route("spine1", 1, 2, "t1")], if_safe=True)
+    page.run("location.hash = 'show=verdict&turned_down=1'")
+    page.shows("#drawing .end", "loop")
+    page.click("#retrace")
+    page.shows("#witness-title .badge.doubt", "another state")
+
+
+def test_reports_too_old_to_check_are_all_listed_and_not_blamed(page: Page, client: Client) -> None:
+    client.submit([seconds_ago(route("spine1", 1, 2, "nowhere"), 0)])
+    page.shows("#feed li", "spine1 seq 1")
+    old = [route("tor1", 1, 2, "up1", "up2"), *idle("tor1", 2, 29)]
+    assert all(it.raw["unchecked"] for it in client.submit([seconds_ago(it, 600) for it in old]))
+    eventually(lambda: page.count("#feed .badge", "unchecked") >= 30)
+    page.shows("#feed .badge", "touches a fault")
+    assert page.count("#feed .badge", "late finding") == 0
+
+
+def test_a_list_says_that_it_stands_still_under_the_pointer(page: Page, client: Client) -> None:
+    client.submit(flapping(1, 1))
+    page.shows("#faults li", "black hole")
+    for name, note in [("feed", "#feed-paused:not([hidden])"), ("faults", "#faults-note")]:
+        listed = page.browser.find_element(By.ID, name)
+        ActionChains(page.browser).move_to_element(listed).perform()
+        if name == "faults":
+            client.submit(flapping(2, 1))
+        page.shows(note, "Paused")
+
+
+def test_a_long_number_in_meta_is_shown_as_it_was_sent(page: Page, client: Client) -> None:
+    client.submit([{**route("spine1", 1, 2, "t2"), "meta": {"id": 2**53 + 1}}])
+    page.run("location.hash = 'show=verdict&position=1'")
+    eventually(lambda: "Meta" in page.facts())
+    assert json.loads(page.facts()["Meta"]) == {"id": 2**53 + 1}
+
+
+def test_a_search_takes_what_the_page_prints(page: Page, client: Client) -> None:
+    client.submit(idle("tor1", 1, 1000))
+    client.submit(idle("tor2", 1, 1))
+    client.submit([route("spine1", 1, 2, "t1")], if_safe=True)
+
+    def finds(text: str, bound: str) -> None:
+        page.run("document.getElementById('found').replaceChildren()")
+        page.type("history", **{"from": bound, "until": f"{bound}\n"})
+        page.shows("#found li", text)
+
+    finds("tor2 seq 1", "1,001")
+    [second] = page.texts("#found .note")
+    finds("tor2 seq 1", second)
+    finds("tor2 seq 1", second[:10])
+    page.choose("#history [name=result]", 4)
+    finds("spine1 seq 1", "1001")
+
+
+def test_a_link_opens_the_witness_that_was_chosen(page: Page, client: Client) -> None:
+    client.submit([route("spine1", 1, 2, "t1", "nowhere")])
+    page.run("location.hash = 'show=verdict&position=1'")
+    page.shows("#witness-choices button", "black hole")
+    page.click("#witness-choices button:last-child")
+    page.shows("#drawing .end", "unlinked port")
+    page.follow(page.browser.current_url)
+    page.shows("#witness-choices [aria-pressed=true]", "black hole")
+    page.shows("#drawing .end", "unlinked port")
+
+
+def test_a_burst_of_safe_changes_is_sampled(page: Page, client: Client) -> None:
+    client.submit(idle("tor1", 1, 1))
+    page.shows("#feed li", "tor1 seq 1")
+    client.submit(idle("tor2", 1, 600))
+    page.shows("#feed li", "tor2 seq")
+
+
+@pytest.mark.xfail(reason="a search of the history finds no late findings", strict=True)
+def test_a_search_for_unsafe_finds_late_findings(page: Page, client: Client) -> None:
+    client.submit([seconds_ago(route("tor1", 1, 2, "up2"), 1)])
+    client.submit([seconds_ago(route("spine1", 1, 2, "t1"), 2)])
+    page.shows("#feed li", "late finding")
+    page.choose("#history [name=result]", 2)
+    page.click("#history button")
+    page.shows("#found-note", "found.")
+    assert page.count("#found li", "late finding") == 1

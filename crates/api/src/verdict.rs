@@ -54,6 +54,12 @@ impl Verdict {
         serde_json::from_str(&self.json)
     }
 
+    /// A safe verdict that is `unchecked` counts as unknown.
+    pub fn is_safe_and_checked(&self) -> bool {
+        self.result() == Outcome::Safe
+            && (self.json.is_empty() || self.decode_verdict().is_ok_and(|it| !it.unchecked))
+    }
+
     /// The verdict or notice as a line of JSON.
     pub fn into_json(self) -> String {
         if !self.json.is_empty() {

@@ -1,6 +1,6 @@
 // What the panel shows is named in the page's address, so that it can be reloaded and shared.
 
-import { showProblem } from "./panel.js";
+import { onWitnessChosen, showProblem } from "./panel.js";
 
 const openers = new Map();
 let [openings, log, onKnown] = [0, null, null];
@@ -33,8 +33,10 @@ function addressOf(kind, fields) {
   return `#${new URLSearchParams([["show", kind], ...given])}`;
 }
 
+const addressed = () => new URLSearchParams(location.hash.slice(1));
+
 export function showAddressed() {
-  const { show, log: name, ...fields } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const { show, log: name, witness, ...fields } = Object.fromEntries(addressed());
   const opening = ++openings;
   const isWanted = () => opening === openings;
   const open = async () => {
@@ -51,6 +53,15 @@ export function show(kind, fields) {
 }
 
 /** Says more exactly what is already shown. */
-export const pin = (kind, fields) => history.replaceState(null, "", addressOf(kind, fields));
+export const pin = (kind, fields) => history.replaceState(null, "", addressOf(kind, { ...fields, witness: addressed().get("witness") }));
+
+onWitnessChosen(
+  () => Number(addressed().get("witness") ?? 1) - 1,
+  (index) => {
+    const fields = addressed();
+    fields.set("witness", index + 1);
+    history.replaceState(null, "", `#${fields}`);
+  },
+);
 
 addEventListener("hashchange", showAddressed);

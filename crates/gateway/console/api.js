@@ -3,13 +3,17 @@
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
+/** A number that JavaScript would round, as in someone's `meta`, is kept as it was written. */
+const exactly = (_, value, { source } = {}) =>
+  typeof value === "number" && source && Math.abs(value) > Number.MAX_SAFE_INTEGER ? JSON.rawJSON(source) : value;
+
 /** The lines of an answer. */
 export async function get(path, query = {}, patienceMs = 60_000) {
   const given = Object.entries(query).filter(([, value]) => (value ?? "") !== "");
   const signal = AbortSignal.timeout(patienceMs);
   const response = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { signal });
   if (!response.ok) throw new Error((await response.json()).error);
-  return (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  return (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line, line.includes('"meta":') ? exactly : undefined));
 }
 
 /** One page of a search of the history. */

@@ -47,9 +47,23 @@ export function showFigure(name, value) {
 export const fieldsOf = (form) =>
   Object.fromEntries([...new FormData(form)].map(([name, text]) => [name, text.trim()]));
 
-/** The page shows local times, so it takes a time that has no zone as local too. */
-export function withZone(text) {
-  const [, day, time = "00:00"] = text.match(/^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:[\d:.]+))?$/) ?? [];
-  const local = new Date(`${day}T${time}`);
-  return day && !isNaN(local) ? local.toISOString() : text;
+/** In the form that the page's own fields take. */
+export function localTime(time) {
+  const date = new Date(time);
+  return new Date(date - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 19).replace("T", " ");
 }
+
+/**
+ * A position or a time as the API takes it, from one as the page prints it. A time with no zone is
+ * local. As the end of a span, a day, a minute or a second includes all of itself.
+ */
+export function asPlace(text, isEnd = false) {
+  if (/^\d{1,3}(,\d{3})+$/.test(text)) return text.replaceAll(",", "");
+  const [, day, minute, second, part] = text.match(/^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(:\d\d)?(\.\d+)?)?$/) ?? [];
+  const rest = isEnd ? ["23:59", ":59", ".999"] : ["00:00", ":00", ""];
+  const local = new Date(`${day}T${minute ?? rest[0]}${second ?? rest[1]}${part ?? rest[2]}`);
+  return day && !isNaN(local) ? local.toISOString().replace("Z", isEnd ? "999Z" : "Z") : text;
+}
+
+/** A list stands still while someone is about to choose from it. */
+export const isInUse = (list) => list.matches(":hover, :has(:focus-visible)");

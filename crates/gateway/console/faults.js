@@ -2,7 +2,8 @@
 
 import { onShow, pin, show } from "./address.js";
 import { get, keep, search, sleep } from "./api.js";
-import { badge, byId, count, html, listRow, words } from "./dom.js";
+import { badge, byId, count, html, isInUse, listRow, localTime, words } from "./dom.js";
+import { whyFaultsAreUnknown } from "./health.js";
 import { showHeading, showWitnesses } from "./panel.js";
 
 const PAGE = 500;
@@ -32,7 +33,7 @@ function when({ position, or_before, unsure, unix_ms, meta, ...change }) {
   const at = `at position ${count(position)}`;
   const by = change.switch ? `by ${change.switch} seq ${change.seq}` : "by an edit";
   const step = position === 0 ? "in the base" : or_before ? `${at} or before` : `${by} ${at}`;
-  return `${new Date(unix_ms).toLocaleString()}, ${unsure ? "perhaps " : ""}${step} ${meta ?? ""}`;
+  return `${localTime(unix_ms)}, ${unsure ? "perhaps " : ""}${step} ${meta ?? ""}`;
 }
 
 function linkTo({ id, opened }) {
@@ -112,26 +113,40 @@ onShow("fault", async ({ id, at }, isWanted) => {
   }
 });
 
-export function startFaults() {
+export function startFaults(latestStatus) {
   const [list, note] = [byId("faults"), byId("faults-note")];
-  let limit = PAGE;
+  let [limit, lines, problem, listed] = [PAGE, null, "", ""];
+  const isFault = (line) => !line.incomplete;
+  const drawn = () => JSON.stringify([limit, lines.filter(isFault).map((it) => [it.id, it.opened.position])]);
+  const annotate = async () => {
+    if (!lines) return;
+    const gaps = [whyFaultsAreUnknown(latestStatus()), gapsIn(lines)].filter(Boolean).join(", and ");
+    const hasSome = lines.some(isFault);
+    note.textContent = [
+      problem && `Out of date: ${problem}`,
+      gaps && `There may be ${hasSome ? "more" : "some"}, since ${gaps}.`,
+      listed !== drawn() && "Paused while in use, and out of date.",
+    ].filter(Boolean).join(" ");
+    list.dataset.empty = note.textContent || hasSome ? "" : "None.";
+  };
   const refresh = async (isAsked) => {
-    const lines = await get("faults", { quick: true, limit: limit + 1 });
-    const faults = lines.filter((line) => !line.incomplete);
-    const isWhole = faults.length === lines.length;
-    note.textContent = isWhole ? "" : `There may be ${faults.length ? "more" : "some"}, since ${gapsIn(lines)}.`;
-    list.dataset.empty = isWhole && !faults.length ? "None." : "";
-    if (!isAsked && list.matches(":hover, :has(:focus-visible)")) return;
-    list.replaceChildren(...faults.slice(0, limit).map(row));
-    if (faults.length > limit) list.append(listRow(badge("more", "doubt"), "List narrower ones", "", more));
+    [lines, problem] = [await get("faults", { quick: true, limit: limit + 1 }), ""];
+    if (isAsked || !isInUse(list)) {
+      const faults = lines.filter(isFault);
+      list.replaceChildren(...faults.slice(0, limit).map(row));
+      if (faults.length > limit) list.append(listRow(badge("more", "doubt"), "List narrower ones", "", more));
+      listed = drawn();
+    }
+    await annotate();
   };
   const complain = (error) => {
-    note.textContent = `Out of date: ${error.message}`;
-    list.dataset.empty = "";
+    [lines, problem] = [lines ?? [], error.message];
+    listed ||= drawn();
   };
   const more = () => {
     limit += PAGE;
     refresh(true).catch(complain);
   };
   keep(REFRESH_MS, refresh, complain);
+  keep(250, annotate);
 }

@@ -2,7 +2,7 @@
 // fetches the verdicts there that aren't safe.
 
 import { get, keep, search } from "./api.js";
-import { badge, byId, count, listRow } from "./dom.js";
+import { badge, byId, count, isInUse, listRow } from "./dom.js";
 import { verdictRow } from "./verdicts.js";
 
 const [SAFE_KEPT, OTHERS_KEPT, PAGE] = [100, 3000, 1000];
@@ -56,7 +56,8 @@ export function startFeed(latestStatus) {
   let [through, noticesSeen, used] = [null, 0, null];
   keep(100, async () => {
     const status = latestStatus();
-    if (status === used || list.matches(":hover, :has(:focus-visible)")) return;
+    byId("feed-paused").hidden = !isInUse(list);
+    if (status === used || isInUse(list)) return;
     used = status;
     const { stored, retained_from } = status;
     const shown = through ?? retained_from;
@@ -64,8 +65,9 @@ export function startFeed(latestStatus) {
     // A notice may yet come at the last position shown, so that is asked for again.
     const from = Math.max(shown, stored - behind, retained_from + 1);
     if (from > stored) return;
-    const safe_per_second = stored === shown ? 0 : stored - shown > ALL_SHOWN ? 5 : null;
-    const entries = await get("watch", { from, until: stored, safe_per_second }, 10_000);
+    const span = (from, until, safe_per_second) => (from > until ? [] : get("watch", { from, until, safe_per_second }, 10_000));
+    const later = Math.max(from, shown + 1);
+    const entries = [...(await span(from, later - 1, 0)), ...(await span(later, stored, stored - shown > ALL_SHOWN ? 5 : null))];
     const noticesAt = (position) => entries.filter((it) => !it.result && it.position === position);
     const fresh = [...noticesAt(shown).slice(noticesSeen), ...entries.filter((it) => it.position > shown)];
     [through, noticesSeen] = [stored, noticesAt(stored).length];

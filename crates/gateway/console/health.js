@@ -54,8 +54,21 @@ function doubts(status) {
   });
 }
 
+/** Why faults may stand that the cluster doesn't list, by its status alone. */
+export function whyFaultsAreUnknown(status) {
+  if (!status || document.body.classList.contains("out-of-date")) return "the cluster doesn't answer";
+  return status.ready ? "" : "the cluster isn't ready to judge changes";
+}
+
+function openFaults(status) {
+  const { open_faults: open, blind_spots: blind, unmodelled_switches: unmodelled } = status;
+  const isWhole = !whyFaultsAreUnknown(status) && !blind.length && !unmodelled;
+  return open !== null && isWhole ? count(open) : open ? `${count(open)} or more` : "not known";
+}
+
 function markOutOfDate(since, why) {
   document.body.classList.add("out-of-date");
+  showFigure("Open faults", "not known");
   showHealth(`No answer${why ? `: ${why}` : ""}`, "bad");
   for (const note of document.querySelectorAll(".age")) {
     note.textContent = `Out of date: the last answer came at ${since.toLocaleTimeString()}.`;
@@ -86,7 +99,7 @@ export function startHealth() {
     showFigure("Changes a second", count(Math.round(rate)));
     showFigure("Position", count(status.position));
     showFigure("Rules", count(status.rules));
-    showFigure("Open faults", status.open_faults === null ? "not known" : count(status.open_faults));
+    showFigure("Open faults", openFaults(status));
     showFigure("Stale", count(status.stale.length));
     showFigure("Held", count(status.held_count));
     const nodes = status.nodes.map((node) => nodeRow(node, status.leader));

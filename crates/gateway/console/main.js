@@ -7,8 +7,9 @@ import { startTrace } from "./trace.js";
 import { startWaits } from "./waits.js";
 
 startWaits();
-startFeed(startHealth());
-startFaults();
+const latestStatus = startHealth();
+startFeed(latestStatus);
+startFaults(latestStatus);
 startHistory();
 startTrace();
 showAddressed();

@@ -8,7 +8,10 @@ import { topology } from "./topology.js";
 /** More choices than this go in a menu. */
 const MOST_BUTTONS = 8;
 
-let [showings, retrace] = [0, null];
+let [showings, retrace, chosen, noteChosen] = [0, null, null, null];
+
+/** Where the index of the witness that is shown is kept. */
+export const onWitnessChosen = (get, set) => ([chosen, noteChosen] = [get, set]);
 
 /** `trace` gets the fields of the trace form. */
 export const onRetrace = (trace) => (retrace = trace);
@@ -49,7 +52,7 @@ async function showWitness(witness, position) {
   ]);
   const [first] = paths[0].hops;
   byId("retrace").hidden = !kind;
-  byId("retrace").onclick = () => retrace({ switch: first.switch, port: first.in, ...header, position });
+  byId("retrace").onclick = () => retrace({ switch: first.switch, port: first.in, ...header, position, ends: paths.at(-1).end });
   const columns = ["Hop", "Switch", "Seq", "In", "Rewritten to", "Rule", "Out", "End"];
   fillTable(byId("hops"), columns, hopRows(paths));
   const network = await topology(paths.flatMap((it) => it.hops.map((hop) => hop.switch)));
@@ -58,14 +61,15 @@ async function showWitness(witness, position) {
   byId("overview-note").textContent = drawOverview(byId("overview"), paths, network);
 }
 
-function choices(names, onChoose) {
+function choices(names, first, onChoose) {
   if (names.length > MOST_BUTTONS) {
     const menu = html("select", { "aria-label": `One of ${count(names.length)}` });
     for (const name of names) menu.append(html("option", {}, name));
+    menu.selectedIndex = first;
     menu.onchange = () => onChoose(menu.selectedIndex);
     return [menu];
   }
-  const buttons = names.map((name, index) => html("button", { "aria-pressed": index === 0 }, name));
+  const buttons = names.map((name, index) => html("button", { "aria-pressed": index === first }, name));
   buttons.forEach((button, index) => {
     button.onclick = () => {
       buttons.forEach((it) => it.setAttribute("aria-pressed", it === button));
@@ -81,16 +85,21 @@ export function showHeading(title, [word, tone], facts = []) {
   fillFacts(byId("facts"), facts);
 }
 
-/** Shows the first witness, and offers the others. `position` is where to trace them again. */
+/** Shows the witness that the address names, or else the first, and offers the others. `position` is where to trace them again. */
 export function showWitnesses(all, position, mayScroll = true) {
   const witnesses = all.filter((it) => it.paths.length);
   const choose = (index) => showWitness(witnesses[index], position).catch(() => {});
   const names = witnesses.map((it) => it.name ?? [words(it.kind), it.intent].filter(Boolean).join(" "));
-  byId("witness-choices").replaceChildren(...choices(names, choose));
+  const first = witnesses[chosen()] ? chosen() : 0;
+  const onChoose = (index) => {
+    noteChosen(index);
+    choose(index);
+  };
+  byId("witness-choices").replaceChildren(...choices(names, first, onChoose));
   byId("witness-paths").hidden = !witnesses.length;
   byId("drawing").replaceChildren();
   showings++;
-  if (witnesses.length) choose(0);
+  if (witnesses.length) choose(first);
   const { top } = byId("witness").getBoundingClientRect();
   if (mayScroll && (top < 0 || top > innerHeight / 2)) byId("witness").scrollIntoView();
 }

@@ -2,14 +2,14 @@
 
 import { onShow, pin, show } from "./address.js";
 import { get } from "./api.js";
-import { byId, count, fieldsOf, html, withZone, words } from "./dom.js";
+import { asPlace, byId, count, fieldsOf, html, words } from "./dom.js";
 import { onRetrace, showHeading, showWitnesses } from "./panel.js";
 import { topology } from "./topology.js";
 
 /** Up to this many paths can be told apart in one drawing. */
 const DRAWN_TOGETHER = 4;
 
-function showTrace({ position, header, complete, too_complex: tooComplex, paths, unmodelled = [], blind_spots: blind = [] }, from) {
+function showTrace({ position, header, complete, too_complex: tooComplex, paths, unmodelled = [], blind_spots: blind = [] }, from, ends) {
   const delivered = paths.filter((path) => path.end === "delivered");
   const failed = paths.filter((path) => path.end !== "delivered");
   const choices = [...failed, ...delivered].map((path, index) => {
@@ -20,10 +20,14 @@ function showTrace({ position, header, complete, too_complex: tooComplex, paths,
     choices.unshift({ header, paths, name: "all" });
   }
   const found = `${complete ? "" : "the first "}${count(paths.length)}`;
+  // A turned-down change, a late finding and a fault that has cleared are of states that no cut may have.
+  const isOther = ends && !paths.some((path) => path.end === ends);
+  const tone = failed.length ? "bad" : isOther ? "doubt" : "good";
   const [summary, state] = unmodelled.length || blind.length || tooComplex
     ? ["the real paths may differ from these", ["unknown", "doubt"]]
-    : [`${count(delivered.length)} of ${found} paths delivered`, ["trace", failed.length ? "bad" : "good"]];
+    : [`${count(delivered.length)} of ${found} paths delivered`, [isOther ? "another state" : "trace", tone]];
   showHeading(`${from} to ${header.dst} at position ${count(position)}: ${summary}`, state, [
+    ["State", isOther && `This isn't the state that had the fault: no path ends as its witness did (${words(ends)}).`],
     ["Unmodelled rules", unmodelled.join("; ")],
     ["Blind switches", blind.join("; ")],
     ["Paths", tooComplex ? "There are more, through too many nested tunnels to say how they end."
@@ -43,10 +47,10 @@ export function startTrace() {
   form.onsubmit = (event) => {
     event.preventDefault();
     const fields = fieldsOf(form);
-    show("trace", { ...fields, position: withZone(fields.position) });
+    show("trace", { ...fields, position: asPlace(fields.position) });
   };
   onRetrace((fields) => show("trace", fields));
-  onShow("trace", async ({ pinned, blind, ...query }, isWanted) => {
+  onShow("trace", async ({ pinned, blind, ends, ...query }, isWanted) => {
     for (const input of form.querySelectorAll("input")) input.value = query[input.name] ?? "";
     problem.textContent = "";
     const [trace] = await get("trace", { ...query, position: pinned ?? query.position }).catch((error) => {
@@ -57,7 +61,7 @@ export function startTrace() {
     // The address names this very cut, while the form goes on asking for the latest, or for "5s ago".
     // Only a trace of the present knows of blind switches, so the address carries them too.
     if (blind) trace.blind_spots = [blind];
-    pin("trace", { ...query, pinned: trace.position, blind: trace.blind_spots?.join("; ") });
-    showTrace(trace, query.switch);
+    pin("trace", { ...query, ends, pinned: trace.position, blind: trace.blind_spots?.join("; ") });
+    showTrace(trace, query.switch, ends);
   });
 }

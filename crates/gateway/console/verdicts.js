@@ -2,12 +2,13 @@
 
 import { onShow, show } from "./address.js";
 import { get, search } from "./api.js";
-import { badge, count, html, listRow, words } from "./dom.js";
+import { badge, count, html, listRow, localTime, words } from "./dom.js";
 import { showHeading, showWitnesses } from "./panel.js";
 
 function label(entry) {
+  if (entry.audit) return ["touches a fault", entry.expected ? "doubt" : "bad"];
   if (entry.late) return ["late finding", entry.expected ? "doubt" : "bad"];
-  if (entry.withdrawn) return ["withdrawn", "good"];
+  if (entry.withdrawn) return entry.expired ? ["expired", "doubt"] : ["withdrawn", "good"];
   if (entry.turned_down) return ["turned down", "bad"];
   if (entry.unchecked && (entry.result !== "unsafe" || entry.expected)) return ["unchecked", "doubt"];
   if (entry.expected) return ["expected", "doubt"];
@@ -15,6 +16,9 @@ function label(entry) {
 }
 
 const nameOf = (entry) => (entry.switch ? `${entry.switch} seq ${entry.seq}` : "An edit");
+
+/** One change may have notices of several sorts at one position. */
+const sortOf = (entry) => (entry.result ? undefined : entry.late ? "late" : entry.withdrawn ? "withdrawn" : "unchecked");
 
 const witnessesOf = (entry) => [
   ...(entry.violations ?? []),
@@ -27,7 +31,7 @@ export function verdictRow(entry, note = count(entry.position)) {
   const [word, tone] = label(entry);
   const { position, turned_down, seq } = entry;
   const at = turned_down ? { turned_down } : { position };
-  const choose = () => show(entry.result ? "verdict" : "notice", { ...at, switch: entry.switch, seq });
+  const choose = () => show(entry.result ? "verdict" : "notice", { ...at, switch: entry.switch, seq, sort: sortOf(entry) });
   const item = listRow(badge(word, tone), what, note, choose);
   item.classList.toggle("safe", word === "safe");
   return item;
@@ -39,11 +43,12 @@ function showEntry(entry) {
   const listed = [...(entry.edits ?? []), ...(entry.ops ?? [])].map((it) => JSON.stringify(it));
   const title = turned_down ? nameOf(entry) : `${nameOf(entry)} at position ${count(position)}`;
   showHeading(title, label(entry), [
-    ["Time", entry.time && `${new Date(entry.time).toLocaleString()} (${entry.time})`],
+    ["Time", entry.time && `${localTime(entry.time)} (${entry.time})`],
     ["Sender", entry.sender],
     ["Result", (turned_down || entry.unchecked) && entry.result],
     ["Reason", [entry.reason && words(entry.reason), entry.detail].filter(Boolean).join(": ")],
-    ["Withdrawn", entry.withdrawn?.map(words).join(", ")],
+    [entry.expired ? "Neither shown nor ruled out" : "Withdrawn", entry.withdrawn?.map(words).join(", ")],
+    ["Cause", entry.audit && "The report was too old to be judged in its place, so the fault may have another cause."],
     ["Meta", "meta" in entry && JSON.stringify(entry.meta)],
     ["Intents", entry.sets_intents && "replaced"],
     ["Operations", listed.length && html("pre", {}, listed.join("\n"))],
@@ -63,5 +68,5 @@ onShow("verdict", async (fields, isWanted) => {
 onShow("notice", async (fields, isWanted) => {
   const query = { from: fields.position, until: fields.position, safe_per_second: 0 };
   const entries = await get("watch", query, 5000);
-  if (isWanted()) showEntry(entries.filter((it) => !it.result).findLast(isOf(fields)));
+  if (isWanted()) showEntry(entries.filter((it) => !it.result && (fields.sort ?? sortOf(it)) === sortOf(it)).findLast(isOf(fields)));
 });

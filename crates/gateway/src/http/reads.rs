@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures::{StreamExt, TryStreamExt};
-use hopcheck_api::{InverseRequest, Outcome, TablesRequest, Verdict, WatchRequest};
+use hopcheck_api::{InverseRequest, TablesRequest, Verdict, WatchRequest};
 use hopcheck_model::{At, Position};
 use serde::Deserialize;
 use serde_json::json;
@@ -135,7 +135,7 @@ pub(super) async fn watch(State(gateway): Shared, Query(span): Query<Span>) -> A
     let start = first.and_then(|it| it.resume).unwrap_or_default();
     let mut next_safe = Instant::now();
     let mut is_shown = move |verdict: &Verdict| match safe_per_second {
-        Some(rate) if verdict.result() == Outcome::Safe => {
+        Some(rate) if verdict.is_safe_and_checked() => {
             let is_due = rate > 0 && next_safe <= Instant::now();
             if is_due {
                 next_safe = Instant::now() + Duration::from_secs(1) / rate;
