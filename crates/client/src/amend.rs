@@ -1,7 +1,7 @@
 //! Editing the network, and reading and taking back a switch's changes.
 
 use hopcheck_api::{
-    Change, ChangesRequest, EditRequest, InverseRequest, InverseResponse, JsonLines,
+    Change, ChangesRequest, EditRequest, InverseRequest, InverseResponse, JsonLines, UndoRequest,
 };
 use hopcheck_model::{Seq, Verdict};
 
@@ -19,13 +19,16 @@ impl Client {
     ) -> Result<Verdict, Error> {
         let request = EditRequest { lines, dry_run, if_safe, attempt: rand::random() };
         let attempt = async |mut route: Route| {
-            let mut responses = route.stub.edit(request.clone()).await?.into_inner();
-            let mut whole = JsonLines { continues: true, ..JsonLines::default() };
-            while whole.continues {
-                whole.join(responses.message().await?.ok_or_else(Failure::ended_early)?);
-            }
-            let line = whole.lines.pop().ok_or_else(Failure::ended_early)?;
-            Ok(serde_json::from_str(&line).map_err(Error::from)?)
+            read_verdict(route.stub.edit(request.clone()).await?.into_inner()).await
+        };
+        self.gateways.persist(None, attempt).await
+    }
+
+    /// Records the inverse of the switch's change `seq`, once, and waits through any outage.
+    pub async fn undo(&self, switch: &str, seq: Seq) -> Result<Verdict, Error> {
+        let request = UndoRequest { switch: switch.into(), seq: seq.0, attempt: rand::random() };
+        let attempt = async |mut route: Route| {
+            read_verdict(route.stub.undo(request.clone()).await?.into_inner()).await
         };
         self.gateways.persist(None, attempt).await
     }
@@ -57,4 +60,13 @@ impl Client {
         };
         self.gateways.persist(None, attempt).await
     }
+}
+
+async fn read_verdict(mut responses: tonic::Streaming<JsonLines>) -> Result<Verdict, Failure> {
+    let mut whole = JsonLines { continues: true, ..JsonLines::default() };
+    while whole.continues {
+        whole.join(responses.message().await?.ok_or_else(Failure::ended_early)?);
+    }
+    let line = whole.lines.pop().ok_or_else(Failure::ended_early)?;
+    Ok(serde_json::from_str(&line).map_err(Error::from)?)
 }

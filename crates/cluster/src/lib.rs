@@ -5,6 +5,7 @@
 
 mod following;
 mod interfaces;
+mod inverses;
 mod leader;
 mod lookups;
 mod map;

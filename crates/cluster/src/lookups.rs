@@ -20,6 +20,9 @@ pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
                 read => Some(read?),
             })
         }
+        Lookup::Inverse { id, change, through } => {
+            LookedUp::Inverse(id, crate::inverses::inverse(ledger, change, through)?)
+        }
         Lookup::Retries(retried) => LookedUp::Retries {
             verdicts: verdicts(ledger, &retried.turned_down)?,
             undoings: undoings(ledger, &retried)?,
@@ -130,7 +133,7 @@ fn changes_at(
     Ok(changes)
 }
 
-fn search_all(
+pub(crate) fn search_all(
     ledger: &Ledger,
     mut query: Query,
     mut visit: impl FnMut(Position, Record),

@@ -7,6 +7,7 @@ use hopcheck_model::{Change, Judgement, KeyRange, Position, Scope, Target, Targe
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
 
+pub use crate::inverses::next_inverse;
 use crate::leader::{
     Bucket, FilterTable, Inheritance, Tag, Weights, answer_of, check_time_state, load_of,
     memory_in, weight,

@@ -198,6 +198,11 @@ impl BlindSpots {
         self.missing.contains_key(&switch)
     }
 
+    /// The `seq` of a report that was refused or is held, and that the switch needs.
+    pub(crate) fn gap_of(&self, switch: SwitchId) -> Option<Seq> {
+        Some(self.missing.get(&switch)?.gap?.0)
+    }
+
     /// A base gives every switch's tables anew.
     pub fn handle_new_base(&mut self) {
         self.missing.retain(|_, missing| {

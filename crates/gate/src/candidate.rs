@@ -40,6 +40,27 @@ pub struct Candidate<T> {
 }
 
 impl<T> Candidate<T> {
+    /// For one that has just come.
+    pub fn new(step: Step, asker: Asker<T>, attempt: u64, arrival: u64, view: &View<T>) -> Self {
+        Self {
+            step: Arc::new(step),
+            asker,
+            attempt,
+            keyed: None,
+            unknown_ports: None,
+            arrival,
+            came_at: view.last(),
+            asked: Moment::of(view),
+            held_for: None,
+            is_withdrawn: false,
+            edit: None,
+            turn: None,
+            is_thorough: false,
+            may_be_left: true,
+            is_walked: false,
+        }
+    }
+
     pub fn changes(&self) -> &[Change] {
         &self.step.changes
     }

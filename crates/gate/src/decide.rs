@@ -10,7 +10,7 @@ use crate::line::LineEntry;
 use crate::numbering::{Ahead, number, seqs_before};
 use crate::slow::must_yield;
 use crate::trial::passes;
-use crate::{Action, Gate, View};
+use crate::{Action, Asker, Gate, View};
 
 enum Fate {
     Placed,
@@ -191,7 +191,7 @@ impl<T: Clone> Gate<T> {
             if candidate.turn.is_some() {
                 self.memory.record(candidate.attempt, (position, seqs_before(&candidate.step)));
                 self.tell_seqs(candidate);
-            } else if candidate.edit.is_some() {
+            } else if matches!(candidate.asker, Asker::Edit(_)) {
                 self.memory.record(candidate.attempt, (position, BTreeMap::new()));
             }
         }

@@ -1,7 +1,6 @@
 //! The gate's state, and the events that it takes.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use hopcheck_messages::{Attempt, EditFile, HeldStatus};
 use hopcheck_model::Edit::{RemoveSwitch, RemoveVrf};
@@ -22,6 +21,7 @@ use crate::retries::Retries;
 use crate::round::Rounds;
 use crate::slow::Overtaking;
 use crate::typos::{DryRun, PortChecks};
+use crate::undo::Undos;
 use crate::walks::Walks;
 use crate::{
     Action, Answered, Asker, Blobs, EditId, KeyedLine, LookedUp, Moment, Pace, Trial, TrialId,
@@ -41,6 +41,7 @@ pub struct Gate<T> {
     pub(crate) memory: Memory,
     pub(crate) retries: Retries<T>,
     pub(crate) port_checks: PortChecks<T>,
+    pub(crate) undos: Undos<T>,
     /// Steps through here that have yet to be placed are the line's own.
     pub(crate) own_through: Position,
     pub(crate) out: Outgoing<T>,
@@ -89,6 +90,7 @@ impl<T: Clone> Gate<T> {
             memory: Memory::new(blobs, position, turned_down),
             retries: Retries::new(),
             port_checks: PortChecks::new(),
+            undos: Undos::new(),
             own_through: position,
             out: Outgoing { actions, answers, answered, trials: 0 },
         }
@@ -160,6 +162,7 @@ impl<T: Clone> Gate<T> {
     pub fn handle_looked_up(&mut self, looked_up: LookedUp, view: &View<T>) {
         match looked_up {
             LookedUp::Ports(left) => self.finish_port_checks(left, view),
+            LookedUp::Inverse(id, inverse) => self.finish_inverse(id, inverse, view),
             LookedUp::Retries { verdicts, undoings } => {
                 self.finish_retries(verdicts, undoings, view)
             }
@@ -169,6 +172,7 @@ impl<T: Clone> Gate<T> {
     /// Call this for every step that gets a position, with the targets from before it.
     pub fn handle_placed(&mut self, position: Position, step: &Step, targets: &Targets) {
         self.port_checks.handle_placed(step);
+        self.undos.handle_placed(step);
         if step.edits.iter().any(|it| matches!(it, RemoveSwitch(_) | RemoveVrf(_))) {
             self.queue.unpark_where(|_| true);
         }
@@ -202,7 +206,7 @@ impl<T: Clone> Gate<T> {
         self.finish_rounds(view);
         self.finish_explanations(view);
         // After a step is placed the view is out of date, and after a line has ended reports go first.
-        if !self.decide(view) {
+        if !self.decide_undo(view) && !self.decide(view) {
             if !self.line.entries.iter().any(|it| it.candidate.is_walked) {
                 self.walks.note_done(view.now_us);
             }
@@ -220,9 +224,9 @@ impl<T: Clone> Gate<T> {
         std::mem::take(actions)
     }
 
-    /// Whether nothing is being judged that a report could get in the way of.
+    /// Whether nothing is being judged or undone that a report could get in the way of.
     pub fn is_idle(&self) -> bool {
-        self.line.is_empty() && self.overtaking.is_none()
+        self.line.is_empty() && self.overtaking.is_none() && self.undos.is_empty()
     }
 
     /// Who waits for a `seq` or an `after`.
@@ -262,23 +266,8 @@ impl<T: Clone> Gate<T> {
         edit: Option<Box<Edit>>,
         view: &View<T>,
     ) {
-        let candidate = Candidate {
-            step: Arc::new(step),
-            asker,
-            attempt,
-            keyed,
-            unknown_ports: None,
-            arrival: self.queue.count_arrival(),
-            came_at: view.last(),
-            asked: Moment::of(view),
-            held_for: None,
-            is_withdrawn: false,
-            edit,
-            turn: None,
-            is_thorough: false,
-            may_be_left: true,
-            is_walked: false,
-        };
+        let new = Candidate::new(step, asker, attempt, self.queue.count_arrival(), view);
+        let candidate = Candidate { keyed, edit, ..new };
         if let Some(candidate) = self.unless_turned_down(candidate) {
             self.queue.push(candidate);
         }

@@ -35,6 +35,7 @@ pub struct View<'a, T> {
 pub enum Asker<T> {
     /// One for each change.
     Changes(SmallVec<[T; 1]>),
+    /// An edit, a set of intents or an undo.
     Edit(EditId),
 }
 

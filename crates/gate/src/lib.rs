@@ -13,7 +13,7 @@
 //! does a `slow` one, which comes back if it passes. A `dry_run` is judged like a line, but never
 //! placed. A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
 //!
-//! `retries` and `typos` need what only the ledger has, and wait for a `lookup`.
+//! `retries`, `typos` and `undo` need what only the ledger has, and wait for a `lookup`.
 
 mod admit;
 mod agents;
@@ -44,6 +44,7 @@ mod slow;
 mod spots;
 mod trial;
 mod typos;
+mod undo;
 mod walks;
 
 pub use blind::{BlindSpots, Repeat};
@@ -55,3 +56,4 @@ pub use names::stray;
 pub use refused::{Ground, RefusedLines};
 pub use spots::{Moment, Spots};
 pub use trial::{Packed, Role, Trial, Tried, entangle};
+pub use undo::{inverse_change, not_recorded};

@@ -3,13 +3,24 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hopcheck_model::{PortRoles, Position, Seq, Step, SwitchId, UnknownPorts, Verdict};
+use hopcheck_model::{Inverse, PortRoles, Position, Seq, Step, SwitchId, UnknownPorts, Verdict};
 use serde::{Deserialize, Serialize};
+
+use crate::EditId;
 
 #[derive(Debug)]
 pub enum Lookup {
-    Ports { unknown: UnknownPorts, wants_roles: bool },
+    Ports {
+        unknown: UnknownPorts,
+        wants_roles: bool,
+    },
     Retries(Retried),
+    /// What takes a change back, as of a position.
+    Inverse {
+        id: EditId,
+        change: (SwitchId, Seq),
+        through: Position,
+    },
 }
 
 #[derive(Debug)]
@@ -38,6 +49,8 @@ pub enum LookedUp {
     Ports(Option<(UnknownPorts, PortRoles)>),
     /// One for each that was asked about. A verdict is absent if it is no longer retained.
     Retries { verdicts: Vec<Option<Verdict>>, undoings: Vec<Option<Undoing>> },
+    /// `None` if the change isn't recorded, or is no longer retained.
+    Inverse(EditId, Option<Inverse>),
 }
 
 /// A change of a switch has altered something that an earlier one wrote.

@@ -15,7 +15,7 @@ pub fn stray(change: &Change, network: &Network) -> Option<String> {
     Some(removed("VRF", (vrf.index() < network.vrf_slots()).then(|| network.vrf_name(vrf))))
 }
 
-fn vrfs_of(op: &Op) -> impl Iterator<Item = VrfId> {
+pub(crate) fn vrfs_of(op: &Op) -> impl Iterator<Item = VrfId> {
     let own = match op {
         Op::SetFilter(filter) => filter.matching.vrf,
         Op::SetUnmodelled(rule) => rule.matching.vrf,

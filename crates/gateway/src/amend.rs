@@ -2,11 +2,11 @@
 
 use hopcheck_api::{
     ChangesRequest, ChangesResponse, EditRequest, InverseRequest, InverseResponse, JsonLines,
-    MOST_REPLY_BYTES,
+    MOST_REPLY_BYTES, UndoRequest,
 };
-use hopcheck_messages::{EditFile, GateMode, Reply, Request};
+use hopcheck_messages::{EditFile, GateMode, Reply, Request, Undo, Watched};
 use hopcheck_model::json::Json;
-use hopcheck_model::{Seq, Verdict};
+use hopcheck_model::{Name, Seq, Verdict};
 use prost::Message;
 use tonic::Status;
 
@@ -45,6 +45,31 @@ impl Questions {
             all.into_iter().filter_map(verdict).map(|it| json(&it)).collect()
         })
         .await
+    }
+
+    pub async fn undo(&self, request: UndoRequest) -> Lines {
+        let attempt = if request.attempt == 0 { rand::random() } else { request.attempt };
+        let (switch, seq) = (Name::from(request.switch), Seq(request.seq));
+        let undo = Undo { switch: switch.clone(), seq, attempt, sender: self.sender() };
+        let verdict = move |reply| {
+            let verdict = match reply {
+                Reply::NotRecorded(verdict) => Verdict { recorded: None, ..*verdict },
+                Reply::Verdicts(lines) => {
+                    let Watched { position, change, meta, judgement, .. } =
+                        lines.into_iter().next()?;
+                    let judgement = judgement.as_deref().cloned().unwrap_or_default();
+                    Verdict {
+                        seq: change.map(|it| it.1),
+                        meta,
+                        ..Verdict::of_step(position, judgement)
+                    }
+                }
+                _ => return None,
+            };
+            Some(json(&Verdict { switch: Some(switch.clone()), ..verdict }))
+        };
+        self.ask(Request::Undo(undo), move |_, all| all.into_iter().filter_map(&verdict).collect())
+            .await
     }
 
     pub async fn changes(&self, request: ChangesRequest) -> Result<ChangesResponse, Status> {

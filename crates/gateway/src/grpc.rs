@@ -112,6 +112,7 @@ impl Hopcheck for Service {
     type StatusStream = Replies<JsonLines>;
     type NetworkStream = Replies<JsonLines>;
     type EditStream = Replies<JsonLines>;
+    type UndoStream = Replies<JsonLines>;
     type IntentsStream = Replies<JsonLines>;
     type HistoryStream = Replies<JsonLines>;
     type TraceStream = Replies<JsonLines>;
@@ -182,6 +183,13 @@ impl Hopcheck for Service {
     async fn inverse_in_pieces(&self, request: Request<InverseRequest>) -> Answer<InverseResponse> {
         let pieces = self.0.questions.inverse(request.into_inner()).await?.split();
         Ok(Response::new(stream::iter(pieces).map(Ok).boxed()))
+    }
+
+    async fn undo(&self, request: Request<UndoRequest>) -> Answer<JsonLines> {
+        let (peer, request) = (peer(&request), request.into_inner());
+        let allowed = peer.caller.may_record(&request.switch, &Default::default());
+        allowed.map_err(Status::permission_denied)?;
+        lines(self.0.questions.of(&peer).undo(request).await)
     }
 
     async fn changes(

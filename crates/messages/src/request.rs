@@ -61,6 +61,8 @@ pub enum Request {
         after: Option<Seq>,
     },
     Inquire(super::Inquiry),
+    /// Is answered like [`Request::Edit`].
+    Undo(Undo),
 }
 
 /// What follows [`Request::Load`]. Chunks may be sent without waiting for replies.
@@ -144,6 +146,16 @@ pub struct Watched {
     pub judgement: Option<Arc<Judgement>>,
     pub unchecked: bool,
     pub sets_intents: bool,
+}
+
+/// A recorded change, whose inverse is to be recorded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Undo {
+    pub switch: hopcheck_model::Name,
+    pub seq: Seq,
+    /// As in an [`EditFile`].
+    pub attempt: u64,
+    pub sender: Option<hopcheck_model::Name>,
 }
 
 /// A file of topology edits, perhaps with changes among them, which is one step.

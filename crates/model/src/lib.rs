@@ -14,6 +14,7 @@ mod ids;
 pub mod input;
 mod intent;
 mod interface;
+mod inverse;
 pub mod json;
 mod kinds;
 pub mod limits;
@@ -50,6 +51,7 @@ pub use intent::{Intent, Must, Place};
 pub use interface::{
     Interface, InterfaceAddress, InterfacesHeading, Role, SwitchInterfaces, TunnelEnd,
 };
+pub use inverse::{Inverse, UndoNote};
 pub use kinds::{KINDS, Kinds};
 pub use local::{Local, LocalPrefixes};
 pub use management::{PortRoles, management_reaches};

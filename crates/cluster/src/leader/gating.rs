@@ -16,7 +16,7 @@ use super::fleet::Lane;
 use super::holding::Barrier;
 use super::{Leader, LinkId, Output, QuestionId, Responses, Tag};
 use crate::message::{
-    self, Answer, EditFile, GateMode, Question, Response, Status, Ticket, ToGateway,
+    self, Answer, EditFile, GateMode, Question, Response, Status, Ticket, ToGateway, Undo,
 };
 
 /// Outcomes of edits that nobody has come for are dropped past this many.
@@ -90,11 +90,20 @@ impl Gating {
 
 impl Leader {
     pub fn edit(&mut self, file: EditFile) -> EditId {
+        self.begin_edit(|gate, id, view| gate.handle_edit(id, file, view))
+    }
+
+    /// Its outcome comes like an edit's.
+    pub fn undo(&mut self, switch: SwitchId, undo: Undo) -> EditId {
+        self.begin_edit(|gate, id, view| gate.handle_undo(id, switch, undo, view))
+    }
+
+    fn begin_edit(&mut self, begin: impl FnOnce(&mut Gate<Tag>, EditId, &View<Tag>)) -> EditId {
         self.gating.last_edit += 1;
         let id = EditId(self.gating.last_edit);
         match self.refusal_without_base() {
             Some(problem) => self.refuse(Asker::Edit(id), problem),
-            None => self.with_gate(|gate, view| gate.handle_edit(id, file, view)),
+            None => self.with_gate(|gate, view| begin(gate, id, view)),
         }
         id
     }
@@ -285,11 +294,13 @@ impl Leader {
                 self.take_decided();
                 let placed = self.sequencer.place(&step.changes, self.now_us);
                 let (position, stamp) = placed.expect("the gate has seen that it can be placed");
-                if let (Asker::Edit(id), Some(network)) = (&asker, network) {
+                if let Some(network) = network {
                     self.sequencer.handle_network(&network);
                     self.network = network;
                     self.unannounced.push_back((position, self.network.clone()));
-                    self.end_edit(*id, EditOutcome::Placed(position));
+                }
+                if let Asker::Edit(id) = asker {
+                    self.end_edit(id, EditOutcome::Placed(position));
                 }
                 let stamp = stamp.map(|it| match judgement {
                     Some(_) => Stamp { timing: Timing::Gated, ..it },

@@ -14,6 +14,7 @@ mod ring;
 mod sign_offs;
 mod steps;
 mod strain;
+mod undo;
 mod unseen_holds;
 mod world;
 

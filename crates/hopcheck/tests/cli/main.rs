@@ -24,6 +24,7 @@ mod replay;
 mod storage;
 mod stored_data;
 mod time;
+mod undo;
 mod unmodelled;
 mod up;
 mod upkeep;

@@ -1,17 +1,27 @@
 //! Requests to edit the network, and about one switch's recorded changes.
 
-use std::collections::HashSet;
-
-use hopcheck_cluster::EditOutcome;
-use hopcheck_cluster::message::{EditFile, Reply};
+use hopcheck_cluster::message::{EditFile, Reply, Undo};
+use hopcheck_cluster::{EditId, EditOutcome, reads};
 use hopcheck_ledger::{Error, Ledger, Placement};
-use hopcheck_model::{Change, Op, Position, Seq, SwitchId};
+use hopcheck_model::{Change, Position, Seq, SwitchId};
 
 use super::requests::{Serving, Stop};
 use super::watch;
 
 pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop> {
     let id = serving.office.call(move |leader| leader.edit(file)).await?;
+    send_outcome(serving, id).await
+}
+
+pub async fn undo(serving: &mut Serving<'_>, undo: Undo) -> Result<(), Stop> {
+    // A copy of an undo that is recorded gets its verdict, whatever an edit has removed since.
+    let switch = serving.network()?.past_switch_id(&undo.switch);
+    let switch = switch.ok_or_else(|| no_switch(&undo.switch))?;
+    let id = serving.office.call(move |leader| leader.undo(switch, undo)).await?;
+    send_outcome(serving, id).await
+}
+
+async fn send_outcome(serving: &mut Serving<'_>, id: EditId) -> Result<(), Stop> {
     match serving.office.until(move |leader| leader.take_edit_outcome(id)).await? {
         EditOutcome::Placed(position) => watch::serve(serving, position, Some(position)).await,
         EditOutcome::NotRecorded(verdict) => serving.send(Reply::NotRecorded(verdict)).await,
@@ -20,33 +30,9 @@ pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop>
 
 pub async fn inverse(serving: &mut Serving<'_>, name: &str, seq: Seq) -> Result<(), Stop> {
     let switch = find_switch(serving, name)?;
-    let Placement::Placed { position, .. } = serving.read(move |it| it.find(switch, seq)).await?
-    else {
-        return Err(
-            format!("{name:?} has no recorded change {seq}, or it is no longer retained").into()
-        );
-    };
-    let reply = serving.read(move |ledger| invert(ledger, switch, seq, position)).await?;
-    serving.send(reply).await
-}
-
-fn invert(ledger: &Ledger, switch: SwitchId, seq: Seq, position: Position) -> Result<Reply, Error> {
-    let previous = Position(position.0 - 1);
-    let placed = ledger.steps(previous).next().ok_or(Error::Interrupted)??;
-    let mut after = ledger.switch_tables(switch, previous)?;
-    let mut before = after.clone();
-    // An atomic step may hold several changes of the switch.
-    for change in placed.step.changes.iter().filter(|it| it.switch == switch && it.seq <= seq) {
-        before.clone_from(&after);
-        change.ops.iter().for_each(|op| after.apply(op));
-    }
-    let (head, seqs) = ledger.head_and_cut();
-    let since = after.ops_to_reach(&ledger.switch_tables(switch, head.position)?);
-    let altered: HashSet<_> = since.iter().map(Op::written).collect();
-    let mut ops = after.ops_to_reach(&before);
-    let overtaken = ops.extract_if(.., |op| altered.contains(&op.written())).count() as u64;
-    let change = Change::new(switch, seqs[switch.index()].next(), ops);
-    Ok(Reply::Inverse { change: change.into(), overtaken })
+    let (change, overtaken) =
+        serving.read(move |it| reads::next_inverse(it, (switch, seq))).await??;
+    serving.send(Reply::Inverse { change: change.into(), overtaken }).await
 }
 
 pub async fn changes(
@@ -62,22 +48,18 @@ pub async fn changes(
         else {
             return Ok(Reply::Changes { last, changes: None });
         };
-        let mut changes = Vec::new();
+        let mut changes: Vec<Change> = Vec::new();
         for seq in (after.0 + 1..=last.0).map(Seq) {
+            // An atomic step is read once for all its changes.
+            if changes.last().is_some_and(|it| seq <= it.seq) {
+                continue;
+            }
             match ledger.find(switch, seq)? {
                 Placement::Placed { position, .. } => {
-                    let placed = ledger
-                        .steps(Position(position.0 - 1))
-                        .next()
-                        .ok_or(Error::Interrupted)??;
-                    changes.extend(
-                        placed
-                            .step
-                            .changes
-                            .iter()
-                            .find(|it| (it.switch, it.seq) == (switch, seq))
-                            .cloned(),
-                    );
+                    let mut steps = ledger.steps(Position(position.0 - 1));
+                    let step = steps.next().ok_or(Error::Interrupted)??.step;
+                    let own = step.changes.iter().filter(|it| it.switch == switch && it.seq >= seq);
+                    changes.extend(own.cloned());
                 }
                 Placement::Skipped => {}
                 _ => return Ok(Reply::Changes { last, changes: None }),
@@ -90,5 +72,9 @@ pub async fn changes(
 }
 
 fn find_switch(serving: &Serving<'_>, name: &str) -> Result<SwitchId, Stop> {
-    Ok(serving.network()?.switch_id(name).ok_or(format!("there is no switch {name:?}"))?)
+    Ok(serving.network()?.switch_id(name).ok_or_else(|| no_switch(name))?)
+}
+
+fn no_switch(name: &str) -> String {
+    format!("there is no switch {name:?}")
 }

@@ -163,6 +163,7 @@ impl Serving<'_> {
                 None => watch::serve_after(self, latest, until).await,
             },
             Request::Edit(file) => super::amend::edit(self, file).await,
+            Request::Undo(undo) => super::amend::undo(self, undo).await,
             Request::Inverse { switch, seq } => super::amend::inverse(self, &switch, seq).await,
             Request::Changes { switch, after } => super::amend::changes(self, &switch, after).await,
             Request::Audit => self.audit().await,

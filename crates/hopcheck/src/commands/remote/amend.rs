@@ -3,9 +3,8 @@
 use super::Server;
 use crate::output::Printer;
 use hopcheck_api::Change;
-use hopcheck_client::SessionOptions;
-use hopcheck_model::Seq;
 use hopcheck_model::input::Input;
+use hopcheck_model::{Seq, UndoNote};
 use serde_json::value::RawValue;
 use std::path::PathBuf;
 
@@ -58,18 +57,20 @@ pub struct UndoArgs {
 impl UndoArgs {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         let client = self.server.connect()?;
-        let inverse = client.inverse(&self.switch, Seq(self.seq)).await?;
-        if inverse.overtaken > 0 {
-            eprintln!(
-                "note: later changes have altered {} of its rules, which stay",
-                inverse.overtaken
-            );
-        }
         if self.print {
+            let inverse = client.inverse(&self.switch, Seq(self.seq)).await?;
+            note_overtaken(inverse.overtaken);
             let change = RawValue::from_string(inverse.change)?;
             return Ok(printer.either(&change, &change)?);
         }
-        let change = Input::new("the inverse", std::io::Cursor::new(inverse.change))?;
-        super::submit::stream(&client, SessionOptions::default(), change, printer).await
+        let verdict = client.undo(&self.switch, Seq(self.seq)).await?;
+        note_overtaken(verdict.meta.as_ref().and_then(UndoNote::of).map_or(0, |it| it.overtaken));
+        Ok(printer.verdict(&verdict)?)
+    }
+}
+
+fn note_overtaken(count: u64) {
+    if count > 0 {
+        eprintln!("note: later changes have altered {count} of its rules, which stay");
     }
 }

@@ -1,0 +1,134 @@
+//! Records the inverse of a change, whatever its verdict.
+//!
+//! It is no report, so it is numbered only where it is placed, and a refusal leaves its switch known.
+//! The ledger gives the inverse as of some position. What is placed while that is read is applied here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hopcheck_messages::Undo;
+use hopcheck_model::{Change, Inverse, Network, Seq, Step, SwitchId, limits};
+
+use crate::candidate::Candidate;
+use crate::names::vrfs_of;
+use crate::trial::Packed;
+use crate::{Action, Asker, EditId, Gate, Lookup, View, stray};
+
+pub struct Undos<T>(BTreeMap<EditId, Pending<T>>);
+
+struct Pending<T> {
+    /// Its step is empty until it is placed.
+    candidate: Candidate<T>,
+    switch: SwitchId,
+    seq: Seq,
+    sender: Option<hopcheck_model::Name>,
+    /// The switch's changes that have been placed since the ledger was asked.
+    later: Vec<Change>,
+    inverse: Option<Inverse>,
+}
+
+impl<T> Undos<T> {
+    pub fn new() -> Self {
+        Self(BTreeMap::new())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn handle_placed(&mut self, step: &Step) {
+        for pending in self.0.values_mut() {
+            let own = step.changes.iter().filter(|it| it.switch == pending.switch);
+            pending.later.extend(own.cloned());
+        }
+    }
+}
+
+/// Why there is no inverse.
+pub fn not_recorded(switch: &str, seq: Seq) -> String {
+    format!("{switch:?} has no recorded change {seq}, or it is no longer retained")
+}
+
+/// The change that it comes to. It can name no VRF that has been removed.
+pub fn inverse_change(mut inverse: Inverse, seq: Seq, network: &Network) -> (Change, u64) {
+    inverse.retain(|op| vrfs_of(op).all(|vrf| network.has_vrf(vrf)));
+    let overtaken = inverse.overtaken();
+    (inverse.into_change(seq), overtaken)
+}
+
+impl<T: Clone> Gate<T> {
+    pub fn handle_undo(&mut self, id: EditId, switch: SwitchId, undo: Undo, view: &View<T>) {
+        let Undo { seq, attempt, sender, .. } = undo;
+        let arrival = self.queue.count_arrival();
+        let candidate = Candidate::new(Step::default(), Asker::Edit(id), attempt, arrival, view);
+        let Some(candidate) = self.unless_decided(id, candidate) else { return };
+        let (later, inverse) = Default::default();
+        self.undos.0.insert(id, Pending { candidate, switch, seq, sender, later, inverse });
+        let lookup = Lookup::Inverse { id, change: (switch, seq), through: view.last() };
+        self.out.actions.push(Action::LookUp(lookup));
+    }
+
+    pub(crate) fn finish_inverse(&mut self, id: EditId, inverse: Option<Inverse>, view: &View<T>) {
+        let pending = self.undos.0.remove(&id).expect("it was asked");
+        if inverse.is_some() {
+            self.undos.0.insert(id, Pending { inverse, ..pending });
+        } else if let Some(candidate) = self.unless_decided(id, pending.candidate) {
+            let why = not_recorded(view.network.switch_name(pending.switch), pending.seq);
+            self.refuse(candidate, why, view);
+        }
+    }
+
+    /// Places or refuses one whose inverse has been read, and says whether there was any.
+    pub(crate) fn decide_undo(&mut self, view: &View<T>) -> bool {
+        // A report that only waits for its time is about to take the next `seq`.
+        let is_due = |_: &_, it: &mut Pending<T>| {
+            let next = view.placed_seq(it.switch).next();
+            let is_free = !view.sequencer.has_taken(it.switch, next);
+            view.can_place
+                && it.inverse.is_some()
+                && (is_free || view.blind.gap_of(it.switch).is_some())
+        };
+        let Some((id, pending)) = self.undos.0.extract_if(.., is_due).next() else { return false };
+        let Pending { candidate, switch, sender, later, inverse, .. } = pending;
+        let Some(mut candidate) = self.unless_decided(id, candidate) else { return true };
+        let mut inverse = inverse.expect("it is due");
+        let mut overtaking = inverse.overtaking();
+        later.iter().rev().for_each(|change| overtaking.note_change(change));
+        inverse.leave_out(overtaking.finish());
+        let (change, _) = inverse_change(inverse, view.placed_seq(switch).next(), view.network);
+        let mut step = Step::from(Change { sender, ..change });
+        step.expect = view.waived_for(&step);
+        match problem_with(&step, view) {
+            Some(problem) => self.refuse(candidate, problem, view),
+            None => {
+                candidate.step = Arc::new(step);
+                self.place(vec![(candidate, None)], view);
+            }
+        }
+        true
+    }
+
+    /// Gives the candidate back, unless a copy of it has been recorded or refused.
+    fn unless_decided(&mut self, id: EditId, candidate: Candidate<T>) -> Option<Candidate<T>> {
+        if let Some(&(position, _)) = self.memory.recorded(candidate.attempt) {
+            self.out.actions.push(Action::EditRepeats(id, position));
+            return None;
+        }
+        self.unless_turned_down(candidate)
+    }
+}
+
+fn problem_with<T>(step: &Step, view: &View<T>) -> Option<String> {
+    let change = &step.changes[0];
+    if let Some(Seq(seq)) = view.blind.gap_of(change.switch) {
+        // The next `seq` is that report's, which may also have altered the same rules.
+        let name = view.network.switch_name(change.switch);
+        return Some(format!(
+            "a report of {name} was refused or is held; it needs seq {seq} or a resync first"
+        ));
+    }
+    let is_too_large =
+        change.ops.len() > limits::OPS || Packed::new(step).bytes.len() > limits::LINE_BYTES;
+    let advice = "the inverse is too large for one change; print it, and send it in parts";
+    stray(change, view.network).or(is_too_large.then(|| advice.into()))
+}
