@@ -4,7 +4,7 @@ use hopcheck_api::{InverseRequest, WatchRequest};
 use hopcheck_client::Stub;
 use serde_json::{Value, json};
 
-use super::{HELD_CHANGES, cluster_with_little_room};
+use super::{WINDOW, cluster_with_little_room};
 use crate::harness::*;
 
 /// With tonic's own limit of 4 MiB on a message.
@@ -69,7 +69,7 @@ async fn a_large_inverse_comes_in_pieces() {
 
 #[test]
 fn more_lines_behind_a_typo_than_a_gateway_holds_are_all_answered() {
-    let (cluster, count) = (cluster_with_little_room(), 2 * HELD_CHANGES);
+    let (cluster, count) = (cluster_with_little_room(), 3 * WINDOW);
     let typo = change("tor1", 1, &[route("10.9.0.0/33", &["h"])]);
     let file = typo + &String::from_iter((2..=count).map(|seq| change("tor1", seq, &[])));
     let deadline_ms = PATIENCE.as_millis().to_string();
