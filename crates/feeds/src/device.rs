@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Family, Hook, Match, Name, Prefix, Unmodelled};
+use hopcheck_model::{Action, Family, Hook, Match, Name, Prefix, Stage, Unmodelled};
 
 use crate::policy::{Case, Policy};
 
@@ -45,6 +45,8 @@ pub struct Interface {
     /// For a subinterface, the interface that carries it.
     pub parent: Option<Name>,
     pub vlan: Option<u16>,
+    /// It takes its parent's untagged frames that are for its own address, as a macvlan does.
+    pub shares_parent: bool,
     /// The bond or bridge that it is a member of. It then routes nothing itself.
     pub master: Option<Name>,
     /// `None` if the dumps don't say.
@@ -58,6 +60,9 @@ pub struct Interface {
     pub part_of: Option<Name>,
     /// The families in which it takes only packets for the device itself.
     pub does_not_forward: BTreeSet<Family>,
+    pub takes_no_ipv6: bool,
+    /// The families in which its packets may be exempt from IPsec's policies.
+    pub may_skip_ipsec: BTreeSet<Family>,
     pub reverse_path: Option<ReversePath>,
 }
 
@@ -126,6 +131,9 @@ pub struct Tunnel {
     pub address: Option<IpAddr>,
     pub udp_port: Option<u16>,
     pub vni: Option<u32>,
+    /// The lowest source port of its packets, and their DSCP.
+    pub sport: u16,
+    pub dscp: u8,
     /// The one that its packets are routed in.
     pub vrf: Option<Name>,
 }
@@ -285,6 +293,49 @@ impl Device {
         why: impl Into<String>,
     ) {
         self.unmodelled.push(Unmodelled { id: id.into(), matching, hook, why: why.into() });
+    }
+
+    /// Declares that anything may happen to these packets as they arrive by a port, or leave by it.
+    pub fn doubt_port(&mut self, port: &Name, stage: Stage, packets: Match, id: String, why: &str) {
+        let ports = Some([port].into_iter().collect());
+        self.add_unmodelled(
+            id,
+            packets,
+            Some(Hook::Filter { stage, priority: i64::MAX, ports }),
+            why,
+        );
+    }
+
+    /// Declares that a port and its neighbours may not find each other's link-layer addresses in a family.
+    pub fn doubt_neighbours(&mut self, port: &Name, family: Family, id: &str, why: &str) {
+        let interface = &self.interfaces[port];
+        let has_ipv4_subnet =
+            interface.addresses.iter().any(|it| it.ip.is_ipv4() && !is_host(it.subnet));
+        let dst = match family {
+            // With none, IPv4's next hops may be IPv6 addresses.
+            Family::V6 if !has_ipv4_subnet => None,
+            Family::V6 if interface.does_not_forward.contains(&family) => return,
+            _ => Some(Prefix::all(family).into()),
+        };
+        let packets = Match { dst, ..Match::ANY };
+        self.doubt_port(port, Stage::In, packets, id.into(), why);
+        self.doubt_port(port, Stage::Out, packets, format!("{id}, leaving"), why);
+    }
+
+    /// Whether its frames may go through a tunnel, which is a member of it or of the bridge beneath it.
+    pub fn is_over_a_tunnel(&self, interface: &Name) -> bool {
+        let parent = self.interfaces.get(interface).and_then(|it| it.parent.as_ref());
+        let members = [interface].into_iter().chain(parent).flat_map(|it| self.members(it));
+        members
+            .chain(parent)
+            .any(|it| matches!(self.kind_of(it), InterfaceKind::Vxlan | InterfaceKind::OtherTunnel))
+    }
+
+    /// Whether its interface is down, or the bridge that has it.
+    pub fn is_down(&self, tunnel: &Tunnel) -> bool {
+        let own = self.interfaces.get(&tunnel.interface);
+        let master = own.and_then(|it| self.interfaces.get(it.master.as_ref()?));
+        own.into_iter().chain(master).any(|it| it.is_down)
     }
 
     /// For dumps whose routes may leave out the device's own addresses.

@@ -50,7 +50,7 @@ const MAY_BE_EMPTY: &[&str] = &[
 
 /// Hands a file's text to `read`, and names the file in any error.
 pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let bytes = Input::open(path)?.read_all()?;
+    let bytes = without_odd_text(path, Input::open(path)?.read_all()?);
     // Read as an empty table, it would make a switch that filters or forwards nothing.
     anyhow::ensure!(
         !bytes.trim_ascii().is_empty() || MAY_BE_EMPTY.iter().any(|it| name(path).ends_with(it)),
@@ -71,6 +71,33 @@ pub fn read<T>(path: &Path, read: impl FnOnce(&str) -> anyhow::Result<T>) -> any
     text.and_then(|text| read(&lines(text))).with_context(|| path.display().to_string())
 }
 
+/// Comments and descriptions may have any bytes, which `ip` and `iptables-save` print as they are.
+/// This puts a space for each that would break a line, or that isn't text.
+fn without_odd_text(path: &Path, bytes: Vec<u8>) -> Vec<u8> {
+    let name = name(path);
+    let has_quotes = name.ends_with(".json") || name.contains("tables");
+    let (mut text, mut is_quoted, mut is_escaped) = (Vec::with_capacity(bytes.len()), false, false);
+    for line in bytes.split_inclusive(|&it| it == b'\n') {
+        let labels: [&[u8]; 2] = [b"alias ", b"Description: "];
+        let is_free = name == "interfaces.txt"
+            && labels.iter().any(|it| line.trim_ascii_start().starts_with(it));
+        for chunk in line.utf8_chunks() {
+            for &byte in chunk.valid().as_bytes() {
+                let is_odd = matches!(byte, 1..b' ') && (is_quoted || is_free && byte != b'\n');
+                text.push(if is_odd { b' ' } else { byte });
+                is_quoted ^= has_quotes && byte == b'"' && !is_escaped;
+                is_escaped = byte == b'\\' && !is_escaped;
+            }
+            text.extend(if is_quoted || is_free {
+                &b"   "[..chunk.invalid().len()]
+            } else {
+                chunk.invalid()
+            });
+        }
+    }
+    text
+}
+
 /// Declares a part of a dump that can't be read. Nothing says which packets it is for.
 pub fn add_unread(device: &mut Device, dump: &str, part: &str) {
     let part: String = part.trim().chars().take(100).collect();
@@ -88,7 +115,11 @@ impl Dumps {
 
     /// Each text goes by a file's name.
     pub fn of_texts(texts: Vec<(&str, String)>) -> Dumps {
-        let texts = BTreeMap::from_iter(texts.into_iter().map(|(name, it)| (name.into(), it)));
+        let plain = |(name, text): (&str, String)| {
+            let bytes = without_odd_text(name.as_ref(), text.into_bytes());
+            (name.into(), String::from_utf8(bytes).expect("only ASCII was replaced"))
+        };
+        let texts = BTreeMap::from_iter(texts.into_iter().map(plain));
         Dumps { paths: texts.keys().cloned().collect(), texts, ..Dumps::default() }
     }
 

@@ -11,7 +11,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Table, Target};
-use crate::device::{dead_port, gateway};
+use crate::device::{RuleAction, dead_port, gateway};
 use crate::files::{self, Dumps};
 use crate::linux::{self, Links};
 
@@ -111,7 +111,27 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let names = ["routes.json", "routes6.json", "frr-route4.json", "frr-route6.json"];
     dumps.require(&names, |text| add_routes(device, &links, text))?;
     device.add_own_addresses();
-    linux::read_policy(device, &links, dumps)
+    linux::read_policy(device, &links, dumps)?;
+    doubt_undumped_tables(device);
+    Ok(())
+}
+
+/// FRR lists only the VRFs' own tables, unless it is asked for others. So one with no routes needn't be empty.
+fn doubt_undumped_tables(device: &mut Device) {
+    for (family, rules) in &mut device.route_rules {
+        for rule in rules {
+            let RuleAction::Lookup { table: table @ Table::Other(name), .. } = &rule.action else {
+                continue;
+            };
+            let is_in_it = |it: &Route| it.table == *table && it.dst.family() == *family;
+            if !matches!(name.as_str(), "local" | "default") && !device.routes.iter().any(is_in_it)
+            {
+                let why =
+                    format!("FRR's dump lacks its table, {name}; import the router as `linux`");
+                rule.action = RuleAction::Unmodelled(why);
+            }
+        }
+    }
 }
 
 /// With `vrf all`, old releases print one document for each VRF, and new ones nest them.

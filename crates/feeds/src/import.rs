@@ -42,10 +42,8 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         links.extend(cabling::links(dir, &mut devices, &mut notes)?);
         dumps.push(devices);
     }
-    for devices in &mut dumps {
-        for (switch, port) in links.iter().flatten() {
-            devices.get_mut(switch).into_iter().for_each(|it| cabling::add_part(it, port));
-        }
+    if format == Format::Ovs {
+        dumps.iter_mut().for_each(|devices| ovs::let_marks_cross(devices, &links));
     }
     let network = Arc::new(build_network(&dumps, &links)?);
     let linked: BTreeSet<&Name> = links.iter().flatten().map(|(switch, _)| switch).collect();
@@ -99,8 +97,8 @@ fn read_devices(
     for path in loose.into_iter().filter(|path| !cabling::is_cabling_file(path)) {
         match files::name(&path).split_once('.') {
             Some((_, "md")) | None => {}
-            Some((device, _)) if folders.is_empty() && is_dump(format, &path) => {
-                dumps.entry(device.into()).or_default().push(path)
+            Some(_) if let Some(device) = owner(format, &path).filter(|_| folders.is_empty()) => {
+                dumps.entry(device).or_default().push(path)
             }
             Some(_) => {
                 _ = notes
@@ -180,13 +178,19 @@ fn note_some(
     }
 }
 
-/// Whether a file that lies beside other devices' can be one of this format.
-fn is_dump(format: Format, path: &Path) -> bool {
-    match format {
-        Format::Ovs => files::name(path).ends_with(".txt"),
-        Format::Sonic => files::name(path).ends_with(".json"),
-        Format::Linux | Format::Frr | Format::Eos => false,
-    }
+/// The device of a file that lies beside other devices', if it can be one of this format. Its name
+/// may have dots, and a word for the kind of dump may follow it.
+fn owner(format: Format, path: &Path) -> Option<Name> {
+    let stem = match format {
+        Format::Ovs => files::name(path).strip_suffix(".txt")?,
+        Format::Sonic => files::name(path).strip_suffix(".json")?,
+        Format::Linux | Format::Frr | Format::Eos => return None,
+    };
+    let is_a_kind = |word: &str| {
+        let kinds = ["db", "appl", "config", "state", "route", "routes", "routes6", "lldp"];
+        format == Format::Ovs || word.to_lowercase().split(['_', '-']).any(|it| kinds.contains(&it))
+    };
+    Some(stem.rsplit_once('.').filter(|it| is_a_kind(it.1)).map_or(stem, |it| it.0).into())
 }
 
 fn build_network(dumps: &[Devices], links: &BTreeSet<[End; 2]>) -> anyhow::Result<Network> {

@@ -74,7 +74,10 @@ pub(crate) fn declare(
                 && !is_routed_by_all(vrf, dst)
         });
         for (vrf, dst) in unannounced.map(|(&key, _)| key).collect::<Vec<_>>() {
-            if !tables.local.values().any(|it| it.vrf == vrf && it.dst.covers(dst)) {
+            let id = |length| {
+                local_id(network.vrf_name(vrf), Prefix::new(dst.family(), dst.bits(), length))
+            };
+            if !(0..=dst.length()).any(|it| tables.local.contains_key(&id(it))) {
                 tables.apply(&declared(network, vrf, dst, false));
                 named.push(dst);
             }

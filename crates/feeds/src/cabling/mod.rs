@@ -161,7 +161,8 @@ fn plug(devices: &mut Devices, cable: &[End; 2], notes: &mut BTreeSet<String>) -
     for (switch, port) in [&a, &b] {
         if !devices[switch].interfaces.contains_key(port) {
             notes.insert(format!("a cable ends at {switch}'s {port}, which its dumps lack"));
-            devices.get_mut(switch).expect("it was found").interface(port);
+            let device = devices.get_mut(switch).expect("it was found");
+            device.interface(port).is_down = device.lists_interfaces;
         }
     }
     Some([a, b])
@@ -188,7 +189,14 @@ fn routed_over(devices: &Devices, cable: [End; 2]) -> Vec<[End; 2]> {
         Some([(a.0.clone(), port), (b.0.clone(), theirs.get(&tag)?.clone())])
     };
     let mut pairs = Vec::from_iter(tags(&a).into_iter().filter_map(pair));
-    pairs.extend((is_routed(&a) && is_routed(&b)).then(|| [a.clone(), b.clone()]));
+    // Likewise, only addresses show whether a frame is for a port or for one of its macvlans.
+    let is_whole = |end: &End| {
+        let takes_some = |it: &crate::Interface| {
+            it.shares_parent && it.parent.as_ref() == Some(&end.1) && !it.addresses.is_empty()
+        };
+        is_routed(end) && !devices[&end.0].interfaces.values().any(takes_some)
+    };
+    pairs.extend((is_whole(&a) && is_whole(&b)).then(|| [a.clone(), b.clone()]));
     pairs
 }
 

@@ -1,6 +1,7 @@
 //! The links that addresses show, where no cable does.
 //!
-//! Two interfaces that alone share a subnet, and use no other gateway there, are the ends of a link.
+//! Two interfaces that alone share a subnet, and use no other gateway there, are the ends of a link,
+//! unless it has room for hosts and neither routes across it, as on a LAN with two routers.
 //! On a segment with more on it, each interface stays an edge port. It also gets a port for each
 //! neighbour that a next hop joins it to.
 
@@ -21,7 +22,7 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
     );
     let mut gateways = BTreeMap::<End, BTreeSet<IpAddr>>::new();
     for device in devices.values() {
-        for (name, port) in device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port) {
+        for (name, port) in device.ports().filter(|it| may_be_cabled(device, it.0)) {
             let end = (device.name.clone(), name.clone());
             for address in &port.addresses {
                 owners.entry(address.ip).or_default().insert(end.clone());
@@ -43,12 +44,10 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
             .routes
             .iter()
             .flat_map(|it| if let Target::Forward(hops) = &it.target { &hops[..] } else { &[] });
-        for hop in hops.filter(|it| {
-            device
-                .interfaces
-                .get(&it.interface)
-                .is_some_and(|it| it.is_port() && it.kind == InterfaceKind::Port)
-        }) {
+        let cabled = BTreeSet::from_iter(
+            device.ports().map(|it| it.0).filter(|it| may_be_cabled(device, it)),
+        );
+        for hop in hops.filter(|it| cabled.contains(&it.interface)) {
             gateways
                 .entry((device.name.clone(), hop.interface.clone()))
                 .or_default()
@@ -69,7 +68,14 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
             members.iter().enumerate().filter(|_| members.len() == 2 || is_point_to_point)
         {
             for (b, b_ip) in &members[index + 1..] {
-                let belong = members.len() == 2 || adjacent.contains(&(a.0.clone(), b.0.clone()));
+                // A link that is down has no next hops to show it.
+                let is_a_lan = !is_point_to_point
+                    && ![a, b].iter().any(|it| gateways.contains_key(it))
+                    && ![a, b].iter().all(|it| interface(it).is_down);
+                let belong = match members.len() {
+                    2 => !is_a_lan,
+                    _ => adjacent.contains(&(a.0.clone(), b.0.clone())),
+                };
                 pairs.extend((a.0 != b.0 && a_ip != b_ip && belong).then_some([*a, *b]));
             }
         }
@@ -108,6 +114,10 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
         };
         links.add([port(a, b), port(b, a)]);
     }
+}
+
+fn may_be_cabled(device: &Device, port: &Name) -> bool {
+    device.kind_of(port) == InterfaceKind::Port && !device.is_over_a_tunnel(port)
 }
 
 /// Gives the device this port, if it stands for a neighbour on a shared segment.

@@ -16,6 +16,13 @@ pub struct Configuration {
     routeless: Device,
 }
 
+/// Nobody is there to mend a dump that can't be read, and the routes must still be reported.
+fn finish_or_doubt(device: &mut Device, links: &Links, dumps: &Dumps) {
+    if let Err(error) = finish(device, links, dumps) {
+        device.add_unmodelled("policy", Match::ANY, None, format!("it can't be read: {error:#}"));
+    }
+}
+
 impl Configuration {
     /// Each text comes with the name of the file that `import` would find it in. `unread` has the parts
     /// of the router that couldn't be dumped, each with the reason.
@@ -24,7 +31,7 @@ impl Configuration {
         let links = read_interfaces(&mut bare, &dumps)?;
         unread.iter().for_each(|(part, why)| bare.add_unmodelled(*part, Match::ANY, None, why));
         let mut routeless = bare.clone();
-        finish(&mut routeless, &links, &dumps)?;
+        finish_or_doubt(&mut routeless, &links, &dumps);
         Ok(Self { dumps, links, bare, routeless })
     }
 
@@ -46,7 +53,8 @@ impl Configuration {
     pub fn device(&self, routes: impl Iterator<Item = IpRoute>) -> anyhow::Result<Device> {
         let mut device = self.bare.clone();
         routes.for_each(|route| add_route(&mut device, &self.links, &route));
-        finish(&mut device, &self.links, &self.dumps).map(|()| device)
+        finish_or_doubt(&mut device, &self.links, &self.dumps);
+        Ok(device)
     }
 
     /// The same with no dump read again, which is enough for [`Device::route_tables`].

@@ -2,11 +2,12 @@
 
 use anyhow::Context;
 use hopcheck_model::Name;
+use serde_json::json;
 
 use super::interfaces::{AddrInfo, IpLink, Links};
 
 /// The kinds of link that matter, as `ip -d` begins a line with them.
-const KINDS: [&str; 21] = [
+const KINDS: [&str; 25] = [
     "vrf",
     "vxlan",
     "vlan",
@@ -28,6 +29,10 @@ const KINDS: [&str; 21] = [
     "xfrm",
     "geneve",
     "wireguard",
+    "tun",
+    "ovpn",
+    "macvlan",
+    "ipvlan",
 ];
 
 /// One file may have both tools' text.
@@ -85,10 +90,26 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
     };
     match *words {
         [kind, ..] if KINDS.contains(&kind) => {
-            [("table", "table"), ("id", "id"), ("local", "local"), ("port", "dstport")]
-                .into_iter()
-                .for_each(|(key, word)| detail(key, after(word)));
+            [
+                ("table", "table"),
+                ("id", "id"),
+                ("local", "local"),
+                ("port", "dstport"),
+                ("tos", "tos"),
+            ]
+            .into_iter()
+            .for_each(|(key, word)| detail(key, after(word)));
+            let low = after("srcport").and_then(|it| it.parse::<u16>().ok());
+            link.linkinfo.info_data.extend(low.map(|it| ("port_range".into(), json!({"low": it}))));
             link.linkinfo.info_kind = kind.into();
+        }
+        ["bridge_slave", ..] => {
+            let settings = [
+                ("state", json!(after("state"))),
+                ("locked", json!(after("locked") == Some("on"))),
+            ];
+            link.linkinfo.info_slave_data = settings.map(|(key, it)| (key.into(), it)).into();
+            link.linkinfo.info_slave_kind = "bridge".into();
         }
         ["VLAN" | "VxLAN", "Id", id, ..] => {
             detail("id", Some(id));

@@ -4,11 +4,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Name, Stage};
+use hopcheck_model::{Family, Name, Stage};
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::device::{Address, DEFAULT_VRF, Device, InterfaceKind, Table, Tunnel, gateway, host};
+use crate::policy::ranges;
+
+/// Where a VXLAN device's source ports begin, unless it or `ip_local_port_range` says otherwise.
+const FIRST_LOCAL_PORT: u16 = 32768;
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default)]
@@ -33,6 +37,9 @@ pub(super) struct LinkInfo {
     pub info_kind: String,
     /// Its keys depend on the kind: a VRF's `table`, a VLAN's `id`, and a VXLAN's `id`, `local` and `port`.
     pub info_data: BTreeMap<String, Value>,
+    pub info_slave_kind: String,
+    /// A bridge's member has its `state`, and `locked`.
+    pub info_slave_data: BTreeMap<String, Value>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -88,7 +95,7 @@ impl Links {
         // Cumulus names its front ports so, and keeps `eth0` for management.
         let is_cumulus = links().any(|it| it.ifname.starts_with("swp"));
         for link in links() {
-            let has = |flag: &str| link.flags.iter().flatten().any(|it| it == flag);
+            let has = |flag: &str| link.has(flag);
             let is_in_vrf = link.master.as_ref().is_some_and(|it| self.is_vrf(it));
             let info_kind = link.linkinfo.info_kind.as_str();
             device.lists_interfaces = true;
@@ -99,7 +106,9 @@ impl Links {
                 "dummy" => InterfaceKind::Loopback,
                 "gre" | "gretap" | "erspan" | "ip6gre" | "ip6gretap" | "ip6erspan" | "ipip"
                 | "sit" | "ip6tnl" | "vti" | "vti6" | "xfrm" | "geneve" | "bareudp" | "gtp"
-                | "wireguard" => InterfaceKind::OtherTunnel,
+                | "wireguard" | "ovpn" | "ovpn-dco" => InterfaceKind::OtherTunnel,
+                // A `tap` device, which has the same kind, is a virtual machine's port.
+                "tun" if has("POINTOPOINT") => InterfaceKind::OtherTunnel,
                 _ if has("LOOPBACK") || link.ifname == "lo" => InterfaceKind::Loopback,
                 _ if link.master.as_deref() == Some("mgmt")
                     || is_cumulus && link.ifname == "eth0" =>
@@ -120,6 +129,7 @@ impl Links {
                 .clone()
                 .filter(|it| info_kind != "veth" && *it != link.ifname && self.0.contains_key(it));
             interface.vlan = link.number("id").filter(|_| info_kind == "vlan").map(|it| it as u16);
+            interface.shares_parent = matches!(info_kind, "macvlan" | "ipvlan");
             interface.is_bridge = has_details.then_some(info_kind == "bridge");
             interface.aliases = link.altnames.iter().chain(&link.address).cloned().collect();
             interface.addresses.clear();
@@ -140,6 +150,47 @@ impl Links {
         let tunnels =
             links().filter(|it| it.linkinfo.info_kind == "vxlan").map(|it| self.tunnel(it, device));
         device.tunnels = tunnels.collect();
+    }
+
+    /// Declares the ports whose link layer may stop packets. Call it once the device has its settings.
+    pub(super) fn doubt_ports(&self, device: &mut Device) {
+        for IpLink { ifname, linkinfo, .. } in self.0.values() {
+            let Some(port) = device.interfaces.get(ifname).filter(|it| !it.is_down) else {
+                continue;
+            };
+            let is_routed = port.is_port() && port.kind == InterfaceKind::Port;
+            let link = &self.0[ifname];
+            if is_routed
+                && link.has("NOARP")
+                && link.has("BROADCAST")
+                && linkinfo.info_kind != "ipvlan"
+            {
+                let why = "it neither asks for neighbours' addresses nor answers for its own";
+                for family in Family::ALL {
+                    device.doubt_neighbours(ifname, family, &format!("NOARP on {ifname}"), why);
+                }
+            }
+            // Where spanning tree blocks one member, it has another way.
+            let member = |key| linkinfo.info_slave_data.get(key).unwrap_or(&Value::Null);
+            let is_idle =
+                matches!(member("state").as_str(), Some("disabled" | "listening" | "learning"));
+            if linkinfo.info_slave_kind == "bridge" && (is_idle || *member("locked") == true) {
+                let why = "it is up, and its bridge takes no frames from it, or only known hosts'";
+                for stage in [Stage::In, Stage::Out] {
+                    self.add_unmodelled(
+                        device,
+                        ifname,
+                        stage,
+                        format!("bridge member {ifname}"),
+                        why,
+                    );
+                }
+            }
+        }
+    }
+
+    pub(super) fn makes_link_local_address(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|it| it.has("BROADCAST"))
     }
 
     /// An interface, and all beneath it.
@@ -168,17 +219,24 @@ impl Links {
             .unwrap_or(&link.ifname);
         // On a bridge with VLANs, the dump doesn't show which of them has the tunnel.
         let has_vlans = device.interfaces.values().any(|it| it.parent.as_ref() == Some(routed));
+        let ports = link.linkinfo.info_data.get("port_range").and_then(|it| it["low"].as_u64());
         Tunnel {
             interface: link.ifname.clone(),
             address: text("local").or(text("local6")).and_then(gateway),
             udp_port: link.number("port").map(|it| it as u16),
             vni: link.number("id").filter(|&it| it != 0).map(|it| it as u32),
+            sport: ports.filter(|&it| it != 0).map_or(FIRST_LOCAL_PORT, |it| it as u16),
+            dscp: text("tos").and_then(ranges::number).map_or(0, |it| it as u8 >> 2),
             vrf: device.interfaces.get(routed).filter(|_| !has_vlans).map(|it| it.vrf()),
         }
     }
 }
 
 impl IpLink {
+    fn has(&self, flag: &str) -> bool {
+        self.flags.iter().flatten().any(|it| it == flag)
+    }
+
     fn is_vrf(&self) -> bool {
         self.linkinfo.info_kind == "vrf"
     }

@@ -10,6 +10,7 @@ mod nft;
 mod route_dump;
 mod routes;
 mod rules;
+mod sysctl;
 mod unread;
 mod xfrm;
 
@@ -72,5 +73,7 @@ pub(crate) fn read_policy(device: &mut Device, links: &Links, dumps: &Dumps) -> 
     dumps.each(&["rule6.json", "rules6.txt"], |text| add_rules(device, links, text, Family::V6))?;
     unread::read(device, links, dumps)?;
     dumps.each(&["netconf.json"], |text| add_netconf(device, text))?;
+    sysctl::read(device, links, dumps)?;
+    links.doubt_ports(device);
     firewall::read(device, dumps)
 }

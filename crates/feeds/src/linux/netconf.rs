@@ -25,6 +25,7 @@ pub fn add_netconf(device: &mut Device, text: &str) -> anyhow::Result<()> {
     let all =
         BTreeMap::from_iter(all.iter().map(|it| ((it.family.as_str(), it.interface.as_str()), it)));
     anyhow::ensure!(all.contains_key(&("inet", "all")), "it is not `ip -j netconf`");
+    let lists_addresses = device.lists_interfaces && device.addresses().any(|it| it.is_ipv4());
     for (name, interface) in &mut device.interfaces {
         let is_off = |key| all.get(&key).is_some_and(|it| it.forwarding == Some(false));
         // IPv4 goes by the arrival port's switch, and IPv6 by the one for all.
@@ -36,7 +37,12 @@ pub fn add_netconf(device: &mut Device, text: &str) -> anyhow::Result<()> {
             mode if mode == "strict" => Some(ReversePath::Strict),
             _ => Some(ReversePath::Loose),
         };
-        interface.reverse_path = mode("all").max(mode(name));
+        // On a port with no address, the kernel fails a source before it looks at the mode.
+        let is_unnumbered =
+            lists_addresses && !interface.addresses.iter().any(|it| it.ip.is_ipv4());
+        let mode = mode("all").max(mode(name));
+        interface.reverse_path =
+            mode.map(|it| if is_unnumbered { ReversePath::Strict } else { it });
     }
     Ok(())
 }

@@ -129,6 +129,9 @@ pub(super) fn dscps_of_tos(tos: &str) -> Vec<Interval> {
 fn target(device: &Device, route: &IpRoute) -> Option<Target> {
     // The type comes first: an IPv6 null route also has the device `lo`.
     Some(match route.kind.as_str() {
+        "broadcast" if device.lists_interfaces && !ends_a_subnet(device, route) => {
+            Target::unmodelled("it makes a broadcast address of one that a host may have")
+        }
         "broadcast" | "multicast" | "unspec" => return None,
         // Old kernels list an entry like this in each IPv6 table.
         "unreachable" if matches!(route.metric, 0xffff_ffff | -1) => return None,
@@ -140,6 +143,16 @@ fn target(device: &Device, route: &IpRoute) -> Option<Target> {
         "unicast" => unicast(device, route)?,
         kind => Target::Unmodelled(format!("its type is {kind}")),
     })
+}
+
+/// Whether it is for the first or last address of one of its port's subnets.
+fn ends_a_subnet(device: &Device, route: &IpRoute) -> bool {
+    let ports = route.hops.iter().filter_map(|it| device.interfaces.get(it.dev.as_ref()?));
+    let addresses = Vec::from_iter(ports.flat_map(|it| &it.addresses));
+    let is_its = |it: &&Address| {
+        it.subnet.bits() == route.dst.bits() || it.subnet.last() == route.dst.last()
+    };
+    addresses.is_empty() || addresses.iter().any(is_its)
 }
 
 /// A next hop with no carrier is `linkdown`. The kernel goes on using it unless it is also `dead`,
@@ -218,7 +231,16 @@ pub(crate) fn tunnel_or_forward(
             .iter()
             .flatten()
             .all(|it| (it.address, it.udp_port) == (first.address, first.udp_port));
+    let all = || tunnels.iter().flatten();
+    let lacks_source = |it| device.lists_interfaces && !device.addresses().any(|own| own == it);
     match ends.filter(|_| are_alike) {
+        Some(_) if all().all(|it| device.is_down(it)) => Target::Discard,
+        Some(_) if all().any(|it| device.is_down(it)) => {
+            Target::unmodelled("it may enter a VXLAN device that is down")
+        }
+        Some(_) if first.address.is_some_and(lacks_source) => {
+            Target::unmodelled("the router doesn't have its tunnel's source address")
+        }
         Some(ends) => {
             let vni = first.vni.filter(|_| tunnels.iter().flatten().all(|it| it.vni == first.vni));
             let from = Tunnel { interface: hops[0].interface.clone(), vni, ..(*first).clone() };

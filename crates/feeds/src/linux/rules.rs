@@ -170,6 +170,9 @@ fn selector(
         }
         "iif" if value == "lo" => vec![Case::arriving([OWN])],
         "iif" => {
+            let mut all = device.interfaces.iter();
+            let renamed = all.find(|(_, it)| it.aliases.iter().any(|it| *it == value));
+            let value = renamed.map_or(value, |it| it.0.to_string());
             // In a VRF, the lookup may see the VRF's device in place of the port.
             let is_in_vrf = device.interfaces.get(value.as_str()).is_some_and(|it| {
                 it.vrf

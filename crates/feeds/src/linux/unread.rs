@@ -115,7 +115,8 @@ fn acting_qdiscs(text: &str, has_filters: bool) -> anyhow::Result<Vec<(Name, Sta
             anyhow::bail!("{line:?} is not a qdisc; run `tc qdisc` again");
         };
         let is_lossy = settings.iter().any(|it| matches!(*it, "loss" | "corrupt"))
-            || settings.windows(2).any(|it| matches!(it, ["limit", "0" | "0p" | "0b"]));
+            || settings.windows(2).any(|it| matches!(it, ["limit", "0" | "0p" | "0b"]))
+            || kind == "tbf" && settings.windows(2).any(drops_full_packets);
         let stages: &[Stage] = match kind {
             "ingress" | "clsact" if has_filters => &[],
             "ingress" => &[Stage::In],
@@ -126,6 +127,12 @@ fn acting_qdiscs(text: &str, has_filters: bool) -> anyhow::Result<Vec<(Name, Sta
         acting.extend(stages.iter().map(|&stage| (name.into(), stage)));
     }
     Ok(acting)
+}
+
+/// A bucket never lets a packet through that is larger than itself.
+fn drops_full_packets(setting: &[&str]) -> bool {
+    let bytes = setting[1].split_once('b').and_then(|it| it.0.parse::<u32>().ok());
+    setting[0] == "burst" && bytes.is_some_and(|it| it < 1500)
 }
 
 /// Each listing of `tc filter show` follows a line with its arguments, such as `dev eth1 ingress`.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use hopcheck_model::{Action, Match, Prefix};
+use hopcheck_model::{Action, Family, Match, Prefix};
 
 use super::nft::{CT_STATUS, DNAT, MARK, SNAT};
 use crate::device::{Device, Target};
@@ -62,13 +62,14 @@ impl Policies {
         if self.0.is_empty() {
             return;
         }
+        let exempt = &Family::ALL.map(|it| maybe_exempt(device, it)).concat();
         let nat =
             |bit, is_set| Case::from(Test::equals(CT_STATUS, bit, if is_set { bit } else { 0 }));
         // An incoming packet is matched as it was before NAT.
         let incoming = |direction| {
             [
-                self.rule(direction, vec![nat(DNAT, false)], |it| it),
-                self.rule(direction, vec![nat(DNAT, true)], |mut it| {
+                self.rule(direction, exempt, vec![nat(DNAT, false)], |it| it),
+                self.rule(direction, exempt, vec![nat(DNAT, true)], |mut it| {
                     let matching = &mut it.condition.matching;
                     let any = matching.dst.map(|it| Prefix::all(it.family).into());
                     (matching.dst, matching.dport) = (any, Match::ANY.dport);
@@ -81,9 +82,9 @@ impl Policies {
         let taken =
             Rule { id: "".into(), cases: own, steps: vec![Step::Block(incoming("in").into())] };
         let passing = incoming("fwd");
-        let forwarded = self.rule("out", vec![Case::default()], |it| it);
-        let sent = self.rule("out", vec![Case::arriving([OWN])], |it| it);
-        let translated = self.rule("out", vec![nat(SNAT, true)], |it| {
+        let forwarded = self.rule("out", exempt, vec![Case::default()], |it| it);
+        let sent = self.rule("out", exempt, vec![Case::arriving([OWN])], |it| it);
+        let translated = self.rule("out", exempt, vec![nat(SNAT, true)], |it| {
             doubted(it, "it may select the source that NAT has written")
         });
         let orders = &mut Arc::make_mut(&mut device.policy).orders;
@@ -97,16 +98,33 @@ impl Policies {
     }
 
     /// The lookup of some packets' policy, with each selector as `adapt` makes it.
-    fn rule(&self, direction: &str, cases: Vec<Case>, adapt: impl Fn(Case) -> Case) -> Rule {
+    fn rule(
+        &self,
+        direction: &str,
+        exempt: &[Case],
+        cases: Vec<Case>,
+        adapt: impl Fn(Case) -> Case,
+    ) -> Rule {
         let rule = |policy: &Policy| {
             let id = format!("xfrm {direction} {}", policy.selector).into();
             let cases = policy.cases.iter().cloned().map(&adapt).collect();
             (-policy.priority, Rule { steps: policy.steps(&id), id, cases })
         };
         let own = self.0.iter().filter(|it| it.direction == direction);
-        let steps = vec![Step::Stage(policy::by_priority(own.map(rule).collect()))];
+        let mut rules = policy::by_priority(own.map(rule).collect());
+        let skipping = rules.iter().flat_map(|it| both(exempt, &it.cases)).collect();
+        rules.insert(0, Rule { id: "xfrm".into(), cases: skipping, steps: vec![Step::Accept] });
+        let steps = vec![Step::Stage(rules)];
         Rule { id: "".into(), cases, steps }
     }
+}
+
+/// Which of a packet's two ports must have `disable_policy` or `disable_xfrm` differs among kernels.
+fn maybe_exempt(device: &Device, family: Family) -> Vec<Case> {
+    let ports = device.ports().filter(|it| it.1.may_skip_ipsec.contains(&family));
+    let ports = Vec::from_iter(ports.map(|it| it.0.clone()));
+    let why = doubted(family.into(), "a port has `disable_policy` or `disable_xfrm`");
+    both(&[why], &[Case::arriving(ports.clone()), Case::leaving(ports)])
 }
 
 fn doubted(case: Case, why: &str) -> Case {

@@ -11,7 +11,7 @@ use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Por
 use hopcheck_model::{SwitchId, TunnelEnd};
 
 use crate::cabling;
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel, is_link_local};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, TO, Tunnel, host, is_link_local};
 
 /// Each switch's interfaces, by its name.
 pub type Declarations = BTreeMap<Name, Arc<[Declared]>>;
@@ -115,12 +115,13 @@ impl Surroundings {
         Surroundings { network, switch, peers, directory }
     }
 
-    /// If so, a route for this prefix has a say in the host route that leads to that neighbour.
+    /// If so, a route for this prefix has a say in the host route that leads to that neighbour, or
+    /// in the filters for a link's spare addresses.
     pub fn has_a_neighbour_in(&self, dst: Prefix) -> bool {
-        self.peers
-            .values()
-            .flat_map(|it| &it.addresses)
-            .any(|&it| dst.covers(crate::device::host(it)))
+        let own = self.directory.interfaces(self.network.switch_name(self.switch));
+        let linked = own.iter().filter(|it| self.peers.contains_key(&it.name));
+        linked.flat_map(|it| &it.addresses).any(|it| it.subnet().covers(dst))
+            || self.peers.values().flat_map(|it| &it.addresses).any(|&it| dst.covers(host(it)))
     }
 
     /// Tells a device what its own dumps don't show: its ports' roles, and its neighbours on shared segments.
@@ -134,7 +135,7 @@ impl Surroundings {
                 role => own.leads_outside = role == Role::Outside,
             }
         }
-        self.peers.keys().for_each(|port| cabling::add_part(device, port));
+        self.add_lost_ports(device);
     }
 }
 
@@ -162,7 +163,8 @@ impl Device {
                 Declared { name: name.clone(), role, vrf, addresses, tunnels: Vec::new() },
             );
         }
-        for Tunnel { interface, address, udp_port, vni, vrf } in &self.tunnels {
+        let live = self.tunnels.iter().filter(|it| !self.is_down(it));
+        for Tunnel { interface, address, udp_port, vni, vrf, .. } in live {
             let unlisted = || Declared {
                 name: if interface.is_empty() { "vxlan".into() } else { interface.clone() },
                 role: Role::Vxlan,

@@ -136,7 +136,7 @@ pub(super) struct Fibs<'a> {
 impl<'a> Fibs<'a> {
     pub fn new(device: &'a Device, around: &'a Surroundings) -> Fibs<'a> {
         let mut tables: BTreeMap<_, Vec<&Route>> = BTreeMap::new();
-        for route in device.routes.iter().filter(|it| is_forwarded(it.dst)) {
+        for route in device.routes.iter().filter(|it| device.is_openflow || is_forwarded(it.dst)) {
             tables.entry((&route.table, route.dst.family())).or_default().push(route);
         }
         tables.values_mut().for_each(|routes| routes.sort_by_key(|route| route.metric));

@@ -15,7 +15,8 @@ use hopcheck_model::{Action, Family, Match, Name, Stage, Tables};
 use super::departures::{Departures, ended, rewriting};
 use super::fib::Fibs;
 use super::lookup::{CHOICE, Lookup, reverse_path_rules};
-use super::{Surroundings, emit};
+use super::next_hops::has_spare_addresses;
+use super::{Surroundings, emit, is_forwarded};
 use crate::device::{Device, InterfaceKind, RouteRule, host, is_link_local};
 use crate::policy::list::{self, Entry, Outcomes, expand, unknown};
 use crate::policy::{
@@ -134,6 +135,15 @@ impl Filters<'_> {
         if device.is_openflow {
             return vec![Flow { packets: Condition::default(), before, after }];
         }
+        // Where IPv6 isn't forwarded anyway, the rule would only cost time.
+        let deaf = device.interfaces.iter().filter(|(_, it)| {
+            it.takes_no_ipv6 && !it.is_down && !it.does_not_forward.contains(&Family::V6)
+        });
+        let cases = both(&[Family::V6.into()], &[Case::arriving(deaf.map(|it| it.0.clone()))]);
+        before.insert(
+            0,
+            Rule { id: "IPv6 is off".into(), cases, steps: vec![Step::End(Action::Deny)] },
+        );
         let reverse_path = reverse_path_rules(device, self.fibs, self.around);
         self.follows_routes.set(self.follows_routes.get() || !reverse_path.is_empty());
         before.extend(reverse_path);
@@ -214,7 +224,8 @@ impl Filters<'_> {
             else {
                 return Ok(None);
             };
-            let Departures { class_of, outcomes } = self.departures(flow, packet)?;
+            let departures = self.departures(flow, packet)?;
+            let Departures { class_of, outcomes } = &departures;
             let is_plain = |it: &Entry<_>| {
                 it.condition.arrivals == flow.packets.arrivals
                     && (it.doubt.is_some()
@@ -235,12 +246,44 @@ impl Filters<'_> {
                     leaving.push(entry);
                 }
             }
-            arriving.splice(0..0, walked.iter().map(ended));
+            let subnets = self.filtered_link_subnets(&departures);
+            let own = expand(walked.clone(), |entry| {
+                let subnets = subnets.iter().filter(|_| entry.then.0 == Exit::Next);
+                let mut all = Vec::new();
+                for packets in subnets.filter_map(|it| it.and(&entry.condition)) {
+                    all.extend(self.routed(&packets, packet, &departures)?);
+                }
+                Ok(all.into_iter().chain([ended(entry)]).collect())
+            })?;
+            // Only the routes inside those subnets have a say in them.
+            self.follows_routes.set(false);
+            arriving.splice(0..0, own);
         }
         // An `out` filter would take a tunnel's packets for forwarded ones, and never see those inside.
         let is_possible = tells_ports_apart
             && self.interfaces().all(|it| self.device.interfaces[it].is_port())
             && self.device.tunnels.is_empty();
         Ok(is_possible.then_some([arriving, leaving]))
+    }
+
+    /// A link's spare addresses are delivered with no port, and so meet no `out` filter. These are
+    /// the subnets in which one would act.
+    fn filtered_link_subnets(&self, departures: &Departures) -> Vec<Condition> {
+        let mut all = Vec::new();
+        for (port, &class) in
+            departures.class_of.iter().filter(|it| self.around.peers.contains_key(it.0))
+        {
+            let addresses =
+                self.device.interfaces.get(port).into_iter().flat_map(|it| &it.addresses);
+            let subnets = addresses
+                .map(|it| it.subnet)
+                .filter(|&it| has_spare_addresses(it) && is_forwarded(it));
+            let acts = |subnet: &Condition| {
+                let own = list::within(&departures.outcomes[class], subnet);
+                own.iter().any(|it| it.doubt.is_some() || it.then != Some(Action::Permit))
+            };
+            all.extend(subnets.map(|it| Case::from(it).condition).filter(acts));
+        }
+        all
     }
 }

@@ -11,6 +11,7 @@ mod fib;
 mod filters;
 mod lookup;
 mod next_hops;
+mod ports;
 
 use std::sync::Arc;
 
@@ -44,8 +45,11 @@ impl Device {
         let mut tables = self.routes_of(&fibs, around);
         let has_unmodelled_routes = !tables.unmodelled.is_empty();
         let filters_follow_routes = filters::install(self, around, &fibs, &mut tables);
-        self.unmodelled.iter().for_each(|rule| add_unmodelled(&mut tables, rule.clone()));
-        let down = self.ports().filter(|(_, it)| it.is_down);
+        for rule in &self.unmodelled {
+            add_unmodelled(&mut tables, self.with_parts(rule.clone()));
+        }
+        let all = self.interfaces.iter();
+        let down = all.filter(|(name, it)| it.is_down && (it.is_port() || around.has_port(name)));
         tables.down = down.map(|(name, _)| name.clone()).collect();
         let is_interdependent = filters_follow_routes
             || fibs.is_layered()

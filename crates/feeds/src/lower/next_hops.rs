@@ -26,7 +26,20 @@ pub(super) struct NextHops<'a> {
     parts: BTreeSet<(&'a Name, &'a Name)>,
 }
 
+/// Whether a link's subnet has more addresses than its two ends'.
+pub(super) fn has_spare_addresses(subnet: Prefix) -> bool {
+    subnet.length() + 1 < subnet.family().width()
+}
+
+fn lacks_gateway(port: &str) -> String {
+    format!("it has no gateway, and the neighbour on {port} may not answer for it")
+}
+
 impl Peer {
+    fn may_be(&self, dst: Prefix) -> bool {
+        is_host(dst) && self.may_have(dst.family().address(dst.bits()))
+    }
+
     /// True too if its dumps may have left out the addresses of that sort.
     fn may_have(&self, address: IpAddr) -> bool {
         // ARP answers for any of a device's addresses, but IPv6 only for the port's own.
@@ -80,7 +93,7 @@ impl<'a> NextHops<'a> {
                     (Ok(Action::Deliver), Exits::Local)
                 }
                 (Target::Connected(port), _) => (self.connected(route.dst, port), named()),
-                (Target::Forward(hops), _) => (self.through(hops), named()),
+                (Target::Forward(hops), _) => (self.through(route.dst, hops), named()),
                 _ => unreachable!("every other target has its arm above"),
             },
         };
@@ -137,22 +150,30 @@ impl<'a> NextHops<'a> {
         let Some(peer) = self.around.peers.get(port) else {
             return self.forward([self.port(&hop)?]);
         };
-        let subnets = self.device.interfaces.get(port).map_or(&[][..], |it| &it.addresses);
+        let own = self.device.interfaces.get(port);
+        let subnets = own.map_or(&[][..], |it| &it.addresses);
         let is_its_subnet = subnets.iter().any(|it| it.subnet.covers(dst))
             || self.device.addresses().next().is_none();
         match is_its_subnet {
             // Sent over a link, a subnet's unused addresses would bounce between its two ends.
-            true if dst.length() + 1 < dst.family().width() => Ok(Action::Deliver),
-            false if !is_host(dst) || !peer.may_have(dst.family().address(dst.bits())) => {
-                Err(format!("it has no gateway, and the neighbour on {port} may not answer for it"))
+            true if has_spare_addresses(dst) && !own.is_some_and(|it| it.is_down) => {
+                Ok(Action::Deliver)
             }
+            false if !peer.may_be(dst) => Err(lacks_gateway(port)),
             _ => self.forward([port.clone()]),
         }
     }
 
-    fn through(&self, hops: &[NextHop]) -> Result<Action, String> {
+    fn through(&self, dst: Prefix, hops: &[NextHop]) -> Result<Action, String> {
+        let is_a_stranger = |port: &Name| {
+            !self.device.is_openflow
+                && self.around.peers.get(port).is_some_and(|it| !it.may_be(dst))
+        };
         let port = |hop: &NextHop| match self.is_management(&hop.interface) {
             true => Ok(dead_port(&hop.interface)),
+            false if hop.gateway.is_none() && is_a_stranger(&hop.interface) => {
+                Err(lacks_gateway(&hop.interface))
+            }
             false => self.port(hop),
         };
         self.forward(hops.iter().map(port).collect::<Result<Vec<_>, _>>()?)
@@ -170,6 +191,11 @@ impl<'a> NextHops<'a> {
                 ));
             }
             _ => return Err(format!("it leaves by {interface}, which is no routed port")),
+        }
+        if own.is_some_and(|it| !it.is_down) && !self.around.has_port(interface) {
+            return Err(format!(
+                "the network has no port {interface}; add it with `hopcheck edit`"
+            ));
         }
         let Some(gateway) = *gateway else { return Ok(interface.clone()) };
         let has_it = |(port, peer): &(&Name, &Peer)| match *port == interface {
@@ -255,7 +281,12 @@ impl<'a> NextHops<'a> {
             let (family, dst) = Family::split(end);
             let src =
                 from.address.map(Family::split).filter(|it| it.0 == family).map_or(0, |it| it.1);
-            let outer = Header { src, ..Header::to(underlay, family, dst).vxlan() };
+            let outer = Header {
+                src,
+                sport: from.sport,
+                dscp: from.dscp,
+                ..Header::to(underlay, family, dst).vxlan()
+            };
             outers.insert(Header { dport: from.udp_port.unwrap_or(outer.dport), ..outer });
         }
         let mut rewrite = Rewrite::encap(outers);

@@ -81,9 +81,28 @@ fn verb(action: &str) -> (&str, &str) {
     action.split_once([':', '(']).unwrap_or((action, ""))
 }
 
+/// Flows are read as if no frame came from a group's address.
+fn may_send_from_a_group(action: &str) -> bool {
+    let (verb, rest) = verb(action);
+    let (value, field) = rest.split_once("->").unwrap_or((rest, verb));
+    let first_octet = match verb {
+        "load" => number(value).map(|it| it >> 40),
+        _ => value.get(..2).and_then(|it| number(&format!("0x{it}"))),
+    };
+    matches!(field.split('[').next(), Some("mod_dl_src" | "eth_src" | "NXM_OF_ETH_SRC"))
+        && first_octet.is_some_and(|it| it & 1 == 1)
+}
+
+/// The actions that may decide a packet's fate. Under two VLAN tags, the next switch may see no IP header.
+fn acting(text: &str) -> impl Iterator<Item = &str> {
+    let stacks_tags = text.matches("push_vlan").count() > 1;
+    split(text).filter(move |it| !is_harmless(it) || stacks_tags && verb(it).0 == "push_vlan")
+}
+
 fn is_harmless(action: &str) -> bool {
     let written = action.rsplit_once("->").map(|it| it.1.split('[').next().unwrap_or_default());
     match verb(action).0 {
+        _ if may_send_from_a_group(action) => false,
         "set_field" | "load" | "move" => written.is_some_and(|it| FRAME_FIELDS.contains(&it)),
         "learn" if action.contains("result_dst") => false,
         verb => HARMLESS.contains(&verb),
@@ -91,7 +110,7 @@ fn is_harmless(action: &str) -> bool {
 }
 
 pub fn read(id: &Name, text: &str, switch: &mut Switch) -> Actions {
-    let all = Vec::from_iter(split(text).filter(|it| !is_harmless(it)));
+    let all = Vec::from_iter(acting(text));
     let mut actions =
         Actions { plain: all.is_empty().then_some(Action::Deny), ..Actions::default() };
     let touch = || Step::assign(TOUCHED, 1);
@@ -168,7 +187,9 @@ fn sent_by(id: &str, switch: &Switch, is_shared: bool, depth: usize) -> Result<S
     let (mut live, is_select) = (Vec::new(), group.kind == "select");
     for bucket in &group.buckets {
         let is_watched = is_select || group.kind == "ff";
-        if !is_watched || bucket.is_live.ok_or("a bucket of its group watches another group")? {
+        if !is_watched
+            || bucket.is_live.ok_or("the dumps don't tell whether a bucket of its group is live")?
+        {
             live.push(bucket);
         }
         if group.kind == "ff" && !live.is_empty() {
@@ -185,8 +206,7 @@ fn sent_by(id: &str, switch: &Switch, is_shared: bool, depth: usize) -> Result<S
     }
     let (mut ports, mut selects, is_shared) = (Vec::new(), is_select, is_shared || is_select);
     for bucket in live {
-        let actions =
-            Vec::from_iter(split(&bucket.actions).filter(|it| !is_harmless(it)).map(verb));
+        let actions = Vec::from_iter(acting(&bucket.actions).map(verb));
         match actions[..] {
             [] => ports.extend(is_shared.then(|| dead_port("a bucket that drops"))),
             [("output", port)] if !port.contains(['[', '(']) => {

@@ -8,20 +8,25 @@ mod flow;
 mod switch;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::Context;
 use hopcheck_model::{Action, Name, Prefix};
 
 use self::flow::Flow;
 use self::switch::Switch;
+use crate::cabling::End;
 use crate::device::{DEFAULT_VRF, Device, NextHop, Route, Target, is_dead};
 use crate::files::{self, Dumps};
+use crate::import::Devices;
 use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test};
 
 /// Not zero once a packet has been changed or sent, or has actions still to come.
 const TOUCHED: Name = Name::new_static("touched");
 /// Not zero if the last table that a packet came to had no flow for it.
 const MISSED: Name = Name::new_static("missed");
+
+const MARK: Name = Name::new_static("pkt_mark");
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     device.is_openflow = true;
@@ -88,6 +93,25 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     ];
     device.policy = Policy { chains, orders: vec![Hooks { arriving, ..Hooks::default() }] }.into();
     Ok(())
+}
+
+/// Unlike a register, `pkt_mark` stays with a packet on its way to another bridge of the same host.
+pub fn let_marks_cross(devices: &mut Devices, links: &BTreeSet<[End; 2]>) {
+    let marks = |device: &&Device| {
+        let is_marking =
+            |it: &Step| matches!(it, Step::Assign { variable, .. } if *variable == MARK);
+        let mut marks = false;
+        device.policy.visit(|rule| marks |= rule.steps.iter().any(is_marking));
+        marks
+    };
+    let marking = Vec::from_iter(devices.values().filter(marks).map(|it| it.name.clone()));
+    for device in devices.values_mut().filter(|it| marking.iter().any(|name| *name != it.name)) {
+        let linked = links.iter().flatten().filter(|it| it.0 == device.name).map(|it| it.1.clone());
+        let forget =
+            Step::Assign { variable: MARK, mask: u128::MAX, value: policy::Value::Unknown };
+        let rule = Rule::new("", Case::arriving(linked), [forget]);
+        Arc::make_mut(&mut device.policy).orders[0].arriving.insert(0, rule);
+    }
 }
 
 /// `flows` come highest priority first.

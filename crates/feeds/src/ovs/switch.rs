@@ -19,6 +19,8 @@ pub struct Switch {
     down: BTreeSet<Name>,
     /// Fit for a group's bucket. One that BFD has failed is up, and not live. OpenFlow 1.0 shows none.
     live: BTreeSet<Name>,
+    /// Whether the dump is of a later version, which shows it in all but old releases.
+    may_show_live: bool,
     /// They are up, and drop what is sent to them.
     mute: BTreeSet<Name>,
     /// They drop what arrives.
@@ -34,7 +36,7 @@ pub struct Group {
 
 pub struct Bucket {
     pub has_weight: bool,
-    /// `None` if it watches another group.
+    /// `None` if it watches another group, or the dump doesn't tell.
     pub is_live: Option<bool>,
     pub actions: String,
 }
@@ -69,6 +71,7 @@ impl Switch {
         }
         device.interfaces.iter_mut().for_each(|(name, it)| it.is_down = self.down.contains(name));
         device.lists_interfaces = true;
+        self.may_show_live = text.contains("(OF1.");
         anyhow::ensure!(text.contains(PORT_LINE), "it lists no port; run its command again");
         Ok(())
     }
@@ -97,15 +100,18 @@ impl Switch {
     fn bucket(&self, text: &str) -> Bucket {
         let (head, actions) = text.split_once("actions=").unwrap_or((text, ""));
         let property = |name: &str| head.split(',').find_map(|it| it.strip_prefix(name));
-        let is_live = |port: Name| match self.live.is_empty() {
-            true => self.names.values().any(|it| *it == port) && !self.down.contains(&port),
-            false => self.live.contains(&port),
+        let is_live = |port: Name| {
+            let is_up = self.names.values().any(|it| *it == port) && !self.down.contains(&port);
+            match self.live.is_empty() {
+                true => Some(is_up).filter(|_| !is_up || !self.may_show_live),
+                false => Some(self.live.contains(&port)),
+            }
         };
         Bucket {
             has_weight: property("weight:") != Some("0"),
-            is_live: property("watch_group:")
-                .is_none()
-                .then(|| property("watch_port:").is_none_or(|it| is_live(self.port(it)))),
+            is_live: property("watch_port:")
+                .map_or(Some(true), |it| is_live(self.port(it)))
+                .filter(|_| property("watch_group:").is_none()),
             actions: actions.into(),
         }
     }

@@ -50,7 +50,10 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         !applied.0.is_empty() || !ribs.is_empty(),
         "it has no JSON dump of APPL_DB or of routes"
     );
-    dumps.used.borrow_mut().extend((!configured.0.is_empty()).then(|| CONFIG_DB.into()));
+    // STATE_DB's keys have the same form, and none of these tables.
+    let has_config =
+        ["PORT", "ACL_TABLE", "ACL_RULE"].iter().any(|it| configured.0.contains_key(*it));
+    dumps.used.borrow_mut().extend(has_config.then(|| CONFIG_DB.into()));
     let members = &add_interfaces(device, &applied, &configured);
     add_tunnels(device, &applied);
     // APPL_DB is nearer to the hardware than FRR is, but a file that is neither is still an error.

@@ -23,7 +23,7 @@ default via 10.2.0.9 dev wan
 default via fe80::1 dev wan metric 1024 pref medium
 ";
 
-fn router(more_routes: &str, files: &[(&str, &str)]) -> Model {
+pub fn router(more_routes: &str, files: &[(&str, &str)]) -> Model {
     let routes = format!("{ROUTES}{more_routes}");
     Model::new(
         Format::Linux,

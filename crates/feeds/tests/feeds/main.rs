@@ -1,19 +1,25 @@
 //! Imports dumps, and follows packets through the result with the from-scratch checker.
 
 mod cabling;
+mod discovery;
 mod firewall;
 mod formats;
 mod kernel;
 mod nftables;
+mod odd_text;
 mod openflow;
 mod packets;
+mod ports;
 mod reports;
+mod settings;
+mod tunnels;
 mod unread;
 mod vendors;
 
 use std::path::Path;
 
-use hopcheck_feeds::{Format, Import, import};
+use hopcheck_feeds::linux::{Configuration, IpNextHop, IpRoute};
+use hopcheck_feeds::{Directory, Format, Import, Surroundings, import};
 use hopcheck_model::{NamedHeader, Trace};
 use hopcheck_oracle::Oracle;
 use serde_json::{Value, json};
@@ -35,10 +41,13 @@ fn folder(files: &[(impl AsRef<str>, impl AsRef<str>)]) -> tempfile::TempDir {
 
 impl Model {
     fn of_folder(format: Format, dir: &Path) -> anyhow::Result<Model> {
-        let import = import(format, &[dir])?;
+        Ok(Model::of(import(format, &[dir])?))
+    }
+
+    fn of(import: Import) -> Model {
         let mut oracle = Oracle::new(import.network.clone().into());
         import.base.iter().for_each(|(&switch, tables)| oracle.load(switch, &tables.to_ops()));
-        Ok(Model { import, oracle })
+        Model { import, oracle }
     }
 
     fn try_new(format: Format, files: &[(&str, &str)]) -> anyhow::Result<Model> {
@@ -83,6 +92,31 @@ impl Model {
             let found = if trace.unmodelled.is_empty() { &ends } else { "unknown" };
             assert_eq!(found, *wanted, "{text}: {trace:#?}");
         }
+    }
+
+    /// What an agent on a switch makes of these dumps, in place of what was imported. It has no routes but `routes`.
+    fn under_agent(
+        mut self,
+        switch: &str,
+        dumps: &[(&str, &str)],
+        routes: &[(&str, &str)],
+    ) -> Model {
+        let texts = dumps.iter().map(|it| (it.0, it.1.to_owned())).collect();
+        let route = |&(dst, port): &(&str, &str)| IpRoute {
+            hops: vec![IpNextHop { dev: Some(port.into()), ..IpNextHop::default() }],
+            ..IpRoute::to(dst.parse().unwrap())
+        };
+        let configuration = Configuration::read(texts, &[]).unwrap();
+        let mut device = configuration.device(routes.iter().map(route)).unwrap();
+        let Import { network, base, .. } = &mut self.import;
+        let all =
+            base.iter().map(|it| (network.switch_name(*it.0).clone(), it.1.interfaces.clone()));
+        let (id, directory) =
+            (network.switch_id(switch).unwrap(), Directory::new(network, all.collect()));
+        let around = Surroundings::new(network.clone().into(), id, directory.into());
+        around.place(&mut device);
+        base.insert(id, device.tables(&around).tables);
+        Model::of(self.import)
     }
 
     fn links(&self) -> Vec<String> {

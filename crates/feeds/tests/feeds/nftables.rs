@@ -117,11 +117,17 @@ fn nat_rewrites_what_later_rules_and_switches_see() {
 
 #[test]
 fn a_reject_implies_the_family_or_protocol_of_its_answer() {
-    let reject =
-        |kind: &str| router(&[("inet", "forward", 0, vec![json!([{"reject": {"type": kind}}])])]);
-    reject("icmp")
+    let reject = |tables, kind: &str| {
+        router(&[(tables, "forward", 0, vec![json!([{"reject": {"type": kind}}])])])
+    };
+    // nft lists it alike if it is for one family.
+    reject("inet", "tcp reset").expect(&[
+        ("r:lan 192.0.2.1 proto=6", "unknown"),
+        ("r:lan 192.0.2.1", "delivered isp:out"),
+    ]);
+    reject("inet", "icmp")
         .expect(&[("r:lan 192.0.2.1", "denied r"), ("r:lan 2001:db8::1", "delivered isp:out")]);
-    reject("tcp reset").expect(&[
+    reject("ip", "tcp reset").expect(&[
         ("r:lan 192.0.2.1 proto=6", "denied r"),
         ("r:lan 192.0.2.1", "delivered isp:out"),
     ]);
@@ -129,7 +135,8 @@ fn a_reject_implies_the_family_or_protocol_of_its_answer() {
 
 #[test]
 fn a_bridges_chains_see_what_is_routed_by_it() {
-    let drop = |hook| router(&[("bridge", hook, 0, vec![json!([{"drop": null}])])]);
+    let ip = is("==", field("ether", "type"), json!("ip"));
+    let drop = |hook| router(&[("bridge", hook, 0, vec![json!([ip, {"drop": null}])])]);
     drop("prerouting")
         .expect(&[("r:dmz 10.1.0.7", "denied r"), ("r:lan 10.3.0.7", "delivered r:dmz")]);
     drop("output")

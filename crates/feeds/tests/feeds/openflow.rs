@@ -75,3 +75,54 @@ fn bits_move_between_registers_and_no_source_is_a_group() {
         ("s:a 10.0.0.1", "delivered s:b"),
     ]);
 }
+
+#[test]
+fn a_route_may_be_for_multicast() {
+    switch(" ip,nw_dst=239.0.0.0/8 actions=output:2", "")
+        .expect(&[("s:a 239.1.1.1", "delivered s:b")]);
+}
+
+#[test]
+fn what_is_written_into_a_frame_may_matter_to_the_next_switch() {
+    for (actions, wanted) in [
+        ("push_vlan:0x8100,set_field:02:00:00:00:00:01->eth_src", "delivered s:b"),
+        ("push_vlan:0x8100,push_vlan:0x88a8", "unknown"),
+        ("set_field:01:00:00:00:00:01->eth_src", "unknown"),
+        ("mod_dl_src:01:00:00:00:00:01", "unknown"),
+    ] {
+        switch(&format!(" ip actions={actions},output:2"), "").expect(&[("s:a 10.0.0.1", wanted)]);
+    }
+}
+
+#[test]
+fn where_no_port_is_live_only_openflow_1_0_says_nothing_by_that() {
+    for (version, wanted) in [("", "delivered s:b"), ("(OF1.3) ", "unknown")] {
+        let ports =
+            format!("OFPST_PORT_DESC reply {version}(xid=0x2):\n 1(a): addr:0\n 2(b): addr:0");
+        let groups = " group_id=1,type=ff,bucket=watch_port:2,actions=output:2";
+        let files = [
+            ("s.ports.txt", &ports[..]),
+            ("s.flows.txt", " ip actions=group:1"),
+            ("s.groups.txt", groups),
+        ];
+        Model::new(Format::Ovs, &files).expect(&[("s:a 10.0.0.1", wanted)]);
+    }
+}
+
+#[test]
+fn a_mark_may_come_from_another_bridge() {
+    for (marking, wanted) in [("", "delivered t:b"), ("set_field:0x1->pkt_mark,", "unknown")] {
+        let ports = " 1(a): addr:0\n 2(b): addr:0";
+        let files = [
+            ("cabling.json", r#"{"links": [["s", "b", "t", "a"]]}"#),
+            ("s.ports.txt", ports),
+            ("s.flows.txt", &format!(" ip actions={marking}output:2")),
+            ("t.ports.txt", ports),
+            (
+                "t.flows.txt",
+                " priority=9,pkt_mark=0x1 actions=drop\n priority=1,ip actions=output:2",
+            ),
+        ];
+        Model::new(Format::Ovs, &files).expect(&[("s:a 10.0.0.1", wanted)]);
+    }
+}

@@ -183,13 +183,16 @@ impl Table {
         self.chains.iter().map(|(name, it)| (name.as_str(), it.rules.iter())).collect()
     }
 
-    /// Puts each rule in the place of nft's listing of it.
+    /// Puts each rule that has an extension in the place of nft's listing of it. Any other may be
+    /// nft's own, of which `iptables-save` leaves out what it can't read.
     fn fill_in(&self, objects: &mut [Value]) {
         let mut rest = self.rules();
         let rules = objects.iter_mut().filter(|it| self.owns(it));
         for rule in rules.filter_map(|it| it.get_mut("rule")) {
             let own = rule["chain"].as_str().and_then(|it| rest.get_mut(it)?.next());
-            rule["expr"] = json!(own.map(|it| &it.1));
+            if rule["expr"].as_array().into_iter().flatten().any(|it| it.get("xt").is_some()) {
+                rule["expr"] = json!(own.map(|it| &it.1));
+            }
         }
     }
 

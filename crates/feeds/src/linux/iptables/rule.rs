@@ -171,6 +171,10 @@ fn matches(module: &str, flag: &Flag, family: &str) -> Option<Vec<Value>> {
             (family == "ip" || !text.contains(',')).then_some(())?;
             is(json!({"fib": {"result": "type", "flags": [side]}}), json!({"set": list(text)}))
         }
+        ("icmp6", "--icmpv6-type", [text]) => {
+            is(payload("icmpv6", "type"), json!(number(text)? as u8))
+        }
+        ("hl", "--hl-eq", [text]) => is(payload("ip6", "hoplimit"), json!(number(text)? as u8)),
         ("pkttype", "--pkt-type", [text]) => is(meta("pkttype"), json!(text)),
         _ => None,
     }

@@ -57,6 +57,9 @@ fn field(left: &Value) -> Option<(Field, Type)> {
         ("payload", "saddr" | "daddr", Some(family)) => {
             (Field::Address { is_source: name == "saddr", family }, Type::Address)
         }
+        ("payload", "saddr ip" | "daddr ip", _) => {
+            (Field::Address { is_source: name == "saddr ip", family: Family::V4 }, Type::Address)
+        }
         ("payload", "protocol" | "nexthdr", Some(_)) | ("meta", "l4proto", _) => {
             (Field::Number(Number::Proto), Type::Protocol)
         }
@@ -89,6 +92,9 @@ impl Ruleset<'_> {
         let Some((kind, body)) = expression.as_object().and_then(|it| it.iter().next()) else {
             return vec![Case::default()];
         };
+        if let Some(has_it) = self.message.and_then(|it| it.has(kind, body)) {
+            return Vec::from_iter(has_it.then(Case::default));
+        }
         let (key, has_field) = (
             body["key"].as_str().unwrap_or_default(),
             body.get("name").is_none() || body.get("field").is_some(),
@@ -138,6 +144,9 @@ impl Ruleset<'_> {
 
     /// Less the conditions that the left side implies.
     pub(super) fn compare(&self, comparison: &Comparison, hook: Hook) -> Vec<Case> {
+        if let Some(passes) = self.message.and_then(|it| it.passes(comparison)) {
+            return Vec::from_iter(passes.then(Case::default));
+        }
         let cases = match comparison.left["meta"]["key"].as_str() {
             Some(key @ ("iif" | "iifname" | "oif" | "oifname")) => {
                 by_interface(self.device, key, comparison, hook)
@@ -225,6 +234,7 @@ fn by_interface(
         Hook::BridgePrerouting | Hook::BridgeInput | Hook::BridgeOutput | Hook::BridgePostrouting
     );
     match (is_arrival, hook) {
+        (true, Hook::Output) => return Some(Vec::from_iter(is_negated.then(Case::default))),
         // Kernels differ in whether they still know it.
         (true, _) if hook > Hook::Forward => return None,
         (false, _) if hook < Hook::Forward => {

@@ -1,8 +1,9 @@
 //! The chains that `nft -j list ruleset` puts in a forwarded packet's way.
 //!
 //! Rules are read as they act on the first packet of a flow. Chains on the `input` and `output`
-//! hooks guard the router's own services, and have no say in forwarding.
+//! hooks guard the router's own services. Forwarding needs two of those: tunnels, and `discovery`.
 
+mod discovery;
 mod mangle;
 mod matching;
 mod nat;
@@ -13,12 +14,13 @@ mod values;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
-use hopcheck_model::{Action, Family, Name};
+use hopcheck_model::{Action, Family, Interval, Match, Name};
 use serde_json::Value;
 
-use crate::device::Device;
+use self::discovery::Message;
+use crate::device::{Device, host};
 use crate::files;
-use crate::policy::{self, Case, Hooks, Policy, Rule, Step, Test, both};
+use crate::policy::{self, Case, Hooks, OWN, Policy, Rule, Step, Test, both};
 
 pub const MARK: Name = Name::new_static("mark");
 const CT_MARK: Name = Name::new_static("ct mark");
@@ -44,7 +46,9 @@ enum Hook {
     Ingress,
     InetIngress,
     Prerouting,
+    Input,
     Forward,
+    Output,
     Postrouting,
     BridgeOutput,
     BridgePostrouting,
@@ -66,6 +70,8 @@ fn one_or_many(value: &Value) -> &[Value] {
 struct Ruleset<'a> {
     device: &'a Device,
     objects: &'a [Value],
+    /// What it is read for, if not for routed packets.
+    message: Option<Message>,
     rules: BTreeMap<Key<'a>, Vec<&'a Value>>,
     /// Maps too.
     sets: BTreeMap<Key<'a>, &'a Value>,
@@ -85,37 +91,15 @@ pub(super) fn objects(text: &str) -> anyhow::Result<Vec<Value>> {
 }
 
 pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
-    let (rules, sets, dynamic, numbers, unread) = Default::default();
-    let mut ruleset = Ruleset { device, objects, rules, sets, dynamic, numbers, unread };
-    ruleset.rules = ruleset.all("chain").map(|it| (key(it, &it["name"]), Vec::new())).collect();
-    for rule in ruleset.all("rule") {
-        ruleset
-            .rules
-            .get_mut(&key(rule, &rule["chain"]))
-            .context("a rule is in no chain")?
-            .push(rule);
-        let updates = one_or_many(&rule["expr"]).iter().flat_map(sets::updated_by);
-        let [family, table, _] = key(rule, &rule["chain"]);
-        ruleset.dynamic.extend(updates.map(|name| [family, table, name]));
-    }
-    ruleset.sets =
-        ruleset.all("set").chain(ruleset.all("map")).map(|it| (key(it, &it["name"]), it)).collect();
-    let bases = Vec::from_iter(ruleset.all("chain").filter_map(|chain| ruleset.base_chain(chain)));
-    let mut chains = Vec::new();
-    while let Some(&(chain, hook)) = ruleset.unread.get(chains.len()) {
-        let rules = ruleset.rules.get(&chain).cloned();
-        let rules = rules.with_context(|| {
-            format!("it lacks the chain {:?}; list the whole ruleset", chain[2])
-        })?;
-        chains.push(rules.into_iter().filter_map(|rule| ruleset.rule(rule, hook)).collect());
-    }
+    let (bases, chains) = Ruleset::read(device, objects, None)?;
     let mut policy = Policy { chains, orders: vec![in_order(&bases, false)] };
     // Chains of one priority run in the reverse of the order that they were added in, which isn't listed.
     if order_matters(&bases, &policy.chains) {
         policy.orders.push(in_order(&bases, true));
     }
     device.policy = policy.into();
-    Ok(())
+    nat::doubt_ranges(device, objects);
+    discovery::doubt_ports(device, objects)
 }
 
 struct Base {
@@ -195,6 +179,44 @@ fn order_matters(bases: &[Base], chains: &[Vec<Rule>]) -> bool {
 }
 
 impl<'a> Ruleset<'a> {
+    /// The base chains, and the chains that they call.
+    fn read(
+        device: &'a Device,
+        objects: &'a [Value],
+        message: Option<Message>,
+    ) -> anyhow::Result<(Vec<Base>, Vec<Vec<Rule>>)> {
+        let (rules, sets, dynamic, numbers, unread) = Default::default();
+        let mut ruleset =
+            Ruleset { device, objects, message, rules, sets, dynamic, numbers, unread };
+        ruleset.rules = ruleset.all("chain").map(|it| (key(it, &it["name"]), Vec::new())).collect();
+        for rule in ruleset.all("rule") {
+            ruleset
+                .rules
+                .get_mut(&key(rule, &rule["chain"]))
+                .context("a rule is in no chain")?
+                .push(rule);
+            let updates = one_or_many(&rule["expr"]).iter().flat_map(sets::updated_by);
+            let [family, table, _] = key(rule, &rule["chain"]);
+            ruleset.dynamic.extend(updates.map(|name| [family, table, name]));
+        }
+        ruleset.sets = ruleset
+            .all("set")
+            .chain(ruleset.all("map"))
+            .map(|it| (key(it, &it["name"]), it))
+            .collect();
+        let bases =
+            Vec::from_iter(ruleset.all("chain").filter_map(|chain| ruleset.base_chain(chain)));
+        let mut chains = Vec::new();
+        while let Some(&(chain, hook)) = ruleset.unread.get(chains.len()) {
+            let rules = ruleset.rules.get(&chain).cloned();
+            let rules = rules.with_context(|| {
+                format!("it lacks the chain {:?}; list the whole ruleset", chain[2])
+            })?;
+            chains.push(rules.into_iter().filter_map(|rule| ruleset.rule(rule, hook)).collect());
+        }
+        Ok((bases, chains))
+    }
+
     fn all(&self, kind: &'static str) -> impl Iterator<Item = &'a Value> + use<'a> {
         self.objects.iter().filter_map(move |object| object.get(kind))
     }
@@ -210,12 +232,16 @@ impl<'a> Ruleset<'a> {
     fn base_chain(&mut self, chain: &'a Value) -> Option<Base> {
         let own @ [family, table, name] = key(chain, &chain["name"]);
         let hook = match (family, chain["hook"].as_str()?) {
-            ("arp", _) | ("bridge", "forward") => return None,
+            _ if !self.message.map_or(family != "arp", |it| it.meets(family)) => return None,
+            _ if self.message.is_some() && chain["type"] == "nat" => return None,
+            ("bridge", "forward") => return None,
             ("bridge", "prerouting") => Hook::BridgePrerouting,
             ("bridge", "input") => Hook::BridgeInput,
             ("bridge", "output") => Hook::BridgeOutput,
             ("bridge", _) => Hook::BridgePostrouting,
-            (_, "input" | "output") => return None,
+            (_, "input" | "output") if chain["type"] == "nat" => return None,
+            (_, "input") => Hook::Input,
+            (_, "output") => Hook::Output,
             ("netdev", "ingress") => Hook::Ingress,
             (_, "ingress") => Hook::InetIngress,
             (_, "prerouting") => Hook::Prerouting,
@@ -245,6 +271,9 @@ impl<'a> Ruleset<'a> {
             }
         }
         cases = both(&cases, &self.seen_by(chain, hook));
+        if cases.is_empty() {
+            return None;
+        }
         let mut priority = (chain["prio"].as_i64().unwrap_or_default(), i64::MIN);
         if chain["type"] == "nat" {
             let (at, done) = if hook == Hook::Prerouting { (-100, DNAT) } else { (100, SNAT) };
@@ -258,6 +287,23 @@ impl<'a> Ruleset<'a> {
         steps.extend((chain["policy"] == "drop").then_some(Step::End(Action::Deny)));
         let steps = vec![Step::Stage(vec![Rule::always(id.clone(), steps)])];
         Some(Base { hook, priority, family, rule: Rule { id, cases, steps } })
+    }
+
+    /// The packets that the router takes or sends as the end of a tunnel.
+    fn tunnelled(&self, hook: Hook) -> Vec<Case> {
+        let ends = BTreeSet::from_iter(
+            self.device.tunnels.iter().filter_map(|it| Some((it.address?, it.udp_port))),
+        );
+        let case = |(address, port): (_, Option<u16>)| {
+            let (own, dport) =
+                (Some(host(address).into()), port.map_or(Interval::ANY_PORT, Interval::only));
+            let udp = Match { proto: Interval::only(17), dport, ..Match::ANY };
+            match hook {
+                Hook::Input => Some(Match { dst: own, ..udp }.into()),
+                _ => Case::arriving([OWN]).and(&Match { src: own, ..udp }.into()),
+            }
+        };
+        ends.into_iter().filter_map(case).collect()
     }
 
     /// The packets that come to a chain which is bound to some devices.
@@ -296,8 +342,12 @@ impl<'a> Ruleset<'a> {
                 )),
             }
         };
-        if matches!(hook, Hook::Prerouting | Hook::Forward | Hook::Postrouting) {
-            return vec![Case::default()];
+        match hook {
+            Hook::Input | Hook::Output if self.message.is_none() => return self.tunnelled(hook),
+            _ if (Hook::Prerouting..=Hook::Postrouting).contains(&hook) => {
+                return vec![Case::default()];
+            }
+            _ => {}
         }
         let mut by_doubt = BTreeMap::<_, Vec<Name>>::new();
         interfaces.keys().for_each(|name| {

@@ -1,14 +1,14 @@
 //! What nftables's NAT statements write, and what they leave in a connection's status.
 
-use hopcheck_model::{Action, Family, Fields, Interval, Match, Name};
+use hopcheck_model::{Action, Family, Fields, Hook, Interval, Match, Name, Prefix};
 use serde_json::Value;
 
 use super::mangle::{UNTOLD, write};
 use super::statements::{Place, Statement};
 use super::values::{self, ip};
 use super::{CT_STATUS, DNAT, Ruleset, SNAT, TRANSLATED, one_or_many};
-use crate::device::{Interface, LOCAL_TABLE, RouteRule, RuleAction, host};
-use crate::policy::{self, Case, Field, Rule, Step, Test, both};
+use crate::device::{Device, Interface, LOCAL_TABLE, RouteRule, RuleAction, host};
+use crate::policy::{self, Case, Field, Rule, Step, Test, both, ranges};
 
 impl Ruleset<'_> {
     pub(super) fn nat(&self, word: &str, body: &Value, place: Place) -> Statement {
@@ -95,6 +95,34 @@ impl Ruleset<'_> {
             false => Step::End(Action::Deliver),
         }
     }
+}
+
+/// Nothing follows packets to one of a range of destinations. So what happens to those destinations
+/// is in doubt too, from this router on.
+pub(super) fn doubt_ranges(device: &mut Device, objects: &[Value]) {
+    for rule in objects.iter().filter_map(|it| it.get("rule")) {
+        let Some(to) = one_or_many(&rule["expr"]).iter().find_map(|it| it["dnat"].get("addr"))
+        else {
+            continue;
+        };
+        let [_, table, chain] = super::key(rule, &rule["chain"]);
+        for dst in prefixes_of_range(to).into_iter().flatten() {
+            let id = format!("nft {table} {chain} {}, its target", rule["handle"]);
+            let (packets, hook) =
+                (Match { dst: Some(dst.into()), ..Match::ANY }, Hook::Route { length: 128 });
+            device.add_unmodelled(id, packets, Some(hook), "NAT to a range sends packets there");
+        }
+    }
+}
+
+fn prefixes_of_range(range: &Value) -> Option<Vec<Prefix>> {
+    if let Some(prefix) = range.get("prefix") {
+        return Some(vec![format!("{}/{}", prefix["addr"].as_str()?, prefix["len"]).parse().ok()?]);
+    }
+    let listed = range["range"][0].as_str().zip(range["range"][1].as_str());
+    let (first, last) = listed.or_else(|| range.as_str()?.split_once('-'))?;
+    let [first, last] = [first.parse().ok()?, last.parse().ok()?].map(host);
+    Some(ranges::prefixes(first.family(), (first.bits(), last.last())).collect())
 }
 
 fn is_random(body: &Value) -> bool {

@@ -97,6 +97,14 @@ fn rejectable(body: &Value) -> Case {
     }
 }
 
+/// Whether a rule's table, or a header that it reads, is of one family.
+fn has_one_family(tables: &str, statements: &[Value]) -> bool {
+    let text = json!(statements).to_string();
+    let names =
+        [r#""protocol":"ip""#, r#""protocol":"ip6""#, r#""key":"nfproto""#, r#""key":"protocol""#];
+    super::values::family(tables).is_some() || names.iter().any(|it| text.contains(it))
+}
+
 impl<'a> Ruleset<'a> {
     /// `None` for a rule that only counts or logs.
     pub(super) fn rule(&mut self, rule: &'a Value, hook: Hook) -> Option<Rule> {
@@ -114,6 +122,11 @@ impl<'a> Ruleset<'a> {
         if let Some(body) = reject.filter(|_| statements.iter().any(acts)) {
             let others = Case::maybe("nft doesn't list where its `reject`'s condition stands");
             statements.insert(0, Statement::Select(vec![rejectable(body), others]));
+        }
+        if reject.is_some_and(|it| it["type"] == "tcp reset") && !has_one_family(chain[0], listed) {
+            let why = "nft doesn't list a family's condition before `reject with tcp reset`";
+            let unsure = Statement::Except(vec![Case::protocol(6)], vec![Case::maybe(why)]);
+            statements.insert(statements.len() - 1, unsure);
         }
         let whole = statements.into_iter().rfold(Rule::always(id, []), |rest, it| it.before(rest));
         (!whole.steps.is_empty()).then_some(whole)
@@ -182,6 +195,10 @@ impl<'a> Ruleset<'a> {
             "notrack" => always(untrack(place.id)),
             "mangle" => self.mangle(body, place),
             "snat" | "dnat" | "masquerade" | "redirect" => self.nat(word, body, place),
+            // Such messages are few.
+            "limit" if self.message.is_some() => {
+                Statement::Select(Vec::from_iter((body["inv"] != true).then(Case::default)))
+            }
             "limit" | "quota" | "meter" | "ct count" | "ct expectation" => {
                 maybe(format!("it has a {word}"))
             }
@@ -207,6 +224,12 @@ impl<'a> Ruleset<'a> {
         let name = body["name"].as_str().unwrap_or("?");
         match (body["type"].as_str(), name) {
             (Some("match"), "comment") => always([]),
+            (Some("match"), "limit") if self.message.is_some() => always([]),
+            (Some("match"), "rt" | "frag" | "hbh" | "dst" | "ah" | "mh")
+                if self.message.is_some() =>
+            {
+                Statement::Select(Vec::new())
+            }
             (Some("match"), _) => maybe(format!("it has iptables's match {name:?}")),
             (_, "LOG" | "NFLOG" | "TRACE" | "AUDIT" | "IDLETIMER" | "SECMARK" | "CONNSECMARK")
             | (_, "TCPMSS" | "TCPOPTSTRIP" | "CHECKSUM" | "CLASSIFY") => always([]),

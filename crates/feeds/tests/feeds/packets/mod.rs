@@ -5,7 +5,7 @@
 
 mod iptables;
 mod linux;
-mod namespace;
+pub mod namespace;
 mod nftables;
 mod openflow;
 mod probe;

@@ -1,0 +1,171 @@
+//! Whether the chains let ARP and neighbour discovery through, without which nothing crosses a port.
+//!
+//! The chains are read once for each [`Message`], with the fields that it fixes as constants.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use hopcheck_model::{Action, Family, Match, Name, Prefix, Stage};
+use serde_json::Value;
+
+use super::matching::Comparison;
+use super::{CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, Ruleset, UNTRACKED, in_order};
+use crate::device::{Address, Device, Interface, InterfaceKind, host};
+use crate::policy::{Case, Condition, Exit, OWN, Packet, Rule, Step, Walk};
+
+const ICMPV6: u16 = 58;
+
+/// A question for a neighbour's link-layer address, or the answer.
+#[derive(Clone, Copy)]
+pub(super) struct Message {
+    pub family: Family,
+    is_question: bool,
+}
+
+impl Message {
+    /// Whether it comes to the chains of this family of tables.
+    pub(super) fn meets(self, tables: &str) -> bool {
+        let own: &[&str] = if self.family == Family::V4 { &["arp"] } else { &["ip6", "inet"] };
+        own.contains(&tables) || matches!(tables, "netdev" | "bridge")
+    }
+
+    /// Whether it has the header that an expression reads. `None` if it is like any other packet in that.
+    pub(super) fn has(self, kind: &str, body: &Value) -> Option<bool> {
+        let is_arp = self.family == Family::V4;
+        match (kind, body["protocol"].as_str().or(body["key"].as_str()).unwrap_or_default()) {
+            ("payload", "arp") => Some(is_arp),
+            ("payload", "icmpv6") => Some(!is_arp),
+            ("payload", "ether" | "vlan" | "") => None,
+            ("payload" | "tcp option", _) | ("meta", "l4proto") if is_arp => Some(false),
+            ("exthdr", _) if body.get("field").is_some() => Some(false),
+            _ => None,
+        }
+    }
+
+    /// `None` unless the comparison is of a field that is the same in all such messages.
+    pub(super) fn passes(self, comparison: &Comparison) -> Option<bool> {
+        let (kind, body) = comparison.left.as_object()?.iter().next()?;
+        let field = body.get("field").unwrap_or(&body["key"]).as_str()?;
+        let of = body["protocol"].as_str().unwrap_or(kind);
+        let (name, number): (_, u64) = match (of, field, self.family, self.is_question) {
+            ("icmpv6", "type", _, true) => ("nd-neighbor-solicit", 135),
+            ("icmpv6", "type", _, false) => ("nd-neighbor-advert", 136),
+            ("icmpv6", "code", ..) => ("no-route", 0),
+            ("ip6", "hoplimit", ..) => ("", 255),
+            ("arp", "operation", _, true) => ("request", 1),
+            ("arp", "operation", _, false) => ("reply", 2),
+            ("arp", "htype", ..) => ("", 1),
+            ("arp", "ptype", ..) => ("ip", 0x800),
+            ("arp", "hlen", ..) => ("", 6),
+            ("arp", "plen", ..) => ("", 4),
+            ("ether", "type", Family::V4, _) | ("meta", "protocol", Family::V4, _) => {
+                ("arp", 0x806)
+            }
+            ("meta", "pkttype", Family::V4, true) => ("broadcast", 1),
+            ("meta", "pkttype", Family::V6, true) => ("multicast", 2),
+            _ => return None,
+        };
+        let is_it = |member: &&Value| match member["range"].as_array().map(Vec::as_slice) {
+            Some([first, last]) => Some((first.as_u64()?..=last.as_u64()?).contains(&number)),
+            _ => (member.is_string() || member.is_u64())
+                .then(|| **member == name || **member == number),
+        };
+        let found =
+            comparison.members.iter().map(is_it).collect::<Option<Vec<_>>>()?.contains(&true);
+        let bound = || comparison.members.first()?.as_u64();
+        match comparison.op {
+            "==" | "in" => Some(found),
+            "!=" => Some(!found),
+            "<" => Some(number < bound()?),
+            ">" => Some(number > bound()?),
+            _ => None,
+        }
+    }
+
+    /// Those that arrive by a port, or that the router sends by it.
+    fn headers(self, port: &Interface, arrives: bool) -> Vec<Match> {
+        let own = port.addresses.iter().filter(|it| it.subnet.family() == self.family);
+        let header = |ip: IpAddr, subnet: Prefix| {
+            let (own, other) = (host(ip), subnet);
+            let (src, dst) = if arrives { (other, own) } else { (own, other) };
+            let (dst, any) = match (self.family, self.is_question) {
+                (Family::V4, _) => (dst, Match::ANY),
+                (Family::V6, true) => {
+                    (solicited_nodes(), Case::protocol(ICMPV6).condition.matching)
+                }
+                (Family::V6, false) => (dst, Case::protocol(ICMPV6).condition.matching),
+            };
+            Match { src: Some(src.into()), dst: Some(dst.into()), ..any }
+        };
+        own.map(|it| header(it.ip, it.subnet)).collect()
+    }
+}
+
+fn solicited_nodes() -> Prefix {
+    Prefix::new(Family::V6, 0xff02 << 112 | 0x1_ff00_0000, 104)
+}
+
+/// Declares each port unmodelled for the families in which a chain may keep its neighbours from being found.
+pub(super) fn doubt_ports(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
+    let mut blocked = BTreeMap::new();
+    for (family, is_question) in Family::ALL.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        for (port, rule) in dropping(device, objects, Message { family, is_question })? {
+            blocked.entry((port, family)).or_insert(rule);
+        }
+    }
+    for ((port, family), rule) in blocked {
+        let what = if family == Family::V4 { "ARP" } else { "neighbour discovery" };
+        let why = format!("{rule} may drop it, and then no packet crosses the port");
+        device.doubt_neighbours(&port, family, &format!("{what} on {port}"), &why);
+    }
+    Ok(())
+}
+
+/// The ports on which a rule may drop the message, each with that rule.
+fn dropping(
+    device: &Device,
+    objects: &[Value],
+    message: Message,
+) -> anyhow::Result<Vec<(Name, Name)>> {
+    let (mut bases, chains) = Ruleset::read(device, objects, Some(message))?;
+    if bases.is_empty() {
+        return Ok(Vec::new());
+    }
+    bases.retain(|it| it.hook != Hook::Forward);
+    let hooks = in_order(&bases, false);
+    // The kernel tracks no connection for these.
+    let untrack = [Rule::always("", [Step::assign(CT_STATE, UNTRACKED)])];
+    let ways = [(Stage::In, hooks.arriving), (Stage::Out, hooks.leaving)]
+        .map(|(stage, rules)| (stage == Stage::In, [&untrack[..], &rules].concat()));
+    let read = &BTreeSet::from([MARK, CT_MARK, CT_STATE, CT_STATUS]);
+    let dropper = |name: &Name, port: &Interface| {
+        let cases_tried = &Default::default();
+        ways.iter().find_map(|(arrives, rules)| {
+            let departure = (!arrives).then_some((name, &[][..]));
+            let walk = Walk { chains: &chains, read, departure, cases_tried };
+            let from = Case::arriving([if *arrives { name.clone() } else { OWN }]).condition;
+            message.headers(port, *arrives).into_iter().find_map(|matching| {
+                let packets = Condition { matching, ..from.clone() };
+                let Ok(walked) = walk.run(rules, &packets, &Packet::default()) else {
+                    return Some("the firewall".into());
+                };
+                let drops = |exit: &Exit| matches!(exit, Exit::End(None | Some(Action::Deny)));
+                // No neighbour sends from the router's own address.
+                let own = port.addresses.iter().filter(|_| *arrives);
+                let from_itself =
+                    |it: &Address| Match { src: Some(host(it.ip).into()), ..Match::ANY };
+                let mut passed = Vec::from_iter(own.map(from_itself).map(Condition::from));
+                for entry in walked {
+                    if !drops(&entry.then.0) {
+                        passed.extend(entry.doubt.is_none().then_some(entry.condition));
+                    } else if !passed.iter().any(|it| it.covers(&entry.condition)) {
+                        return Some(entry.doubt.map_or(entry.id, |it| it.rule));
+                    }
+                }
+                None
+            })
+        })
+    };
+    let ports = device.ports().filter(|(_, it)| it.kind == InterfaceKind::Port && !it.is_down);
+    Ok(ports.filter_map(|(name, it)| Some((name.clone(), dropper(name, it)?))).collect())
+}

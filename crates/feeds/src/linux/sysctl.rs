@@ -1,0 +1,60 @@
+//! The kernel's settings that `ip netconf` leaves out, from `sysctl net.ipv4.conf` and `net.ipv6.conf`.
+
+use hopcheck_model::{Family, Match, Name, Stage};
+
+use super::Links;
+use crate::device::{Device, InterfaceKind, is_link_local};
+use crate::files::Dumps;
+
+/// Call it once the device has its settings for forwarding.
+pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
+    dumps.each(&["sysctl4.txt"], |text| add(device, text, Family::V4))?;
+    if !dumps.each(&["sysctl6.txt"], |text| add(device, text, Family::V6))? {
+        doubt_ports_without_ipv6(device, links);
+    }
+    Ok(())
+}
+
+fn add(device: &mut Device, text: &str, family: Family) -> anyhow::Result<()> {
+    let start = if family == Family::V4 { "net.ipv4.conf." } else { "net.ipv6.conf." };
+    for line in text.lines().filter(|it| !it.trim().is_empty()) {
+        let setting = line.strip_prefix(start).and_then(|it| {
+            let (key, value) = it.split_once(" =")?;
+            Some((key.rsplit_once('.')?, value.trim()))
+        });
+        let Some(((port, key), value)) = setting else {
+            anyhow::bail!("{line:?} is not what `sysctl {}` prints", start.trim_end_matches('.'));
+        };
+        // In a name, sysctl writes a slash for a dot.
+        let port = port.replace('/', ".");
+        // Setting `disable_ipv6` for all sets it for each, and is then no longer read.
+        let is_for_all = port == "all" && key != "disable_ipv6";
+        let named = device.interfaces.iter_mut().filter(|it| is_for_all || *it.0 == port);
+        for (_, interface) in named.filter(|_| value != "0") {
+            match key {
+                "disable_ipv6" => interface.takes_no_ipv6 = true,
+                "disable_policy" | "disable_xfrm" => _ = interface.may_skip_ipsec.insert(family),
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A port that is up has a link-local address, unless IPv6 is off there or it was told to make none.
+fn doubt_ports_without_ipv6(device: &mut Device, links: &Links) {
+    let bare = device.ports().filter(|(_, it)| {
+        it.kind == InterfaceKind::Port
+            && !it.is_down
+            && !it.does_not_forward.contains(&Family::V6)
+            && !it.addresses.iter().any(|it| it.ip.is_ipv6())
+    });
+    let bare: Vec<Name> = bare.map(|it| it.0.clone()).collect();
+    let lists_link_local = device.addresses().any(is_link_local);
+    for port in bare.iter().filter(|it| lists_link_local && links.makes_link_local_address(it)) {
+        let why = "it has no IPv6 address, so IPv6 may be off there; dump `sysctl net.ipv6.conf`";
+        let packets =
+            Match { dst: Some(hopcheck_model::Prefix::all(Family::V6).into()), ..Match::ANY };
+        device.doubt_port(port, Stage::In, packets, format!("IPv6 on {port}"), why);
+    }
+}

@@ -1,0 +1,78 @@
+//! What a VXLAN tunnel between two Linux routers needs of its ends.
+
+use hopcheck_feeds::Format;
+use serde_json::json;
+
+use crate::Model;
+
+const ACROSS: &str = "a:lan 10.9.2.7";
+
+/// `edit` is a file, a text in it and what replaces that.
+fn overlay(edit: [&str; 3], more: &[(&str, &str)]) -> Model {
+    let mut files = Vec::new();
+    for (name, own, other) in [("a", 1, 2), ("b", 2, 1)] {
+        let interfaces = format!(
+            "1: lo: <LOOPBACK,UP,LOWER_UP>\n inet 10.0.0.{own}/32\n2: lan: <UP,LOWER_UP>
+3: up: <UP,LOWER_UP>\n inet 10.2.0.{own}/30\n4: br: <UP,LOWER_UP>\n bridge
+5: vx: <UP,LOWER_UP> master br\n vxlan id 7 local 10.0.0.{own} srcport 0 0 dstport 4789"
+        );
+        let routes = format!(
+            "10.0.0.{other} via 10.2.0.{other} dev up\n10.9.{own}.0/24 dev lan
+10.9.{other}.0/24 via 10.0.0.{other} dev br proto bgp onlink"
+        );
+        files.extend([
+            (format!("{name}/interfaces.txt"), interfaces),
+            (format!("{name}/routes.txt"), routes),
+        ]);
+    }
+    for (_, text) in files.iter_mut().filter(|it| it.0 == edit[0]) {
+        assert!(text.contains(edit[1]));
+        *text = text.replace(edit[1], edit[2]);
+    }
+    Model::new(
+        Format::Linux,
+        &[&Vec::from_iter(files.iter().map(|it| (&*it.0, &*it.1))), more].concat(),
+    )
+}
+
+fn drops(chain: &str, rule: &str) -> String {
+    format!("*mangle\n:{chain} ACCEPT [0:0]\n-A {chain} {rule} -j DROP\nCOMMIT")
+}
+
+#[test]
+fn both_ends_must_be_up_and_have_their_addresses() {
+    for (edit, wanted) in [
+        (["", "", ""], "delivered b:lan"),
+        (["a/interfaces.txt", "vx: <UP,LOWER_UP>", "vx: <BROADCAST>"], "discard a"),
+        (["b/interfaces.txt", "vx: <UP,LOWER_UP>", "vx: <BROADCAST>"], "unknown"),
+        (["b/interfaces.txt", "br: <UP,LOWER_UP>", "br: <BROADCAST>"], "unknown"),
+        (["a/interfaces.txt", "inet 10.0.0.1/32", ""], "unknown"),
+    ] {
+        overlay(edit, &[]).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn the_routers_own_chains_see_a_tunnels_packets() {
+    for (file, chain, port, wanted) in [
+        ("b/iptables-legacy.txt", "INPUT", 4789, "denied b"),
+        ("b/iptables-legacy.txt", "INPUT", 4788, "delivered b:lan"),
+        ("a/iptables-legacy.txt", "OUTPUT", 4789, "unknown"),
+        ("a/iptables-legacy.txt", "OUTPUT", 4788, "delivered b:lan"),
+    ] {
+        let rules = drops(chain, &format!("-p udp -m udp --dport {port}"));
+        overlay([""; 3], &[(file, &rules)]).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn the_outer_header_has_the_devices_tos_and_one_of_its_source_ports() {
+    for (settings, sport, dscp) in
+        [("srcport 0 0", 32768, 0), ("srcport 100 200 tos 0x28", 100, 10)]
+    {
+        let model = overlay(["a/interfaces.txt", "srcport 0 0", settings], &[]);
+        let trace = json!(model.trace(&json!({"from": "a", "dst": "10.9.2.7"}))).to_string();
+        assert!(trace.contains(&format!("\"sport\":{sport}")), "{trace}");
+        assert!(trace.contains(&format!("\"dscp\":{dscp}")), "{trace}");
+    }
+}
