@@ -12,7 +12,7 @@ use crate::{
 
 /// What the switches have declared of their ports, and their groups. Edits leave both alone.
 #[derive(Clone, Debug, Default)]
-pub struct PortRoles(BTreeMap<SwitchId, Arc<Ports>>);
+pub struct PortRoles(BTreeMap<SwitchId, Ports>);
 
 #[derive(Clone, Debug, Default)]
 struct Ports {
@@ -41,7 +41,7 @@ impl PortRoles {
         if !Self::are_set_by(op) {
             return;
         }
-        let own = Arc::make_mut(self.0.entry(switch).or_default());
+        let own = self.0.entry(switch).or_default();
         match op {
             Op::SetInterfaces(all) => own.interfaces = all.clone(),
             Op::SetGroup { id, ports } => _ = own.groups.insert(id.clone(), ports.clone()),
@@ -50,19 +50,32 @@ impl PortRoles {
         }
     }
 
-    /// A copy with which to check this step.
+    /// As much of it as is needed to check this step.
     pub fn for_step(&self, step: &Step) -> Self {
-        let own = |it: &Change| Some((it.switch, self.0.get(&it.switch)?.clone()));
-        Self(step.changes.iter().filter_map(own).collect())
+        self.for_changes(&step.changes)
     }
 
     /// Checks the next change. The roles and groups that it sets hold for it, and if it passes, for
     /// later ones.
     pub fn check(&mut self, change: &Change, network: &Network) -> Result<(), Malformed> {
-        let before = self.0.get(&change.switch).cloned().unwrap_or_default();
+        let mut own = self.for_changes(std::slice::from_ref(change));
+        change.ops.iter().for_each(|op| own.learn(change.switch, op));
+        own.0.get(&change.switch).map_or(Ok(()), |it| it.check(change, network))?;
         change.ops.iter().for_each(|op| self.learn(change.switch, op));
-        let checked = self.0.get(&change.switch).map_or(Ok(()), |it| it.check(change, network));
-        checked.inspect_err(|_| _ = self.0.insert(change.switch, before))
+        Ok(())
+    }
+
+    /// A switch may have very many groups, so only those that the changes use are copied.
+    fn for_changes(&self, changes: &[Change]) -> Self {
+        let mut copy = Self::default();
+        for change in changes {
+            let Some(Ports { interfaces, groups }) = self.0.get(&change.switch) else { continue };
+            let own = copy.0.entry(change.switch).or_default();
+            own.interfaces = interfaces.clone();
+            let used = change.ops.iter().filter_map(|op| groups.get_key_value(group_of(op)?));
+            own.groups.extend(used.map(|(id, ports)| (id.clone(), ports.clone())));
+        }
+        copy
     }
 }
 

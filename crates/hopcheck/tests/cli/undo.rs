@@ -1,6 +1,7 @@
 //! `undo` takes back what one change did and nothing else, whatever else is going on.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use serde_json::{Value, json};
 
@@ -94,16 +95,22 @@ fn undos_and_unnumbered_changes_share_a_switch() {
     assert_eq!(cluster.status()["blind_spots"], json!([]));
 }
 
-/// With a copy of the tables for each earlier line, this would take many minutes.
+/// With a copy of the tables for each earlier line, it takes a hundred times as long.
 #[test]
-fn the_last_line_of_a_large_atomic_step_is_undone() {
-    const LINES: u64 = 60_000;
+fn the_last_line_of_a_large_atomic_step_is_undone_about_as_quickly_as_the_first() {
+    const LINES: u64 = 40_000;
     let cluster = Cluster::fabric(&[]);
     let group = |seq| json!({"op": "set_group", "id": format!("g{seq}"), "ports": ["up1"]});
     let step: String = (1..=LINES).map(|seq| change("tor1", seq, &[group(seq)])).collect();
     cluster.run("submit", &["--if-safe", "--atomic", "-"], &step).exits(0);
-    assert_eq!(
-        inverse(&cluster, LINES),
-        json!([{"op": "delete_group", "id": format!("g{LINES}")}])
-    );
+    let time = |seq| {
+        let began = Instant::now();
+        assert_eq!(
+            inverse(&cluster, seq),
+            json!([{"op": "delete_group", "id": format!("g{seq}")}])
+        );
+        began.elapsed()
+    };
+    // Other work on the machine can only slow a try down, so one quick one is proof.
+    assert!((0..5).any(|_| time(LINES) < time(1) * 15));
 }
