@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, TryRecvError, bounded, select};
 use hopcheck_model::{Position, Scope, Step, SwitchId};
@@ -25,6 +25,8 @@ use crate::{Error, Ledger, Record, Settings};
 
 /// The sealed segments that may wait, beside the one being written.
 const BACKLOG: usize = 4;
+/// No working disk takes this long over one segment.
+const STALL: Duration = Duration::from_secs(10);
 const SEGMENT_RETRY: Duration = Duration::from_millis(500);
 /// Longer, since each try takes what room the disk has left, and nothing waits for a checkpoint.
 const CHECKPOINT_RETRY: Duration = Duration::from_secs(10);
@@ -127,13 +129,18 @@ impl Worker {
 
     /// Returns `None` if it has given up.
     fn store_segment(&self, sealed: &Sealed, (run, terms): (Run, Sorted)) -> Option<()> {
+        self.ledger.set_stuck_from(Some(Instant::now() + STALL));
         let part = loop {
-            match self.write_segment(sealed, &run, &terms) {
-                Ok(part) => break part,
+            let written = self.write_segment(sealed, &run, &terms);
+            self.ledger.set_stuck_from(written.is_err().then(Instant::now));
+            match written {
+                Ok(part) => break Some(part),
                 Err(error) if self.retry_after(&error, SEGMENT_RETRY) => {}
-                Err(_) => return None,
+                Err(_) => break None,
             }
         };
+        self.ledger.set_stuck_from(None);
+        let part = part?;
         self.publish(|archive, state| {
             archive.segments.push(part.clone());
             state.sealed.pop_front();

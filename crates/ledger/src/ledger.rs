@@ -1,6 +1,7 @@
 //! The handle through which a node reads its ledger.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use hopcheck_model::{Position, Seq};
 use parking_lot::{Mutex, MutexGuard};
@@ -20,6 +21,8 @@ struct Shared {
     state: Mutex<State>,
     progress: watch::Sender<Progress>,
     settings: Settings,
+    /// While a segment is being written, the time from which that counts as stuck.
+    stuck_from: Mutex<Option<Instant>>,
 }
 
 /// What the ledger has on disk.
@@ -35,7 +38,12 @@ pub struct Usage {
 
 impl Ledger {
     pub(crate) fn new(settings: Settings) -> Self {
-        Self(Arc::new(Shared { state: Mutex::default(), progress: Default::default(), settings }))
+        Self(Arc::new(Shared {
+            state: Mutex::default(),
+            progress: Default::default(),
+            settings,
+            stuck_from: Mutex::default(),
+        }))
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
@@ -48,6 +56,15 @@ impl Ledger {
 
     pub(crate) fn progress_sender(&self) -> &watch::Sender<Progress> {
         &self.0.progress
+    }
+
+    pub(crate) fn set_stuck_from(&self, from: Option<Instant>) {
+        *self.0.stuck_from.lock() = from;
+    }
+
+    /// Whether the write of a segment fails or hangs. Reads of the tables wait for it.
+    pub fn is_stuck(&self) -> bool {
+        self.0.stuck_from.lock().is_some_and(|from| from <= Instant::now())
     }
 
     pub fn head(&self) -> Head {

@@ -109,7 +109,7 @@ impl Admin {
         &self,
         request: &Request,
     ) -> Result<(T, Link), LogError> {
-        let deadline = Instant::now() + FIND_LEADER;
+        let mut deadline = Instant::now() + FIND_LEADER;
         loop {
             let statuses = self.statuses().await;
             let mut leaders = self.leaders(&statuses).await;
@@ -121,10 +121,18 @@ impl Admin {
             }
             if let Some(leader) = leaders.pop() {
                 let asking = async {
-                    let mut link = self.host.connect(leader).await?;
+                    let mut link = self.host.connect(leader.clone()).await?;
                     Ok((call(&mut link, request).await?, link))
                 };
-                match asking.await {
+                let answer = tokio::select! {
+                    biased;
+                    answer = asking => answer,
+                    () = self.until_replaced(&leader) => {
+                        deadline = Instant::now() + FIND_LEADER;
+                        Err(Declined::NotLeading.into())
+                    }
+                };
+                match answer {
                     Ok(answer) => return Ok(answer),
                     Err(CallError::Declined(Declined::Failed(why))) => {
                         return Err(LogError::Refused(why));
@@ -144,6 +152,20 @@ impl Admin {
                 return Err(LogError::Refused(format!("found no leader of the log:{nodes}")));
             }
             sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// A request may rightly take long, but one to a leader that has frozen would never end.
+    async fn until_replaced(&self, leader: &Node) {
+        let mut heard_at = Instant::now();
+        while heard_at.elapsed() < FIND_LEADER {
+            sleep(ANSWER).await;
+            if self.status_of(leader).await.is_ok_and(|it| it.leader.as_ref() == Some(&leader.name))
+            {
+                heard_at = Instant::now();
+            } else if !self.leaders(&self.statuses().await).await.is_empty() {
+                return;
+            }
         }
     }
 

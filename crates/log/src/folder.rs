@@ -135,6 +135,13 @@ impl Folder {
                 self.set_aside()?;
                 self.read(Some(Condition::Damaged), &mut restore)
             }
+            // The backup's members are those of the cluster that it was taken of.
+            Ok(opened) if opened.contents.is_restore_unfinished() => {
+                tracing::warn!("a restore into this folder was cut short, and is undone");
+                drop(opened);
+                self.set_aside()?;
+                self.read(None, &mut restore)
+            }
             opened => opened,
         }
     }
@@ -154,7 +161,7 @@ impl Folder {
         restore(current.as_ref().map(|snapshot| snapshot.files()).as_deref())?;
         let mut records = contents.fit_to(covered);
         records.extend(condition.map(Record::Condition));
-        segments.append(&records)?;
+        segments.append_when_there_is_room(&records)?;
         records.iter().for_each(|record| drop(contents.apply(record)));
         Ok(Opened { segments, contents, snapshots })
     }

@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub wants_snapshot: AtomicBool,
     /// See [`Log::set_reached`].
     pub is_reached: AtomicBool,
+    /// See [`Log::set_machine_stuck`].
+    pub is_machine_stuck: AtomicBool,
     /// Set when the node has ended, and has let go of its folder.
     ended: watch::Sender<bool>,
     error: Mutex<Option<LogError>>,
@@ -145,6 +147,7 @@ impl Log {
             status: Mutex::default(),
             wants_snapshot: AtomicBool::default(),
             is_reached: AtomicBool::new(true),
+            is_machine_stuck: AtomicBool::default(),
             ended: watch::Sender::new(false),
             error: Mutex::default(),
         });
@@ -205,6 +208,11 @@ impl Log {
     /// a peer, it hands leadership over.
     pub fn set_reached(&self, is_reached: bool) {
         self.shared.is_reached.store(is_reached, Ordering::Relaxed);
+    }
+
+    /// Says whether the machine's own writes fail or hang. That counts as trouble with the disk.
+    pub fn set_machine_stuck(&self, is_stuck: bool) {
+        self.shared.is_machine_stuck.store(is_stuck, Ordering::Relaxed);
     }
 
     pub fn status(&self) -> LogStatus {

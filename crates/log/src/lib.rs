@@ -3,7 +3,7 @@
 //! Consensus is openraft's. Around it, this crate has:
 //!
 //! - the disk: `store` (votes and entries), `snapshot` and `folder`;
-//! - the links: `wire`, `peer` (asking), `serve` and `votes` (answering), and `transfer`;
+//! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
 //! - a node's life: `run`, `rejoin` (old and empty disks), `history` (disks of another log),
 //!   `supervise`, `timers` and `lead`;
 //! - an operator's tools: [`Admin`] for a running log and [`StoppedNode`] for a lost one.
@@ -22,6 +22,7 @@ mod lead;
 mod machine;
 mod members;
 mod peer;
+mod pipeline;
 mod raft;
 mod recover;
 mod rejoin;

@@ -87,14 +87,13 @@ fn absent(Member { name, address }: &Member) -> Declined {
 
 /// With fewer, the change could be neither finished nor undone.
 async fn await_healthy_majority(replica: &Replica, wanted: &Members) -> Reply<()> {
-    let is_healthy =
-        |id| replica.recent_report(id).is_some_and(|it| it.caught_up && !it.is_disk_full);
+    let is_healthy = |id| replica.recent_report(id).is_some_and(|it| it.is_healthy());
     let began_at = Instant::now();
     while !wanted.any_majority(is_healthy) {
         if began_at.elapsed() > ABSENCE {
             return Err(Declined::Failed(format!(
                 "the voters weren't changed, because the log would stop: of those in the cluster \
-                 file, {} are down, behind or full. Check that the file is the current one",
+                 file, {} are down, behind or unable to write. Check that the file is the current one",
                 wanted.names(|id| !is_healthy(id)).join(" and ")
             )));
         }

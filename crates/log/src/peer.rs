@@ -1,13 +1,11 @@
 //! The asking side of the links between log nodes, as openraft wants it.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::stream::{self, BoxStream, Fuse};
+use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt};
 use hopcheck_net::{Link, LinkError};
 use openraft::alias::SnapshotOf;
@@ -19,21 +17,18 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::timeout;
 
 use crate::applier::Handed;
 use crate::error::is_damage;
+use crate::pipeline::{Answer, Pipeline};
 use crate::raft::{Member, NodeId, Types, Vote};
 use crate::replica::Replica;
-use crate::wire::{Appended, Declined, RaftRequest, Reply, Request};
+use crate::wire::{Declined, RaftRequest, Reply, Request};
 use crate::{LogError, transfer};
 
 /// After this much silence a link is dropped, since a new one recovers faster from a partition.
 const SILENCE: Duration = Duration::from_secs(2);
-/// The slowest that a peer is expected to take in a large request.
-const BYTES_PER_MS: u64 = 1 << 10;
-const WINDOW_REQUESTS: usize = 256;
-const WINDOW_BYTES: usize = 16 << 20;
 /// Installing a snapshot includes loading it into the machine.
 const INSTALL: Duration = Duration::from_secs(600);
 
@@ -78,9 +73,9 @@ pub(crate) async fn call<T: DeserializeOwned>(
 
 /// One peer, and a link to it that is kept for as long as it works.
 pub(crate) struct Peer {
-    replica: Arc<Replica>,
-    member: Member,
-    idle: Option<Link>,
+    pub replica: Arc<Replica>,
+    pub member: Member,
+    pub idle: Option<Link>,
 }
 
 impl Peer {
@@ -93,11 +88,15 @@ impl Peer {
         {
             return Ok(link);
         }
+        self.connect().await
+    }
+
+    async fn connect(&self) -> Result<Link, CallError> {
         let connecting = self.replica.host.connect(self.replica.node_of(&self.member));
         Ok(timeout(self.silence() / 2, connecting).await??)
     }
 
-    fn silence(&self) -> Duration {
+    pub fn silence(&self) -> Duration {
         SILENCE.max(4 * self.replica.election_timeout())
     }
 
@@ -108,7 +107,7 @@ impl Peer {
         Ok(reply)
     }
 
-    fn in_history(&self, request: RaftRequest) -> Request {
+    pub fn in_history(&self, request: RaftRequest) -> Request {
         Request::Raft(self.replica.history().expect("Raft starts once there is one"), request)
     }
 
@@ -125,6 +124,50 @@ impl Peer {
             // It has been asked nothing, so whatever comes is the end.
             drop(link.receiver.recv_frame().await);
             self.idle = None;
+        }
+    }
+
+    /// Raft sends no other heartbeat until this one ends, and asks for it to be given up after
+    /// `soft_ttl`. That is less than a round trip between sites. So it is sent again on new links,
+    /// with growing pauses, and the first answer counts.
+    async fn heartbeat(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        option: RPCOption,
+    ) -> Answer {
+        let (replica, member) = (self.replica.clone(), self.member.clone());
+        let attempt = |idle, is_first: bool| {
+            let mut peer = Peer { replica: replica.clone(), member: member.clone(), idle };
+            let requests = stream::iter([request.clone()]);
+            async move {
+                let asking = async {
+                    let link =
+                        if is_first { peer.take_link().await } else { peer.connect().await }?;
+                    let mut pipeline = Pipeline::new(&mut peer, link, requests);
+                    let answer = pipeline.next_answer().await?.expect("one request, one answer");
+                    Ok((answer, pipeline.link))
+                };
+                (is_first, asking.await)
+            }
+        };
+        let mut attempts = FuturesUnordered::from_iter([attempt(self.idle.take(), true)]);
+        let mut pause = option.soft_ttl().max(replica.election_timeout() / 2);
+        loop {
+            match timeout(pause, attempts.select_next_some()).await {
+                Ok((is_first, Ok((answer, link)))) => {
+                    if !is_first {
+                        replica.spares.note_relinked(&member.name);
+                    }
+                    self.idle = Some(link);
+                    return Ok(answer);
+                }
+                Ok((true, Err(error))) => return Err(error),
+                Ok((false, Err(_))) => {}
+                Err(_) => {
+                    attempts.push(attempt(None, false));
+                    pause *= 2;
+                }
+            }
         }
     }
 
@@ -150,80 +193,6 @@ impl Peer {
     }
 }
 
-/// Appends that are sent without waiting for the answers to those before them.
-struct Pipeline<'a, S> {
-    peer: &'a mut Peer,
-    link: Link,
-    requests: Fuse<S>,
-    /// The size of each request that is not yet answered.
-    unanswered: VecDeque<usize>,
-    deadline: Instant,
-}
-
-type Answer = Result<AppendResult<Types>, CallError>;
-
-impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
-    /// Ends when every request is answered, and only then keeps the link for another use.
-    async fn next(mut self) -> Option<(Answer, Option<Self>)> {
-        match self.next_answer().await.transpose() {
-            None => {
-                self.peer.idle = Some(self.link);
-                None
-            }
-            Some(Ok(Ok(matching))) => Some((Ok(Ok(matching)), Some(self))),
-            Some(failure) => Some((failure, None)),
-        }
-    }
-
-    async fn next_answer(&mut self) -> Result<Option<AppendResult<Types>>, CallError> {
-        loop {
-            let is_waiting = !self.unanswered.is_empty();
-            if !is_waiting && self.requests.is_done() {
-                return Ok(None);
-            }
-            let has_room = self.unanswered.len() < WINDOW_REQUESTS
-                && self.unanswered.iter().sum::<usize>() < WINDOW_BYTES;
-            tokio::select! {
-                biased;
-                reply = self.link.receiver.recv::<Reply<Appended>>(), if is_waiting => {
-                    self.unanswered.pop_front();
-                    self.restart_deadline();
-                    return Ok(Some(reply??.into()));
-                }
-                request = self.requests.next(), if has_room && !self.requests.is_done() => {
-                    if let Some(request) = request {
-                        self.send(request).await?;
-                    }
-                }
-                () = sleep_until(self.deadline), if is_waiting => {
-                    return Err(Declined::failed("it didn't answer in time").into());
-                }
-            }
-        }
-    }
-
-    async fn send(&mut self, request: AppendEntriesRequest<Types>) -> Result<(), CallError> {
-        if self.peer.replica.is_muted.load(Ordering::Relaxed) {
-            return Err(CallError::Muted);
-        }
-        self.link.sender.feed(&self.peer.in_history(RaftRequest::Append(request.into())));
-        self.unanswered.push_back(self.link.sender.unflushed_bytes());
-        if self.unanswered.len() == 1 {
-            self.restart_deadline();
-        }
-        Ok(timeout_at(self.allowance(), self.link.sender.flush()).await??)
-    }
-
-    fn restart_deadline(&mut self) {
-        self.deadline = self.allowance();
-    }
-
-    fn allowance(&self) -> Instant {
-        let bytes = self.unanswered.iter().max().map_or(0, |bytes| *bytes as u64);
-        Instant::now() + self.peer.silence() + Duration::from_millis(bytes / BYTES_PER_MS)
-    }
-}
-
 type RpcResult<T> = Result<T, RPCError<Types>>;
 
 impl RaftNetworkV2<Types> for Peer {
@@ -240,17 +209,21 @@ impl RaftNetworkV2<Types> for Peer {
 
     fn stream_append<'s, S>(
         &'s mut self,
-        requests: S,
-        _: RPCOption,
+        mut requests: S,
+        option: RPCOption,
     ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<Types>>>>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         async move {
+            // Only a heartbeat comes as a stream that is known to have one request.
+            if requests.size_hint() == (1, Some(1)) {
+                let request = requests.next().await.expect("its size is known");
+                let answer = self.heartbeat(request, option).await?;
+                return Ok(stream::iter([Ok(answer)]).boxed());
+            }
             let link = self.take_link().await?;
-            let (requests, deadline) = (requests.fuse(), Instant::now());
-            let pipeline =
-                Pipeline { peer: self, link, requests, unanswered: VecDeque::new(), deadline };
+            let pipeline = Pipeline::new(self, link, requests);
             let answers =
                 stream::unfold(Some(pipeline), |pipeline| async { pipeline?.next().await });
             Ok(answers.map(|answer| Ok(answer?)).boxed())

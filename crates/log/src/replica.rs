@@ -83,6 +83,14 @@ impl Replica {
         self.shared.is_reached.load(Ordering::Relaxed)
     }
 
+    /// Why this node's writes make no progress.
+    pub fn disk_trouble(&self) -> Option<&'static str> {
+        let is_machine_stuck = self.shared.is_machine_stuck.load(Ordering::Relaxed);
+        (self.store.is_disk_full().then_some("the disk is full"))
+            .or(self.store.is_disk_stalled().then_some("the disk has stopped completing writes"))
+            .or(is_machine_stuck.then_some("the disk is full, failing or stalled"))
+    }
+
     /// It doesn't change while Raft runs.
     pub fn history(&self) -> Option<History> {
         self.store.contents().history()
@@ -92,22 +100,25 @@ impl Replica {
         let (contents, synced) = (self.store.contents(), self.store.synced());
         let snapshot = self.snapshots.current();
         let covers = snapshot.as_ref().map(|snapshot| &snapshot.manifest.covers);
+        // Those of a snapshot of no known history may be another cluster's, and aren't to be dialled.
+        let members = contents.members().or(covers.map(|covers| &covers.members));
+        let history = contents.history();
         let (vote, last) = (contents.head.vote, contents.last_id());
         // A leader sends entries before it has synced them, and may do that later.
         let may_lead = vote.is_some_and(|vote| vote.leader_id.node_id == self.id);
         let stored = if may_lead { last } else { synced.last };
         Report {
-            history: contents.history(),
+            history,
             vote,
             stored_term: synced.head.vote.map_or(0, |vote| vote.leader_id.term),
             last,
             promised: stored.max(covers.and_then(|covers| covers.last)),
             changed_at_us: self.changed_at_us.load(Ordering::Relaxed),
-            members: contents.members().or(covers.map(|covers| &covers.members)).cloned(),
+            members: members.filter(|_| history.is_some()).cloned(),
             condition: synced.head.condition,
             caught_up: self.is_caught_up(),
             is_current: self.is_current.load(Ordering::Relaxed),
-            is_disk_full: self.store.is_disk_full(),
+            has_disk_trouble: self.disk_trouble().is_some(),
             is_reached: self.is_reached(),
         }
     }

@@ -1,5 +1,6 @@
 //! The life of a log node: open the folder, rejoin, and run Raft until told to stop.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -147,7 +148,15 @@ impl Launch {
         orders: &mut mpsc::UnboundedReceiver<Order>,
     ) -> Result<Ending, LogError> {
         let Some((records, starting)) = rejoin(replica).await else { return Ok(Ending::StartOver) };
-        replica.store.write(records).await.map_err(LogError::disk(&replica.root))?;
+        let mut storing = pin!(replica.store.write(records));
+        // On a full disk this takes until there is room, and the status should say so.
+        let stored = loop {
+            match timeout(replica.election_timeout(), &mut storing).await {
+                Ok(stored) => break stored,
+                Err(_) => *replica.shared.status.lock() = LogStatus::of(replica),
+            }
+        };
+        stored.map_err(LogError::disk(&replica.root))?;
 
         let snapshots = replica.snapshots.clone();
         let mut applier = Applier::new(replica.host.clone(), self.machine.clone(), snapshots);

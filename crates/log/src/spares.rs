@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use hopcheck_net::Link;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::raft::{Member, node_id};
 use crate::replica::Replica;
@@ -21,7 +21,11 @@ const WANTED: usize = 4;
 const REFILL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub(crate) struct Spares(Mutex<BTreeMap<String, Vec<Link>>>);
+pub(crate) struct Spares {
+    links: Mutex<BTreeMap<String, Vec<Link>>>,
+    /// When each peer last answered on a new link while an older one stayed silent.
+    relinked_at: Mutex<BTreeMap<String, Instant>>,
+}
 
 impl Spares {
     pub fn take(&self, peer: &str) -> Option<Link> {
@@ -37,11 +41,21 @@ impl Spares {
 
     /// For a peer that has stopped answering. If it has lost power, its links only seem open.
     pub fn forget(&self, peer: &str) {
-        self.0.lock().remove(peer);
+        self.links.lock().remove(peer);
+    }
+
+    /// For a peer that answers on a new link and not on an old one. Its other links are suspect too.
+    pub fn note_relinked(&self, peer: &str) {
+        self.forget(peer);
+        self.relinked_at.lock().insert(peer.into(), Instant::now());
+    }
+
+    pub fn is_relinked_since(&self, peer: &str, since: Instant) -> bool {
+        self.relinked_at.lock().get(peer).is_some_and(|at| *at > since)
     }
 
     fn open_to<T>(&self, peer: &str, work: impl FnOnce(&mut Vec<Link>) -> T) -> T {
-        let mut all = self.0.lock();
+        let mut all = self.links.lock();
         let links = all.entry(peer.into()).or_default();
         // They have been asked nothing, so whatever comes is the end.
         links.retain_mut(|link| link.receiver.recv_frame().now_or_never().is_none());

@@ -73,6 +73,11 @@ impl LogStatus {
         self.term >> GENERATION_SHIFT
     }
 
+    /// The term within this generation.
+    pub fn elections(&self) -> u64 {
+        self.term - (self.generation() << GENERATION_SHIFT)
+    }
+
     /// All that can be told without Raft, which a rejoining node has not started yet.
     pub(crate) fn of(replica: &Replica) -> Self {
         let own = replica.report();
@@ -88,9 +93,7 @@ impl LogStatus {
                 voter,
                 reachable: recent.is_some(),
                 caught_up: voter
-                    && recent.is_some_and(|report| {
-                        report.caught_up && report.is_current && !report.is_disk_full
-                    }),
+                    && recent.is_some_and(|report| report.is_healthy() && report.is_current),
                 durable_index: (reports.get(id).filter(|report| report.history == own.history))
                     .and_then(|report| Some(report.last?.index)),
             }
@@ -111,7 +114,7 @@ impl LogStatus {
             applied_index: snapshot.map_or(0, |last| last.index),
             snapshot_index: snapshot.map_or(0, |last| last.index),
             log_bytes,
-            disk_trouble: own.is_disk_full.then(|| "the disk is full".into()),
+            disk_trouble: replica.disk_trouble().map(Into::into),
             members: listed,
         }
     }

@@ -202,12 +202,12 @@ impl<'a> Supervisor<'a> {
     /// The peer to hand over to, if this node leads and can't do the job.
     fn better_leader(&mut self, metrics: &Metrics) -> Option<NodeId> {
         let (replica, since) = (self.replica, self.outdone_since.take());
-        let is_disk_full = replica.store.is_disk_full();
-        if metrics.state != ServerState::Leader || replica.is_reached() && !is_disk_full {
+        let has_disk_trouble = replica.disk_trouble().is_some();
+        if metrics.state != ServerState::Leader || replica.is_reached() && !has_disk_trouble {
             return None;
         }
         let heir = heir(replica, metrics)?;
-        if is_disk_full {
+        if has_disk_trouble {
             return Some(heir);
         }
         // When the gateways all stop or start, the nodes find out at slightly different times.
@@ -226,7 +226,7 @@ impl<'a> Supervisor<'a> {
         if let Some(heir) = self.better_leader(metrics)
             && self.handed_over_at.elapsed() > HANDOVER
         {
-            tracing::warn!("handing over: this node's disk is full, or it is out of reach");
+            tracing::warn!("handing over: this node can't write, or is out of reach");
             self.handed_over_at = Instant::now();
             _ = trigger.transfer_leader(heir).await;
         }
@@ -299,9 +299,8 @@ fn has_committed_in_term(metrics: &Metrics) -> bool {
 
 /// The healthy voter that has most of the leader's log, of those that are reached if there are any.
 fn heir(replica: &Replica, metrics: &Metrics) -> Option<NodeId> {
-    let is_healthy = |id: &NodeId| {
-        replica.recent_report(*id).is_some_and(|report| report.caught_up && !report.is_disk_full)
-    };
+    let is_healthy =
+        |id: &NodeId| replica.recent_report(*id).is_some_and(|report| report.is_healthy());
     let peers = metrics.membership_config.voter_ids().filter(|id| *id != replica.id);
     let heard_at = |id: &NodeId| metrics.heartbeat.as_ref()?.get(id)?.map(|at| at.into_inner());
     peers.filter(is_healthy).max_by_key(|id| {

@@ -146,7 +146,7 @@ pub(crate) struct Report {
     pub caught_up: bool,
     /// Whether it has applied all that it knew, a moment ago, to be committed by a live leader.
     pub is_current: bool,
-    pub is_disk_full: bool,
+    pub has_disk_trouble: bool,
     /// See [`crate::Log::set_reached`].
     pub is_reached: bool,
 }
@@ -155,6 +155,11 @@ impl Report {
     /// Every founder writes the first entry by itself, so that one is no loss.
     pub fn has_entries(&self) -> bool {
         self.last.is_some_and(|last| last.index > 0)
+    }
+
+    /// Whether it can be counted on for a quorum, or to lead.
+    pub fn is_healthy(&self) -> bool {
+        self.caught_up && !self.has_disk_trouble
     }
 
     /// The history that the disk has something of. A node that holds none may join any.

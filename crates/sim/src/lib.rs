@@ -27,6 +27,8 @@ pub enum Scenario {
     Log,
     /// Log nodes that restart with a promise forgotten, or with a peer that is dead or full
     Rejoining,
+    /// Log nodes with one disk that hangs or is full, or with links that carry nothing
+    Stalls,
     /// Log nodes whose disks come to hold several logs, by second foundings, drills and restores
     Histories,
     /// Log nodes, verifiers and gateways, with every answer decided again from scratch
@@ -90,7 +92,8 @@ impl Outcome {
 pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, String> {
     let run = || match scenario {
         Scenario::Log => log::run(seed, bug),
-        Scenario::Rejoining => log::rejoining::run(seed),
+        Scenario::Rejoining => log::stage::play(log::rejoining::STORIES, seed, bug),
+        Scenario::Stalls => log::stage::play(log::stalls::STORIES, seed, bug),
         Scenario::Histories => histories::run(seed),
         Scenario::Cluster => cluster::run(seed, bug, false),
         Scenario::Overload => cluster::run(seed, bug, true),

@@ -99,7 +99,7 @@ impl Logs {
         Targets { logs, others, leader, handles }
     }
 
-    /// Runs a log node. It may fail only when the power does, or if it starts on a full disk.
+    /// Runs a log node. It may fail only when the power does.
     pub async fn keep_running(
         &self,
         environment: &Environment,
@@ -113,10 +113,9 @@ impl Logs {
         }
         let opener = Opener { config, logs: self.clone(), environment: environment.clone() };
         while let Err(error) = node(&opener).await {
-            let never_opened = !self.running.lock().contains_key(name);
             let is_displaced =
                 self.may_be_displaced && error.to_string().contains("start this one again");
-            if !(is_displaced || disk.is_blown() || never_opened && disk.state().is_full) {
+            if !(is_displaced || disk.is_blown()) {
                 self.failures.report(format!("{name} stopped: {error:#}"));
             }
             dice.sleep_ms(500, 1000).await;

@@ -30,6 +30,12 @@ fn a_restarted_node_neither_breaks_a_forgotten_promise_nor_waits_for_ever() {
 }
 
 #[test]
+fn one_disk_or_link_that_hangs_is_noticed_and_stops_nothing() {
+    let outcome = pass(Scenario::Stalls, 0..12);
+    assert_reached(&outcome, "stalled_leaders stalled_followers full_starts dead_links");
+}
+
+#[test]
 fn logs_of_different_histories_neither_mix_nor_erase_each_other() {
     let outcome = pass(Scenario::Histories, 0..48);
     assert_reached(&outcome, "second_foundings drills restores restores_in_any_order");
@@ -98,13 +104,13 @@ fn assert_found(scenario: Scenario, bug: Bug) {
 fn planted_bugs_in_the_log_are_found() {
     for bug in [
         Bug::AcknowledgeBeforeSync,
-        Bug::TrustOwnDisk,
         Bug::UnsyncedSnapshot,
         Bug::SnapshotCapturedLate,
         Bug::ReadWithoutQuorum,
     ] {
         assert_found(Scenario::Log, bug);
     }
+    assert_found(Scenario::Rejoining, Bug::TrustOwnDisk);
 }
 
 #[test]

@@ -107,6 +107,15 @@ impl Contents {
         self.head.history.or_else(|| Some(History::unnamed(generation(Some(earlier()?)))))
     }
 
+    /// A restore names its history first, and writes its vote last.
+    pub fn is_restore_unfinished(&self) -> bool {
+        let is_restore = |it: &History| it.generation > 0 && !it.is_recovery;
+        self.head
+            .history
+            .filter(is_restore)
+            .is_some_and(|it| it.generation != generation(self.head.vote))
+    }
+
     /// The latest members among the entries, committed or not.
     pub fn members(&self) -> Option<&Members> {
         self.members_at.iter().rev().find_map(|index| match &self.entries.get(index)?.payload {

@@ -11,7 +11,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 pub use contents::Condition;
 pub(crate) use contents::{Contents, Head, Record};
@@ -21,7 +21,7 @@ use openraft::{LogIdOptionExt, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 pub(crate) use segments::{Segments, numbers};
 use tokio::sync::{mpsc, oneshot};
-use writer::{Submission, Writer};
+use writer::{Health, Submission, Writer};
 
 use crate::folder::Folder;
 use crate::host::{Lane, SharedHost};
@@ -36,7 +36,7 @@ pub(crate) struct Store {
     contents: Arc<Mutex<Contents>>,
     /// Bounded by its users: the leader's proposals and each stream of appends have a window.
     queue: mpsc::UnboundedSender<Submission>,
-    is_full: Arc<AtomicBool>,
+    health: Arc<Health>,
     synced: Arc<Mutex<Synced>>,
 }
 
@@ -61,11 +61,11 @@ impl Store {
         contents: Contents,
     ) -> (Self, impl Future<Output = io::Result<()>> + use<>) {
         let (queue, queued) = mpsc::unbounded_channel();
-        let is_full = Arc::<AtomicBool>::default();
-        let writing = Writer::new(folder.clone(), segments, is_full.clone()).run(queued);
+        let health = Arc::<Health>::default();
+        let writing = Writer::new(folder.clone(), segments, health.clone()).run(queued);
         let synced = Arc::new(Mutex::new(Synced::of(&contents)));
         let contents = Arc::new(Mutex::new(contents));
-        (Self { host: folder.host.clone(), contents, queue, is_full, synced }, writing)
+        (Self { host: folder.host.clone(), contents, queue, health, synced }, writing)
     }
 
     /// Includes what is not durable yet.
@@ -79,7 +79,11 @@ impl Store {
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.is_full.load(Ordering::Relaxed)
+        self.health.is_full.load(Ordering::Relaxed)
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        self.health.is_stalled()
     }
 
     /// Applies `records` now, and resolves once they and all before them are durable.

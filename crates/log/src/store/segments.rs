@@ -15,7 +15,7 @@ use super::contents::{Condition, Contents, Head, Record};
 use super::frame::{self, FORMAT, Frames};
 use crate::History;
 use crate::folder::{Folder, Owner};
-use crate::host::Lane;
+use crate::host::{Lane, is_disk_full};
 
 const ZEROING_BYTES: usize = 512 << 10;
 
@@ -93,7 +93,12 @@ pub(crate) struct Segments {
     folder: Folder,
     /// The number and end index of each sealed segment, oldest first.
     sealed: VecDeque<(u64, u64)>,
-    live: Segment,
+    /// The last run's live segment, until it is sealed. That takes room, as does the next one.
+    torn: Option<Segment>,
+    live: Option<Segment>,
+    live_number: u64,
+    /// What found no room at the start. It goes ahead of the next write.
+    owed: Vec<Record>,
     head: Head,
     write: Vec<u8>,
     /// The folder's epoch that began when these were opened.
@@ -142,45 +147,71 @@ impl Segments {
         }
         leftovers.iter().rev().try_for_each(fs::remove_file)?;
         folder.host.sync_path(&folder.segments())?;
-        if let Some(mut torn) = torn {
+        if let Some(torn) = &torn {
             torn.file.set_len(torn.length)?;
             // What was read may only be in the page cache, and must be synced before the seal is.
             folder.host.sync(&torn.path, &torn.file)?;
-            torn.seal(folder)?;
         }
-        let number = sealed.back().map_or(0, |(last, _)| last + 1);
-        let live = Segment::create(folder, number, zeroed_bytes)?;
-        let (folder, head) = (folder.clone(), contents.head);
-        let mut segments = Self { folder, sealed, live, head, write: Vec::new(), epoch };
-        segments.append(&[])?;
+        let mut segments = Self {
+            folder: folder.clone(),
+            live_number: sealed.back().map_or(0, |(last, _)| last + 1),
+            sealed,
+            torn,
+            live: None,
+            owed: Vec::new(),
+            head: contents.head,
+            write: Vec::new(),
+            epoch,
+        };
+        segments.begin(zeroed_bytes).or_else(unless_full)?;
+        segments.append_when_there_is_room(&[])?;
         Ok((segments, contents))
+    }
+
+    /// Makes sure that there is a live segment.
+    fn begin(&mut self, zeroed_bytes: u64) -> io::Result<()> {
+        self.torn.iter_mut().try_for_each(|torn| torn.seal(&self.folder))?;
+        self.torn = None;
+        if self.live.is_none() {
+            self.live = Some(Segment::create(&self.folder, self.live_number, zeroed_bytes)?);
+        }
+        Ok(())
+    }
+
+    /// For what the next start would work out again. Peers need a node's report, so it must start
+    /// even on a full disk.
+    pub fn append_when_there_is_room(&mut self, records: &[Record]) -> io::Result<()> {
+        self.owed.extend_from_slice(records);
+        self.append(&[]).or_else(unless_full)
     }
 
     /// Makes `records` durable with one write and one sync. After a failure it can be repeated.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
+        self.begin(0)?;
+        let live = self.live.as_mut().expect("one has just been begun");
         self.write.clear();
-        if self.live.length == 0 {
+        if live.length == 0 {
             let owner = self.folder.owner.clone();
             Opening { format: FORMAT, owner, head: self.head }.push(&mut self.write);
         }
-        for record in records {
-            frame::push(&mut self.write, self.live.length, record);
+        for record in self.owed.iter().chain(records) {
+            frame::push(&mut self.write, live.length, record);
         }
-        self.live.append(&self.folder, &self.write)?;
-        for record in records {
+        live.append(&self.folder, &self.write)?;
+        for record in std::mem::take(&mut self.owed).iter().chain(records) {
             self.head.apply(record);
-            self.live.end_index = self.live.end_index.max(end_index(record));
+            live.end_index = live.end_index.max(end_index(record));
         }
         self.delete_purged();
         Ok(())
     }
 
     pub fn live_bytes(&self) -> u64 {
-        self.live.length
+        self.live.as_ref().map_or(0, |live| live.length)
     }
 
     pub fn next_number(&self) -> u64 {
-        self.live.number + 1
+        self.live_number + 1
     }
 
     /// Seals the live segment and goes on in `spare`, or in a new one that is not zeroed.
@@ -190,8 +221,10 @@ impl Segments {
         }
         let next =
             spare.map_or_else(|| Segment::create(&self.folder, self.next_number(), 0), Ok)?;
-        self.live.seal(&self.folder)?;
-        let old = std::mem::replace(&mut self.live, next);
+        let live = self.live.as_mut().expect("only one that has been written to is rolled");
+        live.seal(&self.folder)?;
+        self.live_number = next.number;
+        let old = std::mem::replace(live, next);
         self.sealed.push_back((old.number, old.end_index));
         Ok(())
     }
@@ -214,6 +247,10 @@ impl Segments {
             Ok(())
         }));
     }
+}
+
+fn unless_full(error: io::Error) -> io::Result<()> {
+    if is_disk_full(&error) { Ok(()) } else { Err(error) }
 }
 
 /// Applies a segment's records. Returns its end index, and whether it was sealed.

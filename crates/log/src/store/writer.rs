@@ -19,6 +19,8 @@ use crate::folder::Folder;
 use crate::host::{Lane, is_disk_full};
 
 const WRITE_BYTES: u64 = 8 << 20;
+/// No working disk takes this long over one write.
+const STALL: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
 /// Zeroing doubles the bytes written. It pays for small writes, not for a bulk load.
 const BULK_FILL: Duration = Duration::from_millis(250);
@@ -29,18 +31,31 @@ pub(super) struct Submission {
     pub durable: Box<dyn FnOnce() + Send>,
 }
 
+/// How the writing goes.
+#[derive(Default)]
+pub(super) struct Health {
+    pub is_full: AtomicBool,
+    writing_since: Mutex<Option<Instant>>,
+}
+
+impl Health {
+    pub fn is_stalled(&self) -> bool {
+        self.writing_since.lock().is_some_and(|since| since.elapsed() > STALL)
+    }
+}
+
 pub(super) struct Writer {
     folder: Folder,
     segments: Arc<Mutex<Segments>>,
-    is_full: Arc<AtomicBool>,
+    health: Arc<Health>,
     spare: Option<BoxFuture<'static, io::Result<Segment>>>,
     rolled_at: Instant,
 }
 
 impl Writer {
-    pub fn new(folder: Folder, segments: Segments, is_full: Arc<AtomicBool>) -> Self {
+    pub fn new(folder: Folder, segments: Segments, health: Arc<Health>) -> Self {
         let segments = Arc::new(Mutex::new(segments));
-        Self { folder, segments, is_full, spare: None, rolled_at: Instant::now() }
+        Self { folder, segments, health, spare: None, rolled_at: Instant::now() }
     }
 
     pub async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Submission>) -> io::Result<()> {
@@ -72,6 +87,7 @@ impl Writer {
             (segments.live_bytes(), segments.next_number())
         };
         if filled >= size {
+            *self.health.writing_since.lock() = Some(Instant::now());
             let spare = OptionFuture::from(self.spare.take()).await;
             let mut spare = spare.and_then(Result::ok);
             self.persist(|| {
@@ -99,9 +115,11 @@ impl Writer {
         loop {
             let (segments, attempt) = (self.segments.clone(), attempt());
             let work = move || attempt(&mut segments.lock());
+            *self.health.writing_since.lock() = Some(Instant::now());
             let result = self.folder.host.offload(Lane::Write, work).await;
+            *self.health.writing_since.lock() = None;
             let is_full = result.as_ref().is_err_and(is_disk_full);
-            match (self.is_full.swap(is_full, Ordering::Relaxed), is_full) {
+            match (self.health.is_full.swap(is_full, Ordering::Relaxed), is_full) {
                 (false, true) => tracing::error!("the disk is full; waiting for room"),
                 (true, false) => tracing::info!("the disk has room again"),
                 _ => {}

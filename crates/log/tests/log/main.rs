@@ -180,6 +180,28 @@ async fn a_backup_restores_into_another_cluster() {
 }
 
 #[tokio::test]
+async fn a_restore_that_was_cut_short_is_undone() {
+    let mut cluster = Cluster::start().await;
+    cluster.write(10).await;
+    let backup = cluster.data_dir("backup");
+    Admin::new(&cluster.config, "admin").unwrap().backup(&backup, |_, _| {}).await.unwrap();
+    cluster.down(ALL).await;
+    cluster.wipe("c");
+    StoppedNode::open(&cluster.config, "c").unwrap().restore(&backup).unwrap();
+    // Its last write is torn.
+    let segment = files_under(&cluster.data_dir("c").join("log/segments")).pop().unwrap();
+    let bytes = fs::read(&segment).unwrap();
+    fs::write(segment, &bytes[..bytes.iter().rposition(|byte| *byte != 0).unwrap()]).unwrap();
+
+    let mut node = StoppedNode::open(&cluster.config, "c").unwrap();
+    assert_eq!((node.holdings(), node.voters()), (None, Vec::new()));
+    node.restore(&backup).unwrap();
+    drop(node);
+    cluster.up(ALL).await;
+    cluster.settle().await;
+}
+
+#[tokio::test]
 async fn nodes_are_replaced_while_the_log_runs() {
     let mut cluster = Cluster::start().await;
     for new in ["d", "e"] {

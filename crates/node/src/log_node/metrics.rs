@@ -20,10 +20,18 @@ impl Monitored for LogNode {
         let status = self.log.status();
         let leads = status.leader.as_ref() == Some(&self.name);
         readings.gauge("log_leads", "Whether this node is the leader", leads);
-        readings.gauge("log_term", "The latest term that this node knows of", status.term);
+        readings.gauge(
+            "log_term",
+            "The latest term, counted from the last restore",
+            status.elections(),
+        );
         readings.gauge("log_last_index", "The last entry that it has", status.last_index);
         readings.gauge("log_applied_index", "The last that it has applied", status.applied_index);
         readings.gauge("log_bytes", "The entries on disk, snapshots apart", status.log_bytes);
-        readings.gauge("log_disk_trouble", "Whether writes fail", status.disk_trouble.is_some());
+        readings.gauge(
+            "log_disk_trouble",
+            "Whether writes fail or hang",
+            status.disk_trouble.is_some(),
+        );
     }
 }

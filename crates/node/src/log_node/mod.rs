@@ -110,6 +110,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     let watch_presence = async {
         loop {
             node.log.set_reached(node.presence.next_beat().await);
+            node.log.set_machine_stuck(node.ledger.is_stuck());
         }
     };
     let mut progress = node.ledger.progress();

@@ -50,7 +50,12 @@ impl Fetcher {
     }
 
     pub async fn build(&self, assignment: Assignment) -> Option<Replica> {
-        self.build_with(assignment, &Targets::default()).await
+        self.build_with(assignment, &Targets::default(), self.followers_first(assignment)).await
+    }
+
+    /// For one that was too far behind. A follower that lags would give it the same tables again.
+    pub async fn rebuild(&self, assignment: Assignment) -> Option<Replica> {
+        self.build_with(assignment, &Targets::default(), self.leader_first()).await
     }
 
     /// A replica that stands at a committed position. `None` if no log node can supply it.
@@ -72,7 +77,7 @@ impl Fetcher {
     pub async fn mirror(&mut self, assignment: Assignment, replica: &mut Replica) -> Option<bool> {
         let had_stopped = replica.lack().is_some();
         let (mut targets, mut until) = (Targets::default(), Position(0));
-        let mut sources = self.sources(self.leader_first());
+        let (mut sources, mut has_rebuilt) = (self.sources(self.leader_first()), false);
         while replica.lack().is_some() || replica.through() < until {
             let node = sources.next()?;
             let outcome = match replica.lack().cloned() {
@@ -90,7 +95,11 @@ impl Fetcher {
                 Ok(CaughtUp::TooFarBehind) => {
                     // The leader's feed has the steps for the new targets only from here on.
                     until = until.max(replica.through());
-                    *replica = self.build_with(assignment, &targets).await?;
+                    let first = match std::mem::replace(&mut has_rebuilt, true) {
+                        false => self.followers_first(assignment),
+                        true => self.leader_first(),
+                    };
+                    *replica = self.build_with(assignment, &targets, first).await?;
                 }
                 Err(error) => self.pause_after(&node, error).await?,
             }
@@ -144,9 +153,14 @@ impl Fetcher {
     }
 
     /// The replica mirrors `targets` from the start, beside those that its tables need.
-    async fn build_with(&self, assignment: Assignment, targets: &Targets) -> Option<Replica> {
+    async fn build_with(
+        &self,
+        assignment: Assignment,
+        targets: &Targets,
+        first: Vec<Node>,
+    ) -> Option<Replica> {
         let started = Instant::now();
-        let mut sources = self.sources(self.followers_first(assignment));
+        let mut sources = self.sources(first);
         let replica = loop {
             let node = sources.next()?;
             match self.build_from(&node, Need::Tables(assignment), assignment, targets).await {

@@ -158,7 +158,7 @@ async fn run(
                     == CaughtUp::TooFarBehind
                 {
                     drop(replica);
-                    replica = fetcher.build(assignment).await?;
+                    replica = fetcher.rebuild(assignment).await?;
                 }
                 fetcher.mirror(assignment, &mut replica).await?;
                 must_follow = true;

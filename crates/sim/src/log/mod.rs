@@ -6,6 +6,8 @@
 
 mod history;
 pub mod rejoining;
+pub mod stage;
+pub mod stalls;
 
 use std::collections::VecDeque;
 use std::rc::Rc;

@@ -1,48 +1,14 @@
-//! A log node restarts with a floor that is too low to be safe, or too high to be reached.
-//!
-//! Random faults almost never line up like this, so each run plays one story, with the roles, the
-//! pauses and the kind of bad disk drawn from its seed.
+//! A log node restarts with a floor that is too low to be safe, or too high to be reached. Random
+//! faults almost never line up like this.
 
-use super::Run;
-use crate::faults::Faults;
-use crate::logs::Logs;
-use crate::world::World;
-use crate::{Outcome, RECOVERY_MS};
+use super::stage::{Stage, Story};
 
-struct Stage {
-    world: World,
-    run: Run,
-    names: Vec<String>,
-}
-
-type Story = fn(&mut Stage, &str) -> Result<(), String>;
-
-/// Each with its number of log nodes. It is given the leader's name.
-const STORIES: [(&str, usize, Story); 4] = [
+pub const STORIES: &[Story] = &[
     ("forgotten_entries", 5, Stage::forget_an_entry),
     ("forgotten_votes", 5, Stage::forget_a_vote),
     ("dead_holders", 5, Stage::lose_the_holder_of_the_floor),
     ("full_holders", 3, Stage::fill_the_holder_of_the_floor),
 ];
-
-pub fn run(seed: u64) -> Result<Outcome, String> {
-    let (name, count, story) = STORIES[seed as usize % STORIES.len()];
-    let mut world = World::new(seed);
-    let run = Run::start(&mut world, None, count);
-    let mut stage = Stage { names: run.logs.listed(), world, run };
-    stage.until_all_have_more()?;
-    stage.names.iter().for_each(|name| stage.world.disk(name).take_copy());
-    stage.until_all_have_more()?;
-
-    let leader = stage.run.logs.leader().ok_or("there is no leader")?;
-    story(&mut stage, &leader)?;
-
-    let ended_ms = stage.world.now_ms;
-    stage.mend_all();
-    stage.names.iter().for_each(|name| stage.world.start(name));
-    stage.until_all_have_more()?;
-    Ok(Outcome::new(&stage.world, &Faults::new(&stage.world), ended_ms, [(name, 1)]))
-}
 
 impl Stage {
     /// The leader counts the forgotten copy, and one that it makes later. Both holders then die.
@@ -134,68 +100,10 @@ impl Stage {
         Ok(())
     }
 
-    /// What it has sent into a cut never arrives.
-    fn kill(&mut self, name: &str) {
-        self.world.network.reset(name);
-        self.world.kill(name);
-    }
-
     fn restart_on_a_bad_disk(&mut self, name: &str) -> Result<(), String> {
         self.kill(name);
         self.world.disk(name).replace(self.world.dice.percent(50));
         self.world.start(name);
         self.wait(300, 900)
-    }
-
-    fn others_than(&self, name: &str) -> Vec<String> {
-        self.names.iter().filter(|it| *it != name).cloned().collect()
-    }
-
-    fn draw(&self, from: &mut Vec<String>) -> String {
-        from.remove(self.world.dice.within(0, from.len() as u64 - 1) as usize)
-    }
-
-    fn set_all_blocked(&self, is_blocked: bool) {
-        for from in &self.names {
-            let block = |to: &String| self.world.network.set_blocked(from, to, is_blocked);
-            self.others_than(from).iter().for_each(block);
-        }
-    }
-
-    fn cut_all(&self) {
-        self.set_all_blocked(true);
-    }
-
-    fn mend_all(&self) {
-        self.set_all_blocked(false);
-    }
-
-    fn mend(&self, one: &str, other: &str) {
-        self.world.network.set_blocked(one, other, false);
-        self.world.network.set_blocked(other, one, false);
-    }
-
-    fn wait(&mut self, least_ms: u64, most_ms: u64) -> Result<(), String> {
-        (0..self.world.dice.within(least_ms, most_ms)).try_for_each(|_| {
-            self.world.step();
-            self.run.failures.check(self.world.now_ms)
-        })
-    }
-
-    fn until_all_have_more(&mut self) -> Result<(), String> {
-        self.until(Logs::have_applied)
-    }
-
-    /// Waits for a new entry to be acknowledged, and for `is_done` with its index.
-    fn until(&mut self, is_done: fn(&Logs, u64) -> bool) -> Result<(), String> {
-        let acknowledged = |run: &Run| run.history.lock().last_acknowledged;
-        let (goal, deadline_ms) = (acknowledged(&self.run) + 20, self.world.now_ms + RECOVERY_MS);
-        while acknowledged(&self.run) < goal || !is_done(&self.run.logs, goal) {
-            if self.world.now_ms > deadline_ms {
-                return Err(format!("the log didn't come back:{}", self.run.logs.describe()));
-            }
-            self.wait(1, 1)?;
-        }
-        Ok(())
     }
 }

@@ -20,6 +20,8 @@ const SECTOR_BYTES: u64 = 64;
 #[derive(Default)]
 pub struct State {
     pub is_full: bool,
+    /// The writing thread hangs until this is cleared.
+    pub is_stalled: bool,
     /// The most that a job on the writing thread takes.
     pub most_sync_ms: u64,
     /// The power fails after this many more writes and syncs.

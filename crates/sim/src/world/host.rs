@@ -41,6 +41,9 @@ async fn work(environment: Environment, lane: Lane, mut jobs: mpsc::UnboundedRec
             Lane::Write => {
                 let most_ms = disk.state().most_sync_ms;
                 dice.sleep_ms(0, most_ms).await;
+                while disk.state().is_stalled {
+                    dice.sleep_ms(10, 10).await;
+                }
                 job();
                 let mut state = disk.state();
                 state.writes_done += u64::from(!state.is_full);

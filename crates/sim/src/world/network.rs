@@ -162,7 +162,7 @@ impl Network {
     }
 
     /// The peers of a process that has lost power hear nothing of that for a long time.
-    pub(super) fn silence(&self, name: &str) {
+    pub fn silence(&self, name: &str) {
         let state = self.state.lock();
         for pipe in &state.pipes {
             let mut pipe = pipe.lock();

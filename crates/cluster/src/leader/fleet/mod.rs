@@ -76,6 +76,8 @@ pub struct Fleet {
     verifiers: BTreeMap<Name, Verifier>,
     links: BTreeMap<LinkId, Name>,
     retiring: BTreeSet<Name>,
+    /// Those that only the last leader's map names, until they are heard.
+    unlisted: BTreeSet<Name>,
     /// Empty while there is no base, or it has yet to be cut.
     shards: Vec<Shard>,
     routes: Routes,
@@ -120,6 +122,7 @@ impl Fleet {
             verifiers: BTreeMap::new(),
             links: BTreeMap::new(),
             retiring: map.iter().flat_map(|map| map.retiring.clone()).collect(),
+            unlisted: BTreeSet::new(),
             shards: Vec::new(),
             routes: Routes::default(),
             base,
@@ -147,6 +150,7 @@ impl Fleet {
         }
         let mapped = fleet.shards.iter().flat_map(|shard| &shard.replicas).map(|it| &it.verifier);
         for name in mapped.chain(&settings.verifiers) {
+            fleet.unlisted.extend((!settings.verifiers.contains(name)).then(|| name.clone()));
             let awaited = Verifier {
                 link: None,
                 report: Report::default(),

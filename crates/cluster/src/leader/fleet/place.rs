@@ -106,6 +106,12 @@ impl Fleet {
                 self.links.remove(&link);
             }
         }
+        // So is one that is only a name in the map, as after a restore into another cluster.
+        self.unlisted.retain(|name| self.verifiers.get(name).is_some_and(|it| it.link.is_none()));
+        let gone = |name: &&Name| self.is_lost(name) && self.is_empty(name);
+        for name in self.unlisted.iter().filter(gone).cloned().collect::<Vec<_>>() {
+            self.verifiers.remove(&name);
+        }
         let mut heaviest_first: Vec<usize> = (0..self.shards.len()).collect();
         heaviest_first.sort_by_key(|&index| std::cmp::Reverse(self.shards[index].weight));
         for index in heaviest_first {

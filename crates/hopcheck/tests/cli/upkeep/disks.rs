@@ -1,0 +1,107 @@
+//! One log node that can't write, lags far behind, or freezes, while the two others are healthy.
+
+use super::relays::Relays;
+use super::{CONFIG, await_log_status, changes, replace_log, upkeep};
+use crate::harness::{Background, Cluster, change, eventually, fabric, hopcheck, route};
+use nix::sys::signal::Signal;
+use std::fs;
+use std::time::Duration;
+
+const LOGS: [&str; 3] = ["log1", "log2", "log3"];
+
+fn a_follower(cluster: &Cluster) -> &'static str {
+    let leader = cluster.leader();
+    LOGS.into_iter().find(|name| *name != leader).unwrap()
+}
+
+#[test]
+fn a_base_is_loaded_although_one_node_cannot_write_its_ledger() {
+    for is_leader in [false, true] {
+        let cluster = Cluster::start_in(fabric(), &["--shards", "2", "--replicas", "1"]);
+        let stuck = if is_leader { cluster.leader() } else { a_follower(&cluster).into() };
+        // No segment can be created under the name that it is written by.
+        let draft = cluster.folder().join(&stuck).join("ledger/1/unfinished.segment");
+        eventually("its name is free", || fs::create_dir(&draft).ok());
+        cluster.run("load", &["base.jsonl"], "").exits(0);
+        assert_eq!(cluster.submit(&changes(1..=1)).verdicts(), ["spine1 1 unsafe loop"]);
+        await_log_status(&cluster, "the disk is full, failing or stalled");
+        eventually("it is missed", || (cluster.status()["redundant"] == false).then_some(()));
+
+        fs::remove_dir(draft).unwrap();
+        eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    }
+}
+
+#[test]
+fn verifiers_are_rebuilt_although_a_follower_lags_by_more_than_is_retained() {
+    let mut cluster = Cluster::fabric(&["--shards", "2", "--rewind-s", "1"]);
+    let file = cluster.dir.path().join(CONFIG);
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    (config.retention.changes, config.retention.hours) = (1000, 0);
+    config.log.snapshot_after_kib = 16;
+    config.save(&file).unwrap();
+    let relays = Relays::insert(&mut cluster, Duration::ZERO);
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    relays.cut(a_follower(&cluster), &LOGS);
+
+    let mut seqs = 1..;
+    eventually("its position is no longer retained", || {
+        let same = |seq| change("spine1", seq, &[route("10.1.1.0/24", &["t1"])]);
+        cluster.submit(&seqs.by_ref().take(100).map(same).collect::<String>()).exits(0);
+        (cluster.status()["retained_from"].as_u64()? > 100).then_some(())
+    });
+    let verifiers = ["verifier1", "verifier2", "verifier3"];
+    verifiers.iter().for_each(|name| cluster.kill(name));
+    verifiers.iter().for_each(|name| cluster.restart(name));
+    // A group goes to every shard.
+    let group = serde_json::json!({"op": "set_group", "id": "g", "ports": ["up1"]});
+    let run =
+        cluster.run("submit", &["--deadline-ms", "120000", "-"], &change("tor1", 1, &[group]));
+    assert_eq!(run.verdicts(), ["tor1 1 safe"]);
+}
+
+#[test]
+fn a_backup_goes_on_with_the_next_leader_if_its_own_freezes() {
+    let cluster = Cluster::fabric(&[]);
+    cluster.submit(&changes(1..=1)).exits(1);
+    let leader = cluster.leader();
+    let snapshots = cluster.folder().join(&leader).join("log/snapshots");
+    let names = || fs::read_dir(&snapshots).unwrap().flatten().map(|it| it.file_name());
+    let before: Vec<_> = names().collect();
+    let mut backup = hopcheck();
+    backup.args(["log", "backup", "saved", "--config", CONFIG]).current_dir(cluster.dir.path());
+    let mut backup = Background::start(&mut backup);
+    // It answers no sooner than 100 ms after it has begun the snapshot.
+    while names().eq(before.iter().cloned()) && backup.try_wait().unwrap().is_none() {
+        std::thread::yield_now();
+    }
+    cluster.signal(&leader, Signal::SIGSTOP);
+    let status = eventually("the backup ends", || backup.try_wait().unwrap());
+    // On busy cores the files may be on their way by then, and their stall is an error.
+    assert_eq!(status.success(), cluster.dir.path().join("saved/manifest").exists());
+}
+
+#[test]
+fn after_a_restore_verifiers_that_the_cluster_lacks_are_forgotten() {
+    let mut cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    cluster.kill("verifier3");
+    let file = cluster.dir.path().join(CONFIG);
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    config.nodes.retain(|node| node.name != "verifier3");
+    replace_log(&mut cluster, |it| {
+        config.save(&file).unwrap();
+        super::wipe(it, "log1");
+        upkeep(it, "log restore saved --name log1").exits(0);
+    });
+    eventually("every node has caught up", || {
+        let status = cluster.status();
+        status["nodes"].as_array()?.iter().all(|it| it["caught_up"] == true).then_some(())
+    });
+
+    // A metric is a double, in which a restored log's whole term would never seem to change.
+    let http = cluster.node("log1")["http"].as_str().unwrap().to_owned();
+    let metrics = crate::webhooks::get(&http, "/metrics").unwrap();
+    let term = metrics.lines().find_map(|line| line.strip_prefix("hopcheck_log_term "));
+    assert!((1.0..1000.0).contains(&term.unwrap().parse::<f64>().unwrap()), "{term:?}");
+}
