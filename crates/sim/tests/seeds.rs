@@ -1,5 +1,8 @@
 //! A few seeds of each scenario, and the planted bugs. The `hopcheck-sim` program runs more.
 
+use std::process::Command;
+
+use clap::ValueEnum;
 use hopcheck_sim::{Bug, Drill, Outcome, Scenario, drill, in_parallel, run};
 
 /// Returns the counts of all the runs together.
@@ -94,9 +97,17 @@ fn a_seed_replays_its_run() {
 
 /// Each bug shows in a tenth of the seeds or more, so this doesn't depend on which those are.
 /// It must show as a wrong answer or a loss, except where checksums rightly turn it into a halt.
+/// Each run is a process, since a bug can trip an assertion of Raft's, which aborts it.
 fn assert_found(scenario: Scenario, bug: Bug) {
     let counts = |why: &String| bug == Bug::UnsyncedSnapshot || !why.contains("didn't come back");
-    let found = (0..200).find_map(|seed| run(scenario, seed, Some(bug)).err().filter(counts));
+    let names = [scenario.to_possible_value().unwrap(), bug.to_possible_value().unwrap()];
+    let failure = |seed: u64| {
+        let mut sim = Command::new(env!("CARGO_BIN_EXE_hopcheck-sim"));
+        sim.args([names[0].get_name(), "--bug", names[1].get_name(), &format!("--seed={seed}")]);
+        let said = String::from_utf8(sim.output().unwrap().stdout).unwrap();
+        Some(said).filter(|said| said.starts_with("seed ") && !said.contains("a node panicked"))
+    };
+    let found = (0..200).find_map(|seed| failure(seed).filter(counts));
     println!("{bug:?}: {}", found.expect("no run found the planted bug"));
 }
 
