@@ -34,7 +34,9 @@ displaces changes up to that time, which are then in `set-aside`. Only steps cou
 **What is left.** A drill at the same addresses, under the same cluster name, is a restore until the real log records a change. Two logs of
 0.5.0 or earlier have the same identity. A disk copied in the milliseconds between a founding and the first entry, if all other disks are empty, lends its identity to the next founding.
 
-**Tests.** `rejoin::tests`, `upkeep::histories` in the command tests, and the simulation's `histories`. The old code fails 39 of its first 48 seeds.
+A restore that was cut short is undone when the folder is next opened. Otherwise its backup's members were dialled, and a drill's changes went to the original (the model tester `upkeep`, interrupted-drill-reaches-original).
+
+**Tests.** `a_restore_that_was_cut_short_is_undone`, `rejoin::tests`, `upkeep::histories` in the command tests, and the simulation's `histories`. The old code fails 39 of its first 48 seeds.
 
 **Tried and failed.** At first the founders held their election as soon as a majority had adopted the history. One that had yet to adopt it then
 looked like a lost disk, and with one more the log waited for an operator (2 of about 1,000 seeds of `log`). The first election waits for all.

@@ -1,0 +1,12 @@
+# One unanswered heartbeat stopped the next for 2 s
+
+**Found** by reading openraft's source, in an earlier round.
+
+**Cause.** openraft sends a peer no heartbeat until the last has ended, and expects the transport to end it after `soft_ttl`. Ours waited 2 s.
+
+**Fix.** `soft_ttl` is 15 ms here, which is less than a round trip between sites, so it can't be the limit. After half an election timeout the heartbeat is sent again on a new link, with
+doubling pauses, and the first answer counts. If that is on a new link, a stream of entries that waits on a small request starts again too. Without that, a leader whose old links are dead would keep office and commit nothing.
+
+**Test.** The story `dead_links` of the simulation's `stalls`.
+
+**Cost.** Up to five more connections to a peer in each 2 s that it is silent.
