@@ -241,7 +241,9 @@ impl Worker {
         let present = Present { stored: state.head.stored, elapsed_us: state.clock.elapsed_us };
         // This keeps the files until the lock is gone, since removing one can take long.
         let untrimmed = archive.clone();
-        archive.trim(&present, self.ledger.settings());
+        if !self.ledger.is_history_held() {
+            archive.trim(&present, self.ledger.settings());
+        }
         state.archive = Arc::new(archive);
         drop(state);
         drop(untrimmed);

@@ -47,6 +47,7 @@ impl From<Error> for io::Error {
         match error {
             Error::Io(error) => error,
             Error::Damaged { .. } => Self::new(io::ErrorKind::InvalidData, error),
+            Error::Interrupted => Self::new(io::ErrorKind::Interrupted, error),
             _ => Self::other(error),
         }
     }

@@ -23,6 +23,13 @@ struct Shared {
     settings: Settings,
     /// While a segment is being written, the time from which that counts as stuck.
     stuck_from: Mutex<Option<Instant>>,
+    /// Each [`HeldHistory`] has a clone.
+    holds: Arc<()>,
+}
+
+/// While one lives, retention drops nothing.
+pub struct HeldHistory {
+    _hold: Arc<()>,
 }
 
 /// What the ledger has on disk.
@@ -43,6 +50,7 @@ impl Ledger {
             progress: Default::default(),
             settings,
             stuck_from: Mutex::default(),
+            holds: Arc::default(),
         }))
     }
 
@@ -65,6 +73,16 @@ impl Ledger {
     /// Whether the write of a segment fails or hangs. Reads of the tables wait for it.
     pub fn is_stuck(&self) -> bool {
         self.0.stuck_from.lock().is_some_and(|from| from <= Instant::now())
+    }
+
+    /// For a long read that can't do without what was retained when it began.
+    pub fn hold_history(&self) -> HeldHistory {
+        HeldHistory { _hold: self.0.holds.clone() }
+    }
+
+    /// To be asked under the lock on the state, so that a holder's first read sees any last drop.
+    pub(crate) fn is_history_held(&self) -> bool {
+        Arc::strong_count(&self.0.holds) > 1
     }
 
     pub fn head(&self) -> Head {

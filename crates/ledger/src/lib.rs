@@ -36,7 +36,7 @@ pub use head::{Base, Head, Progress, Setup};
 pub use history::{Noted, Steps, Verdicts};
 pub use hopcheck_model::Senders;
 use hopcheck_model::rules;
-pub use ledger::{Ledger, Usage};
+pub use ledger::{HeldHistory, Ledger, Usage};
 pub use machine::LedgerMachine;
 pub use placings::Placement;
 pub use record::Record;

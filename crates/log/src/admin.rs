@@ -20,6 +20,7 @@ use crate::{Host, Index, LogError, LogStatus, transfer};
 
 const ANSWER: Duration = Duration::from_secs(2);
 const FIND_LEADER: Duration = Duration::from_secs(15);
+const BACKUP_TRIES: u32 = 3;
 
 /// A client of the log nodes in a cluster file.
 pub struct Admin {
@@ -93,16 +94,25 @@ impl Admin {
             }
         };
         prepare().map_err(LogError::disk(folder))?;
-        let (manifest, mut link) = self.ask_leader::<Manifest>(&Request::Backup).await?;
-        create_private(&folder.join("files")).map_err(LogError::disk(folder))?;
-        let (mut received, total) = (0, manifest.total_bytes());
-        let count = |bytes| {
-            received += bytes;
-            progress(received, total);
-        };
-        let receiving = transfer::receive(&self.host, &manifest, folder, None, &mut link, count);
-        receiving.await.map_err(LogError::disk(folder))?;
-        Ok(manifest.covers.last.map_or(0, |last| last.index))
+        let mut tries = 1;
+        loop {
+            let (manifest, mut link) = self.ask_leader::<Manifest>(&Request::Backup).await?;
+            create_private(&folder.join("files")).map_err(LogError::disk(folder))?;
+            let (mut received, total) = (0, manifest.total_bytes());
+            let count = |bytes| {
+                received += bytes;
+                progress(received, total);
+            };
+            match transfer::receive(&self.host, &manifest, folder, None, &mut link, count).await {
+                Ok(()) => return Ok(manifest.covers.last.map_or(0, |last| last.index)),
+                // That leader has failed, or found its own copy damaged. The next has another.
+                Err(error) if transfer::is_broken_off(&error) && tries < BACKUP_TRIES => {
+                    fs::remove_dir_all(folder.join("files")).map_err(LogError::disk(folder))?;
+                    tries += 1;
+                }
+                Err(error) => return Err(LogError::disk(folder)(error)),
+            }
+        }
     }
 
     async fn ask_leader<T: DeserializeOwned>(

@@ -175,7 +175,7 @@ pub(crate) struct Builder {
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = Handed;
 
-    /// An error here stops the node, so a full disk gives the last snapshot again instead.
+    /// An error here stops the node, so a build that can be tried again gives the last snapshot.
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Handed>> {
         let writer = self.writer.get_mut().take().expect("a builder is used once");
         let (snapshots, covers) = (self.snapshots.clone(), self.covers.clone());
@@ -188,8 +188,8 @@ impl RaftSnapshotBuilder<Types> for Builder {
             snapshots.publish(snapshot)
         };
         match self.host.offload(Lane::Background, build).await {
-            Err(error) if is_disk_full(&error) => {
-                tracing::error!(%error, "no room for a snapshot");
+            Err(error) if is_disk_full(&error) || error.kind() == io::ErrorKind::Interrupted => {
+                tracing::warn!(%error, "a snapshot is put off");
                 let meta = Coverage::default().meta();
                 let nothing = openraft::Snapshot { meta, snapshot: Handed::Nothing };
                 Ok(self.snapshots.current().map_or(nothing, hand))

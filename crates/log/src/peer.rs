@@ -20,12 +20,11 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::applier::Handed;
-use crate::error::is_damage;
 use crate::pipeline::{Answer, Pipeline};
 use crate::raft::{Member, NodeId, Types, Vote};
 use crate::replica::Replica;
+use crate::transfer;
 use crate::wire::{Declined, RaftRequest, Reply, Request};
-use crate::{LogError, transfer};
 
 /// After this much silence a link is dropped, since a new one recovers faster from a partition.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -183,12 +182,7 @@ impl Peer {
         let mut link = self.take_link().await?;
         let request = self.in_history(RaftRequest::Snapshot(vote, snapshot.manifest.clone()));
         timeout(self.silence(), call::<()>(&mut link, &request)).await??;
-        if let Err(error) = transfer::send(&self.replica.host, &snapshot, &mut link).await {
-            if is_damage(&error) {
-                self.replica.fail(LogError::stopped(&error));
-            }
-            return Err(error.into());
-        }
+        transfer::send(&self.replica, &snapshot, &mut link).await?;
         Ok(timeout(INSTALL, link.receiver.recv::<Reply<_>>()).await???)
     }
 }

@@ -78,7 +78,7 @@ pub(crate) async fn serve(
                 let snapshot = fresh_snapshot(&replica, &raft).await;
                 link.sender.send(&snapshot.as_ref().map(|snapshot| &snapshot.manifest)).await?;
                 if let Ok(snapshot) = snapshot {
-                    transfer::send(&replica.host, &snapshot, &mut link).await?;
+                    transfer::send(&replica, &snapshot, &mut link).await?;
                 }
             }
             (Request::SetMembers(members), Some(raft)) => {

@@ -69,8 +69,7 @@ impl Manifest {
             match FileSum::of(&file_path(folder, name)?) {
                 Ok(found) if found == *sum => Ok(()),
                 Ok(_) => Err(damaged(format!("{name} fails its checksum"))),
-                Err(error) if is_lost(&error) => Err(damaged(format!("{name}: {error}"))),
-                Err(error) => Err(error),
+                Err(error) => Err(as_damage(name, error)),
             }
         })?;
         Ok(manifest)
@@ -91,9 +90,11 @@ impl Manifest {
     }
 }
 
-fn is_lost(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::NotFound
-        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+/// For an error in reading a snapshot's file. One that is missing or unreadable is damage.
+pub(crate) fn as_damage(name: &str, error: io::Error) -> io::Error {
+    let is_lost = error.kind() == io::ErrorKind::NotFound
+        || rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO);
+    if is_lost { damaged(format!("{name}: {error}")) } else { error }
 }
 
 /// Where a snapshot keeps a file. Manifests also come from peers and backups, hence the check.

@@ -13,9 +13,11 @@ use bytes::Bytes;
 use hopcheck_net::{Frame, Link, LinkError};
 use tokio::time::timeout;
 
-use crate::error::damaged;
+use crate::LogError;
+use crate::error::{damaged, is_damage};
 use crate::host::{Lane, SharedHost};
-use crate::snapshot::{Manifest, Snapshot, file_path};
+use crate::replica::Replica;
+use crate::snapshot::{Manifest, Snapshot, as_damage, file_path};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 /// Syncing as it goes keeps a large transfer from stalling the syncs of the log on the same disk.
@@ -23,20 +25,37 @@ const SYNC_EVERY_BYTES: u64 = 8 << 20;
 const STALL: Duration = Duration::from_secs(10);
 
 async fn unless_stalled<T>(step: impl Future<Output = Result<T, LinkError>>) -> io::Result<T> {
-    timeout(STALL, step).await?.map_err(io::Error::other)
+    let broken = |cause: String| io::Error::new(io::ErrorKind::ConnectionAborted, cause);
+    let ended = timeout(STALL, step).await.map_err(|_| broken("the peer has stalled".into()))?;
+    ended.map_err(|error| broken(error.to_string()))
 }
 
-/// Fails with `InvalidData` only if the sender's own copy is damaged.
+/// Whether a transfer has failed because of its link or its other end.
+pub(crate) fn is_broken_off(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ConnectionAborted
+}
+
+/// Stops the node if its own copy is damaged, so that its next start mends that.
 pub(crate) async fn send(
-    host: &SharedHost,
+    replica: &Replica,
     snapshot: &Snapshot,
     link: &mut Link,
 ) -> io::Result<()> {
+    let sent = send_files(&replica.host, snapshot, link).await;
+    sent.inspect_err(|error| {
+        if is_damage(error) {
+            replica.fail(LogError::stopped(error));
+        }
+    })
+}
+
+async fn send_files(host: &SharedHost, snapshot: &Snapshot, link: &mut Link) -> io::Result<()> {
     let wanted: Vec<String> = unless_stalled(link.receiver.recv()).await?;
     for name in wanted {
         let unlisted = || io::Error::other(format!("the snapshot has no file {name}"));
         let sum = snapshot.manifest.files.get(&name).ok_or_else(unlisted)?;
-        let file = Arc::new(File::open(file_path(&snapshot.place.path, &name)?)?);
+        let file = File::open(file_path(&snapshot.place.path, &name)?);
+        let file = Arc::new(file.map_err(|error| as_damage(&name, error))?);
         let mut hasher = crc32fast::Hasher::new();
         for offset in (0..sum.bytes).step_by(CHUNK_BYTES as usize) {
             let (file, length) = (file.clone(), CHUNK_BYTES.min(sum.bytes - offset));
@@ -44,7 +63,8 @@ pub(crate) async fn send(
                 let mut chunk = Vec::with_capacity(length as usize);
                 file.take(length).read_to_end(&mut chunk).map(|_| Bytes::from(chunk))
             };
-            let chunk = host.offload(Lane::Background, read).await?;
+            let chunk = host.offload(Lane::Background, read).await;
+            let chunk = chunk.map_err(|error| as_damage(&name, error))?;
             hasher.update(&chunk);
             let is_last = offset + length == sum.bytes;
             if chunk.len() as u64 != length || is_last && hasher.clone().finalize() != sum.crc32 {

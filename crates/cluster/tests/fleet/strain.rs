@@ -102,3 +102,30 @@ fn a_shard_that_is_far_behind_is_fed_from_the_ledger_and_stops_no_other() {
     world.kill_verifier(&judge);
     ring.check(&mut world);
 }
+
+#[test]
+fn a_retired_verifier_that_is_slow_to_reach_the_next_leader_stays_retired() {
+    let (mut world, _) = start(4, &THREE, None);
+    world.leader.retire("a").unwrap();
+    let is_retired = |world: &World| {
+        let note = world.leader.status().nodes.into_iter().find_map(|it| it.note);
+        note.is_some_and(|note| note.starts_with("retired"))
+    };
+    world.run_until("retired", is_retired);
+    (0..200).for_each(|_| world.tick());
+    world.kill_verifier("a");
+    world.replace_leader();
+    (0..200).for_each(|_| world.tick());
+    world.start_verifier("a", "a");
+    world.run_until("still retired", is_retired);
+}
+
+#[test]
+fn one_replica_of_two_is_not_redundant() {
+    let (mut world, _) = start(4, &THREE[..1], None);
+    world.run_until("ready", |it| it.leader.status().ready);
+    for _ in 0..2000 {
+        world.tick();
+        assert!(!world.leader.status().redundant);
+    }
+}

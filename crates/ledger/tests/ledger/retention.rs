@@ -83,3 +83,22 @@ fn the_rewind_window_and_unstored_verdicts_override_the_size() {
     let (_, retained) = churn(settings, 100);
     assert!((2000..2100).contains(&retained), "{retained}");
 }
+
+#[test]
+fn history_that_is_held_is_dropped_only_afterwards() {
+    let (mut random, mut node) = (Generator::new(3), Node::new(keep_nothing()));
+    node.apply(&random.start());
+    let mut go_on = |node: &mut Node| {
+        for _ in 0..BATCHES {
+            let step = random.change(SwitchId(0), vec![Op::Clear; 100]).into();
+            node.apply(&random.batch(vec![step]));
+            node.apply(&Entry::Verdicts { through: random.position, exceptions: Vec::new() });
+            node.wait_for_files();
+        }
+        node.ledger().oldest()
+    };
+    let held = node.ledger().hold_history();
+    assert_eq!(go_on(&mut node), Position(0));
+    drop(held);
+    assert!(go_on(&mut node) > Position(0));
+}

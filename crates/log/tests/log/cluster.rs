@@ -14,7 +14,10 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 #[derive(Clone, Default)]
-pub struct Entries(pub Arc<Mutex<Vec<Bytes>>>);
+pub struct Entries(pub Arc<Mutex<Vec<Bytes>>>, pub Arc<Interruptions>);
+
+/// How many of the next snapshots fail, as if the state had been replaced meanwhile.
+pub type Interruptions = Mutex<u32>;
 
 impl Machine for Entries {
     fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
@@ -30,6 +33,11 @@ impl Machine for Entries {
 
     fn snapshot(&mut self) -> io::Result<SnapshotWriter> {
         let bytes = postcard::to_stdvec(&*self.0.lock()).unwrap();
+        let mut interruptions = self.1.lock();
+        if let Some(fewer) = interruptions.checked_sub(1) {
+            *interruptions = fewer;
+            return Ok(Box::new(|_| Err(io::ErrorKind::Interrupted.into())));
+        }
         Ok(Box::new(|folder| fs::write(folder.join("entries"), bytes)))
     }
 }
@@ -107,6 +115,10 @@ impl Cluster {
 
     pub fn log(&self, name: &str) -> Log {
         self.running.lock()[name].0.clone()
+    }
+
+    pub fn machine(&self, name: &str) -> Entries {
+        self.running.lock()[name].1.clone()
     }
 
     pub fn leader_now(&self) -> Option<(String, Term)> {

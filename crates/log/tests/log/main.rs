@@ -3,6 +3,7 @@
 mod cluster;
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -116,6 +117,50 @@ async fn damaged_files_are_mended_from_peers() {
         let log = cluster.log("b");
         eventually("the mending", || (log.status().condition == Condition::Whole).then_some(()))
             .await;
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_snapshot_is_taken_later() {
+    let mut cluster = Cluster::start().await;
+    cluster.settle().await;
+    *cluster.machine("b").1.lock() = 2;
+    let log = cluster.log("b");
+    eventually("a snapshot", || {
+        log.request_snapshot();
+        (log.status().snapshot_index > 0).then_some(())
+    })
+    .await;
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_backup_that_meets_damage_stops_that_leader_and_comes_from_the_next() {
+    for spoil in [|file: &Path| flip_a_bit(file, 9), |file: &Path| fs::remove_file(file).unwrap()] {
+        let mut cluster = Cluster::start().await;
+        cluster.write(10).await;
+        let admin = Admin::new(&cluster.config, "admin").unwrap();
+        // With nothing new, the next backup of the same leader is of the same snapshot.
+        let mut tries = 0..;
+        let (leader, backup) = loop {
+            let backup = cluster.data_dir(&format!("backup{}", tries.next().unwrap()));
+            let before = cluster.leader().await;
+            admin.backup(&backup.with_extension("first"), |_, _| {}).await.unwrap();
+            let files = files_under(&cluster.data_dir(&before.0).join("log/snapshots"));
+            files.iter().filter(|file| file.ends_with("entries")).for_each(|file| spoil(file));
+            admin.backup(&backup, |_, _| {}).await.unwrap();
+            let stopped = tokio::time::timeout(Duration::from_secs(30), async {
+                cluster.log(&before.0).failed().await
+            });
+            if let Ok(error) = stopped.await {
+                assert!(error.to_string().contains("entries"), "{error}");
+                break (before.0, backup);
+            }
+            assert_ne!(cluster.leader().await, before, "it has gone on with a damaged snapshot");
+        };
+        assert!(backup.join("manifest").exists());
+        cluster.up(&[&leader]).await;
+        cluster.settle().await;
     }
 }
 

@@ -19,6 +19,7 @@ mod plan;
 mod requests;
 mod restores;
 mod revocations;
+mod room;
 mod status;
 mod supply;
 mod term;
@@ -57,6 +58,7 @@ struct LogNode {
     /// Set while this node leads.
     office: Sender<Option<Office>>,
     hub: Hub,
+    room: room::Room,
     /// Held while the record of a restore is read and written again.
     noting_loss: tokio::sync::Mutex<()>,
 }
@@ -81,6 +83,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
     if let Err(error) = transport.revocations().load(&data_dir) {
         tracing::error!(%error, "the revocations will come from peers");
     }
+    let room = room::Room::new();
     let mut listener = transport.listen(own).await?;
     // The file matters only until the log has the network, so a node that has run may lack it.
     let network = json::read_network(&config.network).map(Arc::new).map_err(anyhow::Error::from);
@@ -99,6 +102,7 @@ pub async fn run_log_with<F: Future<Output = Result<Log, LogError>>>(
         ledger,
         office,
         hub,
+        room,
         noting_loss: Default::default(),
     });
 
@@ -155,7 +159,10 @@ impl LogNode {
             STANDING_SERVICE => drop(tokio::spawn(revocations::serve_standing(self, link))),
             LOSS_SERVICE => drop(tokio::spawn(restores::serve_loss(self, link))),
             alerts::lost::SERVICE => drop(tokio::spawn(alerts::lost::serve(self, link))),
-            REQUEST_SERVICE => drop(tokio::spawn(requests::serve(self, link))),
+            REQUEST_SERVICE => drop(tokio::spawn(async move {
+                let _place = self.room.for_request()?;
+                requests::serve(self.clone(), link).await.ok()
+            })),
             // Until then its ledger may be old, or about to be set aside.
             SUPPLY_SERVICE if !self.log.status().has_recovered => {}
             SUPPLY_SERVICE => drop(tokio::spawn(supply::serve(self, link))),

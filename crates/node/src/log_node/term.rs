@@ -212,17 +212,20 @@ impl<'a> Driver<'a> {
                     Leader::handle_read_for_gate,
                 ),
                 Output::ReadFilters(at) => {
-                    self.read(move |ledger| reads::filters(ledger, at), Leader::handle_filters);
+                    self.read_held(
+                        move |ledger| reads::filters(ledger, at),
+                        Leader::handle_filters,
+                    );
                 }
                 Output::ReadFeeds(shard, range, bounds) => self.read(
                     move |ledger| reads::feeds(ledger, range, &bounds),
                     move |leader, read| leader.handle_feeds(shard, read),
                 ),
-                Output::Recall(memory, through) => self.read(
+                Output::Recall(memory, through) => self.read_held(
                     move |ledger| reads::recall(ledger, &memory, through),
                     Leader::handle_recall,
                 ),
-                Output::Weigh(load) => self.read(
+                Output::Weigh(load) => self.read_held(
                     // Another load has begun, and the leader has no use for these weights.
                     |ledger| match reads::weights(ledger) {
                         Err(Error::Loading) => Ok(Default::default()),
@@ -241,6 +244,20 @@ impl<'a> Driver<'a> {
         give: impl FnOnce(&mut Leader, T) + Send + 'static,
     ) {
         tokio::spawn(read_for(self.office.clone(), self.node.ledger.clone(), read, give));
+    }
+
+    /// For a read of old steps, or a long one. After an outage, retention is about to drop those.
+    fn read_held<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Ledger) -> Result<T, Error> + Send + 'static,
+        give: impl FnOnce(&mut Leader, T) + Send + 'static,
+    ) {
+        let held = self.node.ledger.hold_history();
+        let read = move |ledger: &Ledger| {
+            let _held = held;
+            read(ledger)
+        };
+        self.read(read, give);
     }
 
     fn close(&mut self, link: LinkId) {

@@ -53,7 +53,7 @@ async fn follow(
     (from, skip): (Position, u64),
     until: Option<Position>,
 ) -> Result<(), Stop> {
-    let ledger = &serving.node.ledger;
+    let (ledger, _place) = (&serving.node.ledger, serving.node.room.for_watch()?);
     let mut progress = ledger.progress();
     let from = if from == Position(0) { ledger.oldest().next() } else { from };
     let until = until.unwrap_or(Position(u64::MAX));

@@ -149,7 +149,7 @@ impl Fleet {
             fleet.shards.push(shard);
         }
         let mapped = fleet.shards.iter().flat_map(|shard| &shard.replicas).map(|it| &it.verifier);
-        for name in mapped.chain(&settings.verifiers) {
+        for name in mapped.chain(&fleet.retiring).chain(&settings.verifiers) {
             fleet.unlisted.extend((!settings.verifiers.contains(name)).then(|| name.clone()));
             let awaited = Verifier {
                 link: None,

@@ -27,9 +27,7 @@ impl Fleet {
         status.ready = self.is_ready();
         status.redundant = self.is_complete()
             && self.is_cut_for_good()
-            && self
-                .serving()
-                .all(|it| self.caught_up(it) >= self.replicas.min(self.verifiers.len()));
+            && self.serving().all(|it| self.caught_up(it) >= self.replicas);
         for usage in self.serving().filter_map(Shard::usage) {
             status.rules += usage.rules;
             status.classes += usage.classes;

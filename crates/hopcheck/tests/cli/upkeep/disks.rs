@@ -1,10 +1,13 @@
-//! One log node that can't write, lags far behind, or freezes, while the two others are healthy.
+//! One log node that can't write, lags far behind, freezes, or is short of open files.
 
 use super::relays::Relays;
 use super::{CONFIG, await_log_status, changes, replace_log, upkeep};
-use crate::harness::{Background, Cluster, change, eventually, fabric, hopcheck, route};
+use crate::harness::{Background, Cluster, PATIENCE, change, eventually, fabric, hopcheck, route};
 use nix::sys::signal::Signal;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 const LOGS: [&str; 3] = ["log1", "log2", "log3"];
@@ -77,8 +80,7 @@ fn a_backup_goes_on_with_the_next_leader_if_its_own_freezes() {
     }
     cluster.signal(&leader, Signal::SIGSTOP);
     let status = eventually("the backup ends", || backup.try_wait().unwrap());
-    // On busy cores the files may be on their way by then, and their stall is an error.
-    assert_eq!(status.success(), cluster.dir.path().join("saved/manifest").exists());
+    assert!(status.success() && cluster.dir.path().join("saved/manifest").exists());
 }
 
 #[test]
@@ -104,4 +106,38 @@ fn after_a_restore_verifiers_that_the_cluster_lacks_are_forgotten() {
     let metrics = crate::webhooks::get(&http, "/metrics").unwrap();
     let term = metrics.lines().find_map(|line| line.strip_prefix("hopcheck_log_term "));
     assert!((1.0..1000.0).contains(&term.unwrap().parse::<f64>().unwrap()), "{term:?}");
+}
+
+#[test]
+fn watches_leave_a_log_node_the_files_that_it_needs() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut nodes = LOGS.map(|name| {
+        cluster.kill(name);
+        let command = cluster.node(name)["command"].clone();
+        let words = command.as_array().unwrap().iter().map(|word| word.as_str().unwrap());
+        let mut limited = Command::new("sh");
+        limited.args(["-c", r#"ulimit -Sn 100 && ulimit -Hn 400 && exec "$@""#, "sh"]).args(words);
+        Background::start(limited.stderr(Stdio::null()))
+    });
+    cluster.submit(&changes(1..=1)).exits(1);
+    let gateway = cluster.server.split(',').next().unwrap();
+    let watch = |_| {
+        let mut socket = TcpStream::connect(gateway).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        write!(socket, "GET /v1/watch?from=0 HTTP/1.0\r\nHost: {gateway}\r\n\r\n").unwrap();
+        let mut lines = BufReader::new(&socket).lines().map(Result::unwrap);
+        let first = lines.find(|line| line.starts_with('{')).unwrap();
+        assert!(
+            first.contains("spine1") || first.contains("already serves 150 watches"),
+            "{first}"
+        );
+        first.contains("spine1").then_some(socket)
+    };
+    let watches: Vec<_> = (0..420).filter_map(watch).collect();
+    assert!(watches.len() >= 140, "{}", watches.len());
+
+    upkeep(&cluster, "log backup saved").exits(0);
+    assert_eq!(cluster.submit(&changes(2..=2)).verdicts(), ["spine1 2 safe"]);
+    assert_eq!(cluster.status()["position"], 2);
+    assert!(nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()));
 }
