@@ -1,6 +1,7 @@
 //! One kind of finding of one verdict, and whether it still stands.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use hopcheck_model::{
     Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row, Step,
@@ -10,7 +11,7 @@ use hopcheck_oracle::{Finding, Site};
 use serde::{Deserialize, Serialize};
 
 use super::cuts::{Cut, Cuts};
-use super::retrial::{Retrial, is_undone, link_excuses};
+use super::retrial::{Kept, Retrial, is_undone, link_excuses};
 use crate::alerts::Alert;
 use crate::probes::listed_prefixes;
 use crate::waivers::{Given, covers, is_about, still_hold};
@@ -48,6 +49,11 @@ pub(crate) struct Alarm {
     #[serde(default)]
     retrials: usize,
     misled: Vec<Match>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) kept: Option<Arc<Kept>>,
+    /// Its witness is from an audit, and may have nothing to do with its step.
+    #[serde(default)]
+    pub is_guess: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +104,8 @@ impl Alarm {
             is_meant: false,
             retrials: 0,
             misled: Vec::new(),
+            kept: None,
+            is_guess: false,
         }
     }
 
@@ -121,17 +129,23 @@ impl Alarm {
         }
     }
 
+    /// Whether its witness must be shown to have stood with no break.
+    pub fn is_unproven(&self) -> bool {
+        self.alert.is_none() || self.is_waived || self.retrials > 0
+    }
+
     /// Looks at an alarm that was standing or waived.
     pub(super) fn look_again(&mut self, evidence: &Evidence) {
         let is_waived =
             self.is_excused_by(evidence.waivers.iter().map(|it| &it.expect), evidence.now);
         let stands = self.stands(evidence.now);
-        // A waiver may outlast the history, without which the step can't be examined.
-        let is_all_it_has = stands && !self.is_meant && self.before() < evidence.oldest;
+        // A waiver may outlast the history, and the step may have been too large to keep.
+        let is_all_it_has =
+            stands && !self.is_meant && self.before() < evidence.oldest && self.kept.is_none();
         match &self.phase {
             Phase::Waived(ids)
                 if *ids == evidence.waiver_ids() && (stands || self.findings.is_empty()) => {}
-            Phase::Waived(_) if is_all_it_has && is_waived => _ = self.excuse(evidence.waivers),
+            _ if is_all_it_has && is_waived => _ = self.excuse(evidence.waivers),
             Phase::Waived(_) if is_all_it_has => _ = self.end(Phase::Standing),
             Phase::Standing if stands && !is_waived => {}
             _ => self.phase = Phase::Due,
@@ -147,14 +161,23 @@ impl Alarm {
         evidence: &Evidence,
     ) -> Option<Retrial> {
         let (at, now) = (&evidence.cuts.at, evidence.now);
-        let (before, after) = (&at[&self.before()], &at[&self.opened.position]);
+        let is_dropped = self.before() < evidence.oldest;
+        let stand_in = self.kept.as_ref().filter(|_| is_dropped).map(|it| it.around(now));
+        let (step, before, after) = match &stand_in {
+            Some((step, before)) => (step, before, now),
+            None => (step, &at[&self.before()], &at[&self.opened.position]),
+        };
         // Nearly every alarm of a wave ends here, after one look.
         let is_undone = |cut: &Cut| self.is_late || is_undone(step, before, cut);
         let is_left = !is_undone(now);
         if !is_left && self.findings_at(now).is_empty() {
             return self.end(Phase::Over);
         }
-        let findings = self.brought(before, after);
+        if !is_dropped && !self.is_late {
+            self.kept = Some(Kept::new(step, [before, now], &given.own).into());
+        }
+        let is_known = is_dropped && self.stands(now);
+        let findings = if is_known { self.findings.clone() } else { self.brought(before, after) };
         let stands = |cut: &Cut| self.findings_at(cut).iter().any(|it| findings.contains(it));
         let lapses = Vec::from_iter(lulls.iter().map(|lull| &at[lull]).filter(|cut| !stands(cut)));
         let was_undone = lapses.iter().any(|cut| is_undone(cut));
@@ -170,12 +193,16 @@ impl Alarm {
         let is_excused = self.is_excused_by(excuses.iter(), now);
         // The shards needn't be asked if a verdict was exact about what these waivers cover.
         let is_covered = excuses.iter().any(|it| it.matching == Match::ANY)
-            || self.is_deferred && !self.is_late && still_hold(&given.waived, evidence.waivers);
+            || self.is_deferred
+                && !self.is_late
+                && !is_dropped
+                && still_hold(&given.waived, evidence.waivers);
         self.findings = if lasts { findings } else { Vec::new() };
         match (lasts, is_excused) {
             (true, false) => return self.end(Phase::Standing),
             (false, _) if was_undone || !is_left => return self.end(Phase::Over),
-            _ if is_covered || !is_left => return self.excuse(evidence.waivers),
+            (false, _) if self.is_guess => return self.end(Phase::Over),
+            _ if is_covered || !is_left || self.is_guess => return self.excuse(evidence.waivers),
             _ if self.retrials >= MOST_RETRIALS => return self.end(Phase::Unsettled),
             // The last retrial's witness wasn't the step's doing, and mustn't be the next one's too.
             (false, _) if is_foreign && self.retrials > 0 => {
@@ -217,7 +244,7 @@ impl Alarm {
                 let Self { witness, starts, .. } = Self::new(Moment::default(), witness, false);
                 let blame = self.witness.blame.take();
                 (self.witness, self.starts) = (Violation { blame, ..witness }, starts);
-                self.phase = Phase::Due;
+                (self.phase, self.findings) = (Phase::Due, Vec::new());
             }
             None if judgement.doubt == Some(hopcheck_model::Reason::TooComplex) => {
                 self.phase = Phase::Unsettled;

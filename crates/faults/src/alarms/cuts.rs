@@ -121,6 +121,16 @@ impl Reader {
 }
 
 impl Cut {
+    /// The step must write only keys that were read.
+    pub fn after(&self, step: &Step) -> Cut {
+        let mut cut = self.clone();
+        cut.oracle.apply(step);
+        for (switch, op) in step.ops() {
+            cut.written.entry(switch).and_modify(|it| Arc::make_mut(it).apply(op));
+        }
+        cut
+    }
+
     /// What gives the keys that a step writes the values that they have at another cut.
     pub fn changes_to(&self, other: &Cut, step: &Step) -> Vec<Change> {
         let mut keys = BTreeMap::<SwitchId, foldhash::HashSet<Option<Written>>>::new();

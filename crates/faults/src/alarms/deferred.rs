@@ -1,7 +1,7 @@
 //! Finds the verdicts that were expected only while waivers lasted.
 //!
 //! They are read apart from the others and a few at a time, and only so many are followed, so that a
-//! large maintenance holds up no page. Audits cover those that aren't.
+//! large maintenance holds up no page. The rest wait in the ledger, and audits cover them meanwhile.
 
 use hopcheck_cluster::waivers_in;
 use hopcheck_ledger::{Error, Ledger};
@@ -32,12 +32,12 @@ pub(super) struct Deferred {
 }
 
 impl Deferred {
-    /// Reads on towards `to`, and makes alarms for `wanted` verdicts. With no `room`, it passes over them.
+    /// Reads on towards `to`, and makes alarms for `wanted` verdicts.
     pub fn take(
         &mut self,
         ledger: &Ledger,
         (to, in_force): (Position, &[Waiver]),
-        (wanted, room): (usize, usize),
+        wanted: usize,
         unix_ms: u64,
     ) -> Result<Vec<Alarm>, Error> {
         let (head, network, mut alarms) = (ledger.head(), network_of(ledger)?, Vec::new());
@@ -65,10 +65,8 @@ impl Deferred {
                 let is_waived =
                     |witness: &&Violation| waived.iter().any(|it| it.kind == witness.kind);
                 for witness in judgement.violations.iter().filter(is_waived) {
-                    if alarms.len() < room {
-                        let opened = moment_of(&placed, &network, unix_ms);
-                        alarms.push(Alarm::new(opened, witness, false).deferred());
-                    }
+                    let opened = moment_of(&placed, &network, unix_ms);
+                    alarms.push(Alarm::new(opened, witness, false).deferred());
                 }
                 (self.through, reads) = (position, reads + 1);
             }

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Footprint, Judgement, Key, KeyRange, Position, Reason, Violation};
+use hopcheck_model::{Footprint, Judgement, Position, Reason, Violation};
 
 use super::STRETCH;
 use super::alarm::Alarm;
 use super::cuts::MOST_REPLAYED;
+use crate::probes::meets;
 use crate::{network_of, step_at};
 
 const MOST_VERDICTS: usize = 5000;
@@ -66,13 +67,7 @@ impl Later {
                     self.footprints.entry(position).or_insert(own)
                 }
             };
-            let touches = match footprint {
-                Footprint::Everything => true,
-                Footprint::Routes(all) => {
-                    all.iter().any(|&(vrf, dst)| KeyRange::of(vrf, dst).holds(Key::of(&header)))
-                }
-            };
-            if touches {
+            if meets(footprint, &header) {
                 self.shared.insert(lull);
                 lulls.push(lull);
             }

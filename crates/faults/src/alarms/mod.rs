@@ -8,6 +8,7 @@
 mod alarm;
 mod cuts;
 mod deferred;
+mod guesses;
 mod late;
 mod lulls;
 mod naming;
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_ledger::{Base, Error, Head, Ledger};
-use hopcheck_model::{Judgement, Kind, Name, Network, Position, Step, Waiver};
+use hopcheck_model::{Judgement, Kind, Name, Network, Position, Reason, Step, Waiver};
 use serde::{Deserialize, Serialize};
 
 use self::alarm::{Alarm, Evidence, Phase};
@@ -38,6 +39,8 @@ const ROUND_ALARMS: usize = 250;
 const STRETCH: u64 = 4096;
 /// When alerts are turned on, they go back over this many steps. Audits cover the rest.
 const FIRST_STEPS: u64 = 10_000;
+/// Alarms keep so many operations between them, to take their steps back.
+const MOST_KEPT: usize = 50_000;
 const MOST_MARKS: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,6 +59,8 @@ pub struct Alarms {
     /// By number.
     alarms: BTreeMap<u64, Alarm>,
     count: u64,
+    /// The steps whose findings the shards couldn't tell, until an audit has been searched for them.
+    unsettled: BTreeSet<Position>,
     /// Alerts have been off since the last round.
     is_off: bool,
     /// Where the last round looked, and with which waivers.
@@ -120,7 +125,7 @@ impl Alarms {
     pub fn has_work(&self, head: &Head, waivers: &[Waiver], old_ms: u64) -> bool {
         let has_moved = self.looked.0 != head.stored || self.looked.1 != waivers;
         self.marks.front().is_some_and(|it| it.unix_ms <= old_ms)
-            || self.deferred.through < self.through
+            || self.deferred.through < self.through && self.deferred_room() > 0
             || !self.unseen.is_empty()
             || self.alarms.iter().any(|(&number, it)| has_moved || self.is_due(number, it))
     }
@@ -138,13 +143,15 @@ impl Alarms {
         let mut standing = self.unseen.split_off(self.unseen.len().saturating_sub(ROUND_ALARMS));
         let stands = |it: &Alarm| matches!(it.phase, Phase::Standing | Phase::Waived(_));
         standing.retain(|number| self.alarms.get(number).is_some_and(stands));
-        let due = self.due(ledger, now)?;
+        let due = self.due(ledger, now, oldest)?;
         let numbers = standing.iter().chain(due.iter().map(|it| &it.number));
         let headers = numbers.filter_map(|it| self.alarms[it].header().resolve(&network));
         let headers: BTreeSet<_> = headers.collect();
         if !(standing.is_empty() && due.is_empty()) {
             let around = due.iter().map(|it| &self.alarms[&it.number]);
-            let around = around.flat_map(|it| [it.before(), it.opened.position]);
+            let around = around
+                .filter(|it| it.before() >= oldest)
+                .flat_map(|it| [it.before(), it.opened.position]);
             let lulls = due.iter().flat_map(|it| it.lulls.iter().copied());
             let positions = around.chain(lulls).chain([now.max(oldest)]).collect();
             let steps = due.iter().map(|it| &*it.step);
@@ -153,13 +160,25 @@ impl Alarms {
                 Evidence { cuts: &cuts, now: &cuts.at[&now.max(oldest)], waivers, oldest };
             standing.iter().for_each(|number| self.alarm(*number).look_again(&evidence));
             self.unseen.retain(|number| due.iter().all(|it| it.number != *number));
+            let size = |it: &Alarm| it.kept.as_ref().map_or(0, |it| it.size());
+            let mut kept: usize = self.alarms.values().map(size).sum();
             for Due { number, step, given, lulls } in &due {
-                let retrial = self.alarm(*number).examine((step, given), lulls, &evidence);
+                let alarm = self.alarm(*number);
+                kept -= size(alarm);
+                let retrial = alarm.examine((step, given), lulls, &evidence);
+                alarm.kept.take_if(|it| kept + it.size() > MOST_KEPT);
+                kept += size(alarm);
                 self.retrials.extend(retrial.map(|it| (*number, it.into())));
             }
         }
         naming::name(ledger, now, &mut self.alarms, &BTreeSet::from_iter(&self.unseen))?;
-        self.alarms.retain(|_, it| !matches!(it.phase, Phase::Over | Phase::Unsettled));
+        let ended =
+            self.alarms.extract_if(.., |_, it| matches!(it.phase, Phase::Over | Phase::Unsettled));
+        let unsettled = ended.filter(|(_, it)| it.phase == Phase::Unsettled && !it.is_late);
+        self.unsettled.extend(unsettled.map(|(_, it)| it.opened.position));
+        while self.unsettled.len() > MOST_ALARMS {
+            self.unsettled.pop_first();
+        }
         Ok(())
     }
 
@@ -190,9 +209,16 @@ impl Alarms {
             unstored.zip(self.marks.back()).is_some_and(|(a, b)| a.unix_ms + WAIT_MS <= b.unix_ms);
         (self.base, self.is_off) != (older.base, older.is_off)
             || !self.alerts().eq(older.alerts())
+            || !self.waived().eq(older.waived())
+            || self.unsettled != older.unsettled
             || self.deferred.through.0 >= older.deferred.through.0 + STEPS
             || self.through.0 >= older.through.0 + STEPS
             || has_waited
+    }
+
+    /// Their steps may be gone from the ledger by the time that a new leader would read them again.
+    fn waived(&self) -> impl Iterator<Item = &u64> {
+        self.alarms.iter().filter(|(_, it)| matches!(it.phase, Phase::Waived(_))).map(|it| it.0)
     }
 
     /// One for each alarm that fires. Several may be the same.
@@ -204,8 +230,8 @@ impl Alarms {
     /// Whether each finding of the verdicts up to a position fires, is waived or is no longer followed.
     pub(crate) fn settled(&self, waivers: &[Waiver]) -> impl Fn(Position) -> bool + use<> {
         let open = self.alarms.values().filter(|it| !it.is_settled(waivers));
-        let read =
-            self.base.map_or(Position(0), |_| self.through.min(self.deferred.through).next());
+        let deferred = if self.deferred_room() > 0 { self.deferred.through } else { self.through };
+        let read = self.base.map_or(Position(0), |_| self.through.min(deferred).next());
         let first = open.map(|it| it.opened.position).fold(read, Position::min);
         move |position| position < first
     }
@@ -240,9 +266,9 @@ impl Alarms {
     ) -> Result<(), Error> {
         let due =
             self.alarms.iter().filter(|&(&number, it)| it.is_deferred && self.is_due(number, it));
-        let limits = (ROUND_DEFERRED.saturating_sub(due.count()), self.deferred_room());
+        let wanted = ROUND_DEFERRED.saturating_sub(due.count()).min(self.deferred_room());
         self.deferred.through = self.deferred.through.max(self.began);
-        let taken = self.deferred.take(ledger, (self.through, waivers), limits, old_ms)?;
+        let taken = self.deferred.take(ledger, (self.through, waivers), wanted, old_ms)?;
         taken.into_iter().for_each(|alarm| self.add(alarm));
         Ok(())
     }
@@ -302,6 +328,7 @@ impl Alarms {
             let placed = step_at(ledger, position)?;
             self.add(Alarm::new(moment_of(&placed, network, unix_ms), witness, false));
         }
+        self.unsettled.extend((judgement.doubt == Some(Reason::TooComplex)).then_some(position));
         self.through = position;
         Ok(())
     }
@@ -313,7 +340,7 @@ impl Alarms {
 
     /// The alarms to examine. They are the newest, which may have yet to page, and near each other,
     /// so that the tables are read only once or twice.
-    fn due(&mut self, ledger: &Ledger, now: Position) -> Result<Vec<Due>, Error> {
+    fn due(&mut self, ledger: &Ledger, now: Position, oldest: Position) -> Result<Vec<Due>, Error> {
         let due = self.alarms.iter().rev().filter(|&(&number, it)| self.is_due(number, it));
         let (mut due, mut chosen) = (Vec::from_iter(due.map(|it| *it.0)), Vec::<Due>::new());
         due.truncate(ROUND_ALARMS);
@@ -321,11 +348,14 @@ impl Alarms {
         for number in due {
             let alarm = self.alarm(number);
             let position = alarm.opened.position;
-            if alarm.before() < ledger.oldest() || position == Position(0) {
+            if let Some(kept) = alarm.kept.as_ref().filter(|_| alarm.before() < oldest) {
+                let given = Given { own: kept.expect.clone(), waived: Vec::new() };
+                chosen.push(Due { number, step: kept.undo().into(), given, lulls: Vec::new() });
+            } else if alarm.before() < oldest || position == Position(0) {
                 alarm.phase = Phase::Unsettled;
             } else if newest.get_or_insert(position).0.abs_diff(position.0) <= MOST_REPLAYED {
                 let own = step_at(ledger, position)?;
-                first = first.min(if alarm.alert.is_none() { position } else { now });
+                first = first.min(if alarm.is_unproven() { position } else { now });
                 let (given, step) = match alarm.is_late {
                     true => Default::default(),
                     false => (Given::to(ledger, &own)?, own.step),
@@ -336,7 +366,7 @@ impl Alarms {
         let mut later = Later::read(ledger, first, now)?;
         for Due { number, lulls, .. } in &mut chosen {
             let alarm = &self.alarms[number];
-            if alarm.alert.is_none() {
+            if alarm.is_unproven() && alarm.before() >= oldest {
                 *lulls = later.lulls_of(ledger, alarm)?;
             }
         }

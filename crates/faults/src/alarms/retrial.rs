@@ -1,6 +1,7 @@
 //! The dry run that looks for another witness of a step.
 
-use hopcheck_model::{Edit, Expect, Footprint, Network, Step, Waiver};
+use hopcheck_model::{Change, Edit, Expect, Footprint, Network, Op, Seq, Step, SwitchId, Waiver};
+use serde::{Deserialize, Serialize};
 
 use super::cuts::{Cut, Cuts};
 
@@ -27,6 +28,43 @@ impl Retrial {
             Step { changes: from.changes_to(to, step).into(), edits, ..Step::default() }
         });
         Self { undo, redo: Step { expect, ..redo }, waivers: waivers.to_vec() }
+    }
+}
+
+/// What takes a step back, kept so that it can be retried once the ledger has dropped it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Kept {
+    changes: Vec<(SwitchId, Vec<Op>)>,
+    edits: Vec<Edit>,
+    /// The step's own.
+    pub expect: Vec<Expect>,
+}
+
+impl Kept {
+    pub fn new(step: &Step, [before, now]: [&Cut; 2], expect: &[Expect]) -> Self {
+        let changes = now.changes_to(before, step).into_iter().map(|it| (it.switch, it.ops));
+        let [edits, _] = edits_left(step, before, now);
+        Self { changes: changes.collect(), edits, expect: expect.to_vec() }
+    }
+
+    pub fn size(&self) -> usize {
+        self.changes.iter().map(|it| it.1.len()).sum::<usize>()
+            + self.edits.len()
+            + self.expect.len()
+    }
+
+    /// It writes the same keys as the step.
+    pub fn undo(&self) -> Step {
+        let changes =
+            self.changes.iter().map(|(switch, ops)| Change::new(*switch, Seq(0), ops.clone()));
+        Step { changes: changes.collect(), ..Step::default() }
+    }
+
+    /// What stands in for the step and the cut before it: the latest cut, less the step.
+    pub fn around(&self, now: &Cut) -> (Step, Cut) {
+        let (back, again) = apply_all(now.oracle.network(), &self.edits);
+        let undo = Step { edits: back, ..self.undo() };
+        (Step { edits: again, ..self.undo() }, now.after(&undo))
     }
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{Header, Judgement, Kind, Name, Network, Prefix, Violation};
+use hopcheck_model::{
+    Footprint, Header, Judgement, Key, KeyRange, Kind, Name, Network, Prefix, Violation,
+};
 
 use crate::register::id_of;
 
@@ -18,7 +20,11 @@ pub(crate) fn headers_of(judgement: &Judgement, network: &Network) -> Vec<Header
 
 /// Each of a witness's addresses begins with a prefix that holds it.
 pub(crate) fn listed_prefixes(witness: &Violation) -> impl Iterator<Item = Prefix> {
-    witness.addresses.iter().filter_map(|it| it.split(' ').next()?.parse().ok())
+    witness.addresses.iter().filter_map(|it| prefix_of(it))
+}
+
+fn prefix_of(listed: &str) -> Option<Prefix> {
+    listed.split(' ').next()?.parse().ok()
 }
 
 /// The witness's header, and the same for the first address of some other destinations that it lists.
@@ -27,12 +33,28 @@ pub(crate) fn headers_like(
     network: &Network,
 ) -> impl Iterator<Item = Header> + use<> {
     let own = witness.header.resolve(network);
-    let others = listed_prefixes(witness).filter_map(|prefix| {
-        let own = own.filter(|own| !prefix.holds(own.family, own.dst))?;
-        let src = if own.family == prefix.family() { own.src } else { 0 };
-        Some(Header { family: prefix.family(), dst: prefix.bits(), src, ..own })
-    });
+    let others = listed_headers(witness, network).map(|it| it.0).filter(|&it| Some(it) != own);
     own.into_iter().chain(others).take(PROBES_PER_FAULT).collect::<Vec<_>>().into_iter()
+}
+
+/// For each destination that a witness lists, its own header or the same for the first address.
+pub(crate) fn listed_headers<'a>(
+    witness: &'a Violation,
+    network: &Network,
+) -> impl Iterator<Item = (Header, &'a String)> + use<'a> {
+    let own = witness.header.resolve(network);
+    witness.addresses.iter().filter_map(move |listed| {
+        let (own, prefix) = (own?, prefix_of(listed)?);
+        let src = if own.family == prefix.family() { own.src } else { 0 };
+        let other = Header { family: prefix.family(), dst: prefix.bits(), src, ..own };
+        Some((if prefix.holds(own.family, own.dst) { own } else { other }, listed))
+    })
+}
+
+/// Whether a step with this footprint may alter how the header fares.
+pub(crate) fn meets(footprint: &Footprint, header: &Header) -> bool {
+    let Footprint::Routes(routes) = footprint else { return true };
+    routes.iter().any(|&(vrf, dst)| KeyRange::of(vrf, dst).holds(Key::of(header)))
 }
 
 /// The ids of the header's faults of these kinds.

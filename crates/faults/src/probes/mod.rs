@@ -12,7 +12,7 @@ use crate::moments::before;
 use crate::network_of;
 use crate::register::{Register, id_of};
 use headers::{PROBES_PER_FAULT, headers_like};
-pub(crate) use headers::{causes_behind, headers_of, listed_prefixes};
+pub(crate) use headers::{causes_behind, headers_of, listed_headers, listed_prefixes, meets};
 use replay::{Replay, Seen};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.

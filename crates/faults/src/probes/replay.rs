@@ -6,11 +6,9 @@ use foldhash::HashSet;
 use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
-use hopcheck_model::{
-    Fault, Footprint, Header, Judgement, Key, KeyRange, Moment, Name, Op, Port, Position, Step,
-};
+use hopcheck_model::{Fault, Header, Judgement, Moment, Name, Op, Port, Position, Step};
 
-use super::{PROBES_PER_FAULT, causes_behind};
+use super::{PROBES_PER_FAULT, causes_behind, meets};
 use crate::moments::{before, moment_of};
 use crate::register::{Register, id_of};
 use crate::sieve::{Sieve, scope_of};
@@ -261,9 +259,4 @@ impl<'a> Replay<'a> {
         let names = || switches.map(|switch| network.switch_name(switch).clone()).collect();
         (step.edits.is_empty() && step.intents.is_none()).then(names)
     }
-}
-
-fn meets(footprint: &Footprint, header: &Header) -> bool {
-    let Footprint::Routes(routes) = footprint else { return true };
-    routes.iter().any(|&(vrf, dst)| KeyRange::of(vrf, dst).holds(Key::of(header)))
 }

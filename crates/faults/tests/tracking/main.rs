@@ -45,8 +45,12 @@ fn play(case: &Case) -> (Vec<Entry>, Vec<Audit>) {
 }
 
 fn store(entries: Vec<Entry>) -> (TempDir, LedgerMachine) {
+    store_with(entries, Settings::default())
+}
+
+fn store_with(entries: Vec<Entry>, settings: Settings) -> (TempDir, LedgerMachine) {
     let dir = tempfile::tempdir().unwrap();
-    let mut machine = LedgerMachine::open(dir.path(), Settings::default()).unwrap();
+    let mut machine = LedgerMachine::open(dir.path(), settings).unwrap();
     machine.restore(None).unwrap();
     (1..).zip(entries).for_each(|(index, entry)| machine.apply(index, entry.encode()).unwrap());
     (dir, machine)

@@ -74,11 +74,13 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
     }
     pause = pause.min(RETRIALS);
     let old_ms = now_ms.saturating_sub(settings.after_ms);
-    if !alarms.has_work(&head, &waivers, old_ms) {
+    let register = serving.office.desk.tracking.latest().filter(|it| alarms.can_learn_from(it));
+    if register.is_none() && !alarms.has_work(&head, &waivers, old_ms) {
         return Ok(pause);
     }
     let (ledger, mut own) = (serving.node.ledger.clone(), std::mem::take(alarms));
     let round = in_background("alarms".into(), STACK_BYTES, async move {
+        register.iter().try_for_each(|it| own.learn_from(&ledger, it, old_ms))?;
         own.round(&ledger, &waivers, old_ms).map(|()| (own, thread_time()))
     });
     let (own, spent) = round.await.ok_or(Stop::Retry)??;

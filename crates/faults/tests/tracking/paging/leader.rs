@@ -14,9 +14,13 @@ const URL: &str = "w";
 pub struct Leader {
     tracker: Tracker,
     alarms: Alarms,
+    /// As the log has them.
+    stored_alarms: Alarms,
     outbox: Outbox,
-    /// What the webhook takes to be firing: each alert's kind, by its labels.
-    paged: BTreeMap<String, String>,
+    /// What the webhook takes to be firing: each alert's kind and destinations, by its labels.
+    pub paged: BTreeMap<String, (String, String)>,
+    /// Whether the shards give up on every retrial.
+    pub is_overtaxed: bool,
 }
 
 fn shard(ledger: &Ledger) -> Engine {
@@ -26,24 +30,32 @@ fn shard(ledger: &Ledger) -> Engine {
 
 impl Leader {
     pub fn new(limits: Limits) -> Self {
-        let (alarms, outbox, paged) = Default::default();
-        Self { tracker: Tracker::new(Default::default(), limits), alarms, outbox, paged }
+        let (alarms, stored_alarms, outbox, paged, is_overtaxed) = Default::default();
+        Self {
+            tracker: Tracker::new(Default::default(), limits),
+            alarms,
+            stored_alarms,
+            outbox,
+            paged,
+            is_overtaxed,
+        }
     }
 
     pub fn fail_over(&mut self) {
         let register = stored::decode(&self.tracker.register.encode()).unwrap();
         self.tracker = Tracker::new(register, self.tracker.limits);
-        self.alarms = stored::decode(&stored::encode(&self.alarms)).unwrap();
+        self.alarms = stored::decode(&stored::encode(&self.stored_alarms)).unwrap();
         self.outbox = stored::decode(&stored::encode(&self.outbox)).unwrap();
     }
 
     pub fn paged_kinds(&self) -> BTreeSet<&str> {
-        self.paged.values().map(String::as_str).collect()
+        self.paged.values().map(|it| it.0.as_str()).collect()
     }
 
     /// Whether another round would do nothing.
     pub fn is_idle(&self, ledger: &Ledger, waivers: &[Waiver], now_ms: u64) -> bool {
         !self.alarms.has_work(&ledger.head(), waivers, now_ms - AFTER_MS)
+            && !self.alarms.can_learn_from(&self.tracker.register)
             && self.alarms.poll_retrial().is_none()
             && !self.outbox.awaits_an_audit()
     }
@@ -72,18 +84,23 @@ impl Leader {
             let [undo, redo] = [&retrial.undo, &retrial.redo]
                 .map(|step| Step { entangled: targets.note_step(step), ..step.clone() });
             let mut network = (**shard.network()).clone();
-            let judgement =
-                match undo.edits.iter().chain(&redo.edits).all(|it| network.apply(it).is_ok()) {
-                    true => {
-                        shard.apply(&undo);
-                        shard.judge(&redo)
-                    }
-                    false => hopcheck_model::Judgement::too_complex(),
-                };
+            let judgement = match !self.is_overtaxed
+                && undo.edits.iter().chain(&redo.edits).all(|it| network.apply(it).is_ok())
+            {
+                true => {
+                    shard.apply(&undo);
+                    shard.judge(&redo)
+                }
+                false => hopcheck_model::Judgement::too_complex(),
+            };
             self.alarms.handle_retried(number, &judgement, shard.network());
         }
+        self.alarms.learn_from(ledger, &self.tracker.register, now_ms - AFTER_MS).unwrap();
         if self.alarms.has_work(&head, waivers, now_ms - AFTER_MS) {
             self.alarms.round(ledger, waivers, now_ms - AFTER_MS).unwrap();
+        }
+        if self.alarms.has_news_for(&self.stored_alarms) {
+            self.stored_alarms = self.alarms.clone();
         }
     }
 
@@ -105,7 +122,13 @@ impl Leader {
                 let (labels, kind) =
                     (alert["labels"].to_string(), alert["labels"]["kind"].as_str());
                 match kind.filter(|_| alert["status"] == "firing") {
-                    Some(kind) => self.paged.insert(labels, kind.into()),
+                    Some(kind) => self.paged.insert(
+                        labels,
+                        (
+                            kind.into(),
+                            alert["annotations"]["destinations"].as_str().unwrap().into(),
+                        ),
+                    ),
                     None => self.paged.remove(&labels),
                 };
             }

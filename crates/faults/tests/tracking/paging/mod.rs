@@ -1,6 +1,7 @@
 //! An alert fires just when the from-scratch checker says that an unexcused fault has stood long
 //! enough: through waivers, edits, partial repairs, link subnets, rewrites and failovers.
 
+mod cases;
 mod leader;
 mod world;
 

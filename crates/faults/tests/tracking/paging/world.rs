@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
-use hopcheck_ledger::{Batch, Entry, Ledger, LedgerMachine, Placed, Rules};
+use hopcheck_ledger::{Batch, Entry, Ledger, LedgerMachine, Placed, Rules, Settings};
 use hopcheck_log::Machine;
 use hopcheck_model::{
     Change, Edit, Expect, Header, Judgement, Network, Position, Prefix, Scope, Seq, Step, Targets,
@@ -53,7 +53,7 @@ pub fn headers() -> impl Iterator<Item = Header> {
     hosts.map(|it| Header::to(VrfId(0), it.family(), it.bits()))
 }
 
-fn route(dst: &str, action: Value) -> Value {
+pub fn route(dst: &str, action: Value) -> Value {
     json!({"op": "set_route", "dst": dst, "action": action})
 }
 
@@ -64,6 +64,10 @@ fn change(network: &Network, switch: &str, ops: Vec<Value>) -> Change {
 
 impl World {
     pub fn new(seed: u64) -> Self {
+        Self::with(seed, Settings::default())
+    }
+
+    pub fn with(seed: u64, settings: Settings) -> Self {
         let network = Arc::new(json::parse_network(NETWORK.as_bytes()).unwrap());
         let mut base = Vec::new();
         for (rack, dst) in [(1, PREFIXES[1]), (2, PREFIXES[2])] {
@@ -90,8 +94,10 @@ impl World {
         }
         engine.finish_load();
         let start = [Entry::Start(network), Entry::BaseBegin { load: 1 }];
-        let (_dir, machine) =
-            crate::store([start, [Entry::BaseRules(rules), Entry::BaseDone]].concat());
+        let (_dir, machine) = crate::store_with(
+            [start, [Entry::BaseRules(rules), Entry::BaseDone]].concat(),
+            settings,
+        );
         let (rng, (waivers, seqs, undos)) = (StdRng::seed_from_u64(seed), Default::default());
         Self { rng, oracle, waivers, engine, targets, machine, _dir, entries: 4, seqs, undos }
     }
@@ -106,9 +112,14 @@ impl World {
             self.waivers.remove(self.rng.random_range(..self.waivers.len()));
             return;
         }
+        let expect = self.random_expect();
+        self.waive(expect, now_ms);
+    }
+
+    pub fn waive(&mut self, expect: Expect, now_ms: u64) {
         let waiver = Waiver {
             id: self.rng.next_u64().to_string().into(),
-            expect: self.random_expect(),
+            expect,
             reason: String::new(),
             after: self.ledger().head().position,
             granted_us: now_ms * 1000,
@@ -127,6 +138,14 @@ impl World {
             true => self.random_mend(),
             false => self.random_harm(),
         };
+        self.record(own)
+    }
+
+    pub fn submit(&mut self, switch: &str, ops: Vec<Value>) -> Judgement {
+        self.record(change(self.oracle.network(), switch, ops).into()).1
+    }
+
+    fn record(&mut self, own: Step) -> (Step, Judgement) {
         let mut step = own.clone();
         for change in &mut step.changes {
             self.seqs[change.switch.index()] += 1;
@@ -139,7 +158,7 @@ impl World {
         self.oracle.apply(&step);
         let own = Step { entangled: step.entangled, ..own };
         let steps = vec![Placed { position, step: Arc::new(step), stamp: None }];
-        self.log(Entry::Batch(Batch { unix_us: 0, steps }));
+        self.log(Entry::Batch(Batch { unix_us: position.0, steps }));
         let exception: Option<(Position, _)> =
             (!judgement.is_safe()).then(|| (position, judgement.clone()));
         self.log(Entry::Verdicts { through: position, exceptions: Vec::from_iter(exception) });

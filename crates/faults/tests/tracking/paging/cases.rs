@@ -1,0 +1,145 @@
+//! What random histories don't reach: limits, and steps that the ledger has dropped.
+
+use std::time::Duration;
+
+use hopcheck_faults::Limits;
+use hopcheck_ledger::Settings;
+use hopcheck_model::{Expect, Judgement, Kind, Match, VrfId};
+use serde_json::json;
+
+use super::leader::{AFTER_MS, Leader};
+use super::world::{World, route};
+
+/// Two of tor2's hosts.
+const HOSTS: [&str; 2] = ["10.0.0.6", "10.0.0.7"];
+
+struct Scene {
+    world: World,
+    leader: Leader,
+    now_ms: u64,
+}
+
+impl Scene {
+    fn new(settings: Settings) -> Self {
+        Self {
+            world: World::with(1, settings),
+            leader: Leader::new(Limits::default()),
+            now_ms: 1_000_000,
+        }
+    }
+
+    fn forgetful() -> Self {
+        let (time, rewind) = (Duration::ZERO, Duration::ZERO);
+        Self::new(Settings { changes: 0, time, rewind, segment_bytes: 3000, ..Settings::default() })
+    }
+
+    /// Lets time pass, and returns how many alerts fire.
+    fn settle(&mut self) -> usize {
+        let (ledger, waivers) = (self.world.ledger(), &self.world.waivers);
+        for round in 0.. {
+            self.now_ms += AFTER_MS;
+            self.leader.track(&ledger, waivers, self.now_ms, false);
+            self.leader.follow(&ledger, waivers, self.now_ms);
+            self.leader.send(&ledger, waivers, self.now_ms);
+            if round > 3 && self.leader.is_idle(&ledger, waivers, self.now_ms) {
+                break;
+            }
+            assert!(round < 1000, "the rounds don't end");
+        }
+        self.leader.paged.len()
+    }
+
+    /// Records harmless steps until the ledger has dropped all that are there now.
+    fn age(&mut self) {
+        let ledger = self.world.ledger();
+        let last = ledger.head().position;
+        while ledger.oldest() <= last {
+            self.world.submit("spine2", vec![route("192.0.2.0/24", "deny".into())]);
+            while ledger.usage().backlog > 0 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
+
+    fn waive(&mut self, dst: &str) {
+        let matching = Match::route(VrfId(0), dst.parse().unwrap());
+        self.world.waive(Expect { kind: Kind::BlackHole, matching, intent: None }, self.now_ms);
+    }
+
+    /// Returns the host that the verdict shows, and the other.
+    fn lose_both(&mut self, switch: &str) -> [&'static str; 2] {
+        let Judgement { violations, .. } =
+            self.world.submit(switch, HOSTS.map(|it| route(it, json!({"ports": []}))).into());
+        let shown = usize::from(violations[0].header.dst.to_string() == HOSTS[1]);
+        [HOSTS[shown], HOSTS[1 - shown]]
+    }
+
+    fn lead(&mut self, switch: &str, dst: &str, ports: &[&str]) {
+        self.world.submit(switch, vec![route(dst, json!({"ports": ports}))]);
+    }
+}
+
+#[test]
+fn a_second_outage_with_a_standing_root_cause_pages_although_its_retrial_is_too_complex() {
+    let mut scene = Scene::new(Settings::default());
+    scene.leader.is_overtaxed = true;
+    scene.lead("spine1", "10.0.0.5", &[]);
+    assert_eq!(scene.settle(), 1);
+    let [shown, other] = scene.lose_both("spine1");
+    scene.lead("spine1", shown, &["t2"]);
+    assert_eq!(scene.settle(), 2);
+    scene.lead("spine1", other, &["t2"]);
+    assert_eq!(scene.settle(), 1);
+}
+
+#[test]
+fn a_change_that_has_aged_out_pages_until_all_that_it_lost_is_mended_or_waived() {
+    for waives in [false, true] {
+        let mut scene = Scene::forgetful();
+        let hosts = scene.lose_both("tor2");
+        assert_eq!(scene.settle(), 1);
+        scene.age();
+        scene.leader.fail_over();
+        for (host, left) in hosts.into_iter().zip([1, 0]) {
+            if waives {
+                scene.waive(host)
+            } else {
+                scene.lead("tor2", host, &["h"])
+            }
+            assert_eq!(scene.settle(), left);
+        }
+    }
+}
+
+#[test]
+fn a_waived_change_that_has_aged_out_pages_under_the_next_leader_when_its_waiver_ends() {
+    let mut scene = Scene::forgetful();
+    scene.waive("10.0.0.4/30");
+    scene.lose_both("tor2");
+    assert_eq!(scene.settle(), 0);
+    scene.age();
+    scene.leader.fail_over();
+    assert_eq!(scene.settle(), 0);
+    scene.world.waivers.clear();
+    assert_eq!(scene.settle(), 1);
+}
+
+#[test]
+fn a_prefix_that_is_lost_everywhere_behind_more_waived_faults_than_are_followed_pages_too() {
+    let mut scene = Scene::new(Settings::default());
+    scene.waive("10.0.0.0/8");
+    let rack = [("tor2", "h"), ("tor1", "up1"), ("spine1", "t2")];
+    rack.into_iter().for_each(|(switch, port)| scene.lead(switch, "10.1.0.0/16", &[port]));
+    for number in 0..2050 {
+        scene.lead("spine1", &format!("10.1.{}.{}", number / 256, number % 256), &[]);
+    }
+    scene.world.submit("tor2", vec![route(HOSTS[1], "discard".into())]);
+    assert_eq!(scene.settle(), 0);
+    scene.world.waivers.clear();
+    scene.settle();
+    assert!(
+        scene.leader.paged.values().any(|it| it.1 == "10.0.0.7/32"),
+        "{:?}",
+        scene.leader.paged
+    );
+}
