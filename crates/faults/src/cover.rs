@@ -5,7 +5,9 @@
 //! else takes an audit beyond the excuses, which is exact.
 
 use hopcheck_engine::{Audit, Excuses};
-use hopcheck_model::{Expect, Fault, Header, Match, Network, Position, Row, Violation, Waiver};
+use hopcheck_model::{
+    Expect, Fault, Header, Match, Network, Position, Prefix, Row, Violation, Waiver,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::probes::listed_prefixes;
@@ -25,6 +27,9 @@ pub(crate) enum Cover<'a> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Age {
     first: Header,
+    /// As it was listed.
+    #[serde(default)]
+    prefix: Option<Prefix>,
     /// That of the latest witness.
     latest: Header,
     pub position: Position,
@@ -43,11 +48,12 @@ pub(crate) struct Answer {
 impl Age {
     /// It goes on from the `earlier` one while the fault lists that one's destination.
     fn of(witness: &Violation, latest: Header, earlier: Option<&Age>, now: (Position, u64)) -> Age {
+        let holding = listed_prefixes(witness).filter(|it| it.holds(latest.family, latest.dst));
+        let prefix = holding.max_by_key(|it| it.length());
         let lasts = |it: &&Age| {
-            let mut listed = listed_prefixes(witness);
-            it.first == latest || listed.any(|own| own.holds(it.first.family, it.first.dst))
+            it.first == latest || listed_prefixes(witness).any(|own| Some(own) == it.prefix)
         };
-        let fresh = Age { first: latest, latest, position: now.0, unix_ms: now.1 };
+        let fresh = Age { first: latest, prefix, latest, position: now.0, unix_ms: now.1 };
         earlier.filter(lasts).map_or(fresh, |it| Age { latest, ..*it })
     }
 
@@ -85,6 +91,16 @@ impl Record {
                 && self.age.as_ref().is_some_and(|age| it.expect.matching.holds(&age.latest))
         };
         waivers.iter().find(holds).filter(|_| matches!(self.cover(waivers), Cover::Whole(_)))
+    }
+
+    /// Whether one step gave the same outage another cause, as when a null route becomes a dead port.
+    fn goes_on_from(&self, earlier: &Record) -> bool {
+        let (own, witness) = (&self.tracked, &self.tracked.fault.witness);
+        earlier.tracked.cleared.as_ref().is_some_and(|it| it.position == own.opened.position)
+            && own.opened.position > Position(0)
+            && earlier.tracked.fault.witness.topic() == witness.topic()
+            && listed_prefixes(&earlier.tracked.fault.witness)
+                .any(|old| listed_prefixes(witness).any(|it| it == old))
     }
 
     fn excuses(&self, waivers: &[Waiver]) -> Vec<Match> {
@@ -146,14 +162,19 @@ impl Register {
 
     /// Brings the open faults' ages up to their witnesses.
     pub(crate) fn note_ages(&mut self, network: &Network) {
-        for Record { tracked, age, .. } in self.open.values_mut() {
-            let witness = &tracked.fault.witness;
-            let Some(header) = witness.header.resolve(network) else { continue };
-            let now = match age {
-                None => (tracked.opened.position, tracked.opened.unix_ms),
-                Some(_) => (self.through, self.through_ms),
+        for record in self.open.values_mut() {
+            let Some(header) = record.tracked.fault.witness.header.resolve(network) else {
+                continue;
             };
-            *age = Some(Age::of(witness, header, age.as_ref(), now));
+            let mut now = (self.through, self.through_ms);
+            if record.age.is_none() {
+                now = (record.tracked.opened.position, record.tracked.opened.unix_ms);
+                if let Some(earlier) = self.cleared.iter().find(|it| record.goes_on_from(it)) {
+                    record.meant.get_or_insert_default().extend(earlier.meant.iter().flatten());
+                }
+            }
+            record.age =
+                Some(Age::of(&record.tracked.fault.witness, header, record.age.as_ref(), now));
         }
     }
 }

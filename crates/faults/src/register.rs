@@ -16,6 +16,8 @@ use crate::waivers::Occasion;
 const MOST_CLEARED: usize = 1000;
 /// Past this many open faults, a further one gets no history, so that the log's entry stays small.
 const MOST_OPEN: usize = 10_000;
+/// A list that is this far behind the verdicts still counts as whole.
+const FRESH_MS: u64 = 2000;
 /// As many as an audit of a small network lists.
 const STORED_ADDRESSES: usize = 32;
 
@@ -117,6 +119,14 @@ impl Register {
     /// Whether this base has been audited. Until then its faults are unknown, however few are open.
     pub fn knows(&self, base: Base) -> bool {
         self.base == base && self.audited.is_some()
+    }
+
+    /// Whether a fault may stand that it doesn't list, with the verdicts stored through `stored`: some
+    /// step hasn't been looked at in full, or it is more than a moment behind, or full.
+    pub fn may_lack_a_fault(&self, stored: Position, behind_ms: u64) -> bool {
+        self.audited != Some(self.through)
+            || self.through < stored && behind_ms > FRESH_MS
+            || self.open.len() >= MOST_OPEN
     }
 
     pub fn open_count(&self) -> usize {

@@ -66,6 +66,9 @@ pub struct Status {
     /// How many faults the tracker has open. It may be some seconds behind. `None` until the base has
     /// been audited.
     pub open_faults: Option<u64>,
+    /// More may stand, which only an audit would find.
+    #[serde(default)]
+    pub faults_may_be_missing: bool,
     /// Where alerts go, in the order of the settings, and then former ones. None if alerts are off.
     #[serde(default)]
     pub webhooks: Vec<WebhookStatus>,

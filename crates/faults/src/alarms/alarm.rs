@@ -131,7 +131,7 @@ impl Alarm {
 
     /// Whether its witness must be shown to have stood with no break.
     pub fn is_unproven(&self) -> bool {
-        self.alert.is_none() || self.is_waived || self.retrials > 0
+        self.alert.is_none() || self.is_waived || self.findings.is_empty()
     }
 
     /// Looks at an alarm that was standing or waived.
@@ -148,7 +148,8 @@ impl Alarm {
             _ if is_all_it_has && is_waived => _ = self.excuse(evidence.waivers),
             Phase::Waived(_) if is_all_it_has => _ = self.end(Phase::Standing),
             Phase::Standing if stands && !is_waived => {}
-            _ => self.phase = Phase::Due,
+            _ if stands => self.phase = Phase::Due,
+            _ => (self.phase, self.findings) = (Phase::Due, Vec::new()),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Kind, TrackedFault, Unmodelled};
+use hopcheck_model::{Kind, TrackedFault, Unmodelled, Violation};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -115,6 +115,12 @@ impl Alert {
     /// Whether it sends its reader to another rule.
     pub fn blames_otherwise_than(&self, older: &Self) -> bool {
         self.annotations.get("blame") != older.annotations.get("blame")
+    }
+
+    /// Whether it has the witness's topic.
+    pub fn is_about(&self, witness: &Violation) -> bool {
+        self.labels.get("kind") == Some(&witness.kind.to_string())
+            && self.labels.get("intent").map(String::as_str) == witness.intent.as_deref()
     }
 
     /// The id of its root cause.

@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Fault, Position, TrackedFault};
+use hopcheck_model::{Fault, Position, Prefix, TrackedFault};
 
 use super::{Alert, Entry, Situation};
 use crate::cover::Cover;
-use crate::register::Record;
+use crate::probes::listed_prefixes;
+use crate::register::{Record, Register};
 
 #[derive(Default)]
 pub(super) struct Causes {
@@ -36,7 +37,7 @@ impl Situation<'_> {
         let (steps, is_settled) = (alarms.firing_steps(), alarms.settled(waivers));
         // Whatever is behind the log may not know yet that a fault has cleared.
         let known_ms = |at: Position, at_ms| if at >= stored { now_ms } else { at_ms };
-        let mut causes = Causes::default();
+        let (mut causes, mut untold) = (Causes::default(), Vec::new());
         for record @ Record { tracked, .. } in register.open.values() {
             let (id, earlier) = (tracked.id.as_str(), own.get(tracked.id.as_str()).copied());
             let fires = earlier.is_some_and(|it| it.position.is_none());
@@ -67,8 +68,14 @@ impl Situation<'_> {
             }
             if fires || earlier.is_some() && !alarmed.contains(id) {
                 causes.undecided.insert(id.into());
+            } else if !is_theirs {
+                untold.push((tracked, Vec::from_iter(listed_prefixes(&tracked.fault.witness))));
             }
         }
+        let is_ending = |id: &&str| !untold.is_empty() && !register.open.contains_key(*id);
+        let ending =
+            own.iter().filter(|(id, alert)| is_ending(id) && goes_on(alert, register, &untold));
+        causes.undecided.extend(ending.map(|(&id, _)| id.into()));
         for record in register.cleared.iter().filter(|it| register.is_unconfirmed(it)) {
             let id = record.tracked.id.as_str();
             let fires =
@@ -82,6 +89,24 @@ impl Situation<'_> {
         }
         causes
     }
+}
+
+/// Whether what an alert was about stands with another root cause, which has yet to fire.
+fn goes_on(alert: &Alert, register: &Register, untold: &[(&TrackedFault, Vec<Prefix>)]) -> bool {
+    let is_of_its_step = |it: &TrackedFault| {
+        alert.position == Some(it.opened.position.0) && alert.is_about(&it.fault.witness)
+    };
+    let cleared = register.cleared.iter().rev().map(|it| &it.tracked);
+    let last = cleared.clone().find(|it| Some(it.id.as_str()) == alert.fault());
+    let mut earlier = last.into_iter().chain(cleared.filter(|it| is_of_its_step(it)));
+    earlier.any(|TrackedFault { fault: Fault { witness: old, .. }, .. }| {
+        let prefixes = Vec::from_iter(listed_prefixes(old));
+        let overlaps = |new: &Prefix| prefixes.iter().any(|it| it.covers(*new) || new.covers(*it));
+        untold.iter().any(|(new, listed)| {
+            new.fault.witness.topic() == old.topic()
+                && (is_of_its_step(new) || listed.iter().any(overlaps))
+        })
+    })
 }
 
 /// It keeps the labels of an `earlier` one, and so goes on as that.

@@ -11,7 +11,7 @@ use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_engine::{Audit, Excuses};
 use hopcheck_faults::{Alarms, Limits, Register, Tracker, stored};
-use hopcheck_ledger::{Base, Entry, Error, Ledger};
+use hopcheck_ledger::{Base, Entry, Error, Head, Ledger};
 use hopcheck_model::{Position, Waiver};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -48,6 +48,8 @@ pub struct Tracking {
     state: Mutex<Option<(Tracker, Register)>>,
     /// The register as of the last round, for those who won't wait for the one that is running.
     latest: std::sync::Mutex<Option<Arc<Register>>>,
+    /// When the last round that has ended began.
+    round_at: std::sync::Mutex<Option<Instant>>,
     pub alarms: watch::Sender<Option<Arc<Alarms>>>,
     /// Whether an alert waits for an audit.
     pub is_awaited: AtomicBool,
@@ -63,6 +65,13 @@ impl Tracking {
     /// `None` until the base has been audited.
     pub fn open_count(&self, base: Base) -> Option<u64> {
         self.latest().filter(|it| it.knows(base)).map(|it| it.open_count() as u64)
+    }
+
+    /// Whether a register's list may lack a fault that stands.
+    pub fn may_lack_a_fault(&self, register: &Register, head: &Head) -> bool {
+        let round_at = *self.round_at.lock().expect("nothing panics under it");
+        let behind_ms = round_at.map_or(u64::MAX, |it| it.elapsed().as_millis() as u64);
+        register.may_lack_a_fault(head.stored, behind_ms)
     }
 
     pub fn latest(&self) -> Option<Arc<Register>> {
@@ -161,6 +170,10 @@ async fn track(serving: &Background<'_>) {
             true => advance(serving, &mut state, head.stored, Audited::No).await,
             false => Ok(Duration::ZERO),
         };
+        if round.is_ok() {
+            *serving.office.desk.tracking.round_at.lock().expect("nothing panics under it") =
+                Some(started);
+        }
         pause = round
             .as_ref()
             .map_or(started.elapsed(), |&spent| spent * PAUSE_FACTOR)
@@ -183,7 +196,13 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
         }
     };
     let (waivers, now_ms) = in_force(serving).await?;
-    let base = serving.node.ledger.head().base;
+    let head = serving.node.ledger.head();
+    let (base, tracking) = (head.base, &serving.office.desk.tracking);
+    let is_behind =
+        quick && !cleared && register.knows(base) && tracking.may_lack_a_fault(&register, &head);
+    let audited = register.audited.filter(|_| is_behind);
+    let behind =
+        audited.map(|at| format!(r#"{{"incomplete":true,"unaudited":true,"audited_at":{at}}}"#));
     let gap = match &audit {
         Some(audit) => too_complex(&audit.too_complex),
         None if cleared => None,
@@ -205,7 +224,7 @@ pub async fn serve(serving: &Serving<'_>, cleared: bool, quick: bool) -> Result<
         None if register.base != base => Vec::new(),
         None => register.open_faults(&waivers),
     };
-    Ok(faults.iter().map(line).chain(gap).chain(unmodelled(switches)).collect())
+    Ok(faults.iter().map(line).chain(gap).chain(behind).chain(unmodelled(switches)).collect())
 }
 
 /// The waivers in force for findings, and the Unix time in milliseconds.

@@ -137,9 +137,23 @@ fn a_prefix_that_is_lost_everywhere_behind_more_waived_faults_than_are_followed_
     assert_eq!(scene.settle(), 0);
     scene.world.waivers.clear();
     scene.settle();
-    assert!(
-        scene.leader.paged.values().any(|it| it.1 == "10.0.0.7/32"),
-        "{:?}",
-        scene.leader.paged
-    );
+    assert!(scene.leader.paged("destinations").contains("10.0.0.7/32"));
+}
+
+#[test]
+fn an_outage_that_no_verdict_reported_goes_on_firing_when_a_change_gives_it_another_cause() {
+    let mut scene = Scene::new(Settings::default());
+    scene.world.submit("tor1", vec![route("10.7.0.0/24", "discard".into())]);
+    scene.lead("tor2", "10.7.0.0/24", &["h"]);
+    assert_eq!(scene.settle(), 1);
+    scene.lead("tor1", "10.7.0.0/24", &[]);
+    let ledger = scene.world.ledger();
+    for _ in 0..5 {
+        scene.leader.track(&ledger, &[], scene.now_ms, false);
+        scene.leader.follow(&ledger, &[], scene.now_ms);
+        scene.leader.send(&ledger, &[], scene.now_ms);
+        assert_eq!(scene.leader.paged.len(), 1);
+    }
+    assert_eq!(scene.settle(), 1);
+    assert_eq!(scene.leader.paged("summary"), ["tor1 has no live port"].into());
 }

@@ -6,7 +6,8 @@ use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_faults::{Alarms, Limits, Outbox, Situation, Tracker, stored};
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Scope, Step, Waiver};
+use hopcheck_model::{Scope, Step, TrackedFault, Waiver};
+use serde_json::Value;
 
 pub const AFTER_MS: u64 = 10_000;
 const URL: &str = "w";
@@ -17,8 +18,8 @@ pub struct Leader {
     /// As the log has them.
     stored_alarms: Alarms,
     outbox: Outbox,
-    /// What the webhook takes to be firing: each alert's kind and destinations, by its labels.
-    pub paged: BTreeMap<String, (String, String)>,
+    /// What the webhook takes to be firing: each alert, by its labels.
+    pub paged: BTreeMap<String, Value>,
     /// Whether the shards give up on every retrial.
     pub is_overtaxed: bool,
 }
@@ -48,8 +49,26 @@ impl Leader {
         self.outbox = stored::decode(&stored::encode(&self.outbox)).unwrap();
     }
 
-    pub fn paged_kinds(&self) -> BTreeSet<&str> {
-        self.paged.values().map(|it| it.0.as_str()).collect()
+    /// One label or annotation of all that fire.
+    pub fn paged(&self, name: &str) -> BTreeSet<&str> {
+        let all = self.paged.values();
+        all.filter_map(|it| it["labels"][name].as_str().or(it["annotations"][name].as_str()))
+            .collect()
+    }
+
+    pub fn faults(&self, waivers: &[Waiver]) -> String {
+        let register = &self.tracker.register;
+        let all = [register.open_faults(waivers), register.cleared_faults()].concat().into_iter();
+        let line = |it: TrackedFault| {
+            let (cause, listed) = (it.fault.cause, it.fault.witness.addresses);
+            format!(
+                "{} {cause} {listed:?}: {}, to {:?}\n",
+                it.id,
+                it.opened,
+                it.cleared.map(|at| at.position)
+            )
+        };
+        all.map(line).collect()
     }
 
     /// Whether another round would do nothing.
@@ -119,18 +138,10 @@ impl Leader {
         });
         while let Some(due) = self.outbox.poll_notification(URL, now_ms) {
             for alert in due.for_receiver()["alerts"].as_array().unwrap() {
-                let (labels, kind) =
-                    (alert["labels"].to_string(), alert["labels"]["kind"].as_str());
-                match kind.filter(|_| alert["status"] == "firing") {
-                    Some(kind) => self.paged.insert(
-                        labels,
-                        (
-                            kind.into(),
-                            alert["annotations"]["destinations"].as_str().unwrap().into(),
-                        ),
-                    ),
-                    None => self.paged.remove(&labels),
-                };
+                let (labels, is_firing) =
+                    (alert["labels"].to_string(), alert["status"] == "firing");
+                self.paged.remove(&labels);
+                self.paged.extend(is_firing.then(|| (labels, alert.clone())));
             }
             self.outbox.handle_sent(URL);
         }

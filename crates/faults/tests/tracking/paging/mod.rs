@@ -8,7 +8,7 @@ mod world;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_faults::Limits;
-use hopcheck_model::{Footprint, Header, Kind, Match, Prefix, Scope, Step, VrfId};
+use hopcheck_model::{Expect, Footprint, Header, Kind, Match, Prefix, Scope, Step, VrfId};
 use hopcheck_oracle::Finding;
 use rand::prelude::*;
 
@@ -69,22 +69,28 @@ impl Truth {
         self.once_meant.retain(|meant| self.lives.keys().any(|it| it.1 == meant.1));
     }
 
-    /// The kinds of the lives that neither a waiver nor a link's subnet excuses, and that `count`.
-    fn kinds(&self, world: &World, counts: impl Fn(&Life) -> bool) -> BTreeSet<&'static str> {
+    /// The headers and kinds of the lives that neither a waiver nor a link's subnet excuses, and that `count`.
+    fn open(&self, world: &World, counts: impl Fn(&Life) -> bool) -> Vec<(Header, Kind)> {
         let links = LINK_SUBNETS.map(|it| Match::route(VrfId(0), it.parse().unwrap()));
-        let is_excused = |header: &Header, kind: Kind| {
-            kind == Kind::BlackHole && links.iter().any(|it| it.holds(header))
-                || world
-                    .waivers
-                    .iter()
-                    .any(|it| it.expect.kind == kind && it.expect.matching.holds(header))
+        let is_excused = |&(header, kind): &(Header, Kind)| {
+            let mut waived = world.waivers.iter().map(|it| &it.expect);
+            kind == Kind::BlackHole && links.iter().any(|it| it.holds(&header))
+                || waived.any(|it| it.kind == kind && it.matching.holds(&header))
         };
-        let open = self
-            .lives
+        self.lives
             .iter()
-            .filter(|((header, kind), life)| !is_excused(header, *kind) && counts(life));
-        open.map(|((_, kind), _)| if *kind == Kind::Loop { "loop" } else { "black_hole" }).collect()
+            .filter(|(key, life)| !is_excused(key) && counts(life))
+            .map(|it| *it.0)
+            .collect()
     }
+}
+
+fn kinds(open: &[(Header, Kind)]) -> BTreeSet<&'static str> {
+    open.iter().map(|it| if it.1 == Kind::Loop { "loop" } else { "black_hole" }).collect()
+}
+
+fn brief<'a>(entries: impl Iterator<Item = &'a Expect>) -> Vec<(Kind, Option<Prefix>)> {
+    entries.map(|it| (it.kind, it.matching.dst.map(|dst| dst.enclosing()))).collect()
 }
 
 /// Returns how often a page was owed, and how often silence was although findings stood.
@@ -93,17 +99,19 @@ fn check(seed: u64, limits: Limits) -> [usize; 2] {
         (World::new(seed), Leader::new(limits), Truth::default());
     let (ledger, mut now_ms, mut counts) = (world.ledger(), 1_000_000, [0; 2]);
     leader.track(&ledger, &[], now_ms, true);
-    // The kinds that have paged, and have been owed a page ever since.
-    let (mut held, mut has_paged) = (BTreeSet::new(), BTreeSet::new());
+    // The root causes that have paged and have been owed that ever since, and the kinds that paged last.
+    let (mut held, mut has_paged) = (BTreeSet::<String>::new(), BTreeSet::new());
     for turn in 0..40 {
         match world.rng.random_range(0..10) {
-            0 => leader.fail_over(),
+            0 => {
+                println!("a new leader");
+                leader.fail_over();
+            }
             1 | 2 => world.toggle_waiver(now_ms),
             _ => {
                 let (step, judgement) = world.step();
-                if std::env::var_os("HOPCHECK_VERBOSE").is_some() {
-                    println!("{turn} {now_ms} {step:?} {:?}", judgement.outcome());
-                }
+                println!("{:?}: {:?}", step.ops().collect::<Vec<_>>(), judgement.outcome());
+                println!("  edits {:?}, expect {:?}", step.edits, brief(step.expectations()));
                 truth.note(&world, &step, now_ms);
             }
         }
@@ -117,32 +125,35 @@ fn check(seed: u64, limits: Limits) -> [usize; 2] {
         for pause_ms in pauses {
             now_ms += pause_ms;
             let is_old = |since_ms: u64| since_ms + AFTER_MS <= now_ms;
-            let owed = truth.kinds(&world, |life| life.owed.values().any(|&it| is_old(it)));
-            held.retain(|kind| owed.contains(kind));
+            let owed = truth.open(&world, |life| life.owed.values().any(|&it| is_old(it)));
+            let causes: BTreeSet<String> =
+                owed.iter().flat_map(|it| world.causes_of(*it)).collect();
+            held.retain(|cause| causes.contains(cause));
             // Unless it settles, the next event comes between a round and its retrials.
             for round in 0..if settles { 100 } else { 1 } {
                 leader.track(&ledger, &waivers, now_ms, round == 0 && settles);
                 leader.send(&ledger, &waivers, now_ms);
                 leader.follow(&ledger, &waivers, now_ms);
                 leader.send(&ledger, &waivers, now_ms);
-                let paged = leader.paged_kinds();
-                assert!(held.is_subset(&paged), "{place}: {held:?} was resolved while it stood");
+                let paged = leader.paged("summary");
+                let ended = held.iter().find(|it| !paged.contains(it.as_str()));
+                assert_eq!(ended, None, "{place}: it stands\n{}", leader.faults(&waivers));
                 if round > 1 && leader.is_idle(&ledger, &waivers, now_ms) {
                     break;
                 }
                 assert!(round < 99, "{place}: the rounds don't end");
             }
-            let paged = leader.paged_kinds();
+            let (paged, waived) =
+                (leader.paged("kind"), brief(waivers.iter().map(|it| &it.expect)));
+            println!("  {place}, {now_ms} ms, settled: {settles}, waived: {waived:?}");
+            println!("  {:?} {:?}", leader.paged("summary"), leader.paged("destinations"));
             if settles {
-                // A root cause may go on firing for younger findings than those that began it.
+                let owed = kinds(&owed);
                 let mut allowed =
-                    truth.kinds(&world, |life| !life.is_meant && is_old(life.since_ms));
-                allowed.extend(
-                    truth
-                        .kinds(&world, |it| !it.is_meant)
-                        .into_iter()
-                        .filter(|it| has_paged.contains(*it)),
-                );
+                    kinds(&truth.open(&world, |it| !it.is_meant && is_old(it.since_ms)));
+                // A root cause may go on firing for younger findings than those that began it.
+                let young = kinds(&truth.open(&world, |it| !it.is_meant));
+                allowed.extend(young.into_iter().filter(|it| has_paged.contains(*it)));
                 assert!(
                     paged.is_subset(&allowed),
                     "{place}: {paged:?} pages, but only {allowed:?} may"
@@ -156,7 +167,10 @@ fn check(seed: u64, limits: Limits) -> [usize; 2] {
                     counts[0] += owed.len();
                 }
                 counts[1] += usize::from(allowed.is_empty() && !truth.lives.is_empty());
-                held = owed.into_iter().filter(|it| paged.contains(it)).collect();
+                held = causes
+                    .into_iter()
+                    .filter(|it| leader.paged("summary").contains(it.as_str()))
+                    .collect();
                 has_paged.clear();
             }
             has_paged.extend(paged.into_iter().map(str::to_owned));

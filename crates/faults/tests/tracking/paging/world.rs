@@ -6,8 +6,8 @@ use hopcheck_engine::Engine;
 use hopcheck_ledger::{Batch, Entry, Ledger, LedgerMachine, Placed, Rules, Settings};
 use hopcheck_log::Machine;
 use hopcheck_model::{
-    Change, Edit, Expect, Header, Judgement, Network, Position, Prefix, Scope, Seq, Step, Targets,
-    VrfId, Waiver, json,
+    Change, Edit, Expect, Header, Judgement, Kind, Network, Position, Prefix, Scope, Seq, Step,
+    Targets, VrfId, Waiver, json,
 };
 use hopcheck_oracle::Oracle;
 use rand::prelude::*;
@@ -104,6 +104,11 @@ impl World {
 
     pub fn ledger(&self) -> Ledger {
         self.machine.ledger()
+    }
+
+    pub fn causes_of(&mut self, (header, kind): (Header, Kind)) -> Vec<String> {
+        let faults = self.engine.faults_of(&header).into_iter();
+        faults.filter(|it| it.witness.kind == kind).map(|it| it.cause).collect()
     }
 
     /// Grants a waiver, or ends one.

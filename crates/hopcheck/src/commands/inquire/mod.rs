@@ -62,6 +62,7 @@ struct Gap {
     blind_spots: Vec<BlindSpot>,
     blind_count: usize,
     unaudited: bool,
+    audited_at: Option<u64>,
 }
 
 /// Parses an answer, and admits what its last lines say that it lacks. Returns false with it if it was
@@ -72,17 +73,24 @@ pub fn parse_lines<T: DeserializeOwned>(
 ) -> anyhow::Result<(Vec<T>, bool)> {
     let mut is_complete = true;
     while let Some(line) = lines.pop_if(|line| hopcheck_api::tells_of_a_gap(line)) {
-        let Gap { too_complex, unmodelled_switches, blind_spots, blind_count, unaudited } =
-            serde_json::from_str(&line)?;
+        let Gap {
+            too_complex,
+            unmodelled_switches,
+            blind_spots,
+            blind_count,
+            unaudited,
+            audited_at,
+        } = serde_json::from_str(&line)?;
         printer.admit_too_complex(&too_complex);
         printer.admit_unmodelled(unmodelled_switches);
         let blind_spots = blind_spots.iter().map(|it| format!("{}: {}", it.switch, it.why));
         printer.admit_blind(blind_count, blind_spots);
         if unaudited {
-            admit_incomplete(
-                printer,
-                "the base hasn't been audited yet; leave out --quick to wait for that",
-            );
+            let lack = match audited_at {
+                Some(position) => format!("the last audit was at position {position}"),
+                None => "the base hasn't been audited yet".into(),
+            };
+            admit_incomplete(printer, &format!("{lack}; leave out --quick to wait for one"));
         }
         is_complete &=
             unaudited || !too_complex.is_empty() || unmodelled_switches > 0 || blind_count > 0;
