@@ -1,10 +1,17 @@
 //! What a gated change was judged or checked on changes before it is decided.
 
-use hopcheck_cluster::message::GateMode;
-use hopcheck_model::{Kind, Outcome, Reason};
+use std::collections::{BTreeMap, BTreeSet};
 
+use hopcheck_cluster::message::GateMode;
+use hopcheck_engine::Engine;
+use hopcheck_model::{Change, Kind, Outcome, Position, Reason, Scope, Seq, Step};
+use rand::Rng;
+
+use crate::THREE;
 use crate::gate_queue::{ring_world, run_with_stall};
 use crate::lines::{DECLARE, forked, out_of, via};
+use crate::ring::Ring;
+use crate::world::World;
 
 #[test]
 fn a_change_is_judged_again_when_a_report_takes_the_seq_of_the_one_before_it() {
@@ -70,7 +77,7 @@ fn a_switch_that_goes_stale_while_a_change_is_held_stands_in_its_way() {
 #[test]
 fn lines_behind_one_that_waits_for_a_lagging_switch_do_not_each_wait_anew() {
     let mut world = ring_world();
-    let lag = |world: &mut crate::world::World, ticks| {
+    let lag = |world: &mut World, ticks| {
         for _ in 0..ticks {
             let time_us = world.leader.now_us().saturating_sub(2_000_000);
             run_with_stall(world, 1, (2, time_us));
@@ -171,4 +178,64 @@ fn a_route_is_held_against_the_roles_that_the_changes_ahead_of_it_declare() {
     let withdrawn = world.gate("s1", r#""seq": 2,"#, &[&DECLARE.replace("management", "data")]);
     let passed = world.gate("s1", r#""seq": 3,"#, &[&stray]);
     assert_eq!([withdrawn, passed].map(|it| world.fate(it)), [Ok(2), Ok(3)]);
+}
+
+/// Reports take the `seq`s that the line has counted on, so its entries keep being dropped or renumbered.
+#[test]
+fn whatever_gets_in_their_way_gated_changes_have_the_verdicts_of_their_cuts() {
+    for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(30, |it| it.parse().unwrap()) {
+        let mut ring = Ring::new(seed);
+        let mut world = World::new(seed, ring.network.clone(), Some(3));
+        world.quick_visits = [32, 16_000][seed as usize % 2];
+        THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
+        world.load(&ring.base);
+        let mut reported = BTreeSet::new();
+        for _ in 0..150 {
+            let mut change = ring.change_among(3);
+            let port = ["left", "right"][world.rng.random_range(0..2)];
+            let group = format!(r#"{{"op": "set_group", "id": "g", "ports": ["{port}"]}}"#);
+            let grouped = [group, via("10.0.2.0/24", r#"{"group": "g"}"#)];
+            if let Some(op) = grouped.get(world.rng.random_range(0..6)) {
+                change.ops = world.change("s0", "", &[op]).ops;
+            }
+            let next = world.leader.seq_at(change.switch, world.leader.last_placed()).next();
+            if world.rng.random_bool(0.1) && reported.insert((change.switch, next)) {
+                world.submit(Change { seq: next, ..change });
+                world.tick();
+            } else {
+                let seq = if world.rng.random_bool(0.2) { next } else { Seq(0) };
+                world.submit_if_safe(Change { seq, ..change });
+            }
+            while world.rng.random_bool(0.4) {
+                world.verifiers.values_mut().for_each(|it| it.paused = world.rng.random_bool(0.4));
+                world.tick();
+            }
+        }
+        world.pause_verifiers(false);
+        let mut by_cut: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for ticket in 0..world.sent.len() {
+            let verdict = world.verdict(ticket);
+            let Some(Position(at)) = verdict.position else { continue };
+            let is_recorded = verdict.recorded != Some(false);
+            // A gated line may be a repeat of a report.
+            let change = &world.sent[ticket].0;
+            let is_gated = !reported.contains(&(change.switch, change.seq));
+            assert!(!is_gated || is_recorded == (verdict.result == Outcome::Safe), "seed {seed}");
+            by_cut.entry(at - u64::from(is_recorded)).or_default().push((ticket, verdict.result));
+        }
+        let mut whole = Engine::new(ring.network.clone(), Scope::everything());
+        ring.base.iter().for_each(|line| whole.load(line.switch, &line.ops));
+        whole.finish_load();
+        let mut steps = world.ledger.steps(Position(0));
+        for cut in 0..=world.ledger.head().position.0 {
+            for (ticket, result) in by_cut.remove(&cut).unwrap_or_default() {
+                let step = Step::from(world.sent[ticket].0.clone());
+                let undo = whole.inverse(&step);
+                assert_eq!(result, whole.judge(&step).outcome(), "seed {seed}, ticket {ticket}");
+                whole.apply(&undo);
+            }
+            steps.next().into_iter().for_each(|it| whole.apply(&it.unwrap().step));
+        }
+        assert!(by_cut.is_empty());
+    }
 }
