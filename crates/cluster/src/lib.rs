@@ -20,8 +20,8 @@ pub use hopcheck_gate::{BlindSpots, EditId, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
 pub use interfaces::InterfaceIndex;
 pub use leader::{
-    Bucket, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Output, QuestionId,
-    Responses, Settings, Tag, Weights, has_base, waivers_in,
+    Bucket, Chunk, EditOutcome, FilterTable, Inheritance, Leader, LinkId, NO_BASE, Output,
+    QuestionId, Responses, Settings, Tag, Weights, has_base, waivers_in,
 };
 pub use map::ShardId;
 pub use replica::{Clock, Lack, Replica, Totals};

@@ -74,8 +74,13 @@ fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing>>, 
         let writers = Writers::of(&later);
         for original in originals {
             let is_foreign = |(at, _): &&(Position, Change)| {
-                *at > original.position
-                    && retried.lines.get(at).is_none_or(|it| !it.follows(original.line))
+                let submission_at = |at: Position| retried.submissions.get(&at.0);
+                let is_own = match original.line {
+                    Some(line) => retried.lines.get(at).is_some_and(|it| it.follows(line)),
+                    None => submission_at(*at)
+                        .is_some_and(|it| Some(it) == submission_at(original.position)),
+                };
+                *at > original.position && !is_own
             };
             let ops: Vec<&Op> = original.changes.iter().flat_map(|it| &it.ops).collect();
             let suspects = writers.of_any(&ops).into_iter().map(|index| &later[index]);
@@ -91,7 +96,7 @@ fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing>>, 
 /// One switch's part of a retried step.
 struct Original<'a> {
     index: usize,
-    line: KeyedLine,
+    line: Option<KeyedLine>,
     position: Position,
     changes: Vec<&'a Change>,
 }
@@ -101,7 +106,7 @@ fn originals<'a>(
     ledger: &Ledger,
     index: usize,
     step: &'a Step,
-    line: KeyedLine,
+    line: Option<KeyedLine>,
 ) -> Result<Vec<Original<'a>>, Error> {
     let mut parts = BTreeMap::new();
     for change in &step.changes {

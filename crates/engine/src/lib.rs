@@ -18,9 +18,10 @@
 //! | `audit` | what stands, by root cause |
 //! | `decision` | how a step was decided, for operators |
 //! | `hurry` | judging a step only if that is quick |
-//! | `meet`, `together`, `diff` | what the gate, plans and `diff` ask |
+//! | `meet`, `blind_senders`, `together`, `diff` | what the gate, plans and `diff` ask |
 
 mod audit;
+mod blind_senders;
 mod chart;
 mod decision;
 mod diff;

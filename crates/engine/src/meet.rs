@@ -3,11 +3,12 @@
 
 use hopcheck_model::{Judgement, KeyRange, Kind, Match, Op, Port, Scope, Step, SwitchId};
 
+use crate::blind_senders::BlindSenders;
 use crate::hurry::Pace;
 use crate::judge::{Area, Known, areas, changed_pairs, changed_switches, judge};
 use crate::kinds::Kinds;
 use crate::sets::Set;
-use crate::store::{Plane, Side, View};
+use crate::store::{Plane, Side, Sided, View};
 use crate::walk::{Class, Graph, Vertex, Walker};
 use crate::{Engine, Spread};
 
@@ -82,7 +83,8 @@ impl Engine {
     }
 
     /// Applies and judges the step. If it passes, also names one of `switches` (which are sorted)
-    /// that an affected header visits from a changed state, before the step or after it.
+    /// that an affected header visits from a changed state, before the step or after it, or that could
+    /// send packets which the step harms.
     pub fn judge_and_meet(
         &mut self,
         step: &Step,
@@ -102,12 +104,20 @@ impl Engine {
             let witnessed = Kinds::all().those(|kind| is_modelled && depth.passes_over(kind));
             let judgement = judge(plane, walker, step, Known { witnessed, ..Known::default() });
             let matters = !switches.is_empty() && (judgement.is_safe() || judgement.is_expected());
-            (judgement, matters.then(|| own.or_else(|| meet(plane, walker, switches))).flatten())
+            (
+                judgement,
+                matters.then(|| own.or_else(|| meet(plane, walker, step, switches))).flatten(),
+            )
         })
     }
 }
 
-fn meet(plane: &Plane, walker: &mut Walker, switches: &[SwitchId]) -> Option<SwitchId> {
+fn meet(
+    plane: &Plane,
+    walker: &mut Walker,
+    step: &Step,
+    switches: &[SwitchId],
+) -> Option<SwitchId> {
     let vrfs = |side: Side| plane.view(side).network.vrfs();
     if plane.delta.edited && !vrfs(Side::Before).eq(vrfs(Side::After)) {
         return switches.first().copied();
@@ -115,8 +125,9 @@ fn meet(plane: &Plane, walker: &mut Walker, switches: &[SwitchId]) -> Option<Swi
     // All the classes together get the symbolic work of one.
     let (mut visits, most_steps) =
         (0, walker.bdd.steps().saturating_add(plane.settings.work_limit));
+    let senders = BlindSenders::new(plane, step, switches);
     areas(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(|(class, count)| {
-        let met = meet_in(walker, &class, switches, &mut visits);
+        let met = meet_in(walker, &class, (switches, &senders), &mut visits);
         let is_spent = walker.has_given_up() || walker.bdd.steps() > most_steps;
         let gives_up = is_spent || count > MOST_CLASSES && visits > MOST_VISITS;
         met.or(switches.first().copied().filter(|_| gives_up))
@@ -126,7 +137,7 @@ fn meet(plane: &Plane, walker: &mut Walker, switches: &[SwitchId]) -> Option<Swi
 fn meet_in(
     walker: &mut Walker,
     class: &Class,
-    switches: &[SwitchId],
+    (switches, senders): (&[SwitchId], &BlindSenders),
     visits: &mut usize,
 ) -> Option<SwitchId> {
     walker.tidy(&class.plane.settings);
@@ -138,21 +149,31 @@ fn meet_in(
             if switches.binary_search(&switch).is_err() && routes_alike(class, switch))
     });
     *visits += 1;
-    [Side::Before, Side::After].into_iter().filter(|_| !pairs.is_empty()).find_map(|side| {
+    if pairs.is_empty() {
+        return None;
+    }
+    let mut explore = |side: Side| {
         let roots = || pairs.iter().map(|pair| pair[side]);
         let graph = Graph::explore(walker, class.plane.view(side), class, roots());
         *visits += graph.len();
-        let is_blind =
-            |id| graph.vertex(id).switch().is_some_and(|it| switches.binary_search(&it).is_ok());
-        (0..graph.len()).find(|&id| is_blind(id))?;
-        let seeds = roots().map(|root| (graph.id(root), Set::ALL));
-        let reached = graph.forward(&mut walker.bdd, seeds, |_| true);
-        (0..graph.len()).find_map(|id| {
-            let switch =
-                graph.vertex(id).switch().filter(|it| switches.binary_search(it).is_ok())?;
-            class.pick(&mut walker.bdd, reached[id]).map(|_| switch)
-        })
-    })
+        let blind_at =
+            |id| graph.vertex(id).switch().filter(|it| switches.binary_search(it).is_ok());
+        if (0..graph.len()).any(|id| blind_at(id).is_some()) {
+            let seeds = roots().map(|root| (graph.id(root), Set::ALL));
+            let reached = graph.forward(&mut walker.bdd, seeds, |_| true);
+            let met = (0..graph.len()).find_map(|id| {
+                blind_at(id).filter(|_| class.pick(&mut walker.bdd, reached[id]).is_some())
+            });
+            met.map_or(Ok(()), Err)?;
+        }
+        Ok(graph)
+    };
+    match explore(Side::Before)
+        .and_then(|before| Ok(Sided { before, after: explore(Side::After)? }))
+    {
+        Ok(graphs) => senders.harmed(walker, class, (&pairs, &graphs), visits),
+        Err(downstream) => Some(downstream),
+    }
 }
 
 /// Whether the class's route at the switch is clear of the ports, groups and links that have changed.

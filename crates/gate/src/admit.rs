@@ -208,7 +208,7 @@ impl<T: Clone> Gate<T> {
                 );
                 self.refuse(candidate, why, view);
             }
-            Obstacle::Refused(refusal) => self.out.refuse(candidate.asker, refusal),
+            Obstacle::Refused(refusal) => self.refuse(candidate, refusal, view),
             // It gets a lower `seq` if one that is ahead of it drops out.
             Obstacle::Taken
                 if candidate.turn.is_some()
@@ -227,7 +227,7 @@ impl<T: Clone> Gate<T> {
 
     fn park(&mut self, candidate: Candidate<T>, wait: Wait, why: String, view: &View<T>) {
         let Asker::Changes(tags) = &candidate.asker else {
-            return self.out.refuse(candidate.asker, format!("one of its changes {why}"));
+            return self.refuse(candidate, format!("one of its changes {why}"), view);
         };
         if candidate.is_withdrawn {
             return self.queue.discard(candidate);

@@ -8,47 +8,14 @@ use std::collections::BTreeMap;
 use hopcheck_messages::BlindCause;
 use hopcheck_model::{Change, Network, Seq, Step, SwitchId};
 use hopcheck_order::Sequencer;
-use serde::{Deserialize, Serialize};
 
 use crate::agents::Agents;
 use crate::blobs::{self, Blob, Blobs};
-use crate::spots::{Spot, Spots};
+use crate::missing::{self, Missing};
+use crate::spots::{Moment, Spot, Spots};
 
-/// The log's generation, and what is missing of each switch.
-const BLOB: &str = "gate.missing";
-/// Where releases up to 0.4.0 kept the gaps and the clashes.
-const OLD_BLOBS: [&str; 2] = ["gate.blind", "gate.clashes"];
 /// Most holds end within a moment, so unless an answer waits the list is logged no more often.
 const LOG_US: u64 = 100_000;
-/// A switch with more reports than this missing needs a resync.
-const MOST_CLASHES: usize = 64;
-
-/// What the log lacks of one switch. This and its parts are stored formats.
-#[derive(Default, Serialize, Deserialize)]
-struct Missing {
-    /// In Unix time.
-    since_us: u64,
-    /// Until this `seq` is placed, or a resync is.
-    gap: Option<(Seq, Gap)>,
-    clashes: Clashes,
-    /// The log has been restored, and may have lost any of its changes.
-    is_restored: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Gap {
-    Refused,
-    Held,
-}
-
-/// Reports that were refused because another change has their `seq`. They leave no gap, so later
-/// changes of the switch show nothing about them.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Clashes {
-    /// Each one's `seq`, by the digest of its operations.
-    reports: BTreeMap<u64, Seq>,
-    has_more: bool,
-}
 
 /// What is needed of a report with a used `seq`, if it turns out to be refused.
 #[derive(Clone, Copy)]
@@ -65,8 +32,6 @@ pub struct BlindSpots {
     pub agents: Agents,
     generation: u64,
     missing: BTreeMap<SwitchId, Missing>,
-    /// A resync up to this `seq` came before the switch's last refusal, and so doesn't mend it.
-    refused_after: BTreeMap<SwitchId, Seq>,
     last_resync: BTreeMap<SwitchId, Seq>,
     has_news: bool,
     next_log_us: u64,
@@ -79,43 +44,10 @@ impl Repeat {
     }
 }
 
-impl Missing {
-    fn has_clashes(&self) -> bool {
-        self.clashes.has_more || !self.clashes.reports.is_empty()
-    }
-
-    fn is_nothing(&self) -> bool {
-        self.gap.is_none() && !self.has_clashes() && !self.is_restored
-    }
-
-    /// Takes in a placed change. A resync that `mends_refusals` came after all of them.
-    fn mend(&mut self, change: &Change, mends_refusals: bool) {
-        // A resync below a held report leaves that one held.
-        self.gap.take_if(|(seq, gap)| *seq <= change.seq || *gap == Gap::Refused && mends_refusals);
-        self.is_restored &= !change.may_skip();
-        if mends_refusals {
-            self.clashes = Clashes::default();
-        } else if self.has_clashes() {
-            self.clashes.reports.remove(&change.ops_digest());
-        }
-    }
-
-    /// The cause that takes most to mend.
-    fn cause(&self) -> (BlindCause, Option<Seq>) {
-        let first_clash = self.clashes.reports.values().min().filter(|_| !self.clashes.has_more);
-        match self.gap {
-            _ if self.is_restored => (BlindCause::Restored, None),
-            Some((seq, Gap::Refused)) => (BlindCause::Refused, Some(seq)),
-            Some((seq, Gap::Held)) if !self.has_clashes() => (BlindCause::Held, Some(seq)),
-            _ => (BlindCause::Clash, first_clash.copied()),
-        }
-    }
-}
-
 impl BlindSpots {
     /// The last generation of the log whose blind spots have been noted.
     pub fn generation(blobs: &Blobs) -> u64 {
-        blobs::read(blobs, BLOB).unwrap_or_default()
+        missing::read(blobs, 0).0
     }
 
     /// `generation` rises with each restore or recovery of the log.
@@ -126,19 +58,17 @@ impl BlindSpots {
         network: &Network,
         now_us: u64,
     ) -> Self {
-        let (stored, missing) = blobs::read(blobs, BLOB).unwrap_or_default();
+        let (stored, missing) = missing::read(blobs, now_us);
         let mut blind = Self { agents: Agents::new(blobs), generation, missing, ..Self::default() };
-        if !blobs.contains_key(BLOB) {
-            blind.migrate(blobs, now_us);
-        }
+        blind.has_news = !blobs.contains_key(missing::BLOB) && !blind.missing.is_empty();
         // The last leader may have died before it logged that a gap was filled.
         blind.missing.retain(|&switch, missing| {
-            missing.gap.take_if(|(seq, _)| *seq <= sequencer.placed_seq(switch));
+            missing.fill_through(sequencer.placed_seq(switch));
             !missing.is_nothing()
         });
         if generation > stored {
-            let switches = (0..network.switch_slots() as u32).map(SwitchId);
-            for switch in switches.filter(|&it| network.has_switch(it)) {
+            // A switch that is out of the network may be added again.
+            for switch in (0..network.switch_slots() as u32).map(SwitchId) {
                 blind.note(switch, now_us).is_restored = true;
             }
         }
@@ -148,12 +78,24 @@ impl BlindSpots {
     /// A report was refused, and leaves a gap. If its `seq` is unreadable or used up, the switch is
     /// blind until its next change.
     pub fn handle_refused(&mut self, switch: SwitchId, seq: Seq, received: Seq, now_us: u64) {
-        self.note_gap(switch, seq.max(received.next()), Gap::Refused, now_us);
-        self.refused_after.insert(switch, received);
+        self.note(switch, now_us).note_refused(seq, received);
     }
 
     pub fn handle_held(&mut self, switch: SwitchId, seq: Seq, now_us: u64) {
-        self.note_gap(switch, seq, Gap::Held, now_us);
+        if self.missing.get(&switch).and_then(|it| it.held) < Some(seq) {
+            self.note(switch, now_us).held = Some(seq);
+        }
+    }
+
+    /// The gate is about to give a step `seq`s. Says whether that takes one which a missing report
+    /// needs. Then log this ahead of the step, or a new leader would take the gap to be filled.
+    pub fn handle_numbering(&mut self, step: &Step) -> bool {
+        let mut is_news = false;
+        for change in step.changes.iter().filter(|it| !it.may_skip()) {
+            is_news |= self.missing.get_mut(&change.switch).is_some_and(Missing::note_seq_taken);
+        }
+        self.has_news |= is_news;
+        is_news
     }
 
     /// A report was refused because its `seq` was used for other operations, or may have been.
@@ -161,33 +103,22 @@ impl BlindSpots {
         if self.last_resync.get(&switch).is_some_and(|&resync| resync > received) {
             return;
         }
-        let clashes = &mut self.note(switch, now_us).clashes;
-        if clashes.reports.len() < MOST_CLASHES {
-            clashes.reports.insert(digest, seq);
-        } else {
-            clashes.has_more |= !clashes.reports.contains_key(&digest);
-        }
-        let refused_after = self.refused_after.entry(switch).or_default();
-        *refused_after = received.max(*refused_after);
+        self.note(switch, now_us).note_clash(seq, digest, received);
     }
 
     pub fn handle_placed(&mut self, step: &Step) {
         for change in &step.changes {
-            let mends_refusals = self.mends_refusals(change);
             if change.may_skip() {
                 self.last_resync.insert(change.switch, change.seq);
             }
             let Some(missing) = self.missing.get_mut(&change.switch) else { continue };
-            let before = (missing.gap, missing.clashes.reports.len(), missing.cause().0);
-            missing.mend(change, mends_refusals);
-            let is_known = missing.is_nothing();
-            if is_known || before != (missing.gap, missing.clashes.reports.len(), missing.cause().0)
-            {
+            let was_only_held = missing.cause().0 == BlindCause::Held;
+            if missing.mend(change) {
                 self.has_news = true;
                 // At once, since a new leader couldn't tell from the `seq`s.
-                self.next_log_us *= u64::from(before.2 == BlindCause::Held);
+                self.next_log_us *= u64::from(was_only_held);
             }
-            if is_known {
+            if missing.is_nothing() {
                 self.missing.remove(&change.switch);
             }
         }
@@ -200,7 +131,7 @@ impl BlindSpots {
 
     /// The `seq` of a report that was refused or is held, and that the switch needs.
     pub(crate) fn gap_of(&self, switch: SwitchId) -> Option<Seq> {
-        Some(self.missing.get(&switch)?.gap?.0)
+        self.missing.get(&switch)?.gap()
     }
 
     /// A base gives every switch's tables anew.
@@ -222,19 +153,13 @@ impl BlindSpots {
     pub fn poll_blob(&mut self, is_awaited: bool, now_us: u64) -> Option<Blob> {
         (self.has_news && (is_awaited || now_us >= self.next_log_us)).then(|| {
             (self.has_news, self.next_log_us) = (false, now_us + LOG_US);
-            blobs::write(BLOB, &(self.generation, &self.missing))
+            blobs::write(missing::BLOB, &(self.generation, &self.missing))
         })
     }
 
     /// These switches, the stale ones, and those that lack an agent.
     pub fn spots<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Spots {
-        let stale =
-            sequencer.stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
-                let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.now_us());
-                (switch, Spot { cause: BlindCause::Stale, seq: None, since_us, known_us })
-            });
-        let mut all: BTreeMap<_, _> = stale.collect();
-        all.extend(self.agents.lacking(sequencer, network));
+        let Spots(mut all) = self.silent(sequencer, network);
         for (&switch, missing) in &self.missing {
             let (cause, seq) = missing.cause();
             all.insert(switch, Spot { cause, seq, since_us: missing.since_us, known_us: 0 });
@@ -243,42 +168,41 @@ impl BlindSpots {
         Spots(all)
     }
 
-    /// The switches of which these changes would supply all that is missing, in id order.
-    pub(crate) fn revealed_by<'a>(
+    /// The switches that these changes would make known to a question, in id order.
+    pub(crate) fn revealed_by<'a, T>(
         &self,
         changes: impl Iterator<Item = &'a Change>,
+        asked: Moment,
+        (sequencer, network): (&Sequencer<T>, &Network),
     ) -> Vec<SwitchId> {
         let mut left = BTreeMap::new();
         for change in changes {
             let Some(missing) = self.missing.get(&change.switch) else { continue };
-            let copy = || Missing { clashes: missing.clashes.clone(), ..*missing };
-            left.entry(change.switch)
-                .or_insert_with(copy)
-                .mend(change, self.mends_refusals(change));
+            left.entry(change.switch).or_insert_with(|| missing.clone()).mend(change);
         }
-        left.into_iter().filter(|(_, it)| it.is_nothing()).map(|(switch, _)| switch).collect()
+        left.retain(|_, it| it.is_nothing());
+        if !left.is_empty() {
+            let silent = self.silent(sequencer, network);
+            left.retain(|&switch, _| !silent.is_blind(switch, asked));
+        }
+        left.into_keys().collect()
     }
 
-    fn mends_refusals(&self, change: &Change) -> bool {
-        change.may_skip() && self.refused_after.get(&change.switch) < Some(&change.seq)
+    /// The stale switches, and those that lack an agent. No gated change mends either.
+    fn silent<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Spots {
+        let stale =
+            sequencer.stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
+                let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.now_us());
+                (switch, Spot { cause: BlindCause::Stale, seq: None, since_us, known_us })
+            });
+        let mut all: BTreeMap<_, _> = stale.collect();
+        all.extend(self.agents.lacking(sequencer, network));
+        Spots(all)
     }
 
     fn note(&mut self, switch: SwitchId, now_us: u64) -> &mut Missing {
         self.has_news = true;
-        self.missing.entry(switch).or_insert(Missing { since_us: now_us, ..Missing::default() })
-    }
-
-    fn note_gap(&mut self, switch: SwitchId, seq: Seq, gap: Gap, now_us: u64) {
-        if self.missing.get(&switch).and_then(|it| it.gap).is_none_or(|(known, _)| known < seq) {
-            self.note(switch, now_us).gap = Some((seq, gap));
-        }
-    }
-
-    fn migrate(&mut self, blobs: &Blobs, now_us: u64) {
-        let gaps: BTreeMap<_, _> = blobs::read(blobs, OLD_BLOBS[0]).unwrap_or_default();
-        let clashes: BTreeMap<_, _> = blobs::read(blobs, OLD_BLOBS[1]).unwrap_or_default();
-        gaps.into_iter().for_each(|(switch, gap)| self.note(switch, now_us).gap = Some(gap));
-        clashes.into_iter().for_each(|(switch, it)| self.note(switch, now_us).clashes = it);
+        self.missing.entry(switch).or_insert_with(|| Missing::new(now_us))
     }
 }
 

@@ -14,6 +14,8 @@ pub struct Candidate<T> {
     pub asker: Asker<T>,
     /// The client's key, which is the same in each copy.
     pub attempt: u64,
+    /// What all the lines of its call share.
+    pub submission: u64,
     /// Set if that is a user's.
     pub keyed: Option<KeyedLine>,
     /// Its ports that neither the network nor the tables know, once those have been read.
@@ -46,6 +48,7 @@ impl<T> Candidate<T> {
             step: Arc::new(step),
             asker,
             attempt,
+            submission: attempt,
             keyed: None,
             unknown_ports: None,
             arrival,
@@ -96,8 +99,8 @@ impl<T> Candidate<T> {
     /// The blind switches that it would make known. An unnumbered change is no missing report, though
     /// it takes that report's `seq`.
     pub fn revealed(&self, view: &View<T>) -> Vec<SwitchId> {
-        view.blind
-            .revealed_by(self.changes().iter().filter(|it| self.turn.is_none() || it.may_skip()))
+        let changes = self.changes().iter().filter(|it| self.turn.is_none() || it.may_skip());
+        view.blind.revealed_by(changes, self.asked, (view.sequencer, self.network(view)))
     }
 
     /// For its last try, which nothing overtakes.

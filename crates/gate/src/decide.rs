@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopcheck_messages::Answer;
-use hopcheck_model::{Judgement, PortRoles, Position, Seq, SwitchId, Verdict};
+use hopcheck_model::{Footprint, Judgement, PortRoles, Position, Seq, SwitchId, Verdict};
 
 use crate::candidate::Candidate;
 use crate::line::LineEntry;
@@ -20,6 +20,16 @@ enum Fate {
     AllAgain,
     Yields,
     KeptBack,
+}
+
+/// A blind switch that an entry depends on, if it passes.
+fn blind_to<T>(entry: &LineEntry<T>, view: &View<T>) -> Option<SwitchId> {
+    let LineEntry { candidate, footprint, blind, .. } = entry;
+    if candidate.turn.is_none() || !matches!(footprint, Footprint::Routes(it) if it.is_empty()) {
+        return *blind;
+    }
+    let revealed = candidate.revealed(view);
+    view.spots().own(&candidate.step, candidate.asked, |it| revealed.contains(&it))
 }
 
 impl<T: Clone> Gate<T> {
@@ -108,7 +118,7 @@ impl<T: Clone> Gate<T> {
         } else if self.overtaking.is_some() && must_yield(entry) {
             Fate::Yields
         } else if entry.is_suspect
-            || entry.blind.is_some()
+            || blind_to(entry, view).is_some()
             || self.memory.turned_down(candidate.attempt).is_some()
         {
             Fate::KeptBack
@@ -122,7 +132,8 @@ impl<T: Clone> Gate<T> {
             return self.explain(entry, view);
         }
         let cut = (view.last(), |switch| view.placed_seq(switch));
-        self.conclude(entry.candidate, entry.judgement, entry.blind, cut, view);
+        let met = blind_to(&entry, view);
+        self.conclude(entry.candidate, entry.judgement, met, cut, view);
     }
 
     /// Turns down a candidate that would have followed `cut`, unless it can wait for a blind switch.
@@ -188,6 +199,9 @@ impl<T: Clone> Gate<T> {
             if let Some(line) = candidate.keyed {
                 self.memory.record_line(position, line);
             }
+            if matches!(candidate.asker, Asker::Changes(_)) {
+                self.memory.record_submission(position, candidate.submission);
+            }
             if candidate.turn.is_some() {
                 self.memory.record(candidate.attempt, (position, seqs_before(&candidate.step)));
                 self.tell_seqs(candidate);
@@ -196,7 +210,8 @@ impl<T: Clone> Gate<T> {
             }
         }
         self.log_memory();
-        for (Candidate { step, asker, edit, .. }, judgement) in all {
+        for (Candidate { step, asker, edit, turn, .. }, judgement) in all {
+            self.out.actions.extend(turn.map(|_| Action::Number(step.clone())));
             let network = edit.map(|edit| edit.network);
             self.out.actions.push(Action::Place { step, asker, judgement, network });
         }

@@ -141,10 +141,14 @@ impl<T: Clone> DryRuns<T> {
         };
         let (spots, network) = (view.spots_with(&run.network), &*run.network);
         seqs.resize(seqs.len().max(network.switch_slots()), Seq(0));
-        for (index, judgement) in &judgements {
-            let revealed = |switch| run.reveals.get(&switch).is_some_and(|first| first <= index);
-            let under_alarm = spots.under_alarm(judgement, run.asked, revealed, network);
-            blinded.extend(under_alarm.map(|switch| (*index, switch)));
+        for (index, step) in run.steps.iter().enumerate() {
+            let revealed = |switch| run.reveals.get(&switch).is_some_and(|&first| first <= index);
+            let met = match judgements.get(&index) {
+                Some(judgement) => spots.under_alarm(judgement, run.asked, revealed, network),
+                None if step.changes.iter().any(|it| it.seq > Seq(0)) => None,
+                None => spots.own(step, run.asked, revealed),
+            };
+            blinded.extend(met.map(|switch| (index, switch)));
         }
         let mut awaited: Vec<_> = blinded.values().copied().collect();
         awaited.sort_unstable();
@@ -194,7 +198,9 @@ impl<T: Clone> DryRun<T> {
         self.network = network;
         if problems.iter().all(Option::is_none) {
             return Some(self);
-        } else if let [Some(problem)] = &problems[..] {
+        } else if let Some(problem) = problems.iter().flatten().next()
+            && (problems.len() == 1 || self.asker.tags().is_empty())
+        {
             out.refuse(self.asker, problem);
             return None;
         }
@@ -224,7 +230,9 @@ impl<T: Clone> DryRun<T> {
     fn find_reveals(&self, view: &View<T>) -> BTreeMap<SwitchId, usize> {
         let counts = |it: &&Change| it.may_skip() || it.seq == view.placed_seq(it.switch).next();
         let reveals = self.steps.iter().enumerate().rev().flat_map(|(index, step)| {
-            let revealed = view.blind.revealed_by(step.changes.iter().filter(counts));
+            let (changes, ground) =
+                (step.changes.iter().filter(counts), (view.sequencer, &*self.network));
+            let revealed = view.blind.revealed_by(changes, self.asked, ground);
             revealed.into_iter().map(move |switch| (switch, index))
         });
         reveals.collect()

@@ -34,8 +34,12 @@ impl<T: Clone> Gate<T> {
         }
         let (mut step, network) = match read(view.network, &edit.file) {
             Ok(read) => read,
-            Err(problem) => {
+            Err(problem) if edit.file.mode == Some(GateMode::DryRun) => {
                 self.out.refuse(candidate.asker, problem);
+                return None;
+            }
+            Err(problem) => {
+                self.refuse(candidate, problem, view);
                 return None;
             }
         };

@@ -101,9 +101,7 @@ impl<T: Clone> Gate<T> {
     pub fn handle_step(&mut self, mut changes: Vec<(T, Change)>, attempt: Attempt, view: &View<T>) {
         sort_by_seq(&mut changes);
         let (asker, step) = unzip(changes);
-        let Attempt { submission, line, has_key } = attempt;
-        let attempt = submission.wrapping_add(line) ^ digest(&step);
-        let keyed = has_key.then_some(KeyedLine { key: submission, line });
+        let id = attempt_id(attempt, step.changes.iter());
         let numbered = step.changes.iter().filter(|change| change.seq != Seq(0)).count();
         if numbered != 0 && numbered != step.changes.len() {
             self.out.refuse(asker, "give every line of an atomic step a seq, or none");
@@ -114,8 +112,28 @@ impl<T: Clone> Gate<T> {
             );
             self.out.refuse(asker, problem);
         } else {
-            self.enqueue(step, asker, (attempt, keyed), None, view);
+            let Attempt { submission, line, has_key } = attempt;
+            let keyed = has_key.then_some(KeyedLine { key: submission, line });
+            let new = Candidate::new(step, asker, id, self.queue.count_arrival(), view);
+            self.enqueue(Candidate { submission, keyed, ..new });
         }
+    }
+
+    /// Whether these changes have no `seq`s, and this attempt has recorded them.
+    pub fn has_recorded<'a>(
+        &self,
+        changes: impl Iterator<Item = &'a Change> + Clone,
+        attempt: Attempt,
+    ) -> bool {
+        changes.clone().all(|it| it.seq == Seq(0))
+            && self.memory.recorded(attempt_id(attempt, changes)).is_some()
+    }
+
+    /// A dry run of a plan's changes, in its order.
+    pub fn handle_plan(&mut self, id: EditId, changes: Vec<Change>, view: &View<T>) {
+        let (asker, step) = (Asker::Edit(id), Step { changes: changes.into(), ..Step::default() });
+        let (asked, network) = (Moment::of(view), view.network.clone());
+        self.check_dry_run(DryRun { asker, step, atomic: false, asked, network }, view);
     }
 
     pub fn handle_dry_run(&mut self, mut changes: Vec<(T, Change)>, atomic: bool, view: &View<T>) {
@@ -140,7 +158,9 @@ impl<T: Clone> Gate<T> {
     pub fn handle_edit(&mut self, id: EditId, file: EditFile, view: &View<T>) {
         let attempt = file.attempt;
         let edit = Edit { file, network: view.network.clone(), waived: Vec::new() };
-        self.enqueue(Step::default(), Asker::Edit(id), (attempt, None), Some(edit.into()), view);
+        let arrival = self.queue.count_arrival();
+        let new = Candidate::new(Step::default(), Asker::Edit(id), attempt, arrival, view);
+        self.enqueue(Candidate { edit: Some(edit.into()), ..new });
     }
 
     /// Nobody waits for these askers' candidates. They are still decided, unless they are or come to be held.
@@ -258,16 +278,7 @@ impl<T: Clone> Gate<T> {
         self.out.actions.extend(self.memory.take_actions());
     }
 
-    fn enqueue(
-        &mut self,
-        step: Step,
-        asker: Asker<T>,
-        (attempt, keyed): (u64, Option<KeyedLine>),
-        edit: Option<Box<Edit>>,
-        view: &View<T>,
-    ) {
-        let new = Candidate::new(step, asker, attempt, self.queue.count_arrival(), view);
-        let candidate = Candidate { keyed, edit, ..new };
+    fn enqueue(&mut self, candidate: Candidate<T>) {
         if let Some(candidate) = self.unless_turned_down(candidate) {
             self.queue.push(candidate);
         }
@@ -285,12 +296,12 @@ fn sort_by_seq<T>(changes: &mut [(T, Change)]) {
 }
 
 /// Makes a key that is used again for another step name another attempt.
-fn digest(step: &Step) -> u64 {
-    let parts = step
-        .changes
-        .iter()
+fn attempt_id<'a>(attempt: Attempt, changes: impl Iterator<Item = &'a Change>) -> u64 {
+    let parts = changes
         .flat_map(|it| [it.switch.0.into(), it.seq.0, it.ops_digest(), it.expect.len() as u64]);
-    parts.fold(0, |sum, part| (sum ^ part).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31))
+    let mix =
+        |sum: u64, part: u64| (sum ^ part).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31);
+    attempt.submission.wrapping_add(attempt.line) ^ parts.fold(0, mix)
 }
 
 fn unzip<T>(changes: Vec<(T, Change)>) -> (Asker<T>, Step) {

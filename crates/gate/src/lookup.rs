@@ -28,9 +28,11 @@ pub struct Retried {
     /// Numbers in the history of turned-down steps.
     pub turned_down: Vec<u64>,
     /// Steps whose `seq`s are used up.
-    pub recorded: Vec<(Arc<Step>, KeyedLine)>,
+    pub recorded: Vec<(Arc<Step>, Option<KeyedLine>)>,
     /// What has been recorded under their keys, up to `through`. Nothing later counts.
     pub lines: HashMap<Position, KeyedLine>,
+    /// For those with no key, the submission of each gated step by its position.
+    pub submissions: HashMap<u64, u64>,
     pub through: Position,
 }
 

@@ -35,6 +35,8 @@ pub struct Memory {
     recorded: Ring<Recorded>,
     /// By position, the steps that were recorded under a key.
     lines: Ring<KeyedLine>,
+    /// By position, the submission that each gated step was of.
+    submissions: Ring<u64>,
     /// What an earlier release stored, to be deleted once it is logged anew.
     outdated: Vec<Name>,
 }
@@ -48,6 +50,7 @@ impl Memory {
             unlogged: Vec::new(),
             recorded: Ring::read(blobs, "gate.recorded"),
             lines: Ring::read(blobs, "gate.keyed-lines"),
+            submissions: Ring::read(blobs, "gate.submissions"),
             outdated: Vec::new(),
         };
         // The last leader may have logged a position or a number, but not its step. Nobody was told
@@ -56,6 +59,7 @@ impl Memory {
         memory.take_over_old(blobs);
         memory.recorded.retain(|_, (at, _)| *at <= position);
         memory.lines.retain(|at, _| at <= position.0);
+        memory.submissions.retain(|at, _| at <= position.0);
         memory
     }
 
@@ -84,6 +88,14 @@ impl Memory {
         self.lines.insert(position.0, line, 1);
     }
 
+    pub fn record_submission(&mut self, position: Position, submission: u64) {
+        self.submissions.insert(position.0, submission, 1);
+    }
+
+    pub fn submissions(&self) -> HashMap<u64, u64> {
+        self.submissions.index.clone()
+    }
+
     pub fn lines_under(&self, keys: &HashSet<u64>) -> HashMap<Position, KeyedLine> {
         let all = (!keys.is_empty()).then_some(&self.lines.index).into_iter().flatten();
         all.filter(|(_, it)| keys.contains(&it.key)).map(|(&at, &it)| (Position(at), it)).collect()
@@ -94,6 +106,7 @@ impl Memory {
         let mut rings = self.turned_down.take_blobs();
         rings.append(&mut self.recorded.take_blobs());
         rings.append(&mut self.lines.take_blobs());
+        rings.append(&mut self.submissions.take_blobs());
         let steps = std::mem::take(&mut self.unlogged);
         let deletions: Vec<_> = self.outdated.drain(..).map(|name| (name, None)).collect();
         let actions = [

@@ -3,9 +3,12 @@
 //! One that was turned down gets the verdict that the history keeps. One that was recorded gets its
 //! first verdict too, but whoever retries under a key is about to install the change again. So if
 //! a later change has undone it, `safe` would be a claim that nobody has checked, and it is refused.
+//! With no key it keeps its verdict, which says so. Each waits for the log, or a deposed leader could
+//! miss the change that has undone it.
 
 use std::sync::Arc;
 
+use hopcheck_messages::Answer;
 use hopcheck_model::{Seq, Step, Verdict};
 
 use crate::candidate::Candidate;
@@ -23,12 +26,18 @@ pub struct Retries<T> {
 struct Copies<T> {
     /// Each with the number of its verdict in the history.
     turned_down: Vec<(Asker<T>, u64)>,
-    recorded: Vec<(Asker<T>, Arc<Step>, KeyedLine)>,
+    /// Those whose switches have later changes.
+    recorded: Vec<(Asker<T>, Arc<Step>, Option<KeyedLine>)>,
+    latest: Vec<(Asker<T>, Arc<Step>)>,
 }
 
 impl<T> Copies<T> {
     fn new() -> Self {
-        Self { turned_down: Vec::new(), recorded: Vec::new() }
+        Self { turned_down: Vec::new(), recorded: Vec::new(), latest: Vec::new() }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.turned_down.is_empty() && self.recorded.is_empty() && self.latest.is_empty()
     }
 }
 
@@ -52,23 +61,26 @@ impl<T: Clone> Gate<T> {
     pub(crate) fn repeat(&mut self, candidate: Candidate<T>, view: &View<T>) {
         let has_later = candidate.seqs().any(|(switch, seq)| seq < view.placed_seq(switch));
         let Candidate { asker, step, keyed, .. } = candidate;
-        match keyed {
-            Some(line) if has_later => self.retries.waiting.recorded.push((asker, step, line)),
-            _ => self.out.actions.push(Action::Repeat(asker.tags().into(), step)),
+        match has_later {
+            true => self.retries.waiting.recorded.push((asker, step, keyed)),
+            false => self.retries.waiting.latest.push((asker, step)),
         }
     }
 
     pub(crate) fn ask_about_retries(&mut self, view: &View<T>) {
         let Retries { waiting, asked } = &mut self.retries;
-        if asked.is_some() || waiting.turned_down.is_empty() && waiting.recorded.is_empty() {
+        if asked.is_some() || waiting.is_empty() {
             return;
         }
         let copies = asked.insert(std::mem::replace(waiting, Copies::new()));
-        let keys = copies.recorded.iter().map(|(.., line)| line.key).collect();
+        let keys =
+            copies.recorded.iter().filter_map(|(.., line)| Some(line.as_ref()?.key)).collect();
+        let lacks_key = copies.recorded.iter().any(|(.., line)| line.is_none());
         self.out.actions.push(Action::LookUp(Lookup::Retries(Retried {
             turned_down: copies.turned_down.iter().map(|(_, number)| *number).collect(),
             recorded: copies.recorded.iter().map(|(_, step, line)| (step.clone(), *line)).collect(),
             lines: self.memory.lines_under(&keys),
+            submissions: if lacks_key { self.memory.submissions() } else { Default::default() },
             through: view.last(),
         })));
     }
@@ -86,17 +98,24 @@ impl<T: Clone> Gate<T> {
                 None => self.out.refuse(asker, FORGOTTEN),
             }
         }
-        for ((asker, step, _), undoing) in copies.recorded.into_iter().zip(undoings) {
-            let Some(Undoing { switch, undone: Seq(undone), by: Seq(by) }) = undoing else {
-                self.out.actions.push(Action::Repeat(asker.tags().into(), step));
-                continue;
-            };
-            let name = view.network.switch_name(switch);
-            let why = format!(
-                "it was recorded as {name} seq {undone}, which seq {by} has since undone or \
-                 replaced; don't install it, or have it judged afresh under a new key"
-            );
-            self.out.refuse(asker, why);
+        let repeat = |asker: Asker<T>, step| Action::Repeat(asker.tags().into(), step);
+        for ((asker, step, keyed), undoing) in copies.recorded.into_iter().zip(undoings) {
+            if let Some(Undoing { switch, undone: Seq(undone), by: Seq(by) }) = undoing {
+                let name = view.network.switch_name(switch);
+                let anew = if keyed.is_some() { "under a new key" } else { "as a new change" };
+                let why = format!(
+                    "it was recorded as {name} seq {undone}, which seq {by} has since undone or \
+                     replaced; don't install it, or have it judged afresh {anew}"
+                );
+                if keyed.is_some() {
+                    self.out.refuse(asker, why);
+                    continue;
+                }
+                let tell = |tag: &T| Action::Tell(tag.clone(), Answer::Undone(why.clone()));
+                self.out.actions.extend(asker.tags().iter().map(tell));
+            }
+            self.out.actions.push(repeat(asker, step));
         }
+        self.out.actions.extend(copies.latest.into_iter().map(|(asker, step)| repeat(asker, step)));
     }
 }

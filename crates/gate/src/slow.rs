@@ -142,6 +142,7 @@ mod tests {
             step: Step::from(Change::new(SwitchId(switch), Seq(1), ops)).into(),
             asker: Asker::Changes(Default::default()),
             attempt: switch.into(),
+            submission: 0,
             keyed: None,
             unknown_ports: None,
             arrival: switch.into(),

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 
 use hopcheck_messages::{BlindCause, BlindSpot};
-use hopcheck_model::{Judgement, Network, Reason, SwitchId, Violation};
+use hopcheck_model::{Judgement, Network, Reason, Step, SwitchId, Violation};
 use hopcheck_order::Sequencer;
 
 use crate::View;
+use crate::trial::passes;
 
 /// How long a question waits for a held report, or for a switch that isn't known to be just stalling.
 const BRIEF_US: u64 = 1_000_000;
@@ -72,7 +73,9 @@ impl Spot {
             (BlindCause::NoAgent, _) => {
                 "it has never had an agent; start one, or run `hopcheck switch agentless`".into()
             }
-            (_, None) => "many reports with used seqs were refused; it needs a resync".into(),
+            (_, None) => {
+                "other changes have the seqs of reports that are missing; it needs a resync".into()
+            }
         }
     }
 }
@@ -109,7 +112,8 @@ impl Spots {
         all.filter(|&(_, known_us)| known_us < asked_us).collect()
     }
 
-    /// A blind switch that an alarm rests on: each of its witnesses goes through one.
+    /// A blind switch that an alarm rests on: each of its witnesses goes through one. A step that
+    /// passes raises none.
     pub(crate) fn under_alarm(
         &self,
         judgement: &Judgement,
@@ -123,7 +127,20 @@ impl Spots {
             hops.filter_map(|hop| network.switch_id(&hop.switch)).find(is_blind)
         };
         let all: Option<Vec<_>> = judgement.violations.iter().map(on).collect();
-        all?.first().copied().filter(|_| judgement.doubt != Some(Reason::TooComplex))
+        let is_alarm = !passes(judgement) && judgement.doubt != Some(Reason::TooComplex);
+        all?.first().copied().filter(|_| is_alarm)
+    }
+
+    /// One of the step's own switches that is blind. Shards look for that too, but a step with no
+    /// operations goes to none. It harms nothing, unless it has no `seq` and takes a missing report's.
+    pub(crate) fn own(
+        &self,
+        step: &Step,
+        asked: Moment,
+        is_revealed: impl Fn(SwitchId) -> bool,
+    ) -> Option<SwitchId> {
+        let mut switches = step.changes.iter().map(|change| change.switch);
+        switches.find(|&it| self.is_blind(it, asked) && !is_revealed(it))
     }
 
     /// What is left of a judgement that rests on the switch, and the verdict's `detail`.

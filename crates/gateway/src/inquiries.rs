@@ -91,6 +91,7 @@ impl Questions {
         };
         let switches = request.switches.into_iter().map(Name::from).collect();
         self.inquire(Inquiry::Trust(TrustOrder {
+            attempt: or_random(request.attempt),
             switches,
             term,
             reason: request.reason,

@@ -39,11 +39,9 @@ impl Questions {
     ) -> Result<(), Broken> {
         let Some(first) = requests.try_next().await? else { return Ok(()) };
         let mut replies = self.open(&Request::Load { id: first.load_id }).await;
-        let mut durable = match replies.next().await? {
-            Some(Reply::Loaded { chunks }) => chunks,
-            // This very load has finished, and only the word of that was lost.
-            _ => u64::MAX,
-        };
+        // The leader's network comes ahead of its first reply.
+        replies.next().await?;
+        let mut durable = 0;
         let network = replies.network.clone();
         let parse_aside = move |request| {
             let network = network.clone();
@@ -60,13 +58,11 @@ impl Questions {
                     Some((load, response)) => {
                         has_more = matches!(load, Load::Chunk { .. });
                         unconfirmed.push_back((response, !has_more));
-                        if durable != u64::MAX {
-                            replies.exchange.send(&load).await.map_err(Broken::Link)?;
-                        }
+                        replies.exchange.send(&load).await.map_err(Broken::Link)?;
                     }
                     None => has_more = false,
                 },
-                reply = replies.next(), if durable != u64::MAX => match reply? {
+                reply = replies.next() => match reply? {
                     Some(Reply::Loaded { chunks }) => durable = chunks,
                     Some(_) => {}
                     None => durable = u64::MAX,
@@ -87,7 +83,8 @@ fn parse(request: LoadRequest, network: &Network) -> (Load, LoadResponse) {
     let LoadRequest { index, lines, first_line, finish, abort, .. } = request;
     let mut response = LoadResponse { index, ..LoadResponse::default() };
     if finish || abort {
-        return (if abort { Load::Abort } else { Load::Finish { chunks: index } }, response);
+        let chunks = index;
+        return (if abort { Load::Abort { chunks } } else { Load::Finish { chunks } }, response);
     }
     let (mut rules, mut start) = (Rules::default(), 0);
     for (offset, end) in memchr::memchr_iter(b'\n', &lines).chain([lines.len()]).enumerate() {
@@ -110,5 +107,5 @@ fn parse(request: LoadRequest, network: &Network) -> (Load, LoadResponse) {
         }
     }
     let rules = postcard::to_stdvec(&rules).expect("rules are plain data").into();
-    (Load::Chunk { index, rules }, response)
+    (Load::Chunk { index, rules, is_whole: response.bad_line_count == 0 }, response)
 }

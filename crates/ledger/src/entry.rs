@@ -40,6 +40,8 @@ pub enum Entry {
     /// Gated steps that weren't recorded. They are kept for retries and searches. Of an edit or a
     /// refused change only the verdict is kept, beside an empty step.
     TurnedDown(Vec<TurnedDown>),
+    /// Entries, other than batches, that a change of leader mustn't come between.
+    Together(Vec<Entry>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,6 +161,14 @@ impl Entry {
         [&[FORMAT_VERSION, 2], rules].concat().into()
     }
 
+    /// The encoded [`Entry::Together`] of some entries, and a last one that is already encoded.
+    pub fn together_with(first: &[Entry], last: &[u8]) -> Bytes {
+        let mut bytes = file::encode(&([FORMAT_VERSION, 11], first.len() + 1));
+        first.iter().for_each(|entry| file::encode_into(&mut bytes, entry));
+        bytes.extend_from_slice(&last[1..]);
+        bytes.into()
+    }
+
     pub fn encode(&self) -> Bytes {
         file::encode(&(FORMAT_VERSION, self)).into()
     }
@@ -177,6 +187,13 @@ impl Entry {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn entries_together_with_an_encoded_one_are_the_same_entry() {
+        let all = vec![Entry::BaseBegin { load: 300 }, Entry::BaseDone];
+        let entry = Entry::together_with(&all[..1], &all[1].encode());
+        assert_eq!(entry, Entry::Together(all).encode());
+    }
 
     #[test]
     fn a_batch_of_encoded_steps_is_the_same_entry() {

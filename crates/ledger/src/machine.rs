@@ -198,6 +198,11 @@ impl Session {
                     state.open.turned_down.push_encoded(number, [&record, &[]], page_bytes);
                 }
             }
+            (Entry::Together(entries), _) => {
+                let share = bytes.div_ceil(entries.len().max(1));
+                let apply_all = || entries.into_iter().try_for_each(|it| self.apply(it, share));
+                return MutexGuard::unlocked(state, apply_all);
+            }
             (Entry::Blob { name, value }, _) => {
                 match value {
                     Some(value) => head.blobs.insert(name, value),

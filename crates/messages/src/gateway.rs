@@ -110,4 +110,6 @@ pub enum Answer {
     Refused(String),
     /// Not final. The gate has given the change this `seq`, which holds if it is then recorded.
     Numbered(Seq),
+    /// Not final. The change is a repeat, and has since been undone. The text is its verdict's `detail`.
+    Undone(String),
 }

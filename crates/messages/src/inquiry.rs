@@ -112,6 +112,8 @@ impl AlertSettings {
 /// An administrator's word that the tables of some switches are as reported.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TrustOrder {
+    /// The same in each copy of one call.
+    pub attempt: u64,
     pub switches: Vec<Name>,
     pub term: TrustTerm,
     pub reason: String,

@@ -37,10 +37,9 @@ pub enum Request {
         at: Option<Position>,
         within: Vec<super::Destination>,
     },
-    /// Replaces the base of a cluster that has no changes. `id` is random, and the same when one
-    /// load is taken up again. Gets [`Reply::Loaded`] at once, and again for each [`Load`] sent on
-    /// the link. `Done` follows [`Load::Finish`] once the cluster can judge changes, and comes
-    /// alone if the load had already finished.
+    /// Replaces the base of a cluster that has no changes, if it starts with chunk 0. `id` is random,
+    /// and the same when one load is taken up again. Gets [`Reply::Loaded`] at once, and again as
+    /// the link's chunks become durable. `Done` follows [`Load::Finish`] once the cluster can judge changes.
     Load {
         id: u64,
     },
@@ -68,16 +67,20 @@ pub enum Request {
 /// What follows [`Request::Load`]. Chunks may be sent without waiting for replies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Load {
-    /// [`Rules`](hopcheck_model::rules::Rules) in postcard. Chunks count from 0, and one sent again is passed over.
+    /// [`Rules`](hopcheck_model::rules::Rules) in postcard. Chunks count from 0, and one sent again must be the same.
     Chunk {
         index: u64,
         rules: Bytes,
+        /// None of its lines was malformed. Otherwise the load can't be finished.
+        is_whole: bool,
     },
     Finish {
         chunks: u64,
     },
     /// Drops the chunks so far. Changes are refused until another load finishes.
-    Abort,
+    Abort {
+        chunks: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

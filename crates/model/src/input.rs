@@ -24,7 +24,8 @@ pub struct ReadError {
 pub struct Line {
     /// Counts from 1, blank lines included.
     pub number: u64,
-    /// Without its line ending. A line past the limit is cut just past it, for the parser to refuse.
+    /// Without its line ending. A line past the limit is cut to just past it, for the parser to refuse.
+    /// It keeps both its ends, which may say whose it is.
     pub bytes: Vec<u8>,
 }
 
@@ -170,7 +171,7 @@ impl Input {
             }
             self.lines_read += 1;
             if count as u64 == most && !bytes.ends_with(b"\n") {
-                self.reader.skip_until(b'\n')?;
+                self.skip_middle(&mut bytes)?;
             } else {
                 bytes.truncate(bytes.trim_ascii_end().len());
             }
@@ -178,6 +179,20 @@ impl Input {
                 return Ok(Some(Line { number: self.lines_read, bytes }));
             }
         }
+    }
+
+    /// Reads the rest of a line that is too long, and writes its end over the end of `bytes`.
+    fn skip_middle(&mut self, bytes: &mut [u8]) -> io::Result<()> {
+        let kept = bytes.len() - limits::LINE_END_BYTES;
+        let mut end = bytes[kept..].to_vec();
+        while !end.ends_with(b"\n")
+            && self.reader.by_ref().take(BUFFER_BYTES as u64).read_until(b'\n', &mut end)? > 0
+        {
+            end.drain(..end.len() - limits::LINE_END_BYTES);
+        }
+        bytes[kept..].copy_from_slice(&end);
+        bytes.last_mut().filter(|it| **it == b'\n').into_iter().for_each(|it| *it = b' ');
+        Ok(())
     }
 
     fn fail(&mut self, error: io::Error) -> ReadError {

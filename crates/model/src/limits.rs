@@ -2,6 +2,8 @@
 
 /// Bytes in one line of input.
 pub const LINE_BYTES: usize = 64 << 20;
+/// A longer line is searched for its `switch` and `seq` within this much of either end.
+pub(crate) const LINE_END_BYTES: usize = 128 << 10;
 /// Operations in one change.
 pub const OPS: usize = 1_000_000;
 /// Bytes in a name or an id.

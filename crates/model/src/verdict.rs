@@ -180,6 +180,9 @@ pub struct Verdict {
     /// Set in answers to gated changes.
     #[serde(skip_serializing_if = "is_default")]
     pub recorded: Option<bool>,
+    /// For a gated change that is sent again: another submission has since undone or replaced it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub undone: bool,
     #[serde(skip_serializing_if = "is_default", deserialize_with = "null_too")]
     pub meta: Option<Meta>,
     #[serde(skip_serializing_if = "is_default")]

@@ -92,6 +92,13 @@ impl Roster {
         is_news
     }
 
+    /// A report that is new, timed or not, ends a retirement.
+    pub(crate) fn handle_report(&mut self, switch: SwitchId) {
+        if self.trust(switch).is_some_and(|it| it.until_us.is_none()) {
+            self.set_trust(switch, None);
+        }
+    }
+
     pub(crate) fn handle_timed_change(&mut self, switch: SwitchId, seq: Seq) {
         let known = self.get(switch);
         if known.is_none_or(|it| it.sends == Sends::Nothing || it.is_leaving && seq > it.sign_off.1)

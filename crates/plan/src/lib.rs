@@ -132,7 +132,9 @@ fn number(
             current.entry(part).or_default().insert(change.switch, *seq);
             let mut after: BTreeMap<_, _> =
                 relations.outside_waits(index).iter().copied().collect();
-            after.extend(previous.get(&part).into_iter().flatten());
+            for (&switch, &seq) in previous.get(&part).into_iter().flatten() {
+                after.entry(switch).and_modify(|it| *it = seq.max(*it)).or_insert(seq);
+            }
             after.remove(&change.switch);
             Change { seq: *seq, after: after.into_iter().collect(), ..change.clone() }
         });

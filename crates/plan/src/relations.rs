@@ -26,10 +26,9 @@ impl Relations {
         }
         for (index, change) in changes.iter().enumerate() {
             for &(switch, seq) in &change.after {
-                let known = before[index].len();
-                let named = numbered.get(&switch).into_iter().flatten();
-                before[index].extend(named.filter(|&&other| changes[other].seq <= seq));
-                if before[index].len() == known {
+                let named = numbered.get(&switch).map_or(&[][..], Vec::as_slice);
+                before[index].extend(named.iter().filter(|&&other| changes[other].seq <= seq));
+                if named.iter().all(|&other| changes[other].seq != seq) {
                     outside[index].push((switch, seq));
                 }
             }

@@ -1,5 +1,6 @@
 //! A plan as users get it, with changes named by their lines.
 
+use foldhash::HashMap;
 use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Judgement, Meta, Network, Position, Seq, SwitchId, Targets, Verdict};
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,7 @@ pub struct Report {
     /// Whether it is proved that no plan has fewer rounds.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fewest: Option<bool>,
-    /// Of all the changes as one step.
+    /// Of all the changes as one step, or of the first that rests on a blind switch.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub verdict: Option<Verdict>,
     /// The longest safe start that was found, and each change that could come next.
@@ -58,8 +59,8 @@ pub struct Blocked {
 }
 
 impl Report {
-    /// For the verdict of a dry run of all the changes as one step, if that rests on a blind switch.
-    /// In any order, they lead packets only where they go before that step or after it.
+    /// For the verdict of a dry run, if that rests on a blind switch. The changes get one as a single
+    /// step, and then one each in the plan's order, since they may make a detour that the end doesn't show.
     pub fn of_blind_spot(verdict: Verdict) -> Option<Self> {
         let is_blind = verdict.unknown_reason() == Some(hopcheck_model::Reason::BlindSpot);
         let verdict = Some(Verdict { switch: None, seq: None, meta: None, ..verdict });
@@ -68,11 +69,43 @@ impl Report {
 }
 
 impl Wanted {
-    pub fn new(mut read: Vec<(Change, u64)>) -> Self {
-        // Where `seq` is given, it says in which order a switch's changes are meant.
-        read.sort_by_key(|(change, _)| change.seq);
-        let (changes, lines) = read.into_iter().unzip();
+    pub fn new(read: Vec<(Change, u64)>) -> Self {
+        // Where `seq` is given, it says in which order a switch's changes are meant. A line without
+        // one follows its switch's line before it.
+        let mut last = HashMap::default();
+        let mut rank = |Change { switch, seq, .. }: &Change| {
+            let last = last.entry(*switch).or_default();
+            *last = if *seq == Seq(0) { *last } else { *seq };
+            *last
+        };
+        let mut ranked = Vec::from_iter(read.into_iter().map(|it| (rank(&it.0), it)));
+        ranked.sort_by_key(|(rank, _)| *rank);
+        let (changes, lines) = ranked.into_iter().map(|(_, it)| it).unzip();
         Self { changes, lines }
+    }
+
+    /// The changes with the `seq`s that they would get in this order, and with each `after` that names
+    /// some of them put in those terms. So no `after` can come to name a change by accident.
+    fn renumbered(&self, last_seq: &impl Fn(SwitchId) -> Seq) -> Vec<Change> {
+        let (mut changes, mut given) = (self.changes.clone(), HashMap::<_, Vec<Seq>>::default());
+        for change in &mut changes {
+            let (given, last) = (given.entry(change.switch).or_default(), last_seq(change.switch));
+            let implied = given.last().unwrap_or(&last).next();
+            given.push(if change.seq == Seq(0) { implied } else { change.seq });
+            change.seq = Seq(last.0 + given.len() as u64);
+        }
+        given.values_mut().for_each(|all| all.sort_unstable());
+        for (switch, seq) in changes.iter_mut().flat_map(|it| &mut it.after) {
+            let Some(given) = given.get(switch) else { continue };
+            let named = given.partition_point(|own| own <= seq);
+            let own = Seq(last_seq(*switch).0 + named as u64);
+            if given.last() < Some(seq) {
+                *seq = own.max(*seq);
+            } else if named > 0 {
+                *seq = own;
+            }
+        }
+        changes
     }
 
     /// Plans on tables whose rewrites have these `targets`, and numbers on from each `last_seq`. The
@@ -84,7 +117,8 @@ impl Wanted {
         effort: u64,
         last_seq: impl Fn(SwitchId) -> Seq,
     ) -> Result<Vec<Report>, String> {
-        let (rounds, fewest) = match crate::plan(tables, targets.clone(), &self.changes, effort) {
+        let wanted = self.renumbered(&last_seq);
+        let (rounds, fewest) = match crate::plan(tables, targets.clone(), &wanted, effort) {
             Plan::Found { rounds, fewest } => (rounds, fewest),
             Plan::BadEnd(judgement) => {
                 let verdict = Some(unplaced(judgement));
@@ -105,7 +139,7 @@ impl Wanted {
             }
         };
         let mut changes = Vec::new();
-        let numbered = crate::number(targets, &self.changes, &rounds, last_seq);
+        let numbered = crate::number(targets, &wanted, &rounds, last_seq);
         for (round, number) in numbered.into_iter().zip(1..) {
             let meta = Meta::parse(&format!(r#"{{"round":{number}}}"#)).expect("it is JSON");
             for mut change in round {

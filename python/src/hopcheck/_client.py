@@ -19,6 +19,8 @@ from hopcheck._verdicts import Cut, Found, Json, Notice, Trace, Verdict, Violati
 # The gateway's own answer to a deadline says more than ours, so it is given time to come.
 _DEADLINE_GRACE_S = 0.25
 _PAGE = 500
+# A request is sent again whole, so it must be well within the lines that the gate remembers.
+_GATED_LINES = 10_000
 
 At = int | datetime | str
 """A position or a time. A naive `datetime` is local time, and text is as the command takes it."""
@@ -135,15 +137,29 @@ class Client:
         changes = list(changes)
         flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
         once = {"key": key} if key else {"attempt": _attempt()}
-        path = _path("changes", **flags, deadline_ms=deadline_ms, sending=_attempt(), **once)
         wait_s = math.inf if deadline_ms is None else deadline_ms / 1000 + _DEADLINE_GRACE_S
-        body = _body(changes)
+        until = time.monotonic() + wait_s
+        # A line with a `seq` or an `after` may wait for a later one, which must then be on its way.
+        is_sliced = (
+            if_safe
+            and not (dry_run or atomic)
+            and not any(change.get("seq") or change.get("after") for change in changes)
+        )
+        size = _GATED_LINES if is_sliced else max(len(changes), 1)
+        verdicts: list[Verdict] = []
         try:
-            verdicts = self._gateways.fetch(
-                "POST", path, body, time.monotonic() + wait_s, lambda it: _verdicts(it, atomic)
-            )
+            for offset in range(0, max(len(changes), 1), size):
+                query = {**flags, **once, "sending": _attempt(), "offset": offset or None}
+                path = _path("changes", deadline_ms=deadline_ms, **query)
+                body = _body(changes[offset : offset + size])
+                verdicts += self._gateways.fetch(
+                    "POST", path, body, until, lambda it: _verdicts(it, atomic)
+                )
+                # Later changes mustn't overtake one that is still open.
+                if not all(verdict.final for verdict in verdicts[offset:]):
+                    raise Unreachable("the deadline has passed")
         except Unreachable:
-            verdicts = [Verdict.from_json(_overdue(change)) for change in changes]
+            verdicts += [Verdict.from_json(_overdue(it)) for it in changes[len(verdicts) :]]
         if len(verdicts) != len(changes):
             raise Error(f"the gateway gave {len(verdicts)} verdicts for {len(changes)} changes")
         return verdicts

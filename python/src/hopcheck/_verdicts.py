@@ -92,8 +92,13 @@ class Verdict:
 
     @property
     def passed(self) -> bool:
-        """Safe, or unsafe only in the ways that the change said it would be."""
-        return self.result == "safe" or self.expected
+        """Safe, or unsafe only in the ways that the change said it would be, and not undone."""
+        return (self.result == "safe" or self.expected) and not self.undone
+
+    @property
+    def undone(self) -> bool:
+        """It repeats a gated change that has since been undone or replaced. Don't install it."""
+        return bool(self.raw.get("undone", False))
 
     @property
     def final(self) -> bool:

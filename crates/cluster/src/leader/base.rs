@@ -2,16 +2,20 @@
 //!
 //! A load has an id and numbered chunks, and the ledger keeps both. So it can be taken up again
 //! under a new leader, and a chunk that a paused gateway delivers late can't undo a later one.
+//! An id begins a load once only, and stands for one list of chunks.
 
 use bytes::Bytes;
 use hopcheck_ledger::{Base, Entry};
 use hopcheck_model::Position;
 
 use super::batches::Proposed;
+use super::loads::Chunk;
 use super::{Leader, Output};
 use crate::message::ToGateway;
 
 const REPLACED: &str = "another load has begun since, and has replaced this one";
+const OTHER_LINES: &str =
+    "this load's id has been used for other lines; give each load a random one";
 
 pub const NO_BASE: &str = "this cluster has no base, so it judges nothing; run `hopcheck load`, with an \
                            empty file if the switches start with no rules, or wait for it to end";
@@ -29,9 +33,9 @@ pub fn load_of(base: Base) -> Option<u64> {
 }
 
 impl Leader {
-    /// Empties the base for a new load. Does nothing for one that has already begun.
+    /// Empties the base for a new load. Does nothing for one that has ever begun.
     pub fn begin_load(&mut self, id: u64) -> Result<(), String> {
-        if load_of(self.base) == Some(id) {
+        if load_of(self.base) == Some(id) || self.loads.is_spent(id) {
             return Ok(());
         }
         if self.sequencer.position() > Position(0) {
@@ -39,30 +43,42 @@ impl Leader {
                         as changes that begin with `clear`, or start a new cluster"
                 .into());
         }
+        self.gating.blind.handle_new_base();
         self.restart_load(id);
         Ok(())
     }
 
     /// `entry` is an encoded [`Entry::BaseRules`], so that the leader's thread needn't encode it.
-    pub fn load_chunk(&mut self, id: u64, index: u64, entry: Bytes) -> Result<(), String> {
+    pub fn load_chunk(
+        &mut self,
+        id: u64,
+        index: u64,
+        (entry, chunk): (Bytes, Chunk),
+    ) -> Result<(), String> {
         match self.chunks_proposed(id)? {
             Some(next) if index > next => Err(format!("chunk {next} of the load is missing")),
             Some(next) if index == next => {
+                let entry = Entry::together_with(&self.loads.push(chunk), &entry);
                 self.propose_base(entry, Base::Loading { load: id, chunks: next + 1 });
                 Ok(())
             }
-            _ => Ok(()),
+            _ if self.loads.has(index, chunk) => Ok(()),
+            _ => Err(OTHER_LINES.into()),
         }
     }
 
     pub fn finish_load(&mut self, id: u64, chunks: u64) -> Result<(), String> {
         match self.chunks_proposed(id)? {
             Some(next) if next != chunks => Err(format!("{next} of {chunks} chunks have come")),
+            Some(_) if !self.loads.is_whole() => {
+                Err("the base has a malformed line, so none of it is loaded".into())
+            }
             Some(_) => {
                 self.propose_base(Entry::BaseDone.encode(), Base::Done { load: id });
                 Ok(())
             }
-            None => Ok(()),
+            None if self.loads.count() == chunks => Ok(()),
+            None => Err(OTHER_LINES.into()),
         }
     }
 
@@ -76,25 +92,39 @@ impl Leader {
     }
 
     /// Sets the intents without taking a position, so that a base can still be loaded, if the base
-    /// is still `empty`. If it is a loaded one, the shards are built again under the load `id`.
-    /// Says whether it has set them.
+    /// is still `empty`. If it is a loaded one, the shards are built again under the load `attempt`.
+    /// Says whether this attempt has set them, now or before.
     pub fn declare_before_base(
         &mut self,
         intents: std::sync::Arc<[hopcheck_model::Intent]>,
-        empty: Base,
-        id: u64,
+        empty: Option<Base>,
+        attempt: u64,
     ) -> bool {
-        if self.base != empty || self.sequencer.position() > Position(0) {
+        if self.loads.is_spent(attempt) {
+            return true;
+        }
+        if Some(self.base) != empty || self.sequencer.position() > Position(0) {
             return false;
         }
-        if load_of(self.base) != Some(id) {
-            self.propose_base(Entry::BaseIntents(intents).encode(), self.base);
-            if self.has_base() {
-                self.restart_load(id);
-                self.propose_base(Entry::BaseDone.encode(), Base::Done { load: id });
-            }
+        let (mut entries, mut base) = (vec![Entry::BaseIntents(intents)], self.base);
+        if self.has_base() {
+            entries.extend(self.empty_base(attempt));
+            entries.push(Entry::BaseDone);
+            base = Base::Done { load: attempt };
         }
+        entries.push(self.loads.spend(attempt));
+        self.propose_base(Entry::Together(entries).encode(), base);
         true
+    }
+
+    /// How many chunks of the load are durable.
+    pub fn chunks_committed(&self, id: u64) -> Result<u64, String> {
+        self.chunks_proposed(id)?;
+        Ok(match self.committed_base {
+            Base::Loading { load, chunks } if load == id => chunks,
+            Base::Done { load } if load == id => self.loads.count(),
+            _ => 0,
+        })
     }
 
     /// Whether changes are taken.
@@ -147,10 +177,18 @@ impl Leader {
     }
 
     fn restart_load(&mut self, load: u64) {
+        let entry = Entry::Together(self.empty_base(load));
+        self.propose_base(entry.encode(), Base::Loading { load, chunks: 0 });
+    }
+
+    /// Returns what to log, in one entry.
+    fn empty_base(&mut self, load: u64) -> Vec<Entry> {
         self.gating.gate.handle_new_base();
-        self.gating.blind.handle_new_base();
         self.fleet.clear(Some(load));
-        self.propose_base(Entry::BaseBegin { load }.encode(), Base::Loading { load, chunks: 0 });
+        let mut entries = self.loads.forget_chunks();
+        entries.extend(load_of(self.base).map(|replaced| self.loads.spend(replaced)));
+        entries.push(Entry::BaseBegin { load });
+        entries
     }
 
     fn propose_base(&mut self, entry: Bytes, base: Base) {

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use hopcheck_gate::{
     Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, Ground, LookedUp, Lookup, Moment,
-    Pace, RefusedLines, Repeat, Spots, TrialId, View,
+    Orders, Pace, RefusedLines, Repeat, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
-use hopcheck_model::{Change, Position, Seq, Step, SwitchId, Verdict};
+use hopcheck_model::{Change, Position, Reason, Seq, Step, SwitchId, Verdict};
 use hopcheck_order::{Stamp, Timing};
 
 use super::batches::Proposed;
@@ -44,6 +44,7 @@ pub struct Gating {
     pub gate: Gate<Tag>,
     pub blind: BlindSpots,
     pub refused: RefusedLines,
+    pub orders: Orders,
     trials: BTreeMap<TrialId, Asked>,
     /// The replies that wait for the next entry, and a list for each entry that is proposed.
     pub untold: Vec<Reply>,
@@ -72,6 +73,7 @@ impl Gating {
             gate,
             blind,
             refused,
+            orders: Orders::new(&head.blobs),
             trials,
             untold,
             unlogged,
@@ -90,19 +92,40 @@ impl Gating {
 
 impl Leader {
     pub fn edit(&mut self, file: EditFile) -> EditId {
-        self.begin_edit(|gate, id, view| gate.handle_edit(id, file, view))
+        let attempt = Some(file.attempt).filter(|_| file.mode != Some(GateMode::DryRun));
+        self.begin_edit(attempt, |gate, id, view| gate.handle_edit(id, file, view))
     }
 
     /// Its outcome comes like an edit's.
     pub fn undo(&mut self, switch: SwitchId, undo: Undo) -> EditId {
-        self.begin_edit(|gate, id, view| gate.handle_undo(id, switch, undo, view))
+        self.begin_edit(Some(undo.attempt), |gate, id, view| {
+            gate.handle_undo(id, switch, undo, view)
+        })
     }
 
-    fn begin_edit(&mut self, begin: impl FnOnce(&mut Gate<Tag>, EditId, &View<Tag>)) -> EditId {
+    /// A dry run of each change on top of those before it. Its outcome comes like an edit's, with
+    /// the first verdict that rests on a blind switch, if one does.
+    pub fn try_in_order(&mut self, changes: Vec<Change>) -> EditId {
+        self.begin_edit(None, |gate, id, view| gate.handle_plan(id, changes, view))
+    }
+
+    /// `attempt` is that of one that would be recorded.
+    fn begin_edit(
+        &mut self,
+        attempt: Option<u64>,
+        begin: impl FnOnce(&mut Gate<Tag>, EditId, &View<Tag>),
+    ) -> EditId {
         self.gating.last_edit += 1;
         let id = EditId(self.gating.last_edit);
-        match self.refusal_without_base() {
-            Some(problem) => self.refuse(Asker::Edit(id), problem),
+        // Apart from the numbers of lines, which may be as small.
+        let sending = attempt.map(|it| !it);
+        let refusal = sending.and_then(|it| self.earlier_refusal(it)).or_else(|| {
+            let problem = self.refusal_without_base()?;
+            sending.into_iter().for_each(|it| self.gating.refused.insert(it, Ground::NoBase));
+            Some(Verdict::refused(None, None, problem))
+        });
+        match refusal {
+            Some(it) => self.gating.untold.push(Reply::Verdicts(Asker::Edit(id), vec![it])),
             None => self.with_gate(|gate, view| begin(gate, id, view)),
         }
         id
@@ -140,6 +163,10 @@ impl Leader {
         let records = mode == GateMode::IfSafe;
         let earlier = changes.iter().find_map(|((_, sending), _)| self.earlier_refusal(*sending));
         let refusal = earlier.or_else(|| {
+            // It gets its first verdict, whatever an edit has removed since.
+            if records && self.gating.gate.has_recorded(changes.iter().map(|it| &it.1), attempt) {
+                return None;
+            }
             let problem = |((_, sending), it): &(_, Change)| {
                 // The gate refuses such a line of a dry run alone.
                 let is_common = |it: &(Ground, _)| records || atomic || it.0 != Ground::Names;
@@ -249,6 +276,12 @@ impl Leader {
         }
     }
 
+    pub(super) fn log_blind_spots(&mut self) {
+        if let Some(blob) = self.gating.blind.poll_blob(true, self.now_us) {
+            self.log(&entry_of(blob));
+        }
+    }
+
     fn with_gate<R>(&mut self, call: impl FnOnce(&mut Gate<Tag>, &View<Tag>) -> R) -> R {
         let (now_us, can_place, committed) = (self.now_us, self.can_place(), self.committed());
         let Gating { gate, blind, trials, .. } = &mut self.gating;
@@ -308,6 +341,11 @@ impl Leader {
                 });
                 let waiters = asker.tags().iter().copied().zip(0..).collect();
                 self.place(Placed { position, step, stamp }, waiters, judgement);
+            }
+            Action::Number(step) => {
+                if self.gating.blind.handle_numbering(&step) {
+                    self.log_blind_spots();
+                }
             }
             Action::Reserve(scope) => self.sequencer.reserve(scope),
             Action::Try(id, trial, pace) => {
@@ -376,13 +414,11 @@ impl Leader {
                 }
             }
             Asker::Edit(id) => {
-                self.end_edit(id, EditOutcome::NotRecorded(verdicts.swap_remove(0).into()));
+                let is_blind = |it: &Verdict| it.unknown_reason() == Some(Reason::BlindSpot);
+                let verdict = verdicts.swap_remove(verdicts.iter().position(is_blind).unwrap_or(0));
+                self.end_edit(id, EditOutcome::NotRecorded(verdict.into()));
             }
         }
-    }
-
-    fn refuse(&mut self, asker: Asker<Tag>, reason: &str) {
-        self.tell(asker, vec![Verdict::refused(None, None, reason)]);
     }
 
     fn end_edit(&mut self, id: EditId, outcome: EditOutcome) {

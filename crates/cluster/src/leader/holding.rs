@@ -13,7 +13,7 @@ const GATED_WEIGHT: usize = 10;
 pub struct Holding {
     most: usize,
     pub is_crowded: bool,
-    /// A report has been held since a barrier last waited for the log.
+    /// A report has been held, or the roster has changed, since a barrier last waited for the log.
     pub has_unlogged: bool,
 }
 
@@ -48,9 +48,11 @@ impl Leader {
         self.sequencer.is_reserving() || self.sequencer.has_released()
     }
 
-    /// A sender may give up on a held report, so its blind spot is committed first.
+    /// A sender may give up on a held report, so its blind spot is committed first. So is a switch's
+    /// being a source, since nobody sends its progress again.
     pub(super) fn take_barrier(&mut self, barrier: Barrier) {
         self.take_sequenced();
+        self.log_roster();
         if self.has_unplaced() {
             self.gating.barriers.push(barrier);
         } else if std::mem::take(&mut self.holding.has_unlogged) || self.gating.has_untold() {

@@ -16,6 +16,7 @@ mod fleet;
 mod gating;
 mod holding;
 mod intake;
+mod loads;
 mod outbox;
 mod refusals;
 mod time;
@@ -43,6 +44,8 @@ pub use self::fleet::{Bucket, QuestionId, Responses, weight};
 pub use self::gating::EditOutcome;
 use self::gating::Gating;
 use self::holding::Holding;
+pub use self::loads::Chunk;
+use self::loads::Loads;
 use self::outbox::Outbox;
 pub use self::outbox::{LinkId, Output, Tag};
 pub(crate) use self::time::{check_time_state, memory_in};
@@ -103,6 +106,7 @@ pub struct Leader {
     /// As proposed, and as committed.
     base: Base,
     committed_base: Base,
+    loads: Loads,
     sequencer: Sequencer<Tag>,
     reviewer: Reviewer,
     /// Where rewrites send packets, as of the last step placed.
@@ -145,6 +149,7 @@ impl Leader {
             holding: Holding::new(settings.held_changes),
             base: head.base,
             committed_base: head.base,
+            loads: Loads::new(&head),
             reviewer: Reviewer::new(settings.time, seqs, memory.clone()),
             sequencer,
             targets: head.targets.clone(),
@@ -164,7 +169,8 @@ impl Leader {
         if !leader.fleet.has_shards() && !head.is_loading() {
             leader.outbox.push(Output::Weigh(load));
         }
-        leader.resume_time(&head, memory);
+        let is_restored = settings.generation > BlindSpots::generation(&head.blobs);
+        leader.resume_time(&head, memory, is_restored);
         leader.advance_gate();
         leader.route_inherited();
         leader

@@ -1,6 +1,7 @@
 //! Shards are repaired, moved, split and merged under a stream of changes, while verifiers and
 //! leaders die. Every verdict is compared with one engine that holds everything.
 
+mod early_intents;
 mod filters;
 mod gate;
 mod gate_changes;
@@ -9,6 +10,8 @@ mod gate_queue;
 mod gate_turns;
 mod holding;
 mod lines;
+mod lone_leader;
+mod restores;
 mod retries;
 mod ring;
 mod sign_offs;

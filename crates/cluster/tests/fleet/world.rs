@@ -134,7 +134,9 @@ impl World {
         base.iter()
             .for_each(|change| change.ops.iter().for_each(|op| rules.push(change.switch, op)));
         self.leader.begin_load(id).unwrap();
-        self.leader.load_chunk(id, 0, Entry::BaseRules(rules).encode()).unwrap();
+        let entry = Entry::BaseRules(rules).encode();
+        let chunk = hopcheck_cluster::Chunk::new(&entry, true);
+        self.leader.load_chunk(id, 0, (entry, chunk)).unwrap();
         self.leader.finish_load(id, 1).unwrap();
         self.run_until("the base is loaded", |world| world.leader.has_loaded(id) == Ok(true));
     }
@@ -186,6 +188,13 @@ impl World {
         self.verifiers.keys().cloned().collect::<Vec<_>>().iter().for_each(|it| self.connect(it));
         let unanswered = (0..).zip(&self.sent).filter(|(_, (_, answers))| answers.is_empty());
         self.waiting = unanswered.map(|(ticket, _)| ticket).collect();
+    }
+
+    /// Goes on as a restored log would, from what is committed.
+    pub fn restore(&mut self) {
+        self.uncommitted.clear();
+        self.settings.generation += 1;
+        self.replace_leader();
     }
 
     pub fn submit(&mut self, change: Change) {
@@ -297,7 +306,7 @@ impl World {
                 for (ticket, answer) in answers {
                     match answer {
                         Answer::Held(waits_for) => _ = self.holds.insert(ticket, waits_for),
-                        Answer::Acked(_) | Answer::Numbered(_) => {}
+                        Answer::Acked(_) | Answer::Numbered(_) | Answer::Undone(_) => {}
                         _ => self.sent[ticket as usize].1.push(answer),
                     }
                 }

@@ -50,6 +50,11 @@ impl Core {
                         Answer::Held(waits_for) => self.hold(ticket, waits_for),
                         Answer::Acked(position) => self.acknowledge(ticket, position),
                         Answer::Numbered(seq) => self.number(ticket, Some(seq)),
+                        Answer::Undone(detail) => {
+                            if let Some(entry) = self.entries.get_mut(ticket) {
+                                entry.undone = Some(detail.into());
+                            }
+                        }
                         Answer::Safe(at) => self.take(ticket, Final::Safe(at), now_us),
                         Answer::Judged(it) => self.take(ticket, Final::Other(it), now_us),
                         Answer::Refused(why) => self.take(ticket, Final::refused(&why), now_us),
@@ -231,6 +236,9 @@ impl Core {
                     }
                     if call.settings.mode != Mode::Record && verdict.is_final() {
                         verdict.recorded.get_or_insert(verdict.position.is_some());
+                    }
+                    if let Some(detail) = entry.undone.filter(|_| verdict.recorded == Some(true)) {
+                        (verdict.undone, verdict.detail) = (true, Some(detail.into()));
                     }
                     call.gives_up_held |= verdict.leaves_gap();
                     verdict.meta = meta;

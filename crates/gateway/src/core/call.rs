@@ -145,6 +145,8 @@ pub(super) struct Entry {
     pub change: Option<(SwitchId, Seq)>,
     /// What the gate has numbered it, if it came with no `seq`.
     pub given_seq: Option<Seq>,
+    /// If it repeats a gated change that has since been undone, by what.
+    pub undone: Option<Box<str>>,
     pub meta: Option<Meta>,
     pub position: Option<Position>,
     pub waits_for: Option<String>,
@@ -162,6 +164,7 @@ impl Entry {
             received_us,
             change,
             given_seq,
+            undone: None,
             meta,
             position,
             waits_for,

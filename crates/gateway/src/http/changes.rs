@@ -37,6 +37,7 @@ pub(super) struct Options {
     attempt: u64,
     key: String,
     sending: u64,
+    offset: u32,
 }
 
 pub(super) async fn submit(
@@ -52,7 +53,18 @@ pub(super) async fn submit(
         Options { atomic: false, .. } => Mode::Record,
         _ => return Err(Status::invalid_argument("`atomic` needs `if_safe` or `dry_run`").into()),
     };
-    let changes = read(body, &peer).await?;
+    let mut changes = read(body, &peer).await?;
+    // A line's id makes it known under a key, so blank lines mustn't count.
+    let (offset, is_renumbered) = (u64::from(options.offset), mode == Mode::IfSafe);
+    let renumbered = changes.iter_mut().filter(|_| is_renumbered).zip(offset + 1..);
+    let numbers = Vec::from_iter(renumbered.map(|(it, id)| std::mem::replace(&mut it.id, id)));
+    let line_of = move |verdict: LineVerdict| {
+        let id = verdict.id();
+        line_of(
+            verdict,
+            if is_renumbered { offset + numbers[(id - offset - 1) as usize] } else { id },
+        )
+    };
     // A call takes no part while it has no room, and a deadline counts from when a line is taken.
     let is_whole = mode.takes_whole_input() || options.deadline_ms.is_some();
     let part = |part: &[Change]| Ok(SubmitRequest { changes: part.to_vec(), ..Default::default() });
@@ -129,11 +141,11 @@ pub(super) async fn progress(
     Ok(object(format!(r#"{{"reports":{}}}"#, names.len())))
 }
 
-fn line_of(verdict: LineVerdict) -> String {
+fn line_of(verdict: LineVerdict, number: u64) -> String {
     let message = verdict.encode();
     match (message.result() == Outcome::Refused).then(|| message.decode_verdict()) {
         Some(Ok(mut refusal)) => {
-            refusal.reason = refusal.reason.map(|reason| format!("line {}: {reason}", message.id));
+            refusal.reason = refusal.reason.map(|reason| format!("line {number}: {reason}"));
             json(&refusal)
         }
         _ => message.into_json(),

@@ -236,7 +236,7 @@ struct Trust {
 pub(super) async fn trust(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
-    _: Query<Nothing>,
+    Query(Once { attempt }): Query<Once>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     use hopcheck_api::trust_request::Term;
@@ -251,6 +251,6 @@ pub(super) async fn trust(
         (false, None, false, true) => Some(Term::Withdraw(true)),
         _ => None,
     };
-    let request = hopcheck_api::TrustRequest { switches, reason, term };
+    let request = hopcheck_api::TrustRequest { switches, reason, term, attempt };
     Ok(lines(gateway.questions.of(&peer).trust(request).await?))
 }

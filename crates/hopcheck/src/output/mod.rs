@@ -29,6 +29,7 @@ impl Exit {
     pub fn of(verdict: &Verdict) -> Exit {
         match verdict.result {
             Outcome::Refused => Exit::Failure,
+            _ if verdict.undone => Exit::Failure,
             Outcome::Unsafe if !verdict.expected => Exit::Unsafe,
             Outcome::Unknown => Exit::Unknown,
             _ if verdict.unchecked => Exit::Unknown,

@@ -45,6 +45,7 @@ impl Display for Plain<'_, Verdict> {
         let notes = [
             (verdict.expected, "as expected"),
             (verdict.recorded == Some(false), "not recorded"),
+            (verdict.undone, "but UNDONE since"),
             (verdict.unchecked, "reported too late to judge the past again"),
         ];
         notes.iter().filter(|(holds, _)| *holds).try_for_each(|(_, note)| write!(f, ", {note}"))?;

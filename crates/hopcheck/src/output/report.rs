@@ -46,7 +46,7 @@ impl Report {
             cases.push(test_case(verdict));
         }
         if let Some((_, shown)) = &mut self.markdown
-            && (verdict.result != hopcheck_model::Outcome::Safe || verdict.unchecked)
+            && (verdict.result != hopcheck_model::Outcome::Safe || Exit::of(verdict) != Exit::Safe)
         {
             shown.push((Exit::of(verdict), Plain(verdict).to_string()));
         }

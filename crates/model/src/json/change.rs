@@ -28,11 +28,49 @@ impl Refusal {
     }
 
     fn of(line: &[u8], error: Malformed) -> Box<Refusal> {
+        let ends = (line.len() > limits::LINE_BYTES).then(|| without_middle(line));
+        let line = ends.as_deref().unwrap_or(line);
         let fields: BTreeMap<Text, &RawValue> = serde_json::from_slice(line).unwrap_or_default();
         let field = |name: &'static str| fields.get(&Text(name.into())).map_or("", |raw| raw.get());
         let switch = serde_json::from_str::<Text>(field("switch")).ok();
         let switch = switch.and_then(|name| name.name("switch").ok());
         Box::new(Refusal { switch, seq: serde_json::from_str(field("seq")).ok(), error })
+    }
+}
+
+/// An object of the fields that lie wholly at either end of a long line, whose middle may be missing.
+fn without_middle(line: &[u8]) -> Vec<u8> {
+    let (start, end) =
+        (&line[..limits::LINE_END_BYTES], &line[line.len() - limits::LINE_END_BYTES..]);
+    let mut values = serde_json::Deserializer::from_slice(start);
+    let mut fields = BTreeMap::new();
+    _ = values.deserialize_map(FirstFields(&mut fields));
+    // What follows a comma closes the line's object only if the comma is that object's own.
+    let commas = (0..end.len()).rev().filter(|&at| end[at] == b',').take(MOST_COMMAS_TRIED);
+    for at in commas {
+        let last = serde_json::from_slice::<BTreeMap<_, _>>(&[b"{", &end[at + 1..]].concat());
+        fields.extend(last.unwrap_or_default());
+    }
+    serde_json::to_vec(&fields).expect("they were JSON")
+}
+
+const MOST_COMMAS_TRIED: usize = 1024;
+
+/// Takes an object's fields for as long as they can be read.
+struct FirstFields<'a>(&'a mut BTreeMap<String, Box<RawValue>>);
+
+impl<'de> de::Visitor<'de> for FirstFields<'_> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+        while let Some((name, value)) = map.next_entry()? {
+            self.0.insert(name, value);
+        }
+        Ok(())
     }
 }
 

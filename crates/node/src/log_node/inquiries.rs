@@ -113,10 +113,11 @@ async fn trust(
 ) -> Result<Vec<String>, Stop> {
     let (office, named) = (serving.office, order.switches.clone());
     let is_agentless = order.term == hopcheck_cluster::message::TrustTerm::Agentless;
-    office.call(move |leader| leader.set_trust(order)).await??;
+    let outcome = office.call(move |leader| leader.set_trust(order)).await?;
     let status = office.call(|leader| leader.status()).await?;
     let trusted = if is_agentless { status.agentless } else { status.trusted };
     serving.flush().await?;
+    outcome?;
     Ok(trusted.iter().filter(|it| named.contains(&it.switch)).map(line).collect())
 }
 
@@ -154,7 +155,7 @@ async fn declare(
     .await?;
     let own = intents.clone();
     let early = move |it: &mut hopcheck_cluster::Leader| {
-        (empty_base.is_some_and(|base| it.declare_before_base(own, base, attempt)), it.has_base())
+        (it.declare_before_base(own, empty_base, attempt), it.has_base())
     };
     if let (true, has_base) = serving.office.call(early).await? {
         serving.office.until(|leader| leader.base_within(0)).await?;

@@ -1,7 +1,8 @@
 //! Relays a base from a gateway to the leader.
 
+use hopcheck_cluster::Chunk;
 use hopcheck_cluster::message::{Load, Reply};
-use hopcheck_ledger::{Base, Entry};
+use hopcheck_ledger::Entry;
 use hopcheck_net::LinkReceiver;
 
 use super::office::Office;
@@ -16,44 +17,64 @@ pub async fn serve(
     id: u64,
 ) -> Result<(), Stop> {
     let office = serving.office;
-    office.call(move |leader| leader.begin_load(id)).await??;
-    let mut told = tell_durable(serving, id, 0).await?;
-    while told != (Base::Done { load: id }) {
+    // Only chunks that have come on this link are confirmed, since an id may have been used for others.
+    let (mut taken, mut told) = (0, 0);
+    serving.send(Reply::Loaded { chunks: told }).await?;
+    loop {
+        let news = move |it: &mut hopcheck_cluster::Leader| {
+            Some(it.chunks_committed(id).map(|all| all.min(taken))).filter(|it| *it != Ok(told))
+        };
         // With nothing more to read, the sender may be waiting to hear of what it has sent.
-        let message = tokio::select! {
+        let message: Load = tokio::select! {
             biased;
             message = link.recv() => message?,
-            base = office.until(move |it| it.base_within(usize::MAX).filter(|it| *it != told)) => {
-                told = tell(serving, id, base?).await?;
+            chunks = office.until(news), if told < taken => {
+                told = chunks??;
+                serving.send(Reply::Loaded { chunks: told }).await?;
                 continue;
             }
         };
+        if let Load::Chunk { index: 0, .. }
+        | Load::Finish { chunks: 0 }
+        | Load::Abort { chunks: 0 } = message
+        {
+            office.call(move |leader| leader.begin_load(id)).await??;
+        }
         match message {
-            Load::Chunk { index, rules } => {
+            Load::Chunk { index, rules, is_whole } => {
                 let rules = Entry::of_encoded_rules(&rules);
                 // An entry that can't be applied would stop every log node, again and again.
                 let entry = rules.clone();
-                if !matches!(
-                    serving.read(move |_| Entry::decode(&entry)).await?,
-                    Entry::BaseRules(_)
-                ) {
+                let check = move |_: &_| Ok((Entry::decode(&entry)?, Chunk::new(&entry, is_whole)));
+                let (Entry::BaseRules(_), chunk) = serving.read(check).await? else {
                     return Err(format!("chunk {index} of the load holds no rules").into());
-                }
-                office.call(move |leader| leader.load_chunk(id, index, rules)).await??;
-                told = tell_durable(serving, id, CHUNKS_UNDER_WAY).await?;
+                };
+                office.call(move |leader| leader.load_chunk(id, index, (rules, chunk))).await??;
+                taken = taken.max(index + 1);
+                let with_room = move |it: &mut hopcheck_cluster::Leader| {
+                    it.base_within(CHUNKS_UNDER_WAY).map(|_| it.chunks_committed(id))
+                };
+                told = office.until(with_room).await??.min(taken);
+                serving.send(Reply::Loaded { chunks: told }).await?;
             }
             Load::Finish { chunks } => {
-                office.call(move |leader| leader.finish_load(id, chunks)).await??;
-                break;
+                let finished = office.call(move |leader| leader.finish_load(id, chunks)).await?;
+                if let Err(why) = finished {
+                    // The sender has yet to hear of its last chunks' malformed lines.
+                    office.until(|leader| leader.base_within(0)).await?;
+                    let chunks = office.call(move |leader| leader.chunks_committed(id)).await??;
+                    serving.send(Reply::Loaded { chunks: chunks.min(taken) }).await?;
+                    return Err(why.into());
+                }
+                return await_replicas(office, id).await;
             }
-            Load::Abort => {
+            Load::Abort { .. } => {
                 office.call(move |leader| leader.abort_load(id)).await?;
                 office.until(|leader| leader.base_within(0)).await?;
                 return Ok(());
             }
         }
     }
-    await_replicas(office, id).await
 }
 
 async fn await_replicas(office: &Office, id: u64) -> Result<(), Stop> {
@@ -61,18 +82,4 @@ async fn await_replicas(office: &Office, id: u64) -> Result<(), Stop> {
         office.until(move |leader| Some(leader.has_loaded(id)).filter(|it| *it != Ok(false)));
     ended.await??;
     Ok(())
-}
-
-async fn tell_durable(serving: &mut Serving<'_>, id: u64, under_way: usize) -> Result<Base, Stop> {
-    let base = serving.office.until(move |leader| leader.base_within(under_way)).await?;
-    tell(serving, id, base).await
-}
-
-async fn tell(serving: &mut Serving<'_>, id: u64, base: Base) -> Result<Base, Stop> {
-    if let Base::Loading { load, chunks } = base
-        && load == id
-    {
-        serving.send(Reply::Loaded { chunks }).await?;
-    }
-    Ok(base)
 }

@@ -3,8 +3,8 @@
 use std::sync::{Arc, mpsc as sync};
 
 use bytes::Bytes;
-use hopcheck_cluster::EditOutcome;
 use hopcheck_cluster::message::{EditFile, GateMode, Question, Response};
+use hopcheck_cluster::{EditId, EditOutcome, Leader};
 use hopcheck_model::{Judgement, Outcome, Step, SwitchId, Targets, json};
 use hopcheck_plan::{Move, Report, Results, Script, Tables, Wanted};
 use tokio::sync::mpsc;
@@ -49,12 +49,16 @@ pub async fn serve(
         Ok((change.map_err(|error| format!("line {number}: {error}"))?, *number))
     });
     let wanted = Wanted::new(read.collect::<Result<_, String>>()?);
-    if let Some(report) = blind_spot(serving, lines).await? {
+    let mode = Some(GateMode::DryRun);
+    let file = EditFile { mode, attempt: 0, lines, sender: None, intents: None };
+    if let Some(report) = blind_spot(serving, move |leader| leader.edit(file)).await? {
         return Ok(vec![line(&report)]);
     }
     let _turn = serving.office.desk.plans.acquire().await;
     let (head, seqs) = serving.node.ledger.head_and_cut();
     let (scripts, mut asked) = mpsc::channel(1);
+    let (names, targets) = (network.clone(), head.targets.clone());
+    let whole = Step { changes: wanted.changes.clone().into(), ..Step::default() };
     let planner = crate::process::blocking(move || {
         let mut shards = Shards { scripts, targets: head.targets.clone() };
         let last_seq = |switch: SwitchId| seqs.get(switch.index()).copied().unwrap_or_default();
@@ -74,17 +78,30 @@ pub async fn serve(
         Ok(())
     };
     let (reports, ()) = tokio::try_join!(async { planner.await.map_err(|_| Stop::Retry) }, relay)?;
-    Ok(reports?.iter().map(line).collect())
+    // Trials see the latest cut, so a rewrite that came meanwhile may have tied more changes together.
+    let latest = serving.node.ledger.head().targets;
+    if latest != targets && latest.is_written_by(&whole) {
+        return Err(Stop::Retry);
+    }
+    let mut reports = reports?;
+    if let [Report { changes: Some(ordered), .. }] = &reports[..]
+        && !ordered.is_empty()
+    {
+        let read = |it: &str| json::parse_proposal(&names, it.as_bytes());
+        let ordered: Result<_, _> = ordered.iter().map(|it| read(it.get())).collect();
+        let ordered = ordered.map_err(|error| error.to_string())?;
+        let blind = blind_spot(serving, move |leader| leader.try_in_order(ordered)).await?;
+        reports = blind.map_or(reports, |it| vec![it]);
+    }
+    Ok(reports.iter().map(line).collect())
 }
 
 /// A dry run waits for the stalled switches that matter.
 async fn blind_spot(
     serving: &Serving<'_>,
-    lines: Vec<(u64, Bytes)>,
+    dry_run: impl FnOnce(&mut Leader) -> EditId + Send + 'static,
 ) -> Result<Option<Report>, Stop> {
-    let mode = Some(GateMode::DryRun);
-    let file = EditFile { mode, attempt: 0, lines, sender: None, intents: None };
-    let id = serving.office.call(move |leader| leader.edit(file)).await?;
+    let id = serving.office.call(dry_run).await?;
     match serving.office.until(move |leader| leader.take_edit_outcome(id)).await? {
         EditOutcome::NotRecorded(it) if it.result == Outcome::Refused => {
             Err(it.reason.unwrap_or_default().into())

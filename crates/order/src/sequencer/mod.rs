@@ -145,6 +145,14 @@ impl<T> Sequencer<T> {
         self.sources.set_trust(switch, trust);
     }
 
+    /// Ends every vouch. A retirement stays.
+    pub fn end_vouches(&mut self) {
+        let vouched = self.sources.roster.trusted().filter(|(_, it)| it.until_us.is_some());
+        for switch in Vec::from_iter(vouched.map(|(switch, _)| switch)) {
+            self.sources.set_trust(switch, None);
+        }
+    }
+
     /// Call this after [`Self::resume`], and after each edit. A source that the network lacks is in
     /// nobody's way, but is as far behind as ever if it is added again.
     pub fn handle_network(&mut self, network: &Network) {
@@ -161,6 +169,7 @@ impl<T> Sequencer<T> {
                 && !self.reserved.keeps_off(&change)
                 && !self.holds.next_awaits_its_time(change.switch) =>
             {
+                self.sources.roster.handle_report(change.switch);
                 self.place_change(change, None, tag, Vec::new());
                 return None;
             }
@@ -186,6 +195,7 @@ impl<T> Sequencer<T> {
             }
         };
         let (switch, seq) = (change.switch, change.seq);
+        self.sources.roster.handle_report(switch);
         let moment = time_us.map(|time_us| {
             self.sources.handle_timed_change(
                 switch,
@@ -215,6 +225,7 @@ impl<T> Sequencer<T> {
         let is_free = self.events.is_empty() && self.untimed.is_empty() && !self.is_reserving();
         if !is_free
             || self.sources.is_active()
+            || self.is_retired(switch)
             || self.holds.placed(switch).next() != seq
             || self.holds.queue(switch).next().is_some()
         {

@@ -173,7 +173,7 @@ impl Actor<'_> {
     async fn trust(&self, term: Term) -> Result<(), Error> {
         let (id, _) = self.begin(Way::Trust, vec![json!(format!("{term:?}"))]);
         let (switches, reason) = (vec![Switch::Far.name()], "a test".into());
-        let request = TrustRequest { switches, reason, term: Some(term) };
+        let request = TrustRequest { switches, reason, term: Some(term), attempt: rand::random() };
         let call = || self.client.lines(async |mut stub| stub.trust(request.clone()).await);
         self.stage.note(Event::Replied(id, insist(call).await?));
         Ok(())

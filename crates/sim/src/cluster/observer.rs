@@ -51,7 +51,8 @@ async fn load(run: &Run, directory: &Directory) -> Result<bool> {
         let mut rules = Rules::default();
         let lost = usize::from(index == 0 && run.bug == Some(Bug::RuleLostInLoad));
         change.ops.iter().skip(lost).for_each(|op| rules.push(change.switch, op));
-        _ = exchange.send(&Load::Chunk { index, rules: postcard::to_stdvec(&rules)?.into() }).await;
+        let rules = postcard::to_stdvec(&rules)?.into();
+        _ = exchange.send(&Load::Chunk { index, rules, is_whole: true }).await;
     }
     _ = exchange.send(&Load::Finish { chunks: lines.len() as u64 }).await;
     while let Ok(reply) = exchange.recv().await {

@@ -32,10 +32,14 @@ impl Leader {
         self.reviewer.handle_recall(recall);
     }
 
-    pub(super) fn resume_time(&mut self, head: &Head, memory: Memory) {
+    pub(super) fn resume_time(&mut self, head: &Head, memory: Memory, is_restored: bool) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
         self.sequencer.handle_network(&self.network);
+        // They spoke of tables that the log may have lost.
+        if is_restored {
+            self.sequencer.end_vouches();
+        }
         self.log_roster();
         stored::migration(head, &memory).iter().for_each(|entry| self.log(entry));
         if memory.floor.is_some() {
@@ -95,10 +99,11 @@ impl Leader {
 
     /// Ahead of the steps that wait for their batch, so that a switch is a source before its change is
     /// acknowledged.
-    fn log_roster(&mut self) {
+    pub(super) fn log_roster(&mut self) {
         while let Some((page, switches)) = self.sequencer.poll_roster() {
             let entry = stored::roster_entry(page, switches);
             self.propose(entry.encode(), Proposed::Other);
+            self.holding.has_unlogged = true;
         }
     }
 

@@ -60,7 +60,7 @@ impl Command {
             Self::Agentless { which, reason } => (which, reason, Term::Agentless(true)),
             Self::Unvouch(which) => (which, String::new(), Term::Withdraw(true)),
         };
-        let request = TrustRequest { switches, reason, term: Some(term) };
+        let request = TrustRequest { switches, reason, term: Some(term), attempt: rand::random() };
         for line in
             server.connect()?.lines(async |mut stub| stub.trust(request.clone()).await).await?
         {

@@ -1,6 +1,5 @@
 //! `hopcheck plan`.
 
-use super::state::read_base;
 use crate::commands::block_on;
 use crate::commands::inquire::Source;
 use crate::commands::remote::Server;
@@ -51,56 +50,57 @@ impl Args {
             Ok((change, line.number))
         });
         let changes: Vec<_> = read.collect::<Result<_, FileError>>()?;
-        if self.source.server().is_none() {
-            self.check_ports(&changes, &network, &file)?;
-        }
+        let Some(server) = self.source.server() else {
+            let mut engine = self.load_and_check_ports(&changes, &network, &file)?;
+            let wanted = Wanted::new(changes);
+            let before = seqs_before(&wanted);
+            let last_seq = |switch| before.get(&switch).copied().unwrap_or_default();
+            let reports = self.plan_on(&mut engine, &wanted, &network, last_seq)?;
+            return reports.iter().try_for_each(|report| print(report, printer));
+        };
         let wanted = Wanted::new(changes);
         let is_small = lines.len() <= MOST_REMOTE_LINES
             && lines.iter().map(|line| line.bytes.len()).sum::<usize>() <= MOST_REMOTE_BYTES;
-        let reports = match self.source.server() {
-            Some(server) if is_small => block_on(self.plan_there(&server, lines))?,
-            Some(server) if let Some(report) = block_on(blind_spot(&server, lines))? => {
-                vec![report]
-            }
-            _ => self.plan_here(&wanted, &network)?,
+        let reports = match is_small {
+            true => block_on(self.plan_there(&server, lines))?,
+            false => self.plan_here(&server, lines, &wanted, &network)?,
         };
         reports.iter().try_for_each(|report| print(report, printer))
     }
 
-    /// A cluster does this itself.
-    fn check_ports(
+    /// Reads the files. A cluster checks the ports itself.
+    fn load_and_check_ports(
         &self,
         changes: &[(Change, u64)],
         network: &Arc<Network>,
         file: &str,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Engine> {
         let mut unknown = UnknownPorts::of(changes.iter().map(|(change, _)| change), network);
         let mut roles = PortRoles::default();
-        let wants_roles = changes.iter().any(|(change, _)| PortRoles::bear_on(change, network));
-        // A pipe can't be read twice.
-        let is_wanted = |base: &&PathBuf| !unknown.is_empty() || wants_roles && base.is_file();
-        if let Some(base) = self.source.files().base.as_ref().filter(is_wanted) {
-            let mut tables: BTreeMap<SwitchId, Tables> =
-                changes.iter().map(|(change, _)| (change.switch, Tables::default())).collect();
-            read_base(network, base, |line| {
-                if let Some(tables) = tables.get_mut(&line.switch) {
-                    line.ops.iter().for_each(|op| tables.apply(op));
-                }
-            })?;
-            for (switch, tables) in tables {
-                for op in tables.to_ops() {
-                    unknown.learn(switch, &op);
-                    roles.learn(switch, &op);
-                }
+        let wants_tables = !unknown.is_empty()
+            || changes.iter().any(|(change, _)| PortRoles::bear_on(change, network));
+        let switches = changes.iter().filter(|_| wants_tables).map(|(change, _)| change.switch);
+        let mut tables: BTreeMap<SwitchId, Tables> =
+            switches.map(|it| (it, Tables::default())).collect();
+        let mut engine = Engine::new(network.clone(), Scope::everything());
+        self.source.files().load_and_show(network, &mut engine, |line| {
+            if let Some(tables) = tables.get_mut(&line.switch) {
+                line.ops.iter().for_each(|op| tables.apply(op));
+            }
+        })?;
+        for (switch, tables) in tables {
+            for op in tables.to_ops() {
+                unknown.learn(switch, &op);
+                roles.learn(switch, &op);
             }
         }
-        Ok(changes.iter().try_for_each(|(change, line)| {
-            let place = || json::place(file, *line);
+        for (change, line) in changes {
             unknown
                 .check(change, network)
                 .and_then(|()| roles.check(change, network))
-                .map_err(|error| FileError::Malformed { place: place(), error })
-        })?)
+                .map_err(|error| FileError::Malformed { place: json::place(file, *line), error })?;
+        }
+        Ok(engine)
     }
 
     async fn plan_there(&self, server: &Server, lines: Vec<Line>) -> anyhow::Result<Vec<Report>> {
@@ -113,29 +113,53 @@ impl Args {
         Ok(lines.iter().map(|line| serde_json::from_str(line)).collect::<Result<_, _>>()?)
     }
 
-    fn plan_here(&self, wanted: &Wanted, network: &Arc<Network>) -> anyhow::Result<Vec<Report>> {
+    /// Plans on tables that are fetched from the cluster.
+    fn plan_here(
+        &self,
+        server: &Server,
+        lines: Vec<Line>,
+        wanted: &Wanted,
+        network: &Arc<Network>,
+    ) -> anyhow::Result<Vec<Report>> {
+        if let Some(report) = block_on(blind_spot(server, lines, true))? {
+            return Ok(vec![report]);
+        }
         let empty = || Engine::new(network.clone(), Scope::everything());
         let (mut engine, cut) = self.source.load(network, destinations(wanted, network), empty)?;
-        let last_seqs = match self.source.server() {
-            Some(_) => Default::default(),
-            None => seqs_before(wanted),
-        };
-        let last_seq = |switch| {
-            let known = cut.get(network.switch_name(switch)).or(last_seqs.get(&switch));
-            known.copied().unwrap_or_default()
-        };
-        let (_spinner, ground) = (progress::spinner("planning"), (&**network, engine.targets()));
-        let reports = wanted.plan(&mut Local::new(&mut engine), ground, self.effort, last_seq);
+        let last_seq = |switch| cut.get(network.switch_name(switch)).copied().unwrap_or_default();
+        let reports = self.plan_on(&mut engine, wanted, network, last_seq)?;
+        let [Report { changes: Some(ordered), .. }] = &reports[..] else { return Ok(reports) };
+        let lines = (1..).zip(ordered).map(|(number, it)| Line { number, bytes: it.get().into() });
+        Ok(block_on(blind_spot(server, lines.collect(), false))?.map_or(reports, |it| vec![it]))
+    }
+
+    fn plan_on(
+        &self,
+        engine: &mut Engine,
+        wanted: &Wanted,
+        network: &Network,
+        last_seq: impl Fn(SwitchId) -> Seq,
+    ) -> anyhow::Result<Vec<Report>> {
+        let (_spinner, ground) = (progress::spinner("planning"), (network, engine.targets()));
+        let reports = wanted.plan(&mut Local::new(engine), ground, self.effort, last_seq);
         reports.map_err(anyhow::Error::msg)
     }
 }
 
-async fn blind_spot(server: &Server, lines: Vec<Line>) -> anyhow::Result<Option<Report>> {
+async fn blind_spot(
+    server: &Server,
+    lines: Vec<Line>,
+    atomic: bool,
+) -> anyhow::Result<Option<Report>> {
     let lines: Vec<_> = lines.into_iter().map(|line| (line.number, line.bytes.into())).collect();
-    let proposal = Proposal { dry_run: true, atomic: true, ..Proposal::default() };
-    let (_, verdict) = server.connect()?.propose(proposal, &lines).await?.swap_remove(0);
-    anyhow::ensure!(verdict.result != Outcome::Refused, verdict.reason.unwrap_or_default());
-    Ok(Report::of_blind_spot(verdict))
+    let proposal = Proposal { dry_run: true, atomic, ..Proposal::default() };
+    for (_, verdict) in server.connect()?.propose(proposal, &lines).await? {
+        anyhow::ensure!(verdict.result != Outcome::Refused, verdict.reason.unwrap_or_default());
+        if let Some(report) = Report::of_blind_spot(verdict) {
+            return Ok(Some(report));
+        }
+    }
+    Ok(None)
 }
 
 /// The prefixes whose routes the plan depends on. None, which means all, if it has other rules.

@@ -28,6 +28,16 @@ impl StateFiles {
 
     /// Fills a new checker of `network` with the base and the intents.
     pub fn load(&self, network: &Arc<Network>, checker: &mut dyn Checker) -> anyhow::Result<()> {
+        self.load_and_show(network, checker, |_| ())
+    }
+
+    /// The same, for a caller that needs the base's lines too: a pipe can't be read twice.
+    pub fn load_and_show(
+        &self,
+        network: &Arc<Network>,
+        checker: &mut dyn Checker,
+        mut show: impl FnMut(&Change),
+    ) -> anyhow::Result<()> {
         let read_intents = |path| json::read_intents(network, Input::open(path)?);
         let intents = self.intents.as_ref().map(read_intents).transpose()?;
         if let Some((path, _)) = self.intents.iter().zip(&intents).find(|it| it.1.is_empty()) {
@@ -38,6 +48,7 @@ impl StateFiles {
             read_base(network, base, |line| {
                 operations += line.ops.len();
                 checker.load(line.switch, &line.ops);
+                show(line);
             })?;
             if operations == 0 {
                 eprintln!("note: {} is empty, so the switches start with no rules", base.display());

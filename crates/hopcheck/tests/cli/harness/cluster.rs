@@ -104,7 +104,8 @@ impl Cluster {
 
     /// Runs `hopcheck COMMAND --json --server SERVER ARGS`.
     pub fn run(&self, command: &str, args: &[&str], stdin: &str) -> Run {
-        let all = [&[command, "--json", "--server", &self.server], args].concat();
+        let command = Vec::from_iter(command.split(' '));
+        let all = [&command[..], &["--json", "--server", &self.server], args].concat();
         Run::new(self.dir.path(), &all, stdin)
     }
 
@@ -151,6 +152,13 @@ impl Cluster {
         let log = File::options().append(true).open(node["log"].as_str().unwrap()).unwrap();
         let child = Command::new(&words[0]).args(&words[1..]).stderr(log).spawn().unwrap();
         assert!(self.restarted.insert(name.into(), child).is_none());
+    }
+
+    /// Kills the leader and starts it again, so that a new one takes over from the log.
+    pub fn change_leader(&mut self) {
+        let leader = self.leader();
+        self.kill(&leader);
+        self.restart(&leader);
     }
 
     pub fn folder(&self) -> PathBuf {

@@ -1,0 +1,47 @@
+//! After a restore, a switch is blind until its resync, whatever else is done first.
+
+use hopcheck_cluster::message::{TrustOrder, TrustTerm};
+
+use crate::early_intents::declare;
+use crate::world::World;
+use crate::{THREE, start};
+
+fn is_blind(world: &World, switch: &str) -> bool {
+    world.leader.status().blind_spots.iter().any(|it| &*it.switch == switch)
+}
+
+fn vouch(world: &mut World, attempt: u64) {
+    let (switches, term, reason) = (vec!["s1".into()], TrustTerm::Seconds(3600), "a test".into());
+    world.leader.set_trust(TrustOrder { attempt, switches, term, reason, sender: None }).unwrap();
+    world.ticks(100);
+}
+
+#[test]
+fn a_vouch_counts_only_if_it_is_given_afterwards() {
+    let (mut world, _) = start(1, &THREE, Some(2));
+    vouch(&mut world, 1);
+    world.restore();
+    assert!(is_blind(&world, "s1"));
+    vouch(&mut world, 2);
+    world.replace_leader();
+    assert!(!is_blind(&world, "s1"));
+}
+
+#[test]
+fn a_switch_that_was_out_of_the_network_comes_back_blind() {
+    let (mut world, _) = start(1, &THREE, Some(2));
+    let edit = |op| format!(r#"{{"edits": [{{"op": "{op}_switch", "switch": "s1"}}]}}"#);
+    assert_eq!(world.edit(None, &[&edit("remove")]), None);
+    world.restore();
+    assert_eq!(world.edit(None, &[&edit("add")]), None);
+    assert!(is_blind(&world, "s1"));
+}
+
+#[test]
+fn intents_on_an_empty_base_are_no_new_base() {
+    let (mut world, _) = start(1, &THREE, Some(2));
+    world.load_as(8, &[]);
+    world.restore();
+    declare(&mut world, "web", 1);
+    assert!(is_blind(&world, "s1"));
+}

@@ -1,0 +1,181 @@
+//! What the log lacks of one switch. Each cause is kept apart, and ends only by its own cure.
+
+use std::collections::BTreeMap;
+
+use hopcheck_messages::BlindCause;
+use hopcheck_model::{Change, Seq, SwitchId};
+use serde::{Deserialize, Serialize};
+
+use crate::blobs::{self, Blobs};
+
+/// The log's generation, and what is missing of each switch.
+pub const BLOB: &str = "gate.lacking";
+/// Where release 0.5.0 kept the same, with one gap for each switch.
+const ONE_GAP_BLOB: &str = "gate.missing";
+/// Where releases up to 0.4.0 kept the gaps and the clashes.
+const OLD_BLOBS: [&str; 2] = ["gate.blind", "gate.clashes"];
+/// A switch with more reports than this missing needs a resync.
+const MOST_CLASHES: usize = 64;
+
+/// This and its parts are stored formats.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Missing {
+    /// In Unix time.
+    pub since_us: u64,
+    /// Until this `seq` is placed, or a resync is.
+    refused: Option<Seq>,
+    /// Until this `seq` is placed or skipped.
+    pub held: Option<Seq>,
+    clashes: Clashes,
+    /// A resync up to this `seq` came before the last refusal, and so doesn't mend it.
+    refused_after: Seq,
+    /// The log has been restored, and may have lost any of its changes.
+    pub is_restored: bool,
+}
+
+/// Reports that another change has taken the `seq` of. They leave no gap, so later changes of the
+/// switch show nothing about them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Clashes {
+    /// Each one's `seq`, by the digest of its operations.
+    reports: BTreeMap<u64, Seq>,
+    /// There are others, whose operations aren't known.
+    has_more: bool,
+}
+
+/// As earlier releases stored it.
+#[derive(Clone, Copy, Deserialize)]
+enum Gap {
+    Refused,
+    Held,
+}
+
+impl Missing {
+    pub fn new(since_us: u64) -> Self {
+        Self { since_us, ..Self::default() }
+    }
+
+    pub fn is_nothing(&self) -> bool {
+        self.gap().is_none() && !self.has_clashes() && !self.is_restored
+    }
+
+    /// The last `seq` that was refused or is held.
+    pub fn gap(&self) -> Option<Seq> {
+        self.refused.max(self.held)
+    }
+
+    /// `received` is the switch's last `seq` that had come before it.
+    pub fn note_refused(&mut self, seq: Seq, received: Seq) {
+        self.refused = self.refused.max(Some(seq.max(received.next())));
+        self.refused_after = self.refused_after.max(received).max(self.held.unwrap_or_default());
+    }
+
+    pub fn note_clash(&mut self, seq: Seq, digest: u64, received: Seq) {
+        if self.clashes.reports.len() < MOST_CLASHES {
+            self.clashes.reports.insert(digest, seq);
+        } else {
+            self.clashes.has_more |= !self.clashes.reports.contains_key(&digest);
+        }
+        self.refused_after = self.refused_after.max(received);
+    }
+
+    /// A change that is no report takes the switch's next `seq`. Says whether that is news.
+    pub fn note_seq_taken(&mut self) -> bool {
+        self.gap().is_some() && !std::mem::replace(&mut self.clashes.has_more, true)
+    }
+
+    /// Says whether that has filled a gap.
+    pub fn fill_through(&mut self, placed: Seq) -> bool {
+        let filled = [&mut self.refused, &mut self.held].map(|it| it.take_if(|seq| *seq <= placed));
+        filled != [None, None]
+    }
+
+    /// Takes in a placed change, and says whether it has mended anything.
+    pub fn mend(&mut self, change: &Change) -> bool {
+        let mut is_news = self.fill_through(change.seq);
+        is_news |= change.may_skip() && std::mem::take(&mut self.is_restored);
+        if change.may_skip() && self.refused_after < change.seq {
+            is_news |= self.refused.take().is_some() || self.has_clashes();
+            self.clashes = Clashes::default();
+        } else if self.has_clashes() {
+            is_news |= self.clashes.reports.remove(&change.ops_digest()).is_some();
+        }
+        is_news
+    }
+
+    /// The cause that takes most to mend.
+    pub fn cause(&self) -> (BlindCause, Option<Seq>) {
+        match self.refused {
+            _ if self.is_restored => (BlindCause::Restored, None),
+            _ if self.clashes.has_more => (BlindCause::Clash, None),
+            Some(seq) => (BlindCause::Refused, Some(seq)),
+            None if self.has_clashes() => {
+                (BlindCause::Clash, self.clashes.reports.values().min().copied())
+            }
+            None => (BlindCause::Held, self.held),
+        }
+    }
+
+    fn has_clashes(&self) -> bool {
+        self.clashes.has_more || !self.clashes.reports.is_empty()
+    }
+
+    fn with_gap(mut self, gap: Option<(Seq, Gap)>) -> Self {
+        match gap {
+            Some((seq, Gap::Refused)) => self.refused = Some(seq),
+            Some((seq, Gap::Held)) => self.held = Some(seq),
+            None => {}
+        }
+        self
+    }
+}
+
+/// The last generation of the log that has been noted, and what is missing, as any release stored them.
+pub fn read(blobs: &Blobs, now_us: u64) -> (u64, BTreeMap<SwitchId, Missing>) {
+    type OneGap = (u64, Option<(Seq, Gap)>, Clashes, bool);
+    if let Some(stored) = blobs::read(blobs, BLOB) {
+        return stored;
+    }
+    if let Some((generation, all)) = blobs::read::<(_, BTreeMap<_, OneGap>)>(blobs, ONE_GAP_BLOB) {
+        let convert = |(switch, (since_us, gap, clashes, is_restored)): (_, OneGap)| {
+            (switch, Missing { clashes, is_restored, ..Missing::new(since_us) }.with_gap(gap))
+        };
+        return (generation, all.into_iter().map(convert).collect());
+    }
+    let gaps: BTreeMap<SwitchId, _> = blobs::read(blobs, OLD_BLOBS[0]).unwrap_or_default();
+    let clashes: BTreeMap<SwitchId, _> = blobs::read(blobs, OLD_BLOBS[1]).unwrap_or_default();
+    let mut all: BTreeMap<_, _> =
+        gaps.into_iter().map(|(it, gap)| (it, Missing::new(now_us).with_gap(Some(gap)))).collect();
+    for (switch, clashes) in clashes {
+        all.entry(switch).or_insert_with(|| Missing::new(now_us)).clashes = clashes;
+    }
+    (0, all)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_0_5_0_stored_is_kept() {
+        // Generation 5. Since 7, switch 0 has seq 3 held, 1 has had seq 4 refused, 2 a clash at seq 6, and 3 was restored.
+        let switches: [&[u8]; 4] = [
+            &[0, 7, 1, 3, 1, 0, 0, 0],
+            &[1, 7, 1, 4, 0, 0, 0, 0],
+            &[2, 7, 0, 1, 9, 6, 0, 0],
+            &[3, 7, 0, 0, 0, 1],
+        ];
+        let stored = [&[1, 5, 4], &switches.concat()[..]].concat();
+        let (generation, all) = read(&[(ONE_GAP_BLOB.into(), stored.into())].into(), 0);
+        assert!(generation == 5 && all.values().all(|it| it.since_us == 7));
+        assert_eq!(
+            Vec::from_iter(all.values().map(Missing::cause)),
+            [
+                (BlindCause::Held, Some(Seq(3))),
+                (BlindCause::Refused, Some(Seq(4))),
+                (BlindCause::Clash, Some(Seq(6))),
+                (BlindCause::Restored, None)
+            ]
+        );
+    }
+}

@@ -1,0 +1,135 @@
+//! Each cause of blindness ends only by its own cure, and the gate minds what a blind switch could send.
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn line(switch: &str, more: Value, ops: &[Value]) -> String {
+    let mut line = json!({"switch": switch, "ops": ops});
+    line.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+    format!("{line}\n")
+}
+
+fn good(seq: u64) -> String {
+    change("spine1", seq, &[route("10.1.2.1", &["t2"])])
+}
+
+fn bad(switch: &str, seq: u64) -> String {
+    change(switch, seq, &[route("10.1.2.0/99", &["t2"])])
+}
+
+fn resync(more: Value) -> String {
+    let ops =
+        [json!({"op": "clear"}), route("10.1.1.0/24", &["t1"]), route("10.1.2.0/24", &["t2"])];
+    line("spine1", more, &ops).replacen('{', r#"{"resync": true, "#, 1)
+}
+
+fn listed(cluster: &Cluster, list: &str) -> Vec<String> {
+    let status = eventually("there is a leader", || {
+        Some(cluster.status()).filter(|it| it["blind_spots"].is_array())
+    });
+    let all = status[list].as_array().into_iter().flatten();
+    all.map(|it| it["switch"].as_str().unwrap().to_owned()).collect()
+}
+
+fn blind(cluster: &Cluster) -> Vec<String> {
+    listed(cluster, "blind_spots")
+}
+
+/// A dry run and then the gate must both end so.
+#[track_caller]
+fn both_exit(cluster: &Cluster, line: &str, code: i32) {
+    for flag in ["--dry-run", "--if-safe"] {
+        let run = cluster.run("submit", &[flag, "-"], line).exits(code);
+        assert_eq!(run.json()[0]["reason"] == "blind_spot", code == 3, "{flag}: {}", run.stdout);
+    }
+}
+
+fn vouch(cluster: &Cluster) {
+    cluster.run("switch vouch", &["--for", "1h", "--reason", "a test", "spine1"], "").exits(0);
+}
+
+#[test]
+fn a_change_that_the_gate_numbers_is_not_the_missing_report() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.submit(&bad("spine1", 1)).exits(2);
+    let empty = line("spine1", json!({}), &[]);
+    both_exit(&cluster, &empty, 3);
+    vouch(&cluster);
+    both_exit(&cluster, &empty, 0);
+    cluster.run("switch unvouch", &["spine1"], "").exits(0);
+    cluster.change_leader();
+    cluster.submit(&good(2)).exits(0);
+    assert_eq!(blind(&cluster), ["spine1"]);
+    cluster.submit(&resync(json!({"seq": 3}))).exits(0);
+    assert!(blind(&cluster).is_empty());
+}
+
+#[test]
+fn a_resync_below_a_held_report_mends_neither_that_nor_a_later_refusal() {
+    let cluster = Cluster::fabric(&[]);
+    cluster.submit(&(good(3) + &bad("spine1", 4))).exits(2);
+    for mend in [resync(json!({"seq": 1})), good(2) + &good(3), good(4)] {
+        assert_eq!(blind(&cluster), ["spine1"], "{mend}");
+        cluster.submit(&mend).exits(0);
+    }
+    assert!(blind(&cluster).is_empty());
+}
+
+#[test]
+fn a_resync_from_before_a_refusal_does_not_mend_it_under_a_new_leader() {
+    let mut cluster = Cluster::fabric(&[]);
+    let early = resync(json!({"seq": 1, "after": {"spine2": 1}}));
+    cluster.submit(&(early.clone() + &bad("spine1", 2))).exits(2);
+    cluster.change_leader();
+    cluster.submit(&(change("spine2", 1, &[]) + &early)).exits(0);
+    assert_eq!(blind(&cluster), ["spine1"]);
+}
+
+#[test]
+fn the_missing_report_does_not_stand_in_for_an_agent_and_any_report_ends_a_retirement() {
+    let cluster = Cluster::fabric(&[]);
+    let ops = [json!({"op": "clear"}), json!({"op": "set_interfaces", "interfaces": []})];
+    let more = json!({"seq": 1, "resync": true, "time_us": hopcheck_api::unix_us()});
+    cluster.submit(&line("spine2", more, &ops));
+    cluster.run("switch agentless", &["--reason", "a test", "tor1", "tor2"], "").exits(0);
+    cluster.submit(&bad("spine1", 1)).exits(2);
+    both_exit(&cluster, &good(1), 3);
+    cluster.run("switch retire", &["--reason", "a test", "spine1"], "").exits(0);
+    assert!(blind(&cluster).is_empty());
+    cluster.submit(&good(1)).exits(0);
+    assert!(listed(&cluster, "trusted").is_empty());
+    assert_eq!(blind(&cluster), ["spine1"]);
+}
+
+#[test]
+fn a_report_that_is_too_long_makes_its_switch_blind_wherever_it_names_it() {
+    let cluster = Cluster::fabric(&[]);
+    let ops = format!(r#""ops": [{}{{"op": "clear"}}]"#, r#"{"op": "clear"}, "#.repeat(4 << 20));
+    cluster.submit(&format!(r#"{{"switch": "spine1", "seq": 1, {ops}}}"#)).exits(2);
+    cluster
+        .submit(&format!(
+            r#"{{{ops}, "seq": 1, "switch": "spine2", "meta": {{"a": 1, "switch": "tor1"}}}}"#
+        ))
+        .exits(2);
+    assert_eq!(blind(&cluster), ["spine1", "spine2"]);
+}
+
+#[test]
+fn the_gate_passes_no_harm_to_packets_that_a_blind_switch_could_send() {
+    let cluster = Cluster::fabric(&[]);
+    // Nothing that is known sends tor2's subnet by spine2.
+    cluster.submit(&change("tor1", 1, &[route("10.1.2.0/24", &["up1"])])).exits(0);
+    cluster.submit(&bad("tor1", 2)).exits(2);
+    let act = |dst, action| [json!({"op": "set_route", "dst": dst, "action": action})];
+    for action in ["discard", "deny"] {
+        both_exit(&cluster, &line("spine2", json!({}), &act("10.1.2.0/25", action)), 3);
+    }
+    both_exit(&cluster, &line("spine2", json!({}), &[route("10.1.2.0/25", &["t2"])]), 0);
+    both_exit(&cluster, &line("spine2", json!({}), &act("10.9.0.0/24", "discard")), 0);
+    both_exit(&cluster, &line("spine2", json!({}), &act("10.8.0.0/24", "deliver")), 0);
+    let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": "10.1.2.0/25"}}]});
+    both_exit(&cluster, &line("spine2", meant.clone(), &act("10.1.2.0/25", "discard")), 0);
+    // Its witness starts at the blind switch.
+    both_exit(&cluster, &line("spine1", meant, &act("10.1.2.0/25", "discard")), 0);
+}

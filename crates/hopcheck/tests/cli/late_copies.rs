@@ -1,0 +1,109 @@
+//! A copy of a call that comes late, or again, gets the first outcome and alters nothing.
+
+use std::io::{Read, Write};
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn post(cluster: &Cluster, path: &str, body: &str) -> Vec<Value> {
+    let address = cluster.server.split(',').next().unwrap();
+    let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), String::new());
+    let head =
+        format!("POST /v1/{path} HTTP/1.0\r\nHost: {address}\r\nContent-Length: {}", body.len());
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    socket.read_to_string(&mut answer).unwrap();
+    let (_, text) = answer.split_once("\r\n\r\n").unwrap();
+    text.lines().map(|line| serde_json::from_str(line).expect(line)).collect()
+}
+
+fn edits(edit: Value) -> String {
+    format!("{}\n", json!({"edits": [edit]}))
+}
+
+fn via(seq: u64, port: &str) -> String {
+    change("tor1", seq, &[route("10.1.2.0/24", &[port])])
+}
+
+#[test]
+fn what_was_refused_stays_refused_once_the_ground_has_gone() {
+    let mut cluster = Cluster::start_in(fabric(), &[]);
+    let port = |name| edits(json!({"op": "add_edge_port", "switch": "tor1", "port": name}));
+    let calls = [
+        ("edits?attempt=1", port("early")),
+        ("edits?attempt=2", edits(json!({"op": "add_link", "link": ["tor1", "x", "new", "x"]}))),
+        ("edits?attempt=3", port("held") + &via(2, "up1")),
+        (
+            "changes?if_safe=true&key=k",
+            via(0, "up1").replacen('{', r#"{"after": {"tor1": 1}, "#, 1),
+        ),
+    ];
+    let is_refused = |cluster: &Cluster, (path, body): &(&str, String)| {
+        let answer = post(cluster, path, body);
+        assert_eq!(answer[0]["result"], "refused", "{path}: {answer:?}");
+    };
+    is_refused(&cluster, &calls[0]);
+    cluster.run("load", &["-"], &base()).exits(0);
+    calls[1..].iter().for_each(|call| is_refused(&cluster, call));
+    cluster
+        .run("edit", &["-"], &edits(json!({"op": "add_switch", "switch": "new", "transit": true})))
+        .exits(0);
+    cluster.submit(&via(1, "up2")).exits(0);
+    cluster.change_leader();
+    calls.iter().for_each(|call| is_refused(&cluster, call));
+    assert_eq!(cluster.status()["position"], 2);
+}
+
+#[test]
+fn a_vouch_that_was_withdrawn_does_not_come_back() {
+    let mut cluster = Cluster::fabric(&[]);
+    let vouch = json!({"switches": ["tor1"], "reason": "a test", "seconds": 3600}).to_string();
+    assert_eq!(post(&cluster, "trust?attempt=1", &vouch)[0]["switch"], "tor1");
+    cluster.run("switch unvouch", &["tor1"], "").exits(0);
+    cluster.change_leader();
+    assert!(post(&cluster, "trust?attempt=1", &vouch).is_empty());
+    assert_eq!(post(&cluster, "trust?attempt=2", &vouch)[0]["switch"], "tor1");
+}
+
+#[test]
+fn a_retry_under_a_key_is_known_whatever_its_blank_lines_its_slices_and_later_edits() {
+    let cluster = Cluster::fabric(&[]);
+    let (one, other) = (via(0, "up1"), change("tor2", 0, &[route("10.1.1.0/24", &["up1"])]));
+    cluster.run("submit", &["--if-safe", "--key", "k", "-"], &format!("{one}\n{other}")).exits(0);
+    let positions = |more: &str, body: &str| {
+        let answer = post(&cluster, &format!("changes?if_safe=true&key=k{more}"), body);
+        Vec::from_iter(answer.iter().map(|it| it["position"].as_u64()))
+    };
+    assert_eq!(positions("", &format!("\n{one}\n\n{other}")), [Some(1), Some(2)]);
+    assert_eq!(positions("&offset=1", &other), [Some(2)]);
+    cluster.run("edit", &["-"], &edits(json!({"op": "remove_switch", "switch": "tor1"})));
+    assert_eq!(positions("", &one), [Some(1)]);
+    let refusal = post(&cluster, "changes?if_safe=true", "\n{}\n\n{}\n").remove(1);
+    assert!(refusal["reason"].as_str().unwrap().starts_with("line 4:"), "{refusal}");
+}
+
+#[test]
+fn a_gated_line_that_is_sent_again_says_if_another_submission_has_undone_it() {
+    let mut cluster = Cluster::fabric(&[]);
+    let file = via(1, "up1") + &via(2, "up2");
+    cluster.run("submit", &["--if-safe", "-"], &file).exits(0);
+    cluster.change_leader();
+    cluster.run("submit", &["--if-safe", "-"], &file).exits(0);
+    cluster.submit(&via(3, "up1")).exits(0);
+    let again =
+        cluster.run("submit", &["--if-safe", "-"], &via(2, "up2")).exits(2).json().remove(0);
+    let fields = ["position", "result", "recorded", "undone"].map(|it| again[it].clone());
+    assert_eq!(fields, [json!(2), json!("safe"), json!(true), json!(true)]);
+    cluster.submit(&file).exits(0);
+}
+
+#[test]
+#[should_panic = "the key was forgotten"]
+fn known_bug_a_key_lasts_as_long_as_its_history() {
+    let cluster = Cluster::fabric(&[]);
+    let gate = || cluster.run("submit", &["--if-safe", "--key", "k", "-"], &via(0, "up1")).json();
+    let first = gate();
+    cluster.run("submit", &["--if-safe", "-"], &change("tor2", 0, &[]).repeat(67_000)).exits(0);
+    assert_eq!(gate(), first, "the key was forgotten");
+}

@@ -1,0 +1,98 @@
+//! A base that has been confirmed stays, and is what its load sent, whatever comes late or again.
+
+use hopcheck_api::{LoadRequest, LoadResponse};
+use hopcheck_client::Stub;
+
+use crate::harness::*;
+
+fn block(load_id: u64, index: u64, lines: &str) -> LoadRequest {
+    LoadRequest { load_id, index, lines: lines.to_owned().into(), ..LoadRequest::default() }
+}
+
+fn finish(load_id: u64, index: u64) -> LoadRequest {
+    LoadRequest { load_id, index, finish: true, ..LoadRequest::default() }
+}
+
+/// The confirmations of one call, and why it failed. It is made again while there is no leader.
+async fn call(cluster: &Cluster, requests: &[LoadRequest]) -> (Vec<LoadResponse>, Option<String>) {
+    let address = cluster.server.split(',').next().unwrap();
+    let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
+    let mut client = Stub::new(endpoint.connect().await.unwrap());
+    'again: loop {
+        let requests = tonic::codegen::tokio_stream::iter(requests.to_vec());
+        let (mut responses, mut all) = (client.load(requests).await.unwrap().into_inner(), vec![]);
+        loop {
+            match tokio::time::timeout(PATIENCE, responses.message()).await.expect("an answer") {
+                Ok(Some(response)) => all.push(response),
+                Ok(None) => return (all, None),
+                Err(status) if status.code() == tonic::Code::Unavailable => continue 'again,
+                Err(status) => return (all, Some(status.message().to_owned())),
+            }
+        }
+    }
+}
+
+fn base_for(dst: &str) -> String {
+    change("tor1", 0, &[route(dst, &["h"])])
+}
+
+#[track_caller]
+fn has_only(cluster: &Cluster, dst: &str) {
+    let shown = cluster.run("show", &["tor1"], "").exits(0).stdout;
+    assert!(shown.contains(dst) && shown.matches("set_route").count() == 1, "{shown}");
+}
+
+#[tokio::test]
+async fn a_replaced_load_fails_and_leaves_the_later_base() {
+    let mut cluster = Cluster::fabric(&[]);
+    let first = [block(1, 0, &base_for("10.1.0.0/24")), block(1, 1, ""), finish(1, 2)];
+    assert_eq!(call(&cluster, &first[..1]).await.1, None);
+    cluster.run("load", &["-"], &base_for("10.2.0.0/24")).exits(0);
+    cluster.change_leader();
+    // Taken up again, delivered late, and from a load whose start the log never had.
+    for requests in [&first[1..], &first[..], &[finish(2, 1)]] {
+        let (confirmed, problem) = call(&cluster, requests).await;
+        assert!(confirmed.is_empty() && problem.unwrap().contains("replaced"));
+        has_only(&cluster, "10.2.0.0/24");
+    }
+}
+
+#[tokio::test]
+async fn an_id_confirms_only_the_lines_that_were_loaded_under_it() {
+    let mut cluster = Cluster::fabric(&[]);
+    let (one, other) = (base_for("10.1.0.0/24"), base_for("10.2.0.0/24"));
+    let own = [block(0, 0, &one), finish(0, 1)];
+    assert_eq!(call(&cluster, &own).await.1, None);
+    cluster.change_leader();
+    let longer = [block(0, 0, &one), block(0, 1, &other), finish(0, 2)];
+    for requests in [&[block(0, 0, &other), finish(0, 1)][..], &longer, &[finish(0, 0)]] {
+        assert!(call(&cluster, requests).await.1.unwrap().contains("other lines"));
+    }
+    for requests in [&own[..], &own[1..]] {
+        let (confirmed, problem) = call(&cluster, requests).await;
+        assert_eq!((confirmed.len(), problem), (requests.len(), None));
+    }
+    has_only(&cluster, "10.1.0.0/24");
+}
+
+#[tokio::test]
+async fn a_load_with_a_malformed_line_cannot_be_finished_under_any_leader() {
+    let mut cluster = Cluster::fabric(&[]);
+    let requests = [block(1, 0, &(base() + &base_for("10.1.0.0/99"))), finish(1, 1)];
+    let (confirmed, problem) = call(&cluster, &requests).await;
+    assert_eq!(Vec::from_iter(confirmed.iter().map(|it| it.bad_line_count)), [1]);
+    assert!(problem.unwrap().contains("malformed"));
+    cluster.change_leader();
+    assert!(call(&cluster, &requests[1..]).await.1.unwrap().contains("malformed"));
+    assert!(cluster.submit(&change("tor1", 1, &[])).exits(2).stdout.contains("no base"));
+}
+
+#[tokio::test]
+async fn each_of_many_loads_at_once_ends() {
+    let cluster = Cluster::fabric(&[]);
+    for round in 0..20 {
+        let (one, other) = ([block(round, 0, &base())], [block(100 + round, 0, &base())]);
+        let (one, other) = tokio::join!(call(&cluster, &one), call(&cluster, &other));
+        assert!(one.1.is_none() || other.1.is_none(), "{one:?} {other:?}");
+    }
+}
