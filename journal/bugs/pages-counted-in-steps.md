@@ -9,6 +9,7 @@ a lagging replica asked again for ever, and took gigabytes on the log nodes. A l
 
 **Fix.** The leader's pages and a replica's feeds end after a few megabytes, and a step's lines share its judgement. A gateway cuts them into small
 messages, each with its own `resume`, and bounds holds and acknowledgements likewise. `InverseInPieces` streams an inverse.
+The leader stops gathering for `Changes` once a gateway would drop them.
 
 **Test.** `crates/hopcheck/tests/cli/overload/sizes.rs`, `a_replica_that_is_behind_gets_large_steps_a_few_at_a_time` in
 `crates/cluster/tests/fleet/steps.rs`, and `crates/gateway/src/core/tests/sizes.rs`.

@@ -3,6 +3,7 @@
 //! [`Leader`] and [`Replica`] touch no socket, disk, clock or thread: events and the time come in
 //! through `handle_*`, and what to do comes out. What they need from a ledger is in [`reads`].
 
+mod changes;
 mod following;
 mod interfaces;
 mod inverses;
@@ -16,6 +17,7 @@ mod replica;
 mod touched;
 mod unmodelled;
 
+pub use changes::changes_of;
 pub use hopcheck_gate::{BlindSpots, EditId, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
 pub use interfaces::InterfaceIndex;

@@ -2,8 +2,8 @@
 //! Large steps reach a replica in small messages.
 
 use hopcheck_cluster::message::{Answer, Assignment, GateMode, Need, Supply, ToGateway};
-use hopcheck_cluster::{ShardId, reads};
-use hopcheck_model::{Change, Expect, KeyRange, Kind, Meta, Position};
+use hopcheck_cluster::{ShardId, changes_of, reads};
+use hopcheck_model::{Change, Expect, KeyRange, Kind, Meta, Position, Seq, SwitchId};
 
 use crate::gate_queue::{ring_world, route};
 use crate::world::World;
@@ -38,14 +38,28 @@ fn a_steps_witnesses_are_kept_and_sent_once() {
     ask(&mut world, GateMode::IfSafe, &step);
 }
 
-#[test]
-fn a_replica_that_is_behind_gets_large_steps_a_few_at_a_time() {
+fn world_with_large_steps() -> World {
     let mut world = ring_world();
     let meta = Meta::parse(&format!("{:?}", "x".repeat(500_000))).ok();
     for seq in 1..=60 {
         world.submit(Change { meta: meta.clone(), ..route(1, seq, "10.0.8.0/24", "host") });
         world.run_until("it is answered", World::is_answered);
     }
+    world
+}
+
+#[test]
+fn a_switchs_changes_are_not_gathered_past_what_can_be_passed_on() {
+    let world = world_with_large_steps();
+    let count = |after| {
+        changes_of(&world.ledger, SwitchId(1), Seq(after), Seq(60)).unwrap().map(|it| it.len())
+    };
+    assert_eq!((count(52), count(0)), (Some(8), None));
+}
+
+#[test]
+fn a_replica_that_is_behind_gets_large_steps_a_few_at_a_time() {
+    let world = world_with_large_steps();
     let assignment = Assignment { shard: ShardId(0), range: KeyRange::ALL, base: Some(7) };
     let (mut reached, mut sizes) = (Position(0), Vec::new());
     let take = |supply| {

@@ -1,9 +1,9 @@
 //! Requests to edit the network, and about one switch's recorded changes.
 
 use hopcheck_cluster::message::{EditFile, Reply, Undo};
-use hopcheck_cluster::{EditId, EditOutcome, reads};
-use hopcheck_ledger::{Error, Ledger, Placement};
-use hopcheck_model::{Change, Position, Seq, SwitchId};
+use hopcheck_cluster::{EditId, EditOutcome, changes_of, reads};
+use hopcheck_ledger::Ledger;
+use hopcheck_model::{Seq, SwitchId};
 
 use super::requests::{Serving, Stop};
 use super::watch;
@@ -40,32 +40,11 @@ pub async fn changes(
     name: &str,
     after: Option<Seq>,
 ) -> Result<(), Stop> {
-    const MOST_CHANGES: u64 = 10_000;
     let switch = find_switch(serving, name)?;
     let read = move |ledger: &Ledger| {
         let last = ledger.head_and_cut().1.get(switch.index()).copied().unwrap_or_default();
-        let Some(after) = after.filter(|after| *after <= last && last.0 - after.0 <= MOST_CHANGES)
-        else {
-            return Ok(Reply::Changes { last, changes: None });
-        };
-        let mut changes: Vec<Change> = Vec::new();
-        for seq in (after.0 + 1..=last.0).map(Seq) {
-            // An atomic step is read once for all its changes.
-            if changes.last().is_some_and(|it| seq <= it.seq) {
-                continue;
-            }
-            match ledger.find(switch, seq)? {
-                Placement::Placed { position, .. } => {
-                    let mut steps = ledger.steps(Position(position.0 - 1));
-                    let step = steps.next().ok_or(Error::Interrupted)??.step;
-                    let own = step.changes.iter().filter(|it| it.switch == switch && it.seq >= seq);
-                    changes.extend(own.cloned());
-                }
-                Placement::Skipped => {}
-                _ => return Ok(Reply::Changes { last, changes: None }),
-            }
-        }
-        Ok(Reply::Changes { last, changes: Some(changes) })
+        let changes = after.map(|after| changes_of(ledger, switch, after, last)).transpose()?;
+        Ok(Reply::Changes { last, changes: changes.flatten() })
     };
     let reply = serving.read(read).await?;
     serving.send(reply).await
