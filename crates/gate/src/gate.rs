@@ -287,6 +287,10 @@ impl<T: Clone> Gate<T> {
 
 /// A line would otherwise wait for ever for one that comes later in its own step.
 fn sort_by_seq<T>(changes: &mut [(T, Change)]) {
+    // One with no `seq` has only its place in the file to go by.
+    if changes.iter().any(|(_, change)| change.seq == Seq(0)) {
+        return;
+    }
     let mut last = foldhash::HashMap::default();
     let mut is_next =
         |it: &Change| last.insert(it.switch, it.seq).is_none_or(|last| last <= it.seq);

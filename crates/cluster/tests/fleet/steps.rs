@@ -74,3 +74,10 @@ fn a_replica_that_is_behind_gets_large_steps_a_few_at_a_time() {
     assert_eq!((reached, sizes.iter().sum::<usize>() / 500_000), (Position(60), 60));
     assert!(sizes.iter().all(|&bytes| bytes < 8 << 20), "{sizes:?}");
 }
+
+#[test]
+fn a_line_with_no_seq_keeps_its_place_in_an_atomic_dry_run() {
+    let mut world = ring_world();
+    let turn = |seq, port| route(2, seq, "10.0.3.0/24", port);
+    ask(&mut world, GateMode::DryRun, &[turn(1, "right"), turn(0, "left")]);
+}
