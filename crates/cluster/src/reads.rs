@@ -2,7 +2,7 @@
 //! thread of their own and hands the results in.
 
 use bytes::Bytes;
-use hopcheck_ledger::{Error, Ledger, Placed, Placement};
+use hopcheck_ledger::{Error, Ledger, Placed, Placement, Query};
 use hopcheck_model::{Change, Judgement, KeyRange, Position, Scope, Target, Targets};
 use hopcheck_order::Refusal;
 use hopcheck_order::review::{Memory, Recall};
@@ -91,13 +91,22 @@ pub fn recall(ledger: &Ledger, memory: &Memory, through: Position) -> Result<Rec
     let notices = ledger.notices(after.next(), 0, usize::MAX)?.into_iter().map(|it| it.notice);
     let mut recall =
         Recall::new(memory.resume_from, ledger.cut(after)?, notices.collect(), &network);
+    // The last step that no rewind can take back.
+    let mut lost = after;
     if after < through {
         let exceptions = ledger.exceptions(after.next()..=through)?;
         for placed in ledger.steps(after).take((through.0 - after.0) as usize) {
             let Placed { position, step, stamp } = placed?;
             recall.push(position, &step, stamp, exceptions.get(&position));
+            lost = if stamp.is_none() { position } else { lost };
         }
     }
+    // If it isn't retained, the next one stands in for it.
+    let last = if lost > Position(0) && lost <= ledger.oldest() { lost.next() } else { lost };
+    ledger.search(&Query { positions: lost..=last, ..Query::default() }, |_, record| {
+        recall.begin_after(record.stamp, record.unix_us.unwrap_or(0));
+        std::ops::ControlFlow::Break(())
+    })?;
     Ok(recall)
 }
 

@@ -2,7 +2,8 @@
 //!
 //! The caller's wall clock is believed until the sources outvote it. A source's vote is how far
 //! its freshest progress report was ahead on arrival. Delay can only make a clock look slow, so a
-//! majority can move the time forward, but it takes nine sources in ten to move it back.
+//! majority can move the time forward, but it takes nine sources in ten to move it back. Those are
+//! shares of all the sources: a silent one votes for the time as it is.
 
 /// A vote counts for one to two of these.
 const EPOCH_US: u64 = 1_000_000;
@@ -22,6 +23,10 @@ pub(crate) struct Clock {
     votes: Vec<[i64; 2]>,
     epoch_began_us: u64,
     counted_us: u64,
+    /// How many sources there are, heard or not.
+    pub sources: usize,
+    /// Most of them had a vote at the last count, or there are none.
+    pub is_confirmed: bool,
 }
 
 impl Clock {
@@ -69,13 +74,21 @@ impl Clock {
             self.votes.iter_mut().for_each(|vote| *vote = [NO_VOTE, vote[0]]);
         }
         let own = difference(self.wall_us, self.steady_us);
-        let sources = votes.len();
-        let high = (sources >= QUORUM).then(|| *votes.select_nth_unstable(sources * 9 / 10).1);
-        votes.push(own);
-        let median = *votes.select_nth_unstable(sources / 2).1;
-        self.agreed_offset_us =
-            if median > own { Some(median) } else { high.filter(|&high| high < own) };
+        self.is_confirmed = self.sources == 0 || 2 * votes.len() > self.sources;
+        // Sources that are gone for good mustn't keep a time that those who are left deny.
+        let by_those_heard = outvote(votes.clone(), own);
+        votes.resize(votes.len().max(self.sources), self.agreed_offset_us.unwrap_or(own));
+        self.agreed_offset_us = by_those_heard.and_then(|_| outvote(votes, own));
     }
+}
+
+/// The offset that these votes put in the place of our own, if any.
+fn outvote(mut votes: Vec<i64>, own: i64) -> Option<i64> {
+    let sources = votes.len();
+    let high = (sources >= QUORUM).then(|| *votes.select_nth_unstable(sources * 9 / 10).1);
+    votes.push(own);
+    let median = *votes.select_nth_unstable(sources / 2).1;
+    if median > own { Some(median) } else { high.filter(|&high| high < own) }
 }
 
 /// `a - b`, kept well inside what an `i64` holds.

@@ -76,6 +76,8 @@ pub(crate) struct Sources {
     active_until_us: u64,
     /// It stays active past that, for reviews that aren't over.
     pub is_held: bool,
+    /// A sweep has found that the time was wrong. Whoever takes back the rest clears this.
+    pub was_time_wrong: bool,
 }
 
 impl Sources {
@@ -99,11 +101,13 @@ impl Sources {
             swept_us: 0,
             active_until_us: 0,
             is_held: false,
+            was_time_wrong: false,
         }
     }
 
     /// Takes over the sources of an earlier leader, knowing nothing of their progress.
     pub fn resume(&mut self, roster: Roster, now_us: u64) {
+        self.clock.sources = roster.sources().count();
         self.clock.handle_wall_time(now_us);
         roster.sources().for_each(|switch| self.add(switch));
         self.roster = roster;
@@ -116,7 +120,33 @@ impl Sources {
     }
 
     pub fn handle_wall_time(&mut self, now_us: u64) {
+        self.clock.sources = self.count();
         self.clock.handle_wall_time(now_us);
+    }
+
+    /// A change waits for this time. The wait begins when it is heard of, and no report may bring it.
+    pub fn handle_wait(&mut self, time_us: u64) {
+        self.latest_heard_us = self.latest_heard_us.max(time_us);
+    }
+
+    /// False while most sources are silent, since they may yet outvote our clock.
+    pub fn is_time_confirmed(&self) -> bool {
+        self.clock.is_confirmed
+    }
+
+    /// The moment, unless it was only believed while we had the time wrong.
+    pub fn correct(&self, moment: Moment) -> Moment {
+        let guess = Moment { time_us: self.now_us(), timing: Timing::Guessed };
+        if moment.time_us > self.horizon_us() { guess } else { moment }
+    }
+
+    /// The latest time up to which a source that this leader hasn't heard may have reported to another.
+    pub fn unheard_since_us(&self) -> u64 {
+        let since_us = |switch: SwitchId| {
+            let added_us = self.sources[switch.index()].trusted_until_us;
+            self.roster.stale_since_us(switch).unwrap_or(added_us)
+        };
+        self.iter().filter(|it| it.1 == 0).map(|it| since_us(it.0)).max().unwrap_or(0)
     }
 
     /// `received` is the `seq` up to which none of the switch's changes is missing.
@@ -157,8 +187,7 @@ impl Sources {
         if moment.time_us + self.settings.near_us() < promised_us {
             self.note_fault(index, ClockFault::SteppedBack { by_us: promised_us - moment.time_us });
             let time_us = self.clock.now_us().max(promised_us);
-            // The wait for a time begins when it is heard of, and no report may bring this one.
-            self.latest_heard_us = self.latest_heard_us.max(time_us);
+            self.handle_wait(time_us);
             if seq <= received.next() {
                 self.sources[index].stepped_back_us = time_us.saturating_sub(1);
             }
@@ -439,6 +468,7 @@ impl Sources {
         for switch in Vec::from_iter(ended.map(|it| it.0)) {
             self.set_trust(switch, None);
         }
+        self.was_time_wrong |= self.latest_heard_us > horizon_us;
         take_back(&mut self.watermark_us);
         take_back(&mut self.target_us);
         take_back(&mut self.latest_heard_us);

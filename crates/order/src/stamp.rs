@@ -29,6 +29,9 @@ pub enum Timing {
     /// Untimed, and passed by the gate. The gate has seen to the blind spots and its answer says to
     /// install the step, so the verdict is that of the cut, and is never weighed.
     Gated,
+    /// The switch's own clock, but the cut has later steps that can't be taken back: they had no
+    /// stamp, or a shorter rewind window let them go. The step's own past can't be judged again.
+    BeforeHistory,
 }
 
 impl Stamp {
@@ -43,6 +46,24 @@ impl Stamp {
     }
 
     pub fn is_timed(&self) -> bool {
-        matches!(self.timing, Timing::Reported | Timing::Guessed)
+        matches!(self.timing, Timing::Reported | Timing::Guessed | Timing::BeforeHistory)
+    }
+
+    /// Whether the state that the step was installed in can be had again.
+    pub fn has_past(&self) -> bool {
+        !self.unchecked && self.timing != Timing::BeforeHistory
+    }
+
+    /// The latest time in the log up to the step. It falls only when a wrong time is taken back.
+    pub fn frontier_us(&self) -> u64 {
+        if self.is_late() { self.as_of_us() } else { self.at_us }
+    }
+
+    /// The step was dated past this time by mistake, so it counts as untimed.
+    pub fn take_back(&mut self, time_us: u64) {
+        if self.at_us > time_us {
+            (self.at_us, self.timing) = (time_us, Timing::Untimed);
+        }
+        self.behind_us = self.behind_us.min(time_us - self.at_us);
     }
 }

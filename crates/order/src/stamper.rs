@@ -10,8 +10,10 @@ use crate::{Settings, Stamp, Timing};
 #[derive(Debug)]
 pub(crate) struct Stamper {
     settings: Settings,
-    /// The latest `at_us` given out.
+    /// The latest `at_us` given out, or the time of a later step that got no stamp.
     frontier_us: u64,
+    /// The time of the last step that can't be taken back.
+    history_begins_us: u64,
     recent: Recent,
     /// An earlier leader's frontier, until its recent stamps have been read back.
     unrecalled_us: u64,
@@ -28,11 +30,17 @@ impl Recent {
         }
         &mut self.0[switch.index()]
     }
+
+    /// Forgets those past this time, which were wrong.
+    pub fn take_back(&mut self, time_us: u64) {
+        self.0.iter_mut().for_each(|stamps| stamps.retain(|it| it.1 <= time_us));
+    }
 }
 
 impl Stamper {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, frontier_us: 0, recent: Recent::default(), unrecalled_us: 0 }
+        let recent = Recent::default();
+        Self { settings, frontier_us: 0, history_begins_us: 0, recent, unrecalled_us: 0 }
     }
 
     /// Carries on after the last stamp of an earlier leader.
@@ -40,8 +48,16 @@ impl Stamper {
         (self.frontier_us, self.unrecalled_us) = (last.as_of_us(), last.as_of_us());
     }
 
-    /// Takes in the stamps that earlier leaders gave.
-    pub fn recall(&mut self, earlier: Recent) {
+    /// An earlier leader's last step had no stamp, so it may have been as late as this.
+    pub fn resume_unstamped(&mut self, now_us: u64) {
+        self.unrecalled_us = now_us;
+    }
+
+    /// Takes in the stamps that earlier leaders gave, and the time of the last step before those.
+    pub fn recall(&mut self, mut earlier: Recent, history_begins_us: u64) {
+        self.history_begins_us = self.history_begins_us.max(history_begins_us);
+        self.frontier_us = self.frontier_us.max(history_begins_us);
+        earlier.take_back(self.frontier_us);
         let own = std::mem::replace(&mut self.recent, earlier);
         for (switch, stamps) in (0..).map(SwitchId).zip(own.0) {
             self.recent.of(switch).extend(stamps);
@@ -54,6 +70,19 @@ impl Stamper {
         at_us < self.unrecalled_us
     }
 
+    /// If we had the time wrong, every change to come would seem late, or wait for a time far off.
+    /// Nor can any earlier report be put in order with the steps so far.
+    pub fn take_back(&mut self, sources: &Sources) {
+        if self.frontier_us > sources.horizon_us() {
+            (self.frontier_us, self.history_begins_us) = (sources.now_us(), sources.now_us());
+            self.recent.take_back(self.frontier_us);
+        }
+    }
+
+    pub fn frontier_us(&self) -> u64 {
+        self.frontier_us
+    }
+
     /// The `at_us` of a released change: its own time, or that of a change that it has to follow.
     pub fn at_us(&self, change: &Change, moment: Moment) -> u64 {
         let followed = change.after.iter().copied().chain([(change.switch, change.seq)]);
@@ -62,7 +91,7 @@ impl Stamper {
     }
 
     /// Stamps the changes of one step. `moment` is that of a timed change, which is a step alone.
-    /// Any other step goes at `placed_until_us`.
+    /// Any other step goes at `placed_until_us`, unless that lags the clock by more than a source may.
     pub fn stamp(
         &mut self,
         changes: &[Change],
@@ -70,33 +99,27 @@ impl Stamper {
         placed_until_us: u64,
         sources: &Sources,
     ) -> Option<Stamp> {
+        let now_us = sources.now_us();
         if !sources.is_active() {
             self.recent.0.clear();
+            (self.frontier_us, self.history_begins_us, self.unrecalled_us) = (now_us, now_us, 0);
             return None;
         }
-        let now_us = sources.now_us();
-        if self.frontier_us > sources.horizon_us() {
-            // We had the time wrong, and every change to come would seem late.
-            self.frontier_us = now_us;
-        }
+        self.take_back(sources);
         let stamp = if let (Some(moment), [change]) = (moment, changes) {
             let at_us = self.at_us(change, moment);
             let age_us = change
                 .time_us
                 .map_or(0, |time_us| now_us.saturating_sub(time_us.max(0).unsigned_abs()));
             let behind_us = self.frontier_us.saturating_sub(at_us);
-            Stamp {
-                at_us,
-                behind_us,
-                timing: moment.timing,
-                unchecked: age_us > self.settings.rewind_us,
-            }
+            let timing =
+                if at_us < self.history_begins_us { Timing::BeforeHistory } else { moment.timing };
+            Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us }
         } else {
-            // It is judged as of now, even if every source has fallen silent and stopped the watermark.
-            let at_us = self.frontier_us.max(placed_until_us);
-            let behind_us =
-                now_us.saturating_sub(self.settings.patience_us()).saturating_sub(at_us);
-            Stamp { at_us, behind_us, timing: Timing::Untimed, unchecked: false }
+            // Sources that have all fallen silent stop the watermark, but not the time.
+            let lag_us = if sources.count() > 0 { self.settings.patience_us() } else { 0 };
+            let at_us = self.frontier_us.max(placed_until_us).max(now_us.saturating_sub(lag_us));
+            Stamp { at_us, behind_us: 0, timing: Timing::Untimed, unchecked: false }
         };
         self.frontier_us = self.frontier_us.max(stamp.at_us);
         for change in changes {
@@ -105,7 +128,8 @@ impl Stamper {
         Some(stamp)
     }
 
-    fn at_or_before(&self, switch: SwitchId, seq: Seq) -> Option<u64> {
+    /// The `at_us` of the switch's last change up to this `seq`, if that is recent.
+    pub fn at_or_before(&self, switch: SwitchId, seq: Seq) -> Option<u64> {
         let recent = self.recent.0.get(switch.index())?;
         let later = match recent.back() {
             Some(&(last, _)) if last <= seq => recent.len(),

@@ -12,7 +12,7 @@
 //! which none of them touches it.
 
 use hopcheck_engine::Doubt;
-use hopcheck_model::{Change, Network, Op, Step, Violation};
+use hopcheck_model::{Change, Edit, Kind, Network, Op, Step, Violation};
 use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
@@ -30,6 +30,9 @@ pub(crate) struct Doubts {
     following: Vec<Doubt>,
     /// Earlier in the replay, but perhaps not in truth.
     preceding: Vec<Doubt>,
+    /// The cut has intents, or VRFs, that were set after T.
+    has_later_intents: bool,
+    has_later_vrfs: bool,
 }
 
 impl Doubts {
@@ -50,9 +53,7 @@ impl Doubts {
         let on_time = own.filter(|own| own.stamp.at_us == time_us && is_timed(own));
         let mut doubts = Self::default();
 
-        for &(switch, known_us) in
-            review.unsure.iter().filter(|&&(_, known_us)| known_us < time_us + near_us)
-        {
+        for (switch, known_us) in review.unknown_in(time_us..time_us + near_us) {
             let is_own = on_time
                 .is_some_and(|own| own.step.changes.iter().any(|change| change.switch == switch));
             let doubt = Doubt::all_of(switch);
@@ -99,6 +100,10 @@ impl Doubts {
                     Timing::Untimed | Timing::Gated
                         if past.stamp.as_of_us() + near_us > time_us =>
                     {
+                        let of_vrf =
+                            |it: &Edit| matches!(it, Edit::AddVrf { .. } | Edit::RemoveVrf(_));
+                        doubts.has_later_vrfs |= past.step.edits.iter().any(of_vrf);
+                        doubts.has_later_intents |= past.step.intents.is_some();
                         &mut doubts.stale
                     }
                     _ if past.stamp.at_us > time_us + near_us => &mut doubts.stale,
@@ -109,6 +114,11 @@ impl Doubts {
             }
         }
         doubts
+    }
+
+    /// False if the witness can't be firm, whichever switches it rests on.
+    pub fn may_spare(&self, witness: &Violation) -> bool {
+        !(self.has_later_vrfs || self.has_later_intents && witness.kind == Kind::Intent)
     }
 
     /// Whether any change comes soon after.
@@ -178,13 +188,23 @@ pub(crate) fn follows(later: &Step, earlier: &Step) -> bool {
 /// A stale switch that made the change bears on all its witnesses.
 pub(crate) fn is_by_stale_switch(own: &Past, time_us: u64, review: &Review) -> bool {
     let is_stale =
-        |switch| review.unsure.iter().any(|&(it, known_us)| it == switch && known_us + 1 < time_us);
+        |switch| review.unknown_in(time_us..time_us.saturating_sub(1)).any(|it| it.0 == switch);
     own.step.changes.iter().any(|change| is_stale(change.switch))
 }
 
 pub(crate) fn touched_by(past: &Past) -> impl Iterator<Item = Doubt> {
-    past.step.changes.iter().flat_map(|change| {
+    let changed = past.step.changes.iter().flat_map(|change| {
         let ports = change.ops.iter().any(|op| matches!(op, Op::SetPort { .. }));
         past.reach.iter().map(move |&headers| Doubt { switch: change.switch, headers, ports })
-    })
+    });
+    // The inverse has the links that went with a switch.
+    let edited = past.step.edits.iter().chain(&past.undo.edits).flat_map(|edit| match *edit {
+        Edit::AddLink([(a, _), (b, _)]) | Edit::RemoveLink([(a, _), (b, _)]) => vec![a, b],
+        Edit::AddSwitch { id, .. }
+        | Edit::RemoveSwitch(id)
+        | Edit::AddEdgePort(id, _)
+        | Edit::RemoveEdgePort(id, _) => vec![id],
+        Edit::AddVrf { .. } | Edit::RemoveVrf(_) => Vec::new(),
+    });
+    changed.chain(edited.map(Doubt::all_of))
 }

@@ -196,6 +196,17 @@ impl History {
         records.filter(move |record| record.stamp.at_us.abs_diff(time_us) <= near_us)
     }
 
+    /// The log's time has fallen to this, since the leader had it wrong. The steps that are dated
+    /// later go just after those before them.
+    fn take_back(&mut self, time_us: u64) {
+        let right = self.records.partition_point(|it| it.frontier_us <= time_us);
+        let time_us = right.checked_sub(1).map_or(0, |last| self.records[last].frontier_us);
+        for record in self.records.range_mut(right..) {
+            record.stamp.take_back(time_us);
+            record.frontier_us = time_us;
+        }
+    }
+
     /// Takes the judgement of the step that was recorded last.
     fn note(&mut self, judgement: &Judgement, is_idle: bool) {
         let Some(record) = self.records.back_mut() else { return };
@@ -225,8 +236,11 @@ impl History {
         self.scratch =
             postcard::to_extend(&(spread, step, &undo), std::mem::take(&mut self.scratch))
                 .expect("steps always encode");
-        let own_us = if stamp.is_late() { stamp.as_of_us() } else { stamp.at_us };
-        let frontier_us = self.records.back().map_or(0, |last| last.frontier_us).max(own_us);
+        if self.records.back().is_some_and(|last| last.frontier_us > stamp.as_of_us()) {
+            self.take_back(stamp.as_of_us());
+        }
+        let frontier_us =
+            self.records.back().map_or(0, |last| last.frontier_us).max(stamp.frontier_us());
         if step.ops().chain(undo.ops()).any(|it| is_rewrite(it.1)) {
             self.rewriting.push_back(position);
         }

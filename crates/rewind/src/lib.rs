@@ -89,9 +89,12 @@ impl History {
         let mut found = Vec::new();
         while let Some(index) = replay.upcoming() {
             match accused.get(&replay.steps[index].position) {
-                Some((_, scope, known)) => {
-                    found.extend(verdict::judge(&mut replay, scope, known.as_ref(), &mut budget))
-                }
+                Some((_, scope, known)) => found.extend(verdict::judge(
+                    &mut replay,
+                    scope,
+                    (known.as_ref(), None),
+                    &mut budget,
+                )),
                 None => replay.pass(),
             }
         }

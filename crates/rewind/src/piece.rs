@@ -166,7 +166,8 @@ fn carry_out(
         } else {
             let (engine, steps) = replay.engine();
             let stirs = engine.stirs_for(steps[index].reach.iter().copied());
-            let own = verdict::judge(&mut replay, &by_clocks, None, budget);
+            let verdict = history.alarms.get(&position);
+            let own = verdict::judge(&mut replay, &by_clocks, (None, verdict), budget);
             if stirs.is_some() && stirs == replay.engine().0.stirs_for([]) {
                 job.rivalries.retain(|it| !it.below.is_empty());
             }
@@ -190,6 +191,6 @@ fn pause_if(should_pause: bool) -> ControlFlow<()> {
     if should_pause { Break(()) } else { Continue(()) }
 }
 
-fn crowded(position: Position) -> Found {
+pub(crate) fn crowded(position: Position) -> Found {
     Found { is_crowded: true, ..Found::new(position, Judgement::default()) }
 }

@@ -97,11 +97,8 @@ impl<'a> Planner<'a, '_> {
         let stirred = self.mix.stirred_parts(own, &stretch);
         // It may also decide how long the findings of a step just before it stood.
         let ahead_us = self.review.look_ahead_us();
-        let is_unaware = |past: &&Past| {
-            past.position < own.position
-                && past.stamp.at_us + ahead_us >= at_us
-                && !past.stamp.unchecked
-        };
+        let is_unaware =
+            |past: &&Past| past.position < own.position && past.stamp.at_us + ahead_us >= at_us;
         for &part in stirred.iter().filter(|_| stretch.steps.len() > 1) {
             self.add(own, Ground::Late, part);
             for past in self.mix.narrowed(&stretch, part).steps.into_iter().filter(is_unaware) {
@@ -114,7 +111,7 @@ impl<'a> Planner<'a, '_> {
     }
 
     fn add(&mut self, past: &Past, ground: Ground, part: Part) {
-        if !self.within.touches(part.0, part.1) {
+        if !past.stamp.has_past() || !self.within.touches(part.0, part.1) {
             return;
         }
         let (known, parts) = self.asked.entry(past.position).or_insert((ground, Vec::new()));

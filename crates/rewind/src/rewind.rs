@@ -17,7 +17,7 @@ use crate::gather::Ties;
 use crate::history::{History, Record};
 use crate::inert::Stirred;
 use crate::leads::Lead;
-use crate::piece::{Named, Pause, Piece, Shared};
+use crate::piece::{Named, Pause, Piece, Shared, crowded};
 use crate::plan::Ground;
 use crate::reach::{self, Reach};
 use crate::rewrites::Rewritten;
@@ -69,6 +69,8 @@ impl Rewind {
     pub fn new(history: &History, engine: &Engine, review: &Review) -> Option<Self> {
         let Task::Rewind { late, again, fresh, .. } = &review.task else { return None };
         let rewritten = Rewritten::new(history, engine);
+        let has_no_past = |it: &Position| history.get(*it).is_some_and(|it| !it.stamp.has_past());
+        let found = late.iter().chain(again).copied().filter(has_no_past).map(crowded).collect();
         let late = late
             .iter()
             .filter_map(|&it| history.named((engine, &rewritten), it, Ground::Late, None));
@@ -90,7 +92,7 @@ impl Rewind {
             Question::about(history, review, reported),
             Question::new(history, review, close, shared),
         ];
-        let shared = Shared { review: review.clone(), rewritten, budget, found: Vec::new() };
+        let shared = Shared { review: review.clone(), rewritten, budget, found };
         Some(Self { shared, questions: questions.into(), suspected, stirred: Stirred::new() })
     }
 

@@ -1,7 +1,9 @@
 //! Judges a step of a replay, and sorts its witnesses into firm and suspected.
 
 use hopcheck_engine::{Doubt, Effort, Engine};
-use hopcheck_model::{Expect, Judgement, Kind, Match, Network, Reason, Scope, Step, Violation};
+use hopcheck_model::{
+    Expect, Judgement, Kind, Match, Network, Position, Reason, Scope, Step, Violation,
+};
 use hopcheck_order::Stamp;
 use hopcheck_order::review::{Found, Review};
 
@@ -13,11 +15,11 @@ use crate::replay::{Order, Replay};
 use crate::window::Window;
 
 /// Does the upcoming step, and says what it causes within the scope, unless that is nothing or no
-/// news. `known` is its judgement there, if that is at hand.
+/// news. `known` is its judgement there, and `verdict` that on its own cut, if they are at hand.
 pub(crate) fn judge(
     replay: &mut Replay,
     scope: &Scope,
-    known: Option<&Judgement>,
+    (known, verdict): (Option<&Judgement>, Option<&Judgement>),
     budget: &mut Budget,
 ) -> Vec<Found> {
     let (index, order, review) = (replay.next, replay.order, replay.review);
@@ -34,7 +36,8 @@ pub(crate) fn judge(
     };
     let mut open = std::mem::take(&mut judgement.violations);
     open.retain(|witness| !is_told(own, witness, review, engine.network()));
-    let mut is_crowded = order == Order::Time && judgement.doubt == Some(Reason::TooComplex);
+    let mut is_crowded =
+        order == Order::Time && is_unprovable(own.position, &judgement, verdict, review);
     if open.is_empty() {
         let nothing = Found::new(own.position, Judgement::default());
         return Vec::from_iter(is_crowded.then_some(Found { is_crowded, ..nothing }));
@@ -66,7 +69,8 @@ pub(crate) fn judge(
         for time_us in times {
             doubts = doubts_at(time_us);
             for choice in doubts.choices() {
-                firm.extend(weigh(&choice, &open));
+                let spared = Vec::from_iter(open.iter().filter(|it| doubts.may_spare(it)).cloned());
+                firm.extend(weigh(&choice, &spared));
                 open.retain(|open| firm.iter().all(|firm| firm.topic() != open.topic()));
             }
         }
@@ -97,6 +101,26 @@ pub(crate) fn judge(
     found
 }
 
+/// Whether the judgement of a step's past leaves open something that its verdict didn't, or that it is
+/// suspected of. No report can settle that.
+fn is_unprovable(
+    step: Position,
+    judgement: &Judgement,
+    verdict: Option<&Judgement>,
+    review: &Review,
+) -> bool {
+    let is_news = |witness: &Violation| {
+        let mut suspected = verdict.into_iter().flat_map(|it| &it.suspected);
+        !review.has_told(step, witness) && suspected.all(|it| it.topic() != witness.topic())
+    };
+    match judgement.doubt {
+        Some(Reason::Unmodelled) => {
+            review.suspects(step) || judgement.suspected.iter().any(is_news)
+        }
+        doubt => doubt == Some(Reason::TooComplex),
+    }
+}
+
 /// Whether an alarm about the step stands for this witness too. If the step expects some findings of
 /// its topic, the alarm may have been one of those, which says nothing of the others.
 pub(crate) fn is_told(own: &Past, witness: &Violation, review: &Review, network: &Network) -> bool {
@@ -120,7 +144,7 @@ pub(crate) fn expects(step: &Step, witness: &Violation, network: &Network) -> bo
 
 /// Whether a weighing goes back to a late step's own time. A brief one is followed by one that does.
 pub(crate) fn looks_back(stamp: Stamp, review: &Review) -> bool {
-    stamp.is_late() && !stamp.unchecked && !review.task.is_brief()
+    stamp.is_late() && stamp.has_past() && !review.task.is_brief()
 }
 
 /// Applies a step, and looks for the kinds that haven't been reported of it. Where a fault is plain

@@ -45,7 +45,8 @@ fn told(edit: Edit, action: &str, is_joined: bool) -> (bool, bool) {
         fresh,
     };
     let (through, (unsure, told)) = (Position(3), Default::default());
-    let review = Review { through, unsure, near_us: 2000, blur_us: 50_000, told, task };
+    let review =
+        Review { through, unsure, gaps: Vec::new(), near_us: 2000, blur_us: 50_000, told, task };
     let found = history.review(&mut engine, &review);
     (
         found.iter().any(|it| !it.judgement.violations.is_empty()),

@@ -61,6 +61,7 @@ impl Shard {
         let review = Review {
             through: self.through,
             unsure: is_stale.then_some((SwitchId(0), 0)).into_iter().collect(),
+            gaps: Vec::new(),
             near_us: 2000,
             blur_us: 50_000,
             told: is_told.then_some((SUSPECT, Kind::BlackHole, None)).into_iter().collect(),

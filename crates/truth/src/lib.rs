@@ -101,6 +101,11 @@ pub fn check(
     tally
 }
 
+/// Whether the state has the finding that the witness shows.
+pub fn stands(witness: &Violation, state: &Oracle) -> bool {
+    Claim::of(witness, state.network()).holds(state)
+}
+
 /// Whether each claim holds just after the change that it blames. Nearly all the work is here, so
 /// it is done on all cores.
 fn holds_at_once<'a>(

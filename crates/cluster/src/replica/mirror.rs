@@ -1,7 +1,7 @@
 //! A replica stops when a rewrite sends packets to destinations whose tables it doesn't hold. Its
 //! shell fetches those from a log node, and gives it the same message again.
 
-use hopcheck_ledger::Rules;
+use hopcheck_ledger::{Placed, Rules};
 use hopcheck_model::{Change, Position, Seq, Step, Targets};
 
 use super::Replica;
@@ -11,7 +11,7 @@ use crate::message::Question;
 #[derive(Clone, Debug)]
 pub struct Lack {
     pub targets: Targets,
-    /// A late report may make the replica take back steps that it was given without these tables.
+    /// A rewind may have to take back steps on these tables, which the replica was never given.
     /// So it has to be built again, with these and all that it mirrors, and catch up from there.
     pub from_the_start: bool,
 }
@@ -72,12 +72,13 @@ impl Replica {
     }
 
     /// Says whether the replica has to stop before this step.
-    pub(super) fn stops_before(&mut self, position: Position, step: &Step) -> bool {
+    pub(super) fn stops_before(&mut self, placed: &Placed) -> bool {
+        let Placed { position, step, stamp } = placed;
         let targets = self.engine.lacks_for(step);
         if !targets.is_empty() {
             self.ahead.take_back(&mut self.engine);
             self.through = Position(position.0 - 1);
-            self.lack = Some(Lack { targets, from_the_start: !self.history.is_empty() });
+            self.lack = Some(Lack { targets, from_the_start: stamp.is_some() });
         }
         self.lack.is_some()
     }

@@ -117,7 +117,7 @@ impl Replica {
             if placed.position <= self.through {
                 continue;
             }
-            if self.stops_before(placed.position, &placed.step) {
+            if self.stops_before(&placed) {
                 // Steps can't be taken back past the point at which new tables come in.
                 self.judge_backlog(|_| true, &mut send);
                 return send(FromReplica::Judged(self.untold()));

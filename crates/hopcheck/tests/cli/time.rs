@@ -1,7 +1,9 @@
 //! Timed changes on real processes. On a busy machine any switch may be found stale, so these tests
 //! hold to what is promised whatever the delays.
 
-use crate::harness::{Background, Cluster, Run, brief, change, eventually, hopcheck, route};
+use crate::harness::{
+    Background, Cluster, Run, brief, change, eventually, fabric, hopcheck, route,
+};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -142,6 +144,49 @@ fn a_report_from_before_the_window_is_unchecked_and_audited() {
     assert!(junit.contains(r#"errors="1""#) && junit.contains(r#"type="unchecked""#), "{junit}");
     let lines = settled(&cluster, |lines| lines.iter().any(|line| line["audit"] == true));
     assert_eq!(lines[2]["violations"][0]["kind"], "black_hole");
+}
+
+#[test]
+fn a_report_from_before_an_untimed_change_with_no_source_says_so_after_a_restart_too() {
+    for restarts in [false, true] {
+        let (mut cluster, before_us) = (Cluster::fabric(&["--rewind-s", "600"]), now_us());
+        cluster.submit(&change("tor1", 1, &[route("10.1.2.0/24", &["up1"])])).exits(0);
+        let after_us = now_us();
+        if restarts {
+            cluster.stop();
+            cluster.resume();
+        }
+        // It made a loop with `tor1`'s old route.
+        cluster.submit(&timed("spine2", 1, before_us, 0, route("10.1.2.0/24", &["t1"]))).exits(0);
+        cluster.submit(&timed("spine1", 1, after_us, 0, route("10.1.1.0/24", &["t1"]))).exits(0);
+        let lines = settled(&cluster, |lines| lines.iter().any(|it| it["unchecked"] == true));
+        let mut unchecked = Vec::from_iter(lines.iter().filter(|it| it["unchecked"] == true));
+        unchecked.dedup_by_key(|it| &it["switch"]);
+        assert_eq!(unchecked.len(), 1, "{lines:?}");
+        assert!(unchecked[0]["switch"] == "spine2" && unchecked[0]["result"].is_null());
+    }
+}
+
+#[test]
+fn a_late_report_of_a_new_tunnel_is_judged_on_the_past_in_a_quiet_shard() {
+    let (dir, end, tenant) = (fabric(), "10.255.0.2", "192.168.2.0/24");
+    let set = |dst: &str, action| json!({"op": "set_route", "dst": dst, "action": action});
+    // These have the shards cut between the tunnel's end and the tenant.
+    let ballast =
+        Vec::from_iter((0..100).map(|it| set(&format!("172.16.{it}.0/24"), json!("deny"))));
+    let base = change("tor1", 0, &[route(end, &["up1"]), set(tenant, json!("deny"))])
+        + &change("spine1", 0, &[&ballast[..], &[route(end, &["t1"])]].concat())
+        + &change("tor2", 0, &[set(end, json!("decap")), route(tenant, &["h"])]);
+    let cluster = Cluster::start_in(dir, &["--shards", "2", "--rewind-s", "600"]);
+    cluster.run("load", &["-"], &base).exits(0);
+    assert_eq!(cluster.status()["shards"].as_array().unwrap().len(), 2);
+
+    let time_us = now_us();
+    cluster.submit(&timed("spine1", 1, time_us, 0, route(end, &["t2"]))).exits(0);
+    let tunnel = set(tenant, json!({"encap": {"type": "vxlan", "dst": end}}));
+    cluster.submit(&timed("tor1", 1, time_us - 500_000, 0, tunnel)).exits(0);
+    let is_loop = |it: &Value| it["switch"] == "tor1" && it["violations"][0]["kind"] == "loop";
+    settled(&cluster, |lines| lines.iter().any(is_loop));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use hopcheck_model::{Footprint, Kind, Position, Reason, Step, SwitchId, Violatio
 
 use super::Found;
 use super::alarms::{Alarms, Topic, topic};
+use super::timeline::Entry;
 use crate::Stamp;
 
 /// A late finding is due within a second, so a narrow suspicion is searched this often.
@@ -75,6 +76,16 @@ impl Suspicion {
     }
 }
 
+/// A step whose past can't be judged. An audit takes the place of that.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Unaudited {
+    pub switch: Option<SwitchId>,
+    /// From then on, its switch has the rewind window to catch up.
+    pub since_us: u64,
+    /// Where a new leader must start to come upon it again, and the time that it must rewind to.
+    pub needs: (Position, u64),
+}
+
 /// A notice that has yet to be spelled out.
 #[derive(Debug)]
 pub(super) struct Draft {
@@ -85,6 +96,13 @@ pub(super) struct Draft {
     pub without: Vec<Position>,
     pub origin: Position,
     pub content: Content,
+}
+
+impl Draft {
+    /// One that spells out no cut of its own.
+    pub fn at(through: Position, position: Position, origin: Position, content: Content) -> Self {
+        Self { position, cut: (through, (u64::MAX, through)), without: Vec::new(), origin, content }
+    }
 }
 
 #[derive(Debug)]
@@ -100,8 +118,9 @@ pub(super) struct Cases {
     pub late: BTreeMap<Position, Stamp>,
     /// Timed steps that came on time, and have yet to be tried in every order with close ones.
     pub fresh: VecDeque<(Position, Stamp)>,
-    /// Steps too old for a rewind, which await their audit.
-    pub unchecked: BTreeMap<Position, (SwitchId, Stamp)>,
+    pub unchecked: BTreeMap<Position, Unaudited>,
+    /// What the verdicts of steps too old for a rewind called suspected. Their audits end that.
+    pub unprovable: BTreeMap<Position, BTreeSet<Topic>>,
     pub suspicions: BTreeMap<Position, Suspicion>,
     /// Reports that earlier alarms took no account of, since their switches weren't doubted.
     pub unforeseen: VecDeque<(Position, u64, Footprint)>,
@@ -117,7 +136,9 @@ impl Cases {
         is_foreseen: bool,
     ) {
         if let Some(change) = step.changes.first().filter(|_| stamp.unchecked) {
-            self.unchecked.insert(position, (change.switch, stamp));
+            let (switch, since_us) = (Some(change.switch), stamp.as_of_us());
+            let needs = (position, u64::MAX);
+            self.unchecked.insert(position, Unaudited { switch, since_us, needs });
             return;
         } else if !stamp.is_timed() {
             return;
@@ -129,6 +150,23 @@ impl Cases {
         if !is_foreseen {
             self.unforeseen.push_back((position, stamp.at_us, step.footprint()));
         }
+    }
+
+    /// Has what a step touches audited, since a review that began at `origin` couldn't judge its past.
+    pub fn audit(&mut self, step: Entry, origin: Position, since_us: u64) {
+        let (switch, needs) = (step.change.map(|it| it.0), (origin.min(step.position), step.at_us));
+        self.unchecked.entry(step.position).or_insert(Unaudited { switch, since_us, needs });
+    }
+
+    /// Whatever is dated past this time was so by mistake.
+    pub fn take_back(&mut self, time_us: u64) {
+        let fresh = self.fresh.iter_mut().map(|it| &mut it.1);
+        self.late.values_mut().chain(fresh).for_each(|stamp| stamp.take_back(time_us));
+        let suspicions = self.suspicions.values_mut();
+        let times = suspicions.flat_map(|it| [&mut it.at_us, &mut it.next_search_us]);
+        let times = times.chain(self.unchecked.values_mut().map(|it| &mut it.since_us));
+        let times = times.chain(self.unforeseen.iter_mut().map(|it| &mut it.1));
+        times.for_each(|it| *it = time_us.min(*it));
     }
 
     /// Has a step judged again, and these alarms of it withdrawn unless they are found again.
@@ -152,13 +190,16 @@ impl Cases {
     pub fn handle_verdict(&mut self, stamp: Stamp, ruling: &Found) {
         let Found { position, ref judgement, .. } = *ruling;
         self.alarms.raise(position, &judgement.violations, !judgement.unexpected, !stamp.unchecked);
-        // The past of an unchecked step is gone, and its audit takes the place of a review.
-        if !judgement.suspected.is_empty() && !stamp.unchecked {
+        if !judgement.suspected.is_empty() {
             // What rests on an unmodelled rule, or was too complex, can never be ruled out.
             let can_withdraw = matches!(judgement.doubt, Some(Reason::Stale | Reason::Clock));
             let shown = judgement.suspected.iter().filter(|_| can_withdraw).map(topic).collect();
-            let suspicion = Suspicion { shown, ..Suspicion::new(stamp.at_us, position, ruling) };
-            self.suspicions.insert(position, suspicion);
+            if stamp.unchecked {
+                self.unprovable.insert(position, shown);
+            } else {
+                let suspicion = Suspicion::new(stamp.at_us, position, ruling);
+                self.suspicions.insert(position, Suspicion { shown, ..suspicion });
+            }
         }
     }
 
@@ -201,6 +242,21 @@ impl Cases {
             self.alarms.uphold(position);
         }
         self.alarms.drop_questioned(position);
+        self.withdrawal(position, shown, expired)
+    }
+
+    /// Ends the suspicion of a step that is too old for a rewind, once it has been audited.
+    pub fn close_unprovable(&mut self, position: Position) -> Option<Content> {
+        let shown = self.unprovable.remove(&position)?;
+        self.withdrawal(position, shown, true)
+    }
+
+    fn withdrawal(
+        &self,
+        position: Position,
+        shown: BTreeSet<Topic>,
+        expired: bool,
+    ) -> Option<Content> {
         let unproven = shown.into_iter().filter(|topic| !self.alarms.stands(position, topic));
         let mut kinds: Vec<Kind> = unproven.map(|(kind, _)| kind).collect();
         kinds.dedup();
@@ -213,6 +269,7 @@ impl Cases {
         earlier.fresh.append(&mut self.fresh);
         self.fresh = earlier.fresh;
         self.unchecked.append(&mut earlier.unchecked);
+        self.unprovable.append(&mut earlier.unprovable);
         self.suspicions.append(&mut earlier.suspicions);
         earlier.unforeseen.append(&mut self.unforeseen);
         self.unforeseen = earlier.unforeseen;
@@ -222,7 +279,7 @@ impl Cases {
     /// For each open case, where a new leader must start, and the time that it must rewind to.
     pub fn needs(&self) -> impl Iterator<Item = (Position, u64)> {
         let late = self.late.iter().map(|(&position, stamp)| (position, stamp.at_us));
-        let unchecked = self.unchecked.keys().map(|&position| (position, u64::MAX));
+        let unchecked = self.unchecked.values().map(|it| it.needs);
         late.chain(unchecked)
             .chain(self.unforeseen.iter().map(|it| (it.0, it.1)))
             .chain(self.fresh.front().map(|&(position, stamp)| (position, stamp.at_us)))

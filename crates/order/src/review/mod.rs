@@ -18,6 +18,6 @@ mod timeline;
 mod weighing;
 
 pub use alarms::Topic;
-pub use question::{Found, Review, Swap, Task};
+pub use question::{Found, Gap, Review, Swap, Task};
 pub use recall::{Memory, Recall};
 pub use reviewer::{Action, Reviewer};

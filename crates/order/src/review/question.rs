@@ -15,6 +15,7 @@ pub struct Review {
     /// The sources that may have changes which aren't placed by `through`, each with the time up to
     /// which it has none. Sorted. Switches that are known for all the times in question are left out.
     pub unsure: Vec<(SwitchId, u64)>,
+    pub gaps: Vec<Gap>,
     /// Changes that are this close in time may have been installed in either order.
     pub near_us: u64,
     /// How much earlier than its stamp a change with a guessed time may have been installed.
@@ -24,7 +25,29 @@ pub struct Review {
     pub task: Task,
 }
 
+/// A resync skipped some of a source's reports, so its tables between these times will never be known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub switch: SwitchId,
+    pub known_us: u64,
+    pub until_us: u64,
+}
+
 impl Review {
+    /// The switches whose tables may not be as reported at some moment between these times, each
+    /// with the time up to which they are.
+    pub fn unknown_in(&self, times_us: Range<u64>) -> impl Iterator<Item = (SwitchId, u64)> {
+        let gaps = self.gaps.iter().filter(move |it| it.until_us > times_us.start);
+        let all = self.unsure.iter().copied().chain(gaps.map(|it| (it.switch, it.known_us)));
+        all.filter(move |it| it.1 < times_us.end)
+    }
+
+    /// Whether a gap casts doubt on the findings of a step of this time.
+    pub fn has_gap_for(&self, at_us: u64) -> bool {
+        let until_us = at_us + settings::settled_us(self.near_us);
+        self.gaps.iter().any(|it| it.known_us < until_us && it.until_us > at_us)
+    }
+
     /// How far past a step the others may bear on how long its findings stood.
     pub fn look_ahead_us(&self) -> u64 {
         settings::look_ahead_us(self.near_us)
@@ -47,6 +70,11 @@ impl Review {
             Task::Rewind { searched, .. } => searched.binary_search(&step).is_ok(),
             Task::Weigh(_) | Task::Audit { .. } => true,
         }
+    }
+
+    /// Whether this is another look at a suspicion of the step.
+    pub fn suspects(&self, step: Position) -> bool {
+        matches!(&self.task, Task::Rewind { again, .. } if again.binary_search(&step).is_ok())
     }
 
     /// What has been reported of one step.
@@ -100,7 +128,8 @@ pub struct Found {
     pub judgement: Judgement,
     /// It was judged in another order than the clocks give.
     pub swap: Option<Swap>,
-    /// It has so many close steps on its headers that some of their orders weren't tried.
+    /// Its past couldn't be judged in full: most often, it has so many close steps on its headers
+    /// that some of their orders weren't tried.
     pub is_crowded: bool,
     /// The switches of which one must catch up for a suspected witness to be firm.
     pub blockers: Vec<SwitchId>,

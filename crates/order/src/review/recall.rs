@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use hopcheck_model::{Judgement, Network, Notice, Position, Seq, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
-use super::Found;
 use super::cases::Cases;
 use super::timeline::Timeline;
+use super::{Found, Gap};
 use crate::Stamp;
 use crate::stamper::Recent;
 
@@ -28,6 +28,8 @@ pub struct Recall {
     /// The last step that needs no more review, and the latest time of those.
     pub(super) reviewed: (Position, u64),
     pub(crate) recent: Recent,
+    pub(crate) gaps: Vec<Gap>,
+    pub(crate) history_begins_us: u64,
     resume_from: Position,
     notices: BTreeMap<(SwitchId, Seq), Vec<Notice>>,
 }
@@ -52,8 +54,26 @@ impl Recall {
             cases: Cases::default(),
             reviewed: (Position(0), 0),
             recent: Recent::default(),
+            gaps: Vec::new(),
+            history_begins_us: 0,
             resume_from,
             notices: by_change,
+        }
+    }
+
+    /// Takes the last step that no rewind can take back: the one before the first to be pushed, or a
+    /// later one with no stamp.
+    pub fn begin_after(&mut self, stamp: Option<Stamp>, logged_us: u64) {
+        self.history_begins_us = stamp.map_or(logged_us, |it| it.as_of_us());
+    }
+
+    /// Whatever is dated past this time was so by mistake.
+    pub(super) fn take_back(&mut self, time_us: u64) {
+        if self.timeline.frontier_us() > time_us {
+            self.timeline.take_back(time_us);
+            self.recent.take_back(time_us);
+            self.cases.take_back(time_us);
+            self.reviewed.1 = self.reviewed.1.min(time_us);
         }
     }
 
@@ -65,8 +85,16 @@ impl Recall {
         stamp: Option<Stamp>,
         judgement: Option<&Judgement>,
     ) {
+        stamp.inspect(|it| self.take_back(it.as_of_us()));
+        let skipping = step.changes.iter().filter(|it| it.resync && self.timeline.skips(it));
+        let skipping = Vec::from_iter(skipping.map(|it| it.switch));
         self.timeline.push(position, step, stamp);
         let Some(stamp) = stamp else { return };
+        for switch in skipping {
+            // How far its progress reports had got isn't stored.
+            let known_us = self.recent.of(switch).back().map_or(0, |it| it.1);
+            self.gaps.push(Gap { switch, known_us, until_us: stamp.at_us });
+        }
         for change in &step.changes {
             self.recent.of(change.switch).push_back((change.seq, stamp.at_us));
         }
@@ -84,8 +112,13 @@ impl Recall {
         for notice in &notices {
             self.cases.alarms.raise(position, &notice.violations, notice.expected, !notice.audit);
         }
+        if position >= self.resume_from && notices.iter().any(|it| it.expired) {
+            let step = self.timeline.get(position).expect("it has just been pushed");
+            self.cases.audit(step, position, stamp.as_of_us());
+        }
         if position < self.resume_from || notices.iter().any(|it| !it.withdrawn.is_empty()) {
             self.cases.suspicions.remove(&position);
+            self.cases.unprovable.remove(&position);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Position, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Position, Seq, Step, SwitchId};
 
 use crate::Stamp;
 
@@ -11,8 +11,8 @@ use crate::Stamp;
 pub(super) struct Entry {
     pub position: Position,
     pub at_us: u64,
-    /// The latest `at_us` up to here, which unlike `at_us` never falls.
-    frontier_us: u64,
+    /// The latest time in the log up to here, which unlike `at_us` never falls along the entries.
+    pub frontier_us: u64,
     pub change: Option<(SwitchId, Seq)>,
     /// The switch's `seq` just before, which after a resync isn't one less.
     pub previous: Seq,
@@ -36,7 +36,7 @@ impl Timeline {
             let previous = change.map_or(Seq(0), |(switch, seq)| self.set_seq(switch, seq));
             match stamp {
                 Some(stamp) => {
-                    let frontier_us = self.frontier_us().max(stamp.at_us);
+                    let frontier_us = self.frontier_us().max(stamp.frontier_us());
                     self.entries.push_back(Entry {
                         position,
                         at_us: stamp.at_us,
@@ -50,9 +50,23 @@ impl Timeline {
         }
     }
 
+    /// Whether the change would skip numbers, if it came next.
+    pub fn skips(&self, change: &Change) -> bool {
+        change.seq > self.seqs.get(change.switch.index()).copied().unwrap_or_default().next()
+    }
+
     pub fn push_unstamped(&mut self, switch: SwitchId, seq: Seq) {
         self.set_seq(switch, seq);
         self.entries.clear();
+    }
+
+    /// Whatever is dated past this time was so by mistake, and goes just after the steps before it.
+    pub fn take_back(&mut self, time_us: u64) {
+        let right = self.entries.partition_point(|it| it.frontier_us <= time_us);
+        let time_us = right.checked_sub(1).map_or(0, |last| self.entries[last].frontier_us);
+        for entry in self.entries.range_mut(right..) {
+            (entry.at_us, entry.frontier_us) = (entry.at_us.min(time_us), time_us);
+        }
     }
 
     /// Puts the steps of earlier leaders in front.

@@ -5,6 +5,7 @@
 //! changes that can go, the one that came first goes first. Timed ones go in time order, once no
 //! source is left to wait for.
 
+mod gaps;
 mod reserved;
 mod senders;
 mod standing;
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use hopcheck_model::{Change, Network, Position, Seq, SwitchId};
 
+use self::gaps::Gaps;
 use self::reserved::Reserved;
 use crate::holds::{Holds, Waiting};
 use crate::review::Recall;
@@ -75,6 +77,9 @@ pub struct Sequencer<T> {
     /// Late reports that wait for [`Self::handle_recall`].
     parked: Vec<Reverse<Turn>>,
     reserved: Reserved,
+    gaps: Gaps,
+    /// An earlier leader's last step, if it has no stamp and nobody has asked for its time.
+    unstamped: Option<Position>,
     events: VecDeque<Event<T>>,
     position: Position,
     arrivals: u64,
@@ -98,6 +103,8 @@ impl<T> Sequencer<T> {
             timed: BinaryHeap::new(),
             parked: Vec::new(),
             reserved: Reserved::default(),
+            gaps: Gaps::default(),
+            unstamped: None,
             events: VecDeque::new(),
             position,
             arrivals: 0,
@@ -123,10 +130,24 @@ impl<T> Sequencer<T> {
         }
     }
 
+    /// The log's last step has no stamp, so it may be as late as this. [`Self::handle_recall`] will tell.
+    pub fn resume_unstamped(&mut self, now_us: u64) {
+        self.stamper.resume_unstamped(now_us);
+        self.unstamped = Some(self.position);
+    }
+
+    /// That step's position, once its time is needed.
+    pub(crate) fn poll_unstamped(&mut self) -> Option<Position> {
+        self.unstamped
+            .take_if(|_| self.sources.is_active())
+            .filter(|_| self.stamper.awaits_recall(0))
+    }
+
     /// Takes the earlier leaders' stamps. Until then, a report that is older than the last of them
     /// isn't placed, since it may have to follow one.
     pub fn handle_recall(&mut self, recall: &mut Recall) {
-        self.stamper.recall(std::mem::take(&mut recall.recent));
+        self.stamper.recall(std::mem::take(&mut recall.recent), recall.history_begins_us);
+        self.gaps.closed.append(&mut recall.gaps);
         self.reserved.has_timed |= self.is_reserving() && !self.parked.is_empty();
         self.timed.extend(self.parked.drain(..));
     }
@@ -196,6 +217,7 @@ impl<T> Sequencer<T> {
         };
         let (switch, seq) = (change.switch, change.seq);
         self.sources.roster.handle_report(switch);
+        self.open_gap(&change);
         let moment = time_us.map(|time_us| {
             self.sources.handle_timed_change(
                 switch,
@@ -358,6 +380,7 @@ impl<T> Sequencer<T> {
         }
         self.sources.backlog.is_too_large = self.holds.len() > LARGEST_BACKLOG;
         self.sources.advance();
+        self.take_back_time();
         while self.stamper.awaits_recall(self.timed.peek()?.0.at_us) {
             self.parked.extend(self.timed.pop());
         }
@@ -372,12 +395,30 @@ impl<T> Sequencer<T> {
         self.timed.pop()
     }
 
+    /// Takes back the stamps and turns of a time that we had wrong, once most sources say so or a
+    /// change would wait for it.
+    fn take_back_time(&mut self) {
+        let (now_us, horizon_us) = (self.sources.now_us(), self.sources.horizon_us());
+        let has_waiters = std::mem::take(&mut self.sources.was_time_wrong)
+            && self.timed.iter().any(|it| it.0.at_us > horizon_us);
+        if has_waiters || self.sources.is_time_confirmed() {
+            self.stamper.take_back(&self.sources);
+        }
+        if !has_waiters {
+            return;
+        }
+        let mut turns = std::mem::take(&mut self.timed).into_vec();
+        turns.iter_mut().filter(|it| it.0.at_us > horizon_us).for_each(|it| it.0.at_us = now_us);
+        self.timed = turns.into();
+        self.sources.handle_wait(now_us);
+    }
+
     fn place_change(&mut self, change: Change, moment: Option<Moment>, tag: T, twins: Vec<T>) {
         self.position = self.position.next();
         let (switch, seq) = (change.switch, change.seq);
         let stamp = self.stamper.stamp(
             std::slice::from_ref(&change),
-            moment,
+            moment.map(|it| self.sources.correct(it)),
             self.placed_until_us(),
             &self.sources,
         );
@@ -389,6 +430,7 @@ impl<T> Sequencer<T> {
     }
 
     fn advance(&mut self, switch: SwitchId, seq: Seq) {
+        self.close_gap(switch, seq);
         for Waiting { change, tag, twins, .. } in self.holds.advance(switch, seq) {
             for tag in [tag].into_iter().chain(twins) {
                 self.events.push_back(Event::Refused {
@@ -412,8 +454,9 @@ impl<T> Sequencer<T> {
                 switch: change.switch,
                 seq: change.seq,
             };
-            if let Some(moment) = *moment {
+            if let Some(moment) = moment.map(|it| self.sources.correct(it)) {
                 (turn.at_us, turn.time_us) = (self.stamper.at_us(change, moment), change.time_us);
+                self.sources.handle_wait(turn.at_us);
                 self.reserved.has_timed |= self.reserved.keeps_off(change);
                 self.timed.push(Reverse(turn));
             } else {

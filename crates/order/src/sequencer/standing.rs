@@ -155,7 +155,17 @@ impl<T> Sequencer<T> {
         self.sources.now_us()
     }
 
-    /// Likewise, on a clock that never steps back.
+    /// The latest time that has been stamped, and not taken back.
+    pub(crate) fn frontier_us(&self) -> u64 {
+        self.stamper.frontier_us()
+    }
+
+    /// The latest time up to which a source that this leader hasn't heard may have reported to another.
+    pub(crate) fn unheard_since_us(&self) -> u64 {
+        self.sources.unheard_since_us()
+    }
+
+    /// The time on a clock that never steps back.
     pub(crate) fn steady_us(&self) -> u64 {
         self.sources.steady_us()
     }

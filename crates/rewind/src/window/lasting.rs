@@ -27,8 +27,8 @@ impl Window<'_> {
         let own = self.steps[self.own];
         let near_us = if own.stamp.is_timed() { self.review.near_us } else { 0 };
         let until_us = self.steps[last_of(cut)].stamp.at_us + near_us;
-        let unsure = self.review.unsure.iter().filter(|&&(_, known_us)| known_us < until_us);
-        let stale: Vec<Doubt> = unsure.map(|&(switch, _)| Doubt::all_of(switch)).collect();
+        let unsure = self.review.unknown_in(own.stamp.at_us..until_us);
+        let stale: Vec<Doubt> = unsure.map(|(switch, _)| Doubt::all_of(switch)).collect();
         if is_by_stale_switch(own, own.stamp.at_us, self.review) {
             return Err(Reason::Stale);
         }

@@ -27,7 +27,7 @@ fn route(switch: &str, to: &str, more: &str) -> String {
 
 /// Each change is (switch, where its route goes, when it is installed, when it is reported), in ms.
 /// At first the way is `in`, `a`, `b`, `out`, unless `base` says otherwise.
-fn trace(base: &[(&str, &str)], changes: &[(&str, &str, f64, f64)]) -> Trace {
+pub fn trace(base: &[(&str, &str)], changes: &[(&str, &str, f64, f64)]) -> Trace {
     let network = parse_network(NETWORK.as_bytes()).unwrap();
     let mut trace = Trace::default();
     for (switch, to) in
@@ -47,7 +47,7 @@ fn trace(base: &[(&str, &str)], changes: &[(&str, &str, f64, f64)]) -> Trace {
 }
 
 /// The verdicts in the order of the trace, then the notices.
-fn told(trace: &Trace, log: &Log) -> String {
+pub fn told(trace: &Trace, log: &Log) -> String {
     let verdicts = trace.changes.iter().map(|(change, _)| {
         let (placed, judgement) = (log.find(change), log.find(change).judgement());
         let reason = judgement.doubt.filter(|_| judgement.outcome() == Outcome::Unknown);
@@ -56,6 +56,7 @@ fn told(trace: &Trace, log: &Log) -> String {
         reason.map_or(judgement.outcome().to_string(), |reason| reason.to_string()) + unchecked
     });
     let notices = log.notices.iter().map(|(it, _)| match it.late {
+        false if it.unchecked => format!("unchecked:{}{}", it.switch, it.seq),
         true => format!(
             "{}:{}{}:{}",
             if it.audit { "audit" } else { "late" },

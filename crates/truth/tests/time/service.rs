@@ -50,11 +50,19 @@ pub struct Trace {
     pub is_busy: bool,
     /// At this time every switch signs off, and the trace goes on until its edits and outage are over.
     pub sign_off_us: Option<u64>,
-    /// Steps with no changes, each with when it is placed, in that order. None may alter a finding.
+    /// Steps with no changes, each with when it is placed, in that order.
     pub edits: Vec<(Step, u64)>,
+    /// In these times, these switches' progress reports are lost.
+    pub silences_us: Vec<(SwitchId, Range<u64>)>,
+    /// From this time on, the progress reports are no longer off.
+    pub skews_end_us: Option<u64>,
+    /// The first leader's rewind window, if the others have another.
+    pub first_rewind_us: Option<u64>,
 }
 
 pub struct Placed {
+    pub position: Position,
+    pub placed_us: u64,
     pub step: Step,
     pub stamp: Option<Stamp>,
     /// Its final judgement, and when it was given.
@@ -64,8 +72,9 @@ pub struct Placed {
 /// What outlives a leader.
 #[derive(Default)]
 pub struct Log {
-    /// The first is at position 1. The trace's edits are taken out at the end.
+    /// The first is at position 1. The trace's edits are moved to `edited` at the end.
     pub steps: Vec<Placed>,
+    pub edited: Vec<Placed>,
     /// Each with its time.
     pub notices: Vec<(Notice, u64)>,
     memory: Memory,
@@ -136,6 +145,9 @@ impl<'a> Service<'a> {
         let fed = log.memory.floor.map_or(0, |floor| floor.0 as usize - 1);
         let inherited = (1..).map(Position).zip(&log.steps).skip(fed);
         inherited.for_each(|(position, it)| reviewer.note_timing(position, it.stamp));
+        if last.is_none() && position > Position(0) {
+            sequencer.resume_unstamped(now_us);
+        }
         if log.memory.floor.is_some() {
             let notices = log.notices.iter().map(|(notice, _)| notice.clone()).collect();
             let mut recall = Recall::new(
@@ -151,6 +163,10 @@ impl<'a> Service<'a> {
                     it.stamp,
                     it.answer.as_ref().map(|answer| &answer.0),
                 );
+            }
+            let unstamped = log.steps[fed..].iter().rfind(|it| it.stamp.is_none());
+            if let Some(last) = unstamped.or(log.steps[..fed].last()) {
+                recall.begin_after(last.stamp, last.placed_us);
             }
             sequencer.handle_recall(&mut recall);
             reviewer.handle_recall(recall);
@@ -176,7 +192,7 @@ impl<'a> Service<'a> {
             if let Event::Placed { position, change, stamp, .. } = event {
                 let step = Step::from(change);
                 self.reviewer.handle_step(position, &step, stamp, &self.sequencer);
-                log.steps.push(Placed { step, stamp, answer: None });
+                log.steps.push(Placed { position, placed_us: now_us, step, stamp, answer: None });
             }
         }
         while let Some((step, at_us)) = self.trace.edits.get(log.edits)
@@ -184,7 +200,8 @@ impl<'a> Service<'a> {
         {
             let (position, stamp) = self.sequencer.place(&[], now_us).expect("it has no changes");
             self.reviewer.handle_step(position, step, stamp, &self.sequencer);
-            log.steps.push(Placed { step: step.clone(), stamp, answer: None });
+            let step = step.clone();
+            log.steps.push(Placed { position, placed_us: now_us, step, stamp, answer: None });
             log.edits += 1;
         }
         let start = Instant::now();
@@ -254,6 +271,12 @@ impl<'a> Service<'a> {
                         Some((judgement, now_us - START_US));
                 }
                 Action::Publish(notice) => log.notices.push((notice, now_us - START_US)),
+                Action::Recall(last) => {
+                    let last = &log.steps[last.0 as usize - 1];
+                    let mut recall = Recall::new(Position(0), vec![], vec![], &self.trace.network);
+                    recall.begin_after(last.stamp, last.placed_us);
+                    self.sequencer.handle_recall(&mut recall);
+                }
                 Action::Remember(memory) => log.memory = memory,
             }
         }
@@ -309,14 +332,21 @@ impl Trace {
         unsent.iter().for_each(|&change| lanes[change.switch.index()].push_back(change));
         let mut end_us =
             START_US + unsent.back().and_then(|change| change.at_us).unwrap_or(0) + 1_200_000;
-        end_us = end_us.max(START_US + self.away_us.end + 1_200_000);
+        let ends_us = self.silences_us.iter().map(|it| it.1.end).chain([self.away_us.end]);
+        end_us = ends_us.fold(end_us, |end_us, it| end_us.max(START_US + it + 1_200_000));
         let sign_off_us = self.sign_off_us.map_or(u64::MAX - MARK_EVERY_US, |it| START_US + it);
         if self.sign_off_us.is_some() {
             end_us = end_us.max(START_US + self.short_handed_us.end + 1_200_000);
         }
         let (mut log, mut sent, mut last_seqs) =
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
-        let mut service = Service::start(self, settings, &log, START_US - 2 * MARK_EVERY_US);
+        let rewind_us = self.first_rewind_us.unwrap_or(settings.rewind_us);
+        let mut service = Service::start(
+            self,
+            Settings { rewind_us, ..settings },
+            &log,
+            START_US - 2 * MARK_EVERY_US,
+        );
         for now_us in (START_US - 2 * MARK_EVERY_US..).step_by(TICK_US as usize) {
             if !service.rewinding.is_empty() {
                 end_us = end_us.max(now_us + 1_200_000);
@@ -347,7 +377,12 @@ impl Trace {
                 let end = Progress::end_of_input(change.switch, change.seq);
                 service.sequencer.handle_progress(&[end], now_us);
             }
+            let trace_us = now_us.saturating_sub(START_US);
+            let is_silent = |index: usize| {
+                self.silences_us.iter().any(|it| it.0.index() == index && it.1.contains(&trace_us))
+            };
             let due = (0..lanes.len())
+                .filter(|&it| !is_silent(it))
                 .filter(|&it| !self.without_progress.contains(&SwitchId(it as u32)))
                 .filter(|&index| {
                     (now_us / TICK_US + index as u64).is_multiple_of(MARK_EVERY_US / TICK_US)
@@ -355,12 +390,14 @@ impl Trace {
                 });
             let mark = |index: usize| {
                 let switch = SwitchId(index as u32);
-                let clock_us =
-                    now_us.saturating_add_signed(self.skews_us.get(&switch).copied().unwrap_or(0));
+                let is_skewed = self.skews_end_us.is_none_or(|it| trace_us < it);
+                let skew_us = self.skews_us.get(&switch).filter(|_| is_skewed);
+                let clock_us = now_us.saturating_add_signed(skew_us.copied().unwrap_or(0));
                 let unsent_us =
                     lanes[index].iter().take(LOOK_AHEAD).filter_map(|change| change.time_us).min();
                 let time_us = unsent_us.map_or(clock_us, |unsent_us| {
-                    clock_us.min(START_US.saturating_add_signed(unsent_us - 1))
+                    let ahead_us = self.skews_end_us.and(skew_us).copied().unwrap_or(0);
+                    clock_us.min(START_US.saturating_add_signed(unsent_us - 1 + ahead_us))
                 });
                 Progress {
                     switch,
@@ -375,7 +412,7 @@ impl Trace {
                 log.statuses.push(service.sequencer.status(&self.network));
             }
         }
-        log.steps.retain(|it| !it.step.changes.is_empty());
+        log.edited = log.steps.extract_if(.., |it| it.step.changes.is_empty()).collect();
         assert_eq!(log.steps.len(), self.changes.len(), "a change is never placed");
         log
     }
@@ -386,9 +423,11 @@ impl Trace {
         let mut sequencer = Sequencer::without_clock([], Position(0));
         for change in self.by_arrival() {
             sequencer.handle_change(change.clone(), (), 0);
-            while let Some(Event::Placed { change, .. }) = sequencer.poll(0) {
+            while let Some(Event::Placed { position, change, .. }) = sequencer.poll(0) {
                 let (at_us, step) = (change.at_us.unwrap(), Step::from(change));
                 log.steps.push(Placed {
+                    position,
+                    placed_us: START_US + at_us,
                     answer: Some((engine.judge(&step), at_us)),
                     step,
                     stamp: None,

@@ -5,6 +5,7 @@ mod stored;
 mod trust;
 
 use hopcheck_ledger::{Entry, Error, Head};
+use hopcheck_model::Position;
 use hopcheck_order::review::{Action, Memory, Recall};
 
 use super::batches::Proposed;
@@ -42,6 +43,9 @@ impl Leader {
         }
         self.log_roster();
         stored::migration(head, &memory).iter().for_each(|entry| self.log(entry));
+        if last.is_none() && head.position > Position(0) {
+            self.sequencer.resume_unstamped(self.now_us);
+        }
         if memory.floor.is_some() {
             self.outbox.push(Output::Recall(memory, head.position));
         }
@@ -90,6 +94,7 @@ impl Leader {
                     );
                 }
                 Action::Publish(notice) => self.log(&Entry::Notices(vec![notice])),
+                Action::Recall(last) => self.outbox.push(Output::Recall(Memory::default(), last)),
                 Action::Remember(memory) => self.log(&stored::memory_entry(&memory)),
             }
         }

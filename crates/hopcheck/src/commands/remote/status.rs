@@ -130,7 +130,7 @@ impl Overview<'_> {
             write!(f, "\nUnder review: {late_reports} late reports, {suspicions} suspicions.")?;
         }
         if let crowded @ 1.. = self.0.crowded_changes {
-            write!(f, "\nChanges with too many close ones to try every order: {crowded}.")?;
+            write!(f, "\nChanges whose past couldn't be judged in full: {crowded}.")?;
         }
         write!(f, "\nHeld changes: {}.", self.0.held_count)?;
         list(f, held_by_cause(&self.0.held).into_iter())

@@ -1,5 +1,6 @@
 //! Decides what to ask the shards about the past, and what to tell `watch` of their replies.
 
+mod audits;
 mod notices;
 mod passes;
 
@@ -36,6 +37,8 @@ pub enum Action {
     Publish(Notice),
     /// To be logged for the next leader.
     Remember(Memory),
+    /// Have a [`Recall`] made that holds no step, and begins after this one. The sequencer needs its time.
+    Recall(Position),
 }
 
 /// See the module's description. Tell it of every step as it is placed.
@@ -110,7 +113,13 @@ impl Reviewer {
         }
     }
 
-    pub fn handle_recall(&mut self, recall: Recall) {
+    pub fn handle_recall(&mut self, mut recall: Recall) {
+        if self.recalled {
+            return;
+        }
+        if let Some(first) = self.timeline.first_position().and_then(|it| self.timeline.get(it)) {
+            recall.take_back(first.frontier_us);
+        }
         self.timeline.prepend(recall.timeline);
         self.cases.absorb(recall.cases);
         self.reviewed = recall.reviewed;
@@ -124,6 +133,7 @@ impl Reviewer {
         stamp: Option<Stamp>,
         sequencer: &Sequencer<T>,
     ) {
+        stamp.inspect(|it| self.take_back(it.as_of_us()));
         self.timeline.push(position, step, stamp);
         self.note_timing(position, stamp);
         if let Some(stamp) = stamp {
@@ -199,12 +209,18 @@ impl Reviewer {
         network: &Network,
         judged: Position,
     ) -> Option<Action> {
+        if self.recalled
+            && let Some(position) = sequencer.poll_unstamped()
+        {
+            return Some(Action::Recall(position));
+        }
         let may_yet_weigh =
             judged.next() < self.untimed_from.unwrap_or(sequencer.position().next());
         sequencer.hold_stamps(may_yet_weigh || self.has_open_cases());
         if self.actions.is_empty() && !self.is_idle(sequencer) {
             self.ask_to_weigh(sequencer, network);
             if self.recalled {
+                self.take_back(sequencer.frontier_us());
                 // A step's verdict must be known before anything more is said about it.
                 let unruled =
                     self.weighing.first().map_or(judged.next(), |first| first.min(judged.next()));
@@ -245,7 +261,7 @@ impl Reviewer {
         )
     }
 
-    /// How often, under this leader, a step had too many close ones to try it in every order.
+    /// How often, under this leader, a step's past couldn't be judged in full.
     pub fn crowded(&self) -> u64 {
         self.crowded
     }
@@ -254,6 +270,21 @@ impl Reviewer {
         self.cases.handle_verdict(stamp, &ruling);
         let Found { position, judgement, .. } = ruling;
         self.actions.push_back(Action::Rule { position, judgement });
+    }
+
+    /// Whatever is dated past this time was so by mistake, and mustn't wait for that time to come.
+    fn take_back(&mut self, time_us: u64) {
+        if self.timeline.frontier_us() > time_us {
+            self.timeline.take_back(time_us);
+            self.cases.take_back(time_us);
+        }
+    }
+
+    /// Reports from before this time are no longer waited for. A new leader can't tell who had caught
+    /// up, so a source that it has yet to hear has the whole window to say so.
+    fn expired_us<T>(&self, sequencer: &Sequencer<T>) -> u64 {
+        let expired_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
+        if sequencer.unheard_since_us() < expired_us { expired_us } else { 0 }
     }
 
     fn has_open_cases(&self) -> bool {
@@ -276,7 +307,8 @@ impl Reviewer {
     fn review<T>(&self, sequencer: &Sequencer<T>, task: Task, latest_us: u64) -> Review {
         let (near_us, blur_us) = (self.settings.near_us(), self.settings.max_wait_us);
         let unsure = sequencer.unsure(latest_us + near_us).collect();
-        Review { through: sequencer.position(), unsure, near_us, blur_us, told: Vec::new(), task }
+        let (through, gaps) = (sequencer.position(), sequencer.gaps().collect());
+        Review { through, unsure, gaps, near_us, blur_us, told: Vec::new(), task }
     }
 
     fn ask(&mut self, review: Review, footprint: Footprint) -> u64 {
@@ -311,7 +343,9 @@ impl Reviewer {
             needs.fold((unruled, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
         let window_us = sequencer.now_us().saturating_sub(self.settings.rewind_us + MARGIN_US);
         let before_us = look_back_us(self.settings.near_us()) + self.settings.max_wait_us;
-        self.timeline.trim(earliest_us.min(window_us).saturating_sub(before_us), resume_from);
+        let kept_us = earliest_us.min(window_us).saturating_sub(before_us);
+        self.timeline.trim(kept_us, resume_from);
+        sequencer.forget_gaps(kept_us);
         let floor =
             self.timeline.first_position().unwrap_or(sequencer.position().next()).min(resume_from);
         self.cases.alarms.trim(floor);

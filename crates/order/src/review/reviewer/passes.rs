@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Footprint, Network, Position, SwitchId};
+use hopcheck_model::{Footprint, Network, Position, Reason};
 
-use super::{MARGIN_US, Reviewer};
+use super::Reviewer;
 use crate::review::cases::{Cases, Content, Draft, Suspicion};
 use crate::review::pace::REWIND_EVERY_US;
 use crate::review::{Found, Review, Task};
@@ -23,8 +23,6 @@ const LONGEST_WAIT_US: u64 = 30_000_000;
 const MOST_DRAFTS: usize = 10_000;
 /// Audits get one part in this many of the time.
 const AUDIT_SHARE: u64 = 20;
-/// A rewind names this many unchecked changes, and counts the rest, so that findings don't queue.
-const MOST_UNCHECKED: usize = 100;
 
 /// Each has one pass at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +99,7 @@ impl Reviewer {
             shed.push(position);
         }
         if let Some(&first) = shed.iter().min() {
-            self.draft_unchecked(&shed, sequencer.position(), first);
+            self.give_up(&shed, first, sequencer);
         }
     }
 
@@ -131,9 +129,7 @@ impl Reviewer {
             late.iter().map(|&(position, stamp)| (position, stamp.at_us, stamp.as_of_us())),
         );
         let mut fresh = Position(0)..Position(0);
-        // A time that the leader had wrong may never come.
-        let far_us = sequencer.now_us() + self.settings.rewind_us;
-        let is_due = |at_us| takes_all && (is_past(at_us) || at_us > far_us);
+        let is_due = |at_us| takes_all && is_past(at_us);
         while let Some((position, stamp)) = self.cases.fresh.pop_front_if(|it| is_due(it.1.at_us)) {
             fresh = if fresh.is_empty() { position } else { fresh.start }..position.next();
             spans.push((position, stamp.at_us, stamp.at_us));
@@ -158,12 +154,14 @@ impl Reviewer {
         is_past: impl Fn(u64) -> bool,
     ) -> (Vec<Position>, Vec<Position>) {
         let (mut again, mut searched, now_us) = (Vec::new(), Vec::new(), sequencer.now_us());
+        let expired_us =
+            if self.cases.suspicions.is_empty() { 0 } else { self.expired_us(sequencer) };
         for (&position, suspicion) in &mut self.cases.suspicions {
             let at_us = suspicion.at_us;
             let until_us = at_us + settled_us(self.settings.near_us());
             let is_known =
                 |switch| sequencer.known_until_us(switch).is_none_or(|it| it >= until_us);
-            let has_expired = at_us + self.settings.rewind_us + MARGIN_US < now_us;
+            let has_expired = at_us < expired_us;
             let must_search = has_expired || self.timeline.steps_since(at_us) < self.cheap_steps;
             let may_search =
                 lane == Lane::Main && (must_search || now_us >= suspicion.next_search_us);
@@ -193,43 +191,6 @@ impl Reviewer {
                 .into_iter()
                 .chain(self.cases.late.values())
                 .any(|it| self.timeline.steps_since(it.at_us) > most)
-    }
-
-    fn plan_audit<T>(&mut self, sequencer: &Sequencer<T>) -> Option<(Task, (Position, u64), u64)> {
-        let (near_us, rewind_us) = (self.settings.near_us(), self.settings.rewind_us);
-        // Until its switch has caught up, a stale switch would bear on whatever the audit found.
-        let is_due = |&(switch, stamp): &(SwitchId, Stamp)| {
-            sequencer.stale().all(|(stale, _)| stale != switch)
-                || stamp.as_of_us() + rewind_us < sequencer.now_us()
-        };
-        let Some((at, as_of_us, deadline_us)) = self.audit_cut else {
-            let mut ends = self
-                .cases
-                .unchecked
-                .values()
-                .take(1)
-                .chain(self.cases.unchecked.values().next_back());
-            if sequencer.steady_us() >= self.next_audit_us && ends.any(is_due) {
-                self.audit_cut = Some((
-                    sequencer.position(),
-                    self.timeline.frontier_us(),
-                    self.deadline_us(sequencer),
-                ));
-            }
-            return None;
-        };
-        if !sequencer.is_settled(as_of_us + near_us) && sequencer.steady_us() < deadline_us {
-            return None;
-        }
-        self.audit_cut = None;
-        let stale: BTreeSet<_> = sequencer.stale().map(|(switch, _)| switch).collect();
-        let is_due = |_: &Position, &mut (switch, stamp): &mut (SwitchId, Stamp)| {
-            !stale.contains(&switch) || stamp.as_of_us() + rewind_us < sequencer.now_us()
-        };
-        let touched: Vec<_> =
-            self.cases.unchecked.extract_if(..=at, is_due).map(|(position, _)| position).collect();
-        let first = *touched.first()?;
-        Some((Task::Audit { touched, at, as_of_us }, (first, as_of_us), as_of_us))
     }
 
     pub(super) fn finish_pass<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
@@ -263,9 +224,8 @@ impl Reviewer {
                         content,
                     }));
                 }
-                let crowded =
-                    Vec::from_iter(found.iter().filter(|it| it.is_crowded).map(|it| it.position));
-                self.draft_unchecked(&crowded, through, origin);
+                let crowded = found.iter().filter(|it| it.is_crowded).map(|it| it.position);
+                let mut unchecked = BTreeSet::from_iter(crowded);
                 for &position in again {
                     let suspicion = self.cases.suspicions.get_mut(&position);
                     let suspicion = suspicion.expect("only its own pass closes it");
@@ -275,54 +235,32 @@ impl Reviewer {
                         continue;
                     }
                     let is_open = !suspicion.awaited.is_empty();
-                    if !is_open || suspicion.is_last_look {
-                        let (cut, withdrawal) = (
-                            (through, (u64::MAX, position)),
-                            self.cases.close(position, is_open || crowded.contains(&position)),
-                        );
-                        self.drafts.extend(withdrawal.map(|content| Draft {
-                            position,
-                            cut,
-                            without: Vec::new(),
-                            origin,
-                            content,
-                        }));
+                    if is_open && !suspicion.is_last_look {
+                        continue;
+                    }
+                    // No report will ever settle what rests on a gap.
+                    let is_stale = |it: &Found| it.judgement.doubt == Some(Reason::Stale);
+                    let rests_on_gap = review.has_gap_for(suspicion.at_us)
+                        && found.iter().any(|it| it.position == position && is_stale(it));
+                    let expired = is_open || rests_on_gap || unchecked.contains(&position);
+                    match self.cases.close(position, expired) {
+                        Some(Content::Unchecked { .. }) => _ = unchecked.insert(position),
+                        Some(withdrawal) => {
+                            self.drafts.push_back(Draft::at(through, position, origin, withdrawal));
+                            if expired {
+                                self.audit(position, origin, sequencer);
+                            }
+                        }
+                        None => {}
                     }
                 }
+                self.give_up(&Vec::from_iter(unchecked), origin, sequencer);
             }
-            Task::Audit { at, .. } => {
+            Task::Audit { touched, at, .. } => {
                 self.next_audit_us = began_us + (sequencer.steady_us() - began_us) * AUDIT_SHARE;
-                for Found { position, judgement, .. } in found {
-                    let expected = !judgement.unexpected;
-                    let violations =
-                        self.cases.alarms.raise(position, &judgement.violations, expected, false);
-                    if !violations.is_empty() {
-                        let content = Content::Late {
-                            violations,
-                            expected,
-                            audit: true,
-                            unsure_cycle: false,
-                        };
-                        self.drafts.push_back(Draft {
-                            position,
-                            cut: (at, (u64::MAX, at)),
-                            without: Vec::new(),
-                            origin,
-                            content,
-                        });
-                    }
-                }
+                self.finish_audit(&touched, at, origin, found);
             }
             Task::Weigh(_) => unreachable!("a weighing is no pass"),
-        }
-    }
-
-    fn draft_unchecked(&mut self, crowded: &[Position], through: Position, origin: Position) {
-        self.crowded += crowded.len() as u64;
-        for (count, &position) in (1..=MOST_UNCHECKED).zip(crowded) {
-            let others = if count == MOST_UNCHECKED { crowded.len() - count } else { 0 };
-            let (cut, content) = ((through, (u64::MAX, position)), Content::Unchecked { others });
-            self.drafts.push_back(Draft { position, cut, without: Vec::new(), origin, content });
         }
     }
 }

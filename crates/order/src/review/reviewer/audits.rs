@@ -1,0 +1,95 @@
+//! Where a step's past can't be judged, what it touches is audited, so that a fault which still
+//! stands is reported.
+
+use std::collections::BTreeSet;
+
+use hopcheck_model::Position;
+
+use super::Reviewer;
+use crate::Sequencer;
+use crate::review::cases::{Content, Draft, Unaudited};
+use crate::review::{Found, Task};
+
+/// A rewind names this many unchecked changes, and counts the rest, so that findings don't queue.
+const MOST_UNCHECKED: usize = 100;
+
+impl Reviewer {
+    /// Calls these steps unchecked, and has them audited.
+    pub(super) fn give_up<T>(
+        &mut self,
+        steps: &[Position],
+        origin: Position,
+        sequencer: &Sequencer<T>,
+    ) {
+        self.crowded += steps.len() as u64;
+        for (count, &position) in (1..=MOST_UNCHECKED).zip(steps) {
+            let others = if count == MOST_UNCHECKED { steps.len() - count } else { 0 };
+            let content = Content::Unchecked { others };
+            self.drafts.push_back(Draft::at(sequencer.position(), position, origin, content));
+        }
+        steps.iter().for_each(|&position| self.audit(position, origin, sequencer));
+    }
+
+    pub(super) fn audit<T>(&mut self, step: Position, origin: Position, sequencer: &Sequencer<T>) {
+        if let Some(step) = self.timeline.get(step) {
+            self.cases.audit(step, origin, sequencer.now_us());
+        }
+    }
+
+    /// The task, what it needs, and the latest time in question.
+    pub(super) fn plan_audit<T>(
+        &mut self,
+        sequencer: &Sequencer<T>,
+    ) -> Option<(Task, (Position, u64), u64)> {
+        if self.cases.unchecked.is_empty() || sequencer.steady_us() < self.next_audit_us {
+            return None;
+        }
+        // Until its switch has caught up, a stale switch would bear on whatever the audit found.
+        let stale: BTreeSet<_> = sequencer.stale().map(|(switch, _)| switch).collect();
+        let expired_us = self.expired_us(sequencer);
+        let is_due = |it: &Unaudited| {
+            it.switch.is_none_or(|switch| !stale.contains(&switch)) || it.since_us < expired_us
+        };
+        let Some((at, as_of_us, deadline_us)) = self.audit_cut else {
+            let waiting = || self.cases.unchecked.values();
+            if waiting().take(1).chain(waiting().next_back()).any(is_due) {
+                let as_of_us = self.timeline.frontier_us();
+                self.audit_cut =
+                    Some((sequencer.position(), as_of_us, self.deadline_us(sequencer)));
+            }
+            return None;
+        };
+        let is_settled = sequencer.is_settled(as_of_us + self.settings.near_us());
+        if !is_settled && sequencer.steady_us() < deadline_us {
+            return None;
+        }
+        self.audit_cut = None;
+        let due = self.cases.unchecked.extract_if(..=at, |_, it| is_due(it));
+        let (touched, needs): (Vec<_>, Vec<_>) = due.map(|(step, it)| (step, it.needs)).unzip();
+        let (first, earliest_us) = needs.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.min(b.1)))?;
+        Some((Task::Audit { touched, at, as_of_us }, (first, earliest_us.min(as_of_us)), as_of_us))
+    }
+
+    pub(super) fn finish_audit(
+        &mut self,
+        touched: &[Position],
+        at: Position,
+        origin: Position,
+        found: Vec<Found>,
+    ) {
+        for Found { position, judgement, .. } in found {
+            let expected = !judgement.unexpected;
+            let violations =
+                self.cases.alarms.raise(position, &judgement.violations, expected, false);
+            if !violations.is_empty() {
+                let content =
+                    Content::Late { violations, expected, audit: true, unsure_cycle: false };
+                self.drafts.push_back(Draft::at(at, position, origin, content));
+            }
+        }
+        for &position in touched {
+            let withdrawal = self.cases.close_unprovable(position);
+            self.drafts.extend(withdrawal.map(|it| Draft::at(at, position, origin, it)));
+        }
+    }
+}
