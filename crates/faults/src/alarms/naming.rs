@@ -41,11 +41,22 @@ pub(super) fn name(
     let mut new = BTreeMap::<Name, (TrackedFault, BTreeSet<u64>)>::new();
     for (number, header) in headers {
         let cause = cause_of(&alarms[&number], &header, &mut engine);
-        let id = cause.as_ref().map(id_of);
+        let is_lost_alike = |it: &Alarm| {
+            it.header() == alarms[&number].header()
+                && it.witness.topic() == alarms[&number].witness.topic()
+        };
+        // A prefix that several switches withdraw is one outage, and is named after the first.
+        let first = alarms
+            .values()
+            .filter(|_| cause.is_none())
+            .find(|it| is_lost_alike(it) && it.phase == Phase::Standing);
+        let unlisted = unlisted_cause(first.unwrap_or(&alarms[&number]));
+        let named = || id_of(&Fault::new(alarms[&number].witness.clone(), unlisted.clone()));
+        let id = cause.as_ref().map_or_else(named, id_of);
         let alike = |it: &&Alarm| {
             (it.header() == alarms[&number].header() || alarms[&number].is_late)
                 && matches!(it.phase, Phase::Standing | Phase::Waived(_))
-                && it.alert.as_ref().is_some_and(|alert| alert.fault() == id.as_deref())
+                && it.alert.as_ref().is_some_and(|alert| alert.fault() == Some(id.as_str()))
         };
         // A finding that is new again has gone and come back, perhaps by another rule.
         let own = &alarms[&number];
@@ -66,7 +77,7 @@ pub(super) fn name(
             _ if known.is_some() => alarm.alert = known,
             (_, cause) => {
                 let blast = cause.as_ref().and_then(|it| engine.blast(it));
-                let cause = cause.map_or_else(|| unlisted_cause(alarm), |it| it.cause);
+                let cause = cause.map_or(unlisted, |it| it.cause);
                 let fault = Fault::new(alarm.witness.clone(), cause);
                 let own = TrackedFault { blast, ..tracked(&fault, &alarm.opened, false) };
                 let (shared, numbers) = new.entry(own.id.clone()).or_insert((own, BTreeSet::new()));

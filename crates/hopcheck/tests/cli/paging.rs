@@ -261,3 +261,18 @@ fn an_expected_verdict_hides_no_late_finding_of_its_kind() {
         (&json!("tor1"), &json!("10.1.2.0"))
     );
 }
+
+#[test]
+fn a_brief_late_finding_that_an_expected_change_repeats_pages_no_one() {
+    let steer = |port| route("10.1.2.0/24", &[port]);
+    let cluster = fabric_with(&[change("tor1", 0, &[steer("up2")])]);
+    let time_us = now_us();
+    let tor1 = |seq, ago_us, port| timed("tor1", seq, time_us - ago_us, 0, steer(port));
+    cluster.submit(&(tor1(1, 400_000, "up1") + &tor1(2, 200_000, "up2")));
+    Pager::of(&cluster, "1h");
+    let late = timed("spine1", 1, time_us - 600_000, 0, set("10.1.2.0/24", "discard"));
+    cluster.submit(&(late + &expecting(tor1(3, 100_000, "up1"), "10.1.2.0/24")));
+    settled(&cluster, |lines| lines.iter().any(|it| it["late"] == true && it["expected"] != true));
+    let mut pager = Pager::of(&cluster, "0s");
+    assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopcheck_faults::Limits;
 use hopcheck_ledger::Settings;
 use hopcheck_model::{Expect, Judgement, Kind, Match, VrfId};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::leader::{AFTER_MS, Leader};
 use super::world::{World, route};
@@ -67,9 +67,9 @@ impl Scene {
     }
 
     /// Returns the host that the verdict shows, and the other.
-    fn lose_both(&mut self, switch: &str) -> [&'static str; 2] {
+    fn lose_both(&mut self, switch: &str, action: Value) -> [&'static str; 2] {
         let Judgement { violations, .. } =
-            self.world.submit(switch, HOSTS.map(|it| route(it, json!({"ports": []}))).into());
+            self.world.submit(switch, HOSTS.map(|it| route(it, action.clone())).into());
         let shown = usize::from(violations[0].header.dst.to_string() == HOSTS[1]);
         [HOSTS[shown], HOSTS[1 - shown]]
     }
@@ -85,7 +85,7 @@ fn a_second_outage_with_a_standing_root_cause_pages_although_its_retrial_is_too_
     scene.leader.is_overtaxed = true;
     scene.lead("spine1", "10.0.0.5", &[]);
     assert_eq!(scene.settle(), 1);
-    let [shown, other] = scene.lose_both("spine1");
+    let [shown, other] = scene.lose_both("spine1", json!({"ports": []}));
     scene.lead("spine1", shown, &["t2"]);
     assert_eq!(scene.settle(), 2);
     scene.lead("spine1", other, &["t2"]);
@@ -96,7 +96,7 @@ fn a_second_outage_with_a_standing_root_cause_pages_although_its_retrial_is_too_
 fn a_change_that_has_aged_out_pages_until_all_that_it_lost_is_mended_or_waived() {
     for waives in [false, true] {
         let mut scene = Scene::forgetful();
-        let hosts = scene.lose_both("tor2");
+        let hosts = scene.lose_both("tor2", "discard".into());
         assert_eq!(scene.settle(), 1);
         scene.age();
         scene.leader.fail_over();
@@ -115,7 +115,7 @@ fn a_change_that_has_aged_out_pages_until_all_that_it_lost_is_mended_or_waived()
 fn a_waived_change_that_has_aged_out_pages_under_the_next_leader_when_its_waiver_ends() {
     let mut scene = Scene::forgetful();
     scene.waive("10.0.0.4/30");
-    scene.lose_both("tor2");
+    scene.lose_both("tor2", "discard".into());
     assert_eq!(scene.settle(), 0);
     scene.age();
     scene.leader.fail_over();
@@ -156,4 +156,15 @@ fn an_outage_that_no_verdict_reported_goes_on_firing_when_a_change_gives_it_anot
     }
     assert_eq!(scene.settle(), 1);
     assert_eq!(scene.leader.paged("summary"), ["tor1 has no live port"].into());
+}
+
+#[test]
+fn a_prefix_that_every_switch_withdraws_pages_once() {
+    let mut scene = Scene::new(Settings::default());
+    scene.lead("tor2", "10.7.0.0/24", &["h"]);
+    scene.world.submit("tor1", vec![route("10.7.0.0/24", "deliver".into())]);
+    for switch in ["tor1", "tor2"] {
+        scene.world.submit(switch, vec![json!({"op": "delete_route", "dst": "10.7.0.0/24"})]);
+    }
+    assert_eq!(scene.settle(), 1);
 }
