@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use hopcheck_messages::BlindCause;
-use hopcheck_model::{Change, Network, Seq, Step, SwitchId};
+use hopcheck_model::{Change, Edit, Name, Network, Seq, Step, SwitchId};
 use hopcheck_order::Sequencer;
 
 use crate::agents::Agents;
@@ -16,6 +16,7 @@ use crate::spots::{Moment, Spot, Spots};
 
 /// Most holds end within a moment, so unless an answer waits the list is logged no more often.
 const LOG_US: u64 = 100_000;
+const MOST_UNADDED: usize = 1024;
 
 /// What is needed of a report with a used `seq`, if it turns out to be refused.
 #[derive(Clone, Copy)]
@@ -32,6 +33,8 @@ pub struct BlindSpots {
     pub agents: Agents,
     generation: u64,
     missing: BTreeMap<SwitchId, Missing>,
+    /// By name, switches that have reported before any edit added them, as after a restore.
+    unadded: BTreeMap<Name, Missing>,
     last_resync: BTreeMap<SwitchId, Seq>,
     has_news: bool,
     next_log_us: u64,
@@ -58,10 +61,14 @@ impl BlindSpots {
         network: &Network,
         now_us: u64,
     ) -> Self {
-        let (stored, missing) = missing::read(blobs, now_us);
-        let mut blind = Self { agents: Agents::new(blobs), generation, missing, ..Self::default() };
+        let (stored, missing, unadded) = missing::read(blobs, now_us);
+        let mut blind =
+            Self { agents: Agents::new(blobs), generation, missing, unadded, ..Self::default() };
         blind.has_news = !blobs.contains_key(missing::BLOB) && !blind.missing.is_empty();
-        // The last leader may have died before it logged that a gap was filled.
+        // The last leader may have died before it logged that a switch was added, or a gap was filled.
+        for name in Vec::from_iter(blind.unadded.keys().cloned()) {
+            network.past_switch_id(&name).into_iter().for_each(|it| blind.note_added(it, &name));
+        }
         blind.missing.retain(|&switch, missing| {
             missing.fill_through(sequencer.placed_seq(switch));
             !missing.is_nothing()
@@ -79,6 +86,18 @@ impl BlindSpots {
     /// blind until its next change.
     pub fn handle_refused(&mut self, switch: SwitchId, seq: Seq, received: Seq, now_us: u64) {
         self.note(switch, now_us).note_refused(seq, received);
+    }
+
+    /// The same for a switch that the network has never had. It is blind if it is added.
+    pub fn handle_refused_unadded(&mut self, name: Name, seq: Seq, now_us: u64) {
+        let missing = self.unadded.entry(name).or_insert_with(|| Missing::new(now_us));
+        let before = missing.gap();
+        missing.note_refused(seq, Seq(0));
+        self.has_news |= missing.gap() != before;
+        if self.unadded.len() > MOST_UNADDED {
+            let oldest = self.unadded.iter().min_by_key(|it| it.1.since_us).map(|it| it.0.clone());
+            self.unadded.remove(&oldest.expect("there are some"));
+        }
     }
 
     pub fn handle_held(&mut self, switch: SwitchId, seq: Seq, now_us: u64) {
@@ -107,6 +126,11 @@ impl BlindSpots {
     }
 
     pub fn handle_placed(&mut self, step: &Step) {
+        for edit in &step.edits {
+            if let Edit::AddSwitch { id, name, .. } = edit {
+                self.note_added(*id, name);
+            }
+        }
         for change in &step.changes {
             if change.may_skip() {
                 self.last_resync.insert(change.switch, change.seq);
@@ -153,14 +177,18 @@ impl BlindSpots {
     pub fn poll_blob(&mut self, is_awaited: bool, now_us: u64) -> Option<Blob> {
         (self.has_news && (is_awaited || now_us >= self.next_log_us)).then(|| {
             (self.has_news, self.next_log_us) = (false, now_us + LOG_US);
-            blobs::write(missing::BLOB, &(self.generation, &self.missing))
+            blobs::write(missing::BLOB, &(self.generation, &self.missing, &self.unadded))
         })
     }
 
     /// These switches, the stale ones, and those that lack an agent.
     pub fn spots<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Spots {
         let Spots(mut all) = self.silent(sequencer, network);
-        for (&switch, missing) in &self.missing {
+        // The network may be that after an edit which is being judged.
+        let added =
+            self.unadded.iter().filter_map(|(name, it)| Some((network.switch_id(name)?, it)));
+        for (switch, missing) in self.missing.iter().map(|(&switch, it)| (switch, it)).chain(added)
+        {
             let (cause, seq) = missing.cause();
             all.insert(switch, Spot { cause, seq, since_us: missing.since_us, known_us: 0 });
         }
@@ -177,7 +205,8 @@ impl BlindSpots {
     ) -> Vec<SwitchId> {
         let mut left = BTreeMap::new();
         for change in changes {
-            let Some(missing) = self.missing.get(&change.switch) else { continue };
+            let added = || self.unadded.get(network.switch_name(change.switch));
+            let Some(missing) = self.missing.get(&change.switch).or_else(added) else { continue };
             left.entry(change.switch).or_insert_with(|| missing.clone()).mend(change);
         }
         left.retain(|_, it| it.is_nothing());
@@ -198,6 +227,13 @@ impl BlindSpots {
         let mut all: BTreeMap<_, _> = stale.collect();
         all.extend(self.agents.lacking(sequencer, network));
         Spots(all)
+    }
+
+    fn note_added(&mut self, switch: SwitchId, name: &str) {
+        if let Some(missing) = self.unadded.remove(name) {
+            self.missing.insert(switch, missing);
+            self.has_news = true;
+        }
     }
 
     fn note(&mut self, switch: SwitchId, now_us: u64) -> &mut Missing {

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use hopcheck_messages::BlindCause;
-use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_model::{Change, Name, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::blobs::{self, Blobs};
 
-/// The log's generation, and what is missing of each switch.
+/// The log's generation, what is missing of each switch, and the same for names that no switch has had.
 pub const BLOB: &str = "gate.lacking";
 /// Where release 0.5.0 kept the same, with one gap for each switch.
 const ONE_GAP_BLOB: &str = "gate.missing";
@@ -131,7 +131,10 @@ impl Missing {
 }
 
 /// The last generation of the log that has been noted, and what is missing, as any release stored them.
-pub fn read(blobs: &Blobs, now_us: u64) -> (u64, BTreeMap<SwitchId, Missing>) {
+pub fn read(
+    blobs: &Blobs,
+    now_us: u64,
+) -> (u64, BTreeMap<SwitchId, Missing>, BTreeMap<Name, Missing>) {
     type OneGap = (u64, Option<(Seq, Gap)>, Clashes, bool);
     if let Some(stored) = blobs::read(blobs, BLOB) {
         return stored;
@@ -140,7 +143,7 @@ pub fn read(blobs: &Blobs, now_us: u64) -> (u64, BTreeMap<SwitchId, Missing>) {
         let convert = |(switch, (since_us, gap, clashes, is_restored)): (_, OneGap)| {
             (switch, Missing { clashes, is_restored, ..Missing::new(since_us) }.with_gap(gap))
         };
-        return (generation, all.into_iter().map(convert).collect());
+        return (generation, all.into_iter().map(convert).collect(), BTreeMap::new());
     }
     let gaps: BTreeMap<SwitchId, _> = blobs::read(blobs, OLD_BLOBS[0]).unwrap_or_default();
     let clashes: BTreeMap<SwitchId, _> = blobs::read(blobs, OLD_BLOBS[1]).unwrap_or_default();
@@ -149,7 +152,7 @@ pub fn read(blobs: &Blobs, now_us: u64) -> (u64, BTreeMap<SwitchId, Missing>) {
     for (switch, clashes) in clashes {
         all.entry(switch).or_insert_with(|| Missing::new(now_us)).clashes = clashes;
     }
-    (0, all)
+    (0, all, BTreeMap::new())
 }
 
 #[cfg(test)]
@@ -166,7 +169,7 @@ mod tests {
             &[3, 7, 0, 0, 0, 1],
         ];
         let stored = [&[1, 5, 4], &switches.concat()[..]].concat();
-        let (generation, all) = read(&[(ONE_GAP_BLOB.into(), stored.into())].into(), 0);
+        let (generation, all, _) = read(&[(ONE_GAP_BLOB.into(), stored.into())].into(), 0);
         assert!(generation == 5 && all.values().all(|it| it.since_us == 7));
         assert_eq!(
             Vec::from_iter(all.values().map(Missing::cause)),

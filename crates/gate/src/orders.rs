@@ -1,4 +1,4 @@
-//! The administrators' orders on switches that have been dealt with, so that a late copy does nothing.
+//! The administrators' orders, on switches and alerts, that have been dealt with, so that a late copy does nothing.
 
 use crate::blobs::{Blob, Blobs};
 use crate::ring::Ring;

@@ -101,12 +101,12 @@ impl Questions {
     }
 
     pub async fn alerts(&self, request: api::AlertsRequest) -> Lines {
-        let api::AlertsRequest { webhook, after_ms, more_webhooks } = request;
+        let api::AlertsRequest { webhook, after_ms, more_webhooks, attempt } = request;
         if webhook.is_none() && !more_webhooks.is_empty() {
             return Err(Status::invalid_argument("`more_webhooks` needs `webhook`"));
         }
         let settings = webhook.map(|webhook| AlertSettings { webhook, after_ms, more_webhooks });
-        self.inquire(Inquiry::Alerts(settings)).await
+        self.inquire(Inquiry::Alerts(settings.map(|it| (it, or_random(attempt))))).await
     }
 
     /// If the leader changes, this fails, and the client starts again.

@@ -46,7 +46,7 @@ pub enum ToLeader {
 pub struct Refused {
     pub ticket: Ticket,
     /// It was this switch's report, so the switch's tables are no longer known.
-    pub reporter: Option<SwitchId>,
+    pub reporter: Option<hopcheck_model::Name>,
     /// Set if a copy of it could pass after an edit of the network.
     pub sending: Option<Sending>,
     pub verdict: Box<Verdict>,

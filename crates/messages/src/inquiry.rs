@@ -39,7 +39,7 @@ pub enum Inquiry {
     },
     Waivers(Option<WaiverOrder>),
     /// Sets where alerts go, or with `None`, only tells.
-    Alerts(Option<AlertSettings>),
+    Alerts(Option<(AlertSettings, u64)>),
     History(Search),
     /// Gets one line: the latest position that had been logged by then.
     Locate {

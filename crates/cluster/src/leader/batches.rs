@@ -96,6 +96,15 @@ impl Leader {
         self.propose(entry.encode(), Proposed::Other);
     }
 
+    /// The same, unless a copy of the attempt has been logged. A later call may have replaced that.
+    pub fn log_once(&mut self, attempt: u64, entry: Entry) {
+        if self.gating.orders.was_obeyed(attempt).is_none() {
+            let noted = self.gating.orders.insert(attempt, true).into_iter();
+            let noted = noted.map(|(name, value)| Entry::Blob { name, value });
+            self.log(&Entry::Together(noted.chain([entry]).collect()));
+        }
+    }
+
     /// Takes in a step that the sequencer has just given the next position. Each waiter comes
     /// with the index of its change in the step. One that the gate has `judged` waits for no shard.
     pub(super) fn place(

@@ -21,10 +21,14 @@ impl Leader {
     pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
         let Refused { ticket, reporter, sending, verdict } = line;
         sending.into_iter().for_each(|it| self.gating.refused.insert(it, Ground::Names));
-        match reporter {
-            Some(switch) => self.refuse_report(Tag { link, ticket }, switch, *verdict),
-            None => self.answer_once_logged(Tag { link, ticket }, *verdict),
+        if let Some(name) = reporter {
+            if let Some(switch) = self.network.past_switch_id(&name) {
+                return self.refuse_report(Tag { link, ticket }, switch, *verdict);
+            }
+            let seq = verdict.seq.unwrap_or_default();
+            self.gating.blind.handle_refused_unadded(name, seq, self.now_us);
         }
+        self.answer_once_logged(Tag { link, ticket }, *verdict);
     }
 
     /// Refuses a report that leaves a gap.

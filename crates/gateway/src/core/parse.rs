@@ -56,9 +56,9 @@ impl Core {
     }
 
     /// The switch that a refused line is a report of, if its sender may speak for one.
-    fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<SwitchId> {
+    fn reporter(&self, id: CallId, refusal: &Verdict) -> Option<hopcheck_model::Name> {
         let access = &self.calls[&id].settings.caller.access;
-        self.network()?.switch_id(refusal.switch.as_ref().filter(|it| access.may_change(it))?)
+        refusal.switch.clone().filter(|it| access.may_change(it))
     }
 
     /// Reads a line, and gives it its place in its switch's lane if it has none yet.

@@ -388,7 +388,7 @@ fn a_refusal_waits_for_a_leader_and_names_its_sending_if_an_edit_could_undo_it()
     for _leader in 0..2 {
         let [ToLeader::Refuse(lines), ..] = &script.messages()[..] else { panic!() };
         let told: Vec<_> = lines.iter().map(|it| (it.sending, it.reporter.is_some())).collect();
-        assert_eq!((told, script.read(call).as_str()), (vec![(Some(0), false), (None, true)], ""));
+        assert_eq!((told, script.read(call).as_str()), (vec![(Some(0), true), (None, true)], ""));
         script.new_leader();
     }
 }

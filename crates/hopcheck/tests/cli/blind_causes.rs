@@ -133,3 +133,17 @@ fn the_gate_passes_no_harm_to_packets_that_a_blind_switch_could_send() {
     // Its witness starts at the blind switch.
     both_exit(&cluster, &line("spine1", meant, &act("10.1.2.0/25", "discard")), 0);
 }
+
+#[test]
+fn a_switch_that_reported_before_it_was_added_is_blind_until_that_report_comes() {
+    let mut cluster = Cluster::fabric(&[]);
+    let report = change("spine3", 1, &[route("10.1.2.0/24", &["t1"])]);
+    cluster.submit(&report).exits(2);
+    cluster.change_leader();
+    let add = json!({"edits": [{"op": "add_switch", "switch": "spine3", "transit": true}]});
+    cluster.run("edit", &["-"], &add.to_string()).exits(0);
+    cluster.change_leader();
+    assert_eq!(blind(&cluster), ["spine3"]);
+    cluster.submit(&report).exits(0);
+    assert!(blind(&cluster).is_empty());
+}

@@ -107,3 +107,18 @@ fn known_bug_a_key_lasts_as_long_as_its_history() {
     cluster.run("submit", &["--if-safe", "-"], &change("tor2", 0, &[]).repeat(67_000)).exits(0);
     assert_eq!(gate(), first, "the key was forgotten");
 }
+
+#[tokio::test]
+async fn alert_settings_that_were_replaced_do_not_come_back() {
+    let cluster = Cluster::fabric(&[]);
+    let address = cluster.server.split(',').next().unwrap();
+    let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
+    let mut client = hopcheck_client::Stub::new(endpoint.connect().await.unwrap());
+    let (url, _posts) = webhook::webhook();
+    for (attempt, webhook) in [(1, String::new()), (2, url.clone()), (1, String::new())] {
+        let request =
+            hopcheck_api::AlertsRequest { webhook: Some(webhook), attempt, ..Default::default() };
+        client.alerts(request).await.unwrap().into_inner().message().await.unwrap();
+    }
+    assert_eq!(cluster.run("alerts", &[], "").json()[0]["webhook"], url);
+}

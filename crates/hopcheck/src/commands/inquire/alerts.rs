@@ -47,6 +47,7 @@ impl Args {
         );
         let mut urls = self.webhook.into_iter();
         let request = AlertsRequest {
+            attempt: rand::random(),
             webhook: urls.next().or(self.off.then(String::new)),
             more_webhooks: urls.collect(),
             after_ms: self.after.as_millis().try_into()?,

@@ -59,16 +59,21 @@ pub fn settings(ledger: &Ledger) -> AlertSettings {
     bare.or_else(|| faults::load(ledger, BLOB)).unwrap_or_default()
 }
 
-pub async fn serve(serving: &Serving<'_>, new: Option<AlertSettings>) -> Result<Vec<String>, Stop> {
+/// New settings come with their call's attempt.
+pub async fn serve(
+    serving: &Serving<'_>,
+    new: Option<(AlertSettings, u64)>,
+) -> Result<Vec<String>, Stop> {
     let delivery = &serving.office.desk.delivery;
-    if let Some(new) = new {
-        let urls = new.urls();
-        check(&urls)?;
+    if let Some((new, attempt)) = new {
+        check(&new.urls())?;
         let entry = Entry::Blob {
             name: BLOB.into(),
             value: Some(hopcheck_faults::stored::encode(&new).into()),
         };
-        serving.node.log.propose(serving.office.term, entry.encode()).await?;
+        serving.office.call(move |leader| leader.log_once(attempt, entry)).await?;
+        serving.flush().await?;
+        let urls = settings(&serving.node.ledger).urls();
         // Whoever turns alerts off may stop the cluster next.
         let mut webhooks = delivery.webhooks.subscribe();
         let are_tried = webhooks.wait_for(|(followed, all)| {
