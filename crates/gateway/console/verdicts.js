@@ -48,7 +48,7 @@ function showEntry(entry) {
     ["Result", (turned_down || entry.unchecked) && entry.result],
     ["Reason", [entry.reason && words(entry.reason), entry.detail].filter(Boolean).join(": ")],
     [entry.expired ? "Neither shown nor ruled out" : "Withdrawn", entry.withdrawn?.map(words).join(", ")],
-    ["Cause", entry.audit && "The report was too old to be judged in its place, so the fault may have another cause."],
+    ["Cause", entry.audit && "The change couldn't be judged in its place, so the fault may have another cause."],
     ["Meta", "meta" in entry && JSON.stringify(entry.meta)],
     ["Intents", entry.sets_intents && "replaced"],
     ["Operations", listed.length && html("pre", {}, listed.join("\n"))],

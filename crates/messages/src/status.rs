@@ -57,7 +57,7 @@ pub struct Status {
     pub rewind_us: u64,
     /// Late reports for which the past has yet to be judged again.
     pub late_reports: u64,
-    /// How often, under this leader, a change had too many close ones to be tried in every order.
+    /// How often, under this leader, a change's past couldn't be judged in full.
     pub crowded_changes: u64,
     /// Changes with a suspected fault that has yet to be confirmed or withdrawn.
     pub suspicions: u64,

@@ -27,7 +27,7 @@ pub struct Notice {
     /// The change's `expect` covers all that it caused.
     #[serde(skip_serializing_if = "is_default")]
     pub expected: bool,
-    /// Found by auditing what a report older than the rewind window touches, so it may have
+    /// Found by auditing what the change touches, since its past couldn't be judged, so it may have
     /// another cause.
     #[serde(skip_serializing_if = "is_default")]
     pub audit: bool,

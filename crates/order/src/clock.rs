@@ -11,6 +11,10 @@ const COUNT_EVERY_US: u64 = 20_000;
 const NO_VOTE: i64 = i64::MIN;
 /// Fewer sources than this can't prove that the caller's clock is fast.
 const QUORUM: usize = 3;
+/// Sources that all fall behind together are taken to be in a backlog for this long.
+const LONGEST_BACKLOG_US: u64 = 90_000_000;
+/// Delays vary by this much with no backlog.
+const JITTER_US: i64 = 20_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Clock {
@@ -19,6 +23,8 @@ pub(crate) struct Clock {
     steady_us: u64,
     /// The switches' time, less `steady_us`, when the votes were last counted.
     agreed_offset_us: Option<i64>,
+    /// The offset from before the sources fell behind, and until when it is believed.
+    prompt_offset_us: Option<(i64, u64)>,
     /// For each switch, its best vote in this epoch and in the one before.
     votes: Vec<[i64; 2]>,
     epoch_began_us: u64,
@@ -62,6 +68,13 @@ impl Clock {
             .map_or(self.wall_us, |offset| self.steady_us.saturating_add_signed(offset))
     }
 
+    /// Likewise, if it is a backlog that has lately made them all look behind.
+    pub fn prompt_us(&self) -> u64 {
+        let offset_us = self.prompt_offset_us.map(|it| it.0);
+        let prompt_us = offset_us.map_or(0, |it| self.steady_us.saturating_add_signed(it));
+        prompt_us.min(self.wall_us).max(self.now_us())
+    }
+
     fn count_votes(&mut self) {
         let mut votes: Vec<i64> = self
             .votes
@@ -79,6 +92,16 @@ impl Clock {
         let by_those_heard = outvote(votes.clone(), own);
         votes.resize(votes.len().max(self.sources), self.agreed_offset_us.unwrap_or(own));
         self.agreed_offset_us = by_those_heard.and_then(|_| outvote(votes, own));
+        let offset_us = self.agreed_offset_us.unwrap_or(own);
+        let is_prompt = |(prompt_us, until_us): (i64, u64)| {
+            offset_us + JITTER_US >= prompt_us || until_us <= self.steady_us
+        };
+        if self.prompt_offset_us.is_none_or(is_prompt) {
+            // Until sources have borne our own clock out, it stands only until all have had time to vote.
+            let is_borne_out = self.is_confirmed && self.sources > 0;
+            let lasts_us = if is_borne_out { LONGEST_BACKLOG_US } else { 2 * EPOCH_US };
+            self.prompt_offset_us = Some((offset_us, self.steady_us + lasts_us));
+        }
     }
 }
 

@@ -313,6 +313,12 @@ impl Sources {
         self.clock.now_us()
     }
 
+    /// The same, but a backlog doesn't set it back.
+    pub fn prompt_us(&self) -> u64 {
+        let (now_us, prompt_us) = (self.now_us(), self.clock.prompt_us());
+        if prompt_us <= now_us + self.settings.rewind_us { prompt_us } else { now_us }
+    }
+
     pub fn steady_us(&self) -> u64 {
         self.clock.steady_us()
     }

@@ -116,9 +116,12 @@ impl Stamper {
                 if at_us < self.history_begins_us { Timing::BeforeHistory } else { moment.timing };
             Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us }
         } else {
-            // Sources that have all fallen silent stop the watermark, but not the time.
+            // Sources that have all fallen silent or behind stop the watermark, but not the time.
             let lag_us = if sources.count() > 0 { self.settings.patience_us() } else { 0 };
-            let at_us = self.frontier_us.max(placed_until_us).max(now_us.saturating_sub(lag_us));
+            let at_us = self
+                .frontier_us
+                .max(placed_until_us)
+                .max(sources.prompt_us().saturating_sub(lag_us));
             Stamp { at_us, behind_us: 0, timing: Timing::Untimed, unchecked: false }
         };
         self.frontier_us = self.frontier_us.max(stamp.at_us);

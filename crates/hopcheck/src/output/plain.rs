@@ -90,7 +90,7 @@ impl Display for Plain<'_, Notice> {
             }
             Notice { late: false, .. } => write!(f, "cleared {change} caused no {kinds} after all"),
             Notice { audit: true, .. } => {
-                write!(f, "LATE    {change} came too late to judge the past, and touches a fault")
+                write!(f, "LATE    {change} touches a fault, and its past couldn't be judged")
             }
             Notice { expected: true, .. } => write!(f, "late    {change} was unsafe, as expected"),
             _ => write!(f, "LATE    {change} was unsafe, found at position {position}"),

@@ -1,7 +1,7 @@
 //! Many changes to one header within the clock error, and a fault that is new in few of their orders.
 
-use hopcheck_model::Notice;
 use hopcheck_model::json::{parse_base_line, parse_change, parse_intent, parse_network};
+use hopcheck_model::{Kind, Notice};
 use hopcheck_order::Settings;
 
 use crate::service::Trace;
@@ -89,6 +89,13 @@ fn nor_do_they_beside_a_rewrite_or_an_intent_for_other_addresses() {
 #[test]
 fn with_too_many_to_try_a_change_is_called_unchecked() {
     assert!(told(&crowd(30, 0, true)).1);
+}
+
+#[test]
+fn and_what_stands_among_its_headers_is_audited() {
+    let log = crowd(30, 0, true).run(Settings::default());
+    let mut audited = log.notices.iter().filter(|it| it.0.audit).flat_map(|it| &it.0.violations);
+    assert!(audited.any(|it| it.kind == Kind::Inconsistent));
 }
 
 #[test]

@@ -184,3 +184,8 @@ fn untimed_steps_and_lost_reports_cause_no_phantom_and_hide_nothing_that_was_rep
     assert!(sum(|it| it.faults) > sum(|it| it.faults_of_edits));
     assert!(sum(|it| it.faults_of_edits) > 0 && sum(|it| it.expired) > 0);
 }
+
+#[test]
+fn a_backlog_of_all_sources_does_not_date_an_edit_back() {
+    check(4298).unwrap();
+}

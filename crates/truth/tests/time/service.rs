@@ -54,7 +54,8 @@ pub struct Trace {
     pub edits: Vec<(Step, u64)>,
     /// In these times, these switches' progress reports are lost.
     pub silences_us: Vec<(SwitchId, Range<u64>)>,
-    /// From this time on, the progress reports are no longer off.
+    /// The progress reports are off only between these times.
+    pub skews_begin_us: u64,
     pub skews_end_us: Option<u64>,
     /// The first leader's rewind window, if the others have another.
     pub first_rewind_us: Option<u64>,
@@ -390,7 +391,8 @@ impl Trace {
                 });
             let mark = |index: usize| {
                 let switch = SwitchId(index as u32);
-                let is_skewed = self.skews_end_us.is_none_or(|it| trace_us < it);
+                let is_skewed = (self.skews_begin_us..self.skews_end_us.unwrap_or(u64::MAX))
+                    .contains(&trace_us);
                 let skew_us = self.skews_us.get(&switch).filter(|_| is_skewed);
                 let clock_us = now_us.saturating_add_signed(skew_us.copied().unwrap_or(0));
                 let unsent_us =

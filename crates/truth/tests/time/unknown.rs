@@ -48,6 +48,18 @@ fn an_untimed_change_keeps_its_time_while_every_source_is_silent() {
 }
 
 #[test]
+fn and_while_every_source_is_behind() {
+    let changes =
+        [("b", "a", 4300.0, 6300.0), ("b", "out", 4500.0, 6500.0), ("a", "out", 5500.0, 5500.0)];
+    let trace = Trace {
+        skews_us: (0..5).map(|it| (SwitchId(it), -2_000_000)).collect(),
+        skews_begin_us: 1_000_000,
+        ..trace(&[], &changes)
+    };
+    assert_eq!(run(&with_untimed_a(trace), 60), "safe safe safe late:b1:loop");
+}
+
+#[test]
 fn a_report_from_before_a_step_with_no_stamp_is_not_taken_to_follow_it() {
     for failovers_us in [vec![], vec![1_700_000], vec![2_003_000]] {
         let run = |before, after| {
