@@ -168,3 +168,22 @@ fn a_prefix_that_every_switch_withdraws_pages_once() {
     }
     assert_eq!(scene.settle(), 1);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_second_outage_that_a_safe_change_gives_a_firing_root_cause_pages_too() {
+    let mut scene = Scene::new(Settings::default());
+    scene.lead("tor2", "10.7.0.0/24", &["h"]);
+    assert_eq!(scene.settle(), 1);
+    scene.lead("tor2", "10.8.0.0/24", &["h"]);
+    assert_eq!(scene.settle(), 2, "known issue: it only joins the first alert's destinations");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_prefix_that_was_lost_everywhere_long_before_alerts_were_turned_on_pages() {
+    let mut scene = Scene::new(Settings::default());
+    scene.lose_both("tor2", "discard".into());
+    (0..10_000).for_each(|_| scene.lead("tor1", "10.0.0.0/30", &["h"]));
+    assert_eq!(scene.settle(), 1, "known issue: alerts look back only so far");
+}
