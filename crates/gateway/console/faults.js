@@ -18,7 +18,8 @@ function age(unixMs) {
 
 function gapsIn(lines) {
   const why = (gap) =>
-    gap.unaudited ? "the base hasn't been audited yet"
+    gap.audited_at !== undefined ? `the changes since position ${count(gap.audited_at)} haven't been audited`
+    : gap.unaudited ? "the base hasn't been audited yet"
     : gap.blind_spots ? "the tables of some switches aren't known"
     : gap.unmodelled_switches ? "some rules are unmodelled" : "some destinations weren't looked at";
   return lines.filter((line) => line.incomplete).map(why).join(", and ");

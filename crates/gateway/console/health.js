@@ -62,7 +62,7 @@ export function whyFaultsAreUnknown(status) {
 
 function openFaults(status) {
   const { open_faults: open, blind_spots: blind, unmodelled_switches: unmodelled } = status;
-  const isWhole = !whyFaultsAreUnknown(status) && !blind.length && !unmodelled;
+  const isWhole = !whyFaultsAreUnknown(status) && !blind.length && !unmodelled && !status.faults_may_be_missing;
   return open !== null && isWhole ? count(open) : open ? `${count(open)} or more` : "not known";
 }
 

@@ -30,6 +30,7 @@ pub(crate) struct Archive {
 pub(crate) struct Present {
     pub stored: Position,
     pub elapsed_us: u64,
+    pub has_turned_down_none: bool,
 }
 
 pub(crate) fn total<'a>(
@@ -86,8 +87,9 @@ impl Archive {
                 age >= settings.time && total(later, |it| it.changes) >= settings.changes;
             let too_large = total(self.parts(), |it| it.bytes) > settings.max_bytes;
             let needed = through > present.stored || age < settings.rewind;
-            // A checkpoint at the oldest position costs no step: it replaces a base's segments.
-            if through > self.oldest && (needed || !(outlived || too_large)) {
+            // A checkpoint that replaces just a base's segments costs no history.
+            let is_free = through == Position(0) && present.has_turned_down_none;
+            if !is_free && (needed || !(outlived || too_large)) {
                 return;
             }
             self.oldest = through;

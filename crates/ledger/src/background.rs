@@ -238,7 +238,11 @@ impl Worker {
         let mut state = self.ledger.state();
         let mut archive = Archive::clone(&state.archive);
         add(&mut archive, &mut state);
-        let present = Present { stored: state.head.stored, elapsed_us: state.clock.elapsed_us };
+        let present = Present {
+            stored: state.head.stored,
+            elapsed_us: state.clock.elapsed_us,
+            has_turned_down_none: state.turned_down == 0,
+        };
         // This keeps the files until the lock is gone, since removing one can take long.
         let untrimmed = archive.clone();
         if !self.ledger.is_history_held() {

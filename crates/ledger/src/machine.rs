@@ -192,6 +192,7 @@ impl Session {
                 }
             }
             (Entry::TurnedDown(steps), _) => {
+                steps.last().inspect(|it| state.clock.observe(it.unix_us));
                 for record in steps.iter().map(Record::encode_turned_down) {
                     state.turned_down += 1;
                     let number = Position(state.turned_down);

@@ -176,6 +176,24 @@ impl Ledger {
         segments.iter().rev().find_map(|it| search.segment(it).transpose()).transpose()
     }
 
+    /// False once retention has dropped a change that was turned down.
+    pub fn has_all_turned_down(&self) -> Result<bool, Error> {
+        let state = self.state();
+        let (archive, first) = (state.archive.clone(), Position(1));
+        let is_recent =
+            state.recent().any(|it| it.turned_down.meeting(&(first..=first)).next().is_some());
+        if state.turned_down == 0 || is_recent {
+            return Ok(true);
+        }
+        drop(state);
+        for segment in &archive.segments {
+            if let Some((span, _)) = segment.index()?.turned_down.first() {
+                return Ok(span.first == first);
+            }
+        }
+        Ok(false)
+    }
+
     /// The latest position that was logged at a time or before it.
     pub fn position_at(&self, unix_us: u64) -> Result<Position, Error> {
         let (mut query, mut found) =

@@ -1,9 +1,11 @@
 //! What is kept under endless churn on new keys. Each batch is one second and ten changes.
 
+use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
-use hopcheck_ledger::{Entry, Error, Placement, Settings};
-use hopcheck_model::{Action, Family, Op, Position, Prefix, Seq, SwitchId, VrfId};
+use hopcheck_ledger::{Entry, Error, Placement, Query, Settings, TurnedDown};
+use hopcheck_model::{Action, Family, Op, Position, Prefix, Seq, Step, SwitchId, Verdict, VrfId};
 
 use crate::compare;
 use crate::generate::Generator;
@@ -101,4 +103,41 @@ fn history_that_is_held_is_dropped_only_afterwards() {
     assert_eq!(go_on(&mut node), Position(0));
     drop(held);
     assert!(go_on(&mut node) > Position(0));
+}
+
+/// Turns down 100 changes a second, and records none. Returns the node, and how many it still has.
+fn turn_down(settings: Settings) -> (Node, usize) {
+    let (mut random, mut node) = (Generator::new(0), Node::new(settings));
+    node.apply(&random.start());
+    let step = Arc::new(Step::from(random.change(SwitchId(0), vec![Op::Clear])));
+    for second in 0..BATCHES {
+        let (unix_us, verdict) = (second * 1_000_000, Verdict::default());
+        let one = TurnedDown { unix_us, sender: None, step: step.clone(), verdict };
+        node.apply(&Entry::TurnedDown(vec![one; 100]));
+        node.wait_for_files();
+    }
+    let (mut query, mut found) = (Query { turned_down: true, ..Query::default() }, 0);
+    let mut count = |_, _| {
+        found += 1;
+        ControlFlow::Continue(())
+    };
+    while let Some(reached) = node.ledger().search(&query, &mut count).unwrap() {
+        query.positions = Position(0)..=Position(reached.0 - 1);
+    }
+    (node, found)
+}
+
+#[test]
+fn turned_down_changes_are_kept_although_none_is_recorded() {
+    let (node, found) = turn_down(tiny());
+    assert_eq!((found as u64, node.ledger().has_all_turned_down().unwrap()), (BATCHES * 100, true));
+}
+
+#[test]
+fn turned_down_changes_alone_keep_to_the_size() {
+    let rewind = Duration::from_secs(5);
+    let (node, found) = turn_down(Settings { max_bytes: 100_000, rewind, ..tiny() });
+    let (ledger, usage) = (node.ledger(), node.ledger().usage());
+    assert!(usage.bytes <= 100_000 && found >= 500, "{usage:?} {found}");
+    assert!(!ledger.has_all_turned_down().unwrap());
 }

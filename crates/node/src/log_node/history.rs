@@ -109,6 +109,10 @@ pub fn page(
 
 /// Whether the ledger has all that the search goes back over.
 fn is_retained(ledger: &Ledger, search: &Search) -> Result<bool, Error> {
+    // With no step recorded since, they can have gone although every position is retained.
+    if search.turned_down && ledger.oldest() == Position(0) {
+        return ledger.has_all_turned_down();
+    }
     match search.from {
         Some(At::Time(unix_us)) => match ledger.position_at(unix_us) {
             Err(Error::TimeNotRetained { .. }) => Ok(false),
