@@ -66,8 +66,15 @@ impl Dumps {
                 dumps.texts.extend(text.ok().flatten().map(|text| (name, text)));
             }
         }
+        // Each change of it adds or deletes an address, unless the port has none either way.
+        dumps.texts.push(("sysctl6.txt", settings("ipv6", &["disable_ipv6", "disable_policy"])));
         if netlink::has_ipsec() {
             dumps.texts.push(("xfrm.txt", output("ip xfrm policy")?));
+            if !dumps.text("xfrm.txt").is_empty() {
+                dumps
+                    .texts
+                    .push(("sysctl4.txt", settings("ipv4", &["disable_policy", "disable_xfrm"])));
+            }
             // Before Linux 5.15 there is no default but to accept.
             let default = output_if(
                 "ip xfrm policy getdefault",
@@ -170,6 +177,20 @@ impl Dumps {
     fn text(&self, name: &str) -> &str {
         self.texts.iter().find(|it| it.0 == name).map_or("", |it| &it.1)
     }
+}
+
+/// Each interface's values of these keys, as `sysctl` prints them.
+fn settings(family: &str, keys: &[&str]) -> String {
+    let ports = std::fs::read_dir(format!("/proc/sys/net/{family}/conf"));
+    let mut text = String::new();
+    for port in ports.into_iter().flatten().flatten() {
+        let name = port.file_name().to_string_lossy().replace('.', "/");
+        for key in keys {
+            let value = std::fs::read_to_string(port.path().join(key));
+            text.extend(value.map(|value| format!("net.{family}.conf.{name}.{key} = {value}")));
+        }
+    }
+    text
 }
 
 /// The filters of each qdisc, after a line that says whose they are.

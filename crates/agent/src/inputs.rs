@@ -10,6 +10,7 @@ use netlink_sys::Socket;
 use netlink_sys::protocols::{NETLINK_NETFILTER, NETLINK_ROUTE, NETLINK_XFRM};
 
 use crate::dumps::Dumps;
+use crate::gateways::Gateways;
 use crate::neighbours::{Neighbours, News};
 use crate::observer::Observations;
 use crate::{bpf, fpm, netlink};
@@ -39,6 +40,7 @@ pub enum Input {
     Receipt(u32),
     /// What the kernel announces no change of is now so.
     Polled(Dumps),
+    Gateways(Gateways),
     /// The kernel has dropped messages.
     Lost,
     /// Nothing is known to have happened.
@@ -120,6 +122,9 @@ impl Inputs {
         let mut links = bpf::Links::default();
         let polled = Dumps::of_unannounced(&mut links);
         inputs.poll(polled.clone(), links);
+        let gateways = Gateways::default().read_again()?;
+        inputs.send(Input::Gateways(gateways.clone()));
+        inputs.poll_gateways(gateways);
         Ok((inputs, queue, polled))
     }
 
@@ -150,6 +155,22 @@ impl Inputs {
                 if !dumps.has_the_rules_of(&last) {
                     last = dumps.clone();
                     inputs.send(Input::Polled(dumps));
+                }
+                std::thread::sleep(POLL_EVERY.max(took * POLL_REST));
+            }
+        });
+    }
+
+    fn poll_gateways(&self, mut last: Gateways) {
+        let inputs = self.clone();
+        std::thread::spawn(move || {
+            loop {
+                let began = Instant::now();
+                let gateways = last.read_again().inspect_err(|error| tracing::warn!("{error:#}"));
+                let took = began.elapsed();
+                if let Some(gateways) = gateways.ok().filter(|it| *it != last) {
+                    last = gateways.clone();
+                    inputs.send(Input::Gateways(gateways));
                 }
                 std::thread::sleep(POLL_EVERY.max(took * POLL_REST));
             }

@@ -10,6 +10,7 @@ mod doubts;
 mod dumps;
 mod events;
 mod fpm;
+mod gateways;
 mod inputs;
 mod neighbours;
 mod netlink;
@@ -30,7 +31,7 @@ use std::time::Duration;
 use anyhow::Context;
 use hopcheck_client::{Client, Event, Mark, SessionOptions};
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Name, Network, Op, Outcome, Port, Seq, Verdict};
+use hopcheck_model::{Name, Network, Op, Outcome, Port, Prefix, Seq, Switch, Verdict};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -123,8 +124,10 @@ async fn report(
     let began = std::time::Instant::now();
     let (observe, mut observations) = mpsc::channel(MOST_OBSERVATIONS);
     let (cursor, doubt, new_log) = (interfaces.0.next.clone(), Notify::new(), Notify::new());
-    let mut following =
-        std::pin::pin!(neighbours::follow(client, &network, cursor, &doubt, &new_log, inputs));
+    let (edited, mut wants_network, mut numbered) = (Notify::new(), false, None);
+    let following =
+        neighbours::follow(client, &network, cursor, &doubt, [&new_log, &edited], inputs);
+    let mut following = std::pin::pin!(following);
     let neighbours =
         Neighbours::new(network.clone(), switch, settings.management.clone(), interfaces);
     inputs.send(Input::Begin(neighbours, observe));
@@ -170,10 +173,16 @@ async fn report(
             () = &mut following => {}
             // It may be a restored one, which needs a resync.
             () = new_log.notified() => comparisons.reset_immediately(),
+            () = edited.notified() => wants_network = true,
             Some(Observation { at, ops }) = observations.recv() => {
                 // A next hop may be at an address that is newer than what is known here.
                 if ops.iter().any(|op| matches!(op, Op::SetUnmodelled(_))) {
                     doubt.notify_one();
+                }
+                // An edit may have made the port a link's, and its subnet would then seem to loop.
+                if let Some(now) = subnets_on_edge_ports(network.switch(switch), &ops) {
+                    wants_network |= numbered.is_some_and(|before| !now.is_subset(&before));
+                    numbered = Some(now);
                 }
                 reporter.handle_observed(clock.time_us(at), ops);
             }
@@ -223,7 +232,11 @@ async fn report(
                 }
             }
         }
+        if wants_network {
+            reporter.handle_comparison_due();
+        }
         if let Some((after, is_retry)) = reporter.poll_fetch() {
+            wants_network = false;
             fetch = Some(Box::pin(fetch_changes(
                 client,
                 &settings.switch,
@@ -246,6 +259,15 @@ async fn report(
     Ok(Ended::Stopped)
 }
 
+/// `None` unless the operations declare the interfaces.
+fn subnets_on_edge_ports(switch: &Switch, ops: &[Op]) -> Option<BTreeSet<Prefix>> {
+    let all =
+        ops.iter().find_map(|op| if let Op::SetInterfaces(all) = op { Some(all) } else { None })?;
+    let edges = all.iter().filter(|it| switch.ports.get(&it.name) == Some(&Port::Edge));
+    let subnets = edges.flat_map(|it| &it.addresses).map(|it| it.subnet());
+    Some(subnets.filter(|&it| hopcheck_feeds::is_forwarded(it)).collect())
+}
+
 /// Whether the switch's tables would be lowered alike in both networks.
 fn same_surroundings(a: &Network, b: &Network, switch: &str) -> bool {
     let place = |network: &Network| {
@@ -256,8 +278,8 @@ fn same_surroundings(a: &Network, b: &Network, switch: &str) -> bool {
             }
             Port::Edge => None,
         };
-        let links = own.ports.iter().filter_map(|(name, port)| Some((name.clone(), far(port)?)));
-        Some((own.transit, Vec::from_iter(links)))
+        let ports = own.ports.iter().map(|(name, port)| (name.clone(), far(port)));
+        Some((own.transit, Vec::from_iter(ports)))
     };
     a.vrfs().eq(b.vrfs()) && place(a) == place(b)
 }
@@ -266,8 +288,10 @@ fn same_surroundings(a: &Network, b: &Network, switch: &str) -> bool {
 async fn meet(client: &Client, switch: &str) -> anyhow::Result<(Arc<Network>, Seq, Answer, Clock)> {
     client.working().await?;
     let last_seq = client.changes(switch, None).await?.0;
+    // Its cursor tells of any edit that the network lacks.
+    let interfaces = interfaces(client).await;
     let network = json::parse_network(client.network().await?.as_bytes())?;
-    Ok((Arc::new(network), last_seq, interfaces(client).await, Clock::measure(client).await?))
+    Ok((Arc::new(network), last_seq, interfaces, Clock::measure(client).await?))
 }
 
 /// Waits until nothing else reports for the switch, since a resync would replace its tables.

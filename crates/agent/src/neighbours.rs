@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_client::Client;
-use hopcheck_feeds::{Declarations, Device, Directory, Surroundings, local_id};
+use hopcheck_feeds::{Declarations, Device, Directory, Surroundings, is_forwarded, local_id};
 use hopcheck_model::{Family, SwitchId, SwitchInterfaces};
-use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Prefix, Role};
+use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Port, Prefix, Role};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -24,7 +24,7 @@ pub type Answer = (InterfacesHeading, Vec<SwitchInterfaces>);
 
 pub enum News {
     Interfaces(Answer),
-    /// It has this switch, with the same links and VRFs as before.
+    /// It has this switch, with the same ports and VRFs as before.
     Network(Arc<Network>),
 }
 
@@ -36,6 +36,8 @@ pub struct Neighbours {
     declarations: Declarations,
     /// What the cluster had of this switch when the agent began.
     inherited: Arc<[Interface]>,
+    /// What a restored log has of it, until that has been held against the router.
+    restored: Arc<[Interface]>,
     /// The ids of the local prefixes whose addresses have gone since, and of those not yet taken.
     removed: BTreeSet<Name>,
     untaken: Vec<Name>,
@@ -54,13 +56,14 @@ impl Neighbours {
         let declarations =
             Declarations::from_iter(all.into_iter().map(|it| (it.switch, it.interfaces)));
         let inherited = declarations.get(&name).cloned().unwrap_or_default();
-        let (removed, untaken) = Default::default();
+        let (restored, removed, untaken) = Default::default();
         Self {
             network,
             name,
             management,
             declarations,
             inherited,
+            restored,
             removed,
             untaken,
             surroundings: None,
@@ -74,13 +77,15 @@ impl Neighbours {
             News::Network(network) => self.network = network,
             News::Interfaces((heading, switches)) => {
                 self.declarations.retain(|name, _| !heading.whole || *name == self.name);
+                let own = switches.iter().find(|it| heading.whole && it.switch == self.name);
+                own.into_iter().for_each(|it| self.restored = it.interfaces.clone());
                 let others = switches.into_iter().filter(|it| it.switch != self.name);
                 self.declarations.extend(others.map(|it| (it.switch, it.interfaces)));
             }
         }
         let is_news = self.network.switches().count() != before.0 || self.declarations != before.1;
         self.surroundings.take_if(|_| is_news);
-        is_news
+        is_news || !self.restored.is_empty()
     }
 
     /// Takes the router's interfaces as they are now. Returns their declaration, and its surroundings.
@@ -89,7 +94,8 @@ impl Neighbours {
         let role_of = |name: &Name| {
             let known = [&last, &self.inherited].into_iter().find_map(|all| named(all, name));
             // It may have been for management only by being in that VRF.
-            let known = known.filter(|it| it.vrf == router.interfaces[name].vrf());
+            let known =
+                known.filter(|it| it.vrf != "mgmt" || it.vrf == router.interfaces[name].vrf());
             match (self.management.as_ref().map(|it| it.contains(name)), known.map(|it| it.role)) {
                 (Some(true), _) | (None, Some(Role::Management)) => Role::Management,
                 (_, Some(role @ (Role::Data | Role::Outside))) => role,
@@ -106,12 +112,24 @@ impl Neighbours {
             let kept = earlier.filter(|it| it.ip.is_ipv6()).chain(&own.addresses).copied();
             own.addresses = BTreeSet::from_iter(kept).into_iter().collect();
         }
+        // Nothing else remembers the role of a port that is gone for a while.
+        let has_a_role = |it: &&Interface| {
+            matches!(it.role, Role::Management | Role::Outside)
+                || it.role == Role::Data && it.name == "eth0"
+        };
+        let gone =
+            last.iter().filter(has_a_role).filter(|it| !router.interfaces.contains_key(&it.name));
+        all.extend(gone.map(|it| Interface { addresses: Vec::new(), ..it.clone() }));
+        all.sort_by(|a, b| a.name.cmp(&b.name));
         let all: Arc<[Interface]> = all.into();
-        let kept = BTreeSet::from_iter(all.iter().flat_map(|it| local_ids(it, true)));
-        for id in last.iter().flat_map(|it| local_ids(it, false)).filter(|it| !kept.contains(it)) {
-            self.removed.insert(id.clone());
-            self.untaken.push(id);
-        }
+        let earlier = [std::mem::take(&mut self.restored), last.clone()];
+        let (kept, links) = (all.iter().flat_map(|it| local_ids(it, true)), self.link_ids(&all));
+        let kept = BTreeSet::from_iter(kept.chain(links.iter().cloned()));
+        let own = earlier.iter().flat_map(|it| it.iter()).flat_map(|it| local_ids(it, false));
+        let mut ended = BTreeSet::from_iter(own.filter(|it| !kept.contains(it)));
+        ended.extend(earlier.iter().flat_map(|it| &self.link_ids(it) - &links));
+        self.removed.extend(ended.iter().cloned());
+        self.untaken.extend(ended);
         self.surroundings.take_if(|_| all != last);
         self.declarations.insert(self.name.clone(), all.clone());
         let work_out = || {
@@ -122,7 +140,22 @@ impl Neighbours {
         (all, self.surroundings.get_or_insert_with(work_out))
     }
 
-    /// Ends the local prefixes of the loopback and management addresses that have gone.
+    /// Those of the subnets on linked ports.
+    fn link_ids(&self, interfaces: &[Interface]) -> BTreeSet<Name> {
+        let own =
+            self.network.switch(self.network.switch_id(&self.name).expect("the network has it"));
+        let linked = interfaces
+            .iter()
+            .filter(|it| matches!(own.ports.get(&it.name), Some(Port::Link { .. })));
+        let ids = linked.flat_map(|interface| {
+            let subnets = interface.addresses.iter().map(|it| it.subnet());
+            let is_a_links = |it: &Prefix| it.length() < it.family().width() && is_forwarded(*it);
+            subnets.filter(is_a_links).map(|it| local_id(&interface.vrf, it))
+        });
+        ids.collect()
+    }
+
+    /// Ends the local prefixes of the links', loopback and management addresses that have gone.
     pub fn take_removals(&mut self) -> Vec<Op> {
         self.untaken.drain(..).map(|id| Op::DeleteLocal { id }).collect()
     }
@@ -160,13 +193,13 @@ fn named<'a>(interfaces: &'a [Interface], name: &Name) -> Option<&'a Interface> 
 }
 
 /// Asks for what is new, for ever. A `doubt` cuts a pause short. `new_log` is told when the cluster
-/// doesn't know the cursor, as after a restore.
+/// doesn't know the cursor, as after a restore, and `edited` when the topology has changed.
 pub async fn follow(
     client: &Client,
     network: &Network,
     mut cursor: String,
     doubt: &Notify,
-    new_log: &Notify,
+    [new_log, edited]: [&Notify; 2],
     inputs: &Inputs,
 ) {
     let pause = PAUSE_A_SWITCH * network.switches().count() as u32;
@@ -177,6 +210,9 @@ pub async fn follow(
             Ok((heading, switches)) => {
                 if heading.whole {
                     new_log.notify_one();
+                }
+                if heading.edited {
+                    edited.notify_one();
                 }
                 let (next, is_empty) =
                     (heading.next.clone(), switches.is_empty() && !heading.whole);

@@ -21,6 +21,7 @@ pub const DELETE_NEXT_HOP: u16 = 105;
 const NOTHING: u16 = 1;
 const GET_LINK: u16 = 18;
 const GET_ROUTE: u16 = 26;
+const GET_NEIGHBOUR: u16 = 30;
 const DONE: u16 = 3;
 const ERROR: u16 = 2;
 /// nftables's `NFT_MSG_NEWGEN`.
@@ -91,6 +92,10 @@ impl Dump {
         let mut header = [0; 12];
         header[0] = if family == Family::V4 { libc::AF_INET } else { libc::AF_INET6 } as u8;
         Self::ask(GET_ROUTE, &header).context("the kernel couldn't list its routes")
+    }
+
+    pub fn of_neighbours() -> anyhow::Result<Dump> {
+        Self::ask(GET_NEIGHBOUR, &[0; 12]).context("the kernel couldn't list its neighbours")
     }
 
     fn ask(kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {

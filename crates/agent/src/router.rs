@@ -9,6 +9,7 @@ use hopcheck_model::{Family, Name, Op, Prefix, Tables};
 
 use crate::dumps::Dumps;
 use crate::events::RouteEvent;
+use crate::gateways::Gateways;
 use crate::route::{Names, Route};
 use crate::routes::Routes;
 
@@ -21,6 +22,7 @@ pub struct Router {
     has_kernel_routes: bool,
     /// The index of an interface that counts as down whatever was read of it.
     pub held_down: Option<u32>,
+    pub gateways: Gateways,
     names: Names,
     /// Everything but its routes.
     configuration: Configuration,
@@ -48,6 +50,13 @@ impl Router {
         } else if route.is_own() {
             self.own_routes.push((dst, route));
         }
+    }
+
+    /// Says whether the difference is for the next hop of any route.
+    pub fn replace_gateways(&mut self, gateways: Gateways) -> bool {
+        let old = std::mem::replace(&mut self.gateways, gateways);
+        let mut hops = self.routes.iter().flat_map(|it| &it.1.hops);
+        hops.any(|it| old.differ_for(&self.gateways, it.target()))
     }
 
     pub fn is_up(&self, index: u32) -> bool {
@@ -105,6 +114,12 @@ impl Router {
     fn placed(&self, mut device: Device, around: &Surroundings) -> Device {
         if let Some(name) = self.held_down.and_then(|index| self.port(index)) {
             device.interface(name).is_down = true;
+        }
+        for ((index, address), resolution) in &self.gateways.0 {
+            let name = self.names.interfaces.get(index);
+            if let Some(interface) = name.and_then(|it| device.interfaces.get_mut(it)) {
+                interface.resolutions.insert(*address, resolution.clone());
+            }
         }
         device.vrfs_fall_through.retain(|_| self.has_kernel_routes);
         around.place(&mut device);

@@ -14,6 +14,8 @@ pub struct InterfaceIndex {
     id: u64,
     base: Base,
     position: Position,
+    /// That of the last edit of the topology since the index was read.
+    edited: Option<Position>,
     /// Each with the position at which it last changed, or the index was read.
     switches: BTreeMap<SwitchId, (Position, Arc<[Interface]>)>,
 }
@@ -36,12 +38,13 @@ impl InterfaceIndex {
                 }
             });
         }
-        Ok(Self { id, base: head.base, position, switches })
+        Ok(Self { id, base: head.base, position, edited: None, switches })
     }
 
     fn advanced(mut self, ledger: &Ledger, through: Position) -> Result<Self, Error> {
         follow(ledger, (self.position, through), |position, step| {
             for edit in &step.edits {
+                self.edited = Some(position);
                 if let Edit::AddSwitch { id, .. } | Edit::RemoveSwitch(id) = edit {
                     self.switches.entry(*id).or_default().0 = position;
                 }
@@ -74,7 +77,8 @@ impl InterfaceIndex {
             interfaces: if network.has_switch(id) { all.clone() } else { Arc::default() },
         });
         let next = format!("{prefix}{}", self.position);
-        let heading = InterfacesHeading { next, whole: after.is_none(), reporting: Vec::new() };
+        let (whole, edited) = (after.is_none(), after.is_some() && self.edited > after);
+        let heading = InterfacesHeading { next, whole, edited, reporting: Vec::new() };
         Ok((heading, switches.collect()))
     }
 }

@@ -60,10 +60,20 @@ pub struct Interface {
     pub part_of: Option<Name>,
     /// The families in which it takes only packets for the device itself.
     pub does_not_forward: BTreeSet<Family>,
+    /// For each neighbour whose link-layer address doesn't come from its own answers.
+    pub resolutions: BTreeMap<IpAddr, Resolution>,
     pub takes_no_ipv6: bool,
     /// The families in which its packets may be exempt from IPsec's policies.
     pub may_skip_ipsec: BTreeSet<Family>,
     pub reverse_path: Option<ReversePath>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Resolution {
+    /// It was asked, and didn't answer.
+    Failed,
+    /// An administrator has set it.
+    Fixed(Vec<u8>),
 }
 
 /// An IPv4 packet is dropped unless its source has a route.

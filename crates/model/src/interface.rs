@@ -73,6 +73,9 @@ pub struct InterfacesHeading {
     pub next: String,
     /// The answer has every switch that has interfaces, and replaces all earlier ones.
     pub whole: bool,
+    /// The topology has been edited since the answer that gave the cursor.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub edited: bool,
     /// In a whole answer, the switches whose progress has been reported in the last second.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub reporting: Vec<Name>,

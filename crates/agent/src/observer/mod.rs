@@ -209,6 +209,11 @@ impl Observer {
                     self.tell_everything(at)?;
                 }
             }
+            Event::Other(Input::Gateways(gateways)) => {
+                if self.router.replace_gateways(gateways) {
+                    self.tell_everything(at)?;
+                }
+            }
             Event::Other(Input::Zebra(frame)) => self.handle_frame(at, &frame)?,
             Event::Other(Input::ZebraConnected) => self.handle_zebra(at, true),
             Event::Other(Input::ZebraGone) => self.handle_zebra(at, false),

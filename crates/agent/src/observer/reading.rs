@@ -219,6 +219,7 @@ impl Observer {
         if self.zebra.is_some() {
             fresh.routes = std::mem::take(&mut self.router.routes);
         }
+        fresh.gateways = std::mem::take(&mut self.router.gateways);
         self.router = fresh;
     }
 }

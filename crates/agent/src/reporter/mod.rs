@@ -6,9 +6,10 @@
 //! still lacks after a while is flagged and corrected. No sockets and no clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopcheck_model::{Change, Meta, Name, Op, Seq, SwitchId, Tables, limits};
+use hopcheck_model::{Change, Local, Meta, Name, Op, Seq, SwitchId, Tables, limits};
 
 use crate::awaited::Awaited;
 use crate::doubts::Doubt;
@@ -40,8 +41,10 @@ pub struct Reporter {
     time_us: Option<i64>,
     /// More has been observed than whether zebra is away.
     has_tables: bool,
-    /// The local prefixes whose end has yet to be recorded. They outlast a resync's `clear`.
+    /// The local prefixes that have ended. They outlast a resync's `clear`, and a restore may bring them back.
     ended_local: BTreeSet<Name>,
+    /// Those whose end has yet to be recorded, each with its declaration if that was this agent's.
+    ending_local: BTreeMap<Name, Option<Arc<Local>>>,
     /// The service's tables after `seq`. `None` until a resync is recorded.
     recorded: Option<Tables>,
     seq: Seq,
@@ -92,6 +95,7 @@ impl Reporter {
             time_us: None,
             has_tables: false,
             ended_local: BTreeSet::new(),
+            ending_local: BTreeMap::new(),
             recorded: None,
             seq,
             under_way: BTreeMap::new(),
@@ -146,12 +150,20 @@ impl Reporter {
         let zebra = Doubt::Zebra.end();
         self.has_tables |= ops.iter().any(|op| op.written() != zebra.written());
         for op in &ops {
-            self.actual.apply(op);
             match op {
-                Op::DeleteLocal { id } => _ = self.ended_local.insert(id.clone()),
-                Op::SetLocal(local) => _ = self.ended_local.remove(&local.id),
+                Op::DeleteLocal { id } => {
+                    self.ended_local.insert(id.clone());
+                    self.ending_local
+                        .entry(id.clone())
+                        .or_insert(self.actual.local.get(id).cloned());
+                }
+                Op::SetLocal(local) => {
+                    self.ended_local.remove(&local.id);
+                    self.ending_local.remove(&local.id);
+                }
                 _ => {}
             }
+            self.actual.apply(op);
         }
         self.awaited.handle_written(&ops);
         if self.flows() {
@@ -178,7 +190,8 @@ impl Reporter {
             if let Some(recorded) = &mut self.recorded {
                 change.ops.iter().for_each(|op| recorded.apply(op));
             }
-            self.ended_local.retain(|id| !change.ops.contains(&Op::DeleteLocal { id: id.clone() }));
+            self.ending_local
+                .retain(|id, _| !change.ops.contains(&Op::DeleteLocal { id: id.clone() }));
             self.seq = change.seq;
         }
     }
@@ -308,7 +321,7 @@ impl Reporter {
             self.send_gap(since_us);
         }
         self.awaited.handle_caught_up();
-        let ended = self.ended_local.iter().map(|id| Op::DeleteLocal { id: id.clone() });
+        let end = |id: &Name| Op::DeleteLocal { id: id.clone() };
         let Some(recorded) = &self.recorded else {
             if self.time_us.is_none() {
                 return;
@@ -326,11 +339,14 @@ impl Reporter {
             let up = up.map(|port| Op::SetPort { port: port.clone(), up: true });
             let awaited = self.awaited.ops().cloned();
             let ops = [Op::Clear].into_iter().chain(up).chain(self.actual.to_ops()).chain(awaited);
-            let ops = ops.chain(ended).chain([self.claim.clone()]).collect();
+            let ops =
+                ops.chain(self.ended_local.iter().map(end)).chain([self.claim.clone()]).collect();
             return self.send(ops, true);
         };
         let mut ops = recorded.ops_to_reach(&self.actual);
-        ops.extend(Vec::from_iter(ended.filter(|op| !ops.contains(op))));
+        ops.extend(Vec::from_iter(
+            self.ending_local.keys().map(end).filter(|op| !ops.contains(op)),
+        ));
         self.awaited.spare(&mut ops);
         if !ops.is_empty() {
             self.send(ops, false);
@@ -374,11 +390,15 @@ impl Reporter {
         let meta = meta.map(|it| Meta::parse(it).expect("it is JSON"));
         // A progress report has already covered the last time that was observed.
         self.time_us = self.time_us.map(|time_us| time_us + 1);
+        // The change that takes a link's subnet away also ends its declaration.
+        let ending =
+            self.ending_local.iter().filter_map(|(id, it)| Some((id.clone(), it.clone()?)));
+        let ending = Tables { local: ending.collect(), ..Tables::default() };
         let change = Change {
             resync,
             meta,
             time_us: self.time_us,
-            expect: self.actual.link_expectations(&ops),
+            expect: [&self.actual, &ending].map(|it| it.link_expectations(&ops)).concat(),
             ..Change::new(self.switch, self.last_sent().next(), ops)
         };
         self.last_id += 1;

@@ -52,6 +52,16 @@ fn a_brief_fault_during_a_comparison_is_reported_at_its_own_time() {
 }
 
 #[test]
+fn each_resync_ends_the_local_prefixes_that_a_restore_may_have_brought_back() {
+    let (mut reporter, end) = (comparing(), Op::DeleteLocal { id: "default 10.0.0.9/32".into() });
+    reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());
+    reporter.handle_observed(100, vec![end.clone()]);
+    assert_eq!(sent(&mut reporter)[0].ops, std::slice::from_ref(&end));
+    reporter.handle_resync_needed();
+    assert!(sent(&mut reporter)[0].ops.contains(&end));
+}
+
+#[test]
 fn a_resync_skips_a_report_that_is_held() {
     let mut reporter = comparing();
     reporter.handle_recorded_changes(Seq(1), Some(Vec::new()), Instant::now());

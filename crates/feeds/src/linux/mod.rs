@@ -5,6 +5,7 @@ mod firewall;
 mod interface_text;
 mod interfaces;
 mod iptables;
+mod neighbours;
 mod netconf;
 mod nft;
 mod route_dump;
@@ -71,6 +72,7 @@ pub(crate) fn read_interfaces(device: &mut Device, dumps: &Dumps) -> anyhow::Res
 pub(crate) fn read_policy(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.each(&["rule4.json", "rules.txt"], |text| add_rules(device, links, text, Family::V4))?;
     dumps.each(&["rule6.json", "rules6.txt"], |text| add_rules(device, links, text, Family::V6))?;
+    dumps.each(&["neigh.json"], |text| neighbours::add_neighbours(device, text))?;
     unread::read(device, links, dumps)?;
     dumps.each(&["netconf.json"], |text| add_netconf(device, text))?;
     sysctl::read(device, links, dumps)?;

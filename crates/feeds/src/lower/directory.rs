@@ -126,6 +126,7 @@ impl Surroundings {
 
     /// Tells a device what its own dumps don't show: its ports' roles, and its neighbours on shared segments.
     pub fn place(&self, device: &mut Device) {
+        self.add_lost_ports(device);
         let switch = self.network.switch(self.switch);
         for declared in self.directory.interfaces(&switch.name) {
             let own = device.interfaces.get_mut(&declared.name);
@@ -135,7 +136,6 @@ impl Surroundings {
                 role => own.leads_outside = role == Role::Outside,
             }
         }
-        self.add_lost_ports(device);
     }
 }
 

@@ -147,7 +147,7 @@ fn add_unmodelled(tables: &mut Tables, rule: Unmodelled) {
 }
 
 /// Routers don't forward loopback and link-local destinations, and multicast has tables of its own.
-pub(crate) fn is_forwarded(dst: Prefix) -> bool {
+pub fn is_forwarded(dst: Prefix) -> bool {
     let never = [
         (Family::V4, 127 << 120, 8),
         (Family::V4, 224 << 120, 4),

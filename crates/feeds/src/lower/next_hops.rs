@@ -9,7 +9,9 @@ use hopcheck_model::{
 
 use super::fib::{Effect, Entry, Exits};
 use super::{Peer, Surroundings};
-use crate::device::{DEFAULT_VRF, Device, InterfaceKind, NextHop, Route, Target, Tunnel};
+use crate::device::{
+    DEFAULT_VRF, Device, InterfaceKind, NextHop, Resolution, Route, Target, Tunnel,
+};
 use crate::device::{dead_port, host, is_host, is_link_local};
 
 /// FRR gives this address to every unnumbered BGP neighbour, so it tells nothing of who that is.
@@ -36,6 +38,13 @@ fn lacks_gateway(port: &str) -> String {
 }
 
 impl Peer {
+    /// Whether it has the link-local address that is made from this MAC address.
+    fn is_at(&self, mac: &[u8]) -> bool {
+        let &[a, b, c, d, e, f] = mac else { return false };
+        let made = [0xfe, 0x80, 0, 0, 0, 0, 0, 0, a ^ 2, b, c, 0xff, 0xfe, d, e, f];
+        self.addresses.contains(&made.into())
+    }
+
     fn may_be(&self, dst: Prefix) -> bool {
         is_host(dst) && self.may_have(dst.family().address(dst.bits()))
     }
@@ -204,7 +213,22 @@ impl<'a> NextHops<'a> {
             true => gateway == UNNUMBERED || peer.may_have(gateway),
             false => peer.addresses.contains(&gateway),
         };
-        if let Some((port, _)) = self.links_of(interface).find(has_it) {
+        let link = self.links_of(interface).find(has_it);
+        match own.filter(|it| !it.is_down).and_then(|it| it.resolutions.get(&gateway)) {
+            // A switch's own interfaces are newer than an entry that no packet has refreshed.
+            Some(Resolution::Failed) if link.is_none() => {
+                return Err(format!("its gateway, {gateway}, doesn't answer"));
+            }
+            Some(Resolution::Fixed(address))
+                if gateway != UNNUMBERED && !link.is_some_and(|it| it.1.is_at(address)) =>
+            {
+                return Err(format!(
+                    "its gateway, {gateway}, has a static entry that may be wrong"
+                ));
+            }
+            _ => {}
+        }
+        if let Some((port, _)) = link {
             return Ok(port.clone());
         }
         if self.around.peers.contains_key(interface) {

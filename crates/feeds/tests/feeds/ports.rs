@@ -121,6 +121,23 @@ fn a_bridges_member_may_be_up_and_take_nothing() {
 }
 
 #[test]
+fn a_gateway_may_be_dead_or_have_a_wrong_static_entry() {
+    let b = interfaces(2, "p: <UP,LOWER_UP>\n inet6 fe80::ff:fe00:2/64");
+    let routes = "10.9.2.0/24 via 10.0.0.2 dev p\ndefault via 10.9.1.9 dev lan";
+    for (dst, dev, state, mac, wanted) in [
+        ("10.9.1.9", "lan", "STALE", 9, ["delivered a:lan", "delivered b:lan"]),
+        ("10.9.1.8", "lan", "FAILED", 0, ["delivered a:lan", "delivered b:lan"]),
+        ("10.9.1.9", "lan", "FAILED", 0, ["unknown", "delivered b:lan"]),
+        ("10.0.0.2", "p", "PERMANENT", 2, ["delivered a:lan", "delivered b:lan"]),
+        ("10.0.0.2", "p", "PERMANENT", 3, ["delivered a:lan", "unknown"]),
+    ] {
+        let entry = serde_json::json!([{"dst": dst, "dev": dev, "lladdr": format!("02:00:00:00:00:0{mac}"), "state": [state]}]);
+        pair(routes, &[("b/interfaces.txt", &b), ("a/neigh.json", &entry.to_string())])
+            .expect(&[("a 192.0.2.1", wanted[0]), ("a 10.9.2.7", wanted[1])]);
+    }
+}
+
+#[test]
 fn a_tunnel_is_no_cable() {
     let bridged = "p: <UP,LOWER_UP>\n bridge\n inet 10.0.0.N/24\n3: vx: <UP,LOWER_UP> master p\n vxlan id 1\n4: x: <UP>";
     for port in ["p: <POINTOPOINT,UP,LOWER_UP>\n tun type tun\n inet 10.0.0.N/24", bridged] {

@@ -5,7 +5,7 @@ use crate::harness::eventually;
 use hopcheck_needs::needs;
 use std::os::unix::fs::PermissionsExt;
 
-fn started(script: &str) -> Pair {
+pub fn started(script: &str) -> Pair {
     let mut pair = Pair::imported(script);
     pair.start_agent(SELDOM);
     pair

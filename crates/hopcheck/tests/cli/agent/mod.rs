@@ -9,6 +9,7 @@ mod messages;
 mod nodes;
 mod owners;
 mod pair;
+mod ports;
 mod random;
 mod readings;
 mod restarts;

@@ -1,0 +1,116 @@
+//! The network's ports, the router's own and its gateways, as each changes under an agent.
+
+use super::messages::started;
+use super::pair::{H2, H2_V6, Pair, SELDOM};
+use crate::harness::eventually;
+use hopcheck_needs::needs;
+
+impl Pair {
+    fn edit(&self, edits: &str) {
+        let said = self.cluster.run("edit", &["-"], &format!(r#"{{"edits": [{edits}]}}"#));
+        assert!(said.stdout.contains("position"), "{}{}", said.stdout, said.stderr);
+    }
+
+    fn until_shown(&self, text: &str, is_there: bool) {
+        eventually(&format!("{text} is shown: {is_there}"), || {
+            (self.shown().contains(text) == is_there).then_some(())
+        });
+    }
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_port_is_unknown_until_the_network_has_it_and_then_as_the_router_has_it() {
+    let mut pair = started("");
+    // A report of an earlier agent, which no resync undoes while the network lacks the port.
+    pair.sh("r1", "ip link add new type veth peer name far");
+    pair.until_shown(r#""new""#, true);
+    pair.stop("r1", "agent");
+    pair.batch("link set far up\nlink set new up\naddr add 10.1.3.1/24 dev new");
+    pair.start_agent(SELDOM);
+    eventually("it is unknown", || (pair.traced("10.1.3.9") == "unmodelled").then_some(()));
+    pair.edit(r#"{"op": "add_edge_port", "switch": "r1", "port": "new"}"#);
+    eventually("it is known", || (pair.traced("10.1.3.9") == "delivered").then_some(()));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_port_that_an_edit_has_linked_is_a_links_by_the_time_that_it_is_numbered() {
+    let pair = started("ip link add x type veth peer name y; ip link set x up; ip link set y up");
+    pair.edit(r#"{"op": "remove_edge_port", "switch": "r1", "port": "x"}, {"op": "add_link", "link": ["r1", "x", "r2", "x"]}"#);
+    pair.batch("addr add 10.3.0.1/24 dev x");
+    pair.until_shown(r#""default 10.3.0.0/24""#, true);
+    let history = pair.cluster.run("history", &["--switch", "r1"], "").exits(0).stdout;
+    assert!(history.contains(r#""dst":"10.3.0.0/24","action":"deliver""#), "{history}");
+    assert!(!history.contains(r#""dst":"10.3.0.0/24","action":{"ports""#), "{history}");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_link_that_is_renumbered_gives_up_its_old_subnet_with_no_alarm() {
+    let pair = started("ip route add 10.9.0.0/16 via 10.2.1.2");
+    let id = r#""default 10.2.2.0/24""#;
+    assert!(pair.shown().contains(id));
+    pair.batch("addr del 10.2.2.1/24 dev up2");
+    pair.until_shown(id, false);
+    pair.until_all_is_reported();
+    let is_an_alarm = |it: &&serde_json::Value| it["result"] == "unsafe" && it["expected"] != true;
+    assert_eq!(pair.verdicts().iter().find(is_an_alarm), None);
+    assert!(pair.shown().contains(r#""default 10.2.1.0/24""#));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_management_port_keeps_its_role_while_it_is_gone() {
+    let add = "ip link add oob type veth peer name office; ip addr add 192.168.0.2/24 dev oob
+        ip link set office up; ip link set oob up; ip route add default via 192.168.0.1";
+    let mut pair = Pair::imported(add);
+    pair.start_agent(&["--management", "oob"]);
+    pair.stop("r1", "agent");
+    pair.start_agent(SELDOM);
+    pair.batch("link del oob");
+    pair.until_shown("192.168.0.2", false);
+    pair.stop("r1", "agent");
+    pair.sh("r1", add);
+    pair.start_agent(SELDOM);
+    pair.until_shown("192.168.0.2", true);
+    pair.until_traced("192.0.2.1", "no_route");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_gateway_that_does_not_answer_is_unknown_until_it_does() {
+    let pair = started("echo 50 > /proc/sys/net/ipv4/neigh/host/retrans_time_ms");
+    pair.batch("route add 10.9.0.0/24 via 10.1.1.99");
+    let until = |end: &str| {
+        eventually(&format!("it is {end}"), || {
+            pair.pings("10.9.0.1");
+            (pair.traced("10.9.0.1") == end).then_some(())
+        })
+    };
+    until("unmodelled");
+    pair.until_traced(H2, "delivered");
+    pair.sh("h1", "ip addr add 10.1.1.99/24 dev eth");
+    until("delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_static_neighbour_is_believed_only_if_it_is_seen_to_be_right() {
+    let pair = started("");
+    let fix = |mac: &str| pair.batch(&format!("neigh replace 10.2.1.2 lladdr {mac} dev up1"));
+    fix("02:00:00:00:00:01");
+    pair.until_traced(H2, "unmodelled");
+    fix(pair.sh("r2", "ip -br link show up1").split_whitespace().nth(2).unwrap());
+    pair.until_traced(H2, "delivered");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn ipv6_is_denied_on_a_port_that_has_it_turned_off() {
+    let pair = started("");
+    pair.until_traced(H2_V6, "delivered");
+    pair.sh("r1", "echo 1 > /proc/sys/net/ipv6/conf/host/disable_ipv6");
+    pair.until_traced(H2_V6, "denied");
+    pair.until_traced(H2, "delivered");
+}
