@@ -10,6 +10,6 @@
 
 **Tried.** Denying by the missing address alone was rejected: a port that has just come up has none for a moment.
 
-**Test.** `a_port_may_have_ipv6_turned_off` in `crates/feeds/tests/feeds/settings.rs`.
+**Test.** `a_port_may_have_ipv6_turned_off` in `crates/feeds/tests/feeds/settings.rs`, and `ipv6_is_denied_on_a_port_that_has_it_turned_off` in `crates/hopcheck/tests/cli/agent/ports.rs`.
 
 **Cost.** One more dump to collect.

@@ -26,12 +26,16 @@ pub struct Device {
     pub(crate) policy: Arc<Policy>,
     /// Those that belong to no route or policy. They name no VRF.
     pub unmodelled: Vec<Unmodelled>,
+    /// The same, each for one port. They don't count if it turns out to be for management.
+    pub port_doubts: Vec<(Name, Unmodelled)>,
     pub neighbours: Vec<Neighbour>,
     pub tunnels: Vec<Tunnel>,
     /// The families in which a lookup that finds nothing in a VRF goes on to the main table.
     pub vrfs_fall_through: BTreeSet<Family>,
     /// Whether the dumps list its interfaces, beyond naming some in routes.
     pub lists_interfaces: bool,
+    /// The dumps that it lacks, of those whose commands always print something.
+    pub lacking: BTreeSet<&'static str>,
     /// An OpenFlow switch originates nothing, and never sends a packet back where it came from.
     pub is_openflow: bool,
 }
@@ -308,12 +312,9 @@ impl Device {
     /// Declares that anything may happen to these packets as they arrive by a port, or leave by it.
     pub fn doubt_port(&mut self, port: &Name, stage: Stage, packets: Match, id: String, why: &str) {
         let ports = Some([port].into_iter().collect());
-        self.add_unmodelled(
-            id,
-            packets,
-            Some(Hook::Filter { stage, priority: i64::MAX, ports }),
-            why,
-        );
+        let hook = Some(Hook::Filter { stage, priority: i64::MAX, ports });
+        let rule = Unmodelled { id: id.into(), matching: packets, hook, why: why.into() };
+        self.port_doubts.push((port.clone(), rule));
     }
 
     /// Declares that a port and its neighbours may not find each other's link-layer addresses in a family.

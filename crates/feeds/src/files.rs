@@ -42,6 +42,7 @@ const MAY_BE_EMPTY: &[&str] = &[
     "lldp.txt",
     "lldp.json",
     "groups.txt",
+    "stp.txt",
     "routes6.txt",
     "xfrm.txt",
     "tables.txt",

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use hopcheck_model::{Change, Edit, Name, Network, Role, Seq, SwitchId, Tables};
+use hopcheck_model::{Change, Edit, Match, Name, Network, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
 use crate::cabling::{self, End};
@@ -42,6 +42,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         links.extend(cabling::links(dir, &mut devices, &mut notes)?);
         dumps.push(devices);
     }
+    doubt_dropped_dumps(&mut dumps);
     if format == Format::Ovs {
         dumps.iter_mut().for_each(|devices| ovs::let_marks_cross(devices, &links));
     }
@@ -78,6 +79,25 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         &mut notes,
     );
     Ok(Import { network: Arc::unwrap_or_clone(network), base, changes, notes })
+}
+
+/// Otherwise a dump that was collected on one day alone would seem to come or go with all its rules.
+fn doubt_dropped_dumps(dumps: &mut [Devices]) {
+    let mut counts = BTreeMap::<(Name, &str), usize>::new();
+    for device in dumps.iter().flat_map(Devices::values) {
+        device
+            .lacking
+            .iter()
+            .for_each(|it| *counts.entry((device.name.clone(), it)).or_default() += 1);
+    }
+    counts.retain(|_, count| *count < dumps.len());
+    for device in dumps.iter_mut().flat_map(Devices::values_mut) {
+        for dump in std::mem::take(&mut device.lacking) {
+            if counts.contains_key(&(device.name.clone(), dump)) {
+                device.add_unmodelled(dump, Match::ANY, None, "only other folders have this dump");
+            }
+        }
+    }
 }
 
 pub type Devices = BTreeMap<Name, Device>;
@@ -126,13 +146,18 @@ fn read_devices(
         Ok(((name, device), dumps))
     };
     let read: Vec<_> = dumps.into_par_iter().map(read).collect::<anyhow::Result<_>>()?;
-    let (devices, dumps): (Devices, Vec<Dumps>) = read.into_iter().unzip();
-    note_files(format, &devices, &dumps, notes);
+    let (mut devices, dumps): (Devices, Vec<Dumps>) = read.into_iter().unzip();
+    note_files(format, &mut devices, &dumps, notes);
     Ok(devices)
 }
 
 /// A dump that is misnamed or missing leaves a switch without those rules, and nothing else shows it.
-fn note_files(format: Format, devices: &Devices, dumps: &[Dumps], notes: &mut BTreeSet<String>) {
+fn note_files(
+    format: Format,
+    devices: &mut Devices,
+    dumps: &[Dumps],
+    notes: &mut BTreeSet<String>,
+) {
     let mut unused = BTreeSet::new();
     for Dumps { paths, used, .. } in dumps {
         unused.extend(
@@ -149,9 +174,19 @@ fn note_files(format: Format, devices: &Devices, dumps: &[Dumps], notes: &mut BT
         (kernel, &["qdisc.txt"], "`tc` does nothing there"),
         (kernel, &["netconf.json"], "they forward, and check no reverse path"),
         (format == Format::Sonic, &[sonic::CONFIG_DB], "they have none of its ACLs"),
+        (format == Format::Eos, &["config.txt"], "they have no ACLs"),
+        (format == Format::Ovs, &[ovs::SPANNING_TREE], "spanning tree blocks no port"),
     ] {
         let lacks =
             |dumps: &Dumps| applies && !names.iter().any(|it| dumps.used.borrow().contains(*it));
+        // A file may be left out if there is nothing to list.
+        let is_never_empty =
+            !matches!(names[0], "iptables-legacy.txt" | "xfrm.txt" | ovs::SPANNING_TREE);
+        for (device, _) in
+            devices.values_mut().zip(dumps).filter(|it| is_never_empty && lacks(it.1))
+        {
+            device.lacking.insert(names[0]);
+        }
         let lacking = devices.keys().zip(dumps).filter(|(_, it)| lacks(it));
         note_some(
             &format!("switches have no {}, so {meaning}", names[0]),

@@ -1,4 +1,4 @@
-//! What can drop or divert packets, and is only noticed: `tc`, BPF programs, IPVS, and the legacy tables for bridges and ARP.
+//! What can drop or divert packets, and is only noticed: `tc`, BPF programs, a NIC's filters, IPVS, and the legacy tables for bridges and ARP.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -59,6 +59,19 @@ pub(super) fn read(device: &mut Device, links: &Links, dumps: &Dumps) -> anyhow:
         let id = format!("tc on {name}{}", if stage == Stage::Out { ", leaving" } else { "" });
         links.add_unmodelled(device, &name, stage, id, "it may drop or redirect packets");
     }
+    dumps.each(&["ethtool.txt"], |text| {
+        for name in filtering_nics(text)? {
+            let id = format!("NIC filter on {name}");
+            links.add_unmodelled(
+                device,
+                &name,
+                Stage::In,
+                id,
+                "it drops packets, or gives them away",
+            );
+        }
+        Ok(())
+    })?;
     dumps.each(&["ebtables-legacy.txt"], |text| {
         let bridges = device.ports().filter(|(_, it)| it.is_bridge == Some(true));
         let bridges = Vec::from_iter(bridges.filter(|_| has_rules(text)).map(|it| it.0.clone()));
@@ -150,6 +163,19 @@ fn acting_filters(text: &str) -> anyhow::Result<Vec<(Name, Stage)>> {
         }
     }
     Ok(acting)
+}
+
+/// Each listing of `ethtool -n` follows a line such as `dev eth1`.
+fn filtering_nics(text: &str) -> anyhow::Result<BTreeSet<Name>> {
+    anyhow::ensure!(text.starts_with("dev "), "it must begin with a line like `dev eth1`");
+    let (mut filtering, mut name) = (BTreeSet::new(), "");
+    for line in text.lines().map(str::trim) {
+        name = line.strip_prefix("dev ").unwrap_or(name);
+        let action = line.strip_prefix("Action: ");
+        filtering
+            .extend(action.filter(|it| !it.starts_with("Direct to queue")).map(|_| name.into()));
+    }
+    Ok(filtering)
 }
 
 /// From a line of `bpftool net`, such as `eth1(3) tcx/ingress guard prog_id 7`.

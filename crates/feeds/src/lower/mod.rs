@@ -22,7 +22,7 @@ use self::directory::Peer;
 pub use self::directory::{Declarations, Directory, Surroundings};
 use self::fib::{Effect, Fibs};
 pub(crate) use self::next_hops::UNNUMBERED;
-use crate::device::{DEFAULT_VRF, Device, Table, Target, host};
+use crate::device::{DEFAULT_VRF, Device, InterfaceKind, Table, Target, host};
 
 pub struct Lowered {
     pub tables: Tables,
@@ -45,7 +45,9 @@ impl Device {
         let mut tables = self.routes_of(&fibs, around);
         let has_unmodelled_routes = !tables.unmodelled.is_empty();
         let filters_follow_routes = filters::install(self, around, &fibs, &mut tables);
-        for rule in &self.unmodelled {
+        let doubts =
+            self.port_doubts.iter().filter(|it| self.kind_of(&it.0) != InterfaceKind::Management);
+        for rule in self.unmodelled.iter().chain(doubts.map(|it| &it.1)) {
             add_unmodelled(&mut tables, self.with_parts(rule.clone()));
         }
         let all = self.interfaces.iter();

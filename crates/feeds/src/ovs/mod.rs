@@ -26,6 +26,8 @@ const TOUCHED: Name = Name::new_static("touched");
 /// Not zero if the last table that a packet came to had no flow for it.
 const MISSED: Name = Name::new_static("missed");
 
+/// How the name of its dump ends.
+pub const SPANNING_TREE: &str = "stp.txt";
 const MARK: Name = Name::new_static("pkt_mark");
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
@@ -35,6 +37,10 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     dumps.read(find("ports.txt").context("it has no ports.txt")?, |text| {
         switch.read_ports(device, text)
     })?;
+    for path in dumps.paths.iter().filter(|path| files::name(path).ends_with(SPANNING_TREE)) {
+        dumps.used.borrow_mut().insert(SPANNING_TREE.into());
+        switch.read_spanning_tree(&dumps.read(path, |text| Ok(text.to_owned()))?);
+    }
     find("groups.txt").map_or(Ok(()), |path| dumps.read(path, |text| switch.read_groups(text)))?;
     let path = find("flows.txt").or(find("flows-names.txt")).context("it has no flows.txt")?;
     let mut tables: BTreeMap<usize, Vec<Flow>> = BTreeMap::new();

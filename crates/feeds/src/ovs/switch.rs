@@ -76,6 +76,21 @@ impl Switch {
         Ok(())
     }
 
+    /// From `ovs-appctl rstp/show` or `stp/show`. OpenFlow 1.3 lists a blocked port as live.
+    pub fn read_spanning_tree(&mut self, text: &str) {
+        for line in text.lines() {
+            if let [port, _role, state, _cost, _number] =
+                Vec::from_iter(line.split_whitespace())[..]
+                && self.names.values().any(|it| it == port)
+                && !state.eq_ignore_ascii_case("forwarding")
+                && !self.down.contains(port)
+            {
+                self.mute.insert(port.into());
+                self.deaf.insert(port.into());
+            }
+        }
+    }
+
     pub fn read_groups(&mut self, text: &str) -> anyhow::Result<()> {
         for line in text.lines().filter_map(|line| line.trim().strip_prefix("group_id=")) {
             let mut parts = line.split(",bucket=");

@@ -7,6 +7,7 @@ mod formats;
 mod kernel;
 mod nftables;
 mod odd_text;
+mod open_bugs;
 mod openflow;
 mod packets;
 mod ports;

@@ -126,3 +126,17 @@ fn a_mark_may_come_from_another_bridge() {
         Model::new(Format::Ovs, &files).expect(&[("s:a 10.0.0.1", wanted)]);
     }
 }
+
+#[test]
+fn a_port_that_spanning_tree_blocks_neither_sends_nor_receives() {
+    let tree = "---- s ----\n  Interface  Role       State      Cost     Pri.Nbr \n  ---------- ---------- ---------- -------- -------
+  a          Designated Forwarding 2000     128.1\n  b          Alternate  Discarding 2000     128.2\n";
+    let flows = " tcp actions=output:2\n udp actions=output:3";
+    let ports = " 1(a): addr:0\n 2(b): addr:0\n 3(c): addr:0";
+    Model::new(Format::Ovs, &[("s.ports.txt", ports), ("s.flows.txt", flows), ("s.stp.txt", tree)])
+        .expect(&[
+            ("s:a 10.0.0.1 proto=6", "unlinked_port s:b (dead)"),
+            ("s:b 10.0.0.1 proto=17", "discard s"),
+            ("s:a 10.0.0.1 proto=17", "delivered s:c"),
+        ]);
+}

@@ -52,6 +52,13 @@ fn a_port_with_no_arp_finds_no_neighbours() {
 }
 
 #[test]
+fn a_management_port_casts_no_doubt_by_its_link_layer() {
+    let cabling = ("cabling.json", r#"{"management": ["dmz"]}"#);
+    let model = with_interfaces("dmz: <", "dmz: <BROADCAST,NOARP,", &[cabling]);
+    assert!(model.import.base.values().all(|it| it.unmodelled.is_empty()));
+}
+
+#[test]
 fn a_broadcast_address_may_hide_a_host() {
     router(
         "broadcast 10.3.0.255 dev dmz table local\nbroadcast 192.0.2.1 dev dmz table local",
@@ -122,4 +129,55 @@ fn the_targets_of_nat_to_a_range_are_in_doubt() {
         ("r 10.3.0.6", "unknown"),
         ("r 10.3.0.7", "delivered r:dmz"),
     ]);
+}
+
+#[test]
+fn a_nic_may_have_filters_of_its_own() {
+    for (action, wanted) in [
+        ("Drop", "unknown"),
+        ("Direct to VF 0 queue 1", "unknown"),
+        ("Direct to queue 3", "delivered r:wan"),
+    ] {
+        let rules = format!(
+            "dev dmz\nTotal 0 rules\ndev lan\nTotal 1 rules\n\nFilter: 2045\n\tAction: {action}\n"
+        );
+        router("", &[("r/ethtool.txt", &rules)])
+            .expect(&[(OUT, wanted), ("r:dmz 10.1.0.7", "delivered r:lan")]);
+    }
+}
+
+#[test]
+fn a_firewall_that_only_one_of_two_dumps_has_has_not_been_removed() {
+    let routes = ("r/routes.txt", "default dev wan");
+    let empty = ("r/nft.json", r#"{"nftables": []}"#);
+    let changes = |first: &[_], second: &[_]| {
+        let [first, second] = [first, second].map(crate::folder);
+        let import = hopcheck_feeds::import(Format::Linux, &[first.path(), second.path()]).unwrap();
+        Vec::from_iter(import.changes.into_iter().flat_map(|it| it.ops))
+    };
+    assert_eq!(changes(&[routes], &[routes]), []);
+    assert_eq!(changes(&[routes, empty], &[routes, empty]), []);
+    assert!(matches!(
+        changes(&[routes, empty], &[routes])[..],
+        [hopcheck_model::Op::SetUnmodelled(_)]
+    ));
+}
+
+#[test]
+fn an_acl_on_a_port_of_eos_is_unmodelled() {
+    let route = |port| json!({"routeType": "connected", "routeAction": "forward", "vias": [{"interface": port}]});
+    let routes = json!({"10.1.0.0/24": route("Ethernet1"), "10.2.0.0/24": route("Ethernet2")});
+    let routes = json!({"vrfs": {"default": {"routes": routes}}}).to_string();
+    for (settings, wanted) in [
+        ("interface Ethernet1\n   ip access-group guard in", "unknown"),
+        ("interface Ethernet1\n   ipv6 access-group guard in", "delivered r:Ethernet2"),
+        ("interface Management1\n   ip access-group guard in", "delivered r:Ethernet2"),
+        (
+            "interface Ethernet1\nsystem control-plane\n   ip access-group guard in",
+            "delivered r:Ethernet2",
+        ),
+    ] {
+        Model::new(Format::Eos, &[("r/routes.json", &routes), ("r/config.txt", settings)])
+            .expect(&[("r:Ethernet1 10.2.0.7", wanted)]);
+    }
 }

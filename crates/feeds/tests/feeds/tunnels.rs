@@ -8,7 +8,7 @@ use crate::Model;
 const ACROSS: &str = "a:lan 10.9.2.7";
 
 /// `edit` is a file, a text in it and what replaces that.
-fn overlay(edit: [&str; 3], more: &[(&str, &str)]) -> Model {
+pub fn overlay(edit: [&str; 3], more: &[(&str, &str)]) -> Model {
     let mut files = Vec::new();
     for (name, own, other) in [("a", 1, 2), ("b", 2, 1)] {
         let interfaces = format!(

@@ -86,7 +86,9 @@ impl Message {
     fn headers(self, port: &Interface, arrives: bool) -> Vec<Match> {
         let own = port.addresses.iter().filter(|it| it.subnet.family() == self.family);
         let header = |ip: IpAddr, subnet: Prefix| {
-            let (own, other) = (host(ip), subnet);
+            // An unnumbered port's neighbour may have any address.
+            let (own, other) =
+                (host(ip), if subnet == host(ip) { Prefix::all(self.family) } else { subnet });
             let (src, dst) = if arrives { (other, own) } else { (own, other) };
             let (dst, any) = match (self.family, self.is_question) {
                 (Family::V4, _) => (dst, Match::ANY),

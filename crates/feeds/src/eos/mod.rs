@@ -1,5 +1,7 @@
 //! Arista EOS: `show ip route vrf all | json` and `show interfaces | json`.
 
+mod config;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
@@ -141,7 +143,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         interface.does_not_forward.extend(disabled.iter().filter(|it| it.0 == vrf).map(|it| it.1));
     }
     device.add_own_addresses();
-    Ok(())
+    dumps.each(&["config.txt"], |text| config::add_policies(device, text)).map(drop)
 }
 
 /// `users` has the VRFs whose own routes use each interface, and whether by a connected route.
