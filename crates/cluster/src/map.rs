@@ -28,6 +28,9 @@ pub(crate) struct ShardMap {
     pub shards: Vec<MappedShard>,
     /// Verifiers that are being emptied.
     pub retiring: Vec<Name>,
+    /// Those that were retired and have stopped. It is stored last, and earlier releases have none.
+    #[serde(skip)]
+    pub left: Vec<Name>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,11 +42,12 @@ pub(crate) struct MappedShard {
 
 impl ShardMap {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&(FORMAT, self)).expect("a map is plain data").into()
+        postcard::to_stdvec(&(FORMAT, self, &self.left)).expect("a map is plain data").into()
     }
 
     /// A map decides no verdict, so one in a later release's format is just cut afresh.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
+        let (map, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
+        Some(Self { left: postcard::from_bytes(rest).unwrap_or_default(), ..map })
     }
 }

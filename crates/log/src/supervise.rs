@@ -231,11 +231,9 @@ impl<'a> Supervisor<'a> {
             _ = trigger.transfer_leader(heir).await;
         }
 
-        // A snapshot that had much to write puts off the next, so that their cost stays linear.
         let limit_bytes = replica.config.log.snapshot_after_kib << 10;
-        // Each node is a little late by its own measure, so that a quorum is not busy at once.
-        let due_bytes = limit_bytes.max(self.growth.snapshot_bytes.load(Ordering::Relaxed));
-        let due_bytes = due_bytes + due_bytes / 256 * (replica.id % 64);
+        let written_bytes = self.growth.snapshot_bytes.load(Ordering::Relaxed);
+        let due_bytes = snapshot_due_bytes(limit_bytes, written_bytes, replica.id);
         if replica.shared.wants_snapshot.swap(false, Ordering::Relaxed) {
             self.growth.is_asked.store(true, Ordering::Relaxed);
         }
@@ -288,6 +286,14 @@ impl<'a> Supervisor<'a> {
     }
 }
 
+/// How far the log grows before the next snapshot. One that had much to write puts that off, but
+/// only so far: what it wrote is mostly the entries since the one before.
+fn snapshot_due_bytes(limit_bytes: u64, written_bytes: u64, id: NodeId) -> u64 {
+    let due_bytes = (written_bytes / 2).clamp(limit_bytes, 2 * limit_bytes);
+    // Each node is a little late by its own measure, so that a quorum is not busy at once.
+    due_bytes + due_bytes / 256 * (id % 64)
+}
+
 fn instant(at: SerdeInstant<TokioInstant>) -> Instant {
     Instant::now() - openraft::Instant::elapsed(&at.into_inner())
 }
@@ -326,4 +332,11 @@ pub(crate) async fn hand_over(replica: &Replica, raft: &Raft) {
         _ = leadership.wait_for(|now| matches!(now, Leadership::Following(_))).await;
     };
     _ = timeout(HANDOVER, handing).await;
+}
+
+#[test]
+fn snapshots_of_entries_that_do_not_compress_come_no_further_apart_with_time() {
+    const LIMIT_BYTES: u64 = 1 << 20;
+    let next = |due_bytes: u64, _| snapshot_due_bytes(LIMIT_BYTES, due_bytes * 11 / 10, 63);
+    assert!((0..20).fold(100 * LIMIT_BYTES, next) < LIMIT_BYTES * 5 / 4);
 }

@@ -129,3 +129,21 @@ fn one_replica_of_two_is_not_redundant() {
         assert!(!world.leader.status().redundant);
     }
 }
+
+/// An open bug: only a running leader sees how long a verifier has been stopped.
+#[test]
+#[should_panic = "it stays retired"]
+fn a_retired_verifier_that_was_stopped_while_there_was_no_leader_may_join_again() {
+    let (mut world, _) = start(4, &THREE, None);
+    world.leader.retire("a").unwrap();
+    (0..400).for_each(|_| world.tick());
+    world.kill_verifier("a");
+    // Each leader lasts for less than the 4 s after which it would forget the verifier.
+    for _ in 0..8 {
+        world.replace_leader();
+        (0..1_000_000 / TICK_US).for_each(|_| world.tick());
+    }
+    world.start_verifier("a", "a");
+    world.tick();
+    assert!(world.leader.status().nodes.iter().all(|it| it.note.is_none()), "it stays retired");
+}

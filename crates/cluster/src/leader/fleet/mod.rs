@@ -76,6 +76,8 @@ pub struct Fleet {
     verifiers: BTreeMap<Name, Verifier>,
     links: BTreeMap<LinkId, Name>,
     retiring: BTreeSet<Name>,
+    /// Retired and stopped. A leader's cluster file may still list them.
+    left: BTreeSet<Name>,
     /// Those that only the last leader's map names, until they are heard.
     unlisted: BTreeSet<Name>,
     /// Empty while there is no base, or it has yet to be cut.
@@ -122,6 +124,7 @@ impl Fleet {
             verifiers: BTreeMap::new(),
             links: BTreeMap::new(),
             retiring: map.iter().flat_map(|map| map.retiring.clone()).collect(),
+            left: map.iter().flat_map(|map| map.left.clone()).collect(),
             unlisted: BTreeSet::new(),
             shards: Vec::new(),
             routes: Routes::default(),
@@ -149,7 +152,8 @@ impl Fleet {
             fleet.shards.push(shard);
         }
         let mapped = fleet.shards.iter().flat_map(|shard| &shard.replicas).map(|it| &it.verifier);
-        for name in mapped.chain(&fleet.retiring).chain(&settings.verifiers) {
+        let listed = settings.verifiers.iter().filter(|name| !fleet.left.contains(*name));
+        for name in mapped.chain(&fleet.retiring).chain(listed) {
             fleet.unlisted.extend((!settings.verifiers.contains(name)).then(|| name.clone()));
             let awaited = Verifier {
                 link: None,
@@ -261,6 +265,7 @@ impl Fleet {
             speed: 1.0,
             assigned: None,
         };
+        self.left.remove(&name);
         self.verifiers.insert(name, verifier);
         self.assign(out);
         self.upkeep_us = 0;
@@ -350,6 +355,7 @@ impl Fleet {
             base: self.base,
             shards: serving.map(mapped).collect(),
             retiring: self.retiring.iter().cloned().collect(),
+            left: self.left.iter().cloned().collect(),
         };
         if map.shards.is_empty() || self.logged.as_ref() == Some(&map) {
             return None;

@@ -102,6 +102,7 @@ impl Fleet {
         let gone = |name: &&Name| self.is_lost(name) && self.is_empty(name);
         for name in self.retiring.iter().filter(gone).cloned().collect::<Vec<_>>() {
             self.retiring.remove(&name);
+            self.left.insert(name.clone());
             if let Some(link) = self.verifiers.remove(&name).and_then(|it| it.link) {
                 self.links.remove(&link);
             }

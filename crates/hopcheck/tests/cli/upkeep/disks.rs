@@ -2,7 +2,7 @@
 
 use super::relays::Relays;
 use super::{CONFIG, await_log_status, changes, replace_log, upkeep};
-use crate::harness::{Background, Cluster, PATIENCE, change, eventually, fabric, hopcheck, route};
+use crate::harness::{Background, Cluster, PATIENCE, change, eventually, fabric, hopcheck};
 use nix::sys::signal::Signal;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -47,19 +47,18 @@ fn verifiers_are_rebuilt_although_a_follower_lags_by_more_than_is_retained() {
     eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
     relays.cut(a_follower(&cluster), &LOGS);
 
+    // A group goes to every shard.
+    let group = [serde_json::json!({"op": "set_group", "id": "g", "ports": ["t1"]})];
     let mut seqs = 1..;
     eventually("its position is no longer retained", || {
-        let same = |seq| change("spine1", seq, &[route("10.1.1.0/24", &["t1"])]);
+        let same = |seq| change("spine1", seq, &group);
         cluster.submit(&seqs.by_ref().take(100).map(same).collect::<String>()).exits(0);
         (cluster.status()["retained_from"].as_u64()? > 100).then_some(())
     });
     let verifiers = ["verifier1", "verifier2", "verifier3"];
     verifiers.iter().for_each(|name| cluster.kill(name));
     verifiers.iter().for_each(|name| cluster.restart(name));
-    // A group goes to every shard.
-    let group = serde_json::json!({"op": "set_group", "id": "g", "ports": ["up1"]});
-    let run =
-        cluster.run("submit", &["--deadline-ms", "120000", "-"], &change("tor1", 1, &[group]));
+    let run = cluster.run("submit", &["--deadline-ms", "120000", "-"], &change("tor1", 1, &group));
     assert_eq!(run.verdicts(), ["tor1 1 safe"]);
 }
 

@@ -112,3 +112,22 @@ fn up_leaves_a_file_alone_in_which_a_log_node_was_replaced() {
     assert!(run.exits(2).stderr.contains("`log4`, which `up` didn't make"));
     assert_eq!(fs::read_to_string(file).unwrap(), edited);
 }
+
+#[test]
+fn a_verifier_that_was_retired_and_stopped_is_not_awaited_by_the_next_leader() {
+    let mut cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "verifier retire verifier3").exits(0);
+    cluster.kill("verifier3");
+    let is_listed = |cluster: &Cluster| {
+        let nodes = eventually("a status", || cluster.status()["nodes"].as_array().cloned());
+        nodes.iter().any(|node| node["name"] == "verifier3")
+    };
+    eventually("it is forgotten", || (!is_listed(&cluster)).then_some(()));
+    // The map that says so is logged ahead of this.
+    cluster.submit(&changes(1..=1)).exits(1);
+    let leader = cluster.leader();
+    cluster.kill(&leader);
+    assert!(!is_listed(&cluster));
+    cluster.restart("verifier3");
+    eventually("it has joined again", || is_listed(&cluster).then_some(()));
+}
