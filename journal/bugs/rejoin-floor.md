@@ -13,7 +13,7 @@ change was lost with two nodes. In the other two scripts a healthy majority neve
   It does the same if a peer follows a leader that is no voter, as during that leader's removal.
 - Whoever grants a pre-vote first stores the asker's present term.
 - Only recent reports count. A dead peer is then silent, and its entry leaves the floor by the rule above.
-- A node reports its last synced entry. Only if its vote is for itself does it report the last in memory.
+- A node reports its last synced entry. Only if its vote says that it was elected does it report the last in memory.
 
 ## Why it is safe
 
@@ -44,6 +44,9 @@ If a second disk is known to be empty too, the two and S are a quorum, and R wai
 | A pre-vote counts only for the term that it was asked for | `does_vote_match` in `raft_core.rs` |
 | A campaign starts only from a pre-vote quorum, a handover, or a sole voter | `elect_if_due`, `HandleTransferLeader`, and our `trigger().elect(true)` |
 | A vote is saved before it is asked for, and an acknowledgement waits for the sync | `do_elect`, `handle_append_entries` |
+
+**What is left.** If the only copy of the last entry is *synced* on a disk that then fills, and the others restart, the log waits for room there: that entry may have been acknowledged, and its holder can't store a vote.
+The story with the full disk at first filled both disks in the same millisecond, and met this in a few seeds of 500. It gives the leader time to sync.
 
 **Rejected on paper.** Waiting for the leader's report stops the log when the leader is the one that is gone. Raising the term only for an empty disk misses old copies. Reporting only synced entries at a leader loses data with three nodes: it may sync later, and commit.
 

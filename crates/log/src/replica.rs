@@ -105,7 +105,7 @@ impl Replica {
         let history = contents.history();
         let (vote, last) = (contents.head.vote, contents.last_id());
         // A leader sends entries before it has synced them, and may do that later.
-        let may_lead = vote.is_some_and(|vote| vote.leader_id.node_id == self.id);
+        let may_lead = vote.is_some_and(|vote| vote.committed && vote.leader_id.node_id == self.id);
         let stored = if may_lead { last } else { synced.last };
         Report {
             history,

@@ -88,8 +88,10 @@ impl Stage {
         let [full, behind] = [(); 2].map(|()| self.draw(&mut others));
         self.kill(&behind);
         self.wait(10, 20)?;
-        for name in [leader, &full] {
+        // The leader syncs all that the follower has. A synced entry may have been acknowledged.
+        for name in [&full, leader] {
             self.world.disk(name).state().is_full = true;
+            self.wait(8, 10)?;
         }
         self.wait(40, 80)?;
         self.kill(leader);

@@ -47,19 +47,25 @@ fn verifiers_are_rebuilt_although_a_follower_lags_by_more_than_is_retained() {
     eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
     relays.cut(a_follower(&cluster), &LOGS);
 
-    // A group goes to every shard.
-    let group = [serde_json::json!({"op": "set_group", "id": "g", "ports": ["t1"]})];
+    // A group goes to every shard. These come to more than the leader keeps in memory for them.
+    let ports: Vec<_> = (0..50).map(|number| format!("port{number:020}")).collect();
+    let group = [serde_json::json!({"op": "set_group", "id": "g", "ports": ports})];
     let mut seqs = 1..;
     eventually("its position is no longer retained", || {
         let same = |seq| change("spine1", seq, &group);
-        cluster.submit(&seqs.by_ref().take(100).map(same).collect::<String>()).exits(0);
-        (cluster.status()["retained_from"].as_u64()? > 100).then_some(())
+        cluster.submit(&seqs.by_ref().take(500).map(same).collect::<String>()).exits(0);
+        (cluster.status()["retained_from"].as_u64()? > 100 && seqs.start > 12_000).then_some(())
     });
     let verifiers = ["verifier1", "verifier2", "verifier3"];
     verifiers.iter().for_each(|name| cluster.kill(name));
     verifiers.iter().for_each(|name| cluster.restart(name));
     let run = cluster.run("submit", &["--deadline-ms", "120000", "-"], &change("tor1", 1, &group));
     assert_eq!(run.verdicts(), ["tor1 1 safe"]);
+    for name in verifiers {
+        let log = fs::read_to_string(cluster.node(name)["log"].as_str().unwrap()).unwrap();
+        let builds = log.matches("built a replica").count();
+        assert!(builds < 50, "{name} has built {builds} replicas");
+    }
 }
 
 #[test]
