@@ -26,7 +26,15 @@ or below its commit index. The only guard was the generation: a higher one alway
 3. *No entry crosses.* A node changes history only with no entry past the first, or after setting all aside. It doesn't do so while Raft runs: it stops.
 4. *No change that is acknowledged after a restore is given up for it.* The node decides with Raft stopped, from its snapshot and all its entries,
    applied or not. Each of the two or three disks that acknowledged a later change has it, so each refuses by itself, whatever it has heard.
-   The rest are a minority, and can't commit.
+   With the first rule below, the rest never make a majority without hearing one of them.
+
+**Refuted, and mended.** The model tester `histories` broke the first version three ways.
+
+| script | the gap | the rule |
+|---|---|---|
+| drill-outvotes-later-change | In 4, one of the disks that had the change is the one that the drill replaced. A node that lagged then made a majority with it | A node starts over for a restore only if the restored node and the silent ones are no majority. A recovery has given those up by name |
+| one-node-drill-takes-over | A drill of one node is its own majority | Where histories meet, a majority of the *cluster file* mustn't be silent or foreign either |
+| old-copy-of-sole-voter | So is an old copy from before the log grew | A sole voter first hears the other nodes of its file |
 
 **What it assumes.** Clocks: a restoring machine whose clock is behind the last change is refused, which is safe. One whose clock is ahead
 displaces changes up to that time, which are then in `set-aside`. Only steps count as changes: waivers and alert settings don't.
@@ -41,5 +49,5 @@ A restore that was cut short is undone when the folder is next opened. Otherwise
 **Tried and failed.** At first the founders held their election as soon as a majority had adopted the history. One that had yet to adopt it then
 looked like a lost disk, and with one more the log waited for an operator (2 of about 1,000 seeds of `log`). The first election waits for all.
 
-**Cost.** A new record and a longer first frame, so older releases can't open the folder. An operator must empty a foreign folder. A node waits one
+**Cost.** A new record and a longer first frame, so older releases can't open the folder. An operator must empty a foreign folder, and the old ones after a restore with one of three nodes gone. A node waits one
 election timeout before it starts over. A founding takes about 20 ms more.

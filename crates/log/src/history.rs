@@ -10,6 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Condition;
 use crate::raft::{Members, NodeId, generation};
 use crate::wire::Report;
 
@@ -44,9 +45,20 @@ impl History {
         let holders = reports.values().filter(|report| report.history == Some(self));
         let in_use_us = holders.map(|report| report.changed_at_us).fold(self.began_us, u64::max);
         let lists_me = |members: &Members| members.nodes.get(&me) == listed.nodes.get(&me);
+        // A later change may be on the disk that the restore stands in for, and on silent ones. A
+        // recovery has asked those, or given them up by name.
+        let is_unused = reports
+            .values()
+            .any(|it| it.history == Some(self) && it.condition == Condition::Chosen);
+        let may_have_changed = |other: History| {
+            !other.is_recovery
+                && !is_unused
+                && listed.voter_ids().any(|id| !reports.contains_key(&id))
+                && listed.any_majority(|id| id == other.author || !reports.contains_key(&id))
+        };
         reports.values().any(|report| {
             report.held().is_some_and(|other| {
-                other.generation >= self.generation.max(1)
+                !may_have_changed(other) && other.generation >= self.generation.max(1)
                     && other.began_us > in_use_us
                     // A restore writes its vote last, so one that was cut short has none.
                     && other.generation == generation(report.vote)

@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hopcheck_net::Node;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use crate::peer::call;
 use crate::raft::{Member, Members, NodeId, Raft};
 use crate::replica::Replica;
-use crate::wire::{Declined, Reply, Report, Request};
+use crate::wire::{Declined, Reply};
 
 /// How long a new node may stay out of reach before the change is given up.
 const ABSENCE: Duration = Duration::from_secs(10);
@@ -29,9 +29,19 @@ pub(crate) async fn set_members(replica: &Replica, raft: &Raft, wanted: Members)
         let before = current();
         refuse_a_log_of_their_own(replica, raft, &wanted)?;
         for (id, member) in &wanted.nodes {
-            let in_use = before.nodes.get(id).filter(|logged| *logged != member);
-            if in_use.is_some_and(|logged| replica.node_of(logged).address != member.address) {
-                require_answer(replica, member).await?;
+            // Two processes of one name would each count on what the other has acknowledged.
+            let is_in_use = before.voter_ids().any(|voter| voter == *id)
+                || replica.recent_report(*id).is_some();
+            if let Some(logged) =
+                before.nodes.get(id).filter(|logged| is_in_use && *logged != member)
+                && let Node { name, address, .. } = replica.node_of(logged)
+                && address != member.address
+            {
+                return Err(Declined::Failed(format!(
+                    "`{name}` is at {address}, but the cluster file has it at {}. Use the current \
+                     file, and give a node at a new address a new name",
+                    member.address
+                )));
             }
         }
         if wanted.nodes.iter().any(|(id, member)| before.nodes.get(id) != Some(member)) {
@@ -71,14 +81,6 @@ fn refuse_a_log_of_their_own(replica: &Replica, raft: &Raft, wanted: &Members) -
         ));
     }
     Ok(())
-}
-
-/// A wrong address in the log would cut a working member off.
-async fn require_answer(replica: &Replica, member: &Member) -> Reply<()> {
-    let asking = async {
-        call::<Report>(&mut replica.host.connect(member.node()).await?, &Request::Report).await
-    };
-    timeout(ABSENCE, asking).await.ok().and_then(Result::ok).map(drop).ok_or_else(|| absent(member))
 }
 
 fn absent(Member { name, address }: &Member) -> Declined {

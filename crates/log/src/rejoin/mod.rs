@@ -121,19 +121,32 @@ impl Heard {
         let all_ours = || self.reports.keys().filter_map(|id| ours(*id));
         let vote = highest_vote(all_ours());
         // What only a learner has was never committed, and no one who has it can be elected.
-        let floor = members.voter_ids().filter_map(ours).map(|it| it.promised).max().flatten();
+        let floor_of = |counts: &dyn Fn(&Report) -> bool| {
+            let counted = members.voter_ids().filter_map(ours).filter(|report| counts(report));
+            counted.map(|report| report.promised).max().flatten()
+        };
+        let floor = floor_of(&|_| true);
         let join = Step::Join(history, Promises { vote, floor });
 
-        let mut holders = BTreeMap::<_, Vec<_>>::new();
-        for (id, member) in &members.nodes {
-            if let Some(held) = self.reports.get(id).and_then(Report::held) {
-                holders.entry(held).or_default().push(member.name.clone());
-            }
-        }
-        holders.values_mut().for_each(|names| names.sort());
+        let holders = self.holders(&members);
         let is_divided = holders.keys().any(|held| *held != history);
         let is_silent = |id| self.is_silent(id);
         let has_silent = members.voter_ids().any(is_silent);
+        let is_alone = members.voter_ids().all(|id| id == self.me);
+
+        // The disk may be from before the log grew, or of a smaller copy, as the cluster file shows.
+        let is_foreign =
+            |id| self.reports.get(&id).and_then(Report::held).is_some_and(|it| it != history);
+        if is_divided && self.listed.any_majority(|id| is_silent(id) || is_foreign(id)) {
+            return Step::Wait(Obstacle::Divided(holders));
+        }
+        let unheard = self.listed.names(is_silent);
+        if is_alone
+            && !unheard.is_empty()
+            && self.listed.any_majority(|id| id == self.me || is_silent(id))
+        {
+            return Step::Wait(Obstacle::Silent(unheard));
+        }
 
         // A chosen disk stands for those that are empty. It stands for those that are silent only
         // until its history has begun, since it may be an old copy like any other.
@@ -144,7 +157,6 @@ impl Heard {
         }
         let is_whole = |it: &Report| matches!(it.condition, Condition::Whole | Condition::Chosen);
         let is_unknown = |id| !ours(id).is_some_and(is_whole);
-        let is_alone = members.voter_ids().all(|id| id == self.me);
         let is_unheard = !is_alone && members.any_majority(|id| id == self.me || is_silent(id));
         if is_unheard || members.any_majority(is_unknown) && (has_silent || !is_chosen) {
             return Step::Wait(match (is_divided, has_silent) {
@@ -158,7 +170,13 @@ impl Heard {
         let is_outsider = |vote: Vote| {
             vote.committed && members.voter_ids().all(|id| id != vote.leader_id.node_id)
         };
-        if is_alone || !has_silent && !all_ours().filter_map(|it| it.vote).any(is_outsider) {
+        let has_outsider = all_ours().filter_map(|it| it.vote).any(is_outsider);
+        // A node that can't write can't be elected, so a floor that only it has reached stops the
+        // log. If there are enough others, it is done without, like a silent one.
+        let can_write = |report: &Report| !report.has_disk_trouble;
+        let can_do_without_full = floor_of(&can_write) < floor
+            && !members.any_majority(|id| id == self.me || !ours(id).is_some_and(can_write));
+        if is_alone || !(has_silent || has_outsider || can_do_without_full) {
             return join;
         }
         let Some(least) = self.raised.filter(|it| it.history == history) else {
@@ -172,7 +190,20 @@ impl Heard {
                 members.names(|id| id != self.me && is_behind(id)),
             ));
         }
-        join
+        Step::Join(history, Promises { vote, floor: floor_of(&|it| it.stored_term >= least.term) })
+    }
+
+    /// The names of the members and listed nodes that hold each history.
+    fn holders(&self, members: &Members) -> BTreeMap<History, Vec<String>> {
+        let known: BTreeMap<_, _> = self.listed.nodes.iter().chain(&members.nodes).collect();
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for (id, member) in known {
+            if let Some(held) = self.reports.get(id).and_then(Report::held) {
+                holders.entry(held).or_default().push(member.name.clone());
+            }
+        }
+        holders.values_mut().for_each(|names| names.sort());
+        holders
     }
 }
 

@@ -189,7 +189,9 @@ fn a_disk_of_another_founding_counts_as_lost_and_is_never_given_up() {
 #[test]
 fn a_chosen_node_overrides_longer_logs_and_silence() {
     let joins = join_in(RESTORED, RESTORED_TERM, 5);
-    assert_eq!(step(2, &[(1, chosen()), (2, whole(3, 50))]), Step::StartOver);
+    assert_eq!(step(2, &[(1, chosen()), (2, whole(3, 50)), (3, empty())]), Step::StartOver);
+    let recovered = Report { history: Some(History { is_recovery: true, ..RESTORED }), ..chosen() };
+    assert_eq!(step(2, &[(1, recovered), (2, whole(3, 50))]), Step::StartOver);
     for me in [1, 2] {
         assert_eq!(step(me, &[(1, chosen()), (2, empty())]), joins);
         assert!(is_divided(step(me, &[(1, chosen()), (2, empty()), (3, whole(3, 50))])));
@@ -230,4 +232,37 @@ fn of_two_restores_in_one_second_the_later_wins() {
     let reports = [(1, chosen()), (2, later)];
     assert_eq!(step(1, &reports), Step::StartOver);
     assert!(is_divided(step(2, &reports)));
+}
+
+#[test]
+fn a_restore_replaces_nothing_while_a_later_change_may_be_on_a_silent_disk() {
+    for me in [1, 2] {
+        assert!(is_divided(step(me, &[(1, chosen()), (2, whole(3, 50))])));
+    }
+    let of_second = Report { history: Some(History { author: 2, ..RESTORED }), ..chosen() };
+    let reports = [whole(3, 50), of_second, whole(3, 50), whole(3, 50)];
+    assert!(is_divided(step_of_five(&reports[..3], None)));
+    assert_eq!(step_of_five(&reports, None), Step::StartOver);
+}
+
+#[test]
+fn a_sole_voter_first_hears_the_other_nodes_of_its_cluster_file() {
+    let alone = |report| Report { members: Some(members(&[1])), ..report };
+    assert_eq!(step(1, &[(1, alone(whole(1, 5)))]), silent("n2 n3"));
+    assert_eq!(step(1, &[(1, alone(whole(1, 5))), (2, empty()), (3, empty())]), join(1, 5));
+    assert_eq!(step(1, &[(1, alone(whole(1, 5))), (2, whole(2, 9)), (3, whole(2, 9))]), join(2, 9));
+    assert!(is_divided(step(1, &[(1, alone(chosen())), (2, whole(2, 9)), (3, whole(2, 9))])));
+    let reports = [(1, alone(whole(1, 5)))].into();
+    let heard = Heard { me: 1, reports, listed: members(&[1]), raised: None };
+    assert_eq!(heard.next_step(), join(1, 5));
+}
+
+#[test]
+fn five_nodes_do_without_an_entry_that_only_a_full_disk_has_but_three_cannot() {
+    let full = Report { has_disk_trouble: true, ..whole(1, 6) };
+    assert_eq!(step(1, &[(1, whole(1, 5)), (2, whole(1, 5)), (3, full.clone())]), join(1, 6));
+    let mut reports = [whole(1, 5), whole(1, 5), whole(1, 5), whole(1, 5), full];
+    assert_eq!(step_of_five(&reports, None), Step::RaiseTerm(LeastTerm { history: REAL, term: 3 }));
+    reports[1..4].iter_mut().for_each(|report| report.stored_term = 3);
+    assert_eq!(step_of_five(&reports, Some(3)), join(1, 5));
 }

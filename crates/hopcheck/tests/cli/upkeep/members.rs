@@ -93,9 +93,10 @@ fn a_name_can_be_used_again_at_another_address() {
         run(&cluster, "log members", "next.toml").exits(0);
         drop(node.replace(started));
     }
-    // Going back to the old address would cut the node off.
+    // It is not moved to another address, even one at which a node of its name answers.
+    let _second = start(&cluster, "log3", CONFIG);
     let refusal = upkeep(&cluster, "log members").exits(2).stderr;
-    assert!(refusal.contains("`log3` doesn't answer at"), "{refusal}");
+    assert!(refusal.contains("give a node at a new address a new name"), "{refusal}");
     cluster.kill("log1");
     assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
     assert_eq!(history(&cluster).len(), 3);
