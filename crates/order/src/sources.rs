@@ -467,6 +467,7 @@ impl Sources {
             self.roster.set_stale_since_us(switch, is_long.then_some(since_us));
             take_back(&mut self.reported_us[index]);
             take_back(&mut self.sources[index].stepped_back_us);
+            take_back(&mut self.sources[index].trusted_until_us);
         }
         let wall_us = self.clock.wall_us();
         let ended =
@@ -511,6 +512,23 @@ mod tests {
         let time_us = lag(&mut sources, 5 * SECOND_US) - 1000;
         let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1));
         assert_eq!((moment.time_us, moment.timing), (time_us, Timing::Reported));
+    }
+
+    #[test]
+    fn a_source_that_a_fast_leader_never_hears_is_not_awaited_until_its_time() {
+        let mut sources = Sources::new(Settings::default());
+        sources.resume(Roster::new((0..20).map(SwitchId), []), START_US);
+        for wall_us in (START_US..START_US + SECOND_US).step_by(20_000) {
+            sources.handle_wall_time(wall_us);
+            for switch in (1..20).map(SwitchId) {
+                let time_us = wall_us - 3600 * SECOND_US;
+                let report = Progress { switch, time_us, last_seq: Seq(0), sign_off: false };
+                sources.handle_progress(report, Seq(0));
+            }
+            sources.advance();
+        }
+        assert!((1..=sources.now_us()).contains(&sources.unheard_since_us()));
+        assert!(sources.now_us() < START_US);
     }
 
     #[test]

@@ -90,7 +90,9 @@ pub(crate) fn judge(
                 });
                 is_crowded |= window.is_crowded;
                 found = window.take_unsure(judgement.unexpected);
-            } else if weigh(&doubts.stale, &open).len() < open.len() {
+            } else if !open.iter().all(|it| doubts.may_spare(it))
+                || weigh(&doubts.stale, &open).len() < open.len()
+            {
                 reason = Reason::Stale;
             }
         }

@@ -55,3 +55,9 @@ fn nor_among_many() {
 fn nor_while_deep_rewinds_are_put_off() {
     check(|seed| Trace { short_handed_us: seed % 7 * 50_000..700_000, ..edited(seed, 3000) });
 }
+
+#[test]
+fn later_intents_are_not_taken_for_a_close_change() {
+    let counts = run_traces([539], 1000, |seed| edited(seed, 700));
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+}

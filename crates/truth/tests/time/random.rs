@@ -6,6 +6,7 @@ use std::ops::Range;
 use hopcheck_compare::{Features, random_case};
 use hopcheck_model::{Change, Kind, Match, Op, Outcome, Reason, Seq, Step, SwitchId, json};
 use hopcheck_order::Settings;
+use hopcheck_truth::stands;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -92,12 +93,16 @@ fn check_answers(trace: &Trace, log: &Log, seed: u64) {
         let (mut oracle, mut cause) = (trace.oracle(), None);
         for (change, _) in &trace.changes {
             let name = trace.network.switch_name(change.switch);
-            if (name, change.seq) == (&notice.switch, notice.seq) {
+            if (name, change.seq) == (&notice.switch, notice.seq) && !notice.audit {
                 assert_eq!(notice.seqs[name], change.seq, "seed {seed}");
                 cause = Some(Step::from(change.clone()));
             } else if notice.seqs.get(name).is_some_and(|&seq| change.seq <= seq) {
                 oracle.load(change.switch, &change.ops);
             }
+        }
+        if notice.audit {
+            assert!(notice.violations.iter().all(|it| stands(it, &oracle)), "seed {seed}: audit");
+            continue;
         }
         oracle
             .confirm(&cause.unwrap(), &notice.violations)
