@@ -12,10 +12,13 @@ nested rewrite keeps one end: the one that the packet is already bound for, if i
 still lists the loop, and says that it is incomplete, and the verdict is `too_complex` with the loop under `suspected`. Whatever concludes that
 a finding is absent asks `Walker::has_given_up`. The from-scratch checker does likewise in a trace, and in the one-header question that alerts ask.
 
+The first fix left out only a rewrite's ends. The model tester `pages` got round it with 32 gateways behind ECMP, with one end each (`recursive-tunnel-by-ecmp`).
+So such a packet also takes one port of each fan, and if that isn't enough, so does any packet in a tunnel.
+
 **Not taken.** Cutting the graph off leaves vertices that witnesses then look up in vain, and shows no loop at all. Erasing buried headers is exact only if
 none is ever uncovered, which fails as soon as some ends are still reachable.
 
-**Tests.** `compare/tests/bounds.rs` (200 ends, which didn't end before; 6 ends stay exact), `questions::a_trace_into_a_tunnel…`, and
+**Tests.** `compare/tests/bounds.rs` (200 ends, and 250 gateways, which didn't end before; 6 ends stay exact), `questions::a_trace_into_a_tunnel…`, and
 `searches_that_give_up_alter_no_answer`, which holds every firm answer against the checker with the limit near zero.
 
 **Cost.** Past about 13 ends the loop, and its repair, are `too_complex`. Traces have a new field, `too_complex`.

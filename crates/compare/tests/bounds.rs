@@ -4,7 +4,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use hopcheck_engine::{Diff, Engine};
-use hopcheck_model::{Edit, Judgement, Kind, Network, Reason, Scope, Step, Targets, json};
+use hopcheck_model::{Edit, End, Judgement, Kind, Network, Reason, Scope, Step, Targets, json};
+use hopcheck_oracle::Oracle;
 use serde_json::{Value, json};
 
 /// Only there to end a test that hangs. The work takes a second or two.
@@ -111,6 +112,44 @@ fn with_many_ends_it_is_too_complex_and_its_loop_is_still_shown() {
         let harmless = step(&engine, "leaf0", vec![route("192.0.2.0/24", json!("deliver"))]);
         assert_eq!(engine.judge(&harmless), Judgement::default());
         assert_eq!(engine.audit(), Default::default());
+    });
+}
+
+#[test]
+fn so_it_is_when_many_gateways_behind_ecmp_have_one_end_each() {
+    unless_it_hangs(|| {
+        let gateways = Vec::from_iter((0..250).map(|it| format!("gw{it}")));
+        let mut switches = vec![json!({"name": "spine", "transit": true})];
+        switches.extend(gateways.iter().map(|name| json!({"name": name})));
+        let links = Vec::from_iter(gateways.iter().map(|it| json!([it, "up", "spine", it])));
+        let mut base = Vec::from_iter(gateways.iter().enumerate().map(|(number, name)| {
+            let outer =
+                json!({"type": "vxlan", "src": format!("10.254.0.{number}"), "dst": "10.255.0.1"});
+            (name.clone(), vec![route("0.0.0.0/0", json!({"encap": outer, "ports": ["up"]}))])
+        }));
+        let spine = vec![
+            route("0.0.0.0/0", json!({"ports": gateways})),
+            route("10.255.0.1", json!("deliver")),
+        ];
+        base.push(("spine".into(), spine));
+        let mut engine = loaded(
+            json!({"switches": switches, "links": links}),
+            Scope::everything(),
+            base.clone(),
+        );
+        let withdrawal =
+            step(&engine, "spine", vec![json!({"op": "delete_route", "dst": "10.255.0.1"})]);
+        assert_eq!(engine.judge(&withdrawal).doubt, Some(Reason::TooComplex));
+        let audit = engine.audit();
+        assert!(!audit.too_complex.is_empty());
+        assert!(audit.faults.iter().any(|it| it.witness.kind == Kind::Loop), "{audit:?}");
+
+        let (network, mut oracle) = (engine.network(), Oracle::new(engine.network().clone()));
+        base.into_iter().for_each(|(switch, ops)| oracle.apply(&step(&engine, &switch, ops)));
+        oracle.apply(&withdrawal);
+        let header = json::parse_header(network, br#"{"dst": "192.0.2.1"}"#).unwrap();
+        let (trace, _) = oracle.trace(&header, (network.switch_id("gw0").unwrap(), None), 1);
+        assert_eq!((trace.too_complex, trace.paths[0].end), (true, End::Loop));
     });
 }
 

@@ -78,7 +78,7 @@ impl<'a> Graph<'a> {
         sets: &mut Sets,
         first: Stack,
         has_starts: impl Fn(SwitchId) -> bool,
-        nested_ends: usize,
+        nested_moves: usize,
     ) -> Graph<'a> {
         // A VRF that the network lacks has no headers.
         let exists = cut.network.has_vrf(sets.block.range.first.vrf);
@@ -93,7 +93,7 @@ impl<'a> Graph<'a> {
             arrival: port.cloned().into(),
             stack: first.clone(),
         });
-        let (graph, nodes) = Graph::explore(cut, sets, states, Bdd::TRUE, nested_ends);
+        let (graph, nodes) = Graph::explore(cut, sets, states, Bdd::TRUE, nested_moves);
         let start = |((switch, port), node): ((SwitchId, Option<&'a Name>), _)| {
             let is_entry = port.is_some() || !cut.network.switch(switch).transit;
             Start { switch, port, is_entry, node }
@@ -116,12 +116,12 @@ impl<'a> Graph<'a> {
         sets: &mut Sets,
         states: impl Iterator<Item = State>,
         headers: Bdd,
-        nested_ends: usize,
+        nested_moves: usize,
     ) -> (Graph<'a>, Vec<NodeId>) {
         let mut numbering = Numbering::default();
         let firsts = states.map(|state| numbering.id(cut, state)).collect();
         let mut hops = Hops::new(cut, sets);
-        (hops.only, hops.nested_ends_left) = (headers, nested_ends);
+        (hops.only, hops.nested_moves_left) = (headers, nested_moves);
         let mut nodes = Vec::new();
         while let Some(state) = numbering.states.get(nodes.len()).cloned() {
             let moves = hops.moves(&state).into_iter().map(

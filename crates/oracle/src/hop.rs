@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 /// The limit on nested tunnels for questions about one header, which a cluster's leader answers. A
 /// tunnel to N ends that is routed into itself has N^4 stacks.
-pub(crate) const MOST_NESTED_ENDS: usize = 5000;
+pub(crate) const MOST_NESTED_MOVES: usize = 20_000;
 
 /// One header of a stack. A field that isn't set is the starting header's. The VRF is always set.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -135,8 +135,8 @@ pub(crate) struct Hops<'a, 's> {
     sets: &'s mut Sets,
     /// The headers whose moves are asked for.
     pub only: Bdd,
-    /// How many more ends of tunnels inside tunnels may be followed, beside one for each rewrite.
-    pub nested_ends_left: usize,
+    /// After so many more moves in tunnels inside tunnels, a packet in a tunnel takes only one way.
+    pub nested_moves_left: usize,
     /// Whether some were left out.
     pub has_omitted: bool,
     filtered: HashMap<(SwitchId, Stage, Option<&'a Name>, Stack), Choices<'a>>,
@@ -149,7 +149,7 @@ impl<'a, 's> Hops<'a, 's> {
             cut,
             sets,
             only: Bdd::TRUE,
-            nested_ends_left: usize::MAX,
+            nested_moves_left: usize::MAX,
             has_omitted: false,
             filtered: HashMap::default(),
             routed: HashMap::default(),
@@ -178,6 +178,11 @@ impl<'a, 's> Hops<'a, 's> {
             }
         }
         moves.retain(|it| !it.when.is_empty());
+        if self.omits(&state.stack, moves.len()) {
+            moves.truncate(1);
+        }
+        let nested = moves.iter().filter(|it| it.to.as_ref().is_ok_and(|to| to.stack.len() > 2));
+        self.nested_moves_left = self.nested_moves_left.saturating_sub(nested.count());
         moves
     }
 
@@ -283,15 +288,18 @@ impl<'a, 's> Hops<'a, 's> {
         moves.push(Move::portless(when, action, Err(end)));
     }
 
+    /// Whether the limit is past, and leaves a packet in a tunnel only one of so many ways.
+    fn omits(&mut self, stack: &[Layer], ways: usize) -> bool {
+        let omits = self.nested_moves_left == 0 && stack.len() > 1 && ways > 1;
+        self.has_omitted |= omits;
+        omits
+    }
+
     /// Past the limit, only the end that the packet is already bound for, or else the first.
     fn ends(&mut self, stack: &[Layer], rewrite: &'a Rewrite) -> &'a [Header] {
-        let is_nested = stack.len() - usize::from(rewrite.decap) > 1;
-        let more = if is_nested { rewrite.encap.len().saturating_sub(1) } else { 0 };
-        if let Some(left) = self.nested_ends_left.checked_sub(more) {
-            self.nested_ends_left = left;
+        if !self.omits(stack, rewrite.encap.len()) {
             return &rewrite.encap;
         }
-        self.has_omitted = true;
         let again = rewrite.encap.iter().position(|it| Layer::constant(it) == *outermost(stack));
         &rewrite.encap[again.unwrap_or(0)..][..1]
     }

@@ -217,7 +217,7 @@ impl Oracle {
             sets,
             first,
             |it| switches.contains(&it),
-            hop::MOST_NESTED_ENDS,
+            hop::MOST_NESTED_MOVES,
         );
         let found = findings::findings(&graph, sets, &self.cut.intents, &[]);
         found.all.into_iter().map(|(finding, _)| finding).collect()

@@ -2,7 +2,7 @@
 
 use crate::Oracle;
 use crate::cut::Cut;
-use crate::hop::{Arrival, Hops, Layer, MOST_NESTED_ENDS, Move, State, outermost};
+use crate::hop::{Arrival, Hops, Layer, MOST_NESTED_MOVES, Move, State, outermost};
 use crate::sets::Sets;
 use crate::table::Table;
 use crate::witness::headers;
@@ -74,7 +74,7 @@ impl States {
     fn new(cut: &Cut, header: &Header, start: State) -> States {
         let mut sets = Sets::of_one(header);
         let mut hops = Hops::new(cut, &mut sets);
-        hops.nested_ends_left = MOST_NESTED_ENDS;
+        hops.nested_moves_left = MOST_NESTED_MOVES;
         let mut states = States {
             steps: Vec::new(),
             came_by: vec![None],

@@ -53,8 +53,8 @@ impl Graph {
                 builder.expand(vertex);
             }
             let nesting = &mut builder.walker.nesting;
-            if builder.nested_work > class.plane.settings.nesting_limit && !nesting.is_spent {
-                nesting.is_spent = true;
+            if builder.nested_work > class.plane.settings.nesting_limit && nesting.narrow() {
+                builder.nested_work = 0;
                 builder.graph.keep_only_roots(roots);
             }
         }
@@ -232,7 +232,9 @@ impl<'p> Builder<'_, 'p> {
             }
             (Spot::Fan(fan), Some(packet)) if self.abridge(stack, packet, fan).is_some() => {}
             (Spot::Fan(fan), _) => {
-                for place in self.walker.fans.span(fan) {
+                let places = self.walker.fans.span(fan);
+                let ways = self.walker.nesting.ways(stack.depth(), places.len());
+                for place in places.take(ways) {
                     let spoke = self.walker.fans.spoke(place);
                     let permitted = self.walker.permitted(view, class, packet, spoke);
                     if let Some(departure) = spoke.departure {
