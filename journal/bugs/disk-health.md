@@ -8,7 +8,7 @@
 |---|---|---|
 | A leader with a stalled disk kept office, and a stalled follower counted as redundant | A write of the log that takes 5 s is trouble | The simulation's `stalls` |
 | One node that couldn't write its ledger hung `load` | So is a ledger segment that fails, or takes 10 s. A follower in trouble ends its supplies, and a leader hands over | `a_base_is_loaded_although_one_node_cannot_write_its_ledger` |
-| Verifiers rebuilt for ever from a follower that lagged | A replica that was too far behind is rebuilt from the leader | None in the suite, only the tester's script with `--cut`. The test that was written passed without the fix too, and its long cut piled up threads in the relays |
+| Verifiers rebuilt for ever from a follower that lagged | A replica that was too far behind is rebuilt from the leader | `verifiers_are_rebuilt_although_a_follower_lags_by_more_than_is_retained` |
 | A node couldn't start on a full disk, so its peers waited for its report | The start's writes wait for room, while the node answers | `stalls` |
 
 Only a full log keeps a node from campaigning. One whose ledger is stuck may have the longest log, and hands over once it leads.

@@ -9,4 +9,4 @@ doubling pauses, and the first answer counts. If that is on a new link, a stream
 
 **Test.** The story `dead_links` of the simulation's `stalls`.
 
-**Cost.** Up to five more connections to a peer in each 2 s that it is silent.
+**Cost.** With one follower frozen, a cluster of three opens 6.8 connections a second, where it opened 3.5. A follower that is alone opens 64 for its pre-votes, as before, and gives each up after a second.

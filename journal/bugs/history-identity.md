@@ -21,7 +21,7 @@ or below its commit index. The only guard was the generation: a higher one alway
 ## Why it is safe
 
 1. *Within a history, Raft holds.* Only disks of that history vote and acknowledge in it, and it has one author, so its entry ids are unique.
-2. *One history at a time commits.* A disk is in one history, and two can't both have two of three, or three of five. A node starts Raft only
+2. *One history at a time commits.* A disk is in one history, and two can't both have two of three, or three of five. Histories may have different members, so where they meet this is counted by the cluster file too. A node starts Raft only
    if no quorum consists of peers that are silent, empty or foreign, so one real disk never revives a log alone.
 3. *No entry crosses.* A node changes history only with no entry past the first, or after setting all aside. It doesn't do so while Raft runs: it stops.
 4. *No change that is acknowledged after a restore is given up for it.* The node decides with Raft stopped, from its snapshot and all its entries,
@@ -39,7 +39,7 @@ or below its commit index. The only guard was the generation: a higher one alway
 **What it assumes.** Clocks: a restoring machine whose clock is behind the last change is refused, which is safe. One whose clock is ahead
 displaces changes up to that time, which are then in `set-aside`. Only steps count as changes: waivers and alert settings don't.
 
-**What is left.** A drill at the same addresses, under the same cluster name, is a restore until the real log records a change. Two logs of
+**What is left.** A node with a foreign folder that it won't give up holds up a restore until it is stopped or emptied, and the message names it. A drill at the same addresses, under the same cluster name, is a restore until the real log records a change. Two logs of
 0.5.0 or earlier have the same identity. A disk copied in the milliseconds between a founding and the first entry, if all other disks are empty, lends its identity to the next founding.
 
 A restore that was cut short is undone when the folder is next opened. Otherwise its backup's members were dialled, and a drill's changes went to the original (the model tester `upkeep`, interrupted-drill-reaches-original).

@@ -115,7 +115,11 @@ impl Machine for LedgerMachine {
 
     fn changed_at_us(&self, later: &[Bytes]) -> u64 {
         let batches = later.iter().filter_map(|entry| Batch::open_entry(entry));
-        let applied_us = self.ledger.state().clock.last_unix_us.unwrap_or(0);
+        let state = self.ledger.state();
+        // A base has no time, so it counts as the earliest change there can be.
+        let applied_us =
+            state.clock.last_unix_us.unwrap_or((state.head.base != Base::Empty).into());
+        drop(state);
         batches.map(|(unix_us, ..)| unix_us).fold(applied_us, u64::max)
     }
 

@@ -34,7 +34,7 @@ pub trait Machine: Send + 'static {
 
     /// When the last change was logged, in Unix microseconds, counting `later` entries that are
     /// not applied yet. A node doesn't give up its log for a restore that was made before then.
-    /// With no `later` entries it must be quick.
+    /// It is 0 only if nothing has been recorded. With no `later` entries it must be quick.
     fn changed_at_us(&self, _later: &[Bytes]) -> u64 {
         0
     }

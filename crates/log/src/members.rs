@@ -75,8 +75,8 @@ fn refuse_a_log_of_their_own(replica: &Replica, raft: &Raft, wanted: &Members) -
         && Members::from(stored.membership()).voters == wanted.voters;
     if are_founders && replica.report().changed_at_us == 0 {
         return Err(Declined::failed(
-            "nothing was changed: these nodes have founded a log of their own, which has recorded \
-             no change. If they are to replace others, stop them, empty their folders, and replace \
+            "nothing was changed: these nodes have founded a log of their own, which has \
+             no base. If they are to replace others, stop them, empty their folders, and replace \
              one node at a time",
         ));
     }

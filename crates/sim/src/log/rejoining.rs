@@ -89,10 +89,15 @@ impl Stage {
         self.kill(&behind);
         self.wait(10, 20)?;
         // The leader syncs all that the follower has. A synced entry may have been acknowledged.
-        for name in [&full, leader] {
-            self.world.disk(name).state().is_full = true;
-            self.wait(8, 10)?;
+        self.world.disk(&full).state().is_full = true;
+        let disk = self.world.disk(leader).clone();
+        let goal = disk.state().writes_done + 3;
+        for _ in 0..500 {
+            if disk.state().writes_done < goal {
+                self.wait(1, 1)?;
+            }
         }
+        disk.state().is_full = true;
         self.wait(40, 80)?;
         self.kill(leader);
         self.world.disk(leader).state().is_full = false;

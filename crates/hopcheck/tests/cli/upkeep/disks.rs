@@ -1,12 +1,14 @@
-//! One log node that can't write, freezes, or is short of open files.
+//! One log node that can't write, lags far behind, freezes, or is short of open files.
 
+use super::relays::Relays;
 use super::{CONFIG, await_log_status, changes, replace_log, upkeep};
-use crate::harness::{Background, Cluster, PATIENCE, eventually, fabric, hopcheck};
+use crate::harness::{Background, Cluster, PATIENCE, change, eventually, fabric, hopcheck};
 use nix::sys::signal::Signal;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 const LOGS: [&str; 3] = ["log1", "log2", "log3"];
 
@@ -31,6 +33,40 @@ fn a_base_is_loaded_although_one_node_cannot_write_its_ledger() {
         fs::remove_dir(draft).unwrap();
         eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
     }
+}
+
+#[test]
+fn verifiers_are_rebuilt_although_a_follower_lags_by_more_than_is_retained() {
+    let mut cluster = Cluster::fabric(&["--log-nodes", "5", "--shards", "2", "--rewind-s", "1"]);
+    let file = cluster.dir.path().join(CONFIG);
+    let mut config = hopcheck_net::Config::load(&file).unwrap();
+    (config.retention.changes, config.retention.hours) = (1000, 0);
+    config.log.snapshot_after_kib = 16;
+    config.save(&file).unwrap();
+    let relays = Relays::insert(&mut cluster, Duration::ZERO);
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    let (logs, lagging) = ([&LOGS[..], &["log4", "log5"]].concat(), a_follower(&cluster));
+    relays.cut(lagging, &logs);
+
+    // A group goes to every shard.
+    let group = [serde_json::json!({"op": "set_group", "id": "g", "ports": ["t1"]})];
+    let mut seqs = 1..;
+    eventually("its position is no longer retained", || {
+        let same = |seq| change("spine1", seq, &group);
+        cluster.submit(&seqs.by_ref().take(100).map(same).collect::<String>()).exits(0);
+        (cluster.status()["retained_from"].as_u64()? > 100).then_some(())
+    });
+    let verifiers = ["verifier1", "verifier2", "verifier3"];
+    verifiers.iter().for_each(|name| cluster.kill(name));
+    // This leader could still feed them from its memory.
+    cluster.kill(&cluster.leader());
+    // So the one that lags is the only follower that they can ask.
+    let leader = cluster.leader();
+    let others = logs.iter().filter(|name| **name != leader && **name != lagging);
+    others.for_each(|name| relays.cut(name, &verifiers));
+    verifiers.iter().for_each(|name| cluster.restart(name));
+    let run = cluster.run("submit", &["--deadline-ms", "120000", "-"], &change("tor1", 1, &group));
+    assert_eq!(run.verdicts(), ["tor1 1 safe"]);
 }
 
 #[test]

@@ -78,6 +78,8 @@ fn new_nodes_that_found_a_log_of_their_own_are_no_success() {
     });
     let refusal = run(&cluster, "log members", "new.toml").exits(2).stderr;
     assert!(refusal.contains("founded a log of their own"), "{refusal}");
+    // These founders have a base, though no change yet.
+    upkeep(&cluster, "log members").exits(0);
 }
 
 #[test]

@@ -69,6 +69,16 @@ fn relay(mut near: TcpStream, inner: &str, cuts: &Cuts, delay: Duration) -> io::
     let frame = hopcheck_net::Frame::from(bytes::Bytes::from(greeting.clone()));
     let (_protocol, _cluster, from, to): (u32, String, String, String) = frame.decode().unwrap();
     let delay = if from.chars().last() == to.chars().last() { Duration::ZERO } else { delay };
+    // A node that is cut off keeps dialling, and gives each try up after a second.
+    near.set_read_timeout(Some(Duration::from_millis(20)))?;
+    while cuts.lock().contains(&pair(&from, &to)) {
+        match near.peek(&mut [0]) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Ok(0) | Err(_) => return Ok(()),
+            Ok(_) => sleep(Duration::from_millis(20)),
+        }
+    }
+    near.set_read_timeout(None)?;
     // The round trips of TCP and TLS, and the greeting's way there.
     sleep(5 * delay);
     let mut far = TcpStream::connect(inner)?;
