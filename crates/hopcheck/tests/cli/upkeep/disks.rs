@@ -54,7 +54,8 @@ fn verifiers_are_rebuilt_although_a_follower_lags_by_more_than_is_retained() {
     eventually("its position is no longer retained", || {
         let same = |seq| change("spine1", seq, &group);
         cluster.submit(&seqs.by_ref().take(100).map(same).collect::<String>()).exits(0);
-        (cluster.status()["retained_from"].as_u64()? > 100).then_some(())
+        // With a margin, since each node drops history at its own time.
+        (cluster.status()["retained_from"].as_u64()? > 3000).then_some(())
     });
     let verifiers = ["verifier1", "verifier2", "verifier3"];
     verifiers.iter().for_each(|name| cluster.kill(name));
