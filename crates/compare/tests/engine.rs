@@ -100,6 +100,11 @@ fn seeds_that_a_soak_once_failed_on_get_the_same_answers() {
         (11_530_066, probing, "a deny hides that a leaf's own path leaves its routes"),
         (12_080_775, tiers, "a filter for one address of a leaf makes its digest stale"),
         (958_133_308, rewrites, "a changed filter steers everything to a prefix's home"),
+        (
+            70_512,
+            Features { low_limits: true, ..rewrites },
+            "a witness's own walk leaves its path out",
+        ),
         (30_406_209, Features::default(), "the nearer looks use up the work limit"),
         (200_033, rewrites, "a route that decapsulates delivers inside the fence"),
         (930_003_111, rewrites, "an audit comes to a looping switch only by a door that denies"),

@@ -295,7 +295,10 @@ impl Judge<'_> {
                 continue;
             };
             let witness = self.witness(comparison, &finding, header);
-            let mut witness = witness.expect("a finding has a path that shows it");
+            let Some(mut witness) = witness else {
+                assert!(self.walker.nesting.omissions > 0, "a finding has a path that shows it");
+                continue;
+            };
             witness.addresses = vec![
                 self.shown
                     .clone()
