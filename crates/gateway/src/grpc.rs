@@ -66,8 +66,12 @@ impl Peer {
         // Two clients that give no number are not making the same attempt.
         let submission = if is_keyed { attempt } else { rand::random() };
         let attempt = hopcheck_messages::Attempt { submission, line: 0, has_key: !key.is_empty() };
-        let sending =
-            if sending == 0 { Sendings::Own(rand::random()) } else { Sendings::Given(sending) };
+        // Or one credential's refusal would hold for another's line under the same number.
+        let holder = self.caller.name().map_or(0, |name| Key::new(&name).attempt());
+        let sending = match sending {
+            0 => Sendings::Own(rand::random()),
+            _ => Sendings::Given(sending ^ holder),
+        };
         let caller = self.caller.clone();
         Settings {
             mode,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -81,6 +81,7 @@ impl Manifest {
         frame::push(&mut bytes, 0, self);
         let draft = folder.join("manifest.draft");
         let file = File::create(&draft)?;
+        file.set_permissions(fs::Permissions::from_mode(0o600))?;
         host.write(&draft, &file, 0, &bytes)?;
         host.sync(&draft, &file)?;
         host.sync_path(&folder.join("files"))?;

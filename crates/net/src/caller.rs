@@ -6,7 +6,7 @@
 use std::future::pending;
 use std::time::{Duration, SystemTime};
 
-use hopcheck_model::{Change, Expect, Name};
+use hopcheck_model::{Change, Expect, Kind, Name, Op};
 use tokio::sync::watch;
 
 use crate::{Access, Identity, Revoked};
@@ -92,10 +92,37 @@ impl Caller {
         if !self.access.may_change(switch) {
             return Err(format!("this credential may not change `{switch}`"));
         }
-        if Expect::is_blanket(&change.expect) && !self.access.may_expect_anything() {
-            let why = "an `expect` this broad needs a credential made with --expect-anything; \
-                       give it a `match` that is narrower than an IPv4 /8 or an IPv6 /32";
-            return Err(why.into());
+        self.may_excuse([change]).map_err(str::to_owned)
+    }
+
+    /// Says why not, if the changes of one step excuse more faults between them than the caller may.
+    pub fn may_excuse<'a>(
+        &self,
+        step: impl IntoIterator<Item = &'a Change>,
+    ) -> Result<(), &'static str> {
+        if self.access.may_expect_anything() {
+            return Ok(());
+        }
+        let (mut expected, mut local) = (Vec::new(), Vec::new());
+        for change in step {
+            expected.extend_from_slice(&change.expect);
+            // A local prefix excuses its black holes at every switch.
+            local.extend(change.ops.iter().filter_map(|op| match op {
+                Op::SetLocal(it) => {
+                    Some(Expect { kind: Kind::BlackHole, matching: it.matching(), intent: None })
+                }
+                _ => None,
+            }));
+        }
+        if Expect::is_blanket(&expected) {
+            return Err("an `expect` this broad needs a credential made with --expect-anything; \
+                        give it a `match` that is narrower than an IPv4 /8 or an IPv6 /32");
+        }
+        if Expect::is_blanket(&local) {
+            return Err(
+                "local prefixes that add up to an IPv4 /8 or an IPv6 /32 need a credential \
+                        made with --expect-anything",
+            );
         }
         Ok(())
     }

@@ -28,9 +28,9 @@ pub enum Access {
     Switches(Vec<String>),
     /// Everything in the public API, and the upkeep of the log.
     Admin,
-    /// A node of the cluster.
+    /// A node of the cluster. As a gateway's client, it only reads.
     Node(Role),
-    /// Like `Switches`, and their changes may have an `expect` of any breadth.
+    /// Like `Switches`, and their changes may have an `expect` or a local prefix of any breadth.
     ExpectAnything(Vec<String>),
 }
 
@@ -38,11 +38,11 @@ impl Access {
     /// Whether the holder may record changes or report progress for `switch`.
     pub fn may_change(&self, switch: &str) -> bool {
         match self {
-            Access::ReadOnly => false,
+            Access::ReadOnly | Access::Node(_) => false,
             Access::Switches(names) | Access::ExpectAnything(names) => {
                 names.iter().any(|name| hopcheck_model::fits_pattern(name, switch))
             }
-            Access::Admin | Access::Node(_) => true,
+            Access::Admin => true,
         }
     }
 
@@ -54,7 +54,7 @@ impl Access {
 
     /// Whether the holder may load the base, edit the network, set intents and the like.
     pub fn is_admin(&self) -> bool {
-        matches!(self, Access::Admin | Access::Node(_))
+        *self == Access::Admin
     }
 }
 

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use hopcheck_model::Name;
@@ -96,6 +97,7 @@ impl Revocations {
             // A file that can't be read has nothing to keep.
             _ = all.load(folder);
             let mut file = File::create(&draft)?;
+            file.set_permissions(fs::Permissions::from_mode(0o600))?;
             file.write_all(&serde_json::to_vec_pretty(&all.known())?)?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;

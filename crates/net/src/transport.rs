@@ -18,8 +18,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::socket::Socket;
 use crate::{
-    Access, Config, Credential, Identity, Link, LinkError, MAX_FRAME_BYTES, Node, Revocations,
-    Role, SERVER_NAME, TlsError, simulation,
+    Access, Config, Credential, Identity, Link, LinkError, MAX_FRAME_BYTES, Node, REVOKE_SERVICE,
+    Revocations, Role, SERVER_NAME, TlsError, simulation,
 };
 
 /// The service by which the log replicates. With TLS, it takes log nodes and administrators only.
@@ -66,7 +66,13 @@ impl Transport {
         let credential = config.tls.as_ref().map(load).transpose()?;
         let cluster = config.cluster.as_str().into();
         let revocations = Revocations::default();
-        config.tls.iter().try_for_each(|folder| revocations.load(folder))?;
+        if let Err(error) = config.tls.iter().try_for_each(|folder| revocations.load(folder)) {
+            // The file is private to the administrator who revoked, who may be another user.
+            if config.node(name).is_err() {
+                return Err(error.into());
+            }
+            tracing::warn!(%error, "the revocations will come from the log");
+        }
         Ok(Self { cluster, name: name.into(), credential, revocations })
     }
 
@@ -249,13 +255,16 @@ impl Transport {
             Some(holder) if holder.name != *from || holder.cluster != *cluster => {
                 Err(format!("`{from}` showed the certificate of `{}`", holder.name))
             }
-            Some(holder) if !holder.access.is_admin() => {
+            Some(holder) if !matches!(holder.access, Access::Admin | Access::Node(_)) => {
                 Err(format!("`{from}` has a client's credential, which works at gateways only"))
             }
             Some(Identity { access: Access::Node(role), .. })
                 if service == LOG_SERVICE && *role != Role::Log =>
             {
                 Err(format!("`{from}` is a {role}, and only log nodes may take part in the log"))
+            }
+            Some(Identity { access: Access::Node(role), .. }) if service == REVOKE_SERVICE => {
+                Err(format!("`{from}` is a {role}, and only an administrator may revoke"))
             }
             _ => Ok(()),
         }

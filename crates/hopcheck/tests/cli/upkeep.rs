@@ -9,6 +9,7 @@ mod outages;
 mod relays;
 mod restores;
 mod revocation;
+mod rights;
 
 use crate::harness::{
     Background, Cluster, Run, change, eventually, fabric, free_ports, hopcheck, route,

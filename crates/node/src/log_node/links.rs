@@ -22,11 +22,15 @@ const GATHER_BYTES: usize = 256 << 10;
 
 pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     link.move_here()?;
-    let (office, id) = await_office(&node, &mut link.sender).await?;
+    let mut revoked = follow_revocations(&node);
+    let (office, id) = await_office(&node, &mut link.sender, &mut revoked).await?;
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
     office.send(Event::Gateway(id, link.peer.into(), queue)).await?;
+    // The gateway may have let a frame through before it heard of a revocation. So one ends the link,
+    // and on the next the gateway checks each unanswered line again.
     let read = async {
         while let Ok(frame) = link.receiver.recv_frame().await
+            && revoked.has_changed().is_ok_and(|has_grown| !has_grown)
             && office.changes.send((id, frame)).await.is_ok()
         {}
     };
@@ -35,7 +39,8 @@ pub async fn serve_gateway(node: Arc<LogNode>, mut link: Link) -> anyhow::Result
 
 pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Result<()> {
     link.move_here()?;
-    let (office, id) = await_office(&node, &mut link.sender).await?;
+    let (office, id) =
+        await_office(&node, &mut link.sender, &mut follow_revocations(&node)).await?;
     let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
     let read = async {
         let Ok(FromVerifier::Report(report)) = link.receiver.recv().await else { return };
@@ -49,16 +54,20 @@ pub async fn serve_verifier(node: Arc<LogNode>, mut link: Link) -> anyhow::Resul
     relay(&office, id, read, write(&node, link.sender, queued)).await
 }
 
-async fn await_office(node: &LogNode, sender: &mut LinkSender) -> anyhow::Result<(Office, LinkId)> {
+/// Leaves `revoked` at the list that the peer has been sent.
+async fn await_office(
+    node: &LogNode,
+    sender: &mut LinkSender,
+    revoked: &mut watch::Receiver<Revoked>,
+) -> anyhow::Result<(Office, LinkId)> {
     static LINKS: AtomicU32 = AtomicU32::new(0);
     let members = || {
         let members = node.log.status().members.into_iter();
         members.map(|member| Node::new(member.name, Role::Log, member.address)).collect()
     };
     let mut offices = node.office.subscribe();
-    let mut revoked = follow_revocations(node);
     let office = loop {
-        pass_on(&mut revoked, sender);
+        pass_on(revoked, sender);
         if let Some(office) = offices.borrow_and_update().clone() {
             break office;
         }
@@ -67,7 +76,7 @@ async fn await_office(node: &LogNode, sender: &mut LinkSender) -> anyhow::Result
         }
     };
     super::revocations::refresh(node);
-    pass_on(&mut revoked, sender);
+    pass_on(revoked, sender);
     let lineage = super::lineage::of(node);
     sender.send(&Downward::<()>::Lead { term: office.term.0, lineage, members: members() }).await?;
     Ok((office, LinkId(LINKS.fetch_add(1, Ordering::Relaxed))))

@@ -1,0 +1,135 @@
+//! A credential does no more than it may, by any way round.
+
+use super::access::{certs, credential, run_as, secured};
+use crate::harness::{Cluster, Run, change, eventually, route};
+use hopcheck_messages::{GATEWAY_SERVICE, ToGateway, ToLeader};
+use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_net::{Config, Credential, Link, Role, SERVER_NAME, Transport};
+use hopcheck_uplink::Downward;
+use serde_json::{Value, json};
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+
+fn post(cluster: &Cluster, holder: &str, path: &str, body: &str) -> String {
+    let socket = TcpStream::connect(cluster.server.split(',').next().unwrap()).unwrap();
+    let tls = Credential::load(&credential(cluster, holder)).unwrap().client_config();
+    let session = rustls::ClientConnection::new(tls, SERVER_NAME.try_into().unwrap()).unwrap();
+    let mut stream = rustls::StreamOwned::new(session, socket);
+    let head = format!("host: hopcheck\r\nconnection: close\r\ncontent-length: {}", body.len());
+    write!(stream, "POST {path} HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+    let mut reply = Vec::new();
+    _ = stream.read_to_end(&mut reply);
+    String::from_utf8(reply).unwrap()
+}
+
+fn local(dst: &str) -> Value {
+    json!({"op": "set_local", "id": dst, "dst": dst, "link": true})
+}
+
+#[test]
+fn a_blanket_local_prefix_needs_the_right_to_expect_anything() {
+    let cluster = secured();
+    certs(&cluster, "--client trusted --switches spine* --expect-anything").exits(0);
+    let declare = |holder, switch, dsts: &[&str]| {
+        let ops: Vec<_> = dsts.iter().map(|dst| local(dst)).collect();
+        run_as(&cluster, holder, "submit --if-safe -", &change(switch, 1, &ops))
+    };
+    for dsts in [&["0.0.0.0/0"][..], &["::/0"], &["10.0.0.0/9", "10.128.0.0/9"]] {
+        let run = declare("spines", "spine1", dsts).exits(2);
+        assert!(run.stdout.contains("--expect-anything"), "{run:?}");
+    }
+    let links = ["192.0.2.0/31", "172.16.0.0/16", "2001:db8::/64"];
+    assert_eq!(declare("spines", "spine1", &links).verdicts(), ["spine1 1 safe"]);
+    assert_eq!(declare("trusted", "spine2", &["11.0.0.0/8"]).verdicts(), ["spine2 1 safe"]);
+}
+
+#[test]
+fn one_credentials_refusal_does_not_hold_for_anothers_line() {
+    let cluster = secured();
+    certs(&cluster, "--client viewer --read-only").exits(0);
+    let line = change("spine1", 1, &[route("10.1.1.0/24", &["t1"])]);
+    eventually("the gateway refuses it", || {
+        let reply = post(&cluster, "viewer", "/v1/changes?sending=7", &line);
+        reply.contains("may not change").then_some(())
+    });
+    let reply = post(&cluster, "spines", "/v1/changes?sending=7", &line);
+    assert!(reply.contains(r#""result":"safe""#), "{reply}");
+}
+
+#[test]
+fn a_nodes_credential_is_no_administrators() {
+    let cluster = secured();
+    run_as(&cluster, "admin", "alerts", "").exits(0);
+    for node in ["verifier1", "gateway1", "log1"] {
+        let run = certs(&cluster, &format!("--revoke spines --as {node}")).exits(2);
+        assert!(run.stderr.contains("only an administrator"), "{run:?}");
+        let run = run_as(&cluster, node, "alerts", "").exits(2);
+        assert!(run.stderr.contains("only an administrator"), "{run:?}");
+        let run = run_as(&cluster, node, "submit -", &change("spine1", 1, &[])).exits(2);
+        assert!(run.stdout.contains("may not change"), "{run:?}");
+    }
+    let next = run_as(&cluster, "spines", "submit -", &change("spine1", 1, &[]));
+    assert_eq!(next.verdicts(), ["spine1 1 safe"]);
+}
+
+/// Sends a change as a gateway does, and says whether the leader answers it before the link ends.
+async fn is_taken(link: &mut Link, seq: u64) -> bool {
+    let sender = Some("spines".into());
+    let change = Change { switch: SwitchId(0), seq: Seq(seq), sender, ..Default::default() };
+    _ = link.sender.send(&ToLeader::Submit([((seq, seq), change)].into_iter().collect())).await;
+    while let Ok(heard) = link.receiver.recv::<Downward<ToGateway>>().await {
+        if let Downward::Message(ToGateway::Answers(answers)) = heard
+            && answers.iter().any(|(ticket, _)| *ticket == seq)
+        {
+            return true;
+        }
+    }
+    false
+}
+
+/// A link that the leader serves, by a gateway that takes no notice of revocations.
+async fn deaf_link(config: &Config) -> Link {
+    let transport = Transport::new(config, "gateway1").unwrap();
+    for node in config.nodes.iter().filter(|it| it.role == Role::Log).cycle() {
+        let Ok(mut link) = transport.connect(node, GATEWAY_SERVICE).await else { continue };
+        if let Ok(Downward::<ToGateway>::Lead { .. }) = link.receiver.recv().await
+            && is_taken(&mut link, 1).await
+        {
+            return link;
+        }
+    }
+    unreachable!("the cluster has log nodes")
+}
+
+#[test]
+fn the_leader_takes_nothing_that_a_gateway_passed_before_it_heard_of_a_revocation() {
+    let cluster = secured();
+    let config = Config::load(&cluster.folder().join("cluster.toml")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut link = runtime.block_on(deaf_link(&config));
+    certs(&cluster, "--revoke spines").exits(0);
+    // Each log node saves what it has heard of.
+    let saved =
+        config.nodes.iter().filter_map(|it| Some(it.data_dir.as_ref()?.join("revoked.json")));
+    saved.for_each(|path| eventually("it knows", || path.exists().then_some(())));
+    assert!(!runtime.block_on(is_taken(&mut link, 2)));
+    let next = run_as(&cluster, "admin", "submit -", &change("spine2", 1, &[]));
+    assert_eq!(next.verdicts(), ["spine2 1 safe"]);
+}
+
+#[test]
+fn revocations_and_backups_are_for_their_owner_alone() {
+    let cluster = secured();
+    certs(&cluster, "--revoke spines").exits(0);
+    let args = ["log", "backup", "--config", "cluster/cluster.toml", "backup"];
+    Run::new(cluster.dir.path(), &args, "").exits(0);
+    let config = Config::load(&cluster.folder().join("cluster.toml")).unwrap();
+    let folders = config.nodes.iter().filter_map(|it| it.data_dir.as_ref()).chain(&config.tls);
+    let files = folders.map(|it| it.join("revoked.json"));
+    for path in files.chain([cluster.dir.path().join("backup/manifest")]) {
+        let mode = eventually("it is written", || fs::metadata(&path).ok()).permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{path:?}");
+    }
+}
