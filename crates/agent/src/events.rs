@@ -87,6 +87,11 @@ impl RouteEvent {
         (self.how == How::Deleted || self.route.is_the_kernels())
             && self.route.hops.iter().any(|it| Some(it.interface) == interface)
     }
+
+    /// Every link that comes up gets such routes, and the model has none of them.
+    pub fn is_link_local(&self) -> bool {
+        self.route.is_the_kernels() && !hopcheck_feeds::is_forwarded(self.dst)
+    }
 }
 
 impl KernelEvent {

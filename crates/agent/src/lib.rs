@@ -29,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use hopcheck_api::AgentClaim;
 use hopcheck_client::{Client, Event, Mark, SessionOptions};
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Name, Network, Op, Outcome, Port, Prefix, Seq, Switch, Verdict};
@@ -218,8 +219,8 @@ async fn report(
             }
             fetched = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
                 fetch = None;
-                let (latest, last_seq, changes, needs_resync): Fetched = fetched;
-                claim.must_stand(&settings.switch, changes.as_deref().unwrap_or_default())?;
+                let (latest, last_seq, changes, last_claim, needs_resync): Fetched = fetched;
+                claim.must_stand(&settings.switch, last_claim)?;
                 // Tables hold ids, which an edit of the network may have renumbered.
                 if !same_surroundings(&network, &latest, &settings.switch) {
                     tracing::info!("the network has been edited; starting afresh");
@@ -361,8 +362,9 @@ async fn needs_resync(client: &Client, switch: &str) -> anyhow::Result<bool> {
     Ok(spots.any(|it| it["switch"] == switch && it["cause"] != "stale" && it["cause"] != "held"))
 }
 
-/// The network, the switch's last `seq`, its changes since if they can be had, and whether it must resync.
-type Fetched = (Network, Seq, Option<Vec<hopcheck_model::Change>>, bool);
+/// The network, the switch's last `seq`, its changes since if they can be had, the last claim among
+/// those in any case, and whether it must resync.
+type Fetched = (Network, Seq, Option<Vec<hopcheck_model::Change>>, Option<AgentClaim>, bool);
 
 async fn fetch_changes(
     client: &Client,
@@ -375,13 +377,19 @@ async fn fetch_changes(
         tokio::time::sleep(RETRY).await;
     }
     let attempt = async || {
-        let (last_seq, lines) = client.changes(switch, Some(after)).await?;
+        let recorded = client.changes_and_claim(switch, Some(after)).await?;
         let latest = json::parse_network(client.network().await?.as_bytes())?;
-        let changes = lines.map(|lines| {
-            lines.iter().map(|line| json::parse_change(&known, line.as_bytes()).ok()).collect()
+        let changes = recorded.changes.map(|all| {
+            all.lines.iter().map(|line| json::parse_change(&known, line.as_bytes()).ok()).collect()
         });
         let needs_resync = is_periodic && needs_resync(client, switch).await?;
-        anyhow::Ok((latest, last_seq, changes.flatten(), needs_resync))
+        anyhow::Ok((
+            latest,
+            Seq(recorded.last_seq),
+            changes.flatten(),
+            recorded.claim,
+            needs_resync,
+        ))
     };
     loop {
         match attempt().await {

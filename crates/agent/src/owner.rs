@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use anyhow::bail;
-use hopcheck_model::{Change, Name, Op, SwitchInterfaces};
+use hopcheck_api::AgentClaim;
+use hopcheck_model::{Name, Op, SwitchInterfaces};
 
 const NAME_BEGINS: &str = "the agent on ";
 
@@ -28,17 +29,13 @@ impl Claim {
         Op::DeleteUnmodelled { id: self.0.clone() }
     }
 
-    /// Fails if the last claim among a switch's recorded changes is another agent's.
-    pub fn must_stand(&self, switch: &str, changes: &[Change]) -> anyhow::Result<()> {
-        let last = changes.iter().rfind(|it| it.is_an_agents_resync());
-        let Some(rival) = last.filter(|it| !it.ops.contains(&self.op())) else { return Ok(()) };
-        let name = rival.ops.iter().find_map(|op| match op {
-            Op::DeleteUnmodelled { id } if id.starts_with(NAME_BEGINS) => Some(id.as_str()),
-            _ => None,
-        });
+    /// Fails if the last claim among the changes that this agent had yet to read is another's.
+    pub fn must_stand(&self, switch: &str, last: Option<AgentClaim>) -> anyhow::Result<()> {
+        let Some(rival) = last.filter(|it| it.agent != self.0.as_str()) else { return Ok(()) };
+        let name = Some(rival.agent.as_str()).filter(|it| it.starts_with(NAME_BEGINS));
         bail!(
             "another agent is reporting for {switch:?}: {} took it over with seq {}; check --switch, or stop that one",
-            name.unwrap_or("one of an earlier release"),
+            name.unwrap_or("one whose name isn't known"),
             rival.seq
         )
     }

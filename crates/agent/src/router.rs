@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use hopcheck_feeds::linux::{Configuration, IpRoute};
-use hopcheck_feeds::{Device, Surroundings};
-use hopcheck_model::{Family, Name, Op, Prefix, Tables};
+use hopcheck_feeds::{Device, InterfaceKind, Surroundings, is_forwarded};
+use hopcheck_model::{Family, Name, Op, Prefix, Switch, Tables};
 
 use crate::dumps::Dumps;
 use crate::events::RouteEvent;
@@ -62,6 +62,24 @@ impl Router {
     pub fn is_up(&self, index: u32) -> bool {
         let name = self.names.interfaces.get(&index);
         name.and_then(|it| self.interfaces().interfaces.get(it)).is_some_and(|it| !it.is_down)
+    }
+
+    /// Whether the interface is absent, or is nothing to the model but perhaps a bridge's member.
+    pub fn is_idle(&self, index: u32, switch: &Switch) -> bool {
+        let all = &self.interfaces().interfaces;
+        let Some(name) = self.names.interfaces.get(&index) else { return true };
+        let is_bridge = |name: &Name| all.get(name).is_some_and(|it| it.is_bridge == Some(true));
+        let carries_another = all
+            .values()
+            .any(|it| [&it.parent, &it.master].into_iter().flatten().any(|it| it == name));
+        !switch.ports.contains_key(name)
+            && !carries_another
+            && all.get(name).is_some_and(|it| {
+                it.kind == InterfaceKind::Port
+                    && it.parent.is_none()
+                    && it.master.as_ref().is_none_or(is_bridge)
+                    && !it.addresses.iter().any(|it| is_forwarded(it.subnet))
+            })
     }
 
     /// The router with nothing but its interfaces.

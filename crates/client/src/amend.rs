@@ -1,7 +1,8 @@
 //! Editing the network, and reading and taking back a switch's changes.
 
 use hopcheck_api::{
-    Change, ChangesRequest, EditRequest, InverseRequest, InverseResponse, JsonLines, UndoRequest,
+    Change, ChangesRequest, ChangesResponse, EditRequest, InverseRequest, InverseResponse,
+    JsonLines, UndoRequest,
 };
 use hopcheck_model::{Seq, Verdict};
 
@@ -39,12 +40,21 @@ impl Client {
         switch: &str,
         after: Option<Seq>,
     ) -> Result<(Seq, Option<Vec<String>>), Error> {
+        let response = self.changes_and_claim(switch, after).await?;
+        Ok((Seq(response.last_seq), response.changes.map(|it| it.lines)))
+    }
+
+    /// As [`Self::changes`], with the last claim that an agent has made among them.
+    pub async fn changes_and_claim(
+        &self,
+        switch: &str,
+        after: Option<Seq>,
+    ) -> Result<ChangesResponse, Error> {
         let request = ChangesRequest { switch: switch.into(), after: after.map(|seq| seq.0) };
         let attempt = async |mut route: Route| {
             Ok::<_, Failure>(route.stub.changes(request.clone()).await?.into_inner())
         };
-        let response = self.gateways.persist(None, attempt).await?;
-        Ok((Seq(response.last_seq), response.changes.map(|it| it.lines)))
+        self.gateways.persist(None, attempt).await
     }
 
     /// The switch's next change, which would take its change `seq` back.

@@ -1,7 +1,7 @@
 //! Reads what was recorded for one switch.
 
 use hopcheck_ledger::{Error, Ledger, Placement};
-use hopcheck_model::{Change, Position, Seq, SwitchId};
+use hopcheck_model::{Change, Name, Op, Position, Seq, SwitchId};
 
 /// A switch's changes in `(after, last]`, unless they are too many, too large or no longer retained.
 pub fn changes_of(
@@ -37,4 +37,23 @@ pub fn changes_of(
         }
     }
     Ok(Some(changes))
+}
+
+/// An agent's claim, with the name that it gives if that is still retained. `None` if another
+/// change has its `seq`, as when the claim was lost with a leader.
+pub fn claim_at(
+    ledger: &Ledger,
+    switch: SwitchId,
+    seq: Seq,
+) -> Result<Option<(Seq, Option<Name>)>, Error> {
+    let position = match ledger.find(switch, seq)? {
+        Placement::Placed { position, .. } => position,
+        Placement::Skipped => return Ok(None),
+        _ => return Ok(Some((seq, None))),
+    };
+    let step = ledger.steps(Position(position.0 - 1)).next().ok_or(Error::Interrupted)??.step;
+    let change = step.changes.iter().find(|it| it.switch == switch && it.seq == seq);
+    let name = |op: &Op| if let Op::DeleteUnmodelled { id } = op { Some(id.clone()) } else { None };
+    let claim = change.filter(|it| it.is_an_agents_resync());
+    Ok(claim.map(|it| (seq, it.ops.iter().rev().find_map(name))))
 }

@@ -17,7 +17,7 @@ mod replica;
 mod touched;
 mod unmodelled;
 
-pub use changes::changes_of;
+pub use changes::{changes_of, claim_at};
 pub use hopcheck_gate::{BlindSpots, EditId, Moment, Spots, entangle};
 pub use hopcheck_rewind::Slice;
 pub use interfaces::InterfaceIndex;

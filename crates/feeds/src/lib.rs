@@ -17,7 +17,7 @@ mod ovs;
 mod policy;
 mod sonic;
 
-pub use device::{Device, Interface, Resolution};
+pub use device::{Device, Interface, InterfaceKind, Resolution};
 pub use import::{Format, Import, import};
 pub use local::local_id;
 pub use lower::{Declarations, Directory, Lowered, Surroundings, is_forwarded};

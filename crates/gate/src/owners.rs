@@ -40,12 +40,15 @@ impl Owners {
         Some(blobs::write(&format!("{PAGE}{number}"), &self.pages[&number]))
     }
 
-    /// Whether a report is from before the latest claim. A claim is logged ahead of its step, and
-    /// counts only if the step is there too.
+    /// A claim is logged ahead of its step, and counts only if the step is there too.
+    pub fn latest_claim<T>(&self, switch: SwitchId, sequencer: &Sequencer<T>) -> Option<Seq> {
+        let seq = *self.pages.get(&(switch.0 / SWITCHES_A_PAGE))?.get(&switch)?;
+        (seq <= sequencer.placed_seq(switch)).then_some(seq)
+    }
+
+    /// Whether a report is from before the latest claim.
     pub fn has_outdated<T>(&self, report: &Progress, sequencer: &Sequencer<T>) -> bool {
-        let page = self.pages.get(&(report.switch.0 / SWITCHES_A_PAGE));
-        page.and_then(|it| it.get(&report.switch))
-            .is_some_and(|&it| report.last_seq < it && it <= sequencer.placed_seq(report.switch))
+        self.latest_claim(report.switch, sequencer).is_some_and(|it| report.last_seq < it)
     }
 }
 

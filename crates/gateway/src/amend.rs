@@ -1,8 +1,8 @@
 //! Passes on edits of the network, and requests about one switch's recorded changes.
 
 use hopcheck_api::{
-    ChangesRequest, ChangesResponse, EditRequest, InverseRequest, InverseResponse, JsonLines,
-    MOST_REPLY_BYTES, UndoRequest,
+    AgentClaim, ChangesRequest, ChangesResponse, EditRequest, InverseRequest, InverseResponse,
+    JsonLines, MOST_REPLY_BYTES, UndoRequest,
 };
 use hopcheck_messages::{EditFile, GateMode, Reply, Request, Undo, Watched};
 use hopcheck_model::json::Json;
@@ -77,7 +77,7 @@ impl Questions {
             Request::Changes { switch: request.switch.into(), after: request.after.map(Seq) };
         let response = self.ask(request, |network, replies| {
             replies.into_iter().find_map(|reply| {
-                let Reply::Changes { last, changes } = reply else { return None };
+                let Reply::Changes { last, changes, claim } = reply else { return None };
                 let lines =
                     changes.map(|all| all.iter().map(|it| json(&Json(network, it))).collect());
                 Some(ChangesResponse {
@@ -85,6 +85,10 @@ impl Questions {
                     changes: lines
                         .map(|lines| JsonLines { lines, continues: false })
                         .filter(|it| it.encoded_len() <= MOST_REPLY_BYTES),
+                    claim: claim.map(|(seq, agent)| AgentClaim {
+                        seq: seq.0,
+                        agent: agent.unwrap_or_default().to_string(),
+                    }),
                 })
             })
         });

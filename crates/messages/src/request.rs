@@ -133,6 +133,8 @@ pub enum Reply {
     Changes {
         last: Seq,
         changes: Option<Vec<hopcheck_model::Change>>,
+        /// The last agent's resync among them, even if they can't be had, and the name that it gives.
+        claim: Option<(Seq, Option<hopcheck_model::Name>)>,
     },
     /// Each is one JSON object.
     Lines(Vec<String>),

@@ -8,6 +8,7 @@
 //! Where the states between can't be told, there is a **gap**: a rule for all headers stands until a
 //! whole state is known again, and the difference is then told as one change.
 
+mod bystanders;
 mod reading;
 mod splice;
 mod zebra;

@@ -84,9 +84,10 @@ impl Observer {
                 self.compare(reading, std::mem::take(&mut batch))?;
             } else {
                 self.apply_what_needs_no_reading(&mut batch)?;
+                let bystanders = self.bystanders(&batch, &reading.router);
                 let restless =
                     (is_spoiled && count >= MOST_SPOILED).then_some("the router keeps changing");
-                if let Some(why) = self.why_unclear(&batch).or(restless) {
+                if let Some(why) = self.why_unclear(&batch, &bystanders).or(restless) {
                     let at = batch.front().map_or(reading.ended, |it| it.0);
                     self.open_gap(at, Gap::OfStates, why);
                     self.apply_what_needs_no_reading(&mut batch)?;
@@ -96,7 +97,9 @@ impl Observer {
                         self.try_to_end(gap, reading, is_spoiled, count >= MOST_SPOILED)?
                     }
                     None if is_spoiled => continue,
-                    None => self.splice(reading, std::mem::take(&mut batch), earlier)?,
+                    None => {
+                        self.splice(reading, std::mem::take(&mut batch), earlier, &bystanders)?
+                    }
                 }
             }
             if self.gap.is_none() {

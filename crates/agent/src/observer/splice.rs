@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hopcheck_model::{Family, Prefix};
 
+use super::bystanders::Bystanders;
 use super::reading::Reading;
 use super::{Batch, Event, Observer};
 use crate::events::{How, Link};
@@ -15,24 +16,26 @@ use crate::inputs::Input;
 use crate::route::{DEAD, Key, LINK_DOWN, Route};
 use crate::routes::Routes;
 
-/// The place of each message about the link, and what it says.
-fn links(batch: &Batch) -> impl Iterator<Item = (usize, Link)> {
-    batch.iter().enumerate().filter_map(|(place, it)| Some((place, it.1.reconfiguration()?.link?)))
-}
-
 impl Observer {
     /// Why the states that these events led through can't be told. The first is a reconfiguration.
-    pub(super) fn why_unclear(&self, batch: &Batch) -> Option<&'static str> {
-        let interface = batch.front()?.1.reconfiguration()?.interface;
+    pub(super) fn why_unclear(
+        &self,
+        batch: &Batch,
+        bystanders: &Bystanders,
+    ) -> Option<&'static str> {
+        batch.front()?.1.reconfiguration()?;
+        let (first, interface) = bystanders.cause(batch);
         let last = batch.iter().rposition(|it| it.1.spoils_a_reading())?;
         let mut settings = HashSet::new();
         for (place, (_, event)) in batch.range(..=last).enumerate() {
             let is_part = match (event, event.reconfiguration(), event.route()) {
                 (_, Some(it), _) => {
-                    (place == 0 || interface.is_some() && it.interface == interface)
+                    (place == first
+                        || bystanders.have(it)
+                        || interface.is_some() && it.interface == interface)
                         && it.setting.as_ref().is_none_or(|it| settings.insert(it))
                 }
-                (.., Some(route)) => route.may_follow_from(interface),
+                (.., Some(route)) => route.may_follow_from(interface) || route.is_link_local(),
                 (Event::Other(input), ..) => !matches!(input, Input::Lost | Input::Zebra(_)),
                 _ => true,
             };
@@ -40,7 +43,7 @@ impl Observer {
                 return Some("several things changed at once");
             }
         }
-        match self.turns(batch, interface)[..] {
+        match self.turns(batch, bystanders)[..] {
             [] | [_] => None,
             // What it takes along when it is shut stays gone, so the reading still shows that.
             [(0, Link::Shut), _] => None,
@@ -49,10 +52,10 @@ impl Observer {
     }
 
     /// The messages with which the link stops or starts working.
-    fn turns(&self, batch: &Batch, interface: Option<u32>) -> Vec<(usize, Link)> {
-        let mut is_up = interface.is_some_and(|it| self.router.is_up(it));
+    fn turns(&self, batch: &Batch, bystanders: &Bystanders) -> Vec<(usize, Link)> {
+        let mut is_up = bystanders.cause(batch).1.is_some_and(|it| self.router.is_up(it));
         let turns = |it: &(_, Link)| std::mem::replace(&mut is_up, it.1 == Link::Up) != is_up;
-        links(batch).filter(turns).collect()
+        bystanders.links(batch).filter(turns).collect()
     }
 
     /// The first `earlier` events came before the reading began.
@@ -61,19 +64,22 @@ impl Observer {
         mut reading: Reading,
         mut batch: Batch,
         earlier: usize,
+        bystanders: &Bystanders,
     ) -> anyhow::Result<()> {
-        let interface = batch.iter().find_map(|it| it.1.reconfiguration()?.interface);
+        let (first, interface) = bystanders.cause(&batch);
         let last =
             batch.iter().rposition(|it| it.1.reconfiguration().is_some()).unwrap_or_default();
         let follows =
             |it: &&(_, Event)| it.1.route().is_some_and(|it| it.may_follow_from(interface));
         let whole = last + 1 + batch.range(last + 1..earlier).take_while(follows).count();
-        let turns = self.turns(&batch, interface);
-        let time_of = |turn: Option<&(usize, Link)>| batch[turn.map_or(0, |it| it.0)].0;
+        let turns = self.turns(&batch, bystanders);
+        let time_of = |turn: Option<&(usize, Link)>| batch[turn.map_or(first, |it| it.0)].0;
         let (first_at, last_at) = (time_of(turns.first()), time_of(turns.last()));
-        let reopened =
-            links(&batch).find(|it| turns.len() == 2 && it.1 != Link::Shut).map(|it| it.0);
-        let link = interface.zip(links(&batch).last().map(|it| it.1));
+        let reopened = bystanders
+            .links(&batch)
+            .find(|it| turns.len() == 2 && it.1 != Link::Shut)
+            .map(|it| it.0);
+        let link = interface.zip(bystanders.links(&batch).last().map(|it| it.1));
 
         let first_part = reopened.unwrap_or(whole);
         self.gather(&mut batch, first_part)?;

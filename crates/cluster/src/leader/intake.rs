@@ -5,7 +5,7 @@
 
 use hopcheck_gate::{Ground, stray};
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Change, Outline, Target, Verdict};
+use hopcheck_model::{Change, Outline, Seq, SwitchId, Target, Verdict};
 use hopcheck_order::{Event, Refusal, Sequencer};
 use smallvec::smallvec;
 
@@ -40,6 +40,11 @@ impl Leader {
     pub(super) fn next_release_us(&self) -> Option<u64> {
         (self.sequencer.has_released() && self.can_place() && self.log_has_room())
             .then_some(self.now_us)
+    }
+
+    /// The `seq` of the last resync that an agent has made of this switch.
+    pub fn latest_claim(&self, switch: SwitchId) -> Option<Seq> {
+        self.gating.blind.agents.owners.latest_claim(switch, &self.sequencer)
     }
 
     /// Call this only while [`Self::wants_changes`].

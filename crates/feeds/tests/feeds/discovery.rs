@@ -85,3 +85,23 @@ fn a_firewall_of_iptables_may_admit_them() {
     }
     assert_eq!(doubted(&commands), [false; 2]);
 }
+
+#[needs("root", "nft", "ip6tables-nft")]
+#[test]
+fn the_kernels_own_messages_have_no_user() {
+    let chain = |rules| {
+        format!(
+            "nft 'table inet t {{ chain c {{ type filter hook output priority 0; {rules}; }}; }}'"
+        )
+    };
+    for (commands, is_doubted) in [
+        (chain("meta skuid 0 reject"), false),
+        (chain("meta skgid != 0 drop"), false),
+        (chain("policy drop; meta skuid 0 accept"), true),
+        ("ip6tables-nft -A OUTPUT -m owner --uid-owner 0 -j REJECT".into(), false),
+        ("ip6tables-nft -A OUTPUT -m owner --gid-owner 0 -j DROP".into(), false),
+        ("ip6tables-nft -A OUTPUT -m owner ! --uid-owner 0 -j DROP".into(), true),
+    ] {
+        assert_eq!(doubted(&commands), [false, is_doubted], "{commands}");
+    }
+}

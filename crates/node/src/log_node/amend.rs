@@ -1,7 +1,7 @@
 //! Requests to edit the network, and about one switch's recorded changes.
 
 use hopcheck_cluster::message::{EditFile, Reply, Undo};
-use hopcheck_cluster::{EditId, EditOutcome, changes_of, reads};
+use hopcheck_cluster::{EditId, EditOutcome, changes_of, claim_at, reads};
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Seq, SwitchId};
 
@@ -44,10 +44,18 @@ pub async fn changes(
     let read = move |ledger: &Ledger| {
         let last = ledger.head_and_cut().1.get(switch.index()).copied().unwrap_or_default();
         let changes = after.map(|after| changes_of(ledger, switch, after, last)).transpose()?;
-        Ok(Reply::Changes { last, changes: changes.flatten() })
+        Ok((last, changes.flatten()))
     };
-    let reply = serving.read(read).await?;
-    serving.send(reply).await
+    let (last, changes) = serving.read(read).await?;
+    let mut claim = None;
+    if let Some(after) = after
+        && let Some(seq) = serving.office.call(move |leader| leader.latest_claim(switch)).await?
+        && after < seq
+        && seq <= last
+    {
+        claim = serving.read(move |ledger| claim_at(ledger, switch, seq)).await?;
+    }
+    serving.send(Reply::Changes { last, changes, claim }).await
 }
 
 fn find_switch(serving: &Serving<'_>, name: &str) -> Result<SwitchId, Stop> {

@@ -175,6 +175,10 @@ fn matches(module: &str, flag: &Flag, family: &str) -> Option<Vec<Value>> {
             is(payload("icmpv6", "type"), json!(number(text)? as u8))
         }
         ("hl", "--hl-eq", [text]) => is(payload("ip6", "hoplimit"), json!(number(text)? as u8)),
+        // Negated, it holds for a packet with no owner, which nftables's comparison doesn't.
+        ("owner", name @ ("--uid-owner" | "--gid-owner"), [text]) if !flag.is_negated => {
+            is(meta(if name == "--uid-owner" { "skuid" } else { "skgid" }), json!(text))
+        }
         ("pkttype", "--pkt-type", [text]) => is(meta("pkttype"), json!(text)),
         _ => None,
     }

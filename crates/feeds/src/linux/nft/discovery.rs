@@ -37,6 +37,8 @@ impl Message {
             ("payload", "icmpv6") => Some(!is_arp),
             ("payload", "ether" | "vlan" | "") => None,
             ("payload" | "tcp option", _) | ("meta", "l4proto") if is_arp => Some(false),
+            // The kernel sends them itself, from no user's socket.
+            ("meta", "skuid" | "skgid") => Some(false),
             ("exthdr", _) if body.get("field").is_some() => Some(false),
             _ => None,
         }

@@ -89,3 +89,27 @@ fn an_agent_that_was_replaced_while_it_was_paused_ends_and_speaks_for_nobody() {
     pair.start_agent(&[]);
     assert_followed(&pair);
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_replaced_agent_ends_although_its_successors_changes_are_too_many_to_read() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(&[]);
+    pair.signal("r1", "agent", Signal::SIGSTOP);
+    start(&mut pair, "r1", "successor", &[]);
+    eventually("the successor has reported", || {
+        let said = std::fs::read_to_string(pair.path("r1", "successor.out")).unwrap();
+        (said.lines().count() >= 3).then_some(())
+    });
+    let before = pair.seq();
+    while pair.seq() - before <= 10_000 {
+        pair.batch(&"route add blackhole 10.9.0.0/16\nroute del 10.9.0.0/16\n".repeat(510));
+        pair.until_all_is_reported();
+    }
+    pair.signal("r1", "agent", Signal::SIGCONT);
+    let (loser, said) = until_failed(&mut pair, "r1", &["agent", "successor"]);
+    assert_eq!(loser, "agent");
+    assert!(said.contains("the agent on ") && said.contains("took it over"), "{said}");
+    assert_followed(&pair);
+    assert_eq!(pair.exit_code("r1", "successor"), None);
+}

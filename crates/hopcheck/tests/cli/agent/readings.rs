@@ -87,6 +87,28 @@ fn a_route_that_went_with_its_link_stays_gone_when_another_comes_for_its_prefix(
 
 #[needs("root", "nft", "ping")]
 #[test]
+fn a_container_that_joins_a_bridge_leaves_no_gap_and_two_ports_that_change_do() {
+    let mut pair = Pair::imported(
+        "ip link add br0 type bridge; ip addr add 172.17.0.1/16 dev br0; ip link set br0 up",
+    );
+    pair.start_agent(SELDOM);
+    let gaps = || pair.verdicts().iter().filter(|it| !it["meta"].is_null()).count();
+    // The bridge takes its member's address and MTU, and tells of that.
+    let join = |n| {
+        format!("link add v{n} mtu 140{n} type veth peer name p{n}\nlink set v{n} master br0 up")
+    };
+    for commands in [join(2), join(1), "link del v1".into()] {
+        pair.unseen(&commands);
+        pair.until_all_is_reported();
+        assert_eq!(gaps(), 0, "{commands}");
+    }
+    pair.unseen(&format!("{}\nlink set up2 down", join(0)));
+    pair.until_all_is_reported();
+    assert_eq!(gaps(), 2);
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
 fn messages_from_before_an_overflow_are_not_applied_to_the_tables_after_it() {
     let mut pair = Pair::imported("ip route add 10.1.0.0/16 via 10.2.1.2");
     pair.start_agent(SELDOM);
