@@ -26,8 +26,8 @@ pub struct Candidate<T> {
     pub came_at: Position,
     /// When it came, or when its last hold ended.
     pub asked: Moment,
-    /// It has been held for a change of this switch, since this position, and `asked` is from before.
-    pub held_for: Option<(SwitchId, Position)>,
+    /// It has been held, and `asked` is from before.
+    pub hold: Option<Hold>,
     /// Nobody waits for its answer.
     pub is_withdrawn: bool,
     pub edit: Option<Box<Edit>>,
@@ -39,6 +39,13 @@ pub struct Candidate<T> {
     pub may_be_left: bool,
     /// It joined the line while a stalled switch stood in its way.
     pub is_walked: bool,
+}
+
+pub enum Hold {
+    /// For a change of this switch, since this position.
+    For(SwitchId, Position),
+    /// It was woken by something other than such a change.
+    Lifted,
 }
 
 impl<T> Candidate<T> {
@@ -54,7 +61,7 @@ impl<T> Candidate<T> {
             arrival,
             came_at: view.last(),
             asked: Moment::of(view),
-            held_for: None,
+            hold: None,
             is_withdrawn: false,
             edit: None,
             turn: None,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use hopcheck_model::{Position, Seq, SwitchId};
 use hopcheck_order::{Sequencer, Wait};
 
-use crate::candidate::Candidate;
+use crate::candidate::{Candidate, Hold};
 use crate::line::Line;
 use crate::numbering::{Ahead, Turns, number};
 use crate::walks::is_worth_it;
@@ -91,9 +91,12 @@ impl<T> Queue<T> {
     /// when the hold ends. Behind a gated change that is when that one asked, or each of a switch's
     /// changes in turn would wait for the same lagging switch.
     pub fn renew(&self, candidate: &mut Candidate<T>, view: &View<T>) {
-        let Some((switch, since)) = candidate.held_for.take() else { return };
-        let gated = self.placed.get(&switch);
-        let gated = gated.filter(|&&(at, seq, _)| at > since && seq == view.placed_seq(switch));
+        let gated = match candidate.hold.take() {
+            None => return,
+            Some(Hold::Lifted) => None,
+            Some(Hold::For(switch, since)) => (self.placed.get(&switch))
+                .filter(|&&(at, seq, _)| at > since && seq == view.placed_seq(switch)),
+        };
         candidate.asked = gated.map_or_else(|| Moment::of(view), |it| it.2.max(candidate.asked));
     }
 
@@ -148,7 +151,7 @@ impl<T> Queue<T> {
 
     /// `position` is the last that has been given out.
     pub fn park(&mut self, mut candidate: Candidate<T>, wait: Wait, position: Position) {
-        candidate.held_for = Some((wait.switch, position));
+        candidate.hold = Some(Hold::For(wait.switch, position));
         self.turns.set_hold(&candidate, Some(wait));
         self.parked_count += 1;
         self.parked.entry(wait.switch).or_default().entry(wait.seq).or_default().push(candidate);
@@ -185,7 +188,8 @@ impl<T> Queue<T> {
 
     /// Has these held ones looked at again, whatever they wait for.
     pub fn unpark_where(&mut self, is_woken: impl Fn(&Candidate<T>) -> bool) {
-        let woken = self.extract_parked(is_woken);
+        let mut woken = self.extract_parked(is_woken);
+        woken.iter_mut().for_each(|it| it.hold = Some(Hold::Lifted));
         self.put_in_order(woken);
     }
 

@@ -148,7 +148,7 @@ mod tests {
             arrival: switch.into(),
             came_at: Position(0),
             asked: Default::default(),
-            held_for: None,
+            hold: None,
             is_withdrawn: false,
             edit: None,
             turn: None,

@@ -2,7 +2,7 @@
 
 use hopcheck_cluster::message::ToLeader;
 use hopcheck_engine::Engine;
-use hopcheck_model::{Change, Outcome, Position, Scope, Seq, Step};
+use hopcheck_model::{Change, Outcome, Position, Reason, Scope, Seq, Step};
 use hopcheck_order::Refusal;
 use rand::Rng;
 
@@ -170,4 +170,22 @@ fn a_random_file_fares_as_if_each_line_waited_for_the_answer_before() {
         }
         assert_eq!(world.leader.last_placed().0, position);
     }
+}
+
+#[test]
+fn a_line_that_a_withdrawal_releases_counts_as_asked_then() {
+    let mut world = ring_world();
+    run_with_stall(&mut world, 10, (9, 0));
+    let other = world.gate("s1", r#""after": {"s0": 5},"#, &[]);
+    let held = world.gate("s1", "", &[&forked("10.0.3.0/25")]);
+    run_with_stall(&mut world, 100, (9, 0));
+    let between = world.gate("s0", r#""seq": 1,"#, &[&out_of("10.0.0.0/25", "host")]);
+    run_with_stall(&mut world, 100, (9, 0));
+    assert_eq!(world.fate(between), Ok(1));
+    let stalled = (2, world.leader.now_us());
+    run_with_stall(&mut world, 1_700, stalled);
+    world.leader.handle_gateway(GATEWAY, ToLeader::Withdraw(vec![other as u64]));
+    run_with_stall(&mut world, 500, stalled);
+    assert_eq!(world.fate(held), Err(Outcome::Unknown));
+    assert_eq!(world.verdict(held).unknown_reason(), Some(Reason::BlindSpot));
 }
