@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::blobs::{Blob, Blobs};
 use crate::ring::Ring;
 
+const AGAIN: &str = "send it again, under a new key if it has one";
+
 /// A ground for a refusal that may pass. This is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ground {
@@ -33,10 +35,11 @@ impl Ground {
     /// What a copy is told.
     pub fn reason(self) -> String {
         match self {
-            Self::NoBase => "the cluster had no base when this first came; send it again".into(),
+            Self::NoBase => format!("the cluster had no base when this first came; {AGAIN}"),
             Self::Names => {
-                "it named a switch or VRF that the network lacked when it first came; send it again"
-                    .into()
+                format!(
+                    "it named a switch or VRF that the network lacked when it first came; {AGAIN}"
+                )
             }
             Self::OtherOps => Refusal::OtherOps.to_string(),
             Self::Cycle => Refusal::Cycle.to_string(),

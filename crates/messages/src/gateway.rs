@@ -15,7 +15,7 @@ pub const GATEWAY_SERVICE: &str = "gateway";
 pub type Ticket = u64;
 
 /// Names one sending of one line. The copies that failures make of it have the same, on any gateway,
-/// while a line that its sender chooses to send again has another.
+/// while a line that its sender chooses to send again has another, unless it is under a key.
 pub type Sending = u64;
 
 /// A line that has been sent, and the change that it is.

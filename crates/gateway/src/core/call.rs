@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hopcheck_api::{Ack, BATCH_BYTES, Hold, Progress, SubmitResponse};
+use hopcheck_api::{Ack, BATCH_BYTES, Hold, Key, Progress, SubmitResponse};
 use hopcheck_messages::{Named, Sending, Ticket};
 use hopcheck_model::{Meta, Position, Seq, SwitchId};
 use hopcheck_net::{Caller, Lapse};
@@ -62,12 +62,22 @@ pub enum Sendings {
     Own(u64),
 }
 
-impl Sendings {
-    pub(super) fn of(self, ticket: Ticket, line: &Line) -> Sending {
-        match self {
+impl Settings {
+    /// Whether a line that its sender sends again, however much later, is a copy.
+    pub(super) fn has_users_key(&self) -> bool {
+        self.attempt.has_key && matches!(self.mode, Mode::IfSafe | Mode::Atomic)
+    }
+
+    pub(super) fn sending_of(&self, ticket: Ticket, line: &Line) -> Sending {
+        match self.sending {
+            // A refused line has only its text to be known by. Mended, it is another attempt.
+            _ if self.has_users_key() => {
+                let text = String::from_utf8_lossy(line.json.trim_ascii());
+                Key::new(&format!("{} {} {text}", self.attempt.submission, line.id)).attempt()
+            }
             // Or clients that count their calls 1, 2, 3 would share their lines' numbers.
-            Self::Given(base) => base.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(line.id),
-            Self::Own(base) => base.wrapping_add(ticket),
+            Sendings::Given(base) => base.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(line.id),
+            Sendings::Own(base) => base.wrapping_add(ticket),
         }
     }
 }

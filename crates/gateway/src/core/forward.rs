@@ -154,7 +154,7 @@ impl Core {
     /// Takes one call's turn, and returns how many lines that counts as.
     fn send_lines(&mut self, id: CallId, records: &mut Lines, now_us: u64) -> usize {
         let call = self.call(id);
-        let Settings { mode, attempt, sending, .. } = call.settings;
+        let Settings { mode, attempt, .. } = call.settings;
         let most = if mode.takes_whole_input() { usize::MAX } else { TURN_LINES };
         let (mut count, mut weight) = (0, 0);
         for &ticket in &self.calls[&id].unsent {
@@ -167,7 +167,8 @@ impl Core {
         let (mut whole, mut bad) = (Lines::new(), Vec::<Refused>::new());
         for _ in 0..count {
             let ticket = self.call(id).unsent.pop_front().expect("it has that many");
-            let line = (ticket, sending.of(ticket, &self.entry(ticket).line));
+            let line =
+                (ticket, self.calls[&id].settings.sending_of(ticket, &self.entry(ticket).line));
             match (self.parse(ticket), mode) {
                 // An earlier copy may have been recorded, so this is no ground for a refusal.
                 (Err(_), _)

@@ -47,9 +47,10 @@ impl Core {
         let settings = &self.calls[&entry.call].settings;
         let could_pass = match entry.line.parsed.as_deref() {
             Some(Parsed(Err(bad))) => bad.could_pass,
-            _ => true,
+            // A caller who may not send a line can't use up its key.
+            _ => !settings.has_users_key(),
         };
-        let sending = could_pass.then(|| settings.sending.of(ticket, &entry.line));
+        let sending = could_pass.then(|| settings.sending_of(ticket, &entry.line));
         let reporter =
             self.reporter(entry.call, &verdict).filter(|_| settings.mode == Mode::Record);
         Refused { ticket, reporter, sending, verdict }

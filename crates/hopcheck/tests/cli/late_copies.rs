@@ -56,6 +56,32 @@ fn what_was_refused_stays_refused_once_the_ground_has_gone() {
 }
 
 #[test]
+fn a_keyed_line_that_was_refused_for_a_name_is_not_recorded_after_a_later_line() {
+    let mut cluster = Cluster::fabric(&[]);
+    let edit = |cluster: &Cluster, op: Value| cluster.run("edit", &["-"], &edits(op)).exits(0);
+    let add = |name| json!({"op": "add_switch", "switch": name, "transit": true});
+    // The gateway refuses a name that there never was, and the leader one that has been removed.
+    edit(&cluster, add("old"));
+    edit(&cluster, json!({"op": "remove_switch", "switch": "old"}));
+    let after = |name| via(0, "up1").replacen('{', &format!(r#"{{"after": {{"{name}": 1}}, "#), 1);
+    let file = after("new") + &after("old") + &via(0, "up2");
+    let recorded = |cluster: &Cluster, key| {
+        let answers = cluster.run("submit", &["--if-safe", "--key", key, "-"], &file).json();
+        assert_eq!(answers.len(), 3);
+        answers.iter().filter(|it| it["recorded"] == true).count()
+    };
+    assert_eq!(recorded(&cluster, "k"), 1);
+    for name in ["new", "old"] {
+        edit(&cluster, add(name));
+        cluster.submit(&change(name, 1, &[])).exits(0);
+    }
+    cluster.change_leader();
+    assert_eq!(recorded(&cluster, "k"), 1);
+    assert_eq!(cluster.run("cut", &[], "").json()[0]["seqs"]["tor1"], 1);
+    assert_eq!(recorded(&cluster, "another"), 3);
+}
+
+#[test]
 fn a_vouch_that_was_withdrawn_does_not_come_back() {
     let mut cluster = Cluster::fabric(&[]);
     let vouch = json!({"switches": ["tor1"], "reason": "a test", "seconds": 3600}).to_string();
