@@ -2,7 +2,7 @@
 
 use hopcheck_gate::{inverse_change, not_recorded};
 use hopcheck_ledger::{Error, Ledger, Placement, Query};
-use hopcheck_model::{Change, Inverse, Position, Seq, SwitchId};
+use hopcheck_model::{Change, Inverse, Position, Seq, SwitchId, Tables};
 
 use crate::lookups::search_all;
 
@@ -25,40 +25,49 @@ pub fn inverse(
     (switch, seq): (SwitchId, Seq),
     through: Position,
 ) -> Result<Option<Inverse>, Error> {
-    match ledger.find(switch, seq)? {
-        Placement::Placed { position, .. } if position <= through => {
-            match read(ledger, (switch, seq), position, through) {
-                Err(Error::NotRetained { .. }) => Ok(None),
-                read => read.map(Some),
-            }
+    let Some((position, own, before)) = find(ledger, (switch, seq), through)? else {
+        return Ok(None);
+    };
+    let mut inverse = Inverse::new(&own, &before);
+    let mut unread = position..=through;
+    loop {
+        let (mut note, read_from) = (inverse.noter(), *unread.start());
+        let query = Query { switch: Some(switch), positions: unread, ..Query::default() };
+        match search_all(ledger, query, |_, it| it.step.changes.iter().for_each(&mut note)) {
+            Err(Error::NotRetained { .. }) => return Ok(None),
+            searched => searched?,
         }
-        _ => Ok(None),
+        drop(note);
+        let mut needed = inverse.earlier_needed().into_iter();
+        let earliest = needed.find_map(|it| find(ledger, (switch, it), read_from).transpose());
+        let Some((position, first, before)) = earliest.transpose()? else {
+            return Ok(Some(inverse));
+        };
+        inverse.start_at(first.seq, &before);
+        unread = position..=read_from;
     }
 }
 
-fn read(
+/// A retained change's position, the change, and the switch's tables just before it.
+fn find(
     ledger: &Ledger,
     (switch, seq): (SwitchId, Seq),
-    position: Position,
     through: Position,
-) -> Result<Inverse, Error> {
-    let previous = Position(position.0 - 1);
-    let mut before = ledger.switch_tables(switch, previous)?;
-    let placed = ledger.steps(previous).next().ok_or(Error::Interrupted)??;
-    // An atomic step may hold several changes of the switch.
-    let own = || placed.step.changes.iter().filter(|it| it.switch == switch);
-    own().filter(|it| it.seq < seq).flat_map(|it| &it.ops).for_each(|op| before.apply(op));
-    let mut after = before.clone();
-    own().filter(|it| it.seq == seq).flat_map(|it| &it.ops).for_each(|op| after.apply(op));
-
-    let mut inverse = Inverse::new(switch, seq, &before, &after);
-    let mut overtaking = inverse.overtaking();
-    // An undo that left some keys alone doesn't cancel its change for those.
-    overtaking.note_ops(&after.ops_to_reach(&ledger.switch_tables(switch, through)?));
-    let query = Query { switch: Some(switch), positions: position..=through, ..Query::default() };
-    search_all(ledger, query, |_, record| {
-        record.step.changes.iter().rev().for_each(|change| overtaking.note_change(change));
-    })?;
-    inverse.leave_out(overtaking.finish());
-    Ok(inverse)
+) -> Result<Option<(Position, Change, Tables)>, Error> {
+    let read = |position: Position| {
+        let previous = Position(position.0 - 1);
+        let mut before = ledger.switch_tables(switch, previous)?;
+        let placed = ledger.steps(previous).next().ok_or(Error::Interrupted)??;
+        // An atomic step may hold several changes of the switch.
+        let own = || placed.step.changes.iter().filter(|it| it.switch == switch);
+        own().filter(|it| it.seq < seq).flat_map(|it| &it.ops).for_each(|op| before.apply(op));
+        Ok(own().find(|it| it.seq == seq).map(|it| (position, it.clone(), before)))
+    };
+    match ledger.find(switch, seq)? {
+        Placement::Placed { position, .. } if position <= through => match read(position) {
+            Err(Error::NotRetained { .. }) => Ok(None),
+            read => read,
+        },
+        _ => Ok(None),
+    }
 }

@@ -11,7 +11,7 @@ use hopcheck_order::Sequencer;
 
 use crate::agents::Agents;
 use crate::blobs::{self, Blob, Blobs};
-use crate::missing::{self, Missing};
+use crate::missing::{self, Lack, Missing};
 use crate::spots::{Moment, Spot, Spots};
 
 /// Most holds end within a moment, so unless an answer waits the list is logged no more often.
@@ -153,9 +153,8 @@ impl BlindSpots {
         self.missing.contains_key(&switch)
     }
 
-    /// The `seq` of a report that was refused or is held, and that the switch needs.
-    pub(crate) fn gap_of(&self, switch: SwitchId) -> Option<Seq> {
-        self.missing.get(&switch)?.gap()
+    pub(crate) fn lack_of(&self, switch: SwitchId) -> Option<Lack> {
+        self.missing.get(&switch)?.lack()
     }
 
     /// A base gives every switch's tables anew.

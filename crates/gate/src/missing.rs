@@ -43,6 +43,13 @@ struct Clashes {
     has_more: bool,
 }
 
+/// What a switch needs because a report was refused or is held.
+pub enum Lack {
+    Seq(Seq),
+    /// Those of a report whose `seq` another change has.
+    Ops,
+}
+
 /// As earlier releases stored it.
 #[derive(Clone, Copy, Deserialize)]
 enum Gap {
@@ -62,6 +69,10 @@ impl Missing {
     /// The last `seq` that was refused or is held.
     pub fn gap(&self) -> Option<Seq> {
         self.refused.max(self.held)
+    }
+
+    pub fn lack(&self) -> Option<Lack> {
+        self.gap().map(Lack::Seq).or(self.has_clashes().then_some(Lack::Ops))
     }
 
     /// `received` is the switch's last `seq` that had come before it.

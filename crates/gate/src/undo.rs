@@ -10,6 +10,7 @@ use hopcheck_messages::Undo;
 use hopcheck_model::{Change, Inverse, Network, Seq, Step, SwitchId, limits};
 
 use crate::candidate::Candidate;
+use crate::missing::Lack;
 use crate::names::vrfs_of;
 use crate::trial::Packed;
 use crate::{Action, Asker, EditId, Gate, Lookup, View, stray};
@@ -50,10 +51,8 @@ pub fn not_recorded(switch: &str, seq: Seq) -> String {
 }
 
 /// The change that it comes to. It can name no VRF that has been removed.
-pub fn inverse_change(mut inverse: Inverse, seq: Seq, network: &Network) -> (Change, u64) {
-    inverse.retain(|op| vrfs_of(op).all(|vrf| network.has_vrf(vrf)));
-    let overtaken = inverse.overtaken();
-    (inverse.into_change(seq), overtaken)
+pub fn inverse_change(inverse: Inverse, seq: Seq, network: &Network) -> (Change, u64) {
+    inverse.into_change(seq, |op| vrfs_of(op).all(|vrf| network.has_vrf(vrf)))
 }
 
 impl<T: Clone> Gate<T> {
@@ -63,9 +62,13 @@ impl<T: Clone> Gate<T> {
         let candidate = Candidate::new(Step::default(), Asker::Edit(id), attempt, arrival, view);
         let Some(candidate) = self.unless_decided(id, candidate) else { return };
         let (later, inverse) = Default::default();
-        self.undos.0.insert(id, Pending { candidate, switch, seq, sender, later, inverse });
-        let lookup = Lookup::Inverse { id, change: (switch, seq), through: view.last() };
-        self.out.actions.push(Action::LookUp(lookup));
+        self.ask_for_inverse(id, Pending { candidate, switch, seq, sender, later, inverse }, view);
+    }
+
+    fn ask_for_inverse(&mut self, id: EditId, pending: Pending<T>, view: &View<T>) {
+        let change = (pending.switch, pending.seq);
+        self.undos.0.insert(id, Pending { later: Vec::new(), inverse: None, ..pending });
+        self.out.actions.push(Action::LookUp(Lookup::Inverse { id, change, through: view.last() }));
     }
 
     pub(crate) fn finish_inverse(&mut self, id: EditId, inverse: Option<Inverse>, view: &View<T>) {
@@ -78,23 +81,29 @@ impl<T: Clone> Gate<T> {
         }
     }
 
-    /// Places or refuses one whose inverse has been read, and says whether there was any.
+    /// Deals with one whose inverse has been read, and says whether there was any.
     pub(crate) fn decide_undo(&mut self, view: &View<T>) -> bool {
         // A report that only waits for its time is about to take the next `seq`.
         let is_due = |_: &_, it: &mut Pending<T>| {
             let next = view.placed_seq(it.switch).next();
-            let is_free = !view.sequencer.has_taken(it.switch, next);
-            view.can_place
-                && it.inverse.is_some()
-                && (is_free || view.blind.gap_of(it.switch).is_some())
+            let is_imminent = view.sequencer.has_taken(it.switch, next)
+                && view.sequencer.waits_for(it.switch, next).is_none()
+                && view.blind.lack_of(it.switch).is_none();
+            view.can_place && it.inverse.is_some() && !is_imminent
         };
-        let Some((id, pending)) = self.undos.0.extract_if(.., is_due).next() else { return false };
-        let Pending { candidate, switch, sender, later, inverse, .. } = pending;
+        let Some((id, mut pending)) = self.undos.0.extract_if(.., is_due).next() else {
+            return false;
+        };
+        let mut inverse = pending.inverse.take().expect("it is due");
+        let unretained = inverse.earlier_needed();
+        pending.later.iter().for_each(inverse.noter());
+        // An earlier change has been undone meanwhile.
+        if inverse.earlier_needed() != unretained {
+            self.ask_for_inverse(id, pending, view);
+            return true;
+        }
+        let Pending { candidate, switch, sender, .. } = pending;
         let Some(mut candidate) = self.unless_decided(id, candidate) else { return true };
-        let mut inverse = inverse.expect("it is due");
-        let mut overtaking = inverse.overtaking();
-        later.iter().rev().for_each(|change| overtaking.note_change(change));
-        inverse.leave_out(overtaking.finish());
         let (change, _) = inverse_change(inverse, view.placed_seq(switch).next(), view.network);
         let mut step = Step::from(Change { sender, ..change });
         step.expect = view.waived_for(&step);
@@ -120,11 +129,18 @@ impl<T: Clone> Gate<T> {
 
 fn problem_with<T>(step: &Step, view: &View<T>) -> Option<String> {
     let change = &step.changes[0];
-    if let Some(Seq(seq)) = view.blind.gap_of(change.switch) {
+    // Retiring a switch ends its blind spot, but its held reports keep their `seq`s.
+    let held = || view.sequencer.held().filter(|it| it.0.switch == change.switch).last();
+    let lack = view.blind.lack_of(change.switch).or_else(|| Some(Lack::Seq(held()?.0.seq)));
+    if let Some(lack) = lack {
         // The next `seq` is that report's, which may also have altered the same rules.
         let name = view.network.switch_name(change.switch);
+        let cure = match lack {
+            Lack::Seq(Seq(seq)) => format!("seq {seq}"),
+            Lack::Ops => "that report's ops under a new seq,".into(),
+        };
         return Some(format!(
-            "a report of {name} was refused or is held; it needs seq {seq} or a resync first"
+            "a report of {name} was refused or is held; it needs {cure} or a resync first"
         ));
     }
     let is_too_large =

@@ -2,12 +2,15 @@
 //!
 //! An undo names the change that it takes back in its `meta`, and the two then cancel. By their
 //! operations alone they would look like any two changes that set a rule and set it back.
+//!
+//! A rule goes back to the value that it would have without the changes that have been undone. So
+//! the order of two undos makes no difference, although the earlier change's may alter nothing.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Meta, Op, Seq, SwitchId, Tables, Written};
+use crate::{Change, Meta, Op, Seq, SwitchId, Tables};
 
 /// An undo's `meta`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -18,26 +21,24 @@ pub struct UndoNote {
     pub overtaken: u64,
 }
 
+/// One change, and what its switch's changes around it did to the keys that it writes.
 #[derive(Clone, Debug)]
 pub struct Inverse {
     switch: SwitchId,
-    note: UndoNote,
-    /// The change's net effect, and its reverse: one operation for each key.
-    redo: Vec<Op>,
-    undo: Vec<Op>,
+    seq: Seq,
+    /// An operation on each of those keys.
+    keys: Vec<Op>,
+    /// The first change that counts, and those keys' values before it.
+    first: Seq,
+    start: Tables,
+    changes: BTreeMap<Seq, Noted>,
 }
 
-/// Finds the keys that later changes have written. Show it those changes, the latest first.
-pub struct Overtaking<'a> {
-    inverse: &'a Inverse,
-    /// By key, the index in `undo`.
-    indexes: HashMap<Option<Written<'a>>, usize>,
-    overtaken: Overtaken,
-    cancelled: HashSet<Seq>,
+#[derive(Clone, Debug)]
+struct Noted {
+    note: Option<UndoNote>,
+    ops: Vec<Op>,
 }
-
-/// Indexes of an [`Inverse`]'s operations.
-pub struct Overtaken(BTreeSet<usize>);
 
 impl UndoNote {
     pub fn of(meta: &Meta) -> Option<Self> {
@@ -46,68 +47,108 @@ impl UndoNote {
 }
 
 impl Inverse {
-    /// `before` and `after` are the switch's tables on either side of its change `seq`.
-    pub fn new(switch: SwitchId, seq: Seq, before: &Tables, after: &Tables) -> Self {
-        let note = UndoNote { undoes: seq, overtaken: 0 };
-        Self { switch, note, redo: before.ops_to_reach(after), undo: after.ops_to_reach(before) }
+    /// `before` are the switch's tables just before the change.
+    pub fn new(change: &Change, before: &Tables) -> Self {
+        let keys = match change.ops.contains(&Op::Clear) {
+            true => altered(&mut before.clone(), &change.ops),
+            false => change.ops.to_vec(),
+        };
+        let (switch, seq, (start, changes)) = (change.switch, change.seq, Default::default());
+        let mut inverse = Self { switch, seq, keys, first: seq, start, changes };
+        inverse.start_at(seq, before);
+        inverse
     }
 
-    pub fn overtaking(&self) -> Overtaking<'_> {
-        let indexes = self.undo.iter().map(Op::written).zip(0..).collect();
-        let (overtaken, cancelled) = (Overtaken(BTreeSet::new()), HashSet::new());
-        Overtaking { inverse: self, indexes, overtaken, cancelled }
+    /// Has the changes from `first` on count. `before` are the tables just before that one.
+    pub fn start_at(&mut self, first: Seq, before: &Tables) {
+        let keys = HashSet::<_>::from_iter(self.keys.iter().map(Op::written));
+        self.start = before.to_ops().iter().filter(|op| keys.contains(&op.written())).collect();
+        self.first = first;
     }
 
-    pub fn leave_out(&mut self, Overtaken(indexes): Overtaken) {
-        let mut index = 0..;
-        self.retain(|_| !index.next().is_some_and(|it| indexes.contains(&it)));
+    /// Takes every change from the first that counts, in any order. It passes over other switches'.
+    pub fn noter(&mut self) -> impl FnMut(&Change) {
+        let keys = HashSet::<_>::from_iter(self.keys.iter().map(Op::written).chain([None]));
+        let (switch, changes) = (self.switch, &mut self.changes);
+        move |change| {
+            if change.switch != switch {
+                return;
+            }
+            let note = change.meta.as_ref().and_then(UndoNote::of);
+            let ops = change.ops.iter().filter(|op| keys.contains(&op.written()));
+            let ops = Vec::from_iter(ops.cloned());
+            if note.is_some() || !ops.is_empty() {
+                changes.insert(change.seq, Noted { note, ops });
+            }
+        }
     }
 
-    /// The others count as overtaken.
-    pub fn retain(&mut self, is_kept: impl FnMut(&Op) -> bool) {
-        let count = self.undo.len();
-        self.undo.retain(is_kept);
-        self.note.overtaken += (count - self.undo.len()) as u64;
+    /// The changes before the first that counts, whose undos have left some of its rules alone. Their
+    /// values may be what this inverse would bring back.
+    pub fn earlier_needed(&self) -> BTreeSet<Seq> {
+        let notes = self.changes.values().filter_map(|it| it.note);
+        notes
+            .filter(|it| it.overtaken > 0)
+            .map(|it| it.undoes)
+            .filter(|&it| it < self.first)
+            .collect()
     }
 
-    pub fn overtaken(&self) -> u64 {
-        self.note.overtaken
+    /// The change with this `seq`, and how many keys it leaves alone: those that later changes have
+    /// written, and those that aren't kept.
+    pub fn into_change(self, seq: Seq, is_kept: impl Fn(&Op) -> bool) -> (Change, u64) {
+        let cancelled = self.cancelled();
+        let (mut tables, mut target) = (self.start.clone(), self.start);
+        let (mut after, mut later) = (tables.clone(), Vec::new());
+        for (&at, Noted { ops, .. }) in self.changes.range(self.first..) {
+            // A full table restates every rule, and so counts only for those that it alters.
+            let written = if ops.contains(&Op::Clear) {
+                altered(&mut tables, ops)
+            } else {
+                ops.iter().for_each(|op| tables.apply(op));
+                ops.clone()
+            };
+            if at <= self.seq {
+                written.iter().for_each(|op| after.apply(op));
+            }
+            if at < self.seq && !cancelled.contains(&at) {
+                written.iter().for_each(|op| target.apply(op));
+            } else if at > self.seq && !cancelled.contains(&at) {
+                later.extend(written);
+            }
+        }
+        // An undo that left some keys alone doesn't cancel its change for those.
+        later.extend(after.ops_to_reach(&tables));
+        let later = HashSet::<_>::from_iter(later.iter().map(Op::written));
+        let mut ops = after.ops_to_reach(&target);
+        let count = ops.len();
+        ops.retain(|op| !later.contains(&op.written()) && is_kept(op));
+        let note = UndoNote { undoes: self.seq, overtaken: (count - ops.len()) as u64 };
+        let meta = serde_json::value::to_raw_value(&note).expect("a note is plain data");
+        let change = Change { meta: Some(Meta::new(&meta)), ..Change::new(self.switch, seq, ops) };
+        (change, note.overtaken)
     }
 
-    pub fn into_change(self, seq: Seq) -> Change {
-        let meta = serde_json::value::to_raw_value(&self.note).expect("a note is plain data");
-        Change { meta: Some(Meta::new(&meta)), ..Change::new(self.switch, seq, self.undo) }
+    /// The changes that have been undone, and their undos. An undo that is itself undone, or is
+    /// about to be, cancels nothing.
+    fn cancelled(&self) -> HashSet<Seq> {
+        let mut cancelled = HashSet::from([self.seq]);
+        for (&at, noted) in self.changes.range(self.first..).rev() {
+            if let Some(note) = noted.note.filter(|it| (self.first..at).contains(&it.undoes))
+                && !cancelled.contains(&at)
+            {
+                cancelled.insert(note.undoes);
+                // What it writes after this change is its own, unless it takes back a later one.
+                cancelled.extend((at < self.seq || note.undoes > self.seq).then_some(at));
+            }
+        }
+        cancelled
     }
 }
 
-impl Overtaking<'_> {
-    /// Passes over a change of another switch, or one that isn't later.
-    pub fn note_change(&mut self, change: &Change) {
-        let Inverse { switch, note: own, redo, .. } = self.inverse;
-        if change.switch != *switch
-            || change.seq <= own.undoes
-            || self.cancelled.remove(&change.seq)
-        {
-            return;
-        }
-        match change.meta.as_ref().and_then(UndoNote::of) {
-            Some(it) if it.undoes > own.undoes => _ = self.cancelled.insert(it.undoes),
-            // A full table restates every rule, and so counts only for those that it alters.
-            _ if change.ops.contains(&Op::Clear) => {
-                let later = Tables::from_iter(redo.iter().chain(&change.ops));
-                self.note_ops(&Tables::from_iter(redo).ops_to_reach(&later));
-            }
-            _ => self.note_ops(&change.ops),
-        }
-    }
-
-    pub fn note_ops(&mut self, ops: &[Op]) {
-        self.overtaken
-            .0
-            .extend(ops.iter().filter_map(|op| self.indexes.get(&op.written()).copied()));
-    }
-
-    pub fn finish(self) -> Overtaken {
-        self.overtaken
-    }
+/// Applies the operations, and returns one for each key that they alter.
+fn altered(tables: &mut Tables, ops: &[Op]) -> Vec<Op> {
+    let before = tables.clone();
+    ops.iter().for_each(|op| tables.apply(op));
+    before.ops_to_reach(tables)
 }

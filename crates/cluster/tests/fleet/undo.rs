@@ -51,3 +51,17 @@ fn copies_of_an_undo_get_its_first_outcome_even_from_another_leader() {
     assert_eq!(late.map(|id| finish(&mut world, id)), [None, Some(2)]);
     assert_eq!(world.leader.last_placed().0, 2);
 }
+
+#[test]
+fn two_undos_that_are_read_side_by_side_take_both_changes_back() {
+    let mut world = ring_world();
+    world.report("s1", 1, &[&out_of("10.0.3.1", "host")]);
+    world.report("s1", 2, &[&out_of("10.0.3.1", "right")]);
+    let second = Undo { switch: "s1".into(), seq: Seq(2), attempt: 2, sender: None };
+    let ids = [begin(&mut world, 1), world.leader.undo(SwitchId(1), second)];
+    assert_eq!(ids.map(|id| finish(&mut world, id)), [Some(3), Some(4)]);
+    assert_eq!(
+        world.ledger.switch_tables(SwitchId(1), Position(4)).unwrap(),
+        world.ledger.switch_tables(SwitchId(1), Position(0)).unwrap()
+    );
+}
