@@ -34,3 +34,4 @@ mod up;
 mod upkeep;
 mod waivers;
 mod webhooks;
+mod whole_steps;

@@ -3,6 +3,7 @@
 
 mod background;
 mod cluster;
+pub mod relay;
 pub mod webhook;
 
 pub use background::Background;

@@ -1,7 +1,7 @@
 //! Relays in front of a cluster's log nodes, which can cut nodes apart or put them in distant sites.
 
-use crate::harness::{Cluster, free_ports};
-use hopcheck_net::{Config, Role};
+use crate::harness::Cluster;
+use crate::harness::relay::{Call, in_front_of_logs};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -21,24 +21,9 @@ pub struct Relays {
 impl Relays {
     /// Restarts every node. A name's last digit is its site, and `delay` is one way between two.
     pub fn insert(cluster: &mut Cluster, delay: Duration) -> Relays {
-        let file = cluster.folder().join("cluster.toml");
-        let (mut config, cuts) = (Config::load(&file).unwrap(), Cuts::default());
-        config.nodes.iter().for_each(|node| cluster.kill(&node.name));
-        let (first, ports) = free_ports();
-        let logs = config.nodes.iter_mut().filter(|node| node.role == Role::Log);
-        for (node, port) in logs.zip(first..) {
-            let inner = std::mem::replace(&mut node.address, format!("127.0.0.1:{port}"));
-            node.listen = Some(inner.clone());
-            let (listener, cuts) = (TcpListener::bind(&node.address).unwrap(), cuts.clone());
-            spawn(move || {
-                for near in listener.incoming().flatten() {
-                    let (inner, cuts) = (inner.clone(), cuts.clone());
-                    spawn(move || relay(near, &inner, &cuts, delay));
-                }
-            });
-        }
-        config.save(&file).unwrap();
-        config.nodes.iter().for_each(|node| cluster.restart(&node.name));
+        let cuts = Cuts::default();
+        let shared = cuts.clone();
+        let ports = in_front_of_logs(cluster, move |call| relay(call, &shared, delay));
         Relays { cuts, _ports: ports }
     }
 
@@ -61,13 +46,8 @@ fn pair(a: &str, b: &str) -> [String; 2] {
     [a.min(b).into(), a.max(b).into()]
 }
 
-fn relay(mut near: TcpStream, inner: &str, cuts: &Cuts, delay: Duration) -> io::Result<()> {
-    let mut length = [0; 4];
-    near.read_exact(&mut length)?;
-    let mut greeting = vec![0; u32::from_le_bytes(length) as usize];
-    near.read_exact(&mut greeting)?;
-    let frame = hopcheck_net::Frame::from(bytes::Bytes::from(greeting.clone()));
-    let (_protocol, _cluster, from, to): (u32, String, String, String) = frame.decode().unwrap();
+fn relay(call: Call, cuts: &Cuts, delay: Duration) -> io::Result<()> {
+    let Call { near, greeting, from, to, inner } = call;
     let delay = if from.chars().last() == to.chars().last() { Duration::ZERO } else { delay };
     // A node that is cut off keeps dialling, and gives each try up after a second.
     near.set_read_timeout(Some(Duration::from_millis(20)))?;
@@ -82,7 +62,7 @@ fn relay(mut near: TcpStream, inner: &str, cuts: &Cuts, delay: Duration) -> io::
     // The round trips of TCP and TLS, and the greeting's way there.
     sleep(5 * delay);
     let mut far = TcpStream::connect(inner)?;
-    far.write_all(&[&length[..], &greeting].concat())?;
+    far.write_all(&greeting)?;
     for (mut reader, mut writer) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
         writer.set_nodelay(true)?;
         let (travel, travelling) = mpsc::sync_channel(1024);
