@@ -8,6 +8,7 @@ mod history;
 pub mod rejoining;
 pub mod stage;
 pub mod stalls;
+pub mod votes;
 
 use std::collections::VecDeque;
 use std::rc::Rc;

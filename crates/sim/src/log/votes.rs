@@ -1,0 +1,64 @@
+//! A candidate campaigns again and again, and only its requests for pre-votes ever arrive.
+
+use super::stage::{Stage, Story};
+
+pub const STORIES: &[Story] = &[("unseen_campaigns", 5, Stage::campaign_unseen)];
+
+impl Stage {
+    /// A restarted node counts on it that no candidate is more than one term ahead of a quorum.
+    fn campaign_unseen(&mut self, leader: &str) -> Result<(), String> {
+        let mut others = self.others_than(leader);
+        let [candidate, dead] = [(); 2].map(|()| self.draw(&mut others));
+        let granters = others;
+        self.cut_all();
+        self.mend(leader, &candidate);
+        self.wait(30, 40)?;
+        granters.iter().for_each(|name| self.world.pause(name));
+        [leader, &dead].into_iter().for_each(|name| self.kill(name));
+        self.wait(30, 40)?;
+
+        for _ in 0..3 {
+            let term = self.win_pre_votes(&candidate, &granters)?;
+            self.cut_all();
+            self.world.disk(&candidate).state().is_stalled = false;
+            self.run_briefly(&granters)?;
+            for name in &granters {
+                let own = self.term_of(name);
+                if own + 1 != term {
+                    return Err(format!(
+                        "{name} has term {own}, and let a campaign for {term} begin"
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the term that it then campaigns for. Its disk hangs, so it has yet to ask for votes.
+    fn win_pre_votes(&mut self, candidate: &str, granters: &[String]) -> Result<u64, String> {
+        let before = self.term_of(candidate);
+        self.world.disk(candidate).state().is_stalled = true;
+        self.world.network.reset(candidate);
+        granters.iter().for_each(|name| self.mend(candidate, name));
+        for _ in 0..200 {
+            self.wait(100, 130)?;
+            if self.term_of(candidate) > before {
+                return Ok(self.term_of(candidate));
+            }
+            self.run_briefly(granters)?;
+        }
+        Err(format!("{candidate} won no pre-vote"))
+    }
+
+    /// Too briefly for them to ask for pre-votes themselves, and learn a term from the refusal.
+    fn run_briefly(&mut self, names: &[String]) -> Result<(), String> {
+        names.iter().for_each(|name| self.world.start(name));
+        self.wait(35, 40)?;
+        names.iter().for_each(|name| self.world.pause(name));
+        Ok(())
+    }
+
+    fn term_of(&self, name: &str) -> u64 {
+        self.run.logs.status(name).expect("a running node").term
+    }
+}
