@@ -93,19 +93,24 @@ fn faults_keep_their_history(ballast: u32) {
 
     // This changes the cause, but is safe: the packets were already lost there.
     cluster.submit(&change("tor2", 2, &[route("10.1.1.7", &[])])).exits(0);
-    // A quick list has it before long, or says that it may lack it.
+    assert_eq!(lives(&cluster, &[])[0], "tor2 has no live port: tor2#2 -#0");
+    assert_faults_are_the_audit(&cluster);
+
+    // A quick list has such a change before long, or says that it may lack it.
+    cluster.submit(&null("tor2", 3, "10.1.1.7")).exits(0);
     let mut seqs = 1..;
     eventually("a quick list is true", || {
         // An audit may come by itself at any time, so each try has a step of its own.
         cluster.submit(&change("tor1", seqs.next().unwrap(), &[route("10.1.1.0/24", &["h"])]));
         let lines = cluster.run("faults", &["--quick"], "");
         let admits = lines.stderr.contains("the last audit was at position");
-        let is_listed = lines.stdout.contains("tor2 has no live port");
+        let is_listed = lines.stdout.contains("tor2 has a null route");
         let is_flagged = cluster.status()["faults_may_be_missing"] == true;
         (if ballast == 0 { is_listed && !admits && !is_flagged } else { admits && is_flagged })
             .then_some(())
     });
-    assert_eq!(lives(&cluster, &[])[0], "tor2 has no live port: tor2#2 -#0");
+    let latest = "tor2 has a null route for 10.1.1.7/32 in default: tor2#3 -#0";
+    assert_eq!(lives(&cluster, &[])[0], latest);
     assert_faults_are_the_audit(&cluster);
 }
 

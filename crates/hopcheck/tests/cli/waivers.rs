@@ -106,9 +106,9 @@ fn more_waived_faults_than_are_followed_hold_up_no_page_and_all_page_at_the_end(
             assert_eq!((&fault["prefixes"], &fault["waiver"]), (&json!(2100), &json!(waiver)));
             cluster.submit(&null("spine1", 1, "10.1.1.200")).exits(1);
             pager.until("firing", "10.1.1.200");
-            assert_eq!(pager.fired(), ["spine1 has a null route for 10.1.1.200/32 in default"]);
             cluster.submit(&delete("spine1", 2, "10.1.1.200")).exits(0);
             pager.until("resolved", "10.1.1.200");
+            assert_eq!(pager.fired(), ["spine1 has a null route for 10.1.1.200/32 in default"]);
             pager.alerts.clear();
         }
     }
@@ -124,6 +124,29 @@ fn more_waived_faults_than_are_followed_hold_up_no_page_and_all_page_at_the_end(
             silent.remove(alert["annotations"]["destinations"].as_str().unwrap());
         }
     }
+}
+
+#[test]
+fn waivers_for_some_ports_silence_a_fault_only_if_they_leave_none_out() {
+    let mut cluster = Cluster::fabric(&[]);
+    let base = crate::harness::base() + &null("spine1", 0, "10.1.2.1");
+    cluster.run("load", &["-"], &base).exits(0);
+    let waive = |cluster: &Cluster, ports: Value| {
+        let matching = json!({"dst": "10.1.2.0/24", "dport": ports}).to_string();
+        let flags = ["--kind", "black_hole", "--match", &matching, "--reason", "r", "--for", "1h"];
+        cluster.run("waive", &flags, "").exits(0);
+    };
+    let is_waived = |it: &Cluster| it.run("faults", &[], "").json()[0]["waiver"].is_string();
+    waive(&cluster, json!([0, 1023]));
+    waive(&cluster, json!([1025, 65535]));
+    assert!(!is_waived(&cluster));
+    cluster.change_leader();
+    assert!(!is_waived(&cluster), "a new leader disagrees");
+    let mut pager = Pager::of(&cluster, "0s");
+    pager.until("firing", "spine1 has a null route");
+    waive(&cluster, json!(1024));
+    pager.until("resolved", "spine1 has a null route");
+    assert!(is_waived(&cluster));
 }
 
 #[test]
