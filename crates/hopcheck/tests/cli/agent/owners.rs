@@ -113,3 +113,24 @@ fn a_replaced_agent_ends_although_its_successors_changes_are_too_many_to_read() 
     assert_followed(&pair);
     assert_eq!(pair.exit_code("r1", "successor"), None);
 }
+
+/// An owner that is kept off the processor for a second is rightly replaced. Its successor is then
+/// the one that must keep the switch.
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_second_agent_on_the_same_router_is_turned_away_while_the_first_reports() {
+    let mut pair = Pair::imported("");
+    pair.start_agent(&[]);
+    let mut owner = "agent";
+    for newcomer in ["second", "third", "fourth", "fifth", "sixth", "seventh", "eighth"] {
+        start(&mut pair, "r1", newcomer, &[]);
+        let (loser, said) = until_failed(&mut pair, "r1", &[owner, newcomer]);
+        if loser == newcomer {
+            assert!(said.contains(r#"another agent is reporting for "r1"; check"#), "{said}");
+            assert_followed(&pair);
+            return assert_eq!(pair.exit_code("r1", owner), None);
+        }
+        owner = newcomer;
+    }
+    panic!("every newcomer took the switch from an agent that was reporting");
+}
