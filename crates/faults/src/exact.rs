@@ -69,7 +69,7 @@ impl Exact {
                 let Audit { faults, too_complex } = self.engine.audit();
                 let is_sure = too_complex.is_empty();
                 let moment = Moment { unsure: !is_sure, ..moment_of(&placed, &network, now_ms) };
-                register.take_audit(&faults, is_sure, &moment, Some(&occasion));
+                register.take_audit(&faults, &too_complex, &moment, Some(&occasion));
                 register.too_complex = too_complex;
             }
             if judgement.unexpected && register.has_expected() {

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopcheck_ledger::Base;
 use hopcheck_model::{
-    Expect, Fault, Header, Kind, Match, Moment, Name, Position, TrackedFault, Waiver,
+    Expect, Fault, Header, Kind, Match, Moment, Name, Position, Prefix, TrackedFault, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::blames::Blames;
 use crate::cover::{Age, Answer};
 use crate::moments::before;
+use crate::probes::listed_prefixes;
 use crate::waivers::Occasion;
 
 const MOST_CLEARED: usize = 1000;
@@ -50,6 +51,9 @@ pub(crate) struct Record {
     pub meant: Option<Vec<Match>>,
     #[serde(default)]
     pub age: Option<Age>,
+    /// The last audit didn't list it, but gave up on destinations where it may stand.
+    #[serde(default)]
+    pub is_doubted: bool,
     #[serde(skip)]
     pub answer: Option<Answer>,
     #[serde(default, skip_serializing_if = "Blames::is_empty")]
@@ -107,13 +111,13 @@ impl Register {
 
     /// Whether the two differ in more than how far they have got.
     pub fn has_news_for(&self, older: &Self) -> bool {
-        let key = |it: &Record| {
-            (it.tracked.opened.clone(), it.tracked.cleared.clone(), it.tracked.expected)
-        };
-        let keys = |it: &Self| it.open.values().chain(&it.cleared).map(key).collect::<Vec<_>>();
+        fn key(Record { tracked, meant, is_doubted, .. }: &Record) -> impl PartialEq {
+            (&tracked.opened, &tracked.cleared, tracked.expected, meant, is_doubted)
+        }
+        let [own, stored] = [self, older].map(|it| it.open.values().chain(&it.cleared).map(key));
         (self.base, self.audited.is_some()) != (older.base, older.audited.is_some())
             || self.too_complex != older.too_complex
-            || keys(self) != keys(older)
+            || !own.eq(stored)
     }
 
     /// Whether this base has been audited. Until then its faults are unknown, however few are open.
@@ -179,6 +183,7 @@ impl Register {
                 probes: BTreeSet::new(),
                 meant: Some(Vec::new()),
                 age: None,
+                is_doubted: false,
                 answer: None,
                 blames: Blames::default(),
                 blame: None,
@@ -189,16 +194,21 @@ impl Register {
             record
         };
         let record = self.open.entry(id.clone()).or_insert_with(open);
+        let was_doubted = std::mem::take(&mut record.is_doubted);
+        if let Some(age) = record.age.as_mut().filter(|_| was_doubted) {
+            (age.position, age.unix_ms) = (moment.position, moment.unix_ms);
+        }
         occasion.into_iter().for_each(|it| record.blames.note(fault, moment, it.judgement));
         Some(record)
     }
 
-    /// A release up to 0.5.0 stored only that a fault was expected, and not for which headers.
+    /// A release up to 0.5.0 stored only that a fault was expected, and not for which headers. The
+    /// others get theirs from [`recall_meant`](crate::probes::recall_meant).
     pub(crate) fn upgrade(&mut self) {
         for record in self.open.values_mut().filter(|it| it.meant.is_none()) {
             let is_meant =
                 record.tracked.expected && record.waived.as_ref().is_none_or(Vec::is_empty);
-            record.meant = Some(Vec::from_iter(is_meant.then_some(Match::ANY)));
+            record.meant = is_meant.then(|| vec![Match::ANY]);
         }
     }
 
@@ -216,11 +226,6 @@ impl Register {
         record.tracked.cleared.as_ref().is_some_and(|at| Some(at.position) > self.audited)
     }
 
-    fn clear_unless(&mut self, stands: impl Fn(&Name) -> bool, moment: &Moment) {
-        let gone: Vec<Name> = self.open.keys().filter(|id| !stands(id)).cloned().collect();
-        gone.iter().for_each(|id| self.clear(id, moment));
-    }
-
     pub(crate) fn clear(&mut self, id: &Name, moment: &Moment) {
         let Some(mut record) = self.open.remove(id) else { return };
         record.tracked.cleared = Some(moment.clone());
@@ -234,16 +239,21 @@ impl Register {
         }
     }
 
-    /// Opens and clears faults to agree with an audit. One that is incomplete clears nothing.
+    /// Opens and clears faults to agree with an audit. It clears none that may be `too_complex`.
     pub(crate) fn take_audit(
         &mut self,
         faults: &[Fault],
-        is_complete: bool,
+        too_complex: &[String],
         moment: &Moment,
         occasion: Option<&Occasion>,
     ) {
         let standing: BTreeSet<Name> = faults.iter().map(id_of).collect();
-        self.clear_unless(|id| !is_complete || standing.contains(id), moment);
+        let mut gone = Vec::new();
+        for (id, record) in self.open.iter_mut().filter(|(id, _)| !standing.contains(*id)) {
+            record.is_doubted = too_complex.iter().any(|it| record.may_stand_in(it));
+            gone.extend((!record.is_doubted).then(|| id.clone()));
+        }
+        gone.iter().for_each(|id| self.clear(id, moment));
         for fault in faults {
             if let Some(record) = self.sight(fault, moment, occasion) {
                 record.tracked.fault = fault.clone();
@@ -291,6 +301,19 @@ impl Record {
             fault.witness.blame.clone_from(&self.blame);
         }
         self.blames.given_to(fault)
+    }
+
+    /// Whether it was last seen for any of a destination, which is worded as an audit does.
+    fn may_stand_in(&self, destination: &str) -> bool {
+        let fault @ Fault { witness, .. } = &self.tracked.fault;
+        let Some((prefix, vrf)) = destination.split_once(" in ") else { return true };
+        let Ok(prefix) = prefix.parse::<Prefix>() else { return true };
+        // Its list names no VRFs, and a broken intent lists one destination of many.
+        let meets =
+            |own: Prefix| own == prefix || witness.header.vrf == vrf && own.overlaps(prefix);
+        witness.kind == Kind::Intent
+            || fault.prefix_count() > witness.addresses.len() as u64
+            || listed_prefixes(witness).any(meets)
     }
 
     fn drop_paths(&mut self) {

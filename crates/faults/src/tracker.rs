@@ -9,7 +9,7 @@ use hopcheck_model::{Fault, Name, Position, Waiver};
 use crate::exact::Exact;
 use crate::moments::before;
 use crate::network_of;
-use crate::probes::{Probes, date_faults};
+use crate::probes::{Probes, date_faults, recall_meant};
 use crate::register::{Record, Register, id_of};
 
 /// Small tables are audited after each step only if there are no more steps to follow than this.
@@ -86,6 +86,7 @@ impl Tracker {
             self.register.through = ledger.oldest();
             (self.exact, self.probes) = Default::default();
         }
+        recall_meant(ledger, &mut self.register, self.limits.looks, now_ms)?;
         let to = to.max(self.register.through);
         (self.has_begun, self.register.through_ms) = (true, now_ms);
         let exact = self.exact.take().filter(|it| it.is_usable(ledger, self.limits.whole));
@@ -152,7 +153,7 @@ impl Tracker {
         self.register.too_complex.clone_from(&audit.too_complex);
         // It can differ only where something was too complex.
         let moment = before(self.register.through, now_ms);
-        self.register.take_audit(&audit.faults, audit.too_complex.is_empty(), &moment, None);
+        self.register.take_audit(&audit.faults, &audit.too_complex, &moment, None);
         for Record { tracked, .. } in self.register.open.values_mut() {
             tracked.blast.iter_mut().for_each(|it| it.prefixes = tracked.fault.prefix_count());
         }
@@ -171,8 +172,7 @@ impl Tracker {
             probes.zip(header).is_none_or(|(probes, header)| !probes.contains(&header))
         };
         let unseen: BTreeSet<Name> = audit.faults.iter().filter(is_unseen).map(id_of).collect();
-        let is_complete = audit.too_complex.is_empty();
-        self.register.take_audit(&audit.faults, is_complete, &before(to, now_ms), None);
+        self.register.take_audit(&audit.faults, &audit.too_complex, &before(to, now_ms), None);
         self.register.audited = Some(to);
         self.register.too_complex.clone_from(&audit.too_complex);
         date_faults(ledger, &mut self.register, from, &unseen, self.limits.looks, now_ms)?;

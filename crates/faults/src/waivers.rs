@@ -2,7 +2,8 @@
 
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Expect, Fault, Footprint, Header, Judgement, Match, Network, Step, Violation, Waiver,
+    Expect, Family, Fault, Footprint, Header, Judgement, Match, Network, Prefix, Step, Violation,
+    Waiver,
 };
 
 use crate::probes::listed_prefixes;
@@ -104,6 +105,18 @@ fn within(entry: Match, route: &Match) -> Option<Match> {
     entry.overlaps(route).then(|| if entry.covers(&part) { part } else { entry })
 }
 
+/// The fewest prefixes that hold all of `whole` but the `holes`.
+fn outside(whole: Prefix, holes: &[Prefix]) -> Vec<Prefix> {
+    if holes.iter().all(|it| !it.overlaps(whole)) {
+        return vec![whole];
+    }
+    if holes.iter().any(|it| it.covers(whole)) {
+        return Vec::new();
+    }
+    let half = |bits| Prefix::new(whole.family(), bits, whole.length() + 1);
+    [whole.bits(), whole.last()].into_iter().flat_map(|it| outside(half(it), holes)).collect()
+}
+
 impl Record {
     /// Takes in a step that has added to it. `before` and `after` are the fault around the step.
     pub fn note_meant(&mut self, occasion: &Occasion, before: Option<&Fault>, after: &Fault) {
@@ -116,10 +129,22 @@ impl Record {
         let old = before.map(listed).unwrap_or_default();
         let unmeant = Vec::from_iter(old.iter().filter(|it| !is_among(meant, it)));
         let new = Vec::from_iter(listed(after).into_iter().filter(|it| !old.contains(it)));
+        // The new list may be a sample, so it takes all other destinations, if the old one isn't.
+        let others = |entry: Match| {
+            let is_whole = before.is_some_and(|it| it.prefix_count() == old.len() as u64);
+            let holes = Vec::from_iter(unmeant.iter().filter_map(|it| Some(it.dst?.enclosing())));
+            let families = Family::ALL.into_iter().filter(|_| is_whole);
+            let rest = families.flat_map(|it| outside(Prefix::all(it), &holes));
+            let rest = rest.map(|it| Match { dst: Some(it.into()), ..entry });
+            Vec::from_iter(rest.filter(|it| !it.is_empty() && entry.covers(it)))
+        };
         for entry in occasion.meant_for(&after.witness) {
             // It mustn't excuse what stood before it.
             let parts = match unmeant.iter().any(|it| entry.covers(it)) {
-                true => new.iter().filter_map(|route| within(entry, route)).collect(),
+                true => {
+                    let listed = new.iter().filter_map(|route| within(entry, route));
+                    listed.chain(others(entry)).collect()
+                }
                 false => vec![entry],
             };
             for part in parts {

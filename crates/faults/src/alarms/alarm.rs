@@ -54,6 +54,12 @@ pub(crate) struct Alarm {
     /// Its witness is from an audit, and may have nothing to do with its step.
     #[serde(default)]
     pub is_guess: bool,
+    /// The waivers that were in force when it began to fire. What they cover hasn't paged.
+    #[serde(default)]
+    pub(super) spared_by: Vec<Name>,
+    /// What was waived after it had paged, and is excused for good.
+    #[serde(default)]
+    retired: Vec<Expect>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +112,8 @@ impl Alarm {
             misled: Vec::new(),
             kept: None,
             is_guess: false,
+            spared_by: Vec::new(),
+            retired: Vec::new(),
         }
     }
 
@@ -187,7 +195,7 @@ impl Alarm {
         let header = self.header().resolve(now.oracle.network());
         let links = header.iter().flat_map(|it| evidence.cuts.local.holding(it));
         let mut excuses = Vec::from_iter(links.filter_map(|it| it.expectation()));
-        excuses.extend(given.own.iter().cloned());
+        excuses.extend(given.own.iter().chain(&self.retired).cloned());
         self.is_meant = self.is_excused_by(excuses.iter(), now);
         excuses.extend(evidence.waivers.iter().map(|it| it.expect.clone()));
         excuses.retain(|it| is_about(it, &self.witness));
@@ -252,6 +260,19 @@ impl Alarm {
             }
             None if is_excused => _ = self.excuse(&retrial.waivers),
             None => self.phase = Phase::Over,
+        }
+    }
+
+    /// Whoever waives a prefix that has paged for being gone means it to be. What earlier waivers
+    /// have kept from paging is still followed.
+    pub(super) fn retire(&mut self, waivers: &[Waiver]) {
+        let own = waivers.iter().filter(|it| is_about(&it.expect, &self.witness));
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            own.partition(|it| self.spared_by.contains(&it.id));
+        self.retired.extend(later.into_iter().map(|it| it.expect.clone()));
+        (self.is_waived, self.is_meant) = (true, true);
+        if earlier.is_empty() {
+            self.phase = Phase::Over;
         }
     }
 

@@ -171,7 +171,7 @@ impl Alarms {
                 self.retrials.extend(retrial.map(|it| (*number, it.into())));
             }
         }
-        naming::name(ledger, now, &mut self.alarms, &BTreeSet::from_iter(&self.unseen))?;
+        naming::name(ledger, now, &mut self.alarms, &BTreeSet::from_iter(&self.unseen), waivers)?;
         let ended =
             self.alarms.extract_if(.., |_, it| matches!(it.phase, Phase::Over | Phase::Unsettled));
         let unsettled = ended.filter(|(_, it)| it.phase == Phase::Unsettled && !it.is_late);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Fault, Header, Kind, Name, Position, TrackedFault};
+use hopcheck_model::{Fault, Header, Kind, Name, Position, TrackedFault, Waiver};
 
 use super::alarm::{Alarm, Phase};
 use crate::alerts::{Alert, SHOWN_ADDRESSES};
@@ -19,6 +19,7 @@ pub(super) fn name(
     now: Position,
     alarms: &mut BTreeMap<u64, Alarm>,
     unseen: &BTreeSet<&u64>,
+    waivers: &[Waiver],
 ) -> Result<(), Error> {
     let network = crate::network_of(ledger)?;
     let needs_a_cause = |it: &Alarm| match it.phase {
@@ -70,9 +71,11 @@ pub(super) fn name(
         let lapsed = Vec::from_iter(lapsed.into_iter().map(|it| *it.0));
         let known = others.first().filter(|_| lapsed.is_empty()).and_then(|it| it.1.alert.clone());
         let alarm = alarms.get_mut(&number).expect("it was listed");
+        if alarm.phase == Phase::Standing {
+            alarm.spared_by = waivers.iter().map(|it| it.id.clone()).collect();
+        }
         match (&alarm.phase, cause) {
-            // Whoever waives a prefix that has paged for being gone means it to be.
-            (Phase::Waived(_), None) if !alarm.findings.is_empty() => alarm.phase = Phase::Over,
+            (Phase::Waived(_), None) if !alarm.findings.is_empty() => alarm.retire(waivers),
             (Phase::Waived(_), _) => alarm.is_waived = true,
             _ if known.is_some() => alarm.alert = known,
             (_, cause) => {

@@ -37,10 +37,14 @@ impl Situation<'_> {
         let (steps, is_settled) = (alarms.firing_steps(), alarms.settled(waivers));
         // Whatever is behind the log may not know yet that a fault has cleared.
         let known_ms = |at: Position, at_ms| if at >= stored { now_ms } else { at_ms };
-        let (mut causes, mut untold) = (Causes::default(), Vec::new());
+        let (mut causes, mut untold, mut excused) =
+            (Causes::default(), Vec::new(), BTreeSet::new());
         for record @ Record { tracked, .. } in register.open.values() {
             let (id, earlier) = (tracked.id.as_str(), own.get(tracked.id.as_str()).copied());
             let fires = earlier.is_some_and(|it| it.position.is_none());
+            if record.is_doubted && !fires {
+                continue;
+            }
             let is_theirs = alarmed.contains(id)
                 || steps.contains(&(tracked.opened.position, tracked.fault.witness.topic()));
             match record.cover(waivers) {
@@ -51,6 +55,7 @@ impl Situation<'_> {
                         causes.undecided.insert(id.into());
                         causes.await_an_audit = true;
                     }
+                    excused.insert(id);
                     continue;
                 }
                 Cover::Unknown => causes.await_an_audit |= fires || !is_theirs,
@@ -72,7 +77,9 @@ impl Situation<'_> {
                 untold.push((tracked, Vec::from_iter(listed_prefixes(&tracked.fault.witness))));
             }
         }
-        let is_ending = |id: &&str| !untold.is_empty() && !register.open.contains_key(*id);
+        let is_ending = |id: &&str| {
+            !untold.is_empty() && (excused.contains(id) || !register.open.contains_key(*id))
+        };
         let ending =
             own.iter().filter(|(id, alert)| is_ending(id) && goes_on(alert, register, &untold));
         causes.undecided.extend(ending.map(|(&id, _)| id.into()));
@@ -98,7 +105,9 @@ fn goes_on(alert: &Alert, register: &Register, untold: &[(&TrackedFault, Vec<Pre
     };
     let cleared = register.cleared.iter().rev().map(|it| &it.tracked);
     let last = cleared.clone().find(|it| Some(it.id.as_str()) == alert.fault());
-    let mut earlier = last.into_iter().chain(cleared.filter(|it| is_of_its_step(it)));
+    let last = last.filter(|it| !register.open.contains_key(&it.id));
+    let all = cleared.chain(register.open.values().map(|it| &it.tracked));
+    let mut earlier = last.into_iter().chain(all.filter(|it| is_of_its_step(it)));
     earlier.any(|TrackedFault { fault: Fault { witness: old, .. }, .. }| {
         let prefixes = Vec::from_iter(listed_prefixes(old));
         let overlaps = |new: &Prefix| prefixes.iter().any(|it| it.covers(*new) || new.covers(*it));

@@ -57,7 +57,7 @@ fn an_alert_is_resolved_by_a_new_base_unless_that_has_the_fault_too() {
         assert_eq!(send(outbox, &register, LATER), [true]);
         register = register.rebased(Base::Done { load: 2 }, 0);
         assert!(send(outbox, &register, LATER).is_empty());
-        register.take_audit(faults, true, &at(0), None);
+        register.take_audit(faults, &[], &at(0), None);
         register.audited = Some(Position(0));
         assert_eq!(send(outbox, &register, LATER), sent);
         assert_eq!(outbox.alerts.len(), faults.len());
@@ -86,7 +86,7 @@ fn an_alert_that_an_older_release_fired_is_not_sent_again_but_is_resolved() {
         let mut register: Register = stored::decode(&bytes).unwrap();
         let outbox = &mut Outbox::inherited(&register, &["w".into()]);
         assert!(send(outbox, &register, LATER).is_empty());
-        register.take_audit(&[], true, &at(2), None);
+        register.take_audit(&[], &[], &at(2), None);
         register.audited = Some(Position(2));
         assert_eq!(send(outbox, &register, LATER), [false]);
     }

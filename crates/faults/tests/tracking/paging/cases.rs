@@ -11,16 +11,16 @@ use super::leader::{AFTER_MS, Leader};
 use super::world::{World, route};
 
 /// Two of tor2's hosts.
-const HOSTS: [&str; 2] = ["10.0.0.6", "10.0.0.7"];
+pub const HOSTS: [&str; 2] = ["10.0.0.6", "10.0.0.7"];
 
-struct Scene {
-    world: World,
-    leader: Leader,
-    now_ms: u64,
+pub struct Scene {
+    pub world: World,
+    pub leader: Leader,
+    pub now_ms: u64,
 }
 
 impl Scene {
-    fn new(settings: Settings) -> Self {
+    pub fn new(settings: Settings) -> Self {
         Self {
             world: World::with(1, settings),
             leader: Leader::new(Limits::default()),
@@ -28,13 +28,13 @@ impl Scene {
         }
     }
 
-    fn forgetful() -> Self {
+    pub fn forgetful() -> Self {
         let (time, rewind) = (Duration::ZERO, Duration::ZERO);
         Self::new(Settings { changes: 0, time, rewind, segment_bytes: 3000, ..Settings::default() })
     }
 
     /// Lets time pass, and returns how many alerts fire.
-    fn settle(&mut self) -> usize {
+    pub fn settle(&mut self) -> usize {
         let (ledger, waivers) = (self.world.ledger(), &self.world.waivers);
         for round in 0.. {
             self.now_ms += AFTER_MS;
@@ -50,7 +50,7 @@ impl Scene {
     }
 
     /// Records harmless steps until the ledger has dropped all that are there now.
-    fn age(&mut self) {
+    pub fn age(&mut self) {
         let ledger = self.world.ledger();
         let last = ledger.head().position;
         while ledger.oldest() <= last {
@@ -61,20 +61,20 @@ impl Scene {
         }
     }
 
-    fn waive(&mut self, dst: &str) {
+    pub fn waive(&mut self, dst: &str) {
         let matching = Match::route(VrfId(0), dst.parse().unwrap());
         self.world.waive(Expect { kind: Kind::BlackHole, matching, intent: None }, self.now_ms);
     }
 
     /// Returns the host that the verdict shows, and the other.
-    fn lose_both(&mut self, switch: &str, action: Value) -> [&'static str; 2] {
+    pub fn lose_both(&mut self, switch: &str, action: Value) -> [&'static str; 2] {
         let Judgement { violations, .. } =
             self.world.submit(switch, HOSTS.map(|it| route(it, action.clone())).into());
         let shown = usize::from(violations[0].header.dst.to_string() == HOSTS[1]);
         [HOSTS[shown], HOSTS[1 - shown]]
     }
 
-    fn lead(&mut self, switch: &str, dst: &str, ports: &[&str]) {
+    pub fn lead(&mut self, switch: &str, dst: &str, ports: &[&str]) {
         self.world.submit(switch, vec![route(dst, json!({"ports": ports}))]);
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::reads;
-use hopcheck_engine::Engine;
-use hopcheck_faults::{Alarms, Limits, Outbox, Situation, Tracker, stored};
+use hopcheck_engine::{Audit, Engine};
+use hopcheck_faults::{Alarms, Limits, Outbox, Register, Situation, Tracker, stored};
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Scope, Step, TrackedFault, Waiver};
 use serde_json::Value;
@@ -17,6 +17,7 @@ pub struct Leader {
     alarms: Alarms,
     /// As the log has them.
     stored_alarms: Alarms,
+    stored_register: Register,
     outbox: Outbox,
     /// What the webhook takes to be firing: each alert, by its labels.
     pub paged: BTreeMap<String, Value>,
@@ -36,6 +37,7 @@ impl Leader {
             tracker: Tracker::new(Default::default(), limits),
             alarms,
             stored_alarms,
+            stored_register: Register::default(),
             outbox,
             paged,
             is_overtaxed,
@@ -47,6 +49,26 @@ impl Leader {
         self.tracker = Tracker::new(register, self.tracker.limits);
         self.alarms = stored::decode(&stored::encode(&self.stored_alarms)).unwrap();
         self.outbox = stored::decode(&stored::encode(&self.outbox)).unwrap();
+    }
+
+    /// The next leader has the register only as of its last news.
+    pub fn crash(&mut self) {
+        self.tracker.register = self.stored_register.clone();
+        self.fail_over();
+    }
+
+    /// The next leader finds a register without the fields that 0.5.0 lacks.
+    pub fn upgrade(&mut self) {
+        let json = serde_json::to_string(&self.tracker.register).unwrap();
+        let json = json.replace(r#""meant":"#, r#""_":"#).replace(r#""age":"#, r#""_":"#);
+        self.tracker.register = serde_json::from_str(&json).unwrap();
+        self.fail_over();
+    }
+
+    /// Takes in an audit that lists no fault, and gave up on this destination.
+    pub fn hear_nothing_but(&mut self, ledger: &Ledger, too_complex: &str, now_ms: u64) {
+        let audit = Audit { faults: Vec::new(), too_complex: vec![too_complex.into()] };
+        self.tracker.reconcile(ledger, &audit, now_ms).unwrap();
     }
 
     /// One label or annotation of all that fire.
@@ -92,6 +114,9 @@ impl Leader {
             }
         }
         tracker.answer(ledger, waivers).unwrap();
+        if tracker.register.has_news_for(&self.stored_register) {
+            self.stored_register = tracker.register.clone();
+        }
     }
 
     /// The retrials that the last round wanted, and then the next round.

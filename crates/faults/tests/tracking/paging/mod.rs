@@ -2,6 +2,7 @@
 //! enough: through waivers, edits, partial repairs, link subnets, rewrites and failovers.
 
 mod cases;
+mod excuses;
 mod leader;
 mod world;
 
@@ -101,6 +102,8 @@ fn check(seed: u64, limits: Limits) -> [usize; 2] {
     leader.track(&ledger, &[], now_ms, true);
     // The root causes that have paged and have been owed that ever since, and the kinds that paged last.
     let (mut held, mut has_paged) = (BTreeSet::<String>::new(), BTreeSet::new());
+    // The same as `held`, by kind, which an outage keeps when its root cause changes.
+    let mut held_kinds = BTreeSet::new();
     for turn in 0..40 {
         match world.rng.random_range(0..10) {
             0 => {
@@ -129,6 +132,7 @@ fn check(seed: u64, limits: Limits) -> [usize; 2] {
             let causes: BTreeSet<String> =
                 owed.iter().flat_map(|it| world.causes_of(*it)).collect();
             held.retain(|cause| causes.contains(cause));
+            held_kinds.retain(|kind| kinds(&owed).contains(kind));
             // Unless it settles, the next event comes between a round and its retrials.
             for round in 0..if settles { 100 } else { 1 } {
                 leader.track(&ledger, &waivers, now_ms, round == 0 && settles);
@@ -138,6 +142,8 @@ fn check(seed: u64, limits: Limits) -> [usize; 2] {
                 let paged = leader.paged("summary");
                 let ended = held.iter().find(|it| !paged.contains(it.as_str()));
                 assert_eq!(ended, None, "{place}: it stands\n{}", leader.faults(&waivers));
+                let ended = held_kinds.iter().find(|it| !leader.paged("kind").contains(*it));
+                assert_eq!(ended, None, "{place}: its kind stands\n{}", leader.faults(&waivers));
                 if round > 1 && leader.is_idle(&ledger, &waivers, now_ms) {
                     break;
                 }
@@ -171,6 +177,7 @@ fn check(seed: u64, limits: Limits) -> [usize; 2] {
                     .into_iter()
                     .filter(|it| leader.paged("summary").contains(it.as_str()))
                     .collect();
+                held_kinds = owed.into_iter().filter(|it| paged.contains(it)).collect();
                 has_paged.clear();
             }
             has_paged.extend(paged.into_iter().map(str::to_owned));

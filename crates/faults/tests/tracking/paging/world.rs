@@ -150,6 +150,14 @@ impl World {
         self.record(change(self.oracle.network(), switch, ops).into()).1
     }
 
+    /// With an `expect` for the black holes of a match.
+    pub fn submit_expecting(&mut self, switch: &str, ops: Vec<Value>, matching: Value) {
+        let text = json!({"kind": "black_hole", "match": matching}).to_string();
+        let mut own = change(self.oracle.network(), switch, ops);
+        own.expect.push(json::parse_expect(self.oracle.network(), text.as_bytes()).unwrap());
+        assert!(self.record(own.into()).1.is_expected());
+    }
+
     fn record(&mut self, own: Step) -> (Step, Judgement) {
         let mut step = own.clone();
         for change in &mut step.changes {

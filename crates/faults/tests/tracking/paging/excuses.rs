@@ -1,0 +1,109 @@
+//! What was expected, or is gone, doesn't page, and an excuse hides nothing else.
+
+use hopcheck_faults::Limits;
+use hopcheck_ledger::Settings;
+use serde_json::{Value, json};
+
+use super::cases::{HOSTS, Scene};
+use super::leader::{AFTER_MS, Leader};
+use super::world::route;
+
+fn port(name: &str, up: bool) -> Vec<Value> {
+    vec![json!({"op": "set_port", "port": name, "up": up})]
+}
+
+fn lose_on_purpose(scene: &mut Scene, dst: &str) {
+    let ops = vec![route(dst, json!({"ports": []}))];
+    scene.world.submit_expecting("spine1", ops, json!({"dst": dst}));
+}
+
+#[test]
+fn an_expect_that_adds_to_an_open_cause_outlives_its_change_and_the_leader() {
+    let mut scene = Scene::forgetful();
+    for host in HOSTS {
+        lose_on_purpose(&mut scene, host);
+        assert_eq!(scene.settle(), 0);
+    }
+    scene.age();
+    scene.leader.crash();
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
+fn a_blanket_expect_excuses_more_than_a_cause_lists_but_not_what_stood_before() {
+    for limits in [Limits::default(), Limits { whole: 0, ..Limits::default() }] {
+        let mut scene = Scene { leader: Leader::new(limits), ..Scene::new(Settings::default()) };
+        let ways = [("tor2", "h"), ("spine2", "t2"), ("spine1", "t2"), ("tor1", "up1")];
+        for (switch, way) in ways {
+            let route = |it| route(&format!("10.{it}.0.0/24"), json!({"ports": [way]}));
+            scene.world.submit(switch, (1..100).map(route).collect());
+        }
+        scene.settle();
+        scene.lead("spine1", "10.0.0.5", &[]);
+        assert_eq!(scene.settle(), 1);
+        scene.world.submit_expecting("spine1", port("t2", false), json!({}));
+        assert_eq!(scene.settle(), 1);
+        assert!(scene.leader.faults(&[]).contains("spine1 has no live port"));
+        scene.lead("tor1", "10.0.0.5", &["up2"]);
+        assert_eq!(scene.settle(), 0, "{}", scene.leader.faults(&[]));
+        scene.lead("tor1", "10.0.0.5", &["up1"]);
+        assert_eq!(scene.settle(), 1);
+    }
+}
+
+#[test]
+fn after_an_upgrade_a_cause_that_a_mistake_opened_pages_only_for_what_was_not_expected() {
+    for is_mended in [true, false] {
+        let mut scene = Scene::new(Settings::default());
+        scene.lead("spine1", HOSTS[0], &[]);
+        lose_on_purpose(&mut scene, HOSTS[1]);
+        if is_mended {
+            scene.lead("spine1", HOSTS[0], &["t2"]);
+        }
+        assert_eq!(scene.settle(), usize::from(!is_mended));
+        scene.leader.upgrade();
+        assert_eq!(scene.settle(), usize::from(!is_mended));
+    }
+}
+
+#[test]
+fn a_cause_that_an_incomplete_audit_leaves_out_begins_no_alert_and_stays_open_only_if_it_may_stand()
+{
+    for (too_complex, may_stand) in [("10.0.0.0/8 in default", true), ("10.0.0.0/8 in red", false)]
+    {
+        for has_paged in [false, true] {
+            let mut scene = Scene::new(Settings::default());
+            let ledger = scene.world.ledger();
+            scene.settle();
+            scene.lead("tor2", "10.7.0.0/24", &["h"]);
+            scene.leader.track(&ledger, &[], scene.now_ms, false);
+            if has_paged {
+                assert_eq!(scene.settle(), 1);
+            }
+            scene.leader.hear_nothing_but(&ledger, too_complex, scene.now_ms);
+            for _ in 0..3 {
+                scene.now_ms += AFTER_MS;
+                scene.leader.follow(&ledger, &[], scene.now_ms);
+                scene.leader.send(&ledger, &[], scene.now_ms);
+            }
+            assert_eq!(scene.leader.paged.len(), usize::from(has_paged && may_stand));
+            assert_eq!(scene.leader.faults(&[]).contains("to None"), may_stand);
+        }
+    }
+}
+
+#[test]
+fn a_prefix_that_a_waiver_spared_pages_when_that_ends_although_its_sibling_is_retired() {
+    let mut scene = Scene::new(Settings::default());
+    scene.waive(HOSTS[1]);
+    scene.lose_both("tor2", "discard".into());
+    assert_eq!(scene.settle(), 1);
+    scene.waive(HOSTS[0]);
+    assert_eq!(scene.settle(), 0);
+    scene.world.waivers.remove(0);
+    assert_eq!(scene.settle(), 1);
+    assert_eq!(scene.leader.paged("destinations"), ["10.0.0.7/32"].into());
+    scene.lead("tor2", HOSTS[1], &["h"]);
+    scene.world.waivers.clear();
+    assert_eq!(scene.settle(), 0);
+}
