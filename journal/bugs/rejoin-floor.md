@@ -53,6 +53,6 @@ The story with the full disk at first filled both disks in the same millisecond,
 **Rejected on paper.** Waiting for the leader's report stops the log when the leader is the one that is gone. Raising the term only for an empty disk misses old copies. Reporting only synced entries at a leader loses data with three nodes: it may sync later, and commit.
 
 **Tests.** `rejoin::tests`, and the simulation's `rejoining`, which has a story for each script and one for a forgotten vote. Of 16 seeds each, the old code fails 16 with the forgotten entry, 16 with the dead node,
-15 with the full one, and 6 with the vote, where an assertion of openraft's finds a committed entry overwritten. No test needs the rule for pre-votes: it rests on the argument alone.
+15 with the full one, and 6 with the vote, where an assertion of openraft's finds a committed entry overwritten. Its `pre-votes` fails without the rule for pre-votes.
 
 **Cost.** With a voter out of reach, a restart takes one election timeout more and causes one election, and it waits while another peer's disk is full. A pre-vote may take a sync.

@@ -45,6 +45,10 @@ pub(crate) async fn set_members(replica: &Replica, raft: &Raft, wanted: Members)
             }
         }
         if wanted.nodes.iter().any(|(id, member)| before.nodes.get(id) != Some(member)) {
+            // Replication begins at once, and mustn't go to the file's address for a name used again.
+            let new = wanted.nodes.iter().filter(|(id, _)| !before.nodes.contains_key(id));
+            let addresses = new.map(|(_, member)| (member.name.clone(), member.address.clone()));
+            replica.newly_logged.lock().extend(addresses);
             change(replica, raft, ChangeMembers::SetNodes(wanted.nodes.clone())).await?;
         }
         for (id, member) in &wanted.nodes {

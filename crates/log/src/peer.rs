@@ -83,7 +83,10 @@ impl Peer {
     }
 
     async fn take_link(&mut self) -> Result<Link, CallError> {
-        if let Some(link) = self.idle.take().or_else(|| self.replica.spares.take(&self.member.name))
+        if let Some(link) = self
+            .idle
+            .take()
+            .or_else(|| self.replica.spares.take(&self.replica.node_of(&self.member)))
         {
             return Ok(link);
         }
@@ -113,7 +116,10 @@ impl Peer {
     /// Raft makes a new `Peer` for each of these, so the link is left for the next.
     async fn ask_once<T: DeserializeOwned>(&mut self, request: RaftRequest) -> RpcResult<T> {
         let reply = self.ask(self.in_history(request)).await?;
-        self.idle.take().into_iter().for_each(|link| self.replica.spares.keep(link));
+        self.idle
+            .take()
+            .into_iter()
+            .for_each(|link| self.replica.spares.keep(&self.replica.node_of(&self.member), link));
         Ok(reply)
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use hopcheck_net::Link;
+use hopcheck_net::{Link, Node};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -22,26 +22,25 @@ const REFILL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Spares {
-    links: Mutex<BTreeMap<String, Vec<Link>>>,
+    /// By name and address, since a name that is used again is another node's.
+    links: Mutex<BTreeMap<(String, String), Vec<Link>>>,
     /// When each peer last answered on a new link while an older one stayed silent.
     relinked_at: Mutex<BTreeMap<String, Instant>>,
 }
 
 impl Spares {
-    pub fn take(&self, peer: &str) -> Option<Link> {
+    pub fn take(&self, peer: &Node) -> Option<Link> {
         self.open_to(peer, Vec::pop)
     }
 
     /// The link must have nothing under way, and never have carried appends.
-    pub fn keep(&self, link: Link) {
-        self.open_to(&link.peer.clone(), |links| {
-            links.extend((links.len() < WANTED).then_some(link))
-        });
+    pub fn keep(&self, peer: &Node, link: Link) {
+        self.open_to(peer, |links| links.extend((links.len() < WANTED).then_some(link)));
     }
 
     /// For a peer that has stopped answering. If it has lost power, its links only seem open.
     pub fn forget(&self, peer: &str) {
-        self.links.lock().remove(peer);
+        self.links.lock().retain(|(name, _), _| name != peer);
     }
 
     /// For a peer that answers on a new link and not on an old one. Its other links are suspect too.
@@ -54,9 +53,9 @@ impl Spares {
         self.relinked_at.lock().get(peer).is_some_and(|at| *at > since)
     }
 
-    fn open_to<T>(&self, peer: &str, work: impl FnOnce(&mut Vec<Link>) -> T) -> T {
+    fn open_to<T>(&self, peer: &Node, work: impl FnOnce(&mut Vec<Link>) -> T) -> T {
         let mut all = self.links.lock();
-        let links = all.entry(peer.into()).or_default();
+        let links = all.entry((peer.name.clone(), peer.address.clone())).or_default();
         // They have been asked nothing, so whatever comes is the end.
         links.retain_mut(|link| link.receiver.recv_frame().now_or_never().is_none());
         work(links)
@@ -68,10 +67,11 @@ pub(crate) async fn refill(replica: &Replica, member: &Member) -> Infallible {
     loop {
         sleep(REFILL).await;
         if replica.recent_report(node_id(&member.name)).is_some() {
-            let lacking = WANTED - replica.spares.open_to(&member.name, |links| links.len());
-            let open = |_| replica.host.connect(replica.node_of(member));
+            let node = replica.node_of(member);
+            let lacking = WANTED - replica.spares.open_to(&node, |links| links.len());
+            let open = |_| replica.host.connect(node.clone());
             let opened = join_all((0..lacking).map(open)).await;
-            opened.into_iter().flatten().for_each(|link| replica.spares.keep(link));
+            opened.into_iter().flatten().for_each(|link| replica.spares.keep(&node, link));
         }
     }
 }

@@ -29,8 +29,13 @@ pub(crate) async fn survey(replica: &Arc<Replica>) -> Infallible {
             if replica.is_caught_up() { BTreeMap::new() } else { listed.nodes.clone() };
         wanted.extend(replica.latest_members().nodes);
         wanted.remove(&replica.id);
+        wanted.values_mut().for_each(|member| member.address = replica.node_of(member).address);
         let unwanted = asked.extract_if(.., |id, (member, _)| wanted.get(id) != Some(member));
-        unwanted.for_each(|(_, (_, task))| task.abort());
+        for (id, (member, task)) in unwanted {
+            task.abort();
+            replica.spares.forget(&member.name);
+            note_gone(replica, id);
+        }
         for (id, member) in wanted {
             asked.entry(id).or_insert_with(|| {
                 (member.clone(), tasks.spawn(keep_in_touch(replica.clone(), id, member)))
@@ -39,6 +44,13 @@ pub(crate) async fn survey(replica: &Arc<Replica>) -> Infallible {
         while tasks.try_join_next().is_some() {}
         sleep(interval(replica)).await;
     }
+}
+
+/// Its last report no longer counts as recent.
+fn note_gone(replica: &Replica, id: NodeId) {
+    replica.reports.send_if_modified(|all| {
+        all.get_mut(&id).is_some_and(|(heard_at, _)| heard_at.take().is_some())
+    });
 }
 
 async fn keep_in_touch(replica: Arc<Replica>, id: NodeId, member: Member) -> Infallible {
@@ -74,9 +86,7 @@ async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) -> Infal
         let due = Instant::now() + interval(&replica);
         // A rolling restart goes by `status`, which mustn't show a stopped node as caught up.
         if timeout_at(due, peer.hung_up()).await.is_ok() {
-            replica.reports.send_if_modified(|all| {
-                all.get_mut(&id).is_some_and(|(heard_at, _)| heard_at.take().is_some())
-            });
+            note_gone(&replica, id);
             sleep_until(due).await;
         }
     }

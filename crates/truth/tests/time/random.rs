@@ -101,7 +101,11 @@ fn check_answers(trace: &Trace, log: &Log, seed: u64) {
             }
         }
         if notice.audit {
-            assert!(notice.violations.iter().all(|it| stands(it, &oracle)), "seed {seed}: audit");
+            for witness in &notice.violations {
+                assert!(stands(witness, &oracle), "seed {seed}: audit");
+                let confirmed = oracle.confirm_standing(witness);
+                confirmed.unwrap_or_else(|error| panic!("seed {seed}: audit: {error}"));
+            }
             continue;
         }
         oracle

@@ -105,6 +105,24 @@ fn a_name_can_be_used_again_at_another_address() {
 }
 
 #[test]
+fn a_name_that_is_used_again_stands_for_the_new_node_although_the_old_one_runs() {
+    let (cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    cluster.submit(&changes(1..=2)).exits(1);
+    let leader = cluster.leader();
+    let moved = FIRST_THREE.iter().map(|it| it.0).find(|name| *name != leader).unwrap();
+    let mut logs = Vec::from_iter(FIRST_THREE.into_iter().filter(|it| it.0 != moved));
+    write_file(&cluster, "next.toml", &logs);
+    run(&cluster, "log members", "next.toml").exits(0);
+    logs.push((moved, Some(port)));
+    write_file(&cluster, "next.toml", &logs);
+    let _new = start(&cluster, moved, "next.toml");
+    run(&cluster, "log members", "next.toml").exits(0);
+    let lines = run(&cluster, "log status --json", "next.toml").json();
+    let new = lines.iter().find(|it| it["name"] == moved).unwrap();
+    assert!(new["status"]["last_index"].as_u64() > Some(2), "it votes with no entries: {lines:?}");
+}
+
+#[test]
 fn up_leaves_a_file_alone_in_which_a_log_node_was_replaced() {
     let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
     cluster.stop();
