@@ -6,7 +6,7 @@ All testers are models. Scripts are named by their tester's folder.
 ## Session 1 of 4 (2027-01-06)
 
 **Testers.** `ledger`, `routers` and `upkeep` tried 09f60b3, and reported 46 finds. Then `histories`, `steps`, `pages`, `fabric`, `spots`, `quorum` and `copies` tried the fixes,
-and reported about 35 more, a dozen of them made by the fixes. [changed-tests.md](changed-tests.md) has a second reader's rulings on changed tests.
+and reported about 35 more, of which the fixes had made about 14. [changed-tests.md](changed-tests.md) has a second reader's rulings on changed tests.
 
 **Rulings on scripts,** each by a tester who hadn't written the fix.
 
@@ -36,7 +36,8 @@ The protocol is 7. No fix's cost in speed has been measured at full size.
 1. **Start with testers** on what nobody has tried: cf06210 (credentials), 25d1908 (agent), 90ba781 to 5be1bc3 (undo, keyed refusals), 67a97c9 (alerts), c8df7c8 (tunnels
    behind ECMP), the fix for a name that is used again, the console, and late findings with `expect`. Nobody has tested a restore under running gateways and agents since the fixes.
 2. **The scripts in `python/tests/open_bugs.tsv`,** in its order. a19a137 made `restore-with-one-gone` and `growth-begun-then-restart`, and one unit test in `rejoin` expects the first.
-   The finds of `copies` have no journal files yet, and some of those about clocks may come from 56cad62.
+   9a291a3 made `fast-leader-dates-untimed-ahead`, and 56cad62 `dead-source-keeps-fast-leader`. Those fixes stay, since these need a leader's clock that is seconds off,
+   and the old bugs needed only a backlog, or two switches' clocks. [open-finds.md](open-finds.md) has the testers' causes.
 3. **One budget for a step, an audit and the from-scratch checker** (rows 3.1, 3.8 to 3.10, 3.12). Only nested tunnels are bounded. It needs calibrating on a quiet machine.
    `Pace` can already break a step off.
 4. **Keys and refusals on disk** ([design](bugs/key-forgotten.md)), and widening `hopcheck-promises` so that it fails on 09f60b3.
