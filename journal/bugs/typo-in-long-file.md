@@ -12,3 +12,6 @@ once it has its whole input in order, so a line that a later one releases is sti
 **Test.** `more_lines_behind_a_typo_than_a_gateway_holds_are_all_answered` in `crates/hopcheck/tests/cli/overload/sizes.rs`.
 
 **Cost.** Such a file takes 5 to 10 s for each 500,000 lines, and is held in the memory of `submit`.
+
+**A second cause.** That test then ran into its deadline once. Before it has its whole input, the client read ahead only as far as the last call had held lines,
+and a gateway in a crowd may hold just a few hundred before it stops reading. So each try of 10 s got a few hundred lines further. It now reads at least one more window.

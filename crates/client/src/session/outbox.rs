@@ -161,7 +161,7 @@ impl Outbox {
         let held_bytes: usize = held.map(|(_, it)| it.line.len()).sum();
         let last = self.pending.iter().last().map_or(0, |(number, _)| number);
         if held_bytes > 0 {
-            self.search_bytes = held_bytes;
+            self.search_bytes = held_bytes.max(self.window_bytes);
             self.last_sent = self.last_sent.max(last);
         }
         let (sent, fresh): (Vec<_>, Vec<_>) =

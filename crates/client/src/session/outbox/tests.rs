@@ -50,6 +50,11 @@ fn after_a_call_with_held_lines_the_input_is_read_further_and_unsent_lines_go_fi
     outbox.restart();
     assert!(outbox.has_room());
     assert_eq!(outbox.unsent, Vec::from_iter((3..3 + WINDOW_LINES as u64).chain([1, 2])));
+    // A gateway in a crowd reads only a few lines, so the search mustn't go by those alone.
+    for _ in 0..WINDOW_LINES {
+        assert!(outbox.has_room());
+        outbox.push(9, r#"{"switch": "b", "ops": []}"#.into(), None);
+    }
 }
 
 #[test]
