@@ -9,7 +9,6 @@ Each is by the model tester whose folder has its script, in `python/tests/finds`
 | `quorum/drill-follower-displaces` | log/src/history.rs counts only a restore's author, and not every node that holds it |
 | `quorum/restore-with-one-gone` | The same rule waits for a silent node, although a majority is promised to be enough |
 | `quorum/growth-begun-then-restart` | log/src/rejoin/mod.rs has a sole voter wait for the nodes of its file |
-| `spots/older-resync-ends-blind` | `note_refused` in gate/src/missing.rs leaves out the refused report's own `seq`. A resync must still mend a refusal whose `seq` was garbage |
 | `copies/blind-sender-by-tunnel` | engine/src/blind_senders.rs walks only bare headers, and never the states behind a `decap` |
 | `copies/plan-round-harms-blind` | node/src/log_node/plan.rs checks only the printed order |
 | `copies/edit-resent-after-undo` | gate/src/edit.rs skips the check for undone changes |

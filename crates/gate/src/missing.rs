@@ -16,6 +16,9 @@ const ONE_GAP_BLOB: &str = "gate.missing";
 const OLD_BLOBS: [&str; 2] = ["gate.blind", "gate.clashes"];
 /// A switch with more reports than this missing needs a resync.
 const MOST_CLASHES: usize = 64;
+/// A refused report may have overtaken this many that haven't come. A `seq` that is further ahead is
+/// itself malformed, and mustn't keep every resync from mending the switch.
+const MOST_OVERTAKEN: u64 = 1024;
 
 /// This and its parts are stored formats.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,6 +32,8 @@ pub struct Missing {
     clashes: Clashes,
     /// A resync up to this `seq` came before the last refusal, and so doesn't mend it.
     refused_after: Seq,
+    /// The highest refused `seq` that continues the switch's numbering.
+    refused_in_turn: Seq,
     /// The log has been restored, and may have lost any of its changes.
     pub is_restored: bool,
 }
@@ -79,6 +84,9 @@ impl Missing {
     pub fn note_refused(&mut self, seq: Seq, received: Seq) {
         self.refused = self.refused.max(Some(seq.max(received.next())));
         self.refused_after = self.refused_after.max(received).max(self.held.unwrap_or_default());
+        if may_follow(seq, self.refused_after.max(self.refused_in_turn)) {
+            self.refused_in_turn = seq;
+        }
     }
 
     pub fn note_clash(&mut self, seq: Seq, digest: u64, received: Seq) {
@@ -106,10 +114,14 @@ impl Missing {
         let mut is_news = self.fill_through(change.seq);
         is_news |= change.may_skip() && std::mem::take(&mut self.is_restored);
         if change.may_skip() && self.refused_after < change.seq {
-            is_news |= self.refused.take().is_some() || self.has_clashes();
+            let is_overtaken = self.has_overtaken(change);
+            is_news |= self.refused.take_if(|_| !is_overtaken).is_some() || self.has_clashes();
             self.clashes = Clashes::default();
         } else if self.has_clashes() {
             is_news |= self.clashes.reports.remove(&change.ops_digest()).is_some();
+        }
+        if self.refused.is_none() {
+            self.refused_in_turn = Seq(0);
         }
         is_news
     }
@@ -127,6 +139,14 @@ impl Missing {
         }
     }
 
+    /// Whether a refused report is later than this resync, although it came first. An agent sends in
+    /// order, so a higher `seq` than its resync's is from an earlier run.
+    fn has_overtaken(&self, resync: &Change) -> bool {
+        let is_later = resync.seq < self.refused_in_turn
+            || self.refused.is_some_and(|it| may_follow(it, resync.seq));
+        is_later && !resync.is_an_agents_resync()
+    }
+
     fn has_clashes(&self) -> bool {
         self.clashes.has_more || !self.clashes.reports.is_empty()
     }
@@ -139,6 +159,10 @@ impl Missing {
         }
         self
     }
+}
+
+fn may_follow(seq: Seq, earlier: Seq) -> bool {
+    earlier < seq && seq.0 - earlier.0 <= MOST_OVERTAKEN
 }
 
 /// The last generation of the log that has been noted, and what is missing, as any release stored them.

@@ -77,6 +77,29 @@ fn a_resync_below_a_held_report_mends_neither_that_nor_a_later_refusal() {
 }
 
 #[test]
+fn a_resync_that_a_refused_report_has_overtaken_does_not_mend_it() {
+    const GARBLED: u64 = 4_000_000_000;
+    let mut cluster = Cluster::fabric(&[]);
+    let at = |seq: u64| resync(json!({"seq": seq}));
+    let cases = [
+        (bad("spine1", 2), at(1), good(2)),
+        (bad("spine1", 50_002), at(50_000), at(50_003)),
+        (bad("spine1", GARBLED) + &bad("spine1", 50_005), at(50_004), at(50_006)),
+    ];
+    for (refused, older, mend) in cases {
+        cluster.submit(&refused).exits(2);
+        cluster.change_leader();
+        cluster.submit(&older).exits(0);
+        assert_eq!(blind(&cluster), ["spine1"], "{refused}");
+        cluster.submit(&mend).exits(0);
+        assert!(blind(&cluster).is_empty(), "{refused}");
+    }
+    cluster.submit(&bad("spine1", GARBLED)).exits(2);
+    cluster.submit(&at(50_007)).exits(0);
+    assert!(blind(&cluster).is_empty());
+}
+
+#[test]
 fn a_resync_from_before_a_refusal_does_not_mend_it_under_a_new_leader() {
     let mut cluster = Cluster::fabric(&[]);
     let early = resync(json!({"seq": 1, "after": {"spine2": 1}}));
