@@ -15,6 +15,7 @@ mod parts;
 pub mod reads;
 mod replica;
 mod touched;
+mod undone_edits;
 mod unmodelled;
 
 pub use changes::{changes_of, claim_at};

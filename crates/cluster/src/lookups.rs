@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use hopcheck_gate::{KeyedLine, LookedUp, Lookup, Retried, Undoing};
@@ -58,6 +59,18 @@ fn verdicts(ledger: &Ledger, numbers: &[u64]) -> Result<Vec<Option<Verdict>>, Er
         })?;
     }
     Ok(numbers.iter().map(|&it| found[&Position(it)].clone()).collect())
+}
+
+/// For a recorded step that is a submission by itself.
+pub(crate) fn undoing_of(
+    ledger: &Ledger,
+    step: Arc<Step>,
+    through: Position,
+) -> Result<Option<Undoing>, Error> {
+    let (turned_down, lines, submissions) = Default::default();
+    let retried =
+        Retried { turned_down, recorded: vec![(step, None)], lines, submissions, through };
+    Ok(undoings(ledger, &retried)?.remove(0))
 }
 
 fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing>>, Error> {

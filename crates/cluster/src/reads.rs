@@ -16,6 +16,7 @@ pub use crate::lookups::for_gate;
 use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
 pub use crate::parts::{STACK_BYTES, side_by_side};
 pub use crate::touched::touched;
+pub use crate::undone_edits::undoing;
 
 const BUCKETS: usize = 4096;
 /// How many steps are looked through for one feed.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hopcheck_model::{Inverse, PortRoles, Position, Seq, Step, SwitchId, UnknownPorts, Verdict};
+use hopcheck_model::{
+    Inverse, Network, PortRoles, Position, Seq, Step, SwitchId, UnknownPorts, Verdict,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::EditId;
@@ -61,6 +63,15 @@ pub struct Undoing {
     pub switch: SwitchId,
     pub undone: Seq,
     pub by: Seq,
+}
+
+impl Undoing {
+    pub fn describe(self, network: &Network) -> String {
+        let (name, Seq(undone), Seq(by)) = (network.switch_name(self.switch), self.undone, self.by);
+        format!(
+            "it was recorded as {name} seq {undone}, which seq {by} has since undone or replaced"
+        )
+    }
 }
 
 impl KeyedLine {

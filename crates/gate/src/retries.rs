@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use hopcheck_messages::Answer;
-use hopcheck_model::{Seq, Step, Verdict};
+use hopcheck_model::{Step, Verdict};
 
 use crate::candidate::Candidate;
 use crate::{Action, Asker, Gate, KeyedLine, Lookup, Retried, Undoing, View};
@@ -100,13 +100,10 @@ impl<T: Clone> Gate<T> {
         }
         let repeat = |asker: Asker<T>, step| Action::Repeat(asker.tags().into(), step);
         for ((asker, step, keyed), undoing) in copies.recorded.into_iter().zip(undoings) {
-            if let Some(Undoing { switch, undone: Seq(undone), by: Seq(by) }) = undoing {
-                let name = view.network.switch_name(switch);
+            if let Some(undoing) = undoing {
                 let anew = if keyed.is_some() { "under a new key" } else { "as a new change" };
-                let why = format!(
-                    "it was recorded as {name} seq {undone}, which seq {by} has since undone or \
-                     replaced; don't install it, or have it judged afresh {anew}"
-                );
+                let how = undoing.describe(view.network);
+                let why = format!("{how}; don't install it, or have it judged afresh {anew}");
                 if keyed.is_some() {
                     self.out.refuse(asker, why);
                     continue;

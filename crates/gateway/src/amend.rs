@@ -42,7 +42,15 @@ impl Questions {
         let request =
             Request::Edit(EditFile { mode, attempt, lines, sender: self.sender(), intents: None });
         self.ask(request, move |_, all| {
-            all.into_iter().filter_map(verdict).map(|it| json(&it)).collect()
+            let undoing = all.iter().find_map(|reply| match reply {
+                Reply::Undone(detail) => Some(detail.clone()),
+                _ => None,
+            });
+            let noted = |it: Verdict| match undoing.clone() {
+                None => it,
+                detail => Verdict { undone: true, detail, ..it },
+            };
+            all.into_iter().filter_map(verdict).map(|it| json(&noted(it))).collect()
         })
         .await
     }

@@ -138,6 +138,8 @@ pub enum Reply {
     },
     /// Each is one JSON object.
     Lines(Vec<String>),
+    /// Comes ahead of the verdict of a gated edit that is sent again, and is that verdict's `detail`.
+    Undone(String),
 }
 
 /// The final verdict of one change, or of a step that belongs to no switch. The changes of an

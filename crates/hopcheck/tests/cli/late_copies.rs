@@ -125,6 +125,31 @@ fn a_gated_line_that_is_sent_again_says_if_another_submission_has_undone_it() {
 }
 
 #[test]
+fn a_gated_edit_that_is_sent_again_says_if_it_has_been_undone() {
+    let cluster = Cluster::fabric(&[]);
+    let link = |op, peer| edits(json!({"op": op, "link": ["tor1", "x", peer, "x"]}));
+    let vrf = |op| edits(json!({"op": op, "vrf": "blue"}));
+    let port = |name: &str| edits(json!({"op": "add_edge_port", "switch": "tor1", "port": name}));
+    let cases = [
+        (link("add_link", "spine1"), link("remove_link", "spine1") + &link("add_link", "spine2")),
+        (link("remove_link", "spine2"), link("add_link", "spine2")),
+        (vrf("add_vrf"), vrf("remove_vrf")),
+        (port("spare") + &via(1, "up1"), port("another") + &via(2, "up2")),
+    ];
+    for (attempt, (edit, undoing)) in (1..).zip(cases) {
+        let gate =
+            || post(&cluster, &format!("edits?if_safe=true&attempt={attempt}"), &edit).remove(0);
+        let first = gate();
+        assert_eq!(first["recorded"], true, "{first}");
+        cluster.run("edit", &["-"], &port(&format!("unrelated{attempt}"))).exits(0);
+        assert_eq!(gate(), first);
+        cluster.run("edit", &["-"], &undoing).exits(0);
+        let again = gate();
+        assert_eq!((&again["position"], &again["undone"]), (&first["position"], &json!(true)));
+    }
+}
+
+#[test]
 #[should_panic = "the key was forgotten"]
 fn known_bug_a_key_lasts_as_long_as_its_history() {
     let cluster = Cluster::fabric(&[]);

@@ -9,8 +9,18 @@ use super::requests::{Serving, Stop};
 use super::watch;
 
 pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop> {
+    // It has every acknowledged step, since a quorum has just confirmed that this node leads.
+    let came_at = serving.node.ledger.progress().borrow().position;
+    let is_gated = file.mode.is_some();
     let id = serving.office.call(move |leader| leader.edit(file)).await?;
-    send_outcome(serving, id).await
+    let outcome = outcome_of(serving, id).await?;
+    if is_gated
+        && let EditOutcome::Placed(position) = outcome
+        && let Some(detail) = serving.read(move |it| reads::undoing(it, position, came_at)).await?
+    {
+        serving.send(Reply::Undone(detail)).await?;
+    }
+    send_outcome(serving, outcome).await
 }
 
 pub async fn undo(serving: &mut Serving<'_>, undo: Undo) -> Result<(), Stop> {
@@ -18,11 +28,16 @@ pub async fn undo(serving: &mut Serving<'_>, undo: Undo) -> Result<(), Stop> {
     let switch = serving.network()?.past_switch_id(&undo.switch);
     let switch = switch.ok_or_else(|| no_switch(&undo.switch))?;
     let id = serving.office.call(move |leader| leader.undo(switch, undo)).await?;
-    send_outcome(serving, id).await
+    let outcome = outcome_of(serving, id).await?;
+    send_outcome(serving, outcome).await
 }
 
-async fn send_outcome(serving: &mut Serving<'_>, id: EditId) -> Result<(), Stop> {
-    match serving.office.until(move |leader| leader.take_edit_outcome(id)).await? {
+async fn outcome_of(serving: &Serving<'_>, id: EditId) -> Result<EditOutcome, Stop> {
+    Ok(serving.office.until(move |leader| leader.take_edit_outcome(id)).await?)
+}
+
+async fn send_outcome(serving: &mut Serving<'_>, outcome: EditOutcome) -> Result<(), Stop> {
+    match outcome {
         EditOutcome::Placed(position) => watch::serve(serving, position, Some(position)).await,
         EditOutcome::NotRecorded(verdict) => serving.send(Reply::NotRecorded(verdict)).await,
     }
