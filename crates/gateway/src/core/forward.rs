@@ -218,8 +218,15 @@ impl Core {
             Mode::DryRun { atomic } => (GateMode::DryRun, atomic),
             _ => (GateMode::IfSafe, true),
         };
-        if atomic && !bad.is_empty() {
-            let reason = "another line of this atomic step is refused, so none is judged";
+        let problem = if atomic && !bad.is_empty() {
+            Some("another line of this atomic step is refused, so none is judged")
+        } else if mode == GateMode::IfSafe {
+            // A step is judged by all its lines' entries together.
+            self.calls[&id].settings.caller.may_excuse(whole.iter().map(|it| &it.1)).err()
+        } else {
+            None
+        };
+        if let Some(reason) = problem {
             bad.extend(whole.drain(..).map(|((ticket, _), _)| {
                 let verdict = Verdict::refused(None, None, reason).into();
                 Refused { ticket, reporter: None, sending: None, verdict }

@@ -133,3 +133,29 @@ fn revocations_and_backups_are_for_their_owner_alone() {
         assert_eq!(mode & 0o077, 0, "{path:?}");
     }
 }
+
+#[test]
+fn an_atomic_steps_lines_do_not_add_up_to_a_blanket() {
+    let cluster = secured();
+    let step = |seq: u64, dsts: [&str; 2], is_local: bool| -> String {
+        let line = |(switch, dst): (&str, &str)| match is_local {
+            true => change(switch, seq, &[local(dst)]),
+            false => {
+                let expect = [json!({"kind": "black_hole", "match": {"dst": dst}})];
+                format!("{}\n", json!({"switch": switch, "seq": seq, "expect": expect, "ops": []}))
+            }
+        };
+        ["spine1", "spine2"].into_iter().zip(dsts).map(line).collect()
+    };
+    let submit =
+        |holder, lines: &str| run_as(&cluster, holder, "submit --if-safe --atomic -", lines);
+    let halves = ["11.0.0.0/9", "11.128.0.0/9"];
+    for is_local in [false, true] {
+        let run = submit("spines", &step(1, halves, is_local)).exits(2);
+        assert_eq!(run.stdout.matches("--expect-anything").count(), 2, "{run:?}");
+    }
+    let narrow = step(1, ["11.0.0.0/16", "11.1.0.0/16"], false);
+    assert_eq!(submit("spines", &narrow).verdicts(), ["spine1 1 safe", "spine2 1 safe"]);
+    let broad = step(2, halves, false);
+    assert_eq!(submit("admin", &broad).verdicts(), ["spine1 2 safe", "spine2 2 safe"]);
+}
