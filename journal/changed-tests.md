@@ -28,5 +28,4 @@ Each was read against 09f60b3 and its own history. Only the numbers given here w
 - `a_refusal_waits_for_a_leader…`: as strict. It still demands an exact answer, and the new one is the fix: a report sent before its switch was added makes a blind spot.
 - `fleet/world.rs`, the simulation's observer and the harness's `run`: as strict. They follow new messages. The world passes over `Undone`, as it does `Acked`, so its tests don't check that mark.
 
-`agent::zebra::the_recorded_routes_stay_under_a_rule…` failed once: it read the history between the end of the `zebra` rule and the resync, which are two changes.
-It now waits until the route is written, and then asserts the same, and the trace again. In that moment the routes recorded earlier count as known.
+- `agent::zebra::the_recorded_routes_stay_under_a_rule…`: **asked less**. After it failed it was made to wait for the resync, which hid [a real bug](bugs/rule-ends-before-tables.md). **Restored**.

@@ -143,6 +143,11 @@ impl Op {
         if let Action::Rewrite(rewrite) = action { Some(rewrite) } else { None }
     }
 
+    /// Whether these delete unmodelled rules, and do nothing else.
+    pub fn only_end_unmodelled(ops: &[Op]) -> bool {
+        !ops.is_empty() && ops.iter().all(|op| matches!(op, Op::DeleteUnmodelled { .. }))
+    }
+
     /// The key of the route that this sets or deletes.
     pub fn route(&self) -> Option<(VrfId, Prefix)> {
         match *self {

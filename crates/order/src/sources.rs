@@ -178,6 +178,7 @@ impl Sources {
         seq: Seq,
         time_us: u64,
         received: Seq,
+        only_ends_rules: bool,
     ) -> Moment {
         let index = switch.index();
         self.roster.handle_timed_change(switch, seq);
@@ -194,6 +195,11 @@ impl Sources {
             return Moment { time_us, timing: Timing::Guessed };
         }
         moment.time_us = moment.time_us.max(promised_us);
+        // The tables that lay under an agent's rule follow its end, and aren't known before they come.
+        if only_ends_rules && self.roster.reports_progress(switch) {
+            self.handle_wait(moment.time_us);
+            return moment;
+        }
         let time_us = moment.time_us.saturating_sub(1);
         let implied = Progress { switch, time_us, last_seq: Seq(seq.0 - 1), sign_off: false };
         // It says less than a report that is already waiting for this very change.
@@ -510,7 +516,7 @@ mod tests {
     fn the_first_fresh_change_after_a_backlog_keeps_its_time() {
         let mut sources = Sources::new(Settings::default());
         let time_us = lag(&mut sources, 5 * SECOND_US) - 1000;
-        let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1));
+        let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1), false);
         assert_eq!((moment.time_us, moment.timing), (time_us, Timing::Reported));
     }
 
@@ -535,7 +541,7 @@ mod tests {
     fn a_clock_that_is_as_far_ahead_as_the_leaders_is_still_wrong() {
         let mut sources = Sources::new(Settings::default());
         let time_us = lag(&mut sources, 3600 * SECOND_US);
-        let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1));
+        let moment = sources.handle_timed_change(SwitchId(0), Seq(1), time_us, Seq(1), false);
         assert_eq!(moment.timing, Timing::Guessed);
     }
 }

@@ -58,6 +58,8 @@ pub struct Reporter {
     merged: usize,
     /// Since when no agent had seen the switch, until that has been reported.
     unseen_us: Option<i64>,
+    /// The time before a rule ended, until the tables that lay under it have been taken too.
+    before_end_us: Option<i64>,
     awaited: Awaited,
     /// Once a controller has been seen, reports go one at a time, so that none overtakes a refusal.
     is_shared: bool,
@@ -105,6 +107,7 @@ impl Reporter {
             behind_us: None,
             merged: 0,
             unseen_us: None,
+            before_end_us: None,
             awaited: Awaited::default(),
             is_shared: false,
             is_flagged: false,
@@ -142,6 +145,8 @@ impl Reporter {
         if ops.is_empty() && self.time_us.is_none() {
             return;
         }
+        self.before_end_us =
+            self.before_end_us.or(self.time_us).filter(|_| Op::only_end_unmodelled(&ops));
         let time_us =
             *self.time_us.insert(self.time_us.map_or(time_us, |last| time_us.max(last + 1)));
         if ops.is_empty() {
@@ -303,7 +308,7 @@ impl Reporter {
     pub fn progress(&self) -> Option<(i64, Seq)> {
         let since_us = self.unseen_us.or(self.behind_us);
         let time_us = since_us.map(|since_us| since_us - 1).or(self.time_us)?;
-        Some((time_us, self.last_sent()))
+        Some((time_us.min(self.before_end_us.unwrap_or(time_us)), self.last_sent()))
     }
 
     /// The rule stands for the whole time, so that no rewind judges others on tables that were gone.

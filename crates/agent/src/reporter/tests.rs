@@ -137,3 +137,18 @@ fn a_resync_that_is_too_large_for_a_line_goes_in_pieces_under_a_rule() {
     }
     assert_eq!(recorded, Tables::from_iter(&ops));
 }
+
+#[test]
+fn progress_does_not_pass_the_end_of_a_rule_until_the_tables_under_it_are_sent() {
+    let mut reporter =
+        Reporter::new(SwitchId(0), Vec::new(), Seq(0), Duration::ZERO, claim(), Box::new(|_| 64));
+    reporter.handle_observed(10, vec![Doubt::Zebra.begin()]);
+    sent(&mut reporter);
+    reporter.handle_observed(5000, vec![Doubt::Zebra.end()]);
+    reporter.handle_observed(5000, route(0, true));
+    let (end, _) = reporter.poll_change().unwrap();
+    assert!(reporter.poll_change().is_none() && reporter.progress().unwrap().0 < 100);
+    reporter.handle_recorded(end);
+    assert!(sent(&mut reporter)[0].resync);
+    assert!(matches!(reporter.progress(), Some((5000.., Seq(3)))));
+}

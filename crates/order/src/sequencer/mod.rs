@@ -13,7 +13,7 @@ mod standing;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use hopcheck_model::{Change, Network, Position, Seq, SwitchId};
+use hopcheck_model::{Change, Network, Op, Position, Seq, SwitchId};
 
 use self::gaps::Gaps;
 use self::reserved::Reserved;
@@ -224,6 +224,7 @@ impl<T> Sequencer<T> {
                 seq,
                 time_us.max(0).unsigned_abs(),
                 self.holds.received(switch),
+                Op::only_end_unmodelled(&change.ops),
             )
         });
         self.arrivals += 1;

@@ -81,12 +81,7 @@ fn the_recorded_routes_stay_under_a_rule_until_zebra_has_sent_all_of_its_own() {
         }
     });
     pair.until_traced(H2, "delivered");
-    // The rule ends in a change of its own, just ahead of the resync.
-    let lost = eventually("the agent has written the route", || {
-        let found = pair.cluster.run("history", &["--prefix", "10.1.2.0/24", "--exact"], "");
-        Some(found.exits(0)).filter(|it| !it.stdout.is_empty())
-    });
-    pair.until_traced(H2, "delivered");
+    let lost = pair.cluster.run("history", &["--prefix", "10.1.2.0/24", "--exact"], "").exits(0);
     assert_eq!(lost.json().len(), 1, "only the resync writes it");
     assert!(lost.stdout.contains(r#""clear""#));
 }
