@@ -9,8 +9,6 @@ Each is by the model tester whose folder has its script, in `python/tests/finds`
 | `quorum/drill-follower-displaces` | log/src/history.rs counts only a restore's author, and not every node that holds it |
 | `quorum/restore-with-one-gone` | The same rule waits for a silent node, although a majority is promised to be enough |
 | `quorum/growth-begun-then-restart` | log/src/rejoin/mod.rs has a sole voter wait for the nodes of its file |
-| `copies/blind-sender-by-tunnel` | engine/src/blind_senders.rs walks only bare headers, and never the states behind a `decap` |
-| `copies/plan-round-harms-blind` | node/src/log_node/plan.rs checks only the printed order |
 | `copies/resend-undone-by-own-stream` | cluster/src/lookups.rs excuses every later line of the first submission |
 | `copies/fast-leader-dates-untimed-ahead` | order/src/clock.rs takes the leader's clock as confirmed once half the sources have voted, even against it |
 | `copies/dead-source-keeps-fast-leader` | There, silent sources vote for the leader's clock, and one in ten is enough to keep it |

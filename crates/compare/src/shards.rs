@@ -103,7 +103,7 @@ fn judge_in_a_hurry(engine: &mut Engine, step: &Step) -> Judgement {
     let inverse = engine.inverse(step);
     let screened = engine.judge_unless_slow(step, Depth::Alarm).unwrap_or_else(|| {
         engine.apply(&inverse);
-        engine.judge_and_meet(step, Depth::Alarm, &[]).0
+        engine.judge_and_meet(step, Depth::Alarm, &Default::default()).0
     });
     engine.apply(&inverse);
     let pieced = judge_in_two_parts(engine, step, &inverse);
@@ -130,7 +130,7 @@ fn judge_in_two_parts(engine: &mut Engine, step: &Step, inverse: &Step) -> Judge
         let own = ranges.iter().skip(first).step_by(2);
         let part: Scope = own.flat_map(|&range| engine.scope().within(range)).collect();
         let depth = Depth::VerdictWithin(&part, &whole.kinds());
-        whole.merge(engine.judge_and_meet(step, depth, &[]).0);
+        whole.merge(engine.judge_and_meet(step, depth, &Default::default()).0);
         engine.apply(inverse);
     }
     whole

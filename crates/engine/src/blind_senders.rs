@@ -1,10 +1,13 @@
 //! Whether a step harms packets that a blind switch could send.
 //!
 //! Such a switch may send any header over any of its links. So the states at their far ends count as
-//! one more entry, which the known tables may never lead to.
+//! one more entry, which the known tables may never lead to. In a network with rewrites it may also put
+//! a packet into a tunnel, and any switch's route lookup counts too.
 
-use hopcheck_model::{End, Kind, Must, Port, Step, SwitchId};
+use hopcheck_model::{End, Kind, Port, Step, SwitchId};
+use serde::{Deserialize, Serialize};
 
+use crate::intents::broken_for_blind;
 use crate::judge::Expectations;
 use crate::sets::{Bdd, Set};
 use crate::store::{Plane, Side, Sided};
@@ -37,36 +40,103 @@ impl Fates {
     }
 }
 
-pub(crate) struct BlindSenders<'a> {
-    expectations: Expectations<'a>,
-    /// Each blind switch, with the states that its links lead to.
-    arrivals: Vec<(SwitchId, Vec<Sided<Vertex>>)>,
+/// The switches whose tables aren't known.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Blind {
+    /// In id order.
+    pub switches: Vec<SwitchId>,
+    /// The network has rewrites, in any shard. Only one shard knows where a tunnel to an address would end.
+    pub may_tunnel: bool,
 }
 
-impl<'a> BlindSenders<'a> {
-    /// `blind` is sorted.
-    pub fn new(plane: &Plane, step: &'a Step, blind: &[SwitchId]) -> Self {
+impl Blind {
+    pub(crate) fn has(&self, switch: SwitchId) -> bool {
+        self.switches.binary_search(&switch).is_ok()
+    }
+}
+
+/// Where the known switches may get packets from blind ones.
+pub(crate) struct Arrivals<'a> {
+    blind: &'a Blind,
+    /// Each blind switch that has a link to a known one, with the states that its links lead to.
+    by_link: Vec<(SwitchId, Vec<Sided<Vertex>>)>,
+    /// Where a packet may come out of a tunnel.
+    by_tunnel: Vec<Sided<Vertex>>,
+}
+
+impl<'a> Arrivals<'a> {
+    pub fn new(plane: &Plane, blind: &'a Blind) -> Self {
         let views = Sided::from_fn(|side| plane.view(side));
         let is_there =
             |it| views.before.network.has_switch(it) && views.after.network.has_switch(it);
+        let is_known = |it| is_there(it) && !blind.has(it);
         let arrivals_of = |switch| {
             let ports = views.after.network.switch(switch).ports.values();
             let arrivals = ports.filter_map(|port| {
                 let Port::Link { peer, peer_port } = port else { return None };
-                let is_known = is_there(*peer) && blind.binary_search(peer).is_err();
                 // The blind switch's own end may be up, whatever it has reported.
-                (is_known && !views.after.config(*peer).down.contains(peer_port)).then(|| {
-                    Sided::from_fn(|side| Vertex::Door(views[side].door(*peer, Some(peer_port))))
-                })
+                (is_known(*peer) && !views.after.config(*peer).down.contains(peer_port)).then(
+                    || {
+                        Sided::from_fn(|side| {
+                            Vertex::Door(views[side].door(*peer, Some(peer_port)))
+                        })
+                    },
+                )
             });
-            (switch, arrivals.collect())
+            Some((switch, Vec::from_iter(arrivals))).filter(|it| !it.1.is_empty())
         };
-        let arrivals = blind.iter().copied().filter(|&it| is_there(it)).map(arrivals_of).collect();
-        Self { expectations: Expectations::of(step), arrivals }
+        let senders = blind.switches.iter().copied().filter(|&it| is_there(it));
+        let by_link = Vec::from_iter(senders.filter_map(arrivals_of));
+        let slots = if blind.may_tunnel && !by_link.is_empty() {
+            plane.network().switch_slots()
+        } else {
+            0
+        };
+        let ends = (0..slots as u32).map(SwitchId).filter(|&it| is_known(it));
+        let by_tunnel = ends.map(|it| Sided::from_fn(|_| Vertex::Routes(it))).collect();
+        Self { blind, by_link, by_tunnel }
+    }
+
+    pub fn is_blind(&self, switch: SwitchId) -> bool {
+        self.blind.has(switch)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = Sided<Vertex>> {
+        self.by_link.iter().flat_map(|it| &it.1).chain(&self.by_tunnel).copied()
+    }
+
+    pub fn by_switch(&self) -> impl Iterator<Item = (SwitchId, Vec<Sided<Vertex>>)> {
+        let links = self.by_link.iter().cloned();
+        // All have the same tunnels, so one stands for the rest.
+        let first = self.by_link.first().filter(|_| !self.by_tunnel.is_empty());
+        links.chain(first.map(|it| (it.0, self.all().collect())))
+    }
+}
+
+pub(crate) struct BlindSenders<'a> {
+    expectations: Expectations<'a>,
+    arrivals: Arrivals<'a>,
+}
+
+impl<'a> BlindSenders<'a> {
+    pub fn new(plane: &Plane, step: &'a Step, blind: &'a Blind) -> Self {
+        Self { expectations: Expectations::of(step), arrivals: Arrivals::new(plane, blind) }
     }
 
     /// A blind switch whose packets of the class would be harmed. `graphs` are those of the `changed` states.
     pub fn harmed(
+        &self,
+        walker: &mut Walker,
+        class: &Class,
+        (changed, graphs): (&[Sided<Vertex>], &Sided<Graph>),
+        visits: &mut usize,
+    ) -> Option<SwitchId> {
+        self.newly_faulty(walker, class, (changed, graphs), visits).or_else(|| {
+            broken_for_blind(walker, class, changed, (&self.arrivals, &self.expectations), visits)
+        })
+    }
+
+    fn newly_faulty(
         &self,
         walker: &mut Walker,
         class: &Class,
@@ -79,17 +149,17 @@ impl<'a> BlindSenders<'a> {
         let worse = walker.bdd.or(faulty, denied);
         class.pick(&mut walker.bdd, worse)?;
         let graphs = Sided::from_fn(|side: Side| {
-            let roots = self.arrivals.iter().flat_map(|(_, all)| all).map(|pair| pair[side]);
+            let roots = self.arrivals.all().map(|pair| pair[side]);
             Graph::explore(walker, class.plane.view(side), class, roots)
         });
         *visits += graphs.before.len() + graphs.after.len();
         let bdd = &mut walker.bdd;
         let fates = Sided::from_fn(|side| Fates::of(bdd, &graphs[side]));
-        self.arrivals.iter().find_map(|(switch, roots)| {
-            let Harm { faulty, denied, delivered } = self.harm(bdd, class, roots, &graphs, &fates);
+        self.arrivals.by_switch().find_map(|(switch, roots)| {
+            let Harm { faulty, denied, delivered } = self.harm(bdd, class, &roots, &graphs, &fates);
             let inconsistent = bdd.and(denied, delivered);
             let harmed = bdd.or(faulty, inconsistent);
-            class.pick(bdd, harmed).map(|_| *switch)
+            class.pick(bdd, harmed).map(|_| switch)
         })
     }
 
@@ -101,7 +171,7 @@ impl<'a> BlindSenders<'a> {
         graphs: &Sided<Graph>,
         Sided { before, after }: &Sided<Fates>,
     ) -> Harm {
-        let [mut lost, mut looping, mut denied, mut cut_off, mut delivered] = [Set::NONE; 5];
+        let [mut lost, mut looping, mut denied, mut delivered] = [Set::NONE; 4];
         for root in roots {
             let (old, new) = (graphs.before.id(root.before), graphs.after.id(root.after));
             bdd.grow_by_excess(&mut lost, after.lost[new], before.lost[old]);
@@ -112,29 +182,16 @@ impl<'a> BlindSenders<'a> {
                 let own = bdd.and(undelivered, own);
                 bdd.grow_by(total, own);
             }
-            bdd.grow_by(&mut cut_off, undelivered);
             bdd.grow_by(&mut delivered, after.delivered[new]);
         }
-        let unexpected = |bdd: &mut Bdd, set: Set, kind, intent| {
+        let kinds = [(lost, Kind::BlackHole), (looping, Kind::Loop), (denied, Kind::Inconsistent)];
+        let [lost, looping, denied] = kinds.map(|(set, kind)| {
             if set.is_empty() {
                 return set;
             }
-            let unexpected = self.expectations.unexpected(bdd, class, kind, intent);
+            let unexpected = self.expectations.unexpected(bdd, class, kind, None);
             bdd.and(set, unexpected)
-        };
-        let mut faults = vec![
-            unexpected(bdd, lost, Kind::BlackHole, None),
-            unexpected(bdd, looping, Kind::Loop, None),
-        ];
-        let intents = class.plane.intents.declared.iter().filter(|_| !cut_off.is_empty());
-        for intent in intents.filter(|it| it.must == Must::Reach) {
-            let (own, except) =
-                (class.set_of(bdd, [&intent.matching]), class.set_of(bdd, &intent.except));
-            let own = bdd.minus(own, except);
-            let broken = bdd.and(own, cut_off);
-            faults.push(unexpected(bdd, broken, Kind::Intent, Some(&intent.id)));
-        }
-        let denied = unexpected(bdd, denied, Kind::Inconsistent, None);
-        Harm { faulty: bdd.union(&faults), denied, delivered }
+        });
+        Harm { faulty: bdd.or(lost, looping), denied, delivered }
     }
 }

@@ -42,6 +42,7 @@ mod together;
 mod walk;
 
 pub use audit::{Audit, Excuses};
+pub use blind_senders::Blind;
 pub use decision::{Decision, Method, Odometer};
 pub use diff::Diff;
 pub use doubt::{Among, Detour, Doubt, Effort, Flow, NewFindings, Region, Spread, Standing};

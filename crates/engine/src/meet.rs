@@ -10,7 +10,7 @@ use crate::kinds::Kinds;
 use crate::sets::Set;
 use crate::store::{Plane, Side, Sided, View};
 use crate::walk::{Class, Graph, Vertex, Walker};
-use crate::{Engine, Spread};
+use crate::{Blind, Engine, Spread};
 
 /// A step that touches more classes than this, and whose altered paths have more states too, is taken
 /// to meet any switch. In a large network it nearly always does, and to make sure can take minutes.
@@ -79,20 +79,19 @@ impl Engine {
     /// Applies the step, and judges it unless that would hold up the gate.
     pub fn judge_unless_slow(&mut self, step: &Step, depth: Depth) -> Option<Judgement> {
         let visits = self.plane.settings.quick_visits * QUICK_STEPS;
-        self.hurried(visits, |engine| engine.judge_and_meet(step, depth, &[]).0)
+        self.hurried(visits, |engine| engine.judge_and_meet(step, depth, &Blind::default()).0)
     }
 
-    /// Applies and judges the step. If it passes, also names one of `switches` (which are sorted)
+    /// Applies and judges the step. If it passes, also names one of the blind switches
     /// that an affected header visits from a changed state, before the step or after it, or that could
     /// send packets which the step harms.
     pub fn judge_and_meet(
         &mut self,
         step: &Step,
         depth: Depth,
-        switches: &[SwitchId],
+        blind: &Blind,
     ) -> (Judgement, Option<SwitchId>) {
-        let own =
-            step.changes.iter().map(|it| it.switch).find(|it| switches.binary_search(it).is_ok());
+        let own = step.changes.iter().map(|it| it.switch).find(|&it| blind.has(it));
         let rewrites = self.has_rewrites() || step.ops().any(|(_, op)| op.rewrite().is_some());
         let scope = match depth {
             Depth::AlarmWithin(scope) | Depth::VerdictWithin(scope, _) if !rewrites => Some(scope),
@@ -103,21 +102,15 @@ impl Engine {
             let is_modelled = plane.unmodelled.is_empty() && !plane.delta.remodelled;
             let witnessed = Kinds::all().those(|kind| is_modelled && depth.passes_over(kind));
             let judgement = judge(plane, walker, step, Known { witnessed, ..Known::default() });
-            let matters = !switches.is_empty() && (judgement.is_safe() || judgement.is_expected());
-            (
-                judgement,
-                matters.then(|| own.or_else(|| meet(plane, walker, step, switches))).flatten(),
-            )
+            let matters =
+                !blind.switches.is_empty() && (judgement.is_safe() || judgement.is_expected());
+            (judgement, matters.then(|| own.or_else(|| meet(plane, walker, step, blind))).flatten())
         })
     }
 }
 
-fn meet(
-    plane: &Plane,
-    walker: &mut Walker,
-    step: &Step,
-    switches: &[SwitchId],
-) -> Option<SwitchId> {
+fn meet(plane: &Plane, walker: &mut Walker, step: &Step, blind: &Blind) -> Option<SwitchId> {
+    let switches = &blind.switches[..];
     let vrfs = |side: Side| plane.view(side).network.vrfs();
     if plane.delta.edited && !vrfs(Side::Before).eq(vrfs(Side::After)) {
         return switches.first().copied();
@@ -125,7 +118,7 @@ fn meet(
     // All the classes together get the symbolic work of one.
     let (mut visits, most_steps) =
         (0, walker.bdd.steps().saturating_add(plane.settings.work_limit));
-    let senders = BlindSenders::new(plane, step, switches);
+    let senders = BlindSenders::new(plane, step, blind);
     areas(plane).iter().flat_map(|area| area.classes(plane)).zip(1..).find_map(|(class, count)| {
         let met = meet_in(walker, &class, (switches, &senders), &mut visits);
         let is_spent = walker.has_given_up() || walker.bdd.steps() > most_steps;

@@ -20,10 +20,11 @@
 use foldhash::HashSet;
 use hopcheck_model::{Step, SwitchId};
 
-use crate::Engine;
+use crate::blind_senders::Arrivals;
 use crate::judge::{areas, changed_pairs, changed_switches};
 use crate::store::{Door, Plane, Sided};
 use crate::walk::{Class, Graph, Vertex, Walker, entry_doors};
+use crate::{Blind, Engine};
 
 /// Visits to switches, over all classes. They take some seconds.
 const MOST_WORK: usize = 10_000_000;
@@ -35,6 +36,7 @@ impl Engine {
         &mut self,
         step: &Step,
         stirring: &HashSet<SwitchId>,
+        blind: &Blind,
     ) -> Option<HashSet<SwitchId>> {
         let is_plain = step.ops().all(|(_, op)| op.route().is_some() && op.rewrite().is_none());
         if !is_plain || self.has_rewrites() || !self.plane.intents.is_empty() {
@@ -42,7 +44,7 @@ impl Engine {
         }
         let undo = self.inverse(step);
         let left_out = self.across(step, |plane, walker| {
-            let (starts, switches) = (Starts::of(plane), plane.network().switch_slots());
+            let (starts, switches) = (Starts::of(plane, blind), plane.network().switch_slots());
             let areas = areas(plane);
             let classes = || areas.iter().flat_map(|area| area.classes(plane));
             if classes().nth(MOST_WORK / switches.max(1)).is_some() {
@@ -60,22 +62,22 @@ impl Engine {
 
 struct Starts {
     all: Vec<Vertex>,
-    /// How many at the front are entries.
+    /// How many at the front are entries, or where a blind switch's packets may arrive.
     entries: usize,
 }
 
 impl Starts {
-    fn of(plane: &Plane) -> Self {
+    fn of(plane: &Plane, blind: &Blind) -> Self {
         let all = (0..plane.network().switch_slots() as u32).map(SwitchId);
         let switches = all.filter(|&switch| plane.network().has_switch(switch));
         let mut entries = Vec::new();
         switches.clone().for_each(|switch| entry_doors(plane, switch, &mut entries));
-        let doors: Vec<_> = entries.into_iter().filter_map(|(_, doors)| doors.after).collect();
-        let others = switches.map(|switch| Door { switch, index: 0 });
-        Self {
-            entries: doors.len(),
-            all: doors.into_iter().chain(others).map(Vertex::Door).collect(),
-        }
+        let doors = entries.into_iter().filter_map(|(_, doors)| doors.after).map(Vertex::Door);
+        let mut all =
+            Vec::from_iter(doors.chain(Arrivals::new(plane, blind).all().map(|it| it.after)));
+        let entries = all.len();
+        all.extend(switches.map(|switch| Vertex::Door(Door { switch, index: 0 })));
+        Self { all, entries }
     }
 }
 

@@ -47,7 +47,11 @@ fn met(step: Step) -> Vec<SwitchId> {
         engine.load(NEAR, &[via("10.0.0.0/8", &["on"])]);
         engine.load(HUB, &[via("10.0.0.0/8", &["a", "b"]), via("11.0.0.0/8", &["c"])]);
         engine.finish_load();
-        let (judgement, met) = engine.judge_and_meet(&step, Depth::Verdict, &[switch]);
+        let (judgement, met) = engine.judge_and_meet(
+            &step,
+            Depth::Verdict,
+            &hopcheck_engine::Blind { switches: vec![switch], may_tunnel: false },
+        );
         assert!(judgement.is_safe() || judgement.is_expected(), "{judgement:?}");
         met.is_some()
     };

@@ -117,6 +117,7 @@ impl<T: Clone> DryRuns<T> {
         let trial = Trial {
             steps: steps.collect(),
             blind,
+            may_tunnel: !view.targets.is_empty(),
             asked_us: [(0, run.asked.time_us)].into(),
             reveals: run.reveals.iter().map(|(&it, &first)| (it, first, usize::MAX)).collect(),
             ..Trial::default()

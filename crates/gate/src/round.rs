@@ -148,6 +148,7 @@ impl<T: Clone> Gate<T> {
         let mut trial = Trial {
             steps: self.rounds.uncommitted(view),
             blind: view.spots_with(network).known_us(asked_us.unwrap_or(0)),
+            may_tunnel: !view.targets.is_empty(),
             wants_reaches: view.targets.is_empty(),
             ..Trial::default()
         };

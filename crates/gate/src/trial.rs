@@ -20,6 +20,8 @@ pub struct Trial {
     pub intruded: Scope,
     /// The blind switches in id order, each with the time up to which its tables are known.
     pub blind: Arc<[(SwitchId, u64)]>,
+    /// The network has rewrites, so those switches could send packets through tunnels.
+    pub may_tunnel: bool,
     /// When the steps from each of these on were asked about.
     pub asked_us: BTreeMap<usize, u64>,
     /// For each blind switch that steps make known, the first and the last that it is known to.
@@ -102,6 +104,7 @@ impl Trial {
             steps: own().take(count).cloned().collect(),
             intruded,
             blind: self.blind.clone(),
+            may_tunnel: self.may_tunnel,
             asked_us: self.asked_us.clone(),
             reveals: self.reveals.clone(),
             wants_reaches: self.wants_reaches,

@@ -88,7 +88,7 @@ mod tests {
             case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
             engine.finish_load();
             let relations = Relations::of(&changes, engine.targets()).unwrap();
-            let mut tables = crate::Local::new(&mut engine);
+            let mut tables = crate::Local::new(&mut engine, Default::default());
             let mut trial = Trial::new(&mut tables, &changes, &relations);
             let mut round = start_round(&mut trial, &Vec::from_iter(0..changes.len()));
             for &change in &round {

@@ -53,6 +53,9 @@ pub struct Stuck {
 /// what its own change expects. `judgements` bounds the search through a part with no easy order.
 ///
 /// Changes that write the same key of a switch keep their order, which is the input's.
+///
+/// If blind switches leave no plan, it is made without regard to them, to show what else stands in
+/// the way. One that is then found has a single order, which the caller must hold against them.
 pub fn plan(
     tables: &mut dyn Tables,
     targets: Targets,
@@ -63,7 +66,16 @@ pub fn plan(
         Ok(relations) => relations,
         Err(cycle) => return Plan::Circular(cycle),
     };
-    let mut trial = Trial::new(tables, changes, &relations);
+    match plan_parts(Trial::new(tables, changes, &relations), judgements, false) {
+        Plan::BadEnd(_) | Plan::Stuck(_) if tables.overlook_blind() => {
+            plan_parts(Trial::new(tables, changes, &relations), judgements, true)
+        }
+        plan => plan,
+    }
+}
+
+fn plan_parts(mut trial: Trial, judgements: u64, one_by_one: bool) -> Plan {
+    let relations = trial.relations();
     let end = trial.judge_whole();
     if !trial::passes(&end) {
         return Plan::BadEnd(end);
@@ -71,7 +83,10 @@ pub fn plan(
     let (mut rounds, mut stuck, mut at_least) = (Vec::<Round>::new(), Vec::new(), 0);
     for part in relations.parts() {
         match plan_part(&mut trial, &part, judgements) {
-            Ok((own, own_at_least)) => {
+            Ok((mut own, own_at_least)) => {
+                if one_by_one {
+                    own = own.concat().into_iter().map(|change| vec![change]).collect();
+                }
                 at_least = own_at_least.max(at_least);
                 rounds.resize_with(rounds.len().max(own.len()), Vec::new);
                 rounds.iter_mut().zip(own).for_each(|(round, own)| round.extend(own));

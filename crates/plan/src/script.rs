@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
-use hopcheck_engine::Engine;
-use hopcheck_model::{Judgement, Step, SwitchId};
+use hopcheck_engine::{Blind, Depth, Engine};
+use hopcheck_model::{Judgement, Reason, Step, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::trial::passes;
@@ -52,18 +52,22 @@ impl Results {
 pub trait Tables {
     /// `applied` are the changes that earlier moves have left applied, in their order.
     fn run(&mut self, steps: &[Step], applied: &[usize], moves: &[Move]) -> Results;
+
+    /// Until this is called, a step that depends on a blind switch doesn't pass. Says whether there was any.
+    fn overlook_blind(&mut self) -> bool;
 }
 
 /// An engine that stays as the moves leave it.
 pub struct Local<'a> {
     engine: &'a mut Engine,
+    blind: Blind,
     /// For each applied change, what takes it back.
     undo: HashMap<usize, Step>,
 }
 
 impl<'a> Local<'a> {
-    pub fn new(engine: &'a mut Engine) -> Self {
-        Self { engine, undo: HashMap::default() }
+    pub fn new(engine: &'a mut Engine, blind: Blind) -> Self {
+        Self { engine, blind, undo: HashMap::default() }
     }
 
     /// After a `Require` that fails, the moves only apply and take back.
@@ -89,7 +93,8 @@ impl<'a> Local<'a> {
                 }
                 Move::Sift(round, stirring) => {
                     let stirring: HashSet<_> = stirring.iter().copied().collect();
-                    let left_out = self.engine.left_out_of_round(&joined(round), &stirring);
+                    let left_out =
+                        self.engine.left_out_of_round(&joined(round), &stirring, &self.blind);
                     results.has_failed |= left_out.is_none();
                     results.left_out.extend(left_out.into_iter().flatten());
                 }
@@ -100,7 +105,13 @@ impl<'a> Local<'a> {
 
     fn judge(&mut self, step: &Step) -> (Judgement, bool) {
         let (undo, stirs) = (self.engine.inverse(step), self.engine.stirs());
-        let judgement = self.engine.judge(step);
+        let judgement = match self.blind.switches.is_empty() {
+            true => self.engine.judge(step),
+            false => match self.engine.judge_and_meet(step, Depth::Alarm, &self.blind) {
+                (judgement, None) => judgement,
+                _ => Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() },
+            },
+        };
         self.engine.apply(&undo);
         (judgement, stirs.is_none() || stirs != self.engine.stirs())
     }
@@ -110,6 +121,10 @@ impl Tables for Local<'_> {
     fn run(&mut self, steps: &[Step], _: &[usize], moves: &[Move]) -> Results {
         self.make(|change| &steps[change], moves)
     }
+
+    fn overlook_blind(&mut self) -> bool {
+        !std::mem::take(&mut self.blind).switches.is_empty()
+    }
 }
 
 /// Moves with all that they need, which leave an engine as they found it.
@@ -117,11 +132,12 @@ impl Tables for Local<'_> {
 pub struct Script {
     pub steps: BTreeMap<usize, Step>,
     moves: Vec<Move>,
+    blind: Blind,
 }
 
 impl Script {
     /// As in [`Tables::run`].
-    pub fn new(steps: &[Step], applied: &[usize], moves: &[Move]) -> Self {
+    pub fn new(steps: &[Step], applied: &[usize], moves: &[Move], blind: Blind) -> Self {
         let mut moves =
             Vec::from_iter(applied.iter().copied().map(Move::Apply).chain(moves.iter().cloned()));
         let left = left_applied(Vec::new(), &moves);
@@ -133,7 +149,7 @@ impl Script {
             Move::Judge(all) | Move::Sift(all, _) => all,
         });
         let named: HashSet<usize> = named.copied().collect();
-        Self { steps: named.into_iter().map(|it| (it, steps[it].clone())).collect(), moves }
+        Self { steps: named.into_iter().map(|it| (it, steps[it].clone())).collect(), moves, blind }
     }
 
     pub fn moves(&self) -> usize {
@@ -141,7 +157,7 @@ impl Script {
     }
 
     pub fn run(&self, engine: &mut Engine) -> Results {
-        Local::new(engine).make(|change| &self.steps[&change], &self.moves)
+        Local::new(engine, self.blind.clone()).make(|change| &self.steps[&change], &self.moves)
     }
 }
 

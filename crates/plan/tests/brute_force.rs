@@ -62,7 +62,12 @@ impl Case {
         self.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
         engine.finish_load();
         let targets = engine.targets();
-        plan(&mut hopcheck_plan::Local::new(&mut engine), targets, &self.changes, u64::MAX)
+        plan(
+            &mut hopcheck_plan::Local::new(&mut engine, Default::default()),
+            targets,
+            &self.changes,
+            u64::MAX,
+        )
     }
 
     fn is_safe(&mut self, done: u64, next: usize) -> bool {

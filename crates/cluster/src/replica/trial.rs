@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hopcheck_engine::{Depth, Engine};
+use hopcheck_engine::{Blind, Depth, Engine};
 use hopcheck_model::{Footprint, Judgement, Network, Step};
 
 use super::Decisions;
@@ -87,7 +87,8 @@ impl Ahead {
                 if is_wide {
                     return engine.judge_unless_slow(step, depth);
                 }
-                let (judgement, met) = engine.judge_and_meet(step, depth, &trial.blind_to(id));
+                let blind = Blind { switches: trial.blind_to(id), may_tunnel: trial.may_tunnel };
+                let (judgement, met) = engine.judge_and_meet(step, depth, &blind);
                 tried.blinded.extend(met.map(|switch| (id, switch)));
                 Some(judgement)
             });

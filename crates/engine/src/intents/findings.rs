@@ -179,7 +179,7 @@ impl<'a> Case<'a> {
                 && networks.before.switch(switch).u_turns != networks.after.switch(switch).u_turns
     }
 
-    fn add_entries(self, switch: SwitchId, entries: &mut Vec<Entry>) {
+    pub fn add_entries(self, switch: SwitchId, entries: &mut Vec<Entry>) {
         let (plane, from) = (self.class.plane, &self.watched.from);
         let views = Sided::from_fn(|side| plane.view(side));
         let exists = Sided::from_fn(|side| self.has_side(side));

@@ -14,7 +14,9 @@
 //! | `sift` | which of those two spares an intent how much |
 //! | `search` | which intents and classes a step has to look at |
 //! | `standing` | the same for an audit |
+//! | `blind` | what a step breaks for packets that a blind switch could send on |
 
+mod blind;
 mod findings;
 mod header;
 mod listed;
@@ -31,6 +33,7 @@ mod standing;
 
 use hopcheck_model::Step;
 
+pub(crate) use blind::broken_for_blind;
 pub(crate) use header::{blast, faults_of};
 pub(crate) use listed::{Breach, Breaches};
 pub(crate) use moved::moved_classes;

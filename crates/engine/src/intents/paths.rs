@@ -100,7 +100,7 @@ impl<'a> Paths<'a> {
     }
 }
 
-fn may_pass(watched: &Watched, vertex: Vertex) -> bool {
+pub(super) fn may_pass(watched: &Watched, vertex: Vertex) -> bool {
     watched.intent.must != Must::Pass || vertex.switch().is_none_or(|it| !watched.via.has_whole(it))
 }
 

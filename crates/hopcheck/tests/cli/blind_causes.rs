@@ -1,10 +1,10 @@
-//! Each cause of blindness ends only by its own cure, and the gate minds what a blind switch could send.
+//! Each cause of blindness ends only by its own cure.
 
 use serde_json::{Value, json};
 
 use crate::harness::*;
 
-fn line(switch: &str, more: Value, ops: &[Value]) -> String {
+pub fn line(switch: &str, more: Value, ops: &[Value]) -> String {
     let mut line = json!({"switch": switch, "ops": ops});
     line.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
     format!("{line}\n")
@@ -14,7 +14,7 @@ fn good(seq: u64) -> String {
     change("spine1", seq, &[route("10.1.2.1", &["t2"])])
 }
 
-fn bad(switch: &str, seq: u64) -> String {
+pub fn bad(switch: &str, seq: u64) -> String {
     change(switch, seq, &[route("10.1.2.0/99", &["t2"])])
 }
 
@@ -38,7 +38,7 @@ fn blind(cluster: &Cluster) -> Vec<String> {
 
 /// A dry run and then the gate must both end so.
 #[track_caller]
-fn both_exit(cluster: &Cluster, line: &str, code: i32) {
+pub fn both_exit(cluster: &Cluster, line: &str, code: i32) {
     for flag in ["--dry-run", "--if-safe"] {
         let run = cluster.run("submit", &[flag, "-"], line).exits(code);
         assert_eq!(run.json()[0]["reason"] == "blind_spot", code == 3, "{flag}: {}", run.stdout);
@@ -136,25 +136,6 @@ fn a_report_that_is_too_long_makes_its_switch_blind_wherever_it_names_it() {
         ))
         .exits(2);
     assert_eq!(blind(&cluster), ["spine1", "spine2"]);
-}
-
-#[test]
-fn the_gate_passes_no_harm_to_packets_that_a_blind_switch_could_send() {
-    let cluster = Cluster::fabric(&[]);
-    // Nothing that is known sends tor2's subnet by spine2.
-    cluster.submit(&change("tor1", 1, &[route("10.1.2.0/24", &["up1"])])).exits(0);
-    cluster.submit(&bad("tor1", 2)).exits(2);
-    let act = |dst, action| [json!({"op": "set_route", "dst": dst, "action": action})];
-    for action in ["discard", "deny"] {
-        both_exit(&cluster, &line("spine2", json!({}), &act("10.1.2.0/25", action)), 3);
-    }
-    both_exit(&cluster, &line("spine2", json!({}), &[route("10.1.2.0/25", &["t2"])]), 0);
-    both_exit(&cluster, &line("spine2", json!({}), &act("10.9.0.0/24", "discard")), 0);
-    both_exit(&cluster, &line("spine2", json!({}), &act("10.8.0.0/24", "deliver")), 0);
-    let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": "10.1.2.0/25"}}]});
-    both_exit(&cluster, &line("spine2", meant.clone(), &act("10.1.2.0/25", "discard")), 0);
-    // Its witness starts at the blind switch.
-    both_exit(&cluster, &line("spine1", meant, &act("10.1.2.0/25", "discard")), 0);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod agent;
 mod alerts;
 mod blind;
 mod blind_causes;
+mod blind_senders;
 mod check;
 mod decisions;
 mod faults;

@@ -32,6 +32,14 @@ impl<S> Serving<'_, S> {
         Ok((count > 0).then_some(gap))
     }
 
+    /// The switches, in id order, that stay blind once those that are merely behind have been waited for.
+    pub async fn lasting_blind_spots(
+        &self,
+    ) -> Result<impl Iterator<Item = BlindSpot> + use<S>, Stop> {
+        let asked = self.office.call(|leader| leader.moment()).await?;
+        Ok(self.await_switches(asked, |_| true).await?.into_iter().map(|(spot, _)| spot))
+    }
+
     /// Traces on the latest cut, and again if the paths meet a switch that is worth waiting for.
     pub async fn trace_now<F>(&self, trace_at: impl Fn(Position) -> F) -> Result<Trace, Stop>
     where

@@ -5,6 +5,7 @@ use std::sync::{Arc, mpsc as sync};
 use bytes::Bytes;
 use hopcheck_cluster::message::{EditFile, GateMode, Question, Response};
 use hopcheck_cluster::{EditId, EditOutcome, Leader};
+use hopcheck_engine::Blind;
 use hopcheck_model::{Judgement, Outcome, Step, SwitchId, Targets, json};
 use hopcheck_plan::{Move, Report, Results, Script, Tables, Wanted};
 use tokio::sync::mpsc;
@@ -16,6 +17,7 @@ use super::requests::{Serving, Stop};
 struct Shards {
     scripts: mpsc::Sender<(Script, sync::Sender<Results>)>,
     targets: Targets,
+    blind: Blind,
 }
 
 impl Tables for Shards {
@@ -23,7 +25,7 @@ impl Tables for Shards {
         if moves.iter().all(|it| matches!(it, Move::Apply(_) | Move::TakeBack(_))) {
             return Results::default();
         }
-        let mut script = Script::new(steps, applied, moves);
+        let mut script = Script::new(steps, applied, moves, self.blind.clone());
         hopcheck_cluster::entangle(&self.targets, script.steps.values_mut());
         let (reply, replied) = sync::channel();
         let answered =
@@ -34,6 +36,10 @@ impl Tables for Shards {
             has_failed: true,
             left_out: Vec::new(),
         })
+    }
+
+    fn overlook_blind(&mut self) -> bool {
+        !std::mem::take(&mut self.blind).switches.is_empty()
     }
 }
 
@@ -54,13 +60,17 @@ pub async fn serve(
     if let Some(report) = blind_spot(serving, move |leader| leader.edit(file)).await? {
         return Ok(vec![line(&report)]);
     }
+    let switches =
+        serving.lasting_blind_spots().await?.filter_map(|it| network.switch_id(&it.switch));
+    let switches = switches.collect();
     let _turn = serving.office.desk.plans.acquire().await;
     let (head, seqs) = serving.node.ledger.head_and_cut();
     let (scripts, mut asked) = mpsc::channel(1);
     let (names, targets) = (network.clone(), head.targets.clone());
     let whole = Step { changes: wanted.changes.clone().into(), ..Step::default() };
     let planner = crate::process::blocking(move || {
-        let mut shards = Shards { scripts, targets: head.targets.clone() };
+        let blind = Blind { switches, may_tunnel: !head.targets.is_empty() };
+        let mut shards = Shards { scripts, targets: head.targets.clone(), blind };
         let last_seq = |switch: SwitchId| seqs.get(switch.index()).copied().unwrap_or_default();
         wanted.plan(&mut shards, (&network, head.targets), effort, last_seq)
     });

@@ -2,18 +2,18 @@
 
 use crate::commands::block_on;
 use crate::commands::inquire::Source;
-use crate::commands::remote::Server;
+use crate::commands::remote::{Server, status_of};
 use crate::output::{Escaped, Exit, Plain, Printer, progress};
 use hopcheck_api::PlanRequest;
 use hopcheck_client::{Proposal, Stub};
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Blind, Engine};
 use hopcheck_model::input::{Input, Line};
 use hopcheck_model::json::{self, FileError};
 use hopcheck_model::{
     Change, Network, Outcome, PortRoles, Scope, Seq, SwitchId, Tables, UnknownPorts,
 };
 use hopcheck_plan::{Blocked, Conclusion, DEFAULT_EFFORT, Local, Report, Wanted, list};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -55,7 +55,7 @@ impl Args {
             let wanted = Wanted::new(changes);
             let before = seqs_before(&wanted);
             let last_seq = |switch| before.get(&switch).copied().unwrap_or_default();
-            let reports = self.plan_on(&mut engine, &wanted, &network, last_seq)?;
+            let reports = self.plan_on(&mut engine, Vec::new(), &wanted, &network, last_seq)?;
             return reports.iter().try_for_each(|report| print(report, printer));
         };
         let wanted = Wanted::new(changes);
@@ -121,13 +121,18 @@ impl Args {
         wanted: &Wanted,
         network: &Arc<Network>,
     ) -> anyhow::Result<Vec<Report>> {
+        let mut blind = block_on(blind_switches(server, network))?;
         if let Some(report) = block_on(blind_spot(server, lines, true))? {
             return Ok(vec![report]);
         }
         let empty = || Engine::new(network.clone(), Scope::everything());
         let (mut engine, cut) = self.source.load(network, destinations(wanted, network), empty)?;
         let last_seq = |switch| cut.get(network.switch_name(switch)).copied().unwrap_or_default();
-        let reports = self.plan_on(&mut engine, wanted, network, last_seq)?;
+        // The others have only stalled for a moment.
+        let still = block_on(blind_switches(server, network))?;
+        blind.retain(|it| still.contains(it));
+        let reports =
+            self.plan_on(&mut engine, blind.into_iter().collect(), wanted, network, last_seq)?;
         let [Report { changes: Some(ordered), .. }] = &reports[..] else { return Ok(reports) };
         let lines = (1..).zip(ordered).map(|(number, it)| Line { number, bytes: it.get().into() });
         Ok(block_on(blind_spot(server, lines.collect(), false))?.map_or(reports, |it| vec![it]))
@@ -136,14 +141,21 @@ impl Args {
     fn plan_on(
         &self,
         engine: &mut Engine,
+        blind: Vec<SwitchId>,
         wanted: &Wanted,
         network: &Network,
         last_seq: impl Fn(SwitchId) -> Seq,
     ) -> anyhow::Result<Vec<Report>> {
         let (_spinner, ground) = (progress::spinner("planning"), (network, engine.targets()));
-        let reports = wanted.plan(&mut Local::new(engine), ground, self.effort, last_seq);
+        let blind = Blind { switches: blind, may_tunnel: !ground.1.is_empty() };
+        let reports = wanted.plan(&mut Local::new(engine, blind), ground, self.effort, last_seq);
         reports.map_err(anyhow::Error::msg)
     }
+}
+
+async fn blind_switches(server: &Server, network: &Network) -> anyhow::Result<BTreeSet<SwitchId>> {
+    let spots = status_of(&server.connect()?).await?.blind_spots;
+    Ok(spots.iter().filter_map(|it| network.switch_id(&it.switch)).collect())
 }
 
 async fn blind_spot(
@@ -165,7 +177,7 @@ async fn blind_spot(
 /// The prefixes whose routes the plan depends on. None, which means all, if it has other rules.
 fn destinations(wanted: &Wanted, network: &Network) -> Vec<hopcheck_api::Destination> {
     let ops = wanted.changes.iter().flat_map(|change| &change.ops);
-    let routes: Option<std::collections::BTreeSet<_>> =
+    let routes: Option<BTreeSet<_>> =
         ops.map(|op| op.route().filter(|_| op.rewrite().is_none())).collect();
     let named = routes.into_iter().flatten().map(|(vrf, dst)| hopcheck_api::Destination {
         vrf: network.vrf_name(vrf).to_string(),

@@ -1,0 +1,113 @@
+//! The gate and plans mind what a blind switch could send.
+
+use serde_json::{Value, json};
+
+use crate::blind_causes::{bad, both_exit, line};
+use crate::harness::*;
+
+fn proposal(switch: &str, dst: &str, action: Value) -> String {
+    line(switch, json!({}), &[json!({"op": "set_route", "dst": dst, "action": action})])
+}
+
+/// leaf1 has links to leaf2 and mid. far lies behind mid. All that is known goes straight to leaf2.
+fn chain(more: &str) -> Cluster {
+    let network = json!({
+        "switches": [
+            {"name": "leaf1", "edge_ports": ["h"]}, {"name": "leaf2", "edge_ports": ["h"]},
+            {"name": "mid", "transit": true}, {"name": "far", "transit": true},
+        ],
+        "links": [
+            ["leaf1", "leaf2", "leaf2", "leaf1"], ["leaf1", "mid", "mid", "leaf1"],
+            ["mid", "leaf2", "leaf2", "mid"], ["mid", "far", "far", "mid"], ["far", "leaf2", "leaf2", "far"],
+        ],
+    });
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("network.json"), network.to_string()).unwrap();
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    let base = [("leaf1", "leaf2"), ("mid", "leaf2"), ("leaf2", "h")]
+        .map(|(switch, port)| proposal(switch, "10.1.2.0/24", json!({"ports": [port]})));
+    cluster.run("load", &["-"], &(base.concat() + more)).exits(0);
+    cluster.submit(&bad("leaf1", 1)).exits(2);
+    cluster
+}
+
+#[test]
+fn the_gate_passes_no_harm_to_packets_that_a_blind_switch_could_send() {
+    let cluster = Cluster::fabric(&[]);
+    // Nothing that is known sends tor2's subnet by spine2.
+    cluster.submit(&change("tor1", 1, &[route("10.1.2.0/24", &["up1"])])).exits(0);
+    cluster.submit(&bad("tor1", 2)).exits(2);
+    let act = |dst, action| [json!({"op": "set_route", "dst": dst, "action": action})];
+    for action in ["discard", "deny"] {
+        both_exit(&cluster, &line("spine2", json!({}), &act("10.1.2.0/25", action)), 3);
+    }
+    both_exit(&cluster, &line("spine2", json!({}), &[route("10.1.2.0/25", &["t2"])]), 0);
+    both_exit(&cluster, &line("spine2", json!({}), &act("10.9.0.0/24", "discard")), 0);
+    both_exit(&cluster, &line("spine2", json!({}), &act("10.8.0.0/24", "deliver")), 0);
+    let meant = json!({"expect": [{"kind": "black_hole", "match": {"dst": "10.1.2.0/25"}}]});
+    both_exit(&cluster, &line("spine2", meant.clone(), &act("10.1.2.0/25", "discard")), 0);
+    // Its witness starts at the blind switch.
+    both_exit(&cluster, &line("spine1", meant, &act("10.1.2.0/25", "discard")), 0);
+}
+
+#[test]
+fn a_blind_switch_could_send_through_a_tunnel_if_the_network_has_any() {
+    let via = |switch, dst, port| proposal(switch, dst, json!({"ports": [port]}));
+    let harmful = proposal("far", "10.1.2.0/25", json!("discard"));
+    let onward = via("far", "10.1.2.0/24", "leaf2");
+    both_exit(&chain(&onward), &harmful, 0);
+
+    let tunnels = [
+        onward,
+        proposal("leaf2", "10.255.0.2/32", json!("decap")),
+        proposal("far", "10.255.0.3/32", json!("decap")),
+        via("leaf1", "10.255.0.2/32", "leaf2"),
+        via("mid", "10.255.0.3/32", "far"),
+        proposal("leaf1", "10.7.0.0/24", json!({"encap": {"type": "vxlan", "dst": "10.255.0.2"}})),
+    ];
+    let cluster = chain(&tunnels.concat());
+    both_exit(&cluster, &harmful, 3);
+    both_exit(&cluster, &via("far", "10.1.2.0/25", "leaf2"), 0);
+}
+
+#[test]
+fn no_intent_is_broken_for_what_a_blind_switch_could_have_of_its_traffic() {
+    let cluster = chain(&proposal("leaf2", "10.1.9.0/24", json!({"ports": ["h"]})));
+    let opens = proposal("mid", "10.1.9.0/24", json!({"ports": ["leaf2"]}));
+    let hijacks = proposal("mid", "10.1.2.0/25", json!("deliver"));
+    let (leaf1, leaf2) = (json!([{"switch": "leaf1"}]), json!([{"switch": "leaf2"}]));
+    for (mut intent, step, code) in [
+        (json!({"must": "not_reach", "from": leaf1}), &opens, 3),
+        (json!({"must": "pass", "from": leaf1, "via": [{"switch": "far"}]}), &opens, 3),
+        (json!({"must": "avoid", "from": leaf1, "via": leaf2}), &opens, 3),
+        (json!({"must": "reach", "from": leaf1, "to": leaf2}), &hijacks, 3),
+        (json!({"must": "agree", "to": leaf2}), &hijacks, 3),
+        // Nothing of this traffic comes to leaf1, or it has done what the intent asks.
+        (json!({"must": "not_reach", "from": leaf2}), &opens, 0),
+        (json!({"must": "reach", "from": leaf2, "to": leaf2}), &hijacks, 0),
+        (json!({"must": "pass", "from": leaf1, "via": [{"switch": "mid"}]}), &opens, 0),
+        (json!({"must": "pass", "from": leaf1, "via": leaf1}), &opens, 0),
+        (json!({"must": "agree", "to": leaf2}), &opens, 0),
+    ] {
+        intent["id"] = json!("policy");
+        cluster.run("intents", &["-"], &intent.to_string()).exits(0);
+        let run = cluster.run("submit", &["--dry-run", "-"], step);
+        assert_eq!(run.code, code, "{intent}: {run:?}");
+        assert_eq!(run.json()[0]["reason"] == "blind_spot", code == 3, "{intent}: {run:?}");
+    }
+}
+
+#[test]
+fn a_plans_round_spares_a_blind_switchs_packets_in_every_order() {
+    let cluster = chain("");
+    let via = |switch, port| proposal(switch, "10.1.2.0/24", json!({"ports": [port]}));
+    // The longer file is planned by the command itself.
+    let (far, mid) = (via("far", "leaf2"), via("mid", "far"));
+    for (padding, lines) in [(0, [&far, &mid]), (300, [&far, &mid]), (0, [&mid, &far])] {
+        let file = change("leaf2", 0, &[]).repeat(padding) + lines[0] + lines[1];
+        let plan = cluster.run("plan", &["-"], &file).exits(0).json();
+        let of = |switch| plan.iter().find(|it| it["switch"] == switch).unwrap();
+        assert_eq!(of("mid")["after"], json!({"far": 1}), "{padding}");
+        assert_eq!([&of("far")["meta"]["round"], &of("mid")["meta"]["round"]], [1, 2]);
+    }
+}
