@@ -10,9 +10,6 @@ Each is by the model tester whose folder has its script, in `python/tests/finds`
 | `quorum/restore-with-one-gone` | The same rule waits for a silent node, although a majority is promised to be enough |
 | `quorum/growth-begun-then-restart` | log/src/rejoin/mod.rs has a sole voter wait for the nodes of its file |
 | `copies/resend-undone-by-own-stream` | cluster/src/lookups.rs excuses every later line of the first submission |
-| `copies/fast-leader-dates-untimed-ahead` | order/src/clock.rs takes the leader's clock as confirmed once half the sources have voted, even against it |
-| `copies/dead-source-keeps-fast-leader` | There, silent sources vote for the leader's clock, and one in ten is enough to keep it |
-| `copies/silence-drops-agreed-time` | There, the agreed time is dropped when there are no votes |
 | `pages/flap-leaves-prefix-lost` | faults/src/alarms/alarm.rs ends an undone step's alarm on its one witness |
 | `pages/recursive-tunnel-stalls-alerts` | The leader's thread for alarms stays busy. A round probably has no bound on time; it wasn't profiled |
 | `pages/flap-forgets-expect` | The root cause opens again with no `meant` |

@@ -6,7 +6,7 @@
 
 **Cause.** Only the sources heard in the last two seconds voted. The stamps that a change must follow, the queued turns, and the times in the histories and the open cases were never taken back.
 
-**Fix.** A silent source votes for the time as it is. The time is taken back in all those places, once most sources say so or a change would wait for it.
+**Fix.** Silent sources count too, by [the rule for the time](time-by-special-cases.md). The time is taken back in all those places, once most sources say so or a change would wait for it.
 
 **Test.** `two_fast_clocks_of_five_do_not_set_the_time_while_the_others_are_silent` and `once_all_clocks_are_put_right_nothing_waits_for_their_old_time` in `crates/truth/tests/time/unknown.rs`.
 

@@ -1,38 +1,79 @@
 //! What time it is by the switches' clocks.
 //!
-//! The caller's wall clock is believed until the sources outvote it. A source's vote is how far
-//! its freshest progress report was ahead on arrival. Delay can only make a clock look slow, so a
-//! majority can move the time forward, but it takes nine sources in ten to move it back. Those are
-//! shares of all the sources: a silent one votes for the time as it is.
+//! A source's vote is how far its freshest progress report was ahead on arrival. **The time is the
+//! caller's until most sources outvote it, and silence changes nothing.**
+//!
+//! Delay can only make a clock look slow. So a source is held to its best vote, and a majority of
+//! those moves the time forward. To move it back takes nine in ten of the latest votes, from most
+//! sources. Even that may be a backlog, so the time by the best votes is kept beside it.
 
-/// A vote counts for one to two of these.
+/// A vote is among the latest for one to two of these.
 const EPOCH_US: u64 = 1_000_000;
 const COUNT_EVERY_US: u64 = 20_000;
-const NO_VOTE: i64 = i64::MIN;
 /// Fewer sources than this can't prove that the caller's clock is fast.
 const QUORUM: usize = 3;
-/// Sources that all fall behind together are taken to be in a backlog for this long.
-const LONGEST_BACKLOG_US: u64 = 90_000_000;
+/// A source that reports from behind its best vote for longer than this has a slow clock after all.
+const LONGEST_BACKLOG_EPOCHS: u8 = 90;
 /// Delays vary by this much with no backlog.
 const JITTER_US: i64 = 20_000;
 
+/// Votes and offsets are times less `steady_us`.
 #[derive(Debug, Default)]
 pub(crate) struct Clock {
     wall_us: u64,
     /// The wall clock with its backward steps taken out. Waits are measured on this.
     steady_us: u64,
-    /// The switches' time, less `steady_us`, when the votes were last counted.
+    /// What the sources have put in the place of the wall clock.
     agreed_offset_us: Option<i64>,
-    /// The offset from before the sources fell behind, and until when it is believed.
-    prompt_offset_us: Option<(i64, u64)>,
-    /// For each switch, its best vote in this epoch and in the one before.
-    votes: Vec<[i64; 2]>,
+    /// The same by their best votes alone. `None` if they bear the wall clock out.
+    prompt_offset_us: Option<i64>,
+    /// The wall clock isn't doubted until then, for the first votes may come out of a backlog.
+    wall_stands_until_us: u64,
+    voters: Vec<Voter>,
     epoch_began_us: u64,
     counted_us: u64,
     /// How many sources there are, heard or not.
     pub sources: usize,
-    /// Most of them had a vote at the last count, or there are none.
+    /// Most of them were reporting at the last count, or there are none.
     pub is_confirmed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Voter {
+    /// Its highest vote in this epoch and in the one before.
+    latest: [Option<i64>; 2],
+    best: Option<i64>,
+    /// In how many epochs it has voted since it last came near `best`.
+    epochs_behind: u8,
+    /// Since then it has reported an earlier time than before, which no backlog makes it do.
+    has_stepped_back: bool,
+    has_left: bool,
+}
+
+impl Voter {
+    fn latest_vote(&self) -> Option<i64> {
+        self.latest[0].max(self.latest[1])
+    }
+
+    fn handle_vote(&mut self, vote: i64, own: i64) {
+        let is_put_right = self.has_stepped_back && vote.abs_diff(own) <= JITTER_US as u64;
+        if self.has_left || is_put_right {
+            *self = Self::default();
+        }
+        self.latest[0] = self.latest[0].max(Some(vote));
+        if self.best <= Some(vote + JITTER_US) {
+            (self.best, self.epochs_behind) = (self.best.max(Some(vote)), 0);
+            self.has_stepped_back = false;
+        }
+    }
+
+    fn begin_epoch(&mut self) {
+        self.epochs_behind += u8::from(self.latest[0].is_some());
+        self.latest = [None, self.latest[0]];
+        if self.epochs_behind > LONGEST_BACKLOG_EPOCHS || self.has_left {
+            (self.best, self.epochs_behind) = (self.latest[1], 0);
+        }
+    }
 }
 
 impl Clock {
@@ -45,13 +86,23 @@ impl Clock {
         }
     }
 
-    /// Notes a progress report that has just arrived and is newer than the switch's last.
-    pub fn handle_report(&mut self, switch: usize, time_us: u64) {
-        if self.votes.len() <= switch {
-            self.votes.resize(switch + 1, [NO_VOTE; 2]);
+    /// Notes a progress report that has just arrived, and the time in the switch's last, or 0.
+    pub fn handle_report(&mut self, switch: usize, time_us: u64, before_us: u64) {
+        if self.voters.len() <= switch {
+            self.voters.resize(switch + 1, Voter::default());
         }
-        let vote = &mut self.votes[switch][0];
-        *vote = (*vote).max(difference(time_us, self.steady_us));
+        let voter = &mut self.voters[switch];
+        voter.has_stepped_back |= time_us < before_us;
+        // A report that repeats itself is held back behind a change, and says nothing of the clock.
+        if before_us != 0 && time_us > before_us {
+            let [vote, own] = [time_us, self.wall_us].map(|it| difference(it, self.steady_us));
+            voter.handle_vote(vote, own);
+        }
+    }
+
+    /// The switch is no longer a source. Its vote lapses once its last changes have had their turn.
+    pub fn handle_leaving(&mut self, switch: usize) {
+        self.voters.get_mut(switch).into_iter().for_each(|it| it.has_left = true);
     }
 
     pub fn wall_us(&self) -> u64 {
@@ -64,54 +115,49 @@ impl Clock {
 
     /// The best estimate of what a switch with a right clock shows now.
     pub fn now_us(&self) -> u64 {
-        self.agreed_offset_us
-            .map_or(self.wall_us, |offset| self.steady_us.saturating_add_signed(offset))
+        self.time_us(self.agreed_offset_us)
     }
 
-    /// Likewise, if it is a backlog that has lately made them all look behind.
+    /// Likewise, if it is a backlog that has lately made them look behind.
     pub fn prompt_us(&self) -> u64 {
-        let offset_us = self.prompt_offset_us.map(|it| it.0);
-        let prompt_us = offset_us.map_or(0, |it| self.steady_us.saturating_add_signed(it));
-        prompt_us.min(self.wall_us).max(self.now_us())
+        self.time_us(self.prompt_offset_us).max(self.now_us())
+    }
+
+    fn time_us(&self, offset_us: Option<i64>) -> u64 {
+        offset_us.map_or(self.wall_us, |it| self.steady_us.saturating_add_signed(it))
     }
 
     fn count_votes(&mut self) {
-        let mut votes: Vec<i64> = self
-            .votes
-            .iter()
-            .map(|[new, old]| *new.max(old))
-            .filter(|&vote| vote != NO_VOTE)
-            .collect();
+        let mut best = Vec::from_iter(self.voters.iter().filter_map(|it| it.best));
+        let mut latest = Vec::from_iter(self.voters.iter().filter_map(Voter::latest_vote));
         if self.steady_us >= self.epoch_began_us + EPOCH_US {
             self.epoch_began_us = self.steady_us;
-            self.votes.iter_mut().for_each(|vote| *vote = [NO_VOTE, vote[0]]);
+            self.voters.iter_mut().for_each(Voter::begin_epoch);
         }
         let own = difference(self.wall_us, self.steady_us);
-        self.is_confirmed = self.sources == 0 || 2 * votes.len() > self.sources;
-        // Sources that are gone for good mustn't keep a time that those who are left deny.
-        let by_those_heard = outvote(votes.clone(), own);
-        votes.resize(votes.len().max(self.sources), self.agreed_offset_us.unwrap_or(own));
-        self.agreed_offset_us = by_those_heard.and_then(|_| outvote(votes, own));
-        let offset_us = self.agreed_offset_us.unwrap_or(own);
-        let is_prompt = |(prompt_us, until_us): (i64, u64)| {
-            offset_us + JITTER_US >= prompt_us || until_us <= self.steady_us
+        let (sources, voters, reporting) = (self.sources.max(best.len()), best.len(), latest.len());
+        self.is_confirmed = self.sources == 0 || 2 * reporting > sources;
+        // What most sources have reached, and also most clocks that are known, our own among them.
+        let most = highest(&mut best, sources / 2 + 1);
+        let ahead = most.min(highest(&mut best, voters.div_ceil(2) + 1)).filter(|&it| it > own);
+        let behind = match 2 * reporting > sources {
+            true => highest(&mut latest, reporting.div_ceil(10)).filter(|_| sources >= QUORUM),
+            false => self.agreed_offset_us.filter(|_| voters > 0),
         };
-        if self.prompt_offset_us.is_none_or(is_prompt) {
-            // Until sources have borne our own clock out, it stands only until all have had time to vote.
-            let is_borne_out = self.is_confirmed && self.sources > 0;
-            let lasts_us = if is_borne_out { LONGEST_BACKLOG_US } else { 2 * EPOCH_US };
-            self.prompt_offset_us = Some((offset_us, self.steady_us + lasts_us));
+        self.agreed_offset_us = behind.filter(|&it| it < ahead.unwrap_or(own)).or(ahead);
+        if self.agreed_offset_us.is_none_or(|it| it + JITTER_US >= own) {
+            self.wall_stands_until_us = self.steady_us + 2 * EPOCH_US;
         }
+        let is_denied =
+            |&it: &i64| it + JITTER_US < own && self.wall_stands_until_us <= self.steady_us;
+        self.prompt_offset_us = ahead.or(most.or(self.agreed_offset_us).filter(is_denied));
     }
 }
 
-/// The offset that these votes put in the place of our own, if any.
-fn outvote(mut votes: Vec<i64>, own: i64) -> Option<i64> {
-    let sources = votes.len();
-    let high = (sources >= QUORUM).then(|| *votes.select_nth_unstable(sources * 9 / 10).1);
-    votes.push(own);
-    let median = *votes.select_nth_unstable(sources / 2).1;
-    if median > own { Some(median) } else { high.filter(|&high| high < own) }
+/// The highest value that at least `count` of the votes reach.
+fn highest(votes: &mut [i64], count: usize) -> Option<i64> {
+    let index = votes.len().checked_sub(count)?;
+    Some(*votes.select_nth_unstable(index).1)
 }
 
 /// `a - b`, kept well inside what an `i64` holds.
@@ -131,7 +177,7 @@ mod tests {
         let mut clock = Clock::default();
         clock.handle_wall_time(NOW);
         for (switch, &vote) in votes.iter().enumerate() {
-            clock.handle_report(switch, NOW.saturating_add_signed(vote));
+            clock.handle_report(switch, NOW.saturating_add_signed(vote), 1);
         }
         clock.handle_wall_time(NOW + COUNT_EVERY_US);
         difference(clock.now_us(), NOW + COUNT_EVERY_US)
@@ -153,6 +199,18 @@ mod tests {
     fn the_switches_outvote_a_wrong_clock_of_our_own() {
         assert_eq!(offset_after(&[HOUR; 3]), HOUR);
         assert_eq!(offset_after(&[-HOUR; 3]), -HOUR);
+    }
+
+    #[test]
+    fn clocks_that_are_put_right_leave_no_trace() {
+        let (mut clock, mut before_us) = (Clock { sources: 5, ..Clock::default() }, 0);
+        for wall_us in (NOW..NOW + 6 * EPOCH_US).step_by(COUNT_EVERY_US as usize) {
+            let time_us = wall_us + if wall_us < NOW + 3 * EPOCH_US { 8 * EPOCH_US } else { 0 };
+            clock.handle_wall_time(wall_us);
+            (0..5).for_each(|switch| clock.handle_report(switch, time_us, before_us));
+            before_us = time_us;
+        }
+        assert_eq!((clock.now_us(), clock.prompt_us()), (before_us, before_us));
     }
 
     #[test]

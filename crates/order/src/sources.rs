@@ -161,10 +161,7 @@ impl Sources {
         }
         self.add(progress.switch);
         let before_us = std::mem::replace(&mut self.sources[index].claimed_us, progress.time_us);
-        // A report that repeats itself is held back behind a change, and says nothing of the clock.
-        if before_us != 0 && progress.time_us > before_us {
-            self.clock.handle_report(index, progress.time_us);
-        }
+        self.clock.handle_report(index, progress.time_us, before_us);
         let moment = self.read_clock(index, progress.time_us);
         self.sources[index].guessed = moment.timing == Timing::Guessed;
         progress.time_us = moment.time_us;
@@ -332,11 +329,12 @@ impl Sources {
     /// A time later than this is taken for a wrong clock.
     ///
     /// A backlog delays every source's reports, and they then outvote a wall clock that is right. So
-    /// a time up to that clock's is believed, if it is no further ahead than a report can be late.
+    /// a time up to that clock's, or to the one from before the backlog, is believed, if it is no
+    /// further ahead than a report can be late.
     pub fn horizon_us(&self) -> u64 {
         let now_us = self.clock.now_us();
         let latest_us = self.clock.wall_us().clamp(now_us, now_us + self.settings.rewind_us);
-        latest_us + self.settings.near_us() + self.settings.max_wait_us
+        latest_us.max(self.prompt_us()) + self.settings.near_us() + self.settings.max_wait_us
     }
 
     pub fn rewind_us(&self) -> u64 {
@@ -357,6 +355,7 @@ impl Sources {
             self.stay_active();
         }
         self.removed = self.iter().map(|it| it.0).filter(|&it| is_removed(it)).collect();
+        self.removed.iter().for_each(|it| self.clock.handle_leaving(it.index()));
     }
 
     /// Whether a late report may yet have the present judged again.
@@ -407,6 +406,7 @@ impl Sources {
             self.sources[index] = Source { trusted_until_us, fault, ..Source::default() };
             self.reported_us[index] = NOT_A_SOURCE;
             self.roster.remove(switch);
+            self.clock.handle_leaving(index);
             self.removed.remove(&switch);
             self.count -= 1;
             self.moved = true;

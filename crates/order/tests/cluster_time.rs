@@ -1,0 +1,159 @@
+//! Once most sources have been heard, the time is theirs: whatever the leader's clock says, and
+//! whichever of them then fall silent or behind.
+
+use hopcheck_model::{Change, Position, Seq, SwitchId};
+use hopcheck_order::{Event, Progress, Roster, Sequencer, Settings, Stamp, Timing};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const START_US: u64 = 1_800_000_000_000_000;
+const SECOND_US: u64 = 1_000_000;
+const HOUR_US: i64 = 3_600_000_000;
+const LONGEST_DELAY_US: u64 = 5 * SECOND_US;
+const TICK_US: u64 = 20_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Switch {
+    skew_us: i64,
+    /// How long its reports take. `None` while it is silent.
+    delay_us: Option<u64>,
+    last_delay_us: u64,
+    claimed_us: u64,
+}
+
+struct Scene {
+    sequencer: Sequencer<()>,
+    switches: Vec<Switch>,
+    leader_skew_us: i64,
+    true_us: u64,
+}
+
+impl Scene {
+    fn wall_us(&self) -> u64 {
+        self.true_us.saturating_add_signed(self.leader_skew_us)
+    }
+
+    /// Returns the stamp of the last change that was placed meanwhile.
+    fn pass(&mut self, us: u64) -> Option<Stamp> {
+        let mut last = None;
+        for _ in 0..us / TICK_US {
+            self.true_us += TICK_US;
+            let wall_us = self.wall_us();
+            for (switch, it) in (0..).map(SwitchId).zip(&mut self.switches) {
+                let Some(delay_us) = it.delay_us else { continue };
+                // A report that is held up comes after the one before it.
+                let time_us = (self.true_us - delay_us).saturating_add_signed(it.skew_us);
+                (it.claimed_us, it.last_delay_us) = (time_us.max(it.claimed_us + 1), delay_us);
+                let last_seq = self.sequencer.received_seq(switch);
+                let report = Progress { switch, time_us: it.claimed_us, last_seq, sign_off: false };
+                self.sequencer.handle_progress(&[report], wall_us);
+            }
+            while let Some(event) = self.sequencer.poll(wall_us) {
+                let Event::Placed { stamp, .. } = event else { panic!("{event:?}") };
+                last = stamp;
+            }
+        }
+        last
+    }
+
+    /// Switch 0 has a right clock.
+    fn check(&mut self) -> Result<(), String> {
+        let (_, stamp) = self.sequencer.place(&[], self.wall_us()).unwrap();
+        let off_us = stamp.unwrap().at_us as i64 - self.true_us as i64;
+        if !(-(Settings::default().patience_us() as i64)..=0).contains(&off_us) {
+            return Err(format!("an untimed step is dated {off_us} µs off"));
+        }
+        let off_us = self.sequencer.now_us() as i64 - self.true_us as i64;
+        if off_us > 0 || off_us < 0 && self.switches.iter().all(|it| it.last_delay_us == 0) {
+            return Err(format!("the time is {off_us} µs off"));
+        }
+        Ok(())
+    }
+
+    /// Switch 0 comes back with a change that it has only just installed.
+    fn check_prompt_change(&mut self) -> Result<(), String> {
+        self.pass(TICK_US);
+        let (switch, time_us) = (SwitchId(0), self.true_us + 1);
+        let seq = self.sequencer.received_seq(switch).next();
+        let change = Change { switch, seq, time_us: Some(time_us as i64), ..Change::default() };
+        self.sequencer.handle_change(change, (), self.wall_us());
+        self.switches[0].delay_us = Some(0);
+        // It may wait for the backlog.
+        let stamp = self.pass(LONGEST_DELAY_US + SECOND_US);
+        match stamp.map(|it| (it.at_us, it.timing, it.unchecked))
+            == Some((time_us, Timing::Reported, false))
+        {
+            true => Ok(()),
+            false => Err(format!("a prompt change of {time_us} gets {stamp:?}")),
+        }
+    }
+}
+
+fn play(seed: u64) -> Result<(), String> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let skews_us = [0, 300_000, -300_000, 8_000_000, -8_000_000, HOUR_US, -HOUR_US];
+    let (count, leader_skew_us) = (rng.random_range(3..=12), *skews_us.choose(&mut rng).unwrap());
+    let mut switches = vec![Switch::default(); count];
+    // Fewer than half are dead from the start, and with the leader's, fewer than half the clocks are wrong.
+    let dead = rng.random_range(0..count.div_ceil(2));
+    let wrong = rng.random_range(0..count.div_ceil(2) - dead).min((count - dead - 2) / 2);
+    for switch in &mut switches[1..=wrong] {
+        let skew_us = *skews_us.choose(&mut rng).unwrap();
+        // A fast leader and a fast switch look just like right ones beside slow connections.
+        switch.skew_us = if leader_skew_us > 0 { -skew_us.abs() } else { skew_us };
+    }
+    let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); count], Position(0));
+    let mut scene = Scene { sequencer, switches, leader_skew_us, true_us: START_US };
+    let (live, is_heir) = (count - dead, dead > 0 || rng.random());
+    let inherited = (0..count as u32).map(SwitchId).filter(|_| is_heir);
+    scene.sequencer.resume(Roster::new(inherited, []), None, scene.wall_us());
+    for index in 0..live {
+        scene.switches[index].delay_us = Some(0);
+        scene.pass(rng.random_range(0..400_000));
+    }
+    scene.pass(3 * SECOND_US);
+    let mut story = format!("seed {seed}: leader {leader_skew_us}, {:?}", scene.switches);
+    scene.check().map_err(|it| format!("{it} at first; {story}"))?;
+    for _ in 0..4 {
+        let [silent, behind] = [(); 2].map(|()| *[0.0, 0.3, 0.7, 1.0].choose(&mut rng).unwrap());
+        let delay_us = rng.random_range(100_000..LONGEST_DELAY_US);
+        for switch in &mut scene.switches[..live] {
+            let delay_us = if rng.random_bool(behind) { delay_us } else { 0 };
+            switch.delay_us = (!rng.random_bool(silent)).then_some(delay_us);
+        }
+        story +=
+            &format!(", then {:?}", Vec::from_iter(scene.switches.iter().map(|it| it.delay_us)));
+        // No silence is too long, but a backlog that goes on is taken for slow clocks.
+        let step_us = if silent == 1.0 { 15 * SECOND_US } else { 900_000 };
+        for _ in 0..8 {
+            scene.pass(step_us);
+            scene.check().map_err(|it| format!("{it}; {story}"))?;
+        }
+        scene.check_prompt_change().map_err(|it| format!("{it}; {story}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_time_is_that_of_most_sources_through_silences_and_backlogs() {
+    let failures = Vec::from_iter((0..2000).filter_map(|seed| play(seed).err()));
+    assert!(
+        failures.is_empty(),
+        "{} fail: {:#?}",
+        failures.len(),
+        &failures[..failures.len().min(5)]
+    );
+}
+
+/// A new leader that is 8 s fast hears just what a right one does from a backlog of 8 s.
+#[test]
+#[should_panic = "an untimed step is dated"]
+fn known_issue_a_fast_leader_dates_untimed_steps_ahead_until_it_is_outvoted() {
+    let switches = vec![Switch { delay_us: Some(0), ..Switch::default() }; 5];
+    let sequencer = Sequencer::new(Settings::default(), vec![Seq(0); 5], Position(0));
+    let mut scene = Scene { sequencer, switches, leader_skew_us: 8_000_000, true_us: START_US };
+    scene.sequencer.resume(Roster::new((0..5).map(SwitchId), []), None, scene.wall_us());
+    scene.pass(SECOND_US);
+    scene.check().unwrap();
+}
