@@ -19,5 +19,5 @@
 
 **Cost.** One more request for each refresh of the feed.
 
-**Left.** 6: a search finds no late finding, since the history's search doesn't read notices. Its test is marked as expected to fail.
+6, that a search found no late finding, has [a file of its own](search-misses-late-findings.md).
 1 is the cluster's list of faults in large tables (row 2.34), which the console only shows.

@@ -591,7 +591,6 @@ def test_a_burst_of_safe_changes_is_sampled(page: Page, client: Client) -> None:
     page.shows("#feed li", "tor2 seq")
 
 
-@pytest.mark.xfail(reason="a search of the history finds no late findings", strict=True)
 def test_a_search_for_unsafe_finds_late_findings(page: Page, client: Client) -> None:
     client.submit([seconds_ago(route("tor1", 1, 2, "up2"), 1)])
     client.submit([seconds_ago(route("spine1", 1, 2, "t1"), 2)])
@@ -600,3 +599,6 @@ def test_a_search_for_unsafe_finds_late_findings(page: Page, client: Client) -> 
     page.click("#history button")
     page.shows("#found-note", "found.")
     assert page.count("#found li", "late finding") == 1
+    page.click("#found li:last-child button")
+    page.shows("#witness-title .badge", "late finding")
+    page.shows("#drawing .end", "loop")

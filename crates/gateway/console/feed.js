@@ -27,7 +27,7 @@ function gapRow(from, until, cursor) {
       const { found, next } = await search({ from, until, cursor, result: "unsafe,unknown", limit: PAGE });
       const note = `From ${span}, safe verdicts and late findings aren't listed`;
       const last = next ? gapRow(from, until, next) : listRow(badge("gap", "doubt"), note, "");
-      item.replaceWith(...found.map(row), last);
+      item.replaceWith(...found.filter((it) => it.result !== "safe").map(row), last);
     } finally {
       button.disabled = false;
     }

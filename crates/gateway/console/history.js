@@ -2,13 +2,13 @@
 
 import { search } from "./api.js";
 import { asPlace, badge, byId, count, fieldsOf, listRow, localTime } from "./dom.js";
-import { verdictRow } from "./verdicts.js";
+import { foundRows } from "./verdicts.js";
 
 const PAGE = 200;
 
 export function startHistory() {
   const [form, list, note] = [byId("history"), byId("found"), byId("found-note")];
-  let searches = 0;
+  let [searches, listed] = [0, 0];
   const addPage = async (query, isAsked, own) => {
     note.textContent = "Searching.";
     const page = await search(query).catch((error) => ({ error }));
@@ -16,9 +16,11 @@ export function startHistory() {
     if (page.error) return (note.textContent = page.error.message);
     const when = (entry) => (entry.time ? localTime(entry.time) : "");
     list.querySelector(".more")?.remove();
-    list.append(...page.found.filter(isAsked).map((entry) => verdictRow(entry, when(entry))));
+    const found = page.found.filter(isAsked);
+    listed += found.length;
+    list.append(...found.flatMap((entry) => foundRows(entry, when(entry))));
     const start = page.retained_from ? ` The history starts at position ${count(page.retained_from)}.` : "";
-    note.textContent = `${count(list.children.length)} found${page.next ? " so far" : ""}.${start}`;
+    note.textContent = `${count(listed)} found${page.next ? " so far" : ""}.${start}`;
     if (!page.next) return;
     const more = () => addPage({ ...query, cursor: page.next }, isAsked, ++searches);
     list.appendChild(listRow(badge("more", "doubt"), "List earlier ones", "", more)).className = "more";
@@ -35,6 +37,7 @@ export function startHistory() {
     }
     if (query.until.endsWith("Z") && new Date(query.until) > Date.now()) query.until = "";
     list.replaceChildren();
+    listed = 0;
     addPage(query, (it) => span.from <= it.position && it.position <= span.until, ++searches);
   };
 }

@@ -37,6 +37,12 @@ export function verdictRow(entry, note = count(entry.position)) {
   return item;
 }
 
+/** A change that a search has found, and then its late findings. */
+export function foundRows(entry, note) {
+  const late = (entry.late_findings ?? []).map((it) => ({ ...it, late: true, switch: entry.switch, seq: entry.seq }));
+  return [entry, ...late].map((it) => verdictRow(it, note));
+}
+
 function showEntry(entry) {
   if (!entry) throw new Error("The cluster doesn't have this, or no longer does.");
   const { position, turned_down, left_out } = entry;
@@ -49,6 +55,7 @@ function showEntry(entry) {
     ["Reason", [entry.reason && words(entry.reason), entry.detail].filter(Boolean).join(": ")],
     [entry.expired ? "Neither shown nor ruled out" : "Withdrawn", entry.withdrawn?.map(words).join(", ")],
     ["Cause", entry.audit && "The change couldn't be judged in its place, so the fault may have another cause."],
+    ["Late findings", entry.late_findings?.map((it) => `at position ${count(it.position)}`).join(", ")],
     ["Meta", "meta" in entry && JSON.stringify(entry.meta)],
     ["Intents", entry.sets_intents && "replaced"],
     ["Operations", listed.length && html("pre", {}, listed.join("\n"))],

@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use hopcheck_model::{Key, KeyRange, Position, Prefix, Scope, Seq, SwitchId};
@@ -18,7 +18,7 @@ use crate::rules::Dst;
 use crate::run::Erasure;
 use crate::store::{self, Store};
 use crate::terms::Directory;
-use crate::{Error, Rules, Setup};
+use crate::{Error, LateFinding, Rules, Setup};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
@@ -116,7 +116,8 @@ impl PartWriter {
         let path = self.store.dir.join(self.summary.file_name());
         self.summary.bytes = self.file.finish(root, &path)?;
         let Self { summary, store, .. } = self;
-        Ok(Arc::new(Part { summary, path, root, store, checked: false.into() }))
+        let (checked, late_findings) = Default::default();
+        Ok(Arc::new(Part { summary, path, root, store, checked, late_findings }))
     }
 }
 
@@ -128,6 +129,8 @@ pub(crate) struct Part {
     store: Arc<Store>,
     /// All its blocks have been read back, or the log has vouched for it.
     checked: AtomicBool,
+    /// Those among its notices, once a search has needed them.
+    pub late_findings: OnceLock<Vec<LateFinding>>,
 }
 
 impl Part {
@@ -143,7 +146,8 @@ impl Part {
             return Err(Error::damaged(&from, "it isn't the file that the manifest names"));
         }
         store::link(&from, &path)?;
-        Ok(Arc::new(Self { summary, path, root, store: store.clone(), checked: true.into() }))
+        let (store, checked, late_findings) = (store.clone(), true.into(), OnceLock::new());
+        Ok(Arc::new(Self { summary, path, root, store, checked, late_findings }))
     }
 
     /// Puts the file in a snapshot. The log's checksum would pass off earlier damage as the truth,

@@ -3,6 +3,7 @@
 //! Each segment's index says which of its records may match, and only their pages are read. Every
 //! record is then checked against the query itself, so a segment with no index is only slower.
 
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
@@ -34,6 +35,8 @@ pub struct Query {
     pub sender: Option<Name>,
     /// Any of these. Empty for any at all.
     pub results: Vec<Outcome>,
+    /// These steps meet `results` whatever their verdicts.
+    pub also: BTreeSet<Position>,
 }
 
 impl Default for Query {
@@ -47,6 +50,7 @@ impl Default for Query {
             exact: false,
             sender: None,
             results: Vec::new(),
+            also: BTreeSet::new(),
         }
     }
 }
@@ -168,7 +172,9 @@ impl Ledger {
         let not_safe: Option<foldhash::HashSet<Position>> =
             not_safe.map(|_| search.recent_results.iter().map(|it| it.0).collect());
         for (_, page) in recent.iter().rev() {
-            let may_match = |at| not_safe.as_ref().is_none_or(|it| it.contains(&at));
+            let may_match = |at| {
+                not_safe.as_ref().is_none_or(|it| it.contains(&at) || query.also.contains(&at))
+            };
             if let Some(reached) = search.page(page, may_match)? {
                 return Ok(Some(reached));
             }
@@ -275,6 +281,7 @@ impl<F: FnMut(Position, Record) -> ControlFlow<()>> Search<'_, F> {
         wanted: &[RangeInclusive<Term>],
         report: &mut dyn FnMut(RangeInclusive<Position>),
     ) -> Result<(), Error> {
+        self.query.also.range(span.clone()).for_each(|&it| report(it..=it));
         let recent = self.recent_results.iter().filter(|(at, _)| span.contains(at));
         recent.filter(|it| self.query.results.contains(&it.1)).for_each(|it| report(it.0..=it.0));
         for segment in self.segments {
@@ -318,6 +325,7 @@ impl<F: FnMut(Position, Record) -> ControlFlow<()>> Search<'_, F> {
                 }
                 let result = record.verdict.as_ref().map(|it| it.result);
                 let is_wanted = query.results.is_empty()
+                    || query.also.contains(&position)
                     || result.is_some_and(|it| query.results.contains(&it));
                 if is_wanted && (self.visit)(position, record).is_break() {
                     return Ok(Some(position));

@@ -21,6 +21,9 @@ pub struct Notice {
     /// The change that it is about.
     pub switch: Name,
     pub seq: Seq,
+    /// If it is about an edit or new intents instead, their position.
+    #[serde(skip_serializing_if = "is_default")]
+    pub edit: Option<Position>,
     /// In a late finding, the cut that was judged. An absent switch is at 0.
     pub seqs: BTreeMap<Name, Seq>,
     pub violations: Vec<Violation>,

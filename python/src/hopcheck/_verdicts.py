@@ -125,12 +125,16 @@ class Found:
     ops: tuple[Op, ...]
     left_out: int
     """How many operations, edits and witnesses there was no room for."""
+    late_violations: tuple[Violation, ...] = ()
+    """The witnesses of its late findings. Those are whole in `verdict.raw["late_findings"]`."""
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
         time = datetime.fromisoformat(raw["time"]) if raw["time"] else None
         verdict = Verdict.from_json(raw)
-        return cls(time, raw["sender"], verdict, tuple(raw["ops"]), raw.get("left_out", 0))
+        late = (it for of in raw.get("late_findings", ()) for it in _witnesses(of, "violations"))
+        ops, left_out = tuple(raw["ops"]), raw.get("left_out", 0)
+        return cls(time, raw["sender"], verdict, ops, left_out, tuple(late))
 
 
 @dataclass(frozen=True, slots=True)

@@ -159,7 +159,7 @@ impl Leader {
             acks: Acks::new(),
             window: Window::new(head.stored, &stored_seqs),
             fleet: Fleet::new(settings, map, load, head.stored, now_us),
-            storing: Storing::new(head.stored),
+            storing: Storing::new(head.stored, head.position),
             gateways: BTreeMap::new(),
             looking_up: 0,
             waived_until_us: waivers::last_expiry_us(&waivers),

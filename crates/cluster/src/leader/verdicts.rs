@@ -23,11 +23,13 @@ const EXCEPTIONS_PER_ENTRY: usize = 2048;
 pub struct Storing {
     proposed: Position,
     proposed_us: u64,
+    /// Earlier leaders may have given out the verdicts through here.
+    inherited: Position,
 }
 
 impl Storing {
-    pub fn new(stored: Position) -> Self {
-        Self { proposed: stored, proposed_us: 0 }
+    pub fn new(stored: Position, inherited: Position) -> Self {
+        Self { proposed: stored, proposed_us: 0, inherited }
     }
 }
 
@@ -80,6 +82,26 @@ pub fn answer_of(position: Position, judgement: Option<&Judgement>, unchecked: b
 }
 
 impl Leader {
+    /// The last position whose verdict is stored, and which of these later steps have had theirs
+    /// given out. `None` while one that an earlier leader may have answered is being judged again.
+    pub fn given_verdicts(&self, steps: &[Position]) -> Option<(Position, Vec<Verdict>)> {
+        let (stored, last) = (self.window.stored(), self.window.last());
+        let unstored = steps.iter().filter(|&&it| stored < it && it <= last);
+        let slots = unstored.flat_map(|&it| self.window.span(Position(it.0 - 1), it));
+        let mut given = Vec::new();
+        for slot in slots {
+            if slot.needs > 0 && slot.position <= self.storing.inherited {
+                return None;
+            } else if slot.needs == 0 && !slot.must_be_stored_first() {
+                given.push(slot);
+            }
+        }
+        let verdict = |slot: &Slot| {
+            Verdict::of_step(slot.position, slot.judgement.as_deref().cloned().unwrap_or_default())
+        };
+        Some((stored, given.into_iter().map(verdict).collect()))
+    }
+
     pub(super) fn next_store_us(&mut self) -> Option<u64> {
         self.has_verdicts_to_store().then_some(self.storing.proposed_us + STORE_ALONE_US)
     }
@@ -98,7 +120,7 @@ impl Leader {
                 break;
             }
         }
-        self.storing = Storing { proposed: through, proposed_us: self.now_us };
+        (self.storing.proposed, self.storing.proposed_us) = (through, self.now_us);
         self.propose(
             Entry::Verdicts { through, exceptions }.encode(),
             Proposed::Verdicts { through },

@@ -64,7 +64,10 @@ impl Display for Plain<'_, Verdict> {
 impl Display for Plain<'_, Notice> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Notice { switch, seq, position, violations, withdrawn, .. } = self.0;
-        let change = format_args!("{} #{seq}", Escaped(switch));
+        let change = match self.0.edit {
+            Some(edit) => format!("the edit at position {edit}"),
+            None => format!("{} #{seq}", Escaped(switch)),
+        };
         let kinds = withdrawn.iter().map(Kind::to_string).collect::<Vec<_>>().join(" or ");
         match self.0 {
             Notice { restored: Some(restored), .. } => {

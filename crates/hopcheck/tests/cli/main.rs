@@ -26,6 +26,7 @@ mod questions;
 mod quiet;
 mod remote;
 mod replay;
+mod searches;
 mod storage;
 mod stored_data;
 mod time;

@@ -90,7 +90,7 @@ fn survives(upset: impl FnOnce(&mut Cluster)) {
     }
 }
 
-fn names_of(cluster: &Cluster, role: &str) -> Vec<String> {
+pub fn names_of(cluster: &Cluster, role: &str) -> Vec<String> {
     let nodes = cluster.nodes().into_iter().filter(|node| node["role"] == role);
     nodes.map(|node| node["name"].as_str().unwrap().to_owned()).collect()
 }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use hopcheck_ledger::{Entry, Error, Ledger, Query, Record, Senders, Settings, TurnedDown};
-use hopcheck_model::{Name, Outcome, Position, Step, Verdict};
+use hopcheck_model::{Name, Notice, Outcome, Position, Step, Verdict};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -61,8 +61,9 @@ fn query(random: &mut Generator) -> Query {
     let (rng, last) = (&mut random.rng, random.position.0);
     let (first, since) = (rng.random_range(0..last), rng.random_range(1 << 50..random.unix_us));
     let results = [Outcome::Unknown, Outcome::Safe, Outcome::Unsafe];
+    let turned_down = rng.random_ratio(1, 4);
     Query {
-        turned_down: rng.random_ratio(1, 4),
+        turned_down,
         positions: match rng.random_ratio(1, 4) {
             true => Position(first)..=Position(rng.random_range(first..=last)),
             false => Query::default().positions,
@@ -73,6 +74,10 @@ fn query(random: &mut Generator) -> Query {
         exact: rng.random(),
         sender: sender.filter(|_| rng.random()),
         results: results.into_iter().filter(|_| rng.random_ratio(1, 4)).collect(),
+        also: (0..=last)
+            .map(Position)
+            .filter(|_| !turned_down && rng.random_ratio(1, 30))
+            .collect(),
     }
 }
 
@@ -87,7 +92,7 @@ fn matches(query: &Query, (position, record): &(Position, Record)) -> bool {
     });
     let has_result = record.verdict.as_ref().is_some_and(|it| query.results.contains(&it.result));
     (has_change || (query.switch, query.prefix) == (None, None))
-        && (has_result || query.results.is_empty())
+        && (has_result || query.results.is_empty() || query.also.contains(position))
         && query.positions.contains(position)
         && query.unix_us.as_ref().is_none_or(|it| it.contains(&record.unix_us.unwrap()))
         && query.sender.as_ref().is_none_or(|it| Some(it) == record.sender.as_ref())
@@ -137,6 +142,39 @@ fn a_search_finds_what_a_filter_does() {
         }
     }
     assert!(hits > 500, "only {hits} searches found anything");
+}
+
+#[test]
+fn late_findings_are_found_by_their_steps_in_files_and_in_memory() {
+    let mut random = Generator::new(1);
+    let mut node = Node::new(Settings { segment_bytes: 3000, ..tiny() });
+    let [recorded, _] = fill(&mut node, &mut random);
+    let (network, mut due) = (node.ledger().head().setup.unwrap().network, Vec::new());
+    for (position, record) in recorded.iter().step_by(3) {
+        let mut notice =
+            Notice { late: random.rng.random(), position: *position, ..Notice::default() };
+        match record.step.changes.last() {
+            Some(it) => {
+                (notice.switch, notice.seq) = (network.switch_name(it.switch).clone(), it.seq)
+            }
+            None => notice.edit = Some(*position),
+        }
+        node.apply(&Entry::Notices(vec![notice.clone()]));
+        node.apply(&random.entry());
+        due.extend(notice.late.then_some((*position, notice)));
+    }
+    for _ in 0..2 {
+        let (ledger, mut found) = (node.ledger(), Vec::new());
+        for (step, all) in ledger.late_findings(&(due[1].0..=due[due.len() - 2].0)).unwrap() {
+            found.extend(
+                all.iter().map(|&it| (step, ledger.read_late_finding(it).unwrap().unwrap())),
+            );
+        }
+        assert_eq!(found, due[1..due.len() - 1]);
+        drop(ledger);
+        node.take_snapshot();
+        node.restart().unwrap();
+    }
 }
 
 #[test]

@@ -1,20 +1,22 @@
 //! Answers a search of the history with one page of lines, the latest first.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Not};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_cluster::message::{Ancestry, Search};
-use hopcheck_ledger::{Error, Ledger, Query, Record};
+use hopcheck_ledger::{Error, LateFinding, Ledger, Query, Record};
 use hopcheck_model::json::Json;
-use hopcheck_model::{At, Change, Name, Network, Position, Verdict};
+use hopcheck_model::{At, Change, Name, Network, Notice, Outcome, Position, Verdict, Violation};
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::inquiries::line;
+use super::inquiries::{line, work};
 use super::requests::{Serving, Stop};
 
 /// A page ends with the line that takes it past this. That line has up to `LIST_BYTES` of
-/// operations, as much of edits and of witnesses, and 1 MiB of `meta`, so a page is under 4 MiB.
+/// operations, as much of edits and of each sort of witness, and 1 MiB of `meta`, so a page is under 4 MiB.
 const PAGE_BYTES: usize = 1 << 20;
 const LIST_BYTES: usize = 400 << 10;
 /// Verdicts are stored a moment after they are answered. A search waits this long for them.
@@ -28,6 +30,8 @@ struct Line<'a> {
     sender: Option<&'a Name>,
     #[serde(flatten)]
     verdict: Verdict,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    late_findings: Vec<Late>,
     #[serde(skip_serializing_if = "Option::is_none")]
     turned_down: Option<Position>,
     ops: Vec<Box<RawValue>>,
@@ -40,8 +44,51 @@ struct Line<'a> {
     left_out: Option<usize>,
 }
 
-/// If they take longer, their lines say so. A search by result would just lack them, so it starts again.
-pub async fn await_verdicts(
+/// A line of `watch`, less the change and the cut.
+#[derive(Serialize)]
+struct Late {
+    position: Position,
+    violations: Vec<Violation>,
+    #[serde(skip_serializing_if = "Not::not")]
+    expected: bool,
+    #[serde(skip_serializing_if = "Not::not")]
+    audit: bool,
+    #[serde(skip_serializing_if = "Not::not")]
+    unsure_cycle: bool,
+}
+
+/// For steps whose verdicts aren't stored, the ones that the leader has given out.
+type Given = BTreeMap<Position, Option<Verdict>>;
+
+/// `latest` is the last position to look at.
+pub async fn serve(
+    serving: &Serving<'_>,
+    search: Search,
+    latest: Position,
+) -> Result<Vec<String>, Stop> {
+    if search.cursor.is_none() {
+        await_verdicts(serving, &search, latest).await?;
+    }
+    let (asked, mut given) =
+        (Arc::new((super::restores::ancestry(serving.node), search)), Given::new());
+    loop {
+        let (asked, known) = (asked.clone(), given.clone());
+        let (lines, unknown) =
+            work(serving, move |it| page(it, &asked.0, &asked.1, latest, &known)).await?;
+        if unknown.is_empty() {
+            return Ok(lines);
+        }
+        given.extend(unknown.iter().map(|&it| (it, None)));
+        let (stored, verdicts) =
+            serving.office.until(move |it| it.given_verdicts(&unknown)).await?;
+        given.extend(verdicts.into_iter().map(|it| (it.position.unwrap_or_default(), Some(it))));
+        let mut progress = serving.node.ledger.progress();
+        progress.wait_for(|it| it.stored >= stored).await.map_err(|_| Stop::Retry)?;
+    }
+}
+
+/// A search by result would lack the steps that take longer, so it starts again.
+async fn await_verdicts(
     serving: &Serving<'_>,
     search: &Search,
     latest: Position,
@@ -66,21 +113,32 @@ pub async fn await_time(unix_us: u64) -> Result<(), Stop> {
     Ok(())
 }
 
-/// `latest` is the last position to look at.
-pub fn page(
+/// Also returns the steps in it that have no stored verdict, and that `given` doesn't tell of.
+fn page(
     ledger: &Ledger,
     log: &Ancestry,
     search: &Search,
     latest: Position,
-) -> Result<Vec<String>, Stop> {
+    given: &Given,
+) -> Result<(Vec<String>, Vec<Position>), Stop> {
     if search.log.as_ref().is_some_and(|known| known.fork(log).is_some()) {
         let problem = "the log has been restored or replaced since the last page; search again";
         return Err(problem.to_owned().into());
     }
     let network = ledger.head().setup.ok_or(Error::NoNetwork)?.network;
-    let query = query_of(search, &network, latest)?;
+    let mut query = query_of(search, &network, latest)?;
+    let late = match search.turned_down {
+        true => BTreeMap::new(),
+        false => ledger.late_findings(&query.positions)?,
+    };
+    query.also.extend(late.keys().filter(|_| search.results.contains(&Outcome::Unsafe)));
+    let (mut unknown, mut failure) = (Vec::new(), Ok(()));
     let (mut lines, mut bytes, mut next, mut named) = (Vec::new(), 0, None, None);
-    let reached = ledger.search(&query, |position, record| {
+    let reached = ledger.search(&query, |position, mut record| {
+        if record.verdict.is_none() {
+            unknown.extend(given.contains_key(&position).not().then_some(position));
+            record.verdict = given.get(&position).cloned().flatten();
+        }
         // Read once the search has begun, the network names every switch that it can come to.
         let network = named
             .get_or_insert_with(|| ledger.head().setup.map_or(network.clone(), |it| it.network));
@@ -94,17 +152,23 @@ pub fn page(
                 next = Some((position, index));
                 return ControlFlow::Break(());
             }
-            lines.push(line(&describe(network, &query, position, &record, change)));
+            let mut found = describe(network, &query, position, &record, change);
+            failure = add_late_findings(&mut found, ledger, late.get(&position));
+            if failure.is_err() {
+                return ControlFlow::Break(());
+            }
+            lines.push(line(&found));
             bytes += lines.last().map_or(0, String::len);
         }
         ControlFlow::Continue(())
     })?;
+    failure?;
     let next = next.or(reached.map(|it| (Position(it.0 - 1), 0)));
     lines.extend(next.map(|(position, seen)| format!(r#"{{"next":"{position}.{seen}.{log}"}}"#)));
     if next.is_none() && !is_retained(ledger, search)? {
         lines.push(format!(r#"{{"incomplete":true,"retained_from":{}}}"#, ledger.oldest().next()));
     }
-    Ok(lines)
+    Ok((lines, unknown))
 }
 
 /// Whether the ledger has all that the search goes back over.
@@ -144,6 +208,7 @@ fn query_of(search: &Search, network: &Network, latest: Position) -> Result<Quer
         exact,
         sender: search.sender.clone(),
         results: search.results.clone(),
+        ..Query::default()
     })
 }
 
@@ -157,7 +222,7 @@ fn describe<'a>(
     let pending = || Verdict {
         position: Some(position),
         reason: Some(hopcheck_model::Reason::Deadline.to_string()),
-        detail: Some("its verdict isn't stored yet".into()),
+        detail: Some("it hasn't been judged yet".into()),
         ..Verdict::default()
     };
     let mut verdict = record.verdict.clone().unwrap_or_else(pending);
@@ -180,12 +245,30 @@ fn describe<'a>(
         time: record.unix_us.map(At::Time),
         sender: record.sender.as_ref(),
         verdict,
+        late_findings: Vec::new(),
         turned_down: query.turned_down.then_some(position),
         ops,
         edits,
         sets_intents: record.step.intents.as_ref().map(|_| true),
         left_out: (left_out > 0).then_some(left_out),
     }
+}
+
+fn add_late_findings(
+    line: &mut Line,
+    ledger: &Ledger,
+    late: Option<&Vec<LateFinding>>,
+) -> Result<(), Error> {
+    for &finding in late.into_iter().flatten() {
+        let Some(notice) = ledger.read_late_finding(finding)? else { continue };
+        let Notice { position, mut violations, expected, audit, unsure_cycle, .. } = notice;
+        let earlier = line.late_findings.iter().flat_map(|it| &it.violations);
+        let kept = fitting(earlier.clone().chain(&violations)).len() - earlier.count();
+        let left_out = line.left_out.unwrap_or(0) + violations.drain(kept..).len();
+        line.left_out = (left_out > 0).then_some(left_out);
+        line.late_findings.push(Late { position, violations, expected, audit, unsure_cycle });
+    }
+    Ok(())
 }
 
 /// As many of the first items as `LIST_BYTES` holds.

@@ -72,13 +72,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             lines.extend(unmodelled(serving.read(count).await?));
             lines
         }
-        Inquiry::History(search) => {
-            if search.cursor.is_none() {
-                history::await_verdicts(serving, &search, latest).await?;
-            }
-            let log = super::restores::ancestry(serving.node);
-            work(serving, move |it| history::page(it, &log, &search, latest)).await?
-        }
+        Inquiry::History(search) => history::serve(serving, search, latest).await?,
         Inquiry::Locate { unix_us } => {
             history::await_time(unix_us).await?;
             work(serving, move |it| Ok(vec![it.position_at(unix_us)?.to_string()])).await?
@@ -98,7 +92,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
 }
 
 /// Runs on another thread. Only a few do at once, so that questions can't crowd out the log.
-async fn work<T: Send + 'static>(
+pub async fn work<T: Send + 'static>(
     serving: &Serving<'_>,
     work: impl FnOnce(&Ledger) -> Result<T, Stop> + Send + 'static,
 ) -> Result<T, Stop> {

@@ -4,47 +4,40 @@ use super::answers::gist;
 use super::history::History;
 use super::{Findings, Promise, show};
 use crate::record::{Event, Id, Mode, Search, Way};
-use hopcheck_model::{Outcome, Position, Prefix, Verdict};
+use hopcheck_model::{Name, Notice, Outcome, Position, Prefix, Verdict};
 use rayon::prelude::*;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
-
-/// A search waits this long for verdicts to be stored.
-const STORING_MS: u64 = 2000;
 
 /// A line of a request.
 type Line = (Id, usize);
 
 pub fn check(history: &History, findings: &Findings) {
-    history.record.events.par_iter().enumerate().for_each(|(index, (ms, event))| {
+    history.record.events.par_iter().enumerate().for_each(|(index, (_, event))| {
         let Event::Replied(id, lines) = event else { return };
         let request = history.record.request(*id);
         if request.way == Way::Search {
             let search = serde_json::from_str(&request.lines[0]).expect("it is a search");
             findings.count("questions: Search", 1);
             findings.count("changes found by a search", lines.len());
-            let may_lack_verdicts = ms - history.record.events[*id].0 >= STORING_MS;
-            if let Err(problem) = compare(history, &search, lines, may_lack_verdicts) {
+            if let Err(problem) = compare(history, *id, &search, lines) {
                 findings.fail(Promise::Search, index, format!("{problem}, for {search:?}"));
             }
         }
     });
 }
 
-fn compare(
-    history: &History,
-    search: &Search,
-    lines: &[String],
-    may_lack_verdicts: bool,
-) -> Result<(), String> {
+/// `asked` is the search's own event.
+fn compare(history: &History, asked: Id, search: &Search, lines: &[String]) -> Result<(), String> {
     let mut due = if search.turned_down { turned_down(history) } else { recorded(history, search) };
-    due.retain(|&line, verdict| is_picked(search, &sent(history, line), verdict));
-    let (mut latest, mut found) = (Position(u64::MAX), BTreeMap::new());
+    due.retain(|&line, _| is_picked(search, &sent(history, line)));
+    let (mut latest, mut found, mut late) = (Position(u64::MAX), BTreeMap::new(), BTreeMap::new());
     for text in lines {
         let mut value: Value = text.parse().map_err(|_| format!("{text} isn't JSON"))?;
         let fields = value.as_object_mut().ok_or("a line is no object")?;
-        let [ops, ..] = ["ops", "time", "sender", "turned_down", "edits", "sets_intents"]
-            .map(|it| fields.remove(it));
+        let [ops, late_findings, ..] =
+            ["ops", "late_findings", "time", "sender", "turned_down", "edits", "sets_intents"]
+                .map(|it| fields.remove(it));
         let verdict: Verdict =
             serde_json::from_value(value.clone()).map_err(|it| format!("{it}: {text}"))?;
         // Edits and intents belong to no switch.
@@ -58,16 +51,33 @@ fn compare(
         {
             return Err(format!("{text} is out of order"));
         }
+        late.insert(line, late_findings.and_then(|it| it.as_array().cloned()).unwrap_or_default());
         if found.insert(line, verdict).is_some() && !search.turned_down {
             return Err(format!("{text} is listed twice"));
         }
     }
+    for (line, verdict) in due.iter().filter(|_| !search.turned_down) {
+        let (shown, all) = (late.entry(*line).or_default(), late_findings(history, verdict));
+        let is_listed = found.contains_key(line) || search.result == Some(Outcome::Unsafe);
+        // Those that stand before a position that was known before the search began can't be missing.
+        let known = search.positions.map_or(Position(0), |it| it.1);
+        let owed = all.iter().filter(|it| is_listed && it.position < known).count();
+        let gists = all.iter().map(|it| (json!(it.position), json!(it.violations)));
+        let shown_gists = shown.iter().map(|it| (it["position"].clone(), it["violations"].clone()));
+        if shown.len() < owed || !gists.take(shown.len()).eq(shown_gists) {
+            return Err(format!("{} has the late findings {}", show(verdict), show(shown)));
+        }
+    }
+    due.retain(|line, verdict| {
+        let is_late = late.get(line).is_some_and(|it| !it.is_empty());
+        search.result.is_none_or(|it| it == verdict.result || it == Outcome::Unsafe && is_late)
+    });
     if let Some((_, extra)) = found.iter().find(|(line, _)| !due.contains_key(line)) {
         return Err(format!("{} doesn't belong", show(extra)));
     }
-    // A verdict that isn't stored in time shows as `deadline`.
+    // A change shows as `deadline` only if nobody had its verdict when the search began.
     let agrees = |line, due: &Verdict| match found.get(line) {
-        Some(it) => gist(it) == gist(due) || may_lack_verdicts && !it.is_final(),
+        Some(it) => gist(it) == gist(due) || !it.is_final() && !was_given(history, asked, due),
         None => false,
     };
     match due.iter().find(|(line, verdict)| !agrees(line, verdict)) {
@@ -76,6 +86,25 @@ fn compare(
         }
         None => Ok(()),
     }
+}
+
+fn late_findings<'a>(history: &History<'a>, verdict: &Verdict) -> Vec<&'a Notice> {
+    let entry = |switch: &Name, seq| history.changes.get(&(switch.clone(), seq)).map(|it| it.0);
+    let own = verdict.switch.as_ref().zip(verdict.seq).and_then(|(switch, seq)| entry(switch, seq));
+    let late = history.notices.iter().map(|it| it.1).filter(|it| it.late);
+    late.filter(|it| own.is_some() && entry(&it.switch, it.seq) == own).collect()
+}
+
+fn was_given(history: &History, before: Id, due: &Verdict) -> bool {
+    history.record.events[..before].iter().any(|(_, event)| match event {
+        Event::Answered(_, _, it) | Event::Saw(_, it) => {
+            it.is_final()
+                && it.recorded != Some(false)
+                && gist(it) == gist(due)
+                && it.position == due.position
+        }
+        _ => false,
+    })
 }
 
 fn sent(history: &History, (id, index): Line) -> Value {
@@ -106,7 +135,8 @@ fn turned_down<'a>(history: &History<'a>) -> BTreeMap<Line, &'a Verdict> {
     history.record.iter().filter_map(line).collect()
 }
 
-fn is_picked(search: &Search, change: &Value, verdict: &Verdict) -> bool {
+/// By all but its result.
+fn is_picked(search: &Search, change: &Value) -> bool {
     let names = |wanted: &String| {
         let wanted: Prefix = wanted.parse().expect("it is a prefix");
         let ops = change["ops"].as_array().into_iter().flatten();
@@ -114,6 +144,5 @@ fn is_picked(search: &Search, change: &Value, verdict: &Verdict) -> bool {
         named.filter_map(|it| it.parse().ok()).any(|it: Prefix| it.overlaps(wanted))
     };
     search.switch.as_ref().is_none_or(|it| change["switch"] == *it)
-        && search.result.is_none_or(|it| it == verdict.result)
         && search.prefix.as_ref().is_none_or(names)
 }

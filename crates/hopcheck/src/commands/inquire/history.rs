@@ -3,7 +3,7 @@
 use crate::commands::remote::Server;
 use crate::output::{Escaped, Plain, Printer};
 use hopcheck_api::HistoryRequest;
-use hopcheck_model::{At, Prefix, Verdict};
+use hopcheck_model::{At, Notice, Prefix, Verdict};
 use serde_json::value::RawValue;
 
 const SHOWN: usize = 20;
@@ -22,7 +22,7 @@ pub struct Args {
     /// Leave out the prefixes that cover --prefix or lie inside it
     #[arg(long, requires = "prefix")]
     exact: bool,
-    /// Only these results, with commas between
+    /// Only these results, with commas between. A change with a late finding counts as unsafe too
     #[arg(long, value_delimiter = ',', value_parser = ["safe", "unsafe", "unknown"])]
     result: Vec<String>,
     /// Only those sent with the credential of this name
@@ -48,6 +48,7 @@ pub struct Args {
 struct Line {
     time: Option<String>,
     sender: Option<String>,
+    late_findings: Vec<Notice>,
     ops: Vec<Box<RawValue>>,
     edits: Vec<Box<RawValue>>,
     sets_intents: bool,
@@ -110,6 +111,13 @@ fn plain(verdict: &Verdict, line: &Line) -> String {
     let mut text = line.time.as_deref().unwrap_or("at an unrecorded time").to_owned();
     text.extend(line.sender.iter().map(|it| format!(", from {}", Escaped(it))));
     text += &format!(": {}", Plain(verdict));
+    for finding in &line.late_findings {
+        let (switch, seq) =
+            (verdict.switch.clone().unwrap_or_default(), verdict.seq.unwrap_or_default());
+        let edit = verdict.position.filter(|_| verdict.switch.is_none());
+        text +=
+            &format!("\n{}", Plain(&Notice { late: true, switch, seq, edit, ..finding.clone() }));
+    }
     let listed = line.edits.iter().chain(&line.ops);
     text.extend(listed.clone().take(SHOWN).map(|it| format!("\n  {}", Escaped(it.get()))));
     text += if line.sets_intents { "\n  new intents" } else { "" };

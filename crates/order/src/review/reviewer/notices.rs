@@ -23,6 +23,8 @@ impl Reviewer {
         let mut notice = Notice { position: sequencer.position(), ..Notice::default() };
         if let Some((switch, seq)) = self.timeline.get(position).and_then(|step| step.change) {
             (notice.switch, notice.seq) = (network.switch_name(switch).clone(), seq);
+        } else {
+            notice.edit = self.timeline.get(position).map(|_| position);
         }
         match content {
             Content::Withdrawn { kinds, expired } => {
