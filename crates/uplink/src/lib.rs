@@ -57,7 +57,7 @@ pub enum Downward<T> {
         members: Vec<Node>,
     },
     Message(T),
-    /// The node doesn't lead, and these are the log's nodes. The leader may be a new one of them.
+    /// The log's nodes. A new one of them may be the leader, or the next.
     Members(Vec<Node>),
     /// Comes before `Lead`, and whenever there are more.
     Revoked(Revoked),
@@ -189,6 +189,7 @@ where
                     return Event::Lead(sender);
                 }
                 Heard::Message(message) if is_followed => return Event::Message(message),
+                Heard::Members(members) if is_followed => self.learn_members(members),
                 Heard::Members(members) => self.dial(&members),
                 Heard::Beat if is_followed => return Event::Beat,
                 Heard::Closed if is_followed => {
@@ -307,7 +308,8 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
                     Downward::Message(message) => self.pass(Heard::Message(message)).await,
                     Downward::Revoked(more) => self.transport.revocations().extend(more),
                     Downward::Reached(position) => reached.store(position, Relaxed),
-                    Downward::Beat | Downward::Lead { .. } | Downward::Members(_) => self.pass(Heard::Beat).await,
+                    Downward::Members(members) => self.pass(Heard::Members(members)).await,
+                    Downward::Beat | Downward::Lead { .. } => self.pass(Heard::Beat).await,
                 },
             }
         }

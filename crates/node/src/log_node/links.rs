@@ -61,10 +61,6 @@ async fn await_office(
     revoked: &mut watch::Receiver<Revoked>,
 ) -> anyhow::Result<(Office, LinkId)> {
     static LINKS: AtomicU32 = AtomicU32::new(0);
-    let members = || {
-        let members = node.log.status().members.into_iter();
-        members.map(|member| Node::new(member.name, Role::Log, member.address)).collect()
-    };
     let mut offices = node.office.subscribe();
     let office = loop {
         pass_on(revoked, sender);
@@ -72,14 +68,20 @@ async fn await_office(
             break office;
         }
         if tokio::time::timeout(4 * BEAT, offices.changed()).await.is_err() {
-            sender.send(&Downward::<()>::Members(members())).await?;
+            sender.send(&Downward::<()>::Members(members(node))).await?;
         }
     };
     super::revocations::refresh(node);
     pass_on(revoked, sender);
     let lineage = super::lineage::of(node);
-    sender.send(&Downward::<()>::Lead { term: office.term.0, lineage, members: members() }).await?;
+    let members = members(node);
+    sender.send(&Downward::<()>::Lead { term: office.term.0, lineage, members }).await?;
     Ok((office, LinkId(LINKS.fetch_add(1, Ordering::Relaxed))))
+}
+
+fn members(node: &LogNode) -> Vec<Node> {
+    let members = node.log.status().members.into_iter();
+    members.map(|member| Node::new(member.name, Role::Log, member.address)).collect()
 }
 
 fn follow_revocations(node: &LogNode) -> watch::Receiver<Revoked> {
@@ -111,7 +113,7 @@ async fn relay(
     Ok(office.send(Event::Closed(id)).await?)
 }
 
-/// Writes whatever is queued, in as few writes as it can, and the beats.
+/// Writes whatever is queued, in as few writes as it can, the beats, and any change of members.
 async fn write<T: Serialize>(
     node: &LogNode,
     mut sender: LinkSender,
@@ -119,12 +121,20 @@ async fn write<T: Serialize>(
 ) -> Result<(), LinkError> {
     let mut revoked = follow_revocations(node);
     let (progress, mut told) = (node.ledger.progress(), None);
+    let mut told_members = Vec::new();
     let mut beat = interval(BEAT);
     beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             biased;
-            _ = beat.tick() => sender.feed(&Downward::<()>::Beat),
+            _ = beat.tick() => {
+                sender.feed(&Downward::<()>::Beat);
+                let members = members(node);
+                if members != told_members {
+                    sender.feed(&Downward::<()>::Members(members.clone()));
+                    told_members = members;
+                }
+            }
             first = queued.recv() => sender.feed(&Downward::Message(first.ok_or(LinkError::Closed)?)),
         }
         pass_on(&mut revoked, &mut sender);
