@@ -32,7 +32,7 @@ or below its commit index. The only guard was the generation: a higher one alway
 
 | script | the gap | the rule |
 |---|---|---|
-| drill-outvotes-later-change | In 4, one of the disks that had the change is the one that the drill replaced. A node that lagged then made a majority with it | A node starts over for a restore only if the restored node and the silent ones are no majority. A recovery has given those up by name |
+| drill-outvotes-later-change | In 4, one of the disks that had the change is the one that the drill replaced. A node that lagged then made a majority with it | A node starts over for a restore only if its holders and the silent nodes are no majority, with [two exceptions](restore-with-a-silent-node.md). A recovery has given those up by name |
 | one-node-drill-takes-over | A drill of one node is its own majority | Where histories meet, a majority of the *cluster file* mustn't be silent or foreign either |
 | old-copy-of-sole-voter | So is an old copy from before the log grew | A sole voter first hears the other nodes of its file |
 
@@ -49,5 +49,5 @@ A restore that was cut short is undone when the folder is next opened. Otherwise
 **Tried and failed.** At first the founders held their election as soon as a majority had adopted the history. One that had yet to adopt it then
 looked like a lost disk, and with one more the log waited for an operator (2 of about 1,000 seeds of `log`). The first election waits for all.
 
-**Cost.** A new record and a longer first frame, so older releases can't open the folder. An operator must empty a foreign folder, and the old ones after a restore with one of three nodes gone. A node waits one
+**Cost.** A new record and a longer first frame, so older releases can't open the folder. An operator must empty a foreign folder. A node waits one
 election timeout before it starts over. A founding takes about 20 ms more.

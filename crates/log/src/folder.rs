@@ -17,9 +17,10 @@ use crate::host::SharedHost;
 use crate::raft::Payload;
 use crate::snapshot::Snapshots;
 use crate::store::{Condition, Contents, Record, Segments};
-use crate::{Index, LogError};
+use crate::{History, Index, LogError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
+const RESTORED: &str = "restored";
 
 /// The node that a folder was written by. Any other node is refused it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +48,8 @@ pub(crate) struct Opened {
     pub segments: Segments,
     pub contents: Contents,
     pub snapshots: Snapshots,
+    /// Its history, if that was restored into this folder where it now is.
+    pub restored_in_place: Option<History>,
 }
 
 impl Opened {
@@ -163,7 +166,22 @@ impl Folder {
         records.extend(condition.map(Record::Condition));
         segments.append_when_there_is_room(&records)?;
         records.iter().for_each(|record| drop(contents.apply(record)));
-        Ok(Opened { segments, contents, snapshots })
+        let noted = fs::read_to_string(self.root.join(RESTORED)).ok();
+        let restored_in_place = contents.history().filter(|it| noted == Some(self.note_of(*it)));
+        Ok(Opened { segments, contents, snapshots, restored_in_place })
+    }
+
+    /// Notes where the folder is, which tells the restore from a drill that is brought in later.
+    pub fn note_restore(&self, history: History) -> io::Result<()> {
+        let path = self.root.join(RESTORED);
+        fs::write(&path, self.note_of(history))?;
+        self.host.sync_path(&path)?;
+        self.host.sync_path(&self.root)
+    }
+
+    fn note_of(&self, history: History) -> String {
+        let place = self.root.canonicalize().unwrap_or_else(|_| self.root.clone());
+        format!("{} {}\n", history.began_us, place.display())
     }
 
     /// Empties the folder. What it held is kept, in case an operator finds that no better copy is

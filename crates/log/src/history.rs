@@ -45,16 +45,20 @@ impl History {
         let holders = reports.values().filter(|report| report.history == Some(self));
         let in_use_us = holders.map(|report| report.changed_at_us).fold(self.began_us, u64::max);
         let lists_me = |members: &Members| members.nodes.get(&me) == listed.nodes.get(&me);
-        // A later change may be on the disk that the restore stands in for, and on silent ones. A
-        // recovery has asked those, or given them up by name.
         let is_unused = reports
             .values()
             .any(|it| it.history == Some(self) && it.condition == Condition::Chosen);
+        // A later change may be on silent disks, and on those whose place the other history has
+        // taken. A recovery has asked those, or given them up by name. A restore in place is the
+        // operator's order to give them up, and one that a majority holds has won already.
         let may_have_changed = |other: History| {
-            !other.is_recovery
-                && !is_unused
-                && listed.voter_ids().any(|id| !reports.contains_key(&id))
-                && listed.any_majority(|id| id == other.author || !reports.contains_key(&id))
+            let holder = |id| reports.get(&id).filter(|it| it.held() == Some(other));
+            let is_silent = |id| !reports.contains_key(&id);
+            let is_ordered = holder(other.author)
+                .is_some_and(|it| it.is_restored_in_place && it.condition == Condition::Chosen);
+            let has_won = listed.any_majority(|id| holder(id).is_some());
+            !(other.is_recovery || is_ordered || is_unused || has_won)
+                && listed.any_majority(|id| holder(id).is_some() || is_silent(id))
         };
         reports.values().any(|report| {
             report.held().is_some_and(|other| {

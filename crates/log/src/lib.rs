@@ -5,12 +5,13 @@
 //! - the disk: `store` (votes and entries), `snapshot` and `folder`;
 //! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
 //! - a node's life: `run`, `rejoin` (old and empty disks), `history` (disks of another log),
-//!   `supervise`, `timers` and `lead`;
+//!   `addresses` (two processes of one name), `supervise`, `timers` and `lead`;
 //! - an operator's tools: [`Admin`] for a running log and [`StoppedNode`] for a lost one.
 //!
 //! An entry is acknowledged only when a quorum has synced it, and stays in the log through any
 //! crashes and any one disk that comes back empty, old or damaged.
 
+mod addresses;
 mod admin;
 mod applier;
 mod error;

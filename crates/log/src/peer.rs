@@ -19,6 +19,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
+use crate::addresses::Addresses;
 use crate::applier::Handed;
 use crate::pipeline::{Answer, Pipeline};
 use crate::raft::{Member, NodeId, Types, Vote};
@@ -109,13 +110,19 @@ impl Peer {
         Ok(reply)
     }
 
-    pub fn in_history(&self, request: RaftRequest) -> Request {
-        Request::Raft(self.replica.history().expect("Raft starts once there is one"), request)
+    /// A stream's later requests leave the addresses out.
+    pub fn in_history(&self, request: RaftRequest, is_first: bool) -> Request {
+        let history = self.replica.history().expect("Raft starts once there is one");
+        let addresses = match is_first {
+            true => self.replica.addresses(self.replica.logged_members().as_ref()),
+            false => Addresses::default(),
+        };
+        Request::Raft(history, addresses, request)
     }
 
     /// Raft makes a new `Peer` for each of these, so the link is left for the next.
     async fn ask_once<T: DeserializeOwned>(&mut self, request: RaftRequest) -> RpcResult<T> {
-        let reply = self.ask(self.in_history(request)).await?;
+        let reply = self.ask(self.in_history(request, true)).await?;
         self.idle
             .take()
             .into_iter()
@@ -186,7 +193,7 @@ impl Peer {
         };
         let _holds_off_purging = self.replica.transfers.clone();
         let mut link = self.take_link().await?;
-        let request = self.in_history(RaftRequest::Snapshot(vote, snapshot.manifest.clone()));
+        let request = self.in_history(RaftRequest::Snapshot(vote, snapshot.manifest.clone()), true);
         timeout(self.silence(), call::<()>(&mut link, &request)).await??;
         transfer::send(&self.replica, &snapshot, &mut link).await?;
         Ok(timeout(INSTALL, link.receiver.recv::<Reply<_>>()).await???)

@@ -30,6 +30,7 @@ pub(crate) struct Pipeline<'a, S> {
     unanswered: VecDeque<usize>,
     /// Since when the oldest of them has been waited for, and until when it will be.
     waiting: Range<Instant>,
+    has_sent: bool,
 }
 
 pub(crate) type Answer = Result<AppendResult<Types>, CallError>;
@@ -37,7 +38,14 @@ pub(crate) type Answer = Result<AppendResult<Types>, CallError>;
 impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> {
     pub fn new(peer: &'a mut Peer, link: Link, requests: S) -> Self {
         let (requests, now) = (requests.fuse(), Instant::now());
-        Self { peer, link, requests, unanswered: VecDeque::new(), waiting: now..now }
+        Self {
+            peer,
+            link,
+            requests,
+            unanswered: VecDeque::new(),
+            waiting: now..now,
+            has_sent: false,
+        }
     }
 
     /// Ends when every request is answered, and only then keeps the link for another use.
@@ -94,7 +102,8 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
         if self.peer.replica.is_muted.load(Ordering::Relaxed) {
             return Err(CallError::Muted);
         }
-        self.link.sender.feed(&self.peer.in_history(RaftRequest::Append(request.into())));
+        let is_first = !std::mem::replace(&mut self.has_sent, true);
+        self.link.sender.feed(&self.peer.in_history(RaftRequest::Append(request.into()), is_first));
         self.unanswered.push_back(self.link.sender.unflushed_bytes());
         if self.unanswered.len() == 1 {
             self.restart_deadline();

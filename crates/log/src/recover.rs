@@ -105,6 +105,7 @@ impl StoppedNode {
             .adopt(backup, manifest)
             .map_err(LogError::disk(self.folder.root()))?;
         self.write(&[Record::Truncate(0), Record::Purge(last)])?;
+        self.folder.note_restore(history).map_err(LogError::disk(self.folder.root()))?;
         self.choose(history).map(|()| last.index)
     }
 

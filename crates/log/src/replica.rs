@@ -12,13 +12,14 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use crate::addresses::{Addresses, Answered, Dispute};
 use crate::handle::Shared;
 use crate::host::SharedHost;
 use crate::raft::{LogId, Member, Members, NodeId, Types};
 use crate::rejoin::{Heard, latest_members};
 use crate::snapshot::Snapshots;
 use crate::spares::Spares;
-use crate::store::Store;
+use crate::store::{Contents, Store};
 use crate::wire::{LeastTerm, Report};
 use crate::{History, LogError};
 
@@ -33,6 +34,8 @@ pub(crate) struct Replica {
     pub host: SharedHost,
     pub store: Store,
     pub snapshots: Snapshots,
+    /// See [`Report::is_restored_in_place`].
+    pub restored_in_place: Option<History>,
     pub shared: Arc<Shared>,
     pub spares: Spares,
     /// The latest report of each peer, and when it came. All were made after this node started.
@@ -48,6 +51,7 @@ pub(crate) struct Replica {
     pub changed_at_us: Arc<AtomicU64>,
     /// The addresses, by name, that have come into the log since this node caught up.
     pub newly_logged: Mutex<BTreeMap<String, String>>,
+    pub answered: Mutex<Answered>,
     /// Set once its own log has reached the floor.
     pub caught_up: AtomicBool,
     /// See [`Report::is_current`].
@@ -75,6 +79,35 @@ impl Replica {
         listed.cloned().unwrap_or_else(|| member.node())
     }
 
+    /// The latest in its own log, committed or not. Those of a snapshot of no known history may be
+    /// another cluster's, and aren't to be dialled.
+    pub fn logged_members(&self) -> Option<Members> {
+        self.members_in(&self.store.contents())
+    }
+
+    fn members_in(&self, contents: &Contents) -> Option<Members> {
+        contents.history()?;
+        let in_snapshot = || Some(self.snapshots.current()?.manifest.covers.members.clone());
+        contents.members().cloned().or_else(in_snapshot)
+    }
+
+    /// Those of the log nodes in its cluster file, and of the `logged` ones.
+    pub fn addresses(&self, logged: Option<&Members>) -> Addresses {
+        let listed = Members::listed_in(&self.config);
+        let known = listed.nodes.iter().chain(logged.iter().flat_map(|it| &it.nodes));
+        let dialled = known.map(|(id, member)| (*id, self.node_of(member).address)).collect();
+        Addresses::of(self.id, dialled, &self.answered.lock())
+    }
+
+    /// Why this node can't work with a peer that has these addresses.
+    pub fn dispute(&self, peer: &str, theirs: &Addresses) -> Option<Dispute> {
+        if theirs.0.is_empty() {
+            return None;
+        }
+        let members = self.logged_members().unwrap_or_else(|| Members::listed_in(&self.config));
+        self.addresses(Some(&members)).dispute(peer, theirs, &members)
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.caught_up.load(Ordering::Relaxed)
     }
@@ -98,10 +131,9 @@ impl Replica {
 
     pub fn report(&self) -> Report {
         let (contents, synced) = (self.store.contents(), self.store.synced());
+        let members = self.members_in(&contents);
         let snapshot = self.snapshots.current();
         let covers = snapshot.as_ref().map(|snapshot| &snapshot.manifest.covers);
-        // Those of a snapshot of no known history may be another cluster's, and aren't to be dialled.
-        let members = contents.members().or(covers.map(|covers| &covers.members));
         let history = contents.history();
         let (vote, last) = (contents.head.vote, contents.last_id());
         // A leader sends entries before it has synced them, and may do that later.
@@ -114,8 +146,10 @@ impl Replica {
             last,
             promised: stored.max(covers.and_then(|covers| covers.last)),
             changed_at_us: self.changed_at_us.load(Ordering::Relaxed),
-            members: members.filter(|_| history.is_some()).cloned(),
+            addresses: self.addresses(members.as_ref()),
+            members,
             condition: synced.head.condition,
+            is_restored_in_place: history.is_some() && history == self.restored_in_place,
             caught_up: self.is_caught_up(),
             is_current: self.is_current.load(Ordering::Relaxed),
             has_disk_trouble: self.disk_trouble().is_some(),

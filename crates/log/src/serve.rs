@@ -42,23 +42,26 @@ pub(crate) async fn serve(
             }
             (Request::Status, _) => link.sender.feed(&Reply::Ok(&*replica.shared.status.lock())),
             (_, None) => link.sender.feed(&Reply::<()>::Err(Declined::Rejoining)),
-            (Request::Raft(history, _), _) if Some(history) != replica.history() => {
+            (Request::Raft(history, ..), _) if Some(history) != replica.history() => {
                 link.sender.feed(&Reply::<()>::Err(Declined::OtherHistory));
             }
-            (Request::Raft(history, RaftRequest::Append(first)), Some(raft)) => {
-                return append_all(&raft, history, first, link).await;
+            (Request::Raft(_, theirs, _), _) if replica.dispute(&link.peer, &theirs).is_some() => {
+                link.sender.feed(&Reply::<()>::Err(Declined::OtherAddresses));
             }
-            (Request::Raft(_, RaftRequest::Vote(request)), Some(raft)) => {
+            (Request::Raft(history, _, RaftRequest::Append(first)), Some(raft)) => {
+                return append_all(&replica, &raft, history, first, link).await;
+            }
+            (Request::Raft(_, _, RaftRequest::Vote(request)), Some(raft)) => {
                 let reply = match refusal(&replica, &request) {
                     Some(refusal) => Ok(refusal),
                     None => raft.vote(request).await.map_err(Declined::failed),
                 };
                 link.sender.feed(&reply);
             }
-            (Request::Raft(_, RaftRequest::PreVote(request)), Some(raft)) => {
+            (Request::Raft(_, _, RaftRequest::PreVote(request)), Some(raft)) => {
                 link.sender.feed(&pre_vote(&replica, &raft, request).await);
             }
-            (Request::Raft(_, RaftRequest::HandOver(request)), Some(raft)) => {
+            (Request::Raft(_, _, RaftRequest::HandOver(request)), Some(raft)) => {
                 // The node named would campaign at once, which only one that has caught up may do.
                 let reply = match *request.to_node_id() != replica.id || replica.is_caught_up() {
                     true => raft.handle_transfer_leader(request).await.map_err(Declined::failed),
@@ -66,7 +69,7 @@ pub(crate) async fn serve(
                 };
                 link.sender.feed(&reply);
             }
-            (Request::Raft(_, RaftRequest::Snapshot(vote, manifest)), Some(raft)) => {
+            (Request::Raft(_, _, RaftRequest::Snapshot(vote, manifest)), Some(raft)) => {
                 link.sender.send(&Reply::Ok(())).await?;
                 let reply = install(&replica, &raft, vote, manifest, &mut link).await;
                 if let Err(error) = &reply {
@@ -91,6 +94,7 @@ pub(crate) async fn serve(
 
 /// The sender's window bounds how many appends wait here for the disk.
 async fn append_all(
+    replica: &Replica,
     raft: &Raft,
     history: History,
     first: Append,
@@ -109,7 +113,11 @@ async fn append_all(
                 link.sender.flush().await?;
             }
             request = link.receiver.recv() => match request? {
-                Request::Raft(of, RaftRequest::Append(next)) if of == history => waiting.push_back(append(next)),
+                Request::Raft(of, theirs, RaftRequest::Append(next))
+                    if of == history && replica.dispute(&link.peer, &theirs).is_none() =>
+                {
+                    waiting.push_back(append(next));
+                }
                 _ => return Err(LinkError::Refused("this link is for appends only".into())),
             },
         }

@@ -136,7 +136,7 @@ impl<'a> Supervisor<'a> {
 
     fn note_addresses(&mut self) {
         let replica = self.replica;
-        let now = replica.is_caught_up().then(|| replica.report().members).flatten();
+        let now = replica.logged_members().filter(|_| replica.is_caught_up());
         if let (Some(before), Some(now)) = (&self.members, &now) {
             let new = now.nodes.iter().filter(|(id, member)| before.nodes.get(id) != Some(member));
             let addresses = new.map(|(_, member)| (member.name.clone(), member.address.clone()));
@@ -277,8 +277,10 @@ impl<'a> Supervisor<'a> {
             metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id);
         self.has_recovered |= is_current && is_in_term && self.replica.is_caught_up();
         let index = |id: Option<LogId>| id.map_or(0, |id| id.index);
+        let dispute = leader.is_none().then(|| self.replica.heard().disputes().pop_first());
         *self.replica.shared.status.lock() = LogStatus {
             leader,
+            waiting_for: dispute.flatten().map(|(_, dispute)| dispute.to_string()),
             has_recovered: self.has_recovered,
             applied_index: index(metrics.last_applied),
             ..LogStatus::of(self.replica)

@@ -12,7 +12,7 @@ use crate::peer::Peer;
 use crate::raft::{Member, Members, NodeId};
 use crate::replica::Replica;
 use crate::spares::refill;
-use crate::wire::Request;
+use crate::wire::{Report, Request};
 
 fn interval(replica: &Replica) -> Duration {
     let seeks_heir = !replica.is_reached() && replica.office.borrow().is_some();
@@ -62,15 +62,18 @@ async fn keep_in_touch(replica: Arc<Replica>, id: NodeId, member: Member) -> Inf
 }
 
 async fn keep_asking(replica: Arc<Replica>, id: NodeId, member: Member) -> Infallible {
-    let name = member.name.clone();
+    let Member { name, address } = member.clone();
     let mut peer = Peer::new(replica.clone(), member);
     let mut was_reachable = false;
     loop {
         let least_term = replica.least_term.lock().filter(|_| !replica.is_caught_up());
         let request = least_term.map_or(Request::Report, Request::RaiseTerm);
-        match peer.ask(request).await.inspect_err(|_| replica.spares.forget(&name)) {
+        match peer.ask::<Report>(request).await.inspect_err(|_| replica.spares.forget(&name)) {
             Ok(report) => {
                 was_reachable = true;
+                if let Some(own) = report.addresses.0.get(&id) {
+                    replica.answered.lock().insert(id, (address.clone(), own.clone()));
+                }
                 replica
                     .reports
                     .send_modify(|all| _ = all.insert(id, (Some(Instant::now()), report)));

@@ -6,6 +6,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::addresses::Addresses;
 use crate::raft::{Entry, LogId, Members, Types, Vote};
 use crate::snapshot::Manifest;
 use crate::{Condition, History};
@@ -17,8 +18,9 @@ pub(crate) enum Request {
     Report,
     /// [`Report`], made after an attempt to store that term.
     RaiseTerm(LeastTerm),
-    /// Declined by a node of another history.
-    Raft(History, RaftRequest),
+    /// Declined by a node of another history, or one that has a member at another address. Of a
+    /// stream of appends, only the first has the addresses.
+    Raft(History, Addresses, RaftRequest),
     /// [`crate::LogStatus`].
     Status,
     /// [`Manifest`], then the files come back.
@@ -56,6 +58,8 @@ pub(crate) enum Declined {
     Rejoining,
     #[error("its disk holds another log")]
     OtherHistory,
+    #[error("it has a log node at another address")]
+    OtherAddresses,
     #[error("it doesn't lead the log")]
     NotLeading,
     #[error("{0}")]
@@ -142,7 +146,10 @@ pub(crate) struct Report {
     /// See [`crate::Machine::changed_at_us`].
     pub changed_at_us: u64,
     pub members: Option<Members>,
+    pub addresses: Addresses,
     pub condition: Condition,
+    /// Whether its history began with a restore into this very folder, and not into a spare one.
+    pub is_restored_in_place: bool,
     pub caught_up: bool,
     /// Whether it has applied all that it knew, a moment ago, to be committed by a live leader.
     pub is_current: bool,

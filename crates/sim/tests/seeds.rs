@@ -51,6 +51,7 @@ fn one_disk_or_link_that_hangs_is_noticed_and_stops_nothing() {
 fn logs_of_different_histories_neither_mix_nor_erase_each_other() {
     let outcome = pass(Scenario::Histories, 0..48);
     assert_reached(&outcome, "second_foundings drills restores restores_in_any_order");
+    assert_reached(&outcome, "restores_by_a_majority");
 }
 
 #[test]

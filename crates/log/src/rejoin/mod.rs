@@ -13,7 +13,8 @@
 //! term that is too high for it, and takes the floor from what they hold after that.
 //!
 //! A peer answers from its disk even while it is itself rejoining, so all can restart at once. One
-//! whose disk is of another [`History`] counts as one whose disk is lost.
+//! whose disk is of another [`History`] counts as one whose disk is lost. One that has a member at
+//! another address counts as silent, since it may be in a quorum with another process of that name.
 
 mod obstacle;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use obstacle::Obstacle;
 
+use crate::addresses::Dispute;
 use crate::raft::{LogId, Members, NodeId, Vote};
 use crate::wire::{LeastTerm, Report};
 use crate::{Condition, History};
@@ -71,7 +73,27 @@ pub(crate) struct Heard {
 }
 
 impl Heard {
-    pub fn next_step(&self) -> Step {
+    pub fn next_step(mut self) -> Step {
+        let mut disputes = self.disputes();
+        self.reports.retain(|id, _| !disputes.contains_key(id));
+        match (self.step_by_the_rest(), disputes.pop_first()) {
+            (Step::Wait(_), Some((_, dispute))) => Step::Wait(Obstacle::Disputed(dispute)),
+            (step, _) => step,
+        }
+    }
+
+    /// By the peer that has a member at another address than this node does.
+    pub fn disputes(&self) -> BTreeMap<NodeId, Dispute> {
+        let own = &self.reports[&self.me];
+        let members = latest_members(&self.reports, own.held(), &self.listed);
+        let dispute = |(id, report): (&NodeId, &Report)| {
+            let peer = members.nodes.get(id).or(self.listed.nodes.get(id))?;
+            Some((*id, own.addresses.dispute(&peer.name, &report.addresses, &members)?))
+        };
+        self.reports.iter().filter_map(dispute).collect()
+    }
+
+    fn step_by_the_rest(&self) -> Step {
         let own = &self.reports[&self.me];
         let is_replaced = |it: &History| it.is_replaced(self.me, &self.reports, &self.listed);
         if let Some(held) = own.held() {
@@ -145,7 +167,7 @@ impl Heard {
             && !unheard.is_empty()
             && self.listed.any_majority(|id| id == self.me || is_silent(id))
         {
-            return Step::Wait(Obstacle::Silent(unheard));
+            return Step::Wait(Obstacle::MayHaveGrown(unheard));
         }
 
         // A chosen disk stands for those that are empty. It stands for those that are silent only

@@ -4,15 +4,20 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::History;
+use crate::addresses::Dispute;
 
 /// Each has the names of the nodes concerned.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Obstacle {
     Silent(Vec<String>),
+    /// The disk has this node as the only voter, and these others of the cluster file are silent.
+    MayHaveGrown(Vec<String>),
     /// These are a quorum, so they may have acknowledged entries that no disk has any more.
     Lost(Vec<String>),
     /// The disks hold several histories, and none has enough of them.
     Divided(BTreeMap<History, Vec<String>>),
+    /// A peer that is needed has a member at another address.
+    Disputed(Dispute),
     /// These haven't stored the term that voids what this node may have forgotten.
     OldTerm(Vec<String>),
     /// The cluster is new, and this node is the one to found it.
@@ -26,6 +31,13 @@ impl fmt::Display for Obstacle {
                 f,
                 "no answer yet from {}, which may hold entries that this disk lacks; if a node is \
                  gone for good, see `hopcheck log recover --help`",
+                names.join(" and ")
+            ),
+            Obstacle::MayHaveGrown(names) => write!(
+                f,
+                "no answer yet from {}. This disk has one log node, and may be a copy from before \
+                 the log grew. Start the others, or if they have yet to be added with `hopcheck log \
+                 members`, take them out of the cluster file and restart this node",
                 names.join(" and ")
             ),
             Obstacle::Lost(names) => write!(
@@ -45,6 +57,7 @@ impl fmt::Display for Obstacle {
                      disk or move its `data_dir` away, and start it again"
                 )
             }
+            Obstacle::Disputed(dispute) => dispute.fmt(f),
             Obstacle::OldTerm(names) => write!(
                 f,
                 "a log node is out of reach, so this one needs more peers that can write; it waits \

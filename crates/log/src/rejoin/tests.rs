@@ -1,6 +1,7 @@
 use openraft::alias::LeaderIdOf;
 
 use super::*;
+use crate::addresses::Addresses;
 use crate::raft::{GENERATION_SHIFT, Member, Types};
 
 const REAL: History = History { generation: 0, began_us: 10, is_recovery: false, author: 1 };
@@ -246,9 +247,51 @@ fn a_restore_replaces_nothing_while_a_later_change_may_be_on_a_silent_disk() {
 }
 
 #[test]
+fn a_majority_is_enough_for_a_restore_in_place_until_it_has_run() {
+    let in_place = Report { is_restored_in_place: true, ..chosen() };
+    assert_eq!(step(2, &[(1, in_place.clone()), (2, whole(3, 50))]), Step::StartOver);
+    let of_second = Report { history: Some(History { author: 2, ..RESTORED }), ..in_place.clone() };
+    assert_eq!(step_of_five(&[whole(3, 50), of_second, whole(3, 50)], None), Step::StartOver);
+    let changed = Report { changed_at_us: RESTORED.began_us, ..whole(3, 50) };
+    assert!(is_divided(step(2, &[(1, in_place.clone()), (2, changed)])));
+    // It has had a quorum, and not with this node: that was a drill's.
+    let has_run = Report { condition: Condition::Whole, ..in_place };
+    assert!(is_divided(step(2, &[(1, has_run), (2, whole(3, 50))])));
+}
+
+#[test]
+fn every_holder_of_a_restore_may_have_taken_the_place_of_a_later_change() {
+    let follower = Report { condition: Condition::Whole, ..chosen() };
+    assert!(is_divided(step(3, &[(2, follower.clone()), (3, whole(3, 50))])));
+    let mut reports = [whole(3, 50), follower.clone(), follower.clone(), whole(3, 50)];
+    assert!(is_divided(step_of_five(&reports, None)));
+    reports[3] = follower;
+    assert_eq!(step_of_five(&reports, None), Step::StartOver);
+}
+
+#[test]
+fn a_peer_that_has_a_member_at_another_address_counts_as_silent() {
+    let with = |id, address: &str| Report {
+        addresses: Addresses([(id, address.into())].into()),
+        ..whole(3, 5)
+    };
+    let is_disputed = |step| matches!(step, Step::Wait(Obstacle::Disputed(_)));
+    let (old, new) = (|| with(3, "old"), || with(3, "new"));
+    for me in [1, 3] {
+        assert!(is_disputed(step(me, &[(1, new()), (2, old()), (3, new())])));
+        assert_eq!(step(me, &[(1, new()), (2, new()), (3, new())]), join(3, 5));
+    }
+    assert!(is_disputed(step_of_five(&[new(), new(), new(), old(), old()], Some(3))));
+    assert_eq!(step_of_five(&[new(), new(), new(), new(), old()], Some(3)), join(3, 5));
+    // A node that is only in the files is in no quorum.
+    assert_eq!(step(1, &[(1, with(4, "new")), (2, with(4, "old")), (3, old())]), join(3, 5));
+}
+
+#[test]
 fn a_sole_voter_first_hears_the_other_nodes_of_its_cluster_file() {
     let alone = |report| Report { members: Some(members(&[1])), ..report };
-    assert_eq!(step(1, &[(1, alone(whole(1, 5)))]), silent("n2 n3"));
+    let waits = Step::Wait(Obstacle::MayHaveGrown(names("n2 n3")));
+    assert_eq!(step(1, &[(1, alone(whole(1, 5)))]), waits);
     assert_eq!(step(1, &[(1, alone(whole(1, 5))), (2, empty()), (3, empty())]), join(1, 5));
     assert_eq!(step(1, &[(1, alone(whole(1, 5))), (2, whole(2, 9)), (3, whole(2, 9))]), join(2, 9));
     assert!(is_divided(step(1, &[(1, alone(chosen())), (2, whole(2, 9)), (3, whole(2, 9))])));

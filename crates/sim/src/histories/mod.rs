@@ -131,6 +131,9 @@ impl Stage {
         let last_chosen = order[0].clone();
         if self.world.dice.percent(40) {
             // As the manual says. Nothing more may be asked of the operator.
+            if count == 1 && self.world.dice.percent(50) {
+                return self.start_a_majority_first(order).map(|()| "restores_by_a_majority");
+            }
             self.start_all(order)?;
             return Ok("restores");
         }
@@ -147,6 +150,14 @@ impl Stage {
         self.choose(config, &last_leader.unwrap_or(last_chosen), None)?;
         self.logs.listed().iter().for_each(|name| self.world.start(name));
         Ok("restores_refused")
+    }
+
+    /// The rest come back one at a time, with their old disks, once the log has gone on.
+    fn start_a_majority_first(&mut self, mut order: Vec<String>) -> Result<(), String> {
+        let rest = order.split_off(order.len() / 2 + 1);
+        self.start_all(order)?;
+        self.wait_until(|stage| stage.record.lock().acknowledged.len() > 20)?;
+        self.start_all(rest)
     }
 
     fn shuffled(&self) -> Vec<String> {

@@ -80,6 +80,77 @@ fn a_folder_from_a_drill_displaces_nothing() {
 }
 
 #[test]
+fn a_majority_goes_on_after_a_restore_and_the_third_node_joins_later() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.submit(&changes(1..=1)).exits(1);
+    upkeep(&cluster, "log backup saved").exits(0);
+    cluster.submit(&changes(2..=2)).exits(0);
+    LOGS.iter().for_each(|name| cluster.kill(name));
+    wipe(&cluster, "log1");
+    upkeep(&cluster, "log restore saved --name log1").exits(0);
+    ["log1", "log2"].iter().for_each(|name| cluster.restart(name));
+    await_log_status(&cluster, ": leader;");
+    assert_eq!(history(&cluster).len(), 1);
+    cluster.restart("log3");
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    assert_eq!(history(&cluster).len(), 1);
+}
+
+/// `drill` leaves a folder in `spare/log2`. That takes the place of one of the two disks which have
+/// a later change, and the other is down.
+fn assert_a_node_that_lags_keeps_its_log(drill: impl FnOnce(&mut Cluster)) {
+    let mut cluster = Cluster::fabric(&[]);
+    upkeep(&cluster, "log backup saved").exits(0);
+    fs::create_dir(cluster.folder().join("spare")).unwrap();
+    LOGS.iter().for_each(|name| cluster.kill(name));
+    drill(&mut cluster);
+    LOGS.iter().for_each(|name| cluster.restart(name));
+    eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
+    cluster.kill("log3");
+    cluster.submit(&changes(1..=1)).exits(1);
+    ["log1", "log2"].iter().for_each(|name| cluster.kill(name));
+    wipe(&cluster, "log2");
+    rename(&cluster, "spare/log2", "log2");
+    ["log2", "log3"].iter().for_each(|name| cluster.restart(name));
+    eventually("both wait", || {
+        assert_nothing_is_set_aside(&cluster);
+        (upkeep(&cluster, "log status").stdout.matches(DIVIDED).count() == 2).then_some(())
+    });
+    cluster.restart("log1");
+    assert_eq!(cluster.submit(&changes(2..=2)).verdicts(), ["spine1 2 safe"]);
+    assert_nothing_is_set_aside(&cluster);
+}
+
+#[test]
+fn a_drills_follower_displaces_nothing_while_a_peer_is_silent() {
+    assert_a_node_that_lags_keeps_its_log(|cluster| {
+        LOGS.iter().for_each(|name| rename(cluster, name, &format!("{name}.disk")));
+        upkeep(cluster, "log restore saved --name log1").exits(0);
+        LOGS.iter().for_each(|name| cluster.restart(name));
+        eventually("the drill is whole", || {
+            let lines = upkeep(cluster, "log status --json").json();
+            let whole = lines.iter().filter(|it| it["status"]["has_recovered"] == true);
+            (whole.count() == 3).then_some(())
+        });
+        LOGS.iter().for_each(|name| cluster.kill(name));
+        for name in LOGS {
+            rename(cluster, name, &format!("spare/{name}"));
+            rename(cluster, &format!("{name}.disk"), name);
+        }
+    });
+}
+
+#[test]
+fn a_restore_into_a_spare_folder_displaces_nothing_while_a_peer_is_silent() {
+    assert_a_node_that_lags_keeps_its_log(|cluster| {
+        let (folder, spare) = (cluster.dir.path(), "cluster/spare/cluster.toml");
+        fs::copy(folder.join(CONFIG), folder.join(spare)).unwrap();
+        let restore = ["log", "restore", "saved", "--name", "log2", "--config", spare];
+        Run::new(folder, &restore, "").exits(0);
+    });
+}
+
+#[test]
 fn of_restores_on_every_node_the_last_wins_and_the_others_are_kept() {
     let mut cluster = Cluster::fabric(&[]);
     for (seq, name) in (1..).zip(LOGS) {

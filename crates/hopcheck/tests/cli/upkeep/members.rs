@@ -123,6 +123,82 @@ fn a_name_that_is_used_again_stands_for_the_new_node_although_the_old_one_runs()
 }
 
 #[test]
+fn a_node_that_is_moved_under_its_name_takes_part_only_once_its_peers_agree() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    cluster.submit(&changes(1..=1)).exits(1);
+    write_file(&cluster, "moved.toml", &[FIRST_THREE[0], FIRST_THREE[1], ("log3", Some(port))]);
+    cluster.kill("log1");
+    let _nodes = ["log1", "log3"].map(|name| start(&cluster, name, "moved.toml"));
+    let statuses = |cluster: &Cluster| {
+        let lines = run(cluster, "log status --json", "moved.toml").json();
+        let of = |name| lines.iter().find(|it| it["name"] == name).map(|it| it["status"].clone());
+        ["log1", "log3"].map(|name| of(name).unwrap_or_default())
+    };
+    eventually("both say why they wait", || {
+        let statuses = statuses(&cluster);
+        assert!(statuses.iter().all(|it| it["caught_up"] != true), "two may lead: {statuses:?}");
+        let why = |it: &serde_json::Value| it["waiting_for"].to_string();
+        statuses.iter().all(|it| why(it).contains("and log2 has it at")).then_some(())
+    });
+    cluster.submit(&changes(2..=2)).exits(0);
+
+    // The old process runs on, and no peer heeds it any more.
+    cluster.kill("log2");
+    let _log2 = start(&cluster, "log2", "moved.toml");
+    eventually("they vote", || {
+        statuses(&cluster).iter().all(|it| it["caught_up"] == true).then_some(())
+    });
+    await_log_status(&cluster, "two processes may have one name");
+    assert_eq!(cluster.submit(&changes(3..=3)).verdicts(), ["spine1 3 unsafe loop"]);
+    assert_eq!(history(&cluster).len(), 3);
+}
+
+#[test]
+fn nodes_that_each_dial_their_peers_at_other_addresses_agree_with_one_gone() {
+    let mut cluster = Cluster::fabric(&["--log-nodes", "5"]);
+    let logs = ["log1", "log2", "log3", "log4", "log5"];
+    let file_of = |name: &str| format!("{name}.toml");
+    for name in logs {
+        cluster.kill(name);
+        let mut config = Config::load(&cluster.dir.path().join(CONFIG)).unwrap();
+        for peer in config.nodes.iter_mut().filter(|it| it.role == Role::Log && it.name != name) {
+            let zeros = "0".repeat(name[3..].parse().unwrap());
+            peer.address = peer.address.replace(':', &format!(":{zeros}"));
+        }
+        config.save(&cluster.dir.path().join(file_of(name))).unwrap();
+    }
+    let _nodes: Vec<_> = logs[..4].iter().map(|it| start(&cluster, it, &file_of(it))).collect();
+    assert_eq!(cluster.submit(&changes(1..=1)).verdicts(), ["spine1 1 unsafe loop"]);
+}
+
+#[test]
+fn gateways_and_verifiers_find_the_next_leader_of_a_log_that_has_grown_from_one_node() {
+    let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
+    for kept in [2, 1] {
+        write_file(&cluster, "next.toml", &FIRST_THREE[..kept]);
+        run(&cluster, "log members", "next.toml").exits(0);
+    }
+    let all = Config::load(&cluster.dir.path().join(CONFIG)).unwrap().nodes;
+    all.iter().for_each(|node| cluster.kill(&node.name));
+    write_file(&cluster, CONFIG, &FIRST_THREE[..1]);
+    let kept = all.iter().filter(|node| node.role != Role::Log || node.name == "log1");
+    kept.for_each(|node| cluster.restart(&node.name));
+    cluster.submit(&changes(1..=2)).exits(1);
+
+    let (mut logs, mut nodes) = (vec![FIRST_THREE[0]], Vec::new());
+    for (name, port) in [("log4", port), ("log5", port + 1)] {
+        logs.push((name, Some(port)));
+        write_file(&cluster, "next.toml", &logs);
+        nodes.push(start(&cluster, name, "next.toml"));
+        run(&cluster, "log members", "next.toml").exits(0);
+    }
+    cluster.submit(&changes(3..=3)).exits(1);
+    cluster.kill("log1");
+    let run = cluster.run("submit", &["--deadline-ms", "120000", "-"], &changes(4..=4));
+    assert_eq!(run.verdicts(), ["spine1 4 safe"]);
+}
+
+#[test]
 fn up_leaves_a_file_alone_in_which_a_log_node_was_replaced() {
     let (mut cluster, (port, _claim)) = (Cluster::fabric(&[]), free_ports());
     cluster.stop();
