@@ -2,24 +2,29 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopcheck_model::{
-    Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row, Step,
-    Violation, Waiver,
+    Expect, Judgement, Kind, Match, Moment, Name, NamedHeader, Network, Position, Row, Violation,
+    Waiver,
 };
 use hopcheck_oracle::{Finding, Site};
 use serde::{Deserialize, Serialize};
 
 use super::cuts::{Cut, Cuts};
+use super::due::Due;
 use super::retrial::{Kept, Retrial, is_undone, link_excuses};
+use super::sequel::Sequel;
 use crate::alerts::Alert;
 use crate::probes::listed_prefixes;
-use crate::waivers::{Given, covers, is_about, still_hold};
+use crate::waivers::{covers, is_about, still_hold};
 
 /// An alarm is left to audits after this many retrials in a row that didn't settle it.
 const MOST_RETRIALS: usize = 8;
 /// So many of the findings of a witness's header are followed.
 const MOST_FINDINGS: usize = 16;
+/// A finding that hasn't been shown to have had a break after this much processor time had none.
+const LULLS_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Alarm {
@@ -51,6 +56,8 @@ pub(crate) struct Alarm {
     misled: Vec<Match>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) kept: Option<Arc<Kept>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) sequel: Option<Arc<Sequel>>,
     /// Its witness is from an audit, and may have nothing to do with its step.
     #[serde(default)]
     pub is_guess: bool,
@@ -85,10 +92,14 @@ pub(crate) struct Place(Row, pub Option<Name>, Option<Name>);
 /// What a round knows beside the alarm.
 pub(super) struct Evidence<'a> {
     pub cuts: &'a Cuts,
+    /// The latest of them, and its position.
     pub now: &'a Cut,
+    pub at: Position,
     pub waivers: &'a [Waiver],
     /// The first position that the ledger has.
     pub oldest: Position,
+    /// The round's processor time so far.
+    pub spent: &'a dyn Fn() -> Duration,
 }
 
 impl Alarm {
@@ -111,6 +122,7 @@ impl Alarm {
             retrials: 0,
             misled: Vec::new(),
             kept: None,
+            sequel: None,
             is_guess: false,
             spared_by: Vec::new(),
             retired: Vec::new(),
@@ -127,6 +139,17 @@ impl Alarm {
 
     pub fn before(&self) -> Position {
         Position(self.opened.position.0.saturating_sub(1))
+    }
+
+    /// The greatest is attended to first.
+    pub fn turn(&self) -> (bool, Position) {
+        (!self.is_deferred, self.opened.position)
+    }
+
+    /// How many operations it keeps.
+    pub fn size(&self) -> usize {
+        self.kept.as_ref().map_or(0, |it| it.size())
+            + self.sequel.as_ref().map_or(0, |it| it.size())
     }
 
     /// Whether it fires or is waived, as these waivers would have it.
@@ -150,7 +173,11 @@ impl Alarm {
         // A waiver may outlast the history, and the step may have been too large to keep.
         let is_all_it_has =
             stands && !self.is_meant && self.before() < evidence.oldest && self.kept.is_none();
+        let sequel = self.sequel.as_ref().filter(|_| self.kept.is_some() && stands);
         match &self.phase {
+            _ if sequel.is_some_and(|it| it.is_behind(evidence.oldest, evidence.at)) => {
+                self.phase = Phase::Due;
+            }
             Phase::Waived(ids)
                 if *ids == evidence.waiver_ids() && (stands || self.findings.is_empty()) => {}
             _ if is_all_it_has && is_waived => _ = self.excuse(evidence.waivers),
@@ -161,37 +188,43 @@ impl Alarm {
         }
     }
 
-    /// Looks at an alarm that is due. `lulls` are the positions just before later verdicts that may
-    /// have had its finding anew.
-    pub(super) fn examine(
-        &mut self,
-        (step, given): (&Step, &Given),
-        lulls: &[Position],
-        evidence: &Evidence,
-    ) -> Option<Retrial> {
+    /// Looks at an alarm that is due.
+    pub(super) fn examine(&mut self, due: &Due, evidence: &Evidence) -> Option<Retrial> {
+        let (step, Due { given, lulls, .. }) = (&*due.step, due);
         let (at, now) = (&evidence.cuts.at, evidence.now);
         let is_dropped = self.before() < evidence.oldest;
-        let stand_in = self.kept.as_ref().filter(|_| is_dropped).map(|it| it.around(now));
+        self.sequel = due.sequel.as_ref().map(|it| it.0.after(step, &it.1, evidence.cuts).into());
+        let stand_in = self.kept.as_ref().filter(|_| is_dropped).map(|it| {
+            let (step, before) = it.around(now);
+            (step, before.after(&self.sequel.as_ref().map(|it| it.undo()).unwrap_or_default()))
+        });
         let (step, before, after) = match &stand_in {
             Some((step, before)) => (step, before, now),
             None => (step, &at[&self.before()], &at[&self.opened.position]),
         };
         // Nearly every alarm of a wave ends here, after one look.
         let is_undone = |cut: &Cut| self.is_late || is_undone(step, before, cut);
-        let is_left = !is_undone(now);
-        if !is_left && self.findings_at(now).is_empty() {
+        let sequel = self.sequel.as_ref().map(|it| it.left(now)).unwrap_or_default();
+        let has_sequel = !sequel[0].is_empty();
+        let (is_left, standing) = (has_sequel || !is_undone(now), self.findings_at(now));
+        if !is_left && standing.is_empty() {
             return self.end(Phase::Over);
         }
         if !is_dropped && !self.is_late {
             self.kept = Some(Kept::new(step, [before, now], &given.own).into());
         }
-        let is_known = is_dropped && self.stands(now);
+        let is_known = is_dropped && self.findings.iter().any(|it| standing.contains(it));
         let findings = if is_known { self.findings.clone() } else { self.brought(before, after) };
-        let stands = |cut: &Cut| self.findings_at(cut).iter().any(|it| findings.contains(it));
-        let lapses = Vec::from_iter(lulls.iter().map(|lull| &at[lull]).filter(|cut| !stands(cut)));
-        let was_undone = lapses.iter().any(|cut| is_undone(cut));
-        let is_foreign = findings.is_empty() || !lapses.is_empty();
-        let lasts = !is_foreign && stands(now);
+        let (undone, others): (Vec<_>, Vec<_>) =
+            lulls.iter().map(|lull| &at[lull]).partition(|cut| is_undone(cut));
+        let end = (evidence.spent)() + LULLS_TIME;
+        let has_lapsed = |cuts: &[&Cut]| {
+            let mut cuts = cuts.iter().take_while(|_| (evidence.spent)() < end);
+            cuts.any(|cut| findings.is_empty() || !self.has_any(&findings, cut))
+        };
+        let was_undone = has_lapsed(&undone);
+        let is_foreign = findings.is_empty() || was_undone || has_lapsed(&others);
+        let lasts = !is_foreign && findings.iter().any(|it| standing.contains(it));
         let header = self.header().resolve(now.oracle.network());
         let links = header.iter().flat_map(|it| evidence.cuts.local.holding(it));
         let mut excuses = Vec::from_iter(links.filter_map(|it| it.expectation()));
@@ -209,7 +242,7 @@ impl Alarm {
         self.findings = if lasts { findings } else { Vec::new() };
         match (lasts, is_excused) {
             (true, false) => return self.end(Phase::Standing),
-            (false, _) if was_undone || !is_left => return self.end(Phase::Over),
+            (false, _) if was_undone && !has_sequel || !is_left => return self.end(Phase::Over),
             (false, _) if self.is_guess => return self.end(Phase::Over),
             _ if is_covered || !is_left || self.is_guess => return self.excuse(evidence.waivers),
             _ if self.retrials >= MOST_RETRIALS => return self.end(Phase::Unsettled),
@@ -230,7 +263,7 @@ impl Alarm {
         if self.witness.kind == Kind::BlackHole {
             excuses.extend(link_excuses(step, evidence.cuts));
         }
-        Some(Retrial::new(step, [before, now], excuses, evidence.waivers))
+        Some(Retrial::new((step, was_undone), [before, now], sequel, excuses, evidence.waivers))
     }
 
     /// `judgement` is that of the retrial's second step.
@@ -293,7 +326,11 @@ impl Alarm {
     }
 
     fn stands(&self, cut: &Cut) -> bool {
-        self.findings_at(cut).iter().any(|it| self.findings.contains(it))
+        !self.findings.is_empty() && self.has_any(&self.findings, cut)
+    }
+
+    fn has_any(&self, findings: &[Place], cut: &Cut) -> bool {
+        self.findings_at(cut).iter().any(|it| findings.contains(it))
     }
 
     /// The findings that the step brought. A header that nothing delivers has none but a dead end.

@@ -21,33 +21,47 @@ const MOST_ALIKE: usize = 4;
 const MOST_SHARED: usize = 256;
 
 /// The verdicts after those of a round's alarms.
+#[derive(Default)]
 pub(super) struct Later {
+    now: Position,
+    /// Those that have been read are up to here.
+    through: Position,
     verdicts: BTreeMap<Position, Judgement>,
     footprints: BTreeMap<Position, Footprint>,
     shared: BTreeSet<Position>,
 }
 
 impl Later {
-    pub fn read(ledger: &Ledger, mut after: Position, now: Position) -> Result<Self, Error> {
-        let (mut verdicts, end) = (BTreeMap::new(), now.min(Position(after.0 + 4 * MOST_REPLAYED)));
-        while after < end && verdicts.len() < MOST_VERDICTS {
-            let last = end.min(Position(after.0 + STRETCH));
-            verdicts.append(&mut ledger.exceptions(after.next()..=last)?);
-            after = last;
-        }
-        Ok(Self { verdicts, footprints: BTreeMap::new(), shared: BTreeSet::new() })
+    pub fn new(now: Position) -> Self {
+        Self { now, ..Self::default() }
     }
 
-    /// The positions just before the verdicts that may have had the alarm's finding anew.
+    /// Has the verdicts after a position read, which is no earlier than the last one.
+    fn read(&mut self, ledger: &Ledger, after: Position) -> Result<(), Error> {
+        self.verdicts = self.verdicts.split_off(&after.next());
+        self.through = self.through.max(after);
+        let end = self.now.min(Position(after.0 + 4 * MOST_REPLAYED));
+        while self.through < end && self.verdicts.len() < MOST_VERDICTS {
+            let last = end.min(Position(self.through.0 + STRETCH));
+            self.verdicts.append(&mut ledger.exceptions(self.through.next()..=last)?);
+            self.through = last;
+        }
+        Ok(())
+    }
+
+    /// The positions just before the verdicts that may have had the alarm's finding anew, and the one
+    /// where they end, if not all were read. Alarms must come in the order of their positions.
     pub fn lulls_of(&mut self, ledger: &Ledger, alarm: &Alarm) -> Result<Vec<Position>, Error> {
         let Some(header) = alarm.header().resolve(&*network_of(ledger)?) else {
             return Ok(Vec::new());
         };
-        let (own, mut lulls, mut alike) = (&alarm.witness, Vec::new(), 0);
+        self.read(ledger, alarm.opened.position)?;
+        let (own, mut alike) = (&alarm.witness, 0);
+        let mut lulls = Vec::from_iter((self.through < self.now).then_some(self.through));
         let is_alike = |it: &Violation| {
             it.header.dst == own.header.dst || it.blame.is_some() && it.blame == own.blame
         };
-        for (&position, judgement) in self.verdicts.range(alarm.opened.position.next()..) {
+        for (&position, judgement) in &self.verdicts {
             let mut witnesses = judgement.violations.iter().chain(&judgement.suspected);
             let witness = witnesses.find(|it| it.topic() == own.topic());
             let lull = Position(position.0 - 1);

@@ -6,39 +6,44 @@
 //! cover is followed too, and pages when they end.
 
 mod alarm;
+mod arrears;
 mod cuts;
 mod deferred;
+mod due;
 mod guesses;
 mod late;
 mod lulls;
 mod naming;
 mod retrial;
+mod sequel;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopcheck_ledger::{Base, Error, Head, Ledger};
-use hopcheck_model::{Judgement, Kind, Name, Network, Position, Reason, Step, Waiver};
+use hopcheck_model::{Judgement, Kind, Name, Network, Position, Reason, Waiver};
 use serde::{Deserialize, Serialize};
 
 use self::alarm::{Alarm, Evidence, Phase};
-use self::cuts::{Cuts, MOST_REPLAYED};
+use self::arrears::Arrears;
+use self::cuts::Cuts;
 use self::deferred::{Deferred, MOST_DEFERRED, ROUND_DEFERRED};
-use self::lulls::Later;
 pub use self::retrial::Retrial;
 use crate::alerts::Alert;
 use crate::moments::moment_of;
-use crate::waivers::Given;
 use crate::{network_of, step_at};
 
 /// With this many alarms, further ones wait in the ledger.
 const MOST_ALARMS: usize = 10_000;
+/// So many of those places are only for verdicts that have just come of age.
+const FRESH_ALARMS: usize = 1000;
 /// A round looks at this many alarms that are due, and as many that stand.
 const ROUND_ALARMS: usize = 250;
 /// It reads the verdicts of this many steps at a time.
 const STRETCH: u64 = 4096;
-/// When alerts are turned on, they go back over this many steps. Audits cover the rest.
-const FIRST_STEPS: u64 = 10_000;
+/// Each of a round's three parts stops after this much processor time, and leaves the rest to the next.
+const PART: Duration = Duration::from_millis(500);
 /// Alarms keep so many operations between them, to take their steps back.
 const MOST_KEPT: usize = 50_000;
 const MOST_MARKS: usize = 1024;
@@ -48,11 +53,16 @@ const MOST_MARKS: usize = 1024;
 pub struct Alarms {
     /// The base that they are about. `None` before the first round.
     base: Option<Base>,
-    /// The verdicts after the first of these, through the second, have been taken in.
+    /// Alerts were last turned on here.
     began: Position,
+    /// The verdicts through here have been taken in, or are in arrears.
     through: Position,
-    /// How many notices have.
+    arrears: Arrears,
+    /// There were last arrears when `through` was this. Audits don't wait for the verdicts up to it.
+    overdue: Position,
+    /// How many notices have been taken in, and up to where the others are old enough.
     notices: u64,
+    unread_notices: Option<Mark>,
     /// When the service had the verdicts and notices that haven't, oldest first.
     marks: VecDeque<Mark>,
     deferred: Deferred,
@@ -98,11 +108,8 @@ impl Alarms {
                 ..Self::default()
             };
         }
-        let recent = Position(head.stored.0.saturating_sub(FIRST_STEPS));
-        if std::mem::take(&mut self.is_off) && self.through < recent {
-            (self.began, self.through, self.notices) = (recent, recent, head.notices);
-            self.deferred.through = recent;
-            self.marks.clear();
+        if std::mem::take(&mut self.is_off) {
+            self.began = head.stored;
         }
         let last =
             self.marks.back().map_or((self.through, self.notices), |it| (it.stored, it.notices));
@@ -125,14 +132,21 @@ impl Alarms {
     pub fn has_work(&self, head: &Head, waivers: &[Waiver], old_ms: u64) -> bool {
         let has_moved = self.looked.0 != head.stored || self.looked.1 != waivers;
         self.marks.front().is_some_and(|it| it.unix_ms <= old_ms)
+            || self.unread_notices.is_some()
+            || !self.arrears.is_empty() && self.room_for_arrears() > 0
             || self.deferred.through < self.through && self.deferred_room() > 0
             || !self.unseen.is_empty()
             || self.alarms.iter().any(|(&number, it)| has_moved || self.is_due(number, it))
     }
 
-    /// Takes in the verdicts that are old enough, and looks at a bounded number of alarms. After an
-    /// error it is in no known state.
-    pub fn round(&mut self, ledger: &Ledger, waivers: &[Waiver], old_ms: u64) -> Result<(), Error> {
+    /// Takes in the verdicts that are old enough, and looks at a bounded number of alarms for a bounded
+    /// time. `spent` tells its processor time so far. After an error it is in no known state.
+    pub fn round(
+        &mut self,
+        ledger: &Ledger,
+        (waivers, old_ms): (&[Waiver], u64),
+        spent: &dyn Fn() -> Duration,
+    ) -> Result<(), Error> {
         self.take_deferred(ledger, waivers, old_ms)?;
         self.take_verdicts(ledger, old_ms)?;
         let (now, network, oldest) = (ledger.head().stored, network_of(ledger)?, ledger.oldest());
@@ -153,25 +167,33 @@ impl Alarms {
                 .filter(|it| it.before() >= oldest)
                 .flat_map(|it| [it.before(), it.opened.position]);
             let lulls = due.iter().flat_map(|it| it.lulls.iter().copied());
-            let positions = around.chain(lulls).chain([now.max(oldest)]).collect();
-            let steps = due.iter().map(|it| &*it.step);
+            let sequels = || due.iter().filter_map(|it| it.sequel.as_ref());
+            let positions = around.chain(lulls).chain(sequels().map(|it| it.1.after));
+            let positions = positions.chain([now.max(oldest)]).collect();
+            let later = Vec::from_iter(sequels().flat_map(|it| [it.0.undo(), it.1.step()]));
+            let steps = due.iter().map(|it| &*it.step).chain(&later);
             let cuts = Cuts::read(ledger, &positions, headers.into_iter().collect(), steps)?;
-            let evidence =
-                Evidence { cuts: &cuts, now: &cuts.at[&now.max(oldest)], waivers, oldest };
-            standing.iter().for_each(|number| self.alarm(*number).look_again(&evidence));
-            self.unseen.retain(|number| due.iter().all(|it| it.number != *number));
-            let size = |it: &Alarm| it.kept.as_ref().map_or(0, |it| it.size());
-            let mut kept: usize = self.alarms.values().map(size).sum();
-            for Due { number, step, given, lulls } in &due {
-                let alarm = self.alarm(*number);
-                kept -= size(alarm);
-                let retrial = alarm.examine((step, given), lulls, &evidence);
-                alarm.kept.take_if(|it| kept + it.size() > MOST_KEPT);
-                kept += size(alarm);
-                self.retrials.extend(retrial.map(|it| (*number, it.into())));
+            let now = (now.max(oldest), &cuts.at[&now.max(oldest)]);
+            let evidence = Evidence { cuts: &cuts, now: now.1, at: now.0, waivers, oldest, spent };
+            for number in in_time(std::iter::from_fn(|| standing.pop()), spent) {
+                self.alarm(number).look_again(&evidence);
+            }
+            self.unseen.splice(..0, standing);
+            let mut kept: usize = self.alarms.values().map(Alarm::size).sum();
+            for due in in_time(due.iter(), spent) {
+                self.unseen.retain(|&number| number != due.number);
+                let alarm = self.alarm(due.number);
+                kept -= alarm.size();
+                let retrial = alarm.examine(due, &evidence);
+                alarm.sequel.take_if(|it| kept + it.size() > MOST_KEPT / 2);
+                if kept + alarm.size() > MOST_KEPT {
+                    alarm.kept = None;
+                }
+                kept += alarm.size();
+                self.retrials.extend(retrial.map(|it| (due.number, it.into())));
             }
         }
-        naming::name(ledger, now, &mut self.alarms, &BTreeSet::from_iter(&self.unseen), waivers)?;
+        naming::name(ledger, (now, spent), &mut self.alarms, &mut self.unseen, waivers)?;
         let ended =
             self.alarms.extract_if(.., |_, it| matches!(it.phase, Phase::Over | Phase::Unsettled));
         let unsettled = ended.filter(|(_, it)| it.phase == Phase::Unsettled && !it.is_late);
@@ -182,9 +204,11 @@ impl Alarms {
         Ok(())
     }
 
-    /// The oldest retrial that is wanted, with the number under which to hand in its judgement.
+    /// The most urgent retrial that is wanted, with the number under which to hand in its judgement.
     pub fn poll_retrial(&self) -> Option<(u64, Arc<Retrial>)> {
-        self.retrials.first_key_value().map(|(&number, retrial)| (number, retrial.clone()))
+        let all = self.retrials.iter();
+        let first = all.max_by_key(|(number, _)| self.alarms.get(number).map(Alarm::turn));
+        first.map(|(&number, retrial)| (number, retrial.clone()))
     }
 
     pub fn handle_retried(&mut self, number: u64, judgement: &Judgement, network: &Network) {
@@ -211,6 +235,8 @@ impl Alarms {
             || !self.alerts().eq(older.alerts())
             || !self.waived().eq(older.waived())
             || self.unsettled != older.unsettled
+            || self.arrears.is_empty() != older.arrears.is_empty()
+            || !self.sequels().eq(older.sequels())
             || self.deferred.through.0 >= older.deferred.through.0 + STEPS
             || self.through.0 >= older.through.0 + STEPS
             || has_waited
@@ -221,18 +247,26 @@ impl Alarms {
         self.alarms.iter().filter(|(_, it)| matches!(it.phase, Phase::Waived(_))).map(|it| it.0)
     }
 
+    fn sequels(&self) -> impl Iterator<Item = usize> {
+        let lasting = self.alarms.values().filter(|it| it.alert.is_some());
+        lasting.filter_map(|it| Some(it.sequel.as_ref()?.size()))
+    }
+
     /// One for each alarm that fires. Several may be the same.
     pub(crate) fn alerts(&self) -> impl Iterator<Item = &Alert> {
         let unwaived = self.alarms.values().filter(|it| !it.is_waived);
         unwaived.filter_map(|it| it.alert.as_ref())
     }
 
-    /// Whether each finding of the verdicts up to a position fires, is waived or is no longer followed.
+    /// Whether each finding of the verdicts up to a position fires, is waived, is no longer followed or
+    /// is overdue.
     pub(crate) fn settled(&self, waivers: &[Waiver]) -> impl Fn(Position) -> bool + use<> {
         let open = self.alarms.values().filter(|it| !it.is_settled(waivers));
-        let deferred = if self.deferred_room() > 0 { self.deferred.through } else { self.through };
+        let open = open.map(|it| it.opened.position).filter(|&it| it > self.overdue);
+        let is_awaited = self.deferred_room() > 0 && self.deferred.through >= self.overdue;
+        let deferred = if is_awaited { self.deferred.through } else { self.through };
         let read = self.base.map_or(Position(0), |_| self.through.min(deferred).next());
-        let first = open.map(|it| it.opened.position).fold(read, Position::min);
+        let first = open.fold(read, Position::min);
         move |position| position < first
     }
 
@@ -244,7 +278,8 @@ impl Alarms {
 
     /// When the service had the oldest verdict that has yet to be taken in.
     pub(crate) fn waiting_since_ms(&self) -> Option<u64> {
-        self.marks.front().map(|it| it.unix_ms)
+        let marks = self.marks.front().into_iter().chain(&self.unread_notices);
+        marks.map(|it| it.unix_ms).chain(self.arrears.waiting_since_ms()).min()
     }
 
     fn alarm(&mut self, number: u64) -> &mut Alarm {
@@ -257,7 +292,6 @@ impl Alarms {
             && !self.retrials.contains_key(&number)
     }
 
-    /// These get lower numbers than the round's other alarms, which are therefore examined first.
     fn take_deferred(
         &mut self,
         ledger: &Ledger,
@@ -267,7 +301,6 @@ impl Alarms {
         let due =
             self.alarms.iter().filter(|&(&number, it)| it.is_deferred && self.is_due(number, it));
         let wanted = ROUND_DEFERRED.saturating_sub(due.count()).min(self.deferred_room());
-        self.deferred.through = self.deferred.through.max(self.began);
         let taken = self.deferred.take(ledger, (self.through, waivers), wanted, old_ms)?;
         taken.into_iter().for_each(|alarm| self.add(alarm));
         Ok(())
@@ -281,37 +314,52 @@ impl Alarms {
             .min(MOST_ALARMS.saturating_sub(self.alarms.len()))
     }
 
+    /// Arrears wait while there are others to examine, so that few are ever ahead of a fresh verdict.
+    fn room_for_arrears(&self) -> usize {
+        let is_open = |it: &&Alarm| matches!(it.phase, Phase::Due | Phase::Retried { .. });
+        let places = (MOST_ALARMS - FRESH_ALARMS).saturating_sub(self.alarms.len());
+        ROUND_ALARMS.saturating_sub(self.alarms.values().filter(is_open).count()).min(places)
+    }
+
     fn take_verdicts(&mut self, ledger: &Ledger, old_ms: u64) -> Result<(), Error> {
-        if self.through < ledger.oldest() {
-            (self.began, self.through) = (ledger.oldest(), ledger.oldest());
+        let (network, earlier) = (network_of(ledger)?, self.through);
+        while let Some(mark) = self.marks.front().copied().filter(|it| it.unix_ms <= old_ms) {
+            self.arrears.push(self.through, mark.stored.min(self.began), None);
+            self.arrears.push(self.through.max(self.began), mark.stored, Some(mark.unix_ms));
+            self.through = self.through.max(mark.stored);
+            let unix_ms = self.unread_notices.unwrap_or(mark).unix_ms;
+            self.unread_notices = Some(Mark { unix_ms, ..mark });
+            self.marks.pop_front();
         }
-        let (network, most) = (network_of(ledger)?, self.alarms.len() + ROUND_ALARMS);
-        let has_room = |it: &Self| it.alarms.len() < most.min(MOST_ALARMS);
-        while let Some(mark) =
-            self.marks.front().copied().filter(|it| it.unix_ms <= old_ms && has_room(self))
-        {
-            if self.through < mark.stored {
-                let last = mark.stored.min(Position(self.through.0 + STRETCH));
-                for (position, judgement) in ledger.exceptions(self.through.next()..=last)? {
-                    if !has_room(self) {
-                        return Ok(());
-                    }
-                    self.take_verdict(ledger, (position, mark.unix_ms), &judgement, &network)?;
-                }
-                self.through = last;
-            } else if self.notices < mark.notices {
-                let most = ((mark.notices - self.notices) as usize).min(ROUND_ALARMS);
-                let noted = ledger.notices(ledger.oldest().next(), self.notices, most)?;
-                self.notices = noted.last().map_or(mark.notices, |it| it.number);
-                for notice in noted.into_iter().map(|it| it.notice).filter(|it| it.late) {
-                    let alarms = late::alarms_of(ledger, &notice, (mark.stored, mark.unix_ms))?;
-                    let has_room = !notice.expected || self.deferred_room() > 0;
-                    alarms.into_iter().filter(|_| has_room).for_each(|it| self.add(it));
-                }
-            } else {
-                self.marks.pop_front();
+        let room = MOST_ALARMS.saturating_sub(self.alarms.len()).min(ROUND_ALARMS);
+        let mut taken = self.arrears.take(ledger, earlier, room)?;
+        let room = self.room_for_arrears().saturating_sub(taken.len());
+        taken.append(&mut self.arrears.take(ledger, Position(0), room)?);
+        for (position, judgement, unix_ms) in taken.into_iter().rev() {
+            self.take_verdict(ledger, (position, unix_ms.unwrap_or(old_ms)), &judgement, &network)?;
+        }
+        if !self.arrears.is_empty() {
+            self.overdue = self.through;
+        }
+        self.take_notices(ledger)
+    }
+
+    fn take_notices(&mut self, ledger: &Ledger) -> Result<(), Error> {
+        let most = MOST_ALARMS.min(self.alarms.len() + ROUND_ALARMS);
+        while let Some(mark) = self.unread_notices.filter(|it| self.notices < it.notices) {
+            if self.alarms.len() >= most {
+                return Ok(());
+            }
+            let wanted = ((mark.notices - self.notices) as usize).min(ROUND_ALARMS);
+            let noted = ledger.notices(ledger.oldest().next(), self.notices, wanted)?;
+            self.notices = noted.last().map_or(mark.notices, |it| it.number);
+            for notice in noted.into_iter().map(|it| it.notice).filter(|it| it.late) {
+                let alarms = late::alarms_of(ledger, &notice, (mark.stored, mark.unix_ms))?;
+                let has_room = !notice.expected || self.deferred_room() > 0;
+                alarms.into_iter().filter(|_| has_room).for_each(|it| self.add(it));
             }
         }
+        self.unread_notices = None;
         Ok(())
     }
 
@@ -329,7 +377,6 @@ impl Alarms {
             self.add(Alarm::new(moment_of(&placed, network, unix_ms), witness, false));
         }
         self.unsettled.extend((judgement.doubt == Some(Reason::TooComplex)).then_some(position));
-        self.through = position;
         Ok(())
     }
 
@@ -337,47 +384,15 @@ impl Alarms {
         self.count += 1;
         self.alarms.insert(self.count, alarm);
     }
-
-    /// The alarms to examine. They are the newest, which may have yet to page, and near each other,
-    /// so that the tables are read only once or twice.
-    fn due(&mut self, ledger: &Ledger, now: Position, oldest: Position) -> Result<Vec<Due>, Error> {
-        let due = self.alarms.iter().rev().filter(|&(&number, it)| self.is_due(number, it));
-        let (mut due, mut chosen) = (Vec::from_iter(due.map(|it| *it.0)), Vec::<Due>::new());
-        due.truncate(ROUND_ALARMS);
-        let (mut first, mut newest) = (now, None);
-        for number in due {
-            let alarm = self.alarm(number);
-            let position = alarm.opened.position;
-            if let Some(kept) = alarm.kept.as_ref().filter(|_| alarm.before() < oldest) {
-                let given = Given { own: kept.expect.clone(), waived: Vec::new() };
-                chosen.push(Due { number, step: kept.undo().into(), given, lulls: Vec::new() });
-            } else if alarm.before() < oldest || position == Position(0) {
-                alarm.phase = Phase::Unsettled;
-            } else if newest.get_or_insert(position).0.abs_diff(position.0) <= MOST_REPLAYED {
-                let own = step_at(ledger, position)?;
-                first = first.min(if alarm.is_unproven() { position } else { now });
-                let (given, step) = match alarm.is_late {
-                    true => Default::default(),
-                    false => (Given::to(ledger, &own)?, own.step),
-                };
-                chosen.push(Due { number, step, given, lulls: Vec::new() });
-            }
-        }
-        let mut later = Later::read(ledger, first, now)?;
-        for Due { number, lulls, .. } in &mut chosen {
-            let alarm = &self.alarms[number];
-            if alarm.is_unproven() && alarm.before() >= oldest {
-                *lulls = later.lulls_of(ledger, alarm)?;
-            }
-        }
-        Ok(chosen)
-    }
 }
 
-struct Due {
-    number: u64,
-    /// Empty for a late finding.
-    step: Arc<Step>,
-    given: Given,
-    lulls: Vec<Position>,
+/// The first of the items, and the others until one part of a round has had its time.
+fn in_time<T>(
+    mut items: impl Iterator<Item = T>,
+    spent: &dyn Fn() -> Duration,
+) -> impl Iterator<Item = T> {
+    let (end, mut is_first) = (spent() + PART, true);
+    std::iter::from_fn(move || {
+        (std::mem::take(&mut is_first) || spent() < end).then(|| items.next())?
+    })
 }

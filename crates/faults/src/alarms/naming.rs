@@ -1,6 +1,7 @@
 //! Gives an alarm that has stood long enough its root cause and its alert.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
@@ -13,12 +14,12 @@ use crate::register::{id_of, tracked};
 use crate::sieve::{Sieve, scope_of};
 
 /// Alarms that fire together for one cause share an alert, and so do later ones for the same header.
-/// Those that are `unseen` may no longer stand.
+/// Those that are `unseen` may no longer stand, and those that it has no time for join them.
 pub(super) fn name(
     ledger: &Ledger,
-    now: Position,
+    (now, spent): (Position, &dyn Fn() -> Duration),
     alarms: &mut BTreeMap<u64, Alarm>,
-    unseen: &BTreeSet<&u64>,
+    unseen: &mut Vec<u64>,
     waivers: &[Waiver],
 ) -> Result<(), Error> {
     let network = crate::network_of(ledger)?;
@@ -27,8 +28,9 @@ pub(super) fn name(
         Phase::Waived(_) => it.alert.is_some() && !it.is_waived,
         _ => false,
     };
+    let skipped = BTreeSet::from_iter(unseen.iter().copied());
     let headers =
-        alarms.iter().filter(|(number, it)| needs_a_cause(it) && !unseen.contains(number));
+        alarms.iter().filter(|(number, it)| needs_a_cause(it) && !skipped.contains(number));
     let headers: BTreeMap<u64, Header> = headers
         .filter_map(|(&number, it)| Some((number, it.header().resolve(&network)?)))
         .collect();
@@ -40,8 +42,16 @@ pub(super) fn name(
     let mut sieve = Sieve::new(targets.is_empty().then_some(all));
     let mut engine = reads::engine_at(ledger, now, &scope, &targets, |op| sieve.keeps(op))?;
     let mut new = BTreeMap::<Name, (TrackedFault, BTreeSet<u64>)>::new();
-    for (number, header) in headers {
+    let mut left = Vec::from_iter(headers);
+    left.sort_by_key(|it| alarms[&it.0].turn());
+    let named = super::in_time(std::iter::from_fn(|| left.pop()), spent).map(|(number, header)| {
         let cause = cause_of(&alarms[&number], &header, &mut engine);
+        let blast = cause.as_ref().and_then(|it| engine.blast(it));
+        (number, (cause, blast))
+    });
+    let named = BTreeMap::from_iter(named);
+    unseen.extend(left.into_iter().map(|it| it.0));
+    for (number, (cause, blast)) in named {
         let is_lost_alike = |it: &Alarm| {
             it.header() == alarms[&number].header()
                 && it.witness.topic() == alarms[&number].witness.topic()
@@ -79,7 +89,6 @@ pub(super) fn name(
             (Phase::Waived(_), _) => alarm.is_waived = true,
             _ if known.is_some() => alarm.alert = known,
             (_, cause) => {
-                let blast = cause.as_ref().and_then(|it| engine.blast(it));
                 let cause = cause.map_or(unlisted, |it| it.cause);
                 let fault = Fault::new(alarm.witness.clone(), cause);
                 let own = TrackedFault { blast, ..tracked(&fault, &alarm.opened, false) };

@@ -16,17 +16,33 @@ pub struct Retrial {
 }
 
 impl Retrial {
-    /// `before` is the cut before the step.
+    /// `before` is the cut before the step. Its `sequel` goes with it. If the step `was_undone` since,
+    /// what is left of it is another's, and isn't made again.
     pub(super) fn new(
-        step: &Step,
+        (step, was_undone): (&Step, bool),
         [before, now]: [&Cut; 2],
+        sequel: [Vec<Change>; 2],
         expect: Vec<Expect>,
         waivers: &[Waiver],
     ) -> Self {
         let [back, again] = edits_left(step, before, now);
-        let [undo, redo] = [(now, before, back), (before, now, again)].map(|(from, to, edits)| {
-            Step { changes: from.changes_to(to, step).into(), edits, ..Step::default() }
-        });
+        let [mut undo, mut redo] =
+            [(now, before, back), (before, now, again)].map(|(from, to, edits)| Step {
+                changes: from.changes_to(to, step).into(),
+                edits,
+                ..Step::default()
+            });
+        if was_undone {
+            redo = Step::default();
+        }
+        for (step, changes) in [&mut undo, &mut redo].into_iter().zip(sequel) {
+            for mut change in changes {
+                match step.changes.iter_mut().find(|it| it.switch == change.switch) {
+                    Some(own) => own.ops.append(&mut change.ops),
+                    None => step.changes.push(change),
+                }
+            }
+        }
         Self { undo, redo: Step { expect, ..redo }, waivers: waivers.to_vec() }
     }
 }

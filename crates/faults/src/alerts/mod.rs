@@ -171,7 +171,10 @@ impl Outbox {
             let mut apart = alert.clone();
             apart.labels.extend(position.map(|it| ("position".into(), it.to_string())));
             let first = self.alerts.get(&alert.fingerprint());
-            let is_taken = first.is_some_and(|it| it.alert.position != position);
+            // An overdue alarm goes on as the alert of the cause that its step opened.
+            let record = alert.fault().and_then(|it| register.open.get(it));
+            let opened = record.map(|it| it.tracked.opened.position.0);
+            let is_taken = first.is_some_and(|it| it.alert.position.or(opened) != position);
             let is_apart = is_taken || self.alerts.contains_key(&apart.fingerprint());
             firing.insert(self.fire(if is_apart { apart } else { alert.clone() }));
         }

@@ -18,7 +18,7 @@ fn settle(ledger: &Ledger, fails_over: bool) -> (Alarms, usize) {
     alarms.handle_progress(&head, 0);
     assert!(alarms.has_work(&head, &[], 0));
     for round in (0..).take_while(|&round| round < 100) {
-        alarms.round(ledger, &[], 0).unwrap();
+        alarms.round(ledger, (&[], 0), &Default::default).unwrap();
         if fails_over && round % 3 == 0 {
             alarms = stored::decode(&stored::encode(&alarms)).unwrap();
         }

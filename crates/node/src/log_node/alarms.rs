@@ -81,7 +81,7 @@ async fn work(serving: &Background<'_>, alarms: &mut Alarms) -> Result<Duration,
     let (ledger, mut own) = (serving.node.ledger.clone(), std::mem::take(alarms));
     let round = in_background("alarms".into(), STACK_BYTES, async move {
         register.iter().try_for_each(|it| own.learn_from(&ledger, it, old_ms))?;
-        own.round(&ledger, &waivers, old_ms).map(|()| (own, thread_time()))
+        own.round(&ledger, (&waivers, old_ms), &thread_time).map(|()| (own, thread_time()))
     });
     let (own, spent) = round.await.ok_or(Stop::Retry)??;
     *alarms = own;

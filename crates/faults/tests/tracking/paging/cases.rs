@@ -33,15 +33,26 @@ impl Scene {
         Self::new(Settings { changes: 0, time, rewind, segment_bytes: 3000, ..Settings::default() })
     }
 
+    pub fn with(limits: Limits) -> Self {
+        Self { leader: Leader::new(limits), ..Self::new(Settings::default()) }
+    }
+
+    /// One round of each part, after what is there now has come of age.
+    pub fn round(&mut self) {
+        let (ledger, waivers) = (self.world.ledger(), &self.world.waivers);
+        self.now_ms += AFTER_MS;
+        self.leader.track(&ledger, waivers, self.now_ms, false);
+        self.leader.follow(&ledger, waivers, self.now_ms);
+        self.leader.send(&ledger, waivers, self.now_ms);
+    }
+
     /// Lets time pass, and returns how many alerts fire.
     pub fn settle(&mut self) -> usize {
-        let (ledger, waivers) = (self.world.ledger(), &self.world.waivers);
         for round in 0.. {
-            self.now_ms += AFTER_MS;
-            self.leader.track(&ledger, waivers, self.now_ms, false);
-            self.leader.follow(&ledger, waivers, self.now_ms);
-            self.leader.send(&ledger, waivers, self.now_ms);
-            if round > 3 && self.leader.is_idle(&ledger, waivers, self.now_ms) {
+            self.round();
+            if round > 3
+                && self.leader.is_idle(&self.world.ledger(), &self.world.waivers, self.now_ms)
+            {
                 break;
             }
             assert!(round < 1000, "the rounds don't end");
@@ -177,13 +188,4 @@ fn a_second_outage_that_a_safe_change_gives_a_firing_root_cause_pages_too() {
     assert_eq!(scene.settle(), 1);
     scene.lead("tor2", "10.8.0.0/24", &["h"]);
     assert_eq!(scene.settle(), 2, "known issue: it only joins the first alert's destinations");
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn a_prefix_that_was_lost_everywhere_long_before_alerts_were_turned_on_pages() {
-    let mut scene = Scene::new(Settings::default());
-    scene.lose_both("tor2", "discard".into());
-    (0..10_000).for_each(|_| scene.lead("tor1", "10.0.0.0/30", &["h"]));
-    assert_eq!(scene.settle(), 1, "known issue: alerts look back only so far");
 }

@@ -2,15 +2,11 @@
 
 use hopcheck_faults::Limits;
 use hopcheck_ledger::Settings;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::cases::{HOSTS, Scene};
 use super::leader::{AFTER_MS, Leader};
-use super::world::route;
-
-fn port(name: &str, up: bool) -> Vec<Value> {
-    vec![json!({"op": "set_port", "port": name, "up": up})]
-}
+use super::world::{port, route};
 
 fn lose_on_purpose(scene: &mut Scene, dst: &str) {
     let ops = vec![route(dst, json!({"ports": []}))];

@@ -1,6 +1,8 @@
 //! A leader's tracker, alarms and outbox, as the node runs them, on a clock that the test moves.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hopcheck_cluster::reads;
 use hopcheck_engine::{Audit, Engine};
@@ -23,6 +25,9 @@ pub struct Leader {
     pub paged: BTreeMap<String, Value>,
     /// Whether the shards give up on every retrial.
     pub is_overtaxed: bool,
+    /// The processor time that passes whenever a round of the alarms asks for it.
+    pub look_takes: Duration,
+    pub longest_round: Duration,
 }
 
 fn shard(ledger: &Ledger) -> Engine {
@@ -41,6 +46,8 @@ impl Leader {
             outbox,
             paged,
             is_overtaxed,
+            look_takes: Duration::ZERO,
+            longest_round: Duration::ZERO,
         }
     }
 
@@ -141,7 +148,10 @@ impl Leader {
         }
         self.alarms.learn_from(ledger, &self.tracker.register, now_ms - AFTER_MS).unwrap();
         if self.alarms.has_work(&head, waivers, now_ms - AFTER_MS) {
-            self.alarms.round(ledger, waivers, now_ms - AFTER_MS).unwrap();
+            let spent = Cell::new(Duration::ZERO);
+            let spend = || spent.replace(spent.get() + self.look_takes);
+            self.alarms.round(ledger, (waivers, now_ms - AFTER_MS), &spend).unwrap();
+            self.longest_round = self.longest_round.max(spent.get());
         }
         if self.alarms.has_news_for(&self.stored_alarms) {
             self.stored_alarms = self.alarms.clone();

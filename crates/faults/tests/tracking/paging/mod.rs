@@ -1,8 +1,10 @@
 //! An alert fires just when the from-scratch checker says that an unexcused fault has stood long
 //! enough: through waivers, edits, partial repairs, link subnets, rewrites and failovers.
 
+mod backlog;
 mod cases;
 mod excuses;
+mod flaps;
 mod leader;
 mod world;
 

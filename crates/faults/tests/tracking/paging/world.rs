@@ -57,6 +57,14 @@ pub fn route(dst: &str, action: Value) -> Value {
     json!({"op": "set_route", "dst": dst, "action": action})
 }
 
+pub fn unroute(dst: &str) -> Value {
+    json!({"op": "delete_route", "dst": dst})
+}
+
+pub fn port(name: &str, up: bool) -> Vec<Value> {
+    vec![json!({"op": "set_port", "port": name, "up": up})]
+}
+
 fn change(network: &Network, switch: &str, ops: Vec<Value>) -> Change {
     let line = json!({"switch": switch, "ops": ops}).to_string();
     json::parse_proposal(network, line.as_bytes()).unwrap()

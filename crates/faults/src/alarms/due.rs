@@ -1,0 +1,87 @@
+//! Chooses the alarms that a round examines, and reads what that takes.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Kind, Position, Step};
+
+use super::alarm::Phase;
+use super::cuts::MOST_REPLAYED;
+use super::lulls::Later;
+use super::sequel::{Sequel, Unread};
+use super::{Alarms, ROUND_ALARMS};
+use crate::step_at;
+use crate::waivers::Given;
+
+/// A round examines so many of the oldest beside the newest, so that those too get their turn.
+const ROUND_OLDEST: usize = 25;
+
+pub(super) struct Due {
+    pub number: u64,
+    /// Empty for a late finding.
+    pub step: Arc<Step>,
+    pub given: Given,
+    /// The positions just before later verdicts that may have had its finding anew.
+    pub lulls: Vec<Position>,
+    pub sequel: Option<(Arc<Sequel>, Unread)>,
+}
+
+impl Alarms {
+    /// The newest come first, since they may have yet to page. Each is near the newest or the oldest,
+    /// so that the tables are read only a few times.
+    pub(super) fn due(
+        &mut self,
+        ledger: &Ledger,
+        now: Position,
+        oldest: Position,
+    ) -> Result<Vec<Due>, Error> {
+        let due = self.alarms.iter().filter(|&(&number, it)| self.is_due(number, it));
+        let mut due = Vec::from_iter(due.map(|(&number, it)| (it.turn(), number)));
+        due.sort_unstable_by_key(|&it| Reverse(it));
+        if due.len() > ROUND_ALARMS + ROUND_OLDEST {
+            due.drain(ROUND_ALARMS..due.len() - ROUND_OLDEST);
+        }
+        let ends = Vec::from_iter(due.first().into_iter().chain(due.last()).map(|it| it.0.1));
+        let mut chosen = Vec::new();
+        for ((_, position), number) in due {
+            let alarm = self.alarm(number);
+            let (given, step) = match &alarm.kept {
+                Some(kept) if alarm.before() < oldest => {
+                    (Given { own: kept.expect.clone(), waived: Vec::new() }, kept.undo().into())
+                }
+                _ if alarm.before() < oldest || position == Position(0) => {
+                    alarm.phase = Phase::Unsettled;
+                    continue;
+                }
+                _ if ends.iter().all(|it| it.0.abs_diff(position.0) > MOST_REPLAYED) => continue,
+                _ if alarm.is_late => Default::default(),
+                _ => {
+                    let own = step_at(ledger, position)?;
+                    (Given::to(ledger, &own)?, own.step)
+                }
+            };
+            let has_one =
+                alarm.witness.kind == Kind::BlackHole && !alarm.is_late && !alarm.is_guess;
+            let sequel = has_one.then(|| {
+                let sequel = alarm.sequel.clone();
+                let sequel = sequel.unwrap_or_else(|| Sequel::new(&step, position).into());
+                let unread = sequel.unread(&step, oldest);
+                (sequel, unread)
+            });
+            chosen.push(Due { number, step, given, lulls: Vec::new(), sequel });
+        }
+        let unread = chosen.iter_mut().filter_map(|it| Some(&mut it.sequel.as_mut()?.1));
+        Unread::read(ledger, unread.collect(), now)?;
+        let mut later = Later::new(now);
+        let mut by_position = Vec::from_iter(&mut chosen);
+        by_position.sort_by_key(|it| self.alarms[&it.number].opened.position);
+        for Due { number, lulls, .. } in by_position {
+            let alarm = &self.alarms[number];
+            if alarm.is_unproven() && alarm.before() >= oldest {
+                *lulls = later.lulls_of(ledger, alarm)?;
+            }
+        }
+        Ok(chosen)
+    }
+}

@@ -1,0 +1,151 @@
+//! What a step's switches have done since, that may keep up a loss which the step began.
+//!
+//! While nothing delivers a header, a change that would lose it is safe, and no audit lists the loss
+//! afterwards. So if a port goes down, its route is withdrawn and the port comes back, only the first
+//! step's alarm can know of the outage. A step leaves a header with no delivery at all only on the
+//! switch that delivered it, so other switches' later changes have verdicts of their own.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{
+    Action, Change, Edit, Footprint, Kind, Match, Network, Op, Position, Seq, Step, SwitchId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::cuts::{Cut, Cuts};
+
+/// One look reads so many steps, and takes so many operations from them.
+const MOST_STEPS: u64 = 2_000_000;
+const MOST_OPS: usize = 5000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Sequel {
+    /// The steps through here have been read.
+    through: Position,
+    /// What takes them back.
+    undo: BTreeMap<SwitchId, Vec<Op>>,
+}
+
+/// The operations that a sequel has yet to take in.
+pub(super) struct Unread {
+    pub after: Position,
+    footprint: Footprint,
+    ops: BTreeMap<SwitchId, HashSet<Op>>,
+}
+
+impl Sequel {
+    pub fn new(step: &Step, position: Position) -> Self {
+        let edited = step.edits.iter().filter_map(|edit| match edit {
+            Edit::RemoveEdgePort(switch, _) => Some(*switch),
+            _ => None,
+        });
+        let switches = step.changes.iter().map(|it| it.switch).chain(edited);
+        Self { through: position, undo: switches.map(|it| (it, Vec::new())).collect() }
+    }
+
+    pub fn size(&self) -> usize {
+        self.undo.values().map(Vec::len).sum()
+    }
+
+    /// Whether the steps that it hasn't read may soon be dropped, or be too many.
+    pub fn is_behind(&self, oldest: Position, now: Position) -> bool {
+        now.0.saturating_sub(self.through.0) > now.0.saturating_sub(oldest.0).min(MOST_STEPS) / 2
+    }
+
+    pub fn unread(&self, step: &Step, oldest: Position) -> Unread {
+        let ops = self.undo.keys().map(|&switch| (switch, HashSet::default())).collect();
+        Unread { after: self.through.max(oldest), footprint: step.footprint(), ops }
+    }
+
+    /// It writes the same keys as the later steps.
+    pub fn undo(&self) -> Step {
+        step_of(self.undo.iter().map(|(&switch, ops)| (switch, ops.clone())))
+    }
+
+    /// Brings it up to the last of the cuts. The keys of the step itself aren't its own.
+    pub fn after(&self, step: &Step, unread: &Unread, cuts: &Cuts) -> Self {
+        let (&through, now) = cuts.at.last_key_value().expect("the latest is always read");
+        let (known, mut undo) = (self.undo(), self.undo.clone());
+        let taken = step.ops().chain(known.ops()).map(|(switch, op)| (switch, op.written()));
+        let taken = HashSet::from_iter(taken);
+        for Change { switch, ops, .. } in now.changes_to(&cuts.at[&unread.after], &unread.step()) {
+            let is_new =
+                |op: &Op| [None, op.written()].iter().all(|&it| !taken.contains(&(switch, it)));
+            undo.entry(switch).or_default().extend(ops.into_iter().filter(is_new));
+        }
+        Self { through, undo }
+    }
+
+    /// The changes that take back what is left of it, and those that make that again.
+    pub fn left(&self, now: &Cut) -> [Vec<Change>; 2] {
+        if self.size() == 0 {
+            return Default::default();
+        }
+        let undo = self.undo();
+        let before = now.after(&undo);
+        [now.changes_to(&before, &undo), before.changes_to(now, &undo)]
+    }
+}
+
+impl Unread {
+    pub fn step(&self) -> Step {
+        step_of(self.ops.iter().map(|(&switch, ops)| (switch, ops.iter().cloned().collect())))
+    }
+
+    /// Reads the steps through `now`, each once for all of them.
+    pub fn read(ledger: &Ledger, mut all: Vec<&mut Self>, now: Position) -> Result<(), Error> {
+        all.sort_by_key(|it| it.after);
+        let (network, mut read) = (crate::network_of(ledger)?, Position(0));
+        let mut by_switch = BTreeMap::<SwitchId, Vec<usize>>::new();
+        for (index, unread) in all.iter().enumerate() {
+            unread.ops.keys().for_each(|&it| by_switch.entry(it).or_default().push(index));
+        }
+        for after in Vec::from_iter(all.iter().map(|it| it.after)) {
+            let (from, to) = (after.max(read), now.0.min(after.0 + MOST_STEPS));
+            for placed in ledger.steps(from).take(to.saturating_sub(from.0) as usize) {
+                let placed = placed?;
+                for change in &placed.step.changes {
+                    for &index in by_switch.get(&change.switch).into_iter().flatten() {
+                        if all[index].after < placed.position {
+                            all[index].note(change, &network);
+                        }
+                    }
+                }
+            }
+            read = from.max(Position(to));
+        }
+        Ok(())
+    }
+
+    /// A loss that the change expects is no part of the outage.
+    fn note(&mut self, change: &Change, network: &Network) {
+        let meant = || change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
+        let may_lose = |op: &&Op| match (op, op.route(), &self.footprint) {
+            (_, Some((vrf, dst)), footprint) => {
+                let is_near = match footprint {
+                    Footprint::Routes(all) => {
+                        all.iter().any(|it| it.0 == vrf && it.1.overlaps(dst))
+                    }
+                    Footprint::Everything => true,
+                };
+                is_near && !meant().any(|it| it.matching.covers(&Match::route(vrf, dst)))
+            }
+            _ if meant().any(|it| it.matching == Match::ANY) => false,
+            (Op::SetPort { port, up }, ..) => {
+                !up && network.switch(change.switch).edge_ports().any(|it| it == port)
+            }
+            (Op::SetFilter(filter), ..) => !matches!(filter.action, Action::Permit | Action::Deny),
+            _ => matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::Clear),
+        };
+        let ops = self.ops.entry(change.switch).or_default();
+        let room = MOST_OPS.saturating_sub(ops.len());
+        ops.extend(change.ops.iter().filter(may_lose).take(room).cloned());
+    }
+}
+
+fn step_of(ops: impl Iterator<Item = (SwitchId, Vec<Op>)>) -> Step {
+    let changes = ops.filter(|it| !it.1.is_empty()).map(|it| Change::new(it.0, Seq(0), it.1));
+    Step { changes: changes.collect(), ..Step::default() }
+}

@@ -1,0 +1,54 @@
+//! However much there is to look at, a new outage pages at once, and an old one in the end.
+
+use std::time::Duration;
+
+use hopcheck_ledger::Settings;
+
+use super::cases::{HOSTS, Scene};
+use super::world::route;
+
+/// Breaks and mends one route this many times.
+fn flap(scene: &mut Scene, times: usize) {
+    for _ in 0..times {
+        scene.lead("spine1", "10.0.0.2", &[]);
+        scene.lead("spine1", "10.0.0.2", &["t1"]);
+    }
+}
+
+#[test]
+fn a_prefix_that_was_lost_everywhere_long_before_alerts_were_turned_on_pages() {
+    let mut scene = Scene::new(Settings::default());
+    scene.lose_both("tor2", "discard".into());
+    (0..10_000).for_each(|_| scene.lead("tor1", "10.0.0.0/30", &["h"]));
+    flap(&mut scene, 300);
+    assert_eq!(scene.settle(), 1);
+}
+
+#[test]
+fn an_outage_after_a_storm_of_unsafe_changes_pages_at_once_and_those_within_it_page_once() {
+    let mut scene = Scene::new(Settings::default());
+    scene.settle();
+    scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+    scene.lead("spine2", "10.0.0.5", &[]);
+    flap(&mut scene, 1500);
+    scene.world.submit("tor2", vec![route(HOSTS[1], "discard".into())]);
+    (0..2).for_each(|_| scene.round());
+    assert_eq!(scene.leader.paged("destinations"), ["10.0.0.5/32", "10.0.0.7/32"].into());
+    scene.leader.fail_over();
+    assert_eq!(scene.settle(), 3);
+}
+
+#[test]
+fn findings_that_take_long_to_look_at_hold_up_no_later_page() {
+    let mut scene = Scene::new(Settings::default());
+    scene.settle();
+    scene.leader.look_takes = Duration::from_millis(300);
+    scene.world.submit("tor2", vec![route(HOSTS[0], "discard".into())]);
+    flap(&mut scene, 100);
+    (0..2).for_each(|_| scene.round());
+    scene.world.submit("tor2", vec![route(HOSTS[1], "discard".into())]);
+    (0..2).for_each(|_| scene.round());
+    assert!(scene.leader.paged("destinations").contains("10.0.0.7/32"));
+    assert_eq!(scene.settle(), 2);
+    assert!(scene.leader.longest_round < Duration::from_secs(6));
+}
