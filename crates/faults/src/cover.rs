@@ -93,17 +93,7 @@ impl Record {
         waivers.iter().find(holds).filter(|_| matches!(self.cover(waivers), Cover::Whole(_)))
     }
 
-    /// Whether one step gave the same outage another cause, as when a null route becomes a dead port.
-    fn goes_on_from(&self, earlier: &Record) -> bool {
-        let (own, witness) = (&self.tracked, &self.tracked.fault.witness);
-        earlier.tracked.cleared.as_ref().is_some_and(|it| it.position == own.opened.position)
-            && own.opened.position > Position(0)
-            && earlier.tracked.fault.witness.topic() == witness.topic()
-            && listed_prefixes(&earlier.tracked.fault.witness)
-                .any(|old| listed_prefixes(witness).any(|it| it == old))
-    }
-
-    fn excuses(&self, waivers: &[Waiver]) -> Vec<Match> {
+    pub fn excuses(&self, waivers: &[Waiver]) -> Vec<Match> {
         let waived = waivers.iter().filter(|it| is_about(&it.expect, &self.tracked.fault.witness));
         self.meant.iter().flatten().copied().chain(waived.map(|it| it.expect.matching)).collect()
     }
@@ -169,9 +159,6 @@ impl Register {
             let mut now = (self.through, self.through_ms);
             if record.age.is_none() {
                 now = (record.tracked.opened.position, record.tracked.opened.unix_ms);
-                if let Some(earlier) = self.cleared.iter().find(|it| record.goes_on_from(it)) {
-                    record.meant.get_or_insert_default().extend(earlier.meant.iter().flatten());
-                }
             }
             record.age =
                 Some(Age::of(&record.tracked.fault.witness, header, record.age.as_ref(), now));

@@ -14,13 +14,16 @@
 //! | `probes` | follows a few headers of each fault |
 //! | `register`, `moments`, `blames` | the faults' histories |
 //! | `waivers`, `cover` | what is expected of a step, and whether that and the waivers hold all of a fault |
-//! | `sieve`, `stored` | keep replays short; the stored form |
+//! | `growth` | what a fault gains with no verdict: whether that was expected, or is a second outage |
+//! | `cuts`, `sieve`, `stored` | a few headers' rules at several positions; keep replays short; the stored form |
 
 mod alarms;
 mod alerts;
 mod blames;
 mod cover;
+mod cuts;
 mod exact;
+mod growth;
 mod moments;
 mod probes;
 mod register;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blames::Blames;
 use crate::cover::{Age, Answer};
+use crate::growth::Addition;
 use crate::moments::before;
 use crate::probes::listed_prefixes;
 use crate::waivers::Occasion;
@@ -51,6 +52,8 @@ pub(crate) struct Record {
     pub meant: Option<Vec<Match>>,
     #[serde(default)]
     pub age: Option<Age>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub additions: Vec<Addition>,
     /// The last audit didn't list it, but gave up on destinations where it may stand.
     #[serde(default)]
     pub is_doubted: bool,
@@ -111,8 +114,8 @@ impl Register {
 
     /// Whether the two differ in more than how far they have got.
     pub fn has_news_for(&self, older: &Self) -> bool {
-        fn key(Record { tracked, meant, is_doubted, .. }: &Record) -> impl PartialEq {
-            (&tracked.opened, &tracked.cleared, tracked.expected, meant, is_doubted)
+        fn key(Record { tracked, meant, is_doubted, additions, .. }: &Record) -> impl PartialEq {
+            (&tracked.opened, &tracked.cleared, tracked.expected, meant, is_doubted, additions)
         }
         let [own, stored] = [self, older].map(|it| it.open.values().chain(&it.cleared).map(key));
         (self.base, self.audited.is_some()) != (older.base, older.audited.is_some())
@@ -183,6 +186,7 @@ impl Register {
                 probes: BTreeSet::new(),
                 meant: Some(Vec::new()),
                 age: None,
+                additions: Vec::new(),
                 is_doubted: false,
                 answer: None,
                 blames: Blames::default(),
@@ -232,6 +236,7 @@ impl Register {
         record.drop_paths();
         record.blames = Blames::default();
         record.probes.clear();
+        record.additions.clear();
         record.answer = None;
         self.cleared.push_back(record);
         if self.cleared.len() > MOST_CLEARED {
@@ -321,7 +326,7 @@ impl Record {
         self.tracked.fault.witness.paths.clear();
     }
 
-    fn is_of_another_base(&self) -> bool {
+    pub fn is_of_another_base(&self) -> bool {
         self.tracked.cleared.as_ref().is_some_and(|at| at.position == Position(0))
     }
 }

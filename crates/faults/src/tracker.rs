@@ -7,6 +7,7 @@ use hopcheck_ledger::{Error, Head, Ledger};
 use hopcheck_model::{Fault, Name, Position, Waiver};
 
 use crate::exact::Exact;
+use crate::growth::Listing;
 use crate::moments::before;
 use crate::network_of;
 use crate::probes::{Probes, date_faults, recall_meant};
@@ -87,7 +88,7 @@ impl Tracker {
             (self.exact, self.probes) = Default::default();
         }
         recall_meant(ledger, &mut self.register, self.limits.looks, now_ms)?;
-        let to = to.max(self.register.through);
+        let (to, listing) = (to.max(self.register.through), Listing::of(&self.register));
         (self.has_begun, self.register.through_ms) = (true, now_ms);
         let exact = self.exact.take().filter(|it| it.is_usable(ledger, self.limits.whole));
         if !self.is_large && to.0 - self.register.through.0 <= MOST_EXACT_STEPS && !is_late() {
@@ -107,7 +108,7 @@ impl Tracker {
             record.tracked.fault.witness.fill_seqs(|name| seq_of(name).unwrap_or_default());
         }
         self.register.note_ages(&network);
-        Ok(())
+        listing.review(ledger, &mut self.register)
     }
 
     /// Finds out what the waivers in force leave of each fault, if it holds the tables. Otherwise
@@ -147,7 +148,9 @@ impl Tracker {
     /// Takes in an audit at the position that the tracker has reached.
     pub fn reconcile(&mut self, ledger: &Ledger, audit: &Audit, now_ms: u64) -> Result<(), Error> {
         if self.is_in_doubt() {
+            let listing = Listing::of(&self.register);
             self.take_audit(ledger, audit, now_ms)?;
+            listing.review(ledger, &mut self.register)?;
             return self.probes.choose(ledger, &mut self.register, now_ms);
         }
         self.register.too_complex.clone_from(&audit.too_complex);

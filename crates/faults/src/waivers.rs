@@ -88,7 +88,7 @@ impl Occasion<'_> {
     }
 
     /// The headers for which its own `expect` excuses the witness's topic, as far as it can alter them.
-    fn meant_for(&self, witness: &Violation) -> Vec<Match> {
+    pub fn meant_for(&self, witness: &Violation) -> Vec<Match> {
         let own = self.given.own.iter().filter(|it| is_about(it, witness)).map(|it| it.matching);
         let routes = match self.step.footprint() {
             Footprint::Routes(routes) if routes.len() <= MOST_ROUTES => routes,
@@ -120,7 +120,18 @@ fn outside(whole: Prefix, holes: &[Prefix]) -> Vec<Prefix> {
 impl Record {
     /// Takes in a step that has added to it. `before` and `after` are the fault around the step.
     pub fn note_meant(&mut self, occasion: &Occasion, before: Option<&Fault>, after: &Fault) {
-        let Some(header) = after.witness.header.resolve(occasion.network) else { return };
+        self.excuse(occasion.meant_for(&after.witness), before, after, occasion.network);
+    }
+
+    /// Keeps the entries, as far as they hold nothing that it had `before` and that wasn't meant.
+    pub fn excuse(
+        &mut self,
+        entries: Vec<Match>,
+        before: Option<&Fault>,
+        after: &Fault,
+        network: &Network,
+    ) {
+        let Some(header) = after.witness.header.resolve(network) else { return };
         let listed = |fault: &Fault| {
             Vec::from_iter(listed_prefixes(&fault.witness).map(|it| Match::route(header.vrf, it)))
         };
@@ -138,7 +149,7 @@ impl Record {
             let rest = rest.map(|it| Match { dst: Some(it.into()), ..entry });
             Vec::from_iter(rest.filter(|it| !it.is_empty() && entry.covers(it)))
         };
-        for entry in occasion.meant_for(&after.witness) {
+        for entry in entries {
             // It mustn't excuse what stood before it.
             let parts = match unmeant.iter().any(|it| entry.covers(it)) {
                 true => {

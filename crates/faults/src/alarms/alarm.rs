@@ -11,11 +11,11 @@ use hopcheck_model::{
 use hopcheck_oracle::{Finding, Site};
 use serde::{Deserialize, Serialize};
 
-use super::cuts::{Cut, Cuts};
 use super::due::Due;
 use super::retrial::{Kept, Retrial, is_undone, link_excuses};
 use super::sequel::Sequel;
 use crate::alerts::Alert;
+use crate::cuts::{Cut, Cuts};
 use crate::probes::listed_prefixes;
 use crate::waivers::{covers, is_about, still_hold};
 

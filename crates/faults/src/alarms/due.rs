@@ -7,10 +7,10 @@ use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{Kind, Position, Step};
 
 use super::alarm::Phase;
-use super::cuts::MOST_REPLAYED;
 use super::lulls::Later;
 use super::sequel::{Sequel, Unread};
 use super::{Alarms, ROUND_ALARMS};
+use crate::cuts::MOST_REPLAYED;
 use crate::step_at;
 use crate::waivers::Given;
 

@@ -10,7 +10,7 @@ use hopcheck_model::{Footprint, Judgement, Position, Reason, Violation};
 
 use super::STRETCH;
 use super::alarm::Alarm;
-use super::cuts::MOST_REPLAYED;
+use crate::cuts::MOST_REPLAYED;
 use crate::probes::meets;
 use crate::{network_of, step_at};
 

@@ -7,7 +7,6 @@
 
 mod alarm;
 mod arrears;
-mod cuts;
 mod deferred;
 mod due;
 mod guesses;
@@ -27,10 +26,10 @@ use serde::{Deserialize, Serialize};
 
 use self::alarm::{Alarm, Evidence, Phase};
 use self::arrears::Arrears;
-use self::cuts::Cuts;
 use self::deferred::{Deferred, MOST_DEFERRED, ROUND_DEFERRED};
 pub use self::retrial::Retrial;
 use crate::alerts::Alert;
+use crate::cuts::Cuts;
 use crate::moments::moment_of;
 use crate::{network_of, step_at};
 

@@ -3,7 +3,7 @@
 use hopcheck_model::{Change, Edit, Expect, Footprint, Network, Op, Seq, Step, SwitchId, Waiver};
 use serde::{Deserialize, Serialize};
 
-use super::cuts::{Cut, Cuts};
+use crate::cuts::{Cut, Cuts};
 
 /// A dry run on the latest cut, which takes back what is left of a step and then makes it again.
 /// Whatever the second finds new is still that step's doing.

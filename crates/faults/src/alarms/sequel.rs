@@ -14,7 +14,7 @@ use hopcheck_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::cuts::{Cut, Cuts};
+use crate::cuts::{Cut, Cuts};
 
 /// One look reads so many steps, and takes so many operations from them.
 const MOST_STEPS: u64 = 2_000_000;

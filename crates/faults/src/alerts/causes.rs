@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Fault, Position, Prefix, TrackedFault};
 
-use super::{Alert, Entry, Situation};
+use super::{Alert, Entry, Firing, Situation};
 use crate::cover::Cover;
+use crate::growth::Addition;
 use crate::probes::listed_prefixes;
 use crate::register::{Record, Register};
 
@@ -22,6 +23,35 @@ pub(super) struct Causes {
 }
 
 impl Situation<'_> {
+    /// The alerts of additions that have stood long enough, and that no earlier page has told of.
+    pub(super) fn of_additions(&self, firing: &Firing) -> Vec<Alert> {
+        let Situation { register, waivers, stored, after_ms, now_ms, .. } = *self;
+        let known_ms = if register.through >= stored { now_ms } else { register.through_ms };
+        let mut alerts = Vec::new();
+        for record in register.open.values().filter(|it| !it.additions.is_empty()) {
+            let (tracked, excuses) = (&record.tracked, record.excuses(waivers));
+            let own = firing.values().map(|it| &it.alert);
+            let own = Vec::from_iter(own.filter(|it| it.fault() == Some(tracked.id.as_str())));
+            for Addition { opened, destinations } in &record.additions {
+                let left =
+                    destinations.iter().filter(|it| !excuses.iter().any(|own| own.holds(&it.0)));
+                let addresses = Vec::from_iter(left.map(|it| it.1.clone()));
+                let is_second = own.iter().any(|it| {
+                    it.position.is_some() || it.starts_ms.saturating_add(after_ms) <= opened.unix_ms
+                });
+                let fires = own.iter().any(|it| it.position == Some(opened.position.0));
+                let is_old = opened.unix_ms.saturating_add(after_ms) <= known_ms;
+                if !addresses.is_empty() && (fires || is_second && is_old) {
+                    let mut shown =
+                        TrackedFault { opened: opened.clone(), blast: None, ..tracked.clone() };
+                    shown.fault.witness.addresses = addresses;
+                    alerts.push(Alert::of_alarm(&shown));
+                }
+            }
+        }
+        alerts
+    }
+
     /// `unheld` are the alerts that no alarm fires.
     pub(super) fn of_causes<'a>(&self, unheld: impl Iterator<Item = &'a Entry>) -> Causes {
         let Situation { register, alarms, waivers, stored, after_ms, now_ms, .. } = *self;

@@ -164,8 +164,12 @@ impl Outbox {
     pub fn update(&mut self, situation: &Situation) {
         let Situation { register, alarms, stored, now_ms, .. } = *situation;
         let mut firing = BTreeSet::new();
-        let of_alarms: BTreeMap<_, _> =
-            alarms.alerts().map(|it| ((it.position, it.fault()), it)).collect();
+        let additions = situation.of_additions(&self.alerts);
+        let of_alarms: BTreeMap<_, _> = additions
+            .iter()
+            .chain(alarms.alerts())
+            .map(|it| ((it.position, it.fault()), it))
+            .collect();
         for ((position, _), alert) in of_alarms {
             // Another outage with the same root cause needs other labels, or it would page no one.
             let mut apart = alert.clone();

@@ -17,8 +17,6 @@ use replay::{Replay, Seen};
 
 /// New probes, times the network's switches, that one replay takes on: a few seconds.
 const MOST_WORK: usize = 3_000_000;
-/// An earlier release's register is given the `expect` entries of this many steps.
-const MOST_RECALLED: u64 = 1_000_000;
 
 /// On a small network, a probe's cost is in the steps and filters that it is compared with.
 fn most_probes(network: &Network) -> usize {
@@ -122,7 +120,7 @@ pub(crate) fn recall_meant(
     let earlier = || register.open.values().filter(|it| it.meant.is_none()).map(|it| &it.tracked);
     let Some(first) = earlier().map(|it| it.opened.position.0).min() else { return Ok(()) };
     let (network, to) = (network_of(ledger)?, register.through);
-    let from = Position(first.saturating_sub(1).max(to.0.saturating_sub(MOST_RECALLED)));
+    let from = Position(first.saturating_sub(1));
     let mut past = Register { through: from.max(ledger.oldest()).min(to), ..Register::default() };
     // With these, an `expect` doesn't excuse what stood before it.
     let own = earlier().flat_map(|it| headers_like(&it.fault.witness, &network));

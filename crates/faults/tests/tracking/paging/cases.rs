@@ -8,7 +8,7 @@ use hopcheck_model::{Expect, Judgement, Kind, Match, VrfId};
 use serde_json::{Value, json};
 
 use super::leader::{AFTER_MS, Leader};
-use super::world::{World, route};
+use super::world::{World, route, unroute};
 
 /// Two of tor2's hosts.
 pub const HOSTS: [&str; 2] = ["10.0.0.6", "10.0.0.7"];
@@ -33,8 +33,16 @@ impl Scene {
         Self::new(Settings { changes: 0, time, rewind, segment_bytes: 3000, ..Settings::default() })
     }
 
-    pub fn with(limits: Limits) -> Self {
-        Self { leader: Leader::new(limits), ..Self::new(Settings::default()) }
+    /// With tables that count as small, and as large.
+    pub fn of_both_sizes() -> [Self; 2] {
+        [Limits::default(), Limits { whole: 0, ..Limits::default() }]
+            .map(|it| Self { leader: Leader::new(it), ..Self::new(Settings::default()) })
+    }
+
+    /// Has the shards audited, and settles.
+    pub fn audit(&mut self) -> usize {
+        self.leader.track(&self.world.ledger(), &self.world.waivers, self.now_ms, true);
+        self.settle()
     }
 
     /// One round of each part, after what is there now has come of age.
@@ -181,11 +189,19 @@ fn a_prefix_that_every_switch_withdraws_pages_once() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_second_outage_that_a_safe_change_gives_a_firing_root_cause_pages_too() {
-    let mut scene = Scene::new(Settings::default());
-    scene.lead("tor2", "10.7.0.0/24", &["h"]);
-    assert_eq!(scene.settle(), 1);
-    scene.lead("tor2", "10.8.0.0/24", &["h"]);
-    assert_eq!(scene.settle(), 2, "known issue: it only joins the first alert's destinations");
+    for mut scene in Scene::of_both_sizes() {
+        scene.lead("tor2", "10.7.0.0/24", &["h"]);
+        assert_eq!(scene.audit(), 1);
+        scene.lead("tor2", "10.8.0.0/24", &["h"]);
+        assert_eq!(scene.audit(), 2);
+        assert!(scene.leader.paged("destinations").contains("10.8.0.0/24"));
+        scene.leader.crash();
+        scene.waive("10.8.0.0/24");
+        assert_eq!(scene.audit(), 1);
+        scene.world.waivers.clear();
+        assert_eq!(scene.audit(), 2);
+        scene.world.submit_expecting("tor2", vec![unroute("10.8.0.0/24")], json!({}));
+        assert_eq!(scene.audit(), 1);
+    }
 }

@@ -1,11 +1,10 @@
 //! What was expected, or is gone, doesn't page, and an excuse hides nothing else.
 
-use hopcheck_faults::Limits;
 use hopcheck_ledger::Settings;
 use serde_json::json;
 
 use super::cases::{HOSTS, Scene};
-use super::leader::{AFTER_MS, Leader};
+use super::leader::AFTER_MS;
 use super::world::{port, route};
 
 fn lose_on_purpose(scene: &mut Scene, dst: &str) {
@@ -27,8 +26,7 @@ fn an_expect_that_adds_to_an_open_cause_outlives_its_change_and_the_leader() {
 
 #[test]
 fn a_blanket_expect_excuses_more_than_a_cause_lists_but_not_what_stood_before() {
-    for limits in [Limits::default(), Limits { whole: 0, ..Limits::default() }] {
-        let mut scene = Scene { leader: Leader::new(limits), ..Scene::new(Settings::default()) };
+    for mut scene in Scene::of_both_sizes() {
         let ways = [("tor2", "h"), ("spine2", "t2"), ("spine1", "t2"), ("tor1", "up1")];
         for (switch, way) in ways {
             let route = |it| route(&format!("10.{it}.0.0/24"), json!({"ports": [way]}));

@@ -1,6 +1,5 @@
 //! While nothing delivers a prefix, changes to it are safe. They hide no outage, and end no excuse.
 
-use hopcheck_faults::Limits;
 use hopcheck_ledger::Settings;
 use serde_json::json;
 
@@ -17,9 +16,8 @@ fn add_hosts(scene: &mut Scene) {
 
 #[test]
 fn a_prefix_whose_route_goes_while_its_port_is_down_pages_until_it_is_back() {
-    for whole in [0, Limits::default().whole] {
-        for (lost, has_paged) in HOSTS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-            let mut scene = Scene::with(Limits { whole, ..Limits::default() });
+    for (lost, has_paged) in HOSTS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for mut scene in Scene::of_both_sizes() {
             add_hosts(&mut scene);
             scene.world.submit("tor2", port("h", false));
             assert!(!has_paged || scene.settle() == 1);
@@ -60,5 +58,52 @@ fn so_it_does_if_the_port_was_down_for_longer_than_the_history_lasts() {
         scene.leader.fail_over();
         scene.world.submit("tor2", port("h", true));
         assert_eq!(scene.settle(), 1, "{lost}");
+    }
+}
+
+#[test]
+fn an_expected_null_route_stays_so_through_flaps_of_its_prefix_but_not_once_it_was_gone() {
+    for is_slow in [false, true] {
+        for mut scene in Scene::of_both_sizes() {
+            let null = || vec![route(HOSTS[0], "discard".into())];
+            scene.world.submit_expecting("tor1", null(), json!({"dst": HOSTS[0]}));
+            assert_eq!(scene.audit(), 0);
+            for _ in 0..2 {
+                scene.world.submit("tor2", port("h", false));
+                assert!(!is_slow || scene.audit() > 0);
+                scene.leader.crash();
+                scene.world.submit("tor2", port("h", true));
+                assert_eq!(scene.audit(), 0, "{}", scene.leader.faults(&[]));
+            }
+            scene.world.submit("tor1", vec![unroute(HOSTS[0])]);
+            assert_eq!(scene.audit(), 0);
+            scene.world.submit_expecting("tor2", port("h", false), json!({}));
+            assert!(scene.world.submit("tor1", null()).is_safe());
+            scene.world.submit("tor2", port("h", true));
+            assert_eq!(scene.audit(), 1);
+        }
+    }
+}
+
+#[test]
+fn an_expected_loss_stays_so_while_its_routes_are_cleaned_up_one_at_a_time() {
+    for is_slow in [false, true] {
+        for mut scene in Scene::of_both_sizes() {
+            let racks = ["10.7.0.0/24", "10.8.0.0/24", "10.9.0.0/24"];
+            let ways = [("tor2", "h"), ("spine1", "t2"), ("tor1", "up1")];
+            for (switch, way) in ways {
+                racks.iter().for_each(|dst| scene.lead(switch, dst, &[way]));
+            }
+            assert_eq!(scene.audit(), 0);
+            for dst in racks {
+                let dead = vec![route(dst, json!({"ports": []}))];
+                scene.world.submit_expecting("tor2", dead, json!({"dst": dst}));
+            }
+            for (switch, dst) in ways.iter().flat_map(|it| racks.map(|dst| (it.0, dst))) {
+                assert!(!is_slow || scene.audit() == 0);
+                assert!(scene.world.submit(switch, vec![unroute(dst)]).is_safe());
+                assert_eq!(scene.audit(), 0, "{switch} {dst}\n{}", scene.leader.faults(&[]));
+            }
+        }
     }
 }

@@ -13,17 +13,17 @@ use hopcheck_oracle::Oracle;
 use crate::sieve::{Sieve, scope_of};
 
 /// Tables are read afresh if that spares a replay of more steps than this.
-pub(super) const MOST_REPLAYED: u64 = 500_000;
+pub(crate) const MOST_REPLAYED: u64 = 500_000;
 
 #[derive(Clone)]
-pub(super) struct Cut {
+pub(crate) struct Cut {
     /// Right for the headers.
     pub oracle: Oracle,
     /// Right for the keys that the steps write.
     written: BTreeMap<SwitchId, Arc<Tables>>,
 }
 
-pub(super) struct Cuts {
+pub(crate) struct Cuts {
     pub at: BTreeMap<Position, Cut>,
     /// At the last position.
     pub local: LocalPrefixes,

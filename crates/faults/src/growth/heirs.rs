@@ -1,0 +1,153 @@
+//! A finding that was expected stays so while it stands, under whichever root cause, and also through
+//! a time in which nothing delivered its header, so that it had none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Fault, Header, Judgement, Kind, Match, Name, Position, Row, Violation};
+use hopcheck_oracle::{Finding, Site};
+
+use super::{Gain, Listing};
+use crate::cuts::{Cuts, MOST_REPLAYED};
+use crate::probes::{listed_prefixes, meets};
+use crate::register::{Record, Register};
+use crate::waivers::{Given, Occasion};
+use crate::{network_of, step_at};
+
+/// A finding is looked for after so many of the last steps that touch its header.
+const MOST_LOOKS: usize = 16;
+
+/// The records that excuse anything: the open ones, and then those of this base that cleared last.
+pub(super) fn excusing(register: &Register) -> Vec<&Record> {
+    let all = register.open.values().chain(register.cleared.iter().rev());
+    all.filter(|it| it.meant.iter().flatten().next().is_some() && !it.is_of_another_base())
+        .collect()
+}
+
+impl Record {
+    pub(super) fn means(&self, witness: &Violation, header: &Header) -> bool {
+        self.tracked.fault.witness.topic() == witness.topic()
+            && self.meant.iter().flatten().any(|it| it.holds(header))
+    }
+}
+
+/// How a gain may be excused.
+struct Claim {
+    gain: Gain,
+    /// The excuses of the record that had it.
+    bequest: Option<Vec<Match>>,
+    /// From where that had it, the positions at which it may have fared otherwise.
+    positions: Vec<Position>,
+}
+
+impl Listing {
+    /// Gives the open faults the excuses that their gains bring along, and returns the other gains.
+    pub(super) fn inherit(
+        &self,
+        ledger: &Ledger,
+        register: &mut Register,
+        since: Position,
+        gains: Vec<Gain>,
+    ) -> Result<Vec<Gain>, Error> {
+        let (now, excusing) = (register.through, excusing(register));
+        let (claimed, mut others): (Vec<_>, Vec<_>) = (gains.into_iter())
+            .partition(|it| excusing.iter().any(|own| own.means(&it.witness, &it.header)));
+        let claims = claimed.into_iter().map(|gain| {
+            let donor = excusing.iter().find(|it| self.had(it, &gain));
+            let cleared = donor.and_then(|it| it.tracked.cleared.as_ref());
+            let from = cleared.map_or(since, |it| Position(it.position.0 - 1).max(ledger.oldest()));
+            Claim { bequest: donor.and_then(|it| it.meant.clone()), positions: vec![from], gain }
+        });
+        let mut claims = Vec::from_iter(claims);
+        let Some(first) = claims.iter().map(|it| it.positions[0]).min() else { return Ok(others) };
+        let first = first.max(Position(now.0.saturating_sub(MOST_REPLAYED)));
+        for placed in ledger.steps(first).take((now.0 - first.0) as usize) {
+            let placed = placed?;
+            let footprint = placed.step.footprint();
+            for Claim { gain, positions, .. } in &mut claims {
+                if positions[0] < placed.position && meets(&footprint, &gain.header) {
+                    positions.push(placed.position);
+                    if positions.len() > MOST_LOOKS {
+                        positions.remove(1);
+                    }
+                }
+            }
+        }
+        let positions = claims.iter().flat_map(|it| it.positions.iter().copied()).chain([now]);
+        let headers = claims.iter().map(|it| it.gain.header).collect();
+        let cuts = Cuts::read(ledger, &positions.collect(), headers, std::iter::empty())?;
+        let mut heirs = BTreeMap::<Name, (Vec<Match>, Vec<String>)>::new();
+        for claim in claims {
+            match claim.excuses(ledger, &cuts, now)? {
+                Some(excuses) => {
+                    let (entries, listed) = heirs.entry(claim.gain.id).or_default();
+                    if !entries.iter().any(|it| it.holds(&claim.gain.header)) {
+                        entries.extend(excuses);
+                    }
+                    listed.push(claim.gain.listed);
+                }
+                None => others.push(claim.gain),
+            }
+        }
+        let network = network_of(ledger)?;
+        for (id, (entries, listed)) in heirs {
+            let record = register.open.get_mut(&id).expect("it has gained");
+            let (whole, mut rest) = (record.tracked.fault.clone(), record.tracked.fault.clone());
+            rest.witness.addresses.retain(|it| !listed.contains(it));
+            record.excuse(entries, Some(&rest), &whole, &network);
+            let opened = record.tracked.opened.position;
+            if rest.witness.addresses.is_empty() && opened > since {
+                let verdicts = ledger.exceptions(opened..=now)?;
+                record.tracked.expected |= verdicts.values().all(|it| !it.unexpected);
+            }
+        }
+        Ok(others)
+    }
+
+    /// Whether a record excused the gain's finding. A loss that counts by its place stays there.
+    fn had(&self, record: &Record, Gain { id, header, witness, .. }: &Gain) -> bool {
+        let tracked = &record.tracked;
+        let lists =
+            |it: &Fault| listed_prefixes(&it.witness).any(|it| it.holds(header.family, header.dst));
+        let is_sample = tracked.fault.prefix_count() > tracked.fault.witness.addresses.len() as u64;
+        let place = witness.hops().last().filter(|_| witness.finding == Some(Row::At));
+        let is_there =
+            place.is_none_or(|it| tracked.fault.cause.starts_with(&format!("{} ", it.switch)));
+        let is_recent = tracked.cleared.as_ref().is_none_or(|at| at.position > self.through);
+        let earlier = self.before(record).filter(|it| is_recent && lists(it));
+        record.means(witness, header)
+            && is_there
+            && (lists(&tracked.fault) || earlier.is_some() || is_sample && tracked.id == *id)
+    }
+}
+
+impl Claim {
+    /// Those of the step that brought the finding, or the bequest if it has stood throughout.
+    fn excuses(
+        &self,
+        ledger: &Ledger,
+        cuts: &Cuts,
+        now: Position,
+    ) -> Result<Option<Vec<Match>>, Error> {
+        let Gain { header, witness, .. } = &self.gain;
+        let network = cuts.at[&now].oracle.network();
+        let end = witness.hops().last().and_then(|it| network.switch_id(&it.switch));
+        let is_own = |it: &Finding| match witness.finding.filter(|_| it.kind == Kind::BlackHole) {
+            Some(Row::DeadEnd) => it.row == Row::DeadEnd,
+            Some(_) => Some(&it.site) == end.map(Site::Switch).as_ref(),
+            None => true,
+        };
+        let own =
+            BTreeSet::from_iter(self.gain.findings(&cuts.at[&now]).into_iter().filter(is_own));
+        let mut pairs = self.positions.windows(2).rev();
+        let Some(&[_, brought]) =
+            pairs.find(|it| !own.is_subset(&self.gain.findings(&cuts.at[&it[0]])))
+        else {
+            return Ok(self.bequest.clone().filter(|_| !own.is_empty()));
+        };
+        let (placed, judgement) = (step_at(ledger, brought)?, &Judgement::default());
+        let given = Given::to(ledger, &placed)?;
+        let meant = Occasion { step: &placed.step, judgement, given, network }.meant_for(witness);
+        Ok(Some(meant).filter(|all| all.iter().any(|it| it.holds(header))))
+    }
+}

@@ -1,0 +1,167 @@
+//! Accounts for the destinations that a root cause gains with no verdict to show for it.
+//!
+//! Only a new finding makes a change unsafe. But a finding that stood can come to count, when its
+//! header is delivered somewhere, or get another root cause. If it was expected, it still is: see
+//! `heirs`. If it is a second outage of a cause that stood, it is an [`Addition`], and pages by itself.
+
+mod heirs;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_cluster::reads;
+use hopcheck_engine::Engine;
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Fault, Header, Kind, Moment, Name, Position, Violation};
+use hopcheck_oracle::Finding;
+use serde::{Deserialize, Serialize};
+
+use crate::cuts::{Cut, Cuts};
+use crate::moments::{before, moment_of};
+use crate::probes::listed_headers;
+use crate::register::{Record, Register, id_of};
+use crate::sieve::{Sieve, scope_of};
+use crate::{network_of, step_at};
+
+/// Destinations that one review looks at, times the network's switches.
+const MOST_WORK: usize = 500_000;
+/// A cause has so many additions at once, each with so many destinations.
+const MOST_ADDITIONS: usize = 16;
+const MOST_HEADERS: usize = crate::alerts::SHOWN_ADDRESSES;
+
+/// Destinations that joined a standing cause together, each as it was listed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Addition {
+    pub opened: Moment,
+    pub destinations: Vec<(Header, String)>,
+}
+
+/// What the open faults listed before a round.
+pub(crate) struct Listing {
+    through: Position,
+    audited: Option<Position>,
+    faults: BTreeMap<Name, Fault>,
+}
+
+/// A destination that a cause has, and didn't list before.
+struct Gain {
+    id: Name,
+    header: Header,
+    listed: String,
+    witness: Violation,
+}
+
+impl Listing {
+    pub fn of(register: &Register) -> Self {
+        let faults = register.open.iter().map(|(id, it)| {
+            let (fault, witness) = (&it.tracked.fault, &it.tracked.fault.witness);
+            let mut bare = Violation::new(witness.kind, witness.header.clone(), Vec::new());
+            bare.addresses.clone_from(&witness.addresses);
+            (id.clone(), Fault { witness: bare, cause: String::new(), prefixes: fault.prefixes })
+        });
+        Self { through: register.through, audited: register.audited, faults: faults.collect() }
+    }
+
+    /// What a record listed, unless it has opened since.
+    fn before(&self, Record { tracked, .. }: &Record) -> Option<&Fault> {
+        self.faults.get(&tracked.id).filter(|_| tracked.opened.position <= self.through)
+    }
+
+    /// Takes in what the register's faults have gained since, and drops the additions that are gone.
+    pub fn review(&self, ledger: &Ledger, register: &mut Register) -> Result<(), Error> {
+        let (network, now) = (network_of(ledger)?, register.through);
+        let is_audited = register.audited != self.audited;
+        let since = self.audited.filter(|_| is_audited).unwrap_or(self.through);
+        let since = since.max(ledger.oldest());
+        if since >= now {
+            return Ok(());
+        }
+        let (mut new, excusing) = (Vec::new(), heirs::excusing(register));
+        for (id, record) in &register.open {
+            let (witness, old) = (&record.tracked.fault.witness, self.before(record));
+            let own = listed_headers(witness, &network).filter(|(header, listed)| {
+                let is_meant = || excusing.iter().any(|it| it.means(witness, header));
+                !record.means(witness, header)
+                    && old.is_none_or(|it| !it.witness.addresses.contains(listed))
+                    && (old.is_some() && witness.kind == Kind::BlackHole || is_meant())
+            });
+            new.extend(own.enumerate().map(|(rank, it)| (rank, id.clone(), it.0, it.1.clone())));
+        }
+        new.sort_by_key(|it| it.0);
+        new.truncate(MOST_WORK / network.switch_slots().max(500));
+        let added = register.open.values().flat_map(|it| &it.additions);
+        let added = added.flat_map(|it| it.destinations.iter().map(|it| it.0));
+        let headers = Vec::from_iter(new.iter().map(|it| it.2).chain(added));
+        if headers.is_empty() {
+            return Ok(());
+        }
+        let mut engine = engine_for(ledger, now, headers)?;
+        let mut fault_of = |id: &Name, header: &Header| {
+            engine.faults_of(header).into_iter().find(|it| id_of(it) == *id)
+        };
+        for (id, record) in &mut register.open {
+            record.additions.retain_mut(|addition| {
+                addition.destinations.retain(|it| fault_of(id, &it.0).is_some());
+                !addition.destinations.is_empty()
+            });
+        }
+        let gains = new.into_iter().filter_map(|(_, id, header, listed)| {
+            Some(Gain { witness: fault_of(&id, &header)?.witness, id, header, listed })
+        });
+        let mut gains = self.inherit(ledger, register, since, gains.collect())?;
+        gains.retain(|it| {
+            it.witness.kind == Kind::BlackHole && self.before(&register.open[&it.id]).is_some()
+        });
+        add(ledger, register, since, gains)
+    }
+}
+
+/// Makes additions of the gains whose findings stood at `since`, but didn't count.
+fn add(
+    ledger: &Ledger,
+    register: &mut Register,
+    since: Position,
+    mut gains: Vec<Gain>,
+) -> Result<(), Error> {
+    let (now, headers) = (register.through, Vec::from_iter(gains.iter().map(|it| it.header)));
+    if gains.is_empty() {
+        return Ok(());
+    }
+    let cuts = Cuts::read(ledger, &[since, now].into(), headers.clone(), std::iter::empty())?;
+    gains.retain(|it| it.findings(&cuts.at[&now]).is_subset(&it.findings(&cuts.at[&since])));
+    if gains.is_empty() {
+        return Ok(());
+    }
+    let mut earlier = engine_for(ledger, since, headers)?;
+    let opened = match since.next() == now {
+        true => moment_of(&step_at(ledger, now)?, &*network_of(ledger)?, register.through_ms),
+        false => before(now, register.through_ms),
+    };
+    for Gain { id, header, listed, .. } in gains {
+        let had_one =
+            earlier.faults_of(&header).iter().any(|it| it.witness.kind == Kind::BlackHole);
+        let Some(record) = register.open.get_mut(&id).filter(|_| !had_one) else { continue };
+        let all = &mut record.additions;
+        if all.last().is_none_or(|it| it.opened != opened) && all.len() < MOST_ADDITIONS {
+            all.push(Addition { opened: opened.clone(), destinations: Vec::new() });
+        }
+        let last = all.last_mut().filter(|it| it.destinations.len() < MOST_HEADERS);
+        last.into_iter().for_each(|it| it.destinations.push((header, listed.clone())));
+    }
+    Ok(())
+}
+
+fn engine_for(ledger: &Ledger, position: Position, headers: Vec<Header>) -> Result<Engine, Error> {
+    let (scope, targets) = (scope_of(&headers), ledger.head().targets);
+    let mut sieve = Sieve::new(targets.is_empty().then_some(headers));
+    reads::engine_at(ledger, position, &scope, &targets, |op| sieve.keeps(op))
+}
+
+impl Gain {
+    /// Those of its topic from where its witness starts, whether or not an audit counts them.
+    fn findings(&self, Cut { oracle, .. }: &Cut) -> BTreeSet<Finding> {
+        let start =
+            self.witness.hops().next().and_then(|it| oracle.network().switch_id(&it.switch));
+        let all = oracle.findings_from(&self.header, start.as_slice()).into_iter();
+        all.filter(|it| (it.kind, it.intent.as_ref()) == self.witness.topic()).collect()
+    }
+}
