@@ -17,6 +17,36 @@ use crate::{network_of, step_at};
 /// A finding is looked for after so many of the last steps that touch its header.
 const MOST_LOOKS: usize = 16;
 
+/// A finding that no root cause has had is traced so far back, for an `expect`.
+const RECENT_STEPS: u64 = 20_000;
+
+/// What the latest steps expect, waivers and all.
+#[derive(Default)]
+pub(super) struct Lately {
+    after: Position,
+    entries: foldhash::HashSet<(Kind, Match)>,
+}
+
+impl Lately {
+    pub fn read(ledger: &Ledger, since: Position, now: Position) -> Result<Self, Error> {
+        let count = (now.0 - since.0).clamp(RECENT_STEPS, MOST_REPLAYED);
+        let mut own = Self {
+            after: Position(now.0.saturating_sub(count)).max(ledger.oldest()),
+            ..Self::default()
+        };
+        for placed in ledger.steps(own.after).take((now.0 - own.after.0) as usize) {
+            own.entries.extend(placed?.step.expectations().map(|it| (it.kind, it.matching)));
+        }
+        Ok(own)
+    }
+
+    /// Whether one of them, or of the records, holds the header for the witness's kind.
+    pub fn may_mean(&self, records: &[&Record], witness: &Violation, header: &Header) -> bool {
+        records.iter().any(|it| it.means(witness, header))
+            || self.entries.iter().any(|it| it.0 == witness.kind && it.1.holds(header))
+    }
+}
+
 /// The records that excuse anything: the open ones, and then those of this base that cleared last.
 pub(super) fn excusing(register: &Register) -> Vec<&Record> {
     let all = register.open.values().chain(register.cleared.iter().rev());
@@ -46,16 +76,20 @@ impl Listing {
         &self,
         ledger: &Ledger,
         register: &mut Register,
-        since: Position,
+        (since, lately): (Position, &Lately),
         gains: Vec<Gain>,
     ) -> Result<Vec<Gain>, Error> {
         let (now, excusing) = (register.through, excusing(register));
-        let (claimed, mut others): (Vec<_>, Vec<_>) = (gains.into_iter())
-            .partition(|it| excusing.iter().any(|own| own.means(&it.witness, &it.header)));
+        let (claimed, mut others): (Vec<_>, Vec<_>) =
+            (gains.into_iter()).partition(|it| lately.may_mean(&excusing, &it.witness, &it.header));
         let claims = claimed.into_iter().map(|gain| {
             let donor = excusing.iter().find(|it| self.had(it, &gain));
             let cleared = donor.and_then(|it| it.tracked.cleared.as_ref());
-            let from = cleared.map_or(since, |it| Position(it.position.0 - 1).max(ledger.oldest()));
+            let from = match cleared {
+                Some(at) => Position(at.position.0 - 1).max(ledger.oldest()),
+                None if donor.is_some() => since,
+                None => lately.after,
+            };
             Claim { bequest: donor.and_then(|it| it.meant.clone()), positions: vec![from], gain }
         });
         let mut claims = Vec::from_iter(claims);

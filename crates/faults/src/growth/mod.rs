@@ -15,6 +15,7 @@ use hopcheck_model::{Fault, Header, Kind, Moment, Name, Position, Violation};
 use hopcheck_oracle::Finding;
 use serde::{Deserialize, Serialize};
 
+use self::heirs::Lately;
 use crate::cuts::{Cut, Cuts};
 use crate::moments::{before, moment_of};
 use crate::probes::listed_headers;
@@ -66,6 +67,11 @@ impl Listing {
         self.faults.get(&tracked.id).filter(|_| tracked.opened.position <= self.through)
     }
 
+    /// Only a black hole can stand without counting.
+    fn may_add_to(&self, record: &Record) -> bool {
+        record.tracked.fault.witness.kind == Kind::BlackHole && self.before(record).is_some()
+    }
+
     /// Takes in what the register's faults have gained since, and drops the additions that are gone.
     pub fn review(&self, ledger: &Ledger, register: &mut Register) -> Result<(), Error> {
         let (network, now) = (network_of(ledger)?, register.through);
@@ -75,17 +81,23 @@ impl Listing {
         if since >= now {
             return Ok(());
         }
-        let (mut new, excusing) = (Vec::new(), heirs::excusing(register));
+        let mut new = Vec::new();
         for (id, record) in &register.open {
             let (witness, old) = (&record.tracked.fault.witness, self.before(record));
             let own = listed_headers(witness, &network).filter(|(header, listed)| {
-                let is_meant = || excusing.iter().any(|it| it.means(witness, header));
                 !record.means(witness, header)
                     && old.is_none_or(|it| !it.witness.addresses.contains(listed))
-                    && (old.is_some() && witness.kind == Kind::BlackHole || is_meant())
             });
             new.extend(own.enumerate().map(|(rank, it)| (rank, id.clone(), it.0, it.1.clone())));
         }
+        let lately =
+            if new.is_empty() { Lately::default() } else { Lately::read(ledger, since, now)? };
+        let excusing = heirs::excusing(register);
+        new.retain(|(_, id, header, _)| {
+            let record = &register.open[id];
+            self.may_add_to(record)
+                || lately.may_mean(&excusing, &record.tracked.fault.witness, header)
+        });
         new.sort_by_key(|it| it.0);
         new.truncate(MOST_WORK / network.switch_slots().max(500));
         let added = register.open.values().flat_map(|it| &it.additions);
@@ -107,10 +119,8 @@ impl Listing {
         let gains = new.into_iter().filter_map(|(_, id, header, listed)| {
             Some(Gain { witness: fault_of(&id, &header)?.witness, id, header, listed })
         });
-        let mut gains = self.inherit(ledger, register, since, gains.collect())?;
-        gains.retain(|it| {
-            it.witness.kind == Kind::BlackHole && self.before(&register.open[&it.id]).is_some()
-        });
+        let mut gains = self.inherit(ledger, register, (since, &lately), gains.collect())?;
+        gains.retain(|it| self.may_add_to(&register.open[&it.id]));
         add(ledger, register, since, gains)
     }
 }

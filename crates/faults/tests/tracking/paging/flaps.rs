@@ -107,3 +107,16 @@ fn an_expected_loss_stays_so_while_its_routes_are_cleaned_up_one_at_a_time() {
         }
     }
 }
+
+#[test]
+fn a_null_route_that_is_expected_while_its_prefix_is_down_stays_so_when_that_is_back() {
+    for mut scene in Scene::of_both_sizes() {
+        scene.world.submit("tor2", port("h", false));
+        assert_eq!(scene.audit(), 1);
+        let null = vec![route(HOSTS[0], "discard".into())];
+        scene.world.submit_expecting("spine1", null, json!({"dst": HOSTS[0]}));
+        assert_eq!(scene.audit(), 1);
+        scene.world.submit("tor2", port("h", true));
+        assert_eq!(scene.audit(), 0);
+    }
+}

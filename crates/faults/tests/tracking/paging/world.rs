@@ -30,6 +30,7 @@ const PREFIXES: [&str; 9] = [
     "10.0.0.3",
     "10.0.0.5",
 ];
+pub const SECOND_RACK: &str = PREFIXES[2];
 pub const LINK_SUBNETS: [&str; 2] = ["10.0.0.0", "10.0.0.4"];
 /// tor1 may translate it into one of tor2's.
 const OUTSIDE: &str = "10.0.0.8";
@@ -38,6 +39,10 @@ pub struct World {
     pub rng: StdRng,
     pub oracle: Oracle,
     pub waivers: Vec<Waiver>,
+    /// Whether host ports go down and up, while other harm comes and goes.
+    pub has_flaps: bool,
+    /// The rack whose host port is down.
+    down: Option<&'static str>,
     engine: Engine,
     targets: Targets,
     machine: LedgerMachine,
@@ -107,7 +112,20 @@ impl World {
             settings,
         );
         let (rng, (waivers, seqs, undos)) = (StdRng::seed_from_u64(seed), Default::default());
-        Self { rng, oracle, waivers, engine, targets, machine, _dir, entries: 4, seqs, undos }
+        Self {
+            rng,
+            oracle,
+            waivers,
+            has_flaps: false,
+            down: None,
+            engine,
+            targets,
+            machine,
+            _dir,
+            entries: 4,
+            seqs,
+            undos,
+        }
     }
 
     pub fn ledger(&self) -> Ledger {
@@ -147,6 +165,12 @@ impl World {
 
     /// Records a step. It returns that without the waivers, and its verdict.
     pub fn step(&mut self) -> (Step, Judgement) {
+        if self.has_flaps && self.rng.random_ratio(1, 3) {
+            let rack = self.down.unwrap_or(SWITCHES[self.rng.random_range(..2usize)]);
+            let ops = port("h", self.down.is_some());
+            self.down = self.down.xor(Some(rack));
+            return self.record(change(self.oracle.network(), rack, ops).into());
+        }
         let own = match self.rng.random_ratio(self.undos.len().min(4) as u32, 5) {
             true => self.random_mend(),
             false => self.random_harm(),
@@ -163,7 +187,7 @@ impl World {
         let text = json!({"kind": "black_hole", "match": matching}).to_string();
         let mut own = change(self.oracle.network(), switch, ops);
         own.expect.push(json::parse_expect(self.oracle.network(), text.as_bytes()).unwrap());
-        assert!(self.record(own.into()).1.is_expected());
+        assert!(!self.record(own.into()).1.unexpected);
     }
 
     fn record(&mut self, own: Step) -> (Step, Judgement) {
@@ -214,7 +238,8 @@ impl World {
     /// Some of it mends part of an earlier harm, or takes the place of its rules.
     fn random_harm(&mut self) -> Step {
         let (network, rng) = (self.oracle.network().clone(), &mut self.rng);
-        let switch = *SWITCHES.choose(rng).unwrap();
+        let any = *SWITCHES.choose(rng).unwrap();
+        let switch = self.down.filter(|_| rng.random_bool(0.5)).unwrap_or(any);
         let ports = if switch.starts_with("tor") { ["up1", "up2"] } else { ["t1", "t2"] };
         let mut dsts = PREFIXES;
         dsts.shuffle(rng);
@@ -230,7 +255,7 @@ impl World {
         if let Some(link) = network.links().choose(rng).filter(|_| rng.random_ratio(1, 8)) {
             step.edits.push(Edit::RemoveLink(link.map(|(switch, port)| (switch, port.clone()))));
         }
-        if self.rng.random_ratio(1, 4) {
+        if self.rng.random_ratio(if self.has_flaps { 2 } else { 1 }, 4) {
             let expect = self.random_expect();
             step.changes[0].expect.push(expect);
         }
