@@ -7,9 +7,10 @@ use crate::{Alarms, stored};
 
 /// Sends what is due at a time, with the log at a position, and returns whether each alert fires.
 fn send(outbox: &mut Outbox, register: &Register, (now_ms, stored): (u64, u64)) -> Vec<bool> {
-    // Alarms that began later than every fault answer for none.
-    let mut alarms = Alarms::default();
-    alarms.handle_progress(&Head { stored: Position(1_000_000), ..Head::default() }, now_ms);
+    // Alarms that have read past every fault answer for none.
+    let read =
+        serde_json::json!({"base": Base::default(), "through": 99, "deferred": {"through": 99}});
+    let alarms: Alarms = serde_json::from_value(read).unwrap();
     let mut register = register.clone();
     register.note_ages(&network());
     let register = &register;

@@ -34,11 +34,15 @@ pub const SECOND_RACK: &str = PREFIXES[2];
 pub const LINK_SUBNETS: [&str; 2] = ["10.0.0.0", "10.0.0.4"];
 /// tor1 may translate it into one of tor2's.
 const OUTSIDE: &str = "10.0.0.8";
+/// By the log's dates, steps are this far apart.
+const STEP_US: u64 = 2_000_000;
 
 pub struct World {
     pub rng: StdRng,
     pub oracle: Oracle,
     pub waivers: Vec<Waiver>,
+    /// As the log has them, with those that have ended.
+    granted: Vec<Waiver>,
     /// Whether host ports go down and up, while other harm comes and goes.
     pub has_flaps: bool,
     /// The rack whose host port is down.
@@ -116,6 +120,7 @@ impl World {
             rng,
             oracle,
             waivers,
+            granted: Vec::new(),
             has_flaps: false,
             down: None,
             engine,
@@ -159,8 +164,18 @@ impl World {
             withdrawn_by: None,
             is_for_unmodelled: false,
         };
-        self.waivers.push(waiver);
-        self.log(Entry::value("waivers", 3, &self.waivers));
+        self.waivers.push(waiver.clone());
+        self.granted.push(waiver);
+        self.log_waivers();
+    }
+
+    /// Those that are no longer in force ended with the last step.
+    fn log_waivers(&mut self) {
+        let now_us = self.ledger().head().position.0 * STEP_US;
+        for waiver in self.granted.iter_mut().filter(|it| !self.waivers.contains(it)) {
+            waiver.expires_us = waiver.expires_us.min(now_us);
+        }
+        self.log(Entry::value("waivers", 3, &self.granted));
     }
 
     /// Records a step. It returns that without the waivers, and its verdict.
@@ -191,6 +206,9 @@ impl World {
     }
 
     fn record(&mut self, own: Step) -> (Step, Judgement) {
+        if !self.granted.is_empty() {
+            self.log_waivers();
+        }
         let mut step = own.clone();
         for change in &mut step.changes {
             self.seqs[change.switch.index()] += 1;
@@ -203,7 +221,7 @@ impl World {
         self.oracle.apply(&step);
         let own = Step { entangled: step.entangled, ..own };
         let steps = vec![Placed { position, step: Arc::new(step), stamp: None }];
-        self.log(Entry::Batch(Batch { unix_us: position.0, steps }));
+        self.log(Entry::Batch(Batch { unix_us: position.0 * STEP_US, steps }));
         let exception: Option<(Position, _)> =
             (!judgement.is_safe()).then(|| (position, judgement.clone()));
         self.log(Entry::Verdicts { through: position, exceptions: Vec::from_iter(exception) });
