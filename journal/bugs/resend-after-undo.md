@@ -5,4 +5,4 @@
 - **Cause.** Only lines with a key were held against later changes.
 - **Fix.** Every gated repeat is. One with no key keeps its position and result, gains `"undone": true`, and exits with 2. Later lines of its own submission don't count.
 - **Tests.** `cli/late_copies.rs`, `python/tests/test_resends.py`.
-- **Cost.** The log keeps the submission of the last 65,000 gated steps (`gate.submissions.N`), which is one more page for each batch of them.
+- **Cost.** The log keeps the submission of each gated step, which is one more page for each batch of them.

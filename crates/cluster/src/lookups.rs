@@ -5,11 +5,14 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use hopcheck_gate::{KeyedLine, LookedUp, Lookup, Retried, Undoing};
+use hopcheck_gate::{KeyedLine, LookedUp, Lookup, Retried, Undoing, decode_shelved};
 use hopcheck_ledger::{Error, Ledger, Placement, Query, Record};
 use hopcheck_model::{
-    Change, Op, PortRoles, Position, Scope, Step, SwitchId, Tables, UnknownPorts, Verdict, Written,
+    Change, Op, PortRoles, Position, Scope, Shelf, Step, SwitchId, Tables, UnknownPorts, Verdict,
+    Written,
 };
+
+use crate::message::Attempt;
 
 /// For [`Output::ReadForGate`](crate::Output::ReadForGate).
 pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
@@ -24,6 +27,7 @@ pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
         Lookup::Inverse { id, change, through } => {
             LookedUp::Inverse(id, crate::inverses::inverse(ledger, change, through)?)
         }
+        Lookup::Shelved(keys) => LookedUp::Shelved(ledger.shelved(&keys)?),
         Lookup::Retries(retried) => LookedUp::Retries {
             verdicts: verdicts(ledger, &retried.turned_down)?,
             undoings: undoings(ledger, &retried)?,
@@ -67,51 +71,99 @@ pub(crate) fn undoing_of(
     step: Arc<Step>,
     through: Position,
 ) -> Result<Option<Undoing>, Error> {
-    let (turned_down, lines, submissions) = Default::default();
-    let retried =
-        Retried { turned_down, recorded: vec![(step, None)], lines, submissions, through };
+    let (turned_down, origin, lines) = Default::default();
+    let retried = Retried { turned_down, recorded: vec![(step, origin)], lines, through };
     Ok(undoings(ledger, &retried)?.remove(0))
 }
 
 fn undoings(ledger: &Ledger, retried: &Retried) -> Result<Vec<Option<Undoing>>, Error> {
     let mut by_switch: BTreeMap<SwitchId, Vec<Original>> = BTreeMap::new();
-    for (index, (step, line)) in retried.recorded.iter().enumerate() {
-        for original in originals(ledger, index, step, *line)? {
+    for (index, (step, origin)) in retried.recorded.iter().enumerate() {
+        for original in originals(ledger, index, step, *origin)? {
             by_switch.entry(original.changes[0].switch).or_default().push(original);
         }
     }
-    let mut undoings = vec![None; retried.recorded.len()];
+    let mut undoings: Vec<Option<Undoing>> = vec![None; retried.recorded.len()];
+    let mut lines = Lines { ledger, latest: &retried.lines, shelved: HashMap::default() };
     for (switch, originals) in by_switch {
         let first = originals.iter().map(|it| it.position).min().expect("it has one");
         let later = changes_at(ledger, switch, first.next()..=retried.through)?;
         let writers = Writers::of(&later);
         for original in originals {
-            let is_foreign = |(at, _): &&(Position, Change)| {
-                let submission_at = |at: Position| retried.submissions.get(&at.0);
-                let is_own = match original.line {
-                    Some(line) => retried.lines.get(at).is_some_and(|it| it.follows(line)),
-                    None => submission_at(*at)
-                        .is_some_and(|it| Some(it) == submission_at(original.position)),
-                };
-                *at > original.position && !is_own
-            };
-            let ops: Vec<&Op> = original.changes.iter().flat_map(|it| &it.ops).collect();
-            let suspects = writers.of_any(&ops).into_iter().map(|index| &later[index]);
-            if let Some((_, by)) = suspects.filter(is_foreign).find(|it| undoes(&it.1.ops, &ops)) {
-                let undone = original.changes[0].seq;
-                undoings[original.index] = Some(Undoing { switch, undone, by: by.seq });
+            if let Some(found) = original.undoing(&later, &writers, &mut lines)? {
+                let earlier = undoings[original.index];
+                undoings[original.index] =
+                    Some(Undoing { is_own: found.is_own && earlier.is_none(), ..found });
             }
         }
     }
     Ok(undoings)
 }
 
+/// Tells which line of which submission a step was.
+struct Lines<'a> {
+    ledger: &'a Ledger,
+    latest: &'a HashMap<u64, KeyedLine>,
+    shelved: HashMap<Position, Option<KeyedLine>>,
+}
+
+impl Lines<'_> {
+    /// A retry asks about many steps that are near each other.
+    const READ_AT_ONCE: u64 = 256;
+
+    /// `None` for a step that wasn't gated.
+    fn at(&mut self, position: Position) -> Result<Option<KeyedLine>, Error> {
+        if let Some(line) = self.latest.get(&position.0) {
+            return Ok(Some(*line));
+        }
+        if !self.shelved.contains_key(&position) {
+            let first = position.0 - position.0 % Self::READ_AT_ONCE;
+            let keys =
+                Vec::from_iter((first..first + Self::READ_AT_ONCE).map(|it| (Shelf::Lines, it)));
+            let lines =
+                self.ledger.shelved(&keys)?.into_iter().map(|it| Some(decode_shelved(&it?)));
+            self.shelved.extend((first..).map(Position).zip(lines));
+        }
+        Ok(self.shelved[&position])
+    }
+}
+
 /// One switch's part of a retried step.
 struct Original<'a> {
     index: usize,
-    line: Option<KeyedLine>,
+    /// The copy's.
+    origin: Attempt,
     position: Position,
     changes: Vec<&'a Change>,
+}
+
+impl<'a> Original<'a> {
+    /// The first change of another submission that undoes it, or else the last of its own.
+    fn undoing(
+        &self,
+        later: &[(Position, Change)],
+        writers: &Writers<'a>,
+        lines: &mut Lines,
+    ) -> Result<Option<Undoing>, Error> {
+        let ops: Vec<&Op> = self.changes.iter().flat_map(|it| &it.ops).collect();
+        let (switch, undone) = (self.changes[0].switch, self.changes[0].seq);
+        let undoing = |by: &Change, is_own| {
+            undoes(&by.ops, &ops).then_some(Undoing { switch, undone, by: by.seq, is_own })
+        };
+        let mut own = Vec::new();
+        let suspects = writers.of_any(&ops).into_iter().map(|index| &later[index]);
+        for (at, by) in suspects.filter(|(at, _)| *at > self.position) {
+            match lines.at(*at)? {
+                Some(line) if line.follows(self.origin.into()) => {}
+                Some(line) if lines.at(self.position)?.is_some_and(|it| line.follows(it)) => {
+                    own.push(by)
+                }
+                _ if let Some(found) = undoing(by, false) => return Ok(Some(found)),
+                _ => {}
+            }
+        }
+        Ok(own.into_iter().rev().find_map(|by| undoing(by, true)))
+    }
 }
 
 /// There are none if the step isn't what has its `seq`s, and it is then refused as any repeat is.
@@ -119,13 +171,13 @@ fn originals<'a>(
     ledger: &Ledger,
     index: usize,
     step: &'a Step,
-    line: Option<KeyedLine>,
+    origin: Attempt,
 ) -> Result<Vec<Original<'a>>, Error> {
     let mut parts = BTreeMap::new();
     for change in &step.changes {
         match ledger.find(change.switch, change.seq)? {
             Placement::Placed { position, digest } if digest == change.ops_digest() => {
-                let new = Original { index, line, position, changes: Vec::new() };
+                let new = Original { index, origin, position, changes: Vec::new() };
                 let part = parts.entry(change.switch).or_insert(new);
                 part.position = position;
                 part.changes.push(change);

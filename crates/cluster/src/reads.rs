@@ -34,6 +34,7 @@ pub fn inheritance(ledger: &Ledger) -> Result<Inheritance, Error> {
             .collect::<Result<_, _>>()?,
         seqs,
         turned_down: ledger.turned_down(),
+        shelf_filters: ledger.shelf_filters().clone(),
         head,
     })
 }

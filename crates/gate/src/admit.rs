@@ -129,7 +129,7 @@ impl<T: Clone> Gate<T> {
             return self.read_edit(candidate, view);
         }
         let is_numbered = candidate.turn.is_none();
-        if !is_numbered && let Some((_, before)) = self.memory.recorded(candidate.attempt) {
+        if !is_numbered && let Some((_, before)) = candidate.fate.recorded.get() {
             number(&mut candidate.step, |it| before.get(&it).copied().unwrap_or_default());
             self.tell_seqs(&candidate);
             self.repeat(candidate, view);

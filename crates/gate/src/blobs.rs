@@ -20,12 +20,15 @@ const ONCE_BARE: [&str; 5] = ["turned-down", "verdicts", "edits", "blind", "clas
 const MARK: [u8; 2] = [0x80, 0];
 
 pub fn read<T: DeserializeOwned>(blobs: &Blobs, name: &str) -> Option<T> {
-    let stored = &blobs.get(name)?[..];
+    Some(decode(name, blobs.get(name)?))
+}
+
+pub fn decode<T: DeserializeOwned>(name: &str, stored: &[u8]) -> T {
     let bytes = stored.strip_prefix(mark_of(name)).map_or(stored, |versioned| {
         let bytes = versioned.strip_prefix(&[VERSION]);
         bytes.unwrap_or_else(|| panic!("`{name}` was stored by a newer release"))
     });
-    Some(postcard::from_bytes(bytes).expect("the ledger checks its files"))
+    postcard::from_bytes(bytes).expect("the ledger checks its files")
 }
 
 pub fn write(name: &str, value: &impl Serialize) -> Blob {

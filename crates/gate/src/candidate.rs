@@ -3,21 +3,22 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use hopcheck_messages::Attempt;
 use hopcheck_model::{Change, Network, Position, Seq, Step, SwitchId, UnknownPorts};
 
 use crate::edit::Edit;
+use crate::memory::Fate;
 use crate::numbering::{Ahead, Turn};
-use crate::{Asker, KeyedLine, Moment, View};
+use crate::{Asker, Gate, Moment, View};
 
 pub struct Candidate<T> {
     pub step: Arc<Step>,
     pub asker: Asker<T>,
     /// The client's key, which is the same in each copy.
     pub attempt: u64,
-    /// What all the lines of its call share.
-    pub submission: u64,
-    /// Set if that is a user's.
-    pub keyed: Option<KeyedLine>,
+    pub fate: Arc<Fate>,
+    /// Which line of which submission it is, unless it is an edit or an undo.
+    pub origin: Attempt,
     /// Its ports that neither the network nor the tables know, once those have been read.
     pub unknown_ports: Option<Box<UnknownPorts>>,
     /// Counts the candidates in the order that they came.
@@ -48,17 +49,23 @@ pub enum Hold {
     Lifted,
 }
 
-impl<T> Candidate<T> {
+impl<T> Gate<T> {
     /// For one that has just come.
-    pub fn new(step: Step, asker: Asker<T>, attempt: u64, arrival: u64, view: &View<T>) -> Self {
-        Self {
+    pub(crate) fn new_candidate(
+        &mut self,
+        step: Step,
+        asker: Asker<T>,
+        attempt: u64,
+        view: &View<T>,
+    ) -> Candidate<T> {
+        Candidate {
             step: Arc::new(step),
             asker,
             attempt,
-            submission: attempt,
-            keyed: None,
+            fate: self.memory.fate(attempt),
+            origin: Attempt::default(),
             unknown_ports: None,
-            arrival,
+            arrival: self.queue.count_arrival(),
             came_at: view.last(),
             asked: Moment::of(view),
             hold: None,
@@ -70,7 +77,9 @@ impl<T> Candidate<T> {
             is_walked: false,
         }
     }
+}
 
+impl<T> Candidate<T> {
     pub fn changes(&self) -> &[Change] {
         &self.step.changes
     }

@@ -119,7 +119,7 @@ impl<T: Clone> Gate<T> {
             Fate::Yields
         } else if entry.is_suspect
             || blind_to(entry, view).is_some()
-            || self.memory.turned_down(candidate.attempt).is_some()
+            || candidate.fate.turned_down.get().is_some()
         {
             Fate::KeptBack
         } else {
@@ -196,11 +196,8 @@ impl<T: Clone> Gate<T> {
     pub(crate) fn place(&mut self, all: Vec<(Candidate<T>, Option<Judgement>)>, view: &View<T>) {
         for ((candidate, _), position) in all.iter().zip((view.last().0 + 1..).map(Position)) {
             self.queue.note_placed(candidate, position);
-            if let Some(line) = candidate.keyed {
-                self.memory.record_line(position, line);
-            }
             if matches!(candidate.asker, Asker::Changes(_)) {
-                self.memory.record_submission(position, candidate.submission);
+                self.memory.record_line(position, candidate.origin.into());
             }
             if candidate.turn.is_some() {
                 self.memory.record(candidate.attempt, (position, seqs_before(&candidate.step)));

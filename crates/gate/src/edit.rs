@@ -28,7 +28,7 @@ impl<T: Clone> Gate<T> {
         let (Some(edit), &Asker::Edit(id)) = (&mut candidate.edit, &candidate.asker) else {
             return Some(candidate);
         };
-        if let Some(&(position, _)) = self.memory.recorded(candidate.attempt) {
+        if let Some(&(position, _)) = candidate.fate.recorded.get() {
             self.out.actions.push(Action::EditRepeats(id, position));
             return None;
         }

@@ -1,5 +1,6 @@
 //! The gate's state, and the events that it takes.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use hopcheck_messages::{Attempt, EditFile, HeldStatus};
@@ -24,8 +25,8 @@ use crate::typos::{DryRun, PortChecks};
 use crate::undo::Undos;
 use crate::walks::Walks;
 use crate::{
-    Action, Answered, Asker, Blobs, EditId, KeyedLine, LookedUp, Moment, Pace, Trial, TrialId,
-    View, cycles, stray,
+    Action, Answered, Asker, Blobs, EditId, LookedUp, Moment, Pace, Trial, TrialId, View, cycles,
+    stray,
 };
 
 pub struct Gate<T> {
@@ -38,7 +39,7 @@ pub struct Gate<T> {
     pub(crate) reservation: Reservation,
     pub(crate) walks: Walks,
     pub(crate) dry_runs: DryRuns<T>,
-    pub(crate) memory: Memory,
+    pub memory: Memory,
     pub(crate) retries: Retries<T>,
     pub(crate) port_checks: PortChecks<T>,
     pub(crate) undos: Undos<T>,
@@ -112,10 +113,8 @@ impl<T: Clone> Gate<T> {
             );
             self.out.refuse(asker, problem);
         } else {
-            let Attempt { submission, line, has_key } = attempt;
-            let keyed = has_key.then_some(KeyedLine { key: submission, line });
-            let new = Candidate::new(step, asker, id, self.queue.count_arrival(), view);
-            self.enqueue(Candidate { submission, keyed, ..new });
+            let new = self.new_candidate(step, asker, id, view);
+            self.enqueue(Candidate { origin: attempt, ..new });
         }
     }
 
@@ -158,8 +157,7 @@ impl<T: Clone> Gate<T> {
     pub fn handle_edit(&mut self, id: EditId, file: EditFile, view: &View<T>) {
         let attempt = file.attempt;
         let edit = Edit { file, network: view.network.clone(), waived: Vec::new() };
-        let arrival = self.queue.count_arrival();
-        let new = Candidate::new(Step::default(), Asker::Edit(id), attempt, arrival, view);
+        let new = self.new_candidate(Step::default(), Asker::Edit(id), attempt, view);
         self.enqueue(Candidate { edit: Some(edit.into()), ..new });
     }
 
@@ -182,6 +180,7 @@ impl<T: Clone> Gate<T> {
     pub fn handle_looked_up(&mut self, looked_up: LookedUp, view: &View<T>) {
         match looked_up {
             LookedUp::Ports(left) => self.finish_port_checks(left, view),
+            LookedUp::Shelved(values) => self.memory.shelves.handle_recalled(values),
             LookedUp::Inverse(id, inverse) => self.finish_inverse(id, inverse, view),
             LookedUp::Retries { verdicts, undoings } => {
                 self.finish_retries(verdicts, undoings, view)
@@ -286,17 +285,24 @@ impl<T: Clone> Gate<T> {
 }
 
 /// A line would otherwise wait for ever for one that comes later in its own step.
-fn sort_by_seq<T>(changes: &mut [(T, Change)]) {
+fn sort_by_seq<T, C: Borrow<Change>>(changes: &mut [(T, C)]) {
     // One with no `seq` has only its place in the file to go by.
-    if changes.iter().any(|(_, change)| change.seq == Seq(0)) {
+    if changes.iter().any(|(_, change)| change.borrow().seq == Seq(0)) {
         return;
     }
     let mut last = foldhash::HashMap::default();
     let mut is_next =
         |it: &Change| last.insert(it.switch, it.seq).is_none_or(|last| last <= it.seq);
-    if changes.len() > 1 && !changes.iter().all(|(_, change)| is_next(change)) {
-        changes.sort_by_key(|(_, change)| (change.switch, change.seq));
+    if changes.len() > 1 && !changes.iter().all(|(_, change)| is_next(change.borrow())) {
+        changes.sort_by_key(|(_, change)| (change.borrow().switch, change.borrow().seq));
     }
+}
+
+/// The number that [`Memory`] knows a gated step by.
+pub fn attempt_of_step<'a>(attempt: Attempt, changes: impl Iterator<Item = &'a Change>) -> u64 {
+    let mut changes: SmallVec<[_; 1]> = changes.map(|it| ((), it)).collect();
+    sort_by_seq(&mut changes);
+    attempt_id(attempt, changes.into_iter().map(|it| it.1))
 }
 
 /// Makes a key that is used again for another step name another attempt.

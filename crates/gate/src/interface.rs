@@ -9,7 +9,7 @@ use hopcheck_model::{
 use hopcheck_order::Sequencer;
 use smallvec::SmallVec;
 
-use crate::{BlindSpots, Blob, Lookup, Spots, Trial, Tried};
+use crate::{BlindSpots, Blob, Lookup, Shelving, Spots, Trial, Tried};
 
 /// The log's order as it stands. All but `committed` is as of the last step placed.
 pub struct View<'a, T> {
@@ -76,6 +76,8 @@ pub enum Action<T> {
     Forget(TrialId),
     /// Log these after every step placed so far.
     Log(Vec<Blob>),
+    /// Log the values and delete their page, as one entry, and then call `Memory::handle_shelved`.
+    Shelve(Shelving),
     /// Give these answers once all that is logged so far, and one entry more, is committed. That
     /// shows that this node led when they were decided, so that no acknowledged change can be missing
     /// from their cut.

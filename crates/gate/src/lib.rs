@@ -11,7 +11,8 @@
 //!
 //! A candidate that screening finds unsafe leaves the line, and `explain` works out its verdict. So
 //! does a `slow` one, which comes back if it passes. A `dry_run` is judged like a line, but never
-//! placed. A candidate uses up nothing until it is placed, so a new leader needs only `memory`.
+//! placed. A candidate uses up nothing until it is placed, so a new leader needs only `memory`,
+//! whose older part is on the ledger's `shelves`.
 //!
 //! `retries`, `typos` and `undo` need what only the ledger has, and wait for a `lookup`.
 
@@ -34,7 +35,6 @@ mod memory;
 mod missing;
 mod names;
 mod numbering;
-mod orders;
 mod owners;
 mod queue;
 mod refused;
@@ -42,6 +42,7 @@ mod reservation;
 mod retries;
 mod ring;
 mod round;
+mod shelves;
 mod slow;
 mod spots;
 mod trial;
@@ -51,12 +52,13 @@ mod walks;
 
 pub use blind::{BlindSpots, Repeat};
 pub use blobs::{Blob, Blobs};
-pub use gate::Gate;
+pub use gate::{Gate, attempt_of_step};
 pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};
 pub use lookup::{KeyedLine, LookedUp, Lookup, Retried, Undoing};
+pub use memory::Memory;
 pub use names::stray;
-pub use orders::Orders;
-pub use refused::{Ground, RefusedLines};
+pub use refused::Ground;
+pub use shelves::{Shelving, decode as decode_shelved};
 pub use spots::{Moment, Spots};
 pub use trial::{Packed, Role, Trial, Tried, entangle};
 pub use undo::{inverse_change, not_recorded};

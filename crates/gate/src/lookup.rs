@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::HashMap;
+use hopcheck_messages::Attempt;
 use hopcheck_model::{
-    Inverse, Network, PortRoles, Position, Seq, Step, SwitchId, UnknownPorts, Verdict,
+    Inverse, Network, PortRoles, Position, Seq, ShelfKey, Step, SwitchId, UnknownPorts, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,7 @@ pub enum Lookup {
         wants_roles: bool,
     },
     Retries(Retried),
+    Shelved(Vec<ShelfKey>),
     /// What takes a change back, as of a position.
     Inverse {
         id: EditId,
@@ -30,15 +33,14 @@ pub struct Retried {
     /// Numbers in the history of turned-down steps.
     pub turned_down: Vec<u64>,
     /// Steps whose `seq`s are used up.
-    pub recorded: Vec<(Arc<Step>, Option<KeyedLine>)>,
-    /// What has been recorded under their keys, up to `through`. Nothing later counts.
-    pub lines: HashMap<Position, KeyedLine>,
-    /// For those with no key, the submission of each gated step by its position.
-    pub submissions: HashMap<u64, u64>,
+    pub recorded: Vec<(Arc<Step>, Attempt)>,
+    /// By position, the latest gated steps. The others are shelved.
+    pub lines: HashMap<u64, KeyedLine>,
+    /// Nothing later counts.
     pub through: Position,
 }
 
-/// One line of a submission that has a key.
+/// One line of a submission, whose key is a user's or a random one. This is a stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyedLine {
     pub key: u64,
@@ -52,7 +54,11 @@ pub enum LookedUp {
     /// base is being loaded.
     Ports(Option<(UnknownPorts, PortRoles)>),
     /// One for each that was asked about. A verdict is absent if it is no longer retained.
-    Retries { verdicts: Vec<Option<Verdict>>, undoings: Vec<Option<Undoing>> },
+    Retries {
+        verdicts: Vec<Option<Verdict>>,
+        undoings: Vec<Option<Undoing>>,
+    },
+    Shelved(Vec<Option<Bytes>>),
     /// `None` if the change isn't recorded, or is no longer retained.
     Inverse(EditId, Option<Inverse>),
 }
@@ -63,6 +69,8 @@ pub struct Undoing {
     pub switch: SwitchId,
     pub undone: Seq,
     pub by: Seq,
+    /// Both were lines of one submission, and no other has altered anything.
+    pub is_own: bool,
 }
 
 impl Undoing {
@@ -71,6 +79,12 @@ impl Undoing {
         format!(
             "it was recorded as {name} seq {undone}, which seq {by} has since undone or replaced"
         )
+    }
+}
+
+impl From<Attempt> for KeyedLine {
+    fn from(attempt: Attempt) -> Self {
+        Self { key: attempt.submission, line: attempt.line }
     }
 }
 

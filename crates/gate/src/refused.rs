@@ -1,14 +1,10 @@
 //! Keeps a refusal true.
 //!
 //! A paused gateway may deliver its copy of a line long after the sender was refused through another.
-//! By then the ground may have gone, so the latest such refusals are logged, and hold for every copy.
+//! By then the ground may have gone, so such refusals are logged, and hold for every copy.
 
-use hopcheck_messages::Sending;
 use hopcheck_order::Refusal;
 use serde::{Deserialize, Serialize};
-
-use crate::blobs::{Blob, Blobs};
-use crate::ring::Ring;
 
 const AGAIN: &str = "send it again, under a new key if it has one";
 
@@ -44,26 +40,5 @@ impl Ground {
             Self::OtherOps => Refusal::OtherOps.to_string(),
             Self::Cycle => Refusal::Cycle.to_string(),
         }
-    }
-}
-
-pub struct RefusedLines(Ring<Ground>);
-
-impl RefusedLines {
-    pub fn new(blobs: &Blobs) -> Self {
-        Self(Ring::read(blobs, "gate.refused"))
-    }
-
-    pub fn ground(&self, sending: Sending) -> Option<Ground> {
-        self.0.index.get(&sending).copied()
-    }
-
-    /// Answer the line only once [`Self::take_blobs`] are committed.
-    pub fn insert(&mut self, sending: Sending, ground: Ground) {
-        self.0.insert(sending, ground, 1);
-    }
-
-    pub fn take_blobs(&mut self) -> Vec<Blob> {
-        self.0.take_blobs()
     }
 }

@@ -5,30 +5,49 @@
 //! a later change has undone it, `safe` would be a claim that nobody has checked, and it is refused.
 //! With no key it keeps its verdict, which says so. Each waits for the log, or a deposed leader could
 //! miss the change that has undone it.
+//!
+//! A later line of its first submission excuses it only if that is sent again too. A key says so. With
+//! none, the copy waits a moment to see.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_messages::Answer;
-use hopcheck_model::{Step, Verdict};
+use hopcheck_messages::{Answer, Attempt};
+use hopcheck_model::{Seq, Step, SwitchId, Verdict};
 
 use crate::candidate::Candidate;
 use crate::{Action, Asker, Gate, KeyedLine, Lookup, Retried, Undoing, View};
 
 const FORGOTTEN: &str = "the gate has turned this attempt down, and no longer retains its verdict; \
                          submit it under a new key";
+/// How long a copy waits for the line that has undone it. Its sender may be waiting for the answer.
+const SEQUEL_US: u64 = 2_000_000;
 
 /// One look-up is under way at a time, and serves all that waited for it.
 pub struct Retries<T> {
     waiting: Copies<T>,
     asked: Option<Copies<T>>,
+    /// By their submission and the change that it has yet to send again.
+    doubted: BTreeMap<(u64, SwitchId, Seq), Vec<Doubted<T>>>,
+    next_expiry_us: u64,
+}
+
+/// With the time until which it waits.
+type Doubted<T> = (Resent<T>, Undoing, u64);
+
+/// A copy of a recorded step.
+struct Resent<T> {
+    asker: Asker<T>,
+    step: Arc<Step>,
+    origin: Attempt,
 }
 
 struct Copies<T> {
     /// Each with the number of its verdict in the history.
     turned_down: Vec<(Asker<T>, u64)>,
     /// Those whose switches have later changes.
-    recorded: Vec<(Asker<T>, Arc<Step>, Option<KeyedLine>)>,
-    latest: Vec<(Asker<T>, Arc<Step>)>,
+    recorded: Vec<Resent<T>>,
+    latest: Vec<Resent<T>>,
 }
 
 impl<T> Copies<T> {
@@ -43,14 +62,14 @@ impl<T> Copies<T> {
 
 impl<T> Retries<T> {
     pub fn new() -> Self {
-        Self { waiting: Copies::new(), asked: None }
+        Self { waiting: Copies::new(), asked: None, doubted: BTreeMap::new(), next_expiry_us: 0 }
     }
 }
 
 impl<T: Clone> Gate<T> {
     /// Gives the candidate back, unless its attempt has been turned down.
     pub(crate) fn unless_turned_down(&mut self, candidate: Candidate<T>) -> Option<Candidate<T>> {
-        let Some(number) = self.memory.turned_down(candidate.attempt) else {
+        let Some(&number) = candidate.fate.turned_down.get() else {
             return Some(candidate);
         };
         self.retries.waiting.turned_down.push((candidate.asker, number));
@@ -60,27 +79,26 @@ impl<T: Clone> Gate<T> {
     /// For a candidate whose `seq`s are used up.
     pub(crate) fn repeat(&mut self, candidate: Candidate<T>, view: &View<T>) {
         let has_later = candidate.seqs().any(|(switch, seq)| seq < view.placed_seq(switch));
-        let Candidate { asker, step, keyed, .. } = candidate;
-        match has_later {
-            true => self.retries.waiting.recorded.push((asker, step, keyed)),
-            false => self.retries.waiting.latest.push((asker, step)),
-        }
+        let Candidate { asker, step, origin, .. } = candidate;
+        let Copies { recorded, latest, .. } = &mut self.retries.waiting;
+        if has_later { recorded } else { latest }.push(Resent { asker, step, origin });
     }
 
     pub(crate) fn ask_about_retries(&mut self, view: &View<T>) {
-        let Retries { waiting, asked } = &mut self.retries;
-        if asked.is_some() || waiting.is_empty() {
+        if self.retries.asked.is_some() {
+            return;
+        }
+        self.give_up_on_sequels(view);
+        let Retries { waiting, asked, .. } = &mut self.retries;
+        if waiting.is_empty() {
             return;
         }
         let copies = asked.insert(std::mem::replace(waiting, Copies::new()));
-        let keys =
-            copies.recorded.iter().filter_map(|(.., line)| Some(line.as_ref()?.key)).collect();
-        let lacks_key = copies.recorded.iter().any(|(.., line)| line.is_none());
+        let needs_lines = !copies.recorded.is_empty();
         self.out.actions.push(Action::LookUp(Lookup::Retries(Retried {
             turned_down: copies.turned_down.iter().map(|(_, number)| *number).collect(),
-            recorded: copies.recorded.iter().map(|(_, step, line)| (step.clone(), *line)).collect(),
-            lines: self.memory.lines_under(&keys),
-            submissions: if lacks_key { self.memory.submissions() } else { Default::default() },
+            recorded: copies.recorded.iter().map(|it| (it.step.clone(), it.origin)).collect(),
+            lines: if needs_lines { self.memory.latest_lines() } else { Default::default() },
             through: view.last(),
         })));
     }
@@ -98,21 +116,65 @@ impl<T: Clone> Gate<T> {
                 None => self.out.refuse(asker, FORGOTTEN),
             }
         }
-        let repeat = |asker: Asker<T>, step| Action::Repeat(asker.tags().into(), step);
-        for ((asker, step, keyed), undoing) in copies.recorded.into_iter().zip(undoings) {
-            if let Some(undoing) = undoing {
-                let anew = if keyed.is_some() { "under a new key" } else { "as a new change" };
-                let how = undoing.describe(view.network);
-                let why = format!("{how}; don't install it, or have it judged afresh {anew}");
-                if keyed.is_some() {
-                    self.out.refuse(asker, why);
-                    continue;
+        let recorded = copies.recorded.into_iter().zip(undoings);
+        for (copy, undoing) in recorded.chain(copies.latest.into_iter().map(|it| (it, None))) {
+            self.excuse_those_before(&copy, view);
+            match undoing {
+                Some(it) if it.is_own && !copy.origin.has_key => {
+                    let doubted =
+                        self.retries.doubted.entry((copy.origin.submission, it.switch, it.by));
+                    doubted.or_default().push((copy, it, view.now_us + SEQUEL_US));
                 }
-                let tell = |tag: &T| Action::Tell(tag.clone(), Answer::Undone(why.clone()));
-                self.out.actions.extend(asker.tags().iter().map(tell));
+                _ => self.answer_resent(copy, undoing, view),
             }
-            self.out.actions.push(repeat(asker, step));
         }
-        self.out.actions.extend(copies.latest.into_iter().map(|(asker, step)| repeat(asker, step)));
+    }
+
+    /// Answers the copies that waited for this one.
+    fn excuse_those_before(&mut self, copy: &Resent<T>, view: &View<T>) {
+        let line = KeyedLine::from(copy.origin);
+        for change in &copy.step.changes {
+            let waiting = self.retries.doubted.remove(&(line.key, change.switch, change.seq));
+            for (earlier, undoing, _) in waiting.into_iter().flatten() {
+                let is_excused = line.follows(earlier.origin.into());
+                self.answer_resent(earlier, Some(undoing).filter(|_| !is_excused), view);
+            }
+        }
+    }
+
+    /// Answers the copies that have waited long enough, unless the line has come and has yet to be looked up.
+    fn give_up_on_sequels(&mut self, view: &View<T>) {
+        let Retries { waiting, doubted, next_expiry_us, .. } = &mut self.retries;
+        if doubted.is_empty() || view.now_us < *next_expiry_us {
+            return;
+        }
+        *next_expiry_us = view.now_us + SEQUEL_US / 20;
+        let copies = waiting.recorded.iter().chain(&waiting.latest).map(|it| (it.origin, &it.step));
+        let all = copies.chain(self.queue.ready.iter().map(|it| (it.origin, &it.step)));
+        let come: foldhash::HashSet<_> = all
+            .flat_map(|(origin, step)| {
+                step.changes.iter().map(move |it| (origin.submission, it.switch, it.seq))
+            })
+            .collect();
+        let over = doubted
+            .extract_if(.., |awaited, all| all[0].2 <= view.now_us && !come.contains(awaited));
+        for (copy, undoing, _) in Vec::from_iter(over.flat_map(|(_, all)| all)) {
+            self.answer_resent(copy, Some(undoing), view);
+        }
+    }
+
+    fn answer_resent(&mut self, copy: Resent<T>, undoing: Option<Undoing>, view: &View<T>) {
+        let Resent { asker, step, origin } = copy;
+        if let Some(undoing) = undoing {
+            let anew = if origin.has_key { "under a new key" } else { "as a new change" };
+            let how = undoing.describe(view.network);
+            let why = format!("{how}; don't install it, or have it judged afresh {anew}");
+            if origin.has_key {
+                return self.out.refuse(asker, why);
+            }
+            let tell = |tag: &T| Action::Tell(tag.clone(), Answer::Undone(why.clone()));
+            self.out.actions.extend(asker.tags().iter().map(tell));
+        }
+        self.out.actions.push(Action::Repeat(asker.tags().into(), step));
     }
 }

@@ -58,8 +58,7 @@ pub fn inverse_change(inverse: Inverse, seq: Seq, network: &Network) -> (Change,
 impl<T: Clone> Gate<T> {
     pub fn handle_undo(&mut self, id: EditId, switch: SwitchId, undo: Undo, view: &View<T>) {
         let Undo { seq, attempt, sender, .. } = undo;
-        let arrival = self.queue.count_arrival();
-        let candidate = Candidate::new(Step::default(), Asker::Edit(id), attempt, arrival, view);
+        let candidate = self.new_candidate(Step::default(), Asker::Edit(id), attempt, view);
         let Some(candidate) = self.unless_decided(id, candidate) else { return };
         let (later, inverse) = Default::default();
         self.ask_for_inverse(id, Pending { candidate, switch, seq, sender, later, inverse }, view);
@@ -119,7 +118,7 @@ impl<T: Clone> Gate<T> {
 
     /// Gives the candidate back, unless a copy of it has been recorded or refused.
     fn unless_decided(&mut self, id: EditId, candidate: Candidate<T>) -> Option<Candidate<T>> {
-        if let Some(&(position, _)) = self.memory.recorded(candidate.attempt) {
+        if let Some(&(position, _)) = candidate.fate.recorded.get() {
             self.out.actions.push(Action::EditRepeats(id, position));
             return None;
         }

@@ -30,7 +30,10 @@ pub(crate) struct Archive {
 pub(crate) struct Present {
     pub stored: Position,
     pub elapsed_us: u64,
-    pub has_turned_down_none: bool,
+    /// How long it is known to have been since `elapsed_us` last moved.
+    pub quiet_us: u64,
+    /// None has been turned down or shelved.
+    pub has_no_attempts: bool,
 }
 
 pub(crate) fn total<'a>(
@@ -86,9 +89,10 @@ impl Archive {
             let outlived =
                 age >= settings.time && total(later, |it| it.changes) >= settings.changes;
             let too_large = total(self.parts(), |it| it.bytes) > settings.max_bytes;
-            let needed = through > present.stored || age < settings.rewind;
+            let may_rewind = age + Duration::from_micros(present.quiet_us) < settings.rewind;
+            let needed = through > present.stored || may_rewind;
             // A checkpoint that replaces just a base's segments costs no history.
-            let is_free = through == Position(0) && present.has_turned_down_none;
+            let is_free = through == Position(0) && present.has_no_attempts;
             if !is_free && (needed || !(outlived || too_large)) {
                 return;
             }

@@ -21,7 +21,7 @@ use crate::run::{Run, Writes};
 use crate::state::{Sealed, State};
 use crate::store::Store;
 use crate::terms::{Indexer, Sorted};
-use crate::{Error, Ledger, Record, Settings};
+use crate::{Error, Ledger, Record, Settings, shelves};
 
 /// The sealed segments that may wait, beside the one being written.
 const BACKLOG: usize = 4;
@@ -185,6 +185,7 @@ impl Worker {
         part.index.turned_down_terms = index(sealed.recent.records(true), |_| {})?
             .sort()
             .write(&mut part.file, runs_per_block)?;
+        part.index.shelves = shelves::write(&sealed.recent.shelved, &mut part.file)?;
         part.finish()
     }
 
@@ -200,8 +201,10 @@ impl Worker {
         }
     }
 
-    /// Writes a checkpoint if one is due, and says whether it was.
+    /// Writes a checkpoint if one is due, and says whether it was. The shelves' filters share its
+    /// thread, since nothing waits for those either.
     fn store_checkpoint(&self) -> Result<bool, Error> {
+        self.ledger.renew_full_filters()?;
         let state = self.ledger.state();
         let due = state.checkpoint_is_due(self.ledger.settings());
         let Some(parts) = due.then(|| state.archive.latest_runs()) else { return Ok(false) };
@@ -241,7 +244,8 @@ impl Worker {
         let present = Present {
             stored: state.head.stored,
             elapsed_us: state.clock.elapsed_us,
-            has_turned_down_none: state.turned_down == 0,
+            quiet_us: state.shelved_at_us.saturating_sub(state.clock.last_unix_us.unwrap_or(0)),
+            has_no_attempts: state.turned_down == 0 && self.ledger.shelf_filters().is_empty(),
         };
         // This keeps the files until the lock is gone, since removing one can take long.
         let untrimmed = archive.clone();

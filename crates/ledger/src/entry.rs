@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopcheck_model::{Judgement, Name, Network, Notice, Outline, Position, Step, Verdict};
+use hopcheck_model::{Judgement, Name, Network, Notice, Outline, Position, Shelf, Step, Verdict};
 use hopcheck_order::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,8 @@ pub enum Entry {
     TurnedDown(Vec<TurnedDown>),
     /// Entries, other than batches, that a change of leader mustn't come between.
     Together(Vec<Entry>),
+    /// Values that the gate no longer keeps in memory, for [`Ledger::shelved`](crate::Ledger::shelved).
+    Shelve { unix_us: u64, shelf: Shelf, values: Vec<(u64, Bytes)> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

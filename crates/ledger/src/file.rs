@@ -15,9 +15,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Error;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"hcledger");
-const FORMAT_VERSION: u64 = 2;
-/// Format 2 added fields at the end of each kind of root. This is how they are spelled when empty.
-const ADDED_SINCE_FORMAT_1: [u8; 3] = [0; 3];
+const FORMAT_VERSION: u64 = 3;
+/// Formats 2 and 3 added fields at the end of the roots. This is how they are spelled when empty.
+const ADDED_SINCE_FORMAT_1: [u8; 4] = [0; 4];
 
 /// The root's four numbers, the version, the magic, and a checksum of those six.
 const TRAILER_BYTES: usize = 7 * 8;
@@ -135,7 +135,7 @@ impl FileReader {
     pub fn read_root<T: DeserializeOwned>(&self) -> Result<T, Error> {
         let (root, version) = self.trailer()?;
         let mut bytes = self.read_bytes(root)?;
-        if version == 1 {
+        if version < FORMAT_VERSION {
             bytes.extend(ADDED_SINCE_FORMAT_1);
         }
         postcard::from_bytes(&bytes).map_err(|error| Error::damaged(&self.path, error))

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::archive::total;
 use crate::state::State;
-use crate::{Head, Progress, Settings};
+use crate::{Head, Progress, Settings, ShelfFilters};
 
 /// Reads what has been applied. Cheap to clone.
 ///
@@ -25,6 +25,7 @@ struct Shared {
     stuck_from: Mutex<Option<Instant>>,
     /// Each [`HeldHistory`] has a clone.
     holds: Arc<()>,
+    shelf_filters: ShelfFilters,
 }
 
 /// While one lives, retention drops nothing.
@@ -51,6 +52,7 @@ impl Ledger {
             settings,
             stuck_from: Mutex::default(),
             holds: Arc::default(),
+            shelf_filters: ShelfFilters::default(),
         }))
     }
 
@@ -103,6 +105,10 @@ impl Ledger {
     /// The number of the last step that the gate turned down.
     pub fn turned_down(&self) -> u64 {
         self.state().turned_down
+    }
+
+    pub fn shelf_filters(&self) -> &ShelfFilters {
+        &self.0.shelf_filters
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {

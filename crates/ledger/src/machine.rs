@@ -20,6 +20,7 @@ use crate::pages::Stream;
 use crate::part::Summary;
 use crate::placings::Placing;
 use crate::run::Writes;
+use crate::shelf_filters::Filters;
 use crate::state::{Awaited, Sealed, State};
 use crate::store::Store;
 use crate::{
@@ -28,6 +29,8 @@ use crate::{
 
 /// The memory that an operation takes on its way to a file, beyond its bytes in the entry.
 const OP_BYTES: usize = 40;
+/// The same for a shelved value.
+const SHELVED_BYTES: usize = 96;
 
 /// The ledger's writing end, which the log drives.
 pub struct LedgerMachine {
@@ -93,7 +96,9 @@ impl Machine for LedgerMachine {
         let dir = self.dir.join(self.restores.to_string());
         let store = Store::create(dir, self.ledger.progress_sender().clone())?;
         let state = snapshot.map(|snapshot| manifest::restore(snapshot, &store)).transpose()?;
-        let replaced = std::mem::replace(&mut *self.ledger.state(), state.unwrap_or_default());
+        let state = state.unwrap_or_default();
+        self.ledger.shelf_filters().replace(Filters::of(&state.archive.segments)?);
+        let replaced = std::mem::replace(&mut *self.ledger.state(), state);
         drop(replaced);
         let background = Background::start(&self.ledger, &store)?;
         let ledger = self.ledger.clone();
@@ -202,6 +207,12 @@ impl Session {
                     let number = Position(state.turned_down);
                     state.open.turned_down.push_encoded(number, [&record, &[]], page_bytes);
                 }
+            }
+            (Entry::Shelve { unix_us, shelf, values }, _) => {
+                open.bytes += values.len() * SHELVED_BYTES;
+                ledger.shelf_filters().extend(values.iter().map(|(id, _)| (shelf, *id)));
+                state.open.shelved.extend(values.into_iter().map(|(id, it)| ((shelf, id), it)));
+                state.shelved_at_us = unix_us;
             }
             (Entry::Together(entries), _) => {
                 let share = bytes.div_ceil(entries.len().max(1));

@@ -18,7 +18,7 @@ use crate::rules::Dst;
 use crate::run::Erasure;
 use crate::store::{self, Store};
 use crate::terms::Directory;
-use crate::{Error, LateFinding, Rules, Setup};
+use crate::{Error, LateFinding, Rules, Setup, shelves};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Kind {
@@ -77,6 +77,8 @@ pub(crate) struct Index {
     pub terms: Directory,
     pub turned_down: Vec<(Span, Block)>,
     pub turned_down_terms: Directory,
+    /// A [`shelves::Directory`].
+    pub shelves: Option<Block>,
 }
 
 pub(crate) struct PartWriter {
@@ -115,9 +117,9 @@ impl PartWriter {
         self.summary.checksum = root.checksum;
         let path = self.store.dir.join(self.summary.file_name());
         self.summary.bytes = self.file.finish(root, &path)?;
-        let Self { summary, store, .. } = self;
-        let (checked, late_findings) = Default::default();
-        Ok(Arc::new(Part { summary, path, root, store, checked, late_findings }))
+        let Self { summary, store, index, .. } = self;
+        let ((checked, late_findings), shelves) = (Default::default(), index.shelves.into());
+        Ok(Arc::new(Part { summary, path, root, store, checked, late_findings, shelves }))
     }
 }
 
@@ -131,6 +133,8 @@ pub(crate) struct Part {
     checked: AtomicBool,
     /// Those among its notices, once a search has needed them.
     pub late_findings: OnceLock<Vec<LateFinding>>,
+    /// From the index, which is too large to read for each look-up.
+    shelves: OnceLock<Option<Block>>,
 }
 
 impl Part {
@@ -146,8 +150,9 @@ impl Part {
             return Err(Error::damaged(&from, "it isn't the file that the manifest names"));
         }
         store::link(&from, &path)?;
-        let (store, checked, late_findings) = (store.clone(), true.into(), OnceLock::new());
-        Ok(Arc::new(Self { summary, path, root, store, checked, late_findings }))
+        let (store, checked, (late_findings, shelves)) =
+            (store.clone(), true.into(), Default::default());
+        Ok(Arc::new(Self { summary, path, root, store, checked, late_findings, shelves }))
     }
 
     /// Puts the file in a snapshot. The log's checksum would pass off earlier damage as the truth,
@@ -157,6 +162,11 @@ impl Part {
             self.with_file(|file| {
                 file.check(self.root)?;
                 let index: Index = file.read_root()?;
+                if let Some(directory) = index.shelves {
+                    for (_, block) in file.read::<shelves::Directory>(directory)? {
+                        file.check(block)?;
+                    }
+                }
                 let routes = index.routes.iter().map(|(_, block)| block);
                 let placings = index.placings.iter().map(|(_, block)| block);
                 let pages =
@@ -182,6 +192,14 @@ impl Part {
     pub fn index(&self) -> Result<Arc<Index>, Error> {
         let read = |file: FileReader| file.check(self.root).and_then(|_| file.read_root());
         self.store.cached(self.root, || self.with_file(read))
+    }
+
+    pub fn shelves(&self) -> Result<Option<Block>, Error> {
+        if let Some(known) = self.shelves.get() {
+            return Ok(*known);
+        }
+        let block = self.index()?.shelves;
+        Ok(*self.shelves.get_or_init(|| block))
     }
 
     pub fn cached<T: DeserializeOwned + Send + Sync + 'static>(

@@ -13,6 +13,7 @@ use crate::head::Clock;
 use crate::pages::{Pages, Stream, Streams};
 use crate::part::{Part, Summary};
 use crate::placings::Placing;
+use crate::shelves::Shelved;
 use crate::{Error, Head, Settings, Setup};
 
 /// A segment's history in memory.
@@ -28,6 +29,7 @@ pub(crate) struct Recent {
     pub results: Vec<(Position, Outcome)>,
     /// By their numbers.
     pub turned_down: Pages,
+    pub shelved: Shelved,
 }
 
 impl Recent {
@@ -74,6 +76,9 @@ pub(crate) struct State {
     pub last_segment: u64,
     /// How many steps the gate has ever turned down.
     pub turned_down: u64,
+    /// When values were last shelved, in Unix time. Refusals alone mustn't move `clock`, which also
+    /// says when the history last changed.
+    pub shelved_at_us: u64,
 }
 
 impl State {

@@ -34,6 +34,8 @@ pub enum Proposed {
     Map,
     /// Some of the gate's answers wait for it.
     Gate,
+    /// A page of the gate's memory, for the ledger to keep.
+    Shelve,
     /// The state of the base after the entry.
     Base(Base),
     /// Its commit needs nothing done.
@@ -84,6 +86,7 @@ impl Leader {
             }
             Proposed::Verdicts { through } => self.note_stored(through),
             Proposed::Gate => self.note_gate_logged(),
+            Proposed::Shelve => self.gating.gate.memory.handle_shelved(),
             Proposed::Map => self.fleet.handle_map_committed(),
             Proposed::Base(base) => self.note_base_committed(base),
             Proposed::Other => {}
@@ -98,8 +101,8 @@ impl Leader {
 
     /// The same, unless a copy of the attempt has been logged. A later call may have replaced that.
     pub fn log_once(&mut self, attempt: u64, entry: Entry) {
-        if self.gating.orders.was_obeyed(attempt).is_none() {
-            let noted = self.gating.orders.insert(attempt, true).into_iter();
+        if self.gating.gate.memory.was_obeyed(attempt).is_none() {
+            let noted = self.gating.gate.memory.note_order(attempt, true).into_iter();
             let noted = noted.map(|(name, value)| Entry::Blob { name, value });
             self.log(&Entry::Together(noted.chain([entry]).collect()));
         }

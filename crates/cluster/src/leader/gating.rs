@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hopcheck_gate::{
     Action, Answered, Asker, BlindSpots, Blob, EditId, Gate, Ground, LookedUp, Lookup, Moment,
-    Orders, Pace, RefusedLines, Repeat, Spots, TrialId, View,
+    Pace, Repeat, Shelving, Spots, TrialId, View,
 };
 use hopcheck_ledger::{Entry, Head, Placed, TurnedDown};
 use hopcheck_model::{Change, Position, Reason, Seq, Step, SwitchId, Verdict};
@@ -43,8 +43,6 @@ pub enum Reply {
 pub struct Gating {
     pub gate: Gate<Tag>,
     pub blind: BlindSpots,
-    pub refused: RefusedLines,
-    pub orders: Orders,
     trials: BTreeMap<TrialId, Asked>,
     /// The replies that wait for the next entry, and a list for each entry that is proposed.
     pub untold: Vec<Reply>,
@@ -68,20 +66,7 @@ impl Gating {
     pub fn new(head: &Head, turned_down: u64, blind: BlindSpots) -> Self {
         let (trials, untold, unlogged, barriers, repeats, edits) = Default::default();
         let gate = Gate::new(&head.blobs, head.position, turned_down);
-        let refused = RefusedLines::new(&head.blobs);
-        Self {
-            gate,
-            blind,
-            refused,
-            orders: Orders::new(&head.blobs),
-            trials,
-            untold,
-            unlogged,
-            barriers,
-            repeats,
-            edits,
-            last_edit: 0,
-        }
+        Self { gate, blind, trials, untold, unlogged, barriers, repeats, edits, last_edit: 0 }
     }
 
     /// Whether any reply waits for the log.
@@ -117,11 +102,10 @@ impl Leader {
     ) -> EditId {
         self.gating.last_edit += 1;
         let id = EditId(self.gating.last_edit);
-        // Apart from the numbers of lines, which may be as small.
-        let sending = attempt.map(|it| !it);
+        let sending = attempt.map(super::recalling::sending_of);
         let refusal = sending.and_then(|it| self.earlier_refusal(it)).or_else(|| {
             let problem = self.refusal_without_base()?;
-            sending.into_iter().for_each(|it| self.gating.refused.insert(it, Ground::NoBase));
+            sending.into_iter().for_each(|it| self.gating.gate.memory.refuse(it, Ground::NoBase));
             Some(Verdict::refused(None, None, problem))
         });
         match refusal {
@@ -138,6 +122,7 @@ impl Leader {
     /// Answers [`Output::ReadForGate`].
     pub fn handle_read_for_gate(&mut self, looked_up: LookedUp) {
         self.with_gate(|gate, view| gate.handle_looked_up(looked_up, view));
+        self.take_recalled();
     }
 
     /// For a question that is asked now.
@@ -173,7 +158,7 @@ impl Leader {
                 self.problem_with(it, records).filter(is_common).map(|it| (*sending, it))
             };
             let (sending, (ground, why)) = changes.iter().find_map(problem)?;
-            records.then(|| self.gating.refused.insert(sending, ground));
+            records.then(|| self.gating.gate.memory.refuse(sending, ground));
             Some(Verdict::refused(None, None, why))
         });
         let changes =
@@ -214,7 +199,6 @@ impl Leader {
             }
             actions.into_iter().for_each(|action| self.obey(action));
         }
-        self.gating.refused.take_blobs().into_iter().for_each(|blob| self.log(&entry_of(blob)));
         let untold = std::mem::take(&mut self.gating.untold);
         let blob = self.gating.blind.poll_blob(!untold.is_empty(), self.now_us);
         if blob.is_some() || !untold.is_empty() {
@@ -364,6 +348,12 @@ impl Leader {
                 asked.into_iter().for_each(|it| self.fleet.forget_question(it.question));
             }
             Action::Log(blobs) => blobs.into_iter().for_each(|blob| self.log(&entry_of(blob))),
+            Action::Shelve(Shelving { shelf, values, page }) => {
+                let shelve = Entry::Shelve { unix_us: self.now_us, shelf, values };
+                let entry = Entry::Together(vec![shelve, entry_of((page, None))]);
+                self.propose_batch();
+                self.propose(entry.encode(), Proposed::Shelve);
+            }
             Action::AnswerOnceLogged(answers) => {
                 let replies = answers.into_iter().map(|(asker, all)| Reply::Verdicts(asker, all));
                 self.gating.untold.extend(replies);
@@ -386,6 +376,10 @@ impl Leader {
             // The gate has seen every step that the ledger may lack, so the roles need no new entry.
             Action::LookUp(Lookup::Ports { unknown, wants_roles }) if unknown.is_empty() => {
                 self.outbox.push(Output::ReadForGate(Lookup::Ports { unknown, wants_roles }));
+            }
+            // The gate keeps what the ledger may lack.
+            Action::LookUp(lookup @ Lookup::Shelved(_)) => {
+                self.outbox.push(Output::ReadForGate(lookup));
             }
             Action::LookUp(lookup) => self.gating.untold.push(Reply::LookUp(lookup)),
             Action::Tell(tag, answer) => self.outbox.answer(tag, answer),

@@ -29,6 +29,7 @@ impl Leader {
             && self.window.bytes() < UNSTORED_BYTES
             && self.log_has_room()
             && !self.sequencer.has_released()
+            && self.recalling.is_idle()
             && self.looking_up < LOOK_UPS;
         has_room && !self.sequencer.is_backed_up() && (self.can_place() || !self.has_base())
     }
@@ -47,8 +48,7 @@ impl Leader {
         self.gating.blind.agents.owners.latest_claim(switch, &self.sequencer)
     }
 
-    /// Call this only while [`Self::wants_changes`].
-    pub fn handle_gateway(&mut self, link: LinkId, message: ToLeader) {
+    pub(super) fn take_message(&mut self, link: LinkId, message: ToLeader) {
         // Whoever still wants what a closed link had on its way sends that again.
         if !self.gateways.contains_key(&link) {
             return;
@@ -139,7 +139,7 @@ impl Leader {
     fn submit(&mut self, tag: Tag, sending: Sending, change: Change) {
         let (switch, seq) = (change.switch, change.seq);
         if let Some((ground, problem)) = self.problem_with(&change, true) {
-            self.gating.refused.insert(sending, ground);
+            self.gating.gate.memory.refuse(sending, ground);
             self.refuse_report(tag, switch, Verdict::refused(None, Some(seq), problem));
         } else if let Some(wait) = self.sequencer.handle_change(change, tag, self.now_us) {
             self.gating.blind.handle_held(switch, seq, self.now_us);
@@ -149,7 +149,7 @@ impl Leader {
             self.sequencer.last_decided()
             && let Some(ground) = Ground::of(*refusal).filter(|_| *refused == tag)
         {
-            self.gating.refused.insert(sending, ground);
+            self.gating.gate.memory.refuse(sending, ground);
         }
     }
 

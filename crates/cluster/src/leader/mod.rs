@@ -18,6 +18,7 @@ mod holding;
 mod intake;
 mod loads;
 mod outbox;
+mod recalling;
 mod refusals;
 mod time;
 mod verdicts;
@@ -28,7 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_gate::BlindSpots;
-use hopcheck_ledger::{Base, Head, Placed};
+use hopcheck_ledger::{Base, Head, Placed, ShelfFilters};
 use hopcheck_model::{Name, Network, Position, Seq, Targets};
 use hopcheck_order::Sequencer;
 use hopcheck_order::review::Reviewer;
@@ -48,6 +49,7 @@ pub use self::loads::Chunk;
 use self::loads::Loads;
 use self::outbox::Outbox;
 pub use self::outbox::{LinkId, Output, Tag};
+use self::recalling::Recalling;
 pub(crate) use self::time::{check_time_state, memory_in};
 use self::verdicts::Storing;
 pub(crate) use self::verdicts::answer_of;
@@ -86,6 +88,8 @@ pub struct Inheritance {
     pub unstored: Vec<Placed>,
     /// How many steps the gate has turned down.
     pub turned_down: u64,
+    /// They go on following the ledger.
+    pub shelf_filters: ShelfFilters,
 }
 
 /// What a leader must know of a base before it places a step.
@@ -119,6 +123,7 @@ pub struct Leader {
     acks: Acks,
     fleet: Fleet,
     gating: Gating,
+    recalling: Recalling,
     holding: Holding,
     storing: Storing,
     gateways: BTreeMap<LinkId, Name>,
@@ -132,7 +137,8 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(settings: &Settings, inherited: Inheritance, now_us: u64) -> Self {
-        let Inheritance { head, network, stored_seqs, seqs, unstored, turned_down } = inherited;
+        let Inheritance { head, network, stored_seqs, seqs, unstored, turned_down, shelf_filters } =
+            inherited;
         let map = head.blobs.get(MAP_BLOB).and_then(|bytes| ShardMap::decode(bytes));
         let load = base::load_of(head.base);
         let memory = memory_in(&head);
@@ -146,6 +152,7 @@ impl Leader {
             unannounced: VecDeque::new(),
             network,
             gating: Gating::new(&head, turned_down, blind),
+            recalling: Recalling::new(shelf_filters),
             holding: Holding::new(settings.held_changes),
             base: head.base,
             committed_base: head.base,

@@ -13,14 +13,14 @@ use crate::message::{Answer, Refused, Sending};
 impl Leader {
     /// The answer to a copy of a line that has been refused.
     pub(super) fn earlier_refusal(&self, sending: Sending) -> Option<Verdict> {
-        let ground = self.gating.refused.ground(sending)?;
+        let ground = self.gating.gate.memory.refusal(sending)?;
         let reason = self.refusal_without_base().map_or_else(|| ground.reason(), str::to_owned);
         Some(Verdict::refused(None, None, reason))
     }
 
     pub(super) fn take_refused(&mut self, link: LinkId, line: Refused) {
         let Refused { ticket, reporter, sending, verdict } = line;
-        sending.into_iter().for_each(|it| self.gating.refused.insert(it, Ground::Names));
+        sending.into_iter().for_each(|it| self.gating.gate.memory.refuse(it, Ground::Names));
         if let Some(name) = reporter {
             if let Some(switch) = self.network.past_switch_id(&name) {
                 return self.refuse_report(Tag { link, ticket }, switch, *verdict);

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 
-fn post(cluster: &Cluster, path: &str, body: &str) -> Vec<Value> {
+pub fn post(cluster: &Cluster, path: &str, body: &str) -> Vec<Value> {
     let address = cluster.server.split(',').next().unwrap();
     let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), String::new());
     let head =
@@ -18,11 +18,11 @@ fn post(cluster: &Cluster, path: &str, body: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).expect(line)).collect()
 }
 
-fn edits(edit: Value) -> String {
+pub fn edits(edit: Value) -> String {
     format!("{}\n", json!({"edits": [edit]}))
 }
 
-fn via(seq: u64, port: &str) -> String {
+pub fn via(seq: u64, port: &str) -> String {
     change("tor1", seq, &[route("10.1.2.0/24", &[port])])
 }
 
@@ -150,13 +150,18 @@ fn a_gated_edit_that_is_sent_again_says_if_it_has_been_undone() {
 }
 
 #[test]
-#[should_panic = "the key was forgotten"]
-fn known_bug_a_key_lasts_as_long_as_its_history() {
+fn a_gated_line_that_its_own_submission_has_undone_passes_again_only_ahead_of_the_undoing() {
     let cluster = Cluster::fabric(&[]);
-    let gate = || cluster.run("submit", &["--if-safe", "--key", "k", "-"], &via(0, "up1")).json();
-    let first = gate();
-    cluster.run("submit", &["--if-safe", "-"], &change("tor2", 0, &[]).repeat(67_000)).exits(0);
-    assert_eq!(gate(), first, "the key was forgotten");
+    let (first, second) = (via(1, "up1"), via(2, "up2"));
+    let undone = |lines: &[&str]| {
+        let answers = post(&cluster, "changes?if_safe=true", &lines.concat());
+        assert!(answers.iter().all(|it| it["recorded"] == true), "{answers:?}");
+        Vec::from_iter(answers.iter().map(|it| it["undone"] == true))
+    };
+    assert_eq!(undone(&[&first, &second]), [false, false]);
+    assert_eq!(undone(&[&first]), [true]);
+    assert_eq!(undone(&[&second, &first]), [false, true]);
+    assert_eq!(undone(&[&first, &second, &first]), [false, false, true]);
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod disks;
 mod histories;
 mod lineage;
 mod members;
+mod old_attempts;
 mod outages;
 mod relays;
 mod restores;

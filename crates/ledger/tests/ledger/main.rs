@@ -9,3 +9,4 @@ mod node;
 mod plain;
 mod retention;
 mod searches;
+mod shelves;

@@ -12,7 +12,7 @@ pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop>
     // It has every acknowledged step, since a quorum has just confirmed that this node leads.
     let came_at = serving.node.ledger.progress().borrow().position;
     let is_gated = file.mode.is_some();
-    let id = serving.office.call(move |leader| leader.edit(file)).await?;
+    let id = serving.office.attempt(file.attempt, move |leader| leader.edit(file)).await?;
     let outcome = outcome_of(serving, id).await?;
     if is_gated
         && let EditOutcome::Placed(position) = outcome
@@ -27,7 +27,7 @@ pub async fn undo(serving: &mut Serving<'_>, undo: Undo) -> Result<(), Stop> {
     // A copy of an undo that is recorded gets its verdict, whatever an edit has removed since.
     let switch = serving.network()?.past_switch_id(&undo.switch);
     let switch = switch.ok_or_else(|| no_switch(&undo.switch))?;
-    let id = serving.office.call(move |leader| leader.undo(switch, undo)).await?;
+    let id = serving.office.attempt(undo.attempt, move |leader| leader.undo(switch, undo)).await?;
     let outcome = outcome_of(serving, id).await?;
     send_outcome(serving, outcome).await
 }

@@ -107,7 +107,7 @@ async fn trust(
 ) -> Result<Vec<String>, Stop> {
     let (office, named) = (serving.office, order.switches.clone());
     let is_agentless = order.term == hopcheck_cluster::message::TrustTerm::Agentless;
-    let outcome = office.call(move |leader| leader.set_trust(order)).await?;
+    let outcome = office.attempt(order.attempt, move |leader| leader.set_trust(order)).await?;
     let status = office.call(|leader| leader.status()).await?;
     let trusted = if is_agentless { status.agentless } else { status.trusted };
     serving.flush().await?;
@@ -163,7 +163,7 @@ async fn declare(
     } else {
         let file =
             EditFile { mode: None, attempt, lines: Vec::new(), sender, intents: Some(intents) };
-        let id = serving.office.call(move |leader| leader.edit(file)).await?;
+        let id = serving.office.attempt(file.attempt, move |leader| leader.edit(file)).await?;
         match serving.office.until(move |leader| leader.take_edit_outcome(id)).await? {
             EditOutcome::Placed(at) => {
                 serving.office.until(move |it| (it.committed() >= at).then_some(())).await?

@@ -75,6 +75,16 @@ impl Office {
         self.until(move |leader| function.take().map(|function| function(leader))).await
     }
 
+    /// The same, once the leader knows whether the attempt is a copy.
+    pub async fn attempt<T: Send + 'static>(
+        &self,
+        attempt: u64,
+        function: impl FnOnce(&mut Leader) -> T + Send + 'static,
+    ) -> Result<T, Deposed> {
+        let mut function = Some(function);
+        self.until(move |leader| Some(function.take_if(|_| leader.recalls(attempt))?(leader))).await
+    }
+
     /// Runs a function on the leader after each round of events until it gives something, so keep
     /// it cheap. Dropping the future stops that.
     pub async fn until<T: Send + 'static>(

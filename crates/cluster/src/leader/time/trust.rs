@@ -14,7 +14,7 @@ impl Leader {
     /// attempt does nothing, since a later order may have taken it back.
     pub fn set_trust(&mut self, order: TrustOrder) -> Result<(), String> {
         let attempt = order.attempt;
-        match self.gating.orders.was_obeyed(attempt) {
+        match self.gating.gate.memory.was_obeyed(attempt) {
             Some(true) => return Ok(()),
             Some(false) => {
                 return Err("this attempt has been refused; send it again under another".into());
@@ -23,7 +23,7 @@ impl Leader {
         }
         let outcome = self.obey_trust(order);
         // Behind what it has done. A leader that dies between the two has told nobody.
-        for (name, value) in self.gating.orders.insert(attempt, outcome.is_ok()) {
+        for (name, value) in self.gating.gate.memory.note_order(attempt, outcome.is_ok()) {
             self.log(&hopcheck_ledger::Entry::Blob { name, value });
         }
         outcome

@@ -71,7 +71,7 @@ pub async fn serve(
             name: BLOB.into(),
             value: Some(hopcheck_faults::stored::encode(&new).into()),
         };
-        serving.office.call(move |leader| leader.log_once(attempt, entry)).await?;
+        serving.office.attempt(attempt, move |leader| leader.log_once(attempt, entry)).await?;
         serving.flush().await?;
         let urls = settings(&serving.node.ledger).urls();
         // Whoever turns alerts off may stop the cluster next.
