@@ -97,7 +97,7 @@ fn a_newer_format_is_refused_but_not_taken_for_damage() {
     std::fs::write(&path, bytes).unwrap();
     let error = node.restart().unwrap_err();
     assert_ne!(error.kind(), ErrorKind::InvalidData);
-    assert!(error.to_string().contains("has format 3"), "{error}");
+    assert!(error.to_string().contains("has format 4"), "{error}");
 }
 
 #[test]
