@@ -12,7 +12,7 @@ const AGAIN: &str = "send it again, under a new key if it has one";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ground {
     NoBase,
-    /// It names what the network lacks.
+    /// It names what the network lacks, or its sender lacked a right.
     Names,
     /// A held change, which a failover may lose, has its `seq`.
     OtherOps,
@@ -34,7 +34,8 @@ impl Ground {
             Self::NoBase => format!("the cluster had no base when this first came; {AGAIN}"),
             Self::Names => {
                 format!(
-                    "it named a switch or VRF that the network lacked when it first came; {AGAIN}"
+                    "it named a switch or VRF that the network lacked when it first came, or its \
+                     sender lacked a right; {AGAIN}"
                 )
             }
             Self::OtherOps => Refusal::OtherOps.to_string(),

@@ -227,9 +227,15 @@ impl Core {
             None
         };
         if let Some(reason) = problem {
-            bad.extend(whole.drain(..).map(|((ticket, _), _)| {
+            let is_for_rights = bad.is_empty();
+            bad.extend(whole.drain(..).map(|((ticket, sending), _)| {
                 let verdict = Verdict::refused(None, None, reason).into();
-                Refused { ticket, reporter: None, sending: None, verdict }
+                Refused {
+                    ticket,
+                    reporter: None,
+                    sending: is_for_rights.then_some(sending),
+                    verdict,
+                }
             }));
         }
         if mode == GateMode::DryRun {

@@ -47,8 +47,9 @@ impl Core {
         let settings = &self.calls[&entry.call].settings;
         let could_pass = match entry.line.parsed.as_deref() {
             Some(Parsed(Err(bad))) => bad.could_pass,
-            // A caller who may not send a line can't use up its key.
-            _ => !settings.has_users_key(),
+            // A caller who may not change the switch can't use up a key. Nor has it recorded any later
+            // line of that switch, so a retry with more rights keeps them in order.
+            _ => !settings.has_users_key() || self.reporter(entry.call, &verdict).is_some(),
         };
         let sending = could_pass.then(|| settings.sending_of(ticket, &entry.line));
         let reporter =

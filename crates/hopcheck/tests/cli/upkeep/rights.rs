@@ -59,6 +59,25 @@ fn one_credentials_refusal_does_not_hold_for_anothers_line() {
 }
 
 #[test]
+fn a_keyed_line_that_was_refused_for_a_right_is_not_recorded_after_a_later_line() {
+    let cluster = secured();
+    let file = change("spine1", 0, &[local("11.0.0.0/8")])
+        + &change("spine1", 0, &[route("10.1.1.0/24", &["t1"])])
+        + &change("tor1", 0, &[]);
+    let recorded = |holder, key| {
+        let run = run_as(&cluster, holder, &format!("submit --if-safe --key {key} -"), &file);
+        let all = run.json().into_iter().filter(|it| it["recorded"] == true);
+        let mut names = Vec::from_iter(all.map(|it| format!("{} {}", it["switch"], it["seq"])));
+        names.sort();
+        names.join(", ").replace('"', "")
+    };
+    assert_eq!(recorded("spines", "k"), "spine1 1");
+    // A credential that may not change a switch has no say in its lines.
+    assert_eq!(recorded("admin", "k"), "spine1 1, tor1 1");
+    assert_eq!(recorded("admin", "another"), "spine1 2, spine1 3, tor1 2");
+}
+
+#[test]
 fn a_nodes_credential_is_no_administrators() {
     let cluster = secured();
     run_as(&cluster, "admin", "alerts", "").exits(0);
