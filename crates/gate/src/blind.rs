@@ -11,12 +11,14 @@ use hopcheck_order::Sequencer;
 
 use crate::agents::Agents;
 use crate::blobs::{self, Blob, Blobs};
-use crate::missing::{self, Lack, Missing};
+use crate::missing::{self, Aftermath, Lack, Missing};
 use crate::spots::{Moment, Spot, Spots};
 
 /// Most holds end within a moment, so unless an answer waits the list is logged no more often.
 const LOG_US: u64 = 100_000;
 const MOST_UNADDED: usize = 1024;
+/// Lost edits are taken to be repeated within a week of the restore.
+const AFTERMATH_US: u64 = 7 * 86_400 * 1_000_000;
 
 /// What is needed of a report with a used `seq`, if it turns out to be refused.
 #[derive(Clone, Copy)]
@@ -35,6 +37,7 @@ pub struct BlindSpots {
     missing: BTreeMap<SwitchId, Missing>,
     /// By name, switches that have reported before any edit added them, as after a restore.
     unadded: BTreeMap<Name, Missing>,
+    aftermath: Option<Aftermath>,
     last_resync: BTreeMap<SwitchId, Seq>,
     has_news: bool,
     next_log_us: u64,
@@ -61,9 +64,15 @@ impl BlindSpots {
         network: &Network,
         now_us: u64,
     ) -> Self {
-        let (stored, missing, unadded) = missing::read(blobs, now_us);
-        let mut blind =
-            Self { agents: Agents::new(blobs), generation, missing, unadded, ..Self::default() };
+        let (stored, missing, unadded, aftermath) = missing::read(blobs, now_us);
+        let mut blind = Self {
+            agents: Agents::new(blobs),
+            generation,
+            missing,
+            unadded,
+            aftermath,
+            ..Self::default()
+        };
         blind.has_news = !blobs.contains_key(missing::BLOB) && !blind.missing.is_empty();
         // The last leader may have died before it logged that a switch was added, or a gap was filled.
         for name in Vec::from_iter(blind.unadded.keys().cloned()) {
@@ -74,11 +83,11 @@ impl BlindSpots {
             !missing.is_nothing()
         });
         if generation > stored {
-            // A switch that is out of the network may be added again.
-            for switch in (0..network.switch_slots() as u32).map(SwitchId) {
-                blind.note(switch, now_us).is_restored = true;
-            }
+            blind.aftermath = Some(Aftermath { until_us: now_us + AFTERMATH_US, slots: 0 });
+            blind.has_news = true;
         }
+        // A switch that is out of the network may be added again.
+        blind.note_restored(network.switch_slots() as u32, now_us);
         blind
     }
 
@@ -125,10 +134,11 @@ impl BlindSpots {
         self.note(switch, now_us).note_clash(seq, digest, received);
     }
 
-    pub fn handle_placed(&mut self, step: &Step) {
+    pub fn handle_placed(&mut self, step: &Step, now_us: u64) {
         for edit in &step.edits {
             if let Edit::AddSwitch { id, name, .. } = edit {
                 self.note_added(*id, name);
+                self.note_restored(id.0 + 1, now_us);
             }
         }
         for change in &step.changes {
@@ -159,6 +169,7 @@ impl BlindSpots {
 
     /// A base gives every switch's tables anew.
     pub fn handle_new_base(&mut self) {
+        self.has_news |= self.aftermath.take().is_some();
         self.missing.retain(|_, missing| {
             self.has_news |= std::mem::take(&mut missing.is_restored);
             !missing.is_nothing()
@@ -174,9 +185,13 @@ impl BlindSpots {
 
     /// What to log, after every step placed so far. An answer that waits makes it due.
     pub fn poll_blob(&mut self, is_awaited: bool, now_us: u64) -> Option<Blob> {
+        self.has_news |= self.aftermath.take_if(|it| it.until_us <= now_us).is_some();
         (self.has_news && (is_awaited || now_us >= self.next_log_us)).then(|| {
             (self.has_news, self.next_log_us) = (false, now_us + LOG_US);
-            blobs::write(missing::BLOB, &(self.generation, &self.missing, &self.unadded))
+            blobs::write(
+                missing::BLOB,
+                &(self.generation, &self.missing, &self.unadded, self.aftermath),
+            )
         })
     }
 
@@ -190,6 +205,17 @@ impl BlindSpots {
         {
             let (cause, seq) = missing.cause();
             all.insert(switch, Spot { cause, seq, since_us: missing.since_us, known_us: 0 });
+        }
+        for switch in
+            self.aftermath.into_iter().flat_map(|it| it.slots..network.switch_slots() as u32)
+        {
+            let spot = Spot {
+                cause: BlindCause::Restored,
+                seq: None,
+                since_us: sequencer.now_us(),
+                known_us: 0,
+            };
+            all.insert(SwitchId(switch), spot);
         }
         all.retain(|&switch, _| network.has_switch(switch) && !sequencer.is_vouched_for(switch));
         Spots(all)
@@ -205,8 +231,16 @@ impl BlindSpots {
         let mut left = BTreeMap::new();
         for change in changes {
             let added = || self.unadded.get(network.switch_name(change.switch));
-            let Some(missing) = self.missing.get(&change.switch).or_else(added) else { continue };
-            left.entry(change.switch).or_insert_with(|| missing.clone()).mend(change);
+            let is_restored = self.aftermath.is_some_and(|it| it.slots <= change.switch.0);
+            let missing = self.missing.get(&change.switch).or_else(added);
+            if missing.is_some() || is_restored {
+                let before = || {
+                    let mut missing = missing.cloned().unwrap_or_default();
+                    missing.is_restored |= is_restored;
+                    missing
+                };
+                left.entry(change.switch).or_insert_with(before).mend(change);
+            }
         }
         left.retain(|_, it| it.is_nothing());
         if !left.is_empty() {
@@ -232,6 +266,14 @@ impl BlindSpots {
         if let Some(missing) = self.unadded.remove(name) {
             self.missing.insert(switch, missing);
             self.has_news = true;
+        }
+    }
+
+    /// After a restore, makes blind the switches below `slots` that haven't been.
+    fn note_restored(&mut self, slots: u32, now_us: u64) {
+        let Some(aftermath) = self.aftermath.as_mut().filter(|it| it.slots < slots) else { return };
+        for switch in std::mem::replace(&mut aftermath.slots, slots)..slots {
+            self.note(SwitchId(switch), now_us).is_restored = true;
         }
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blobs::{self, Blobs};
 
-/// The log's generation, what is missing of each switch, and the same for names that no switch has had.
+/// A [`Stored`].
 pub const BLOB: &str = "gate.lacking";
 /// Where release 0.5.0 kept the same, with one gap for each switch.
 const ONE_GAP_BLOB: &str = "gate.missing";
@@ -19,6 +19,19 @@ const MOST_CLASHES: usize = 64;
 /// A refused report may have overtaken this many that haven't come. A `seq` that is further ahead is
 /// itself malformed, and mustn't keep every resync from mending the switch.
 const MOST_OVERTAKEN: u64 = 1024;
+
+/// The last generation of the log that has been noted, what is missing of each switch, the same for
+/// names that no switch has had, and what is left of that generation's restore.
+pub type Stored = (u64, BTreeMap<SwitchId, Missing>, BTreeMap<Name, Missing>, Option<Aftermath>);
+
+/// The time after a restore in which a new switch may be one that the lost history had.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Aftermath {
+    /// In Unix time.
+    pub until_us: u64,
+    /// The switches with lower ids have been made blind.
+    pub slots: u32,
+}
 
 /// This and its parts are stored formats.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -165,11 +178,8 @@ fn may_follow(seq: Seq, earlier: Seq) -> bool {
     earlier < seq && seq.0 - earlier.0 <= MOST_OVERTAKEN
 }
 
-/// The last generation of the log that has been noted, and what is missing, as any release stored them.
-pub fn read(
-    blobs: &Blobs,
-    now_us: u64,
-) -> (u64, BTreeMap<SwitchId, Missing>, BTreeMap<Name, Missing>) {
+/// As any release stored it.
+pub fn read(blobs: &Blobs, now_us: u64) -> Stored {
     type OneGap = (u64, Option<(Seq, Gap)>, Clashes, bool);
     if let Some(stored) = blobs::read(blobs, BLOB) {
         return stored;
@@ -178,7 +188,7 @@ pub fn read(
         let convert = |(switch, (since_us, gap, clashes, is_restored)): (_, OneGap)| {
             (switch, Missing { clashes, is_restored, ..Missing::new(since_us) }.with_gap(gap))
         };
-        return (generation, all.into_iter().map(convert).collect(), BTreeMap::new());
+        return (generation, all.into_iter().map(convert).collect(), BTreeMap::new(), None);
     }
     let gaps: BTreeMap<SwitchId, _> = blobs::read(blobs, OLD_BLOBS[0]).unwrap_or_default();
     let clashes: BTreeMap<SwitchId, _> = blobs::read(blobs, OLD_BLOBS[1]).unwrap_or_default();
@@ -187,7 +197,7 @@ pub fn read(
     for (switch, clashes) in clashes {
         all.entry(switch).or_insert_with(|| Missing::new(now_us)).clashes = clashes;
     }
-    (0, all, BTreeMap::new())
+    (0, all, BTreeMap::new(), None)
 }
 
 #[cfg(test)]
@@ -204,7 +214,7 @@ mod tests {
             &[3, 7, 0, 0, 0, 1],
         ];
         let stored = [&[1, 5, 4], &switches.concat()[..]].concat();
-        let (generation, all, _) = read(&[(ONE_GAP_BLOB.into(), stored.into())].into(), 0);
+        let (generation, all, ..) = read(&[(ONE_GAP_BLOB.into(), stored.into())].into(), 0);
         assert!(generation == 5 && all.values().all(|it| it.since_us == 7));
         assert_eq!(
             Vec::from_iter(all.values().map(Missing::cause)),

@@ -119,7 +119,7 @@ impl Leader {
         self.gating.gate.handle_placed(placed.position, &placed.step, &self.targets);
         self.entangle(&mut placed.step);
         self.reviewer.handle_step(placed.position, &placed.step, placed.stamp, &self.sequencer);
-        self.gating.blind.handle_placed(&placed.step);
+        self.gating.blind.handle_placed(&placed.step, self.now_us);
         self.gating.blind.agents.handle_placed(&placed.step, self.now_us);
         self.log_agents();
         self.route(&placed, waiters, judged.is_some());

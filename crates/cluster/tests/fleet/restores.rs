@@ -38,6 +38,31 @@ fn a_switch_that_was_out_of_the_network_comes_back_blind() {
 }
 
 #[test]
+fn a_switch_that_the_lost_history_may_have_had_is_added_blind() {
+    let (mut world, _) = start(1, &THREE, Some(2));
+    let add = |name| {
+        format!(r#"{{"edits": [{{"op": "add_switch", "switch": "{name}", "transit": true}}]}}"#)
+    };
+    let resync = |name| {
+        format!(r#"{{"switch": "{name}", "seq": 1, "resync": true, "ops": [{{"op": "clear"}}]}}"#)
+    };
+    world.restore();
+    world.ticks(100);
+    world.replace_leader();
+    assert_eq!(world.edit(None, &[&add("lost")]), None);
+    assert!(is_blind(&world, "lost"));
+    world.replace_leader();
+    assert!(is_blind(&world, "lost"));
+    assert_eq!(world.edit(None, &[&resync("lost"), &add("whole"), &resync("whole")]), None);
+    assert!(!is_blind(&world, "lost") && !is_blind(&world, "whole"));
+
+    world.leader.handle_time(world.leader.now_us() + 8 * 86_400 * 1_000_000);
+    world.tick();
+    assert_eq!(world.edit(None, &[&add("new")]), None);
+    assert!(!is_blind(&world, "new"));
+}
+
+#[test]
 fn intents_on_an_empty_base_are_no_new_base() {
     let (mut world, _) = start(1, &THREE, Some(2));
     world.load_as(8, &[]);
