@@ -20,6 +20,7 @@ pub fn next_inverse(
 }
 
 /// As of the position `through`. `None` if the change wasn't recorded by then, or isn't retained.
+/// Nor is there one if a rule might go back to the value of an undone change that isn't retained.
 pub fn inverse(
     ledger: &Ledger,
     (switch, seq): (SwitchId, Seq),
@@ -38,9 +39,15 @@ pub fn inverse(
             searched => searched?,
         }
         drop(note);
-        let mut needed = inverse.earlier_needed().into_iter();
-        let earliest = needed.find_map(|it| find(ledger, (switch, it), read_from).transpose());
+        let needed = inverse.earlier_needed();
+        let earliest =
+            needed.iter().find_map(|&it| find(ledger, (switch, it), read_from).transpose());
         let Some((position, first, before)) = earliest.transpose()? else {
+            for seq in needed {
+                if ledger.find(switch, seq)? == Placement::NotRetained {
+                    return Ok(None);
+                }
+            }
             return Ok(Some(inverse));
         };
         inverse.start_at(first.seq, &before);

@@ -11,6 +11,7 @@ mod leader;
 mod lookups;
 mod map;
 pub mod message;
+mod old_repeats;
 mod parts;
 pub mod reads;
 mod replica;

@@ -14,6 +14,7 @@ use crate::leader::{
 };
 pub use crate::lookups::for_gate;
 use crate::message::{Answer, Assignment, Feed, Need, Share, Supply};
+use crate::old_repeats::{self, FORGOTTEN};
 pub use crate::parts::{STACK_BYTES, side_by_side};
 pub use crate::touched::touched;
 pub use crate::undone_edits::undoing;
@@ -246,9 +247,16 @@ pub fn repeats(ledger: &Ledger, repeats: &[(Tag, Change)]) -> Result<Vec<(Tag, A
         Placement::Placed { position, .. } => Some(position),
         _ => None,
     });
+    let is_old = |index: &usize| placements[*index] == Placement::NotRetained;
+    let old = Vec::from_iter(order.iter().copied().filter(is_old).map(|index| &repeats[index].1));
+    let mut old =
+        if old.is_empty() { Vec::new() } else { old_repeats::answers(ledger, &old)? }.into_iter();
     let mut reader = StoredVerdicts { ledger, stretch: Vec::new() };
     let answer = |index: usize| {
         let (tag, change) = &repeats[index];
+        if is_old(&index) {
+            return Ok((*tag, old.next().expect("each has an answer")));
+        }
         match repeat(&mut reader, change, placements[index]) {
             Err(Error::NotRetained { .. }) => Ok((*tag, Answer::Refused(FORGOTTEN.into()))),
             answer => Ok((*tag, answer?)),
@@ -256,9 +264,6 @@ pub fn repeats(ledger: &Ledger, repeats: &[(Tag, Change)]) -> Result<Vec<(Tag, A
     };
     order.into_iter().map(answer).collect()
 }
-
-const FORGOTTEN: &str =
-    "this seq was used up so long ago that its verdict is no longer retained; send a later one";
 
 fn repeat(
     stored: &mut StoredVerdicts,

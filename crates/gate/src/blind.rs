@@ -23,7 +23,7 @@ const AFTERMATH_US: u64 = 7 * 86_400 * 1_000_000;
 /// What is needed of a report with a used `seq`, if it turns out to be refused.
 #[derive(Clone, Copy)]
 pub struct Repeat {
-    switch: SwitchId,
+    pub switch: SwitchId,
     seq: Seq,
     digest: u64,
     /// The switch's last `seq` that had come before it.

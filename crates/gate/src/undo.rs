@@ -47,7 +47,10 @@ impl<T> Undos<T> {
 
 /// Why there is no inverse.
 pub fn not_recorded(switch: &str, seq: Seq) -> String {
-    format!("{switch:?} has no recorded change {seq}, or it is no longer retained")
+    format!(
+        "{switch:?} has no recorded change {seq}, or it is no longer retained, or it replaced \
+             an undone change that isn't; set the rules by a change of their own"
+    )
 }
 
 /// The change that it comes to. It can name no VRF that has been removed.

@@ -17,6 +17,8 @@ pub enum Reason {
     Deadline,
     /// At the gate: a switch whose tables aren't known lies on an affected path.
     BlindSpot,
+    /// A report's `seq` was used before the retained history, and its switch's tables already agree with it.
+    NotRetained,
 }
 
 impl fmt::Display for Reason {

@@ -49,8 +49,9 @@ pub struct Gating {
     unlogged: VecDeque<Vec<Reply>>,
     /// Barriers that wait while reports only seem held.
     pub barriers: Vec<Barrier>,
-    /// Reports with used `seq`s that the ledger is being asked about.
-    pub repeats: BTreeMap<(LinkId, Ticket), Repeat>,
+    /// Reports with used `seq`s that the ledger is being asked about, and whether it has all their
+    /// switches' changes.
+    pub repeats: BTreeMap<(LinkId, Ticket), (Repeat, bool)>,
     edits: BTreeMap<EditId, EditOutcome>,
     last_edit: u64,
 }

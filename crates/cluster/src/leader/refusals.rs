@@ -2,13 +2,14 @@
 //! are still on their way, so it is answered only once both are committed.
 
 use hopcheck_gate::{Asker, Ground, Repeat};
-use hopcheck_model::{Change, SwitchId, Verdict};
+use hopcheck_model::{Change, Reason, SwitchId, Verdict};
 use hopcheck_order::Refusal;
 use smallvec::smallvec;
 
 use super::gating::Reply;
 use super::{Leader, LinkId, Tag};
 use crate::message::{Answer, Refused, Sending};
+use crate::old_repeats::FORGOTTEN;
 
 impl Leader {
     /// The answer to a copy of a line that has been refused.
@@ -62,14 +63,27 @@ impl Leader {
 
     /// The ledger will be asked whether the report repeats what was recorded.
     pub(super) fn note_looking_up(&mut self, tag: Tag, change: &Change) {
-        self.gating.repeats.insert((tag.link, tag.ticket), Repeat::of(change, &self.sequencer));
+        let is_in_ledger = self.sequencer.received_seq(change.switch)
+            == self.seq_at(change.switch, self.committed());
+        let repeat = Repeat::of(change, &self.sequencer);
+        self.gating.repeats.insert((tag.link, tag.ticket), (repeat, is_in_ledger));
     }
 
     /// Passes on the ledger's answer. A report that is too old to compare may have had other
-    /// operations too.
+    /// operations too. That it agrees with the ledger's tables counts only if those lack nothing.
     pub(super) fn answer_looked_up(&mut self, tag: Tag, answer: Answer) {
-        match (self.gating.repeats.remove(&(tag.link, tag.ticket)), answer) {
-            (Some(repeat), Answer::Refused(why)) if why != Refusal::Skipped.to_string() => {
+        let report = self.gating.repeats.remove(&(tag.link, tag.ticket));
+        let is_whole = report.is_some_and(|(it, is_in_ledger)| {
+            is_in_ledger && !self.gating.blind.concerns(it.switch)
+        });
+        let answer = match answer {
+            Answer::Judged(it) if !is_whole && it.unknown_reason() == Some(Reason::NotRetained) => {
+                Answer::Refused(FORGOTTEN.into())
+            }
+            answer => answer,
+        };
+        match (report, answer) {
+            (Some((repeat, _)), Answer::Refused(why)) if why != Refusal::Skipped.to_string() => {
                 self.refuse_clash(tag, repeat, Verdict::refused(None, None, why));
             }
             (_, answer) => self.outbox.answer(tag, answer),

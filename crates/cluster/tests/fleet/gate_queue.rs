@@ -10,8 +10,12 @@ use crate::ring::{Ring, set_route};
 use crate::world::World;
 
 pub fn ring_world() -> World {
+    ring_world_retaining(Default::default())
+}
+
+pub fn ring_world_retaining(retention: hopcheck_ledger::Settings) -> World {
     let ring = Ring::new(0);
-    let mut world = World::new(0, ring.network.clone(), Some(3));
+    let mut world = World::retaining(retention, 0, ring.network.clone(), Some(3));
     world.quick_visits = 1_000;
     THREE.iter().for_each(|(name, machine)| world.start_verifier(name, machine));
     world.load(&ring.base);

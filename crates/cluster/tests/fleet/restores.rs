@@ -56,8 +56,7 @@ fn a_switch_that_the_lost_history_may_have_had_is_added_blind() {
     assert_eq!(world.edit(None, &[&resync("lost"), &add("whole"), &resync("whole")]), None);
     assert!(!is_blind(&world, "lost") && !is_blind(&world, "whole"));
 
-    world.leader.handle_time(world.leader.now_us() + 8 * 86_400 * 1_000_000);
-    world.tick();
+    world.stop_for(std::time::Duration::from_secs(8 * 86_400));
     assert_eq!(world.edit(None, &[&add("new")]), None);
     assert!(!is_blind(&world, "new"));
 }

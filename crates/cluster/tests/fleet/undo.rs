@@ -8,11 +8,11 @@ use crate::gate_queue::ring_world;
 use crate::lines::out_of;
 use crate::world::World;
 
-fn begin(world: &mut World, attempt: u64) -> EditId {
+pub fn begin(world: &mut World, attempt: u64) -> EditId {
     world.leader.undo(SwitchId(1), Undo { switch: "s1".into(), seq: Seq(1), attempt, sender: None })
 }
 
-fn finish(world: &mut World, id: EditId) -> Option<u64> {
+pub fn finish(world: &mut World, id: EditId) -> Option<u64> {
     let outcome = (0..10_000).find_map(|_| {
         world.tick();
         world.leader.take_edit_outcome(id)

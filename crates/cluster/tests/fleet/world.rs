@@ -81,8 +81,17 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64, network: Arc<Network>, shards: Option<usize>) -> Self {
+        Self::retaining(Default::default(), seed, network, shards)
+    }
+
+    pub fn retaining(
+        retention: hopcheck_ledger::Settings,
+        seed: u64,
+        network: Arc<Network>,
+        shards: Option<usize>,
+    ) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let mut machine = LedgerMachine::open(folder.path(), Default::default()).unwrap();
+        let mut machine = LedgerMachine::open(folder.path(), retention).unwrap();
         machine.restore(None).unwrap();
         machine.apply(0, Entry::Start(network).encode()).unwrap();
         let ledger = machine.ledger();
@@ -188,6 +197,12 @@ impl World {
         self.verifiers.keys().cloned().collect::<Vec<_>>().iter().for_each(|it| self.connect(it));
         let unanswered = (0..).zip(&self.sent).filter(|(_, (_, answers))| answers.is_empty());
         self.waiting = unanswered.map(|(ticket, _)| ticket).collect();
+    }
+
+    /// The whole cluster is stopped for so long.
+    pub fn stop_for(&mut self, time: std::time::Duration) {
+        self.now_us += time.as_micros() as u64;
+        self.replace_leader();
     }
 
     /// Goes on as a restored log would, from what is committed.
