@@ -6,4 +6,6 @@
 - **Fix.** A cut line keeps its last 128 KiB, and its `switch` and `seq` are read from the fields at either end.
 - **Tests.** `cli/blind_causes.rs`.
 - **Cost.** None.
-- **Left.** A gRPC message or an HTTP body that is past its own limit fails as a whole, unread, and makes no blind spot.
+- **The same for a whole request.** A gRPC message, a bare socket's or an HTTP body that was past its own limit failed unread. It is now searched for each line's `switch` and `seq` as it comes,
+  and a malformed report for each switch is refused before the call fails (`gateway/src/oversize`). So that failure takes as long as the upload, and waits for a leader.
+- **Left.** Only the first GiB is searched, and a client that hangs up before the failure may leave no blind spot, as with any report that never arrives.

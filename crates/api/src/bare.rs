@@ -18,7 +18,12 @@ pub const PREFACE: &[u8; 11] = b"\x01hopcheck 1";
 /// What a connection's buffers start with, and go back to after a large message.
 pub const BUFFER_BYTES: usize = 2 << 10;
 const KEPT_BYTES: usize = 64 << 10;
-const LENGTH_BYTES: usize = 4;
+pub const LENGTH_BYTES: usize = 4;
+
+/// The length of the message that these bytes begin.
+pub fn length_in(buffer: &[u8]) -> Option<usize> {
+    buffer.first_chunk().map(|prefix| u32::from_be_bytes(*prefix) as usize)
+}
 
 /// Writes or reads messages of one type. `None` is the end.
 pub struct Frames<T>(PhantomData<T>);
@@ -51,7 +56,7 @@ impl<T: Message + Default> Decoder for Frames<T> {
     type Error = io::Error;
 
     fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<Option<T>>> {
-        let length = buffer.first_chunk().map(|prefix| u32::from_be_bytes(*prefix) as usize);
+        let length = length_in(buffer);
         if length > Some(MAX_MESSAGE_BYTES) {
             return Err(io::Error::other("a message is over the limit"));
         }

@@ -8,8 +8,8 @@ use std::task::Poll;
 
 use futures::future::pending;
 use futures::{SinkExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
-use hopcheck_api::SubmitRequest;
-use hopcheck_api::bare::{BUFFER_BYTES, Frames, PREFACE};
+use hopcheck_api::bare::{BUFFER_BYTES, Frames, LENGTH_BYTES, PREFACE, length_in};
+use hopcheck_api::{MAX_MESSAGE_BYTES, SubmitRequest};
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::oneshot;
@@ -18,12 +18,13 @@ use tonic::Status;
 use tower::BoxError;
 
 use crate::inflow::Upload;
+use crate::oversize;
 use crate::server::Peer;
 
 type Reader<R> = FramedRead<R, Frames<SubmitRequest>>;
 
 pub(crate) async fn serve(
-    mut socket: impl AsyncRead + AsyncWrite + Send + Unpin,
+    mut socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     peer: Peer,
 ) -> Result<(), BoxError> {
     let mut preface = [0; PREFACE.len()];
@@ -38,12 +39,19 @@ pub(crate) async fn serve(
     let mut writer = FramedWrite::with_capacity(writer, Frames::default(), BUFFER_BYTES);
     let (give_back, given_back) = oneshot::channel();
     let requests = requests(reader, peer.upload.clone(), give_back);
-    let responses = peer.submit(requests).map_ok(Some).map_err(io::Error::other);
+    let responses = peer.clone().submit(requests).map_ok(Some).map_err(io::Error::other);
     let mut responses = pin!(responses.chain(stream::iter([Ok(None)])));
     // Lines may stay held long after the input's end, and their client may go meanwhile.
     let hung_up = async {
         match given_back.await {
-            Ok(mut reader) => drop(reader.next().await),
+            Ok(mut reader) => match oversize_in(&reader) {
+                None => drop(reader.next().await),
+                Some(bytes) => {
+                    let start = io::Cursor::new(reader.read_buffer_mut().split_off(LENGTH_BYTES));
+                    oversize::search(AsyncReadExt::chain(start, reader.into_inner()), bytes, peer)
+                        .await;
+                }
+            },
             Err(_) => pending().await,
         }
     };
@@ -54,6 +62,12 @@ pub(crate) async fn serve(
     }
 }
 
+/// The length of the next message, if that is too large.
+fn oversize_in<R>(reader: &Reader<R>) -> Option<usize> {
+    length_in(reader.read_buffer()).filter(|&bytes| bytes > MAX_MESSAGE_BYTES)
+}
+
+/// The reader is given back at the end of the input, or at a message that is too large.
 fn requests<R: AsyncRead + Send + Unpin>(
     reader: Reader<R>,
     upload: Upload,
@@ -61,8 +75,12 @@ fn requests<R: AsyncRead + Send + Unpin>(
 ) -> impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin {
     let mut open = Some((reader, give_back));
     stream::poll_fn(move |context| {
-        let Some((reader, _)) = &mut open else { return None.into() };
+        let Some((reader, _)) = &mut open else { return Poll::Pending };
         let polled = reader.poll_next_unpin(context);
+        if matches!(polled, Poll::Ready(Some(Err(_)))) && oversize_in(reader).is_some() {
+            open.take().map(|(reader, give_back)| give_back.send(reader));
+            return Poll::Pending;
+        }
         let taken = match &polled {
             Poll::Ready(Some(Ok(Some(it)))) => it.encoded_len(),
             _ => 0,
@@ -78,4 +96,5 @@ fn requests<R: AsyncRead + Send + Unpin>(
             None => Some(Err(Status::cancelled("the client has gone"))),
         })
     })
+    .fuse()
 }

@@ -43,6 +43,7 @@ impl Peer {
             let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options.clone());
             let SubmitOptions { if_safe, attempt, deadline_ms, acks, key, sending } =
                 options.unwrap_or_default();
+            self.is_gated.get_or_init(|| if_safe);
             let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
             let settings =
                 Settings { acks, ..self.settings(mode, attempt, &key, sending, deadline_ms) };

@@ -17,6 +17,7 @@ mod inflow;
 mod inquiries;
 mod load;
 mod metrics;
+mod oversize;
 mod questions;
 mod server;
 mod standing;

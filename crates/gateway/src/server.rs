@@ -1,8 +1,8 @@
 //! Accepts connections, finds out who is calling, and serves every protocol on the one port.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -27,6 +27,7 @@ use tonic::Status;
 use tower::{BoxError, ServiceExt};
 
 use crate::inflow::{MeteredBody, Pools, Upload};
+use crate::oversize::Submissions;
 use crate::worker::Worker;
 use crate::{Gateway, bare, grpc, http, standing};
 
@@ -46,6 +47,14 @@ pub(crate) struct Peer {
     pub worker: Arc<Worker>,
     /// To be kept for as long as the request's body is, in any form.
     pub upload: Upload,
+    /// Set by the first message of a `Submit` call.
+    pub is_gated: Arc<OnceLock<bool>>,
+}
+
+impl Peer {
+    fn new(caller: Arc<Caller>, worker: Arc<Worker>, upload: Upload) -> Self {
+        Self { caller, worker, upload, is_gated: Arc::default() }
+    }
 }
 
 /// Keeps connections within the process's limit on open files, and their input in memory.
@@ -165,7 +174,7 @@ impl Server {
         }
         let caller = authenticate(caller.as_ref())?.clone();
         let upload = self.gateway.connections.pools.upload();
-        bare::serve(stream, Peer { caller, worker, upload }).await
+        bare::serve(stream, Peer::new(caller, worker, upload)).await
     }
 
     async fn serve_http(
@@ -178,7 +187,7 @@ impl Server {
         let route = |request: Request<Incoming>| {
             let (parts, body) = request.into_parts();
             let (body, upload) = inflow.meter(body);
-            let peer = caller.clone().map(|caller| Peer { caller, worker: worker.clone(), upload });
+            let peer = caller.clone().map(|caller| Peer::new(caller, worker.clone(), upload));
             self.clone().route(Request::from_parts(parts, body), peer)
         };
         self.protocols
@@ -198,11 +207,16 @@ impl Server {
         if is_grpc && let Err(why) = authenticate(peer.as_ref().map(|it| &it.caller)) {
             return Ok(Status::unauthenticated(why).into_http());
         }
+        let submitter =
+            peer.clone().filter(|_| is_grpc && request.uri().path().ends_with("/Submit"));
         if let Some(peer) = peer {
             request.extensions_mut().insert(peer.caller.clone());
             request.extensions_mut().insert(peer);
         }
-        if is_grpc {
+        if let Some(peer) = submitter {
+            let request = request.map(|body| Submissions::new(body, peer));
+            Ok(self.grpc.clone().oneshot(request).await?.map(Body::new))
+        } else if is_grpc {
             Ok(self.grpc.clone().oneshot(request).await?.map(Body::new))
         } else {
             self.http.clone().oneshot(request).await

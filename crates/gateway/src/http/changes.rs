@@ -4,8 +4,8 @@ use std::io::Cursor;
 
 use axum::Extension;
 use axum::body::{Body, Bytes};
-use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
+use axum::extract::{FromRequest, Request, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use futures::{TryStreamExt, stream};
@@ -44,7 +44,7 @@ pub(super) async fn submit(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
     Query(options): Query<Options>,
-    body: Result<Bytes, BytesRejection>,
+    request: Request,
 ) -> Answer {
     let mode = match options {
         Options { dry_run: true, atomic, .. } => Mode::DryRun { atomic },
@@ -53,7 +53,10 @@ pub(super) async fn submit(
         Options { atomic: false, .. } => Mode::Record,
         _ => return Err(Status::invalid_argument("`atomic` needs `if_safe` or `dry_run`").into()),
     };
-    let mut changes = read(body, &peer).await?;
+    let mut changes = match mode {
+        Mode::Record => super::oversize::read_reports(request.into_body(), &peer).await?,
+        _ => read(Bytes::from_request(request, &()).await, &peer).await?,
+    };
     // A line's id makes it known under a key, so blank lines mustn't count.
     let (offset, is_renumbered) = (u64::from(options.offset), mode == Mode::IfSafe);
     let renumbered = changes.iter_mut().filter(|_| is_renumbered).zip(offset + 1..);
@@ -179,7 +182,11 @@ pub(super) async fn read(
     body: Result<Bytes, BytesRejection>,
     peer: &Peer,
 ) -> Result<Vec<Change>, Problem> {
-    let (body, upload) = (body?, peer.upload.clone());
+    Ok(split(body?, peer).await?)
+}
+
+pub(super) async fn split(body: Bytes, peer: &Peer) -> Result<Vec<Change>, Status> {
+    let upload = peer.upload.clone();
     let is_large = body.len() > call::INLINE_BYTES || !body.starts_with(b"{");
     let split = move || {
         if serde_json::from_slice::<IgnoredAny>(&body).is_ok() {

@@ -4,6 +4,7 @@ mod changes;
 mod console;
 mod guard;
 mod inquiries;
+mod oversize;
 mod reads;
 
 use std::sync::Arc;

@@ -139,6 +139,67 @@ fn a_report_that_is_too_long_makes_its_switch_blind_wherever_it_names_it() {
 }
 
 #[test]
+fn a_body_of_reports_that_is_too_large_makes_its_switches_blind() {
+    let cluster = Cluster::fabric(&[]);
+    let long = line("spine1", json!({"seq": 1, "meta": "x".repeat(1 << 19)}), &[]).repeat(513);
+    let many = change("tor1", 1, &[]).repeat(1_000_001);
+    let fails = |path, body: String| {
+        let answer = crate::late_copies::post(&cluster, path, &body);
+        assert!(answer[0]["error"].as_str().unwrap().contains("split them"), "{answer:?}");
+    };
+    fails("changes?if_safe=true", many.clone());
+    assert!(blind(&cluster).is_empty());
+    fails("changes", many);
+    fails("changes", long + &change("spine2", 1, &[]));
+    let mut all = blind(&cluster);
+    all.sort();
+    assert_eq!(all, ["spine1", "spine2", "tor1"]);
+    cluster.submit(&["spine1", "spine2", "tor1"].map(|it| change(it, 1, &[])).concat()).exits(0);
+    assert!(blind(&cluster).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_of_reports_that_is_too_large_makes_its_switches_blind() {
+    use hopcheck_api::{Change, SubmitOptions, SubmitRequest, bare};
+    use prost::Message;
+    use std::io::{Read, Write};
+
+    let cluster = Cluster::fabric(&[]);
+    let address = cluster.server.split(',').next().unwrap();
+    let opening = |if_safe| SubmitRequest {
+        options: Some(SubmitOptions { if_safe, ..Default::default() }),
+        ..Default::default()
+    };
+    let large = |switch: &str, first: SubmitRequest| {
+        let json =
+            format!(r#"{{"meta": "{}", "switch": "{switch}", "seq": 1}}"#, "x".repeat(81 << 20));
+        SubmitRequest { changes: vec![Change { id: 1, json: json.into() }], ..first }
+    };
+    let calls = [
+        vec![large("tor1", opening(true))],
+        vec![opening(true), large("tor1", SubmitRequest::default())],
+        vec![large("spine1", opening(false))],
+        vec![opening(false), large("spine2", SubmitRequest::default())],
+    ];
+    let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
+    let mut client = hopcheck_client::Stub::new(endpoint.connect().await.unwrap());
+    for requests in calls {
+        let answer = async {
+            client.submit(futures::stream::iter(requests)).await?.into_inner().message().await
+        };
+        assert_eq!(answer.await.unwrap_err().code(), tonic::Code::OutOfRange);
+    }
+    assert_eq!(blind(&cluster), ["spine1", "spine2"]);
+
+    let mut socket = std::net::TcpStream::connect(address).unwrap();
+    let message = large("tor2", opening(false)).encode_to_vec();
+    _ = socket
+        .write_all(&[&bare::PREFACE[..], &(message.len() as u32).to_be_bytes(), &message].concat());
+    _ = socket.read_to_end(&mut Vec::new());
+    assert!(blind(&cluster).contains(&"tor2".into()));
+}
+
+#[test]
 fn a_switch_that_reported_before_it_was_added_is_blind_until_that_report_comes() {
     let mut cluster = Cluster::fabric(&[]);
     let report = change("spine3", 1, &[route("10.1.2.0/24", &["t1"])]);

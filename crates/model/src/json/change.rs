@@ -28,13 +28,19 @@ impl Refusal {
     }
 
     fn of(line: &[u8], error: Malformed) -> Box<Refusal> {
+        let (switch, seq) = Self::identity_of(line);
+        Box::new(Refusal { switch, seq, error })
+    }
+
+    /// A line's `switch` and `seq`, as far as they can be read.
+    pub fn identity_of(line: &[u8]) -> (Option<Name>, Option<Seq>) {
         let ends = (line.len() > limits::LINE_BYTES).then(|| without_middle(line));
         let line = ends.as_deref().unwrap_or(line);
         let fields: BTreeMap<Text, &RawValue> = serde_json::from_slice(line).unwrap_or_default();
         let field = |name: &'static str| fields.get(&Text(name.into())).map_or("", |raw| raw.get());
         let switch = serde_json::from_str::<Text>(field("switch")).ok();
         let switch = switch.and_then(|name| name.name("switch").ok());
-        Box::new(Refusal { switch, seq: serde_json::from_str(field("seq")).ok(), error })
+        (switch, serde_json::from_str(field("seq")).ok())
     }
 }
 

@@ -1,0 +1,51 @@
+//! A request of reports that is too large fails as a whole. Its switches have installed them all the
+//! same, so it is searched for their names, and each is made blind before the failure is answered.
+
+mod grpc;
+mod message;
+
+use std::collections::BTreeMap;
+
+use futures::{TryStreamExt, stream};
+use hopcheck_api::{Change, SubmitRequest};
+use hopcheck_model::json::Refusal;
+use hopcheck_model::{Name, Seq};
+use tonic::Status;
+
+pub(crate) use self::grpc::Submissions;
+pub(crate) use self::message::search;
+use crate::call;
+use crate::core::Mode;
+use crate::server::Peer;
+
+/// No more is searched, unpacked, so that the failure comes soon.
+pub(crate) const MOST_BYTES: usize = 1 << 30;
+const MOST_SWITCHES: usize = 100_000;
+
+/// Each switch with its highest `seq`.
+#[derive(Default)]
+pub(crate) struct Reporters(BTreeMap<Name, Option<Seq>>);
+
+impl Reporters {
+    pub fn note(&mut self, line: &[u8]) {
+        if let (Some(switch), seq) = Refusal::identity_of(line)
+            && self.0.len() < MOST_SWITCHES
+        {
+            let last = self.0.entry(switch).or_default();
+            *last = seq.max(*last);
+        }
+    }
+
+    /// A malformed report stands in for each switch's. It is answered once the blind spot is logged.
+    pub async fn make_blind(self, peer: &Peer) -> Result<(), Status> {
+        let malformed = |(id, (switch, seq))| {
+            let json = serde_json::json!({"switch": switch, "seq": seq, "ops": "unread"});
+            Change { id, json: json.to_string().into() }
+        };
+        let changes = (1..).zip(self.0).map(malformed).collect();
+        let request = SubmitRequest { changes, ..SubmitRequest::default() };
+        let settings = peer.settings(Mode::Record, 0, "", 0, None);
+        let responses = call::answer(peer.worker.clone(), settings, stream::iter([Ok(request)]));
+        responses.try_for_each(|_| std::future::ready(Ok(()))).await
+    }
+}
