@@ -12,7 +12,7 @@ from hopcheck._gateways import Gateways
 def test_a_long_gated_call_is_recorded_once_though_each_request_is_sent_twice(
     client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """It has more lines than the gate remembers."""
+    """It has more lines than the leader keeps in memory."""
     fetch = Gateways.fetch
 
     def fetch_twice(*arguments: Any) -> Any:

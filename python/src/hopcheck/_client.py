@@ -19,7 +19,7 @@ from hopcheck._verdicts import Cut, Found, Json, Notice, Trace, Verdict, Violati
 # The gateway's own answer to a deadline says more than ours, so it is given time to come.
 _DEADLINE_GRACE_S = 0.25
 _PAGE = 500
-# A request is sent again whole, so it must be well within the lines that the gate remembers.
+# A request is sent again whole, so it is kept short.
 _GATED_LINES = 10_000
 
 At = int | datetime | str
