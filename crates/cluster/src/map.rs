@@ -1,5 +1,7 @@
 //! The shard map: which verifiers judge which destinations.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use hopcheck_model::{KeyRange, Name};
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,9 @@ pub(crate) struct ShardMap {
     /// Those that were retired and have stopped. It is stored last, and earlier releases have none.
     #[serde(skip)]
     pub left: Vec<Name>,
+    /// When each retired one was last known to run, by its own clock. It is stored after `left`.
+    #[serde(skip)]
+    pub running_at_us: BTreeMap<Name, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,12 +47,15 @@ pub(crate) struct MappedShard {
 
 impl ShardMap {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&(FORMAT, self, &self.left)).expect("a map is plain data").into()
+        postcard::to_stdvec(&(FORMAT, self, &self.left, &self.running_at_us))
+            .expect("a map is plain data")
+            .into()
     }
 
     /// A map decides no verdict, so one in a later release's format is just cut afresh.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (map, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()?;
-        Some(Self { left: postcard::from_bytes(rest).unwrap_or_default(), ..map })
+        let (left, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Some(Self { left, running_at_us: postcard::from_bytes(rest).unwrap_or_default(), ..map })
     }
 }

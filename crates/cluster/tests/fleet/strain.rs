@@ -130,9 +130,7 @@ fn one_replica_of_two_is_not_redundant() {
     }
 }
 
-/// An open bug: only a running leader sees how long a verifier has been stopped.
 #[test]
-#[should_panic = "it stays retired"]
 fn a_retired_verifier_that_was_stopped_while_there_was_no_leader_may_join_again() {
     let (mut world, _) = start(4, &THREE, None);
     world.leader.retire("a").unwrap();

@@ -32,6 +32,7 @@ pub struct Verifier {
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
+    started_us: u64,
     settings: hopcheck_engine::Settings,
     link: LinkId,
     machine: Name,
@@ -167,6 +168,7 @@ impl World {
                 work_limit: self.work_limit,
                 ..Default::default()
             },
+            started_us: self.now_us,
             link: GATEWAY,
             machine: machine.into(),
             inbox: VecDeque::new(),
@@ -367,7 +369,11 @@ impl World {
         verifier.link = LinkId(self.links);
         verifier.inbox.clear();
         verifier.outbox.clear();
-        self.leader.handle_verifier_connected(verifier.link, name.clone(), verifier.report());
+        self.leader.handle_verifier_connected(
+            verifier.link,
+            name.clone(),
+            verifier.report(self.now_us),
+        );
         for (&shard, (_, replica)) in &mut verifier.replicas {
             let follow = replica.as_mut().map(|it| FromVerifier::Replica(shard, it.follow()));
             verifier.outbox.extend(follow);
@@ -376,8 +382,9 @@ impl World {
 }
 
 impl Verifier {
-    fn report(&self) -> Report {
-        Report { machine: self.machine.clone(), threads: 2, busy: self.busy, ..Report::default() }
+    fn report(&self, sent_us: u64) -> Report {
+        let (machine, started_us) = (self.machine.clone(), self.started_us);
+        Report { machine, threads: 2, busy: self.busy, started_us, sent_us, ..Report::default() }
     }
 
     fn work(&mut self, ledger: &Ledger, rng: &mut ChaCha8Rng, now_us: u64) {
@@ -390,7 +397,7 @@ impl Verifier {
             room -= usize::from(matches!(message, ToVerifier::Replica(..)));
             self.handle(message, ledger);
         }
-        let report = self.report();
+        let report = self.report(now_us);
         self.outbox.push_back(FromVerifier::Report(report));
         for (&shard, (assignment, replica)) in &mut self.replicas {
             let mut send = |message| self.outbox.push_back(FromVerifier::Replica(shard, message));

@@ -29,7 +29,7 @@ mod routes;
 mod shard;
 mod status;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use hopcheck_model::{Footprint, Judgement, Name, Position};
@@ -76,6 +76,8 @@ pub struct Fleet {
     verifiers: BTreeMap<Name, Verifier>,
     links: BTreeMap<LinkId, Name>,
     retiring: BTreeSet<Name>,
+    /// See [`ShardMap::running_at_us`].
+    running_at_us: BTreeMap<Name, u64>,
     /// Retired and stopped. A leader's cluster file may still list them.
     left: BTreeSet<Name>,
     /// Those that only the last leader's map names, until they are heard.
@@ -87,9 +89,9 @@ pub struct Fleet {
     /// The weights of a base that has yet to be cut.
     uncut: Option<Vec<Bucket>>,
     shards_made: u64,
-    /// The last map handed to the log, and how many of those are not yet committed.
+    /// The last map handed to the log, and for each that is not yet committed, whether it moves work.
     logged: Option<ShardMap>,
-    maps_under_way: usize,
+    maps_under_way: VecDeque<bool>,
     questions: Questions,
     reviews: Reviews,
     /// Whether a shard lacked a partner at the last upkeep.
@@ -124,6 +126,7 @@ impl Fleet {
             verifiers: BTreeMap::new(),
             links: BTreeMap::new(),
             retiring: map.iter().flat_map(|map| map.retiring.clone()).collect(),
+            running_at_us: map.iter().flat_map(|map| map.running_at_us.clone()).collect(),
             left: map.iter().flat_map(|map| map.left.clone()).collect(),
             unlisted: BTreeSet::new(),
             shards: Vec::new(),
@@ -132,7 +135,7 @@ impl Fleet {
             uncut: None,
             shards_made: 0,
             logged: map.filter(|map| map.base == base),
-            maps_under_way: 0,
+            maps_under_way: VecDeque::new(),
             questions: Questions::default(),
             reviews: Reviews::default(),
             is_short_handed: false,
@@ -257,6 +260,10 @@ impl Fleet {
             self.handle_closed(old);
             out.push(Output::Close(old));
         }
+        // It may have been stopped while there was no leader to see that.
+        if self.running_at_us.get(&name).is_some_and(|at_us| report.started_us >= at_us + LOST_US) {
+            self.retiring.remove(&name);
+        }
         self.links.insert(link, name.clone());
         let verifier = Verifier {
             link: Some(link),
@@ -300,6 +307,7 @@ impl Fleet {
             self.note_loads(UPKEEP_US);
             self.reshape();
             self.place();
+            self.note_running();
             self.is_short_handed = self.lacks_a_partner();
             self.assign(outbox);
             changed_map = self.changed_map();
@@ -341,7 +349,12 @@ impl Fleet {
     }
 
     pub fn handle_map_committed(&mut self) {
-        self.maps_under_way -= 1;
+        self.maps_under_way.pop_front();
+    }
+
+    /// Whether the last committed map has the shards as they are now placed.
+    fn is_map_committed(&self) -> bool {
+        !self.maps_under_way.contains(&true)
     }
 
     fn changed_map(&mut self) -> Option<Bytes> {
@@ -356,11 +369,16 @@ impl Fleet {
             shards: serving.map(mapped).collect(),
             retiring: self.retiring.iter().cloned().collect(),
             left: self.left.iter().cloned().collect(),
+            running_at_us: self.running_at_us.clone(),
         };
         if map.shards.is_empty() || self.logged.as_ref() == Some(&map) {
             return None;
         }
-        self.maps_under_way += 1;
+        self.maps_under_way.push_back(
+            self.logged
+                .as_ref()
+                .is_none_or(|it| it.shards != map.shards || it.retiring != map.retiring),
+        );
         Some(self.logged.insert(map).encode())
     }
 

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::Name;
 
-use super::Fleet;
 use super::shard::{Duty, Replica, Shard};
+use super::{Fleet, QUIET_US};
 
 /// How long things stay as they are before replicas are moved only to even the verifiers out.
 const SETTLE_US: u64 = 2_000_000;
@@ -45,7 +45,21 @@ impl Fleet {
     /// Whether the verifier runs nothing, by a map that is committed.
     pub fn is_empty(&self, verifier: &str) -> bool {
         let mut replicas = self.shards.iter().flat_map(|shard| &shard.replicas);
-        self.maps_under_way == 0 && replicas.all(|replica| replica.verifier != verifier)
+        self.is_map_committed() && replicas.all(|replica| replica.verifier != verifier)
+    }
+
+    /// Keeps the map's word on retired verifiers about a second old, for the next leader.
+    pub(super) fn note_running(&mut self) {
+        self.running_at_us.retain(|name, _| self.retiring.contains(name));
+        for name in &self.retiring {
+            let Some(verifier) = self.verifiers.get(name) else { continue };
+            let (sent_us, noted_us) = (verifier.report.sent_us, self.running_at_us.get(name));
+            let is_due =
+                noted_us.map_or(self.is_empty(name), |it| it.abs_diff(sent_us) >= QUIET_US);
+            if is_due && self.is_up(name) {
+                self.running_at_us.insert(name.clone(), sent_us);
+            }
+        }
     }
 
     /// The verifiers that can be given work.

@@ -203,7 +203,7 @@ impl Fleet {
 
     fn drop_retired(&mut self) {
         let is_done = |shard: &Shard| shard.duty == Duty::Retiring && !shard.owes_answers();
-        if self.maps_under_way == 0 && self.shards.iter().any(is_done) {
+        if self.is_map_committed() && self.shards.iter().any(is_done) {
             self.shards.retain(|shard| !is_done(shard));
             self.reindex();
         }
