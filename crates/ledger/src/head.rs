@@ -100,18 +100,23 @@ pub struct Progress {
     pub damaged: bool,
 }
 
-/// A clock for retention that counts the time between batches, and that a leader can't set back.
+/// A clock for retention that counts the time between the batches of one term. A leader's time runs
+/// evenly within its term, but the next leader's may be any amount ahead or behind.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Clock {
     pub elapsed_us: u64,
     pub last_unix_us: Option<u64>,
+    /// Whether the last time is known to be of this term. A snapshot doesn't say.
+    #[serde(skip)]
+    pub is_running: bool,
 }
 
 impl Clock {
     pub fn observe(&mut self, unix_us: u64) {
-        let passed_us = unix_us.saturating_sub(self.last_unix_us.unwrap_or(unix_us));
+        let last_us = self.last_unix_us.filter(|_| self.is_running);
+        let passed_us = unix_us.saturating_sub(last_us.unwrap_or(unix_us));
         self.elapsed_us = self.elapsed_us.saturating_add(passed_us);
-        self.last_unix_us = Some(unix_us);
+        (self.last_unix_us, self.is_running) = (Some(unix_us), true);
     }
 }
 

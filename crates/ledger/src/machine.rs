@@ -118,6 +118,10 @@ impl Machine for LedgerMachine {
         Ok(())
     }
 
+    fn begin_term(&mut self) {
+        self.ledger.state().clock.is_running = false;
+    }
+
     fn changed_at_us(&self, later: &[Bytes]) -> u64 {
         let batches = later.iter().filter_map(|entry| Batch::open_entry(entry));
         let state = self.ledger.state();

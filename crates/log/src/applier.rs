@@ -101,8 +101,8 @@ impl RaftStateMachine<Types> for Applier {
             self.applied.last = Some(entry.id);
             responders.extend(responder);
             match entry.payload {
-                Payload::Blank => {}
-                Payload::Data(bytes) => data.push((entry.id, bytes)),
+                Payload::Blank => data.push((entry.id, None)),
+                Payload::Data(bytes) => data.push((entry.id, Some(bytes))),
                 Payload::Members(members) => {
                     self.applied.members = members;
                     self.applied.members_at = Some(entry.id);
@@ -113,6 +113,10 @@ impl RaftStateMachine<Types> for Applier {
         let apply = move || {
             let mut machine = machine.lock();
             for (id, bytes) in data {
+                let Some(bytes) = bytes else {
+                    machine.begin_term();
+                    continue;
+                };
                 machine.apply(id.index, bytes)?;
                 let proposal = waiting.lock().pop_front_if(|(proposed, _)| *proposed == id);
                 proposal.map(|(_, proposer)| proposer.send(id.index));

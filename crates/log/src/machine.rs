@@ -32,6 +32,9 @@ pub trait Machine: Send + 'static {
     /// Applies a committed entry.
     fn apply(&mut self, index: Index, entry: Bytes) -> io::Result<()>;
 
+    /// Comes between the entries of two terms, which may have been proposed by different clocks.
+    fn begin_term(&mut self) {}
+
     /// When the last change was logged, in Unix microseconds, counting `later` entries that are
     /// not applied yet. A node doesn't give up its log for a restore that was made before then.
     /// It is 0 only if nothing has been recorded. With no `later` entries it must be quick.

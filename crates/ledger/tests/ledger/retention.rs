@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_ledger::{Entry, Error, Placement, Query, Settings, TurnedDown};
+use hopcheck_log::Machine;
 use hopcheck_model::{Action, Family, Op, Position, Prefix, Seq, Step, SwitchId, Verdict, VrfId};
 
 use crate::compare;
@@ -62,6 +63,30 @@ fn the_time_is_kept_however_many_changes_it_has() {
     let settings = Settings { changes: 10, time: Duration::from_secs(100), ..keep_nothing() };
     let (_, retained) = churn(settings, BATCHES);
     assert!((1000..1100).contains(&retained), "{retained}");
+}
+
+#[test]
+fn a_leader_whose_clock_is_a_day_ahead_ages_nothing() {
+    let settings = Settings { time: Duration::from_secs(3600), ..keep_nothing() };
+    for is_restored in [false, true] {
+        let (mut random, mut node) = (Generator::new(0), Node::new(settings));
+        node.apply(&random.start());
+        for batch in 0..BATCHES {
+            if batch == BATCHES / 2 {
+                random.unix_us += 86_400_000_000;
+                node.machine.begin_term();
+                if is_restored {
+                    node.take_snapshot();
+                    node.restart().unwrap();
+                }
+            }
+            let step = random.change(SwitchId(0), vec![Op::Clear; 100]).into();
+            node.apply(&random.batch(vec![step]));
+            node.apply(&Entry::Verdicts { through: random.position, exceptions: Vec::new() });
+            node.wait_for_files();
+        }
+        assert_eq!(node.ledger().oldest(), Position(0));
+    }
 }
 
 #[test]
