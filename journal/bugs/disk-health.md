@@ -13,7 +13,6 @@
 
 Only a full log keeps a node from campaigning. One whose ledger is stuck may have the longest log, and hands over once it leads.
 
-**Not mended.** A follower that must take a whole snapshot needs room for that beside its own history. Deleting its own first would free the room, but would give up
-a copy of acknowledged changes on any disk that is full for another reason. The manual has the size and the way out.
+[no-room-to-catch-up.md](no-room-to-catch-up.md) has the last script.
 
 **Cost.** A needless handover if one write takes seconds on a disk that works.

@@ -47,7 +47,7 @@ If a second disk is known to be empty too, the two and S are a quorum, and R wai
 
 Of five nodes, one that can't write and alone has the last entry is treated like S, and left out of the floor (the model tester `histories`, floor-synced-on-the-full).
 
-**What is left.** With three, if the only copy of the last entry is *synced* on a disk that then fills, and the others restart, the log waits for room there: that entry may have been acknowledged, and its holder can't store a vote.
+With three, the only copy of the last entry may be *synced* on a disk that then fills. The others [copy it](last-entry-on-a-full-disk.md).
 The story with the full disk at first filled both disks in the same millisecond, and met this in a few seeds of 500. It gives the leader time to sync.
 
 **Rejected on paper.** Waiting for the leader's report stops the log when the leader is the one that is gone. Raising the term only for an empty disk misses old copies. Reporting only synced entries at a leader loses data with three nodes: it may sync later, and commit.

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use hopcheck_net::{Config, Role};
@@ -20,6 +21,7 @@ use crate::store::{Condition, Contents, Record, Segments};
 use crate::{History, Index, LogError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
+const ASIDE: &str = "set-aside";
 const RESTORED: &str = "restored";
 
 /// The node that a folder was written by. Any other node is refused it.
@@ -41,6 +43,8 @@ pub(crate) struct Folder {
     /// Counts the times that the segments were opened or set aside. It is held while old ones are
     /// deleted in the background, and raising it calls off the deletions that haven't begun.
     pub epoch: Arc<Mutex<u64>>,
+    /// It outlasts an emptying, so that a late deletion never meets a new snapshot of its number.
+    pub next_snapshot: Arc<AtomicU64>,
 }
 
 /// What a folder holds, checked and made consistent.
@@ -93,6 +97,7 @@ impl Folder {
             host,
             segment_bytes: SEGMENT_BYTES.min(config.log.snapshot_after_kib << 8),
             epoch: Arc::default(),
+            next_snapshot: Arc::default(),
             _lock: Arc::new(lock),
         })
     }
@@ -199,6 +204,12 @@ impl Folder {
         Ok(())
     }
 
+    /// Empties the folder, and frees its room.
+    pub fn discard(&self) -> io::Result<()> {
+        self.set_aside()?;
+        fs::remove_dir_all(self.root.join(ASIDE))
+    }
+
     /// Sets aside copies of files that are about to be cut or deleted.
     pub fn keep_copies<'a>(&self, mut paths: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
         let aside = self.fresh_aside()?;
@@ -208,7 +219,7 @@ impl Folder {
     }
 
     fn fresh_aside(&self) -> io::Result<PathBuf> {
-        let aside = self.root.join("set-aside");
+        let aside = self.root.join(ASIDE);
         if aside.exists() {
             let mut older = (1u64..).map(|number| aside.with_extension(number.to_string()));
             fs::rename(&aside, older.find(|it| !it.exists()).expect("a free name"))?;

@@ -4,7 +4,7 @@
 //!
 //! - the disk: `store` (votes and entries), `snapshot` and `folder`;
 //! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
-//! - a node's life: `run`, `rejoin` (old and empty disks), `history` (disks of another log),
+//! - a node's life: `run`, `rejoin` and `tail` (old and empty disks), `history` (disks of another log),
 //!   `addresses` (two processes of one name), `supervise`, `timers` and `lead`;
 //! - an operator's tools: [`Admin`] for a running log and [`StoppedNode`] for a lost one.
 //!
@@ -36,6 +36,7 @@ mod status;
 mod store;
 mod supervise;
 mod survey;
+mod tail;
 mod timers;
 mod transfer;
 mod votes;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -44,6 +45,8 @@ pub(crate) enum CallError {
     Silent(#[from] tokio::time::error::Elapsed),
     #[error("this node keeps quiet, so that its peers can elect a leader")]
     Muted,
+    #[error("another election has begun")]
+    Overtaken,
 }
 
 impl CallError {
@@ -251,6 +254,11 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
+        // Raft may have voted in a new term since the campaign was decided. To go on would depose
+        // that term's leader just as it is elected.
+        if request.vote.leader_id.term > self.replica.campaigns_after.load(Ordering::Relaxed) + 1 {
+            return Err(CallError::Overtaken.into());
+        }
         self.ask_once(RaftRequest::PreVote(request)).await
     }
 

@@ -89,10 +89,19 @@ impl Members {
         names
     }
 
+    /// Whether the nodes that pass `test` are a majority of each set of voters.
+    pub fn is_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.voters.iter().all(|set| is_majority(set, &test))
+    }
+
     /// Whether the nodes that pass `test` are a majority of some set of voters.
     pub fn any_majority(&self, test: impl Fn(NodeId) -> bool) -> bool {
-        self.voters.iter().any(|set| 2 * set.iter().filter(|id| test(**id)).count() > set.len())
+        self.voters.iter().any(|set| is_majority(set, &test))
     }
+}
+
+fn is_majority(set: &BTreeSet<NodeId>, test: impl Fn(NodeId) -> bool) -> bool {
+    2 * set.iter().filter(|id| test(**id)).count() > set.len()
 }
 
 impl From<&Membership<NodeId, Member>> for Members {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopcheck_net::{Config, Node};
 use openraft::alias::LeaderIdOf;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
 use crate::addresses::{Addresses, Answered, Dispute};
@@ -59,10 +59,14 @@ pub(crate) struct Replica {
     /// Set while this node leads and hears from a quorum.
     pub office: watch::Sender<Option<LeaderIdOf<Types>>>,
     pub is_muted: AtomicBool,
+    /// The last term in which it has led, or found the leader silent.
+    pub campaigns_after: AtomicU64,
     /// Held by whoever appends as the leader, so that each knows the index of its entries.
     pub tail: tokio::sync::Mutex<()>,
     /// Each snapshot on its way to a peer holds a clone.
     pub transfers: Arc<()>,
+    /// Told when the leader's snapshot fits only in place of this node's, which can be spared.
+    pub needs_room: Notify,
     pub failures: mpsc::UnboundedSender<LogError>,
 }
 

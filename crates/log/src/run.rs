@@ -25,7 +25,7 @@ use crate::store::{Record, Store};
 use crate::supervise::{Supervisor, hand_over};
 use crate::survey::survey;
 use crate::votes::abstention;
-use crate::{Condition, History, LogError, LogStatus};
+use crate::{Condition, History, Leadership, LogError, LogStatus, tail};
 
 /// How often a node that can't rejoin says why.
 const REMINDER: Duration = Duration::from_secs(5);
@@ -50,17 +50,30 @@ pub(crate) struct Launch {
 enum Ending {
     Stopped,
     StartOver,
+    MakeRoom,
 }
 
 impl Launch {
     pub async fn run(mut self, mut inbox: Inbox) -> Result<(), LogError> {
-        while let Ending::StartOver = self.run_once(&mut inbox).await? {
-            tracing::warn!("the log was recovered without this node, whose data is now set aside");
+        loop {
+            let empty = match self.run_once(&mut inbox).await? {
+                Ending::Stopped => return Ok(()),
+                Ending::StartOver => {
+                    tracing::warn!(
+                        "the log was recovered without this node, whose data is now set aside"
+                    );
+                    Folder::set_aside
+                }
+                Ending::MakeRoom => {
+                    tracing::warn!("deleting this node's old data, to make room for the leader's");
+                    Folder::discard
+                }
+            };
+            self.shared.announce(Leadership::Unknown);
             let folder = self.folder.clone();
-            let emptying = self.folder.host.offload(Lane::Write, move || folder.set_aside());
+            let emptying = self.folder.host.offload(Lane::Write, move || empty(&folder));
             emptying.await.map_err(LogError::disk(self.folder.root()))?;
         }
-        Ok(())
     }
 
     async fn run_once(&mut self, inbox: &mut Inbox) -> Result<Ending, LogError> {
@@ -98,8 +111,10 @@ impl Launch {
             is_current: Default::default(),
             office: Default::default(),
             is_muted: Default::default(),
+            campaigns_after: Default::default(),
             tail: Default::default(),
             transfers: Default::default(),
+            needs_room: Default::default(),
             failures,
         });
         *self.shared.status.lock() = LogStatus::of(&replica);
@@ -128,6 +143,7 @@ impl Launch {
             ending = self.take_part(&replica, &started, orders) => ending,
             Some(Ok(Err(error))) = writer.join_next() => Err(LogError::disk(&replica.root)(error)),
             Some(error) = failed.recv() => Err(error),
+            () = replica.needs_room.notified() => Ok(Ending::MakeRoom),
             () = stopping => Ok(Ending::Stopped),
             () = serving => Ok(Ending::Stopped),
             never = survey(&replica) => match never {},
@@ -180,7 +196,7 @@ impl Launch {
 
 /// Waits until the node may take part, sets its floor, and returns what it must store first.
 /// Returns nothing if it has to start over.
-async fn rejoin(replica: &Replica) -> Option<(Vec<Record>, MutexGuard<'_, ()>)> {
+async fn rejoin(replica: &Arc<Replica>) -> Option<(Vec<Record>, MutexGuard<'_, ()>)> {
     let mut news = replica.reports.subscribe();
     let (began_at, mut reminded_at) = (Instant::now(), Instant::now());
     loop {
@@ -189,7 +205,9 @@ async fn rejoin(replica: &Replica) -> Option<(Vec<Record>, MutexGuard<'_, ()>)> 
         let has_asked_all = began_at.elapsed() >= replica.election_timeout();
         match replica.heard().next_step() {
             Step::Join(history, promises) => {
-                return Some((adopt(replica, history, promises), starting));
+                let mut records = adopt(replica, history, promises);
+                records.extend(tail::copy(replica, history, promises.floor).await);
+                return Some((records, starting));
             }
             Step::Found(history, promises) => {
                 return Some((found(replica, history, promises), starting));

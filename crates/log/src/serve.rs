@@ -12,14 +12,14 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::applier::Handed;
-use crate::host::Lane;
+use crate::host::{Lane, is_disk_full};
 use crate::members::set_members;
 use crate::raft::{Raft, Types, Vote};
 use crate::replica::Replica;
 use crate::snapshot::{Manifest, Snapshot};
 use crate::votes::{pre_vote, refusal, store_term};
-use crate::wire::{Append, Appended, Declined, RaftRequest, Reply, Request};
-use crate::{History, transfer};
+use crate::wire::{Append, Appended, Declined, RaftRequest, Reply, Report, Request};
+use crate::{History, tail, transfer};
 
 /// How long a report waits for a term to be stored. A full disk must not silence the node.
 const RAISING: Duration = Duration::from_millis(100);
@@ -41,6 +41,9 @@ pub(crate) async fn serve(
                 link.sender.feed(&Reply::Ok(replica.report()));
             }
             (Request::Status, _) => link.sender.feed(&Reply::Ok(&*replica.shared.status.lock())),
+            (Request::Entries(history, after), _) => {
+                link.sender.feed(&tail::entries_after(&replica, history, after));
+            }
             (_, None) => link.sender.feed(&Reply::<()>::Err(Declined::Rejoining)),
             (Request::Raft(history, ..), _) if Some(history) != replica.history() => {
                 link.sender.feed(&Reply::<()>::Err(Declined::OtherHistory));
@@ -135,12 +138,29 @@ async fn install(
     let place = replica.host.offload(Lane::Background, move || snapshots.draft());
     let place = place.await.map_err(Declined::failed)?;
     let have = replica.snapshots.current();
-    let receiving = transfer::receive(&replica.host, &manifest, &place.path, have, link, |_| {});
-    receiving.await.map_err(Declined::failed)?;
+    let own_bytes = have.as_ref().map_or(0, |it| it.manifest.total_bytes());
+    // The last chunk is the one that didn't fit.
+    let (mut room_bytes, mut last_bytes) = (0, 0);
+    let count = |bytes| room_bytes += std::mem::replace(&mut last_bytes, bytes);
+    let received =
+        transfer::receive(&replica.host, &manifest, &place.path, have, link, count).await;
+    let would_fit = room_bytes > 0 && room_bytes + own_bytes >= manifest.total_bytes();
+    if received.as_ref().is_err_and(is_disk_full) && would_fit && is_surplus(replica, &manifest) {
+        replica.needs_room.notify_one();
+    }
+    received.map_err(Declined::failed)?;
     let meta = manifest.covers.meta();
     let snapshot = Handed::Received(Snapshot { place, manifest });
     let installing = raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot });
     installing.await.map_err(Declined::failed)
+}
+
+/// Whether the node's log ends within the offered snapshot, which a quorum has without it.
+fn is_surplus(replica: &Replica, offered: &Manifest) -> bool {
+    let (own, last) = (replica.report(), offered.covers.last);
+    let has_it = |it: Report| it.caught_up && it.promised >= last;
+    let is_holder = |id| id != replica.id && replica.recent_report(id).is_some_and(has_it);
+    own.last < last && replica.latest_members().is_quorum(is_holder)
 }
 
 /// A snapshot that holds every entry committed before the call.

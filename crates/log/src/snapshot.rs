@@ -9,9 +9,9 @@ use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -140,7 +140,7 @@ pub(crate) struct Snapshots {
     current: Arc<Mutex<Option<Arc<Snapshot>>>>,
     /// Held while one is made current, so that the highest complete number is always the latest.
     publishing: Arc<Mutex<()>>,
-    next_number: Arc<AtomicU64>,
+    epoch: u64,
 }
 
 impl Snapshots {
@@ -153,8 +153,9 @@ impl Snapshots {
             folder: folder.clone(),
             current: Arc::default(),
             publishing: Arc::default(),
-            next_number: Arc::new(AtomicU64::new(last.map_or(0, |last| last + 1))),
+            epoch: *folder.epoch.lock(),
         };
+        folder.next_snapshot.fetch_max(last.map_or(0, |last| last + 1), Ordering::Relaxed);
         let latest = last.map(|number| folder.snapshots().join(format!("{number:012}")));
         if let Some(path) = latest.clone() {
             let unlisted = || damaged("the snapshot has no manifest");
@@ -178,9 +179,19 @@ impl Snapshots {
         self.current.lock().clone()
     }
 
+    /// A number for a new folder. The guard keeps the node's folder from being emptied meanwhile,
+    /// and once it has been, a build that was under way must leave nothing in it.
+    fn next_number(&self) -> io::Result<(u64, MutexGuard<'_, u64>)> {
+        let epoch = self.folder.epoch.lock();
+        if *epoch != self.epoch {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        Ok((self.folder.next_snapshot.fetch_add(1, Ordering::Relaxed), epoch))
+    }
+
     /// An empty folder to write or receive a snapshot in.
     pub fn draft(&self) -> io::Result<Place> {
-        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let (number, _epoch) = self.next_number()?;
         let path = self.folder.snapshots().join(format!("draft-{number}"));
         fs::create_dir_all(path.join("files"))?;
         Ok(Place { path, host: self.folder.host.clone(), is_current: false.into() })
@@ -234,9 +245,10 @@ impl Snapshots {
         if let Some(later) = self.current().filter(|current| current.manifest.covers.last > last) {
             return Ok(later);
         }
-        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        let (number, epoch) = self.next_number()?;
         let path = self.folder.snapshots().join(format!("{number:012}"));
         fs::rename(&snapshot.place.path, &path)?;
+        drop(epoch);
         snapshot.place.path = path;
         snapshot.place.is_current = true.into();
         self.folder.host.sync_path(&self.folder.snapshots())?;

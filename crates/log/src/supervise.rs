@@ -75,6 +75,9 @@ impl<'a> Supervisor<'a> {
             self.catch_up(&metrics);
             self.note_addresses();
             let campaigns = self.watch_leader(&metrics);
+            if campaigns || metrics.state == ServerState::Leader {
+                self.replica.campaigns_after.store(metrics.current_term, Ordering::Relaxed);
+            }
             self.publish_status(&metrics);
             // Raft takes no commands while it waits for a full disk, and this loop must go on.
             _ = timeout(self.timers.tick(), self.command(&metrics, campaigns)).await;

@@ -7,7 +7,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
-use crate::raft::{Entry, LogId, Members, Types, Vote};
+use crate::raft::{Entry, LogId, Members, NodeId, Types, Vote};
 use crate::snapshot::Manifest;
 use crate::{Condition, History};
 
@@ -21,6 +21,8 @@ pub(crate) enum Request {
     /// Declined by a node of another history, or one that has a member at another address. Of a
     /// stream of appends, only the first has the addresses.
     Raft(History, Addresses, RaftRequest),
+    /// `Vec<Entry>`: some of those that follow this one.
+    Entries(History, LogId),
     /// [`crate::LogStatus`].
     Status,
     /// [`Manifest`], then the files come back.
@@ -162,6 +164,11 @@ impl Report {
     /// Every founder writes the first entry by itself, so that one is no loss.
     pub fn has_entries(&self) -> bool {
         self.last.is_some_and(|last| last.index > 0)
+    }
+
+    /// Whether node `id`, whose report this is, has been elected and hasn't restarted since.
+    pub fn leads(&self, id: NodeId) -> bool {
+        self.caught_up && self.vote.is_some_and(|it| it.committed && it.leader_id.node_id == id)
     }
 
     /// Whether it can be counted on for a quorum, or to lead.

@@ -27,10 +27,12 @@ pub enum Scenario {
     Log,
     /// Log nodes that restart with a promise forgotten, or with a peer that is dead or full
     Rejoining,
-    /// Three log nodes, of which two restart while only a full disk has the last entry. It fails
-    FullHolder,
+    /// Three log nodes, with one full disk that has the last entry, or no room for two snapshots
+    Room,
     /// A log node that campaigns for one term after another, and is never heard asking for votes
     PreVotes,
+    /// Five log nodes, of which one is gone, and whose followers keep restarting
+    Elections,
     /// Log nodes with one disk that hangs or is full, or with links that carry nothing
     Stalls,
     /// Log nodes whose disks come to hold several logs, by second foundings, drills and restores
@@ -97,8 +99,9 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
     let run = || match scenario {
         Scenario::Log => log::run(seed, bug),
         Scenario::Rejoining => log::stage::play(log::rejoining::STORIES, seed, bug),
-        Scenario::FullHolder => log::stage::play(log::rejoining::FULL_HOLDER, seed, bug),
+        Scenario::Room => log::stage::play(log::room::STORIES, seed, bug),
         Scenario::PreVotes => log::stage::play(log::votes::STORIES, seed, bug),
+        Scenario::Elections => log::stage::play(log::votes::ELECTIONS, seed, bug),
         Scenario::Stalls => log::stage::play(log::stalls::STORIES, seed, bug),
         Scenario::Histories => histories::run(seed),
         Scenario::Cluster => cluster::run(seed, bug, false),

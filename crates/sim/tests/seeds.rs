@@ -29,16 +29,19 @@ fn a_restarted_node_neither_breaks_a_forgotten_promise_nor_waits_for_ever() {
     assert_reached(&outcome, "forgotten_entries forgotten_votes dead_holders full_holders");
 }
 
-/// An open bug: the entry may have been acknowledged, and its holder can't store a vote.
 #[test]
-#[should_panic = "the log waits for room on one disk"]
-fn two_of_three_go_on_although_only_a_full_disk_has_synced_the_last_entry() {
-    run(Scenario::FullHolder, 0, None).unwrap();
+fn a_disk_that_is_short_of_room_holds_up_neither_the_log_nor_its_own_return() {
+    assert_reached(&pass(Scenario::Room, 0..18), "synced_holders small_disks needed_copies");
 }
 
 #[test]
 fn whoever_grants_a_pre_vote_takes_on_the_askers_term() {
     assert_reached(&pass(Scenario::PreVotes, 0..8), "unseen_campaigns");
+}
+
+#[test]
+fn a_node_that_has_just_voted_does_not_campaign() {
+    assert_reached(&pass(Scenario::Elections, 0..12), "elections");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What a log node keeps, and the records that change it, both live and when read back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeBounds};
 
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
@@ -98,6 +99,21 @@ impl Contents {
 
     pub fn last_id(&self) -> Option<LogId> {
         self.entries.values().next_back().map(|entry| entry.id).or(self.head.purged)
+    }
+
+    /// The last entry may go over the budget.
+    pub fn read<T: From<Entry>>(
+        &self,
+        range: impl RangeBounds<u64>,
+        mut budget_bytes: u64,
+    ) -> Vec<T> {
+        let from_start = self.entries.range((range.start_bound(), Bound::Unbounded));
+        let entries = from_start.take_while(|(index, entry)| {
+            let fits = budget_bytes > 0;
+            budget_bytes = budget_bytes.saturating_sub(entry.weight_bytes());
+            fits && range.contains(index)
+        });
+        entries.map(|(_, entry)| entry.clone().into()).collect()
     }
 
     /// Earlier releases stored none. A snapshot with no vote has lost the segments that said which.

@@ -9,7 +9,7 @@ mod writer;
 
 use std::fmt::Debug;
 use std::io;
-use std::ops::{Bound, RangeBounds};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -25,7 +25,7 @@ use writer::{Health, Submission, Writer};
 
 use crate::folder::Folder;
 use crate::host::{Lane, SharedHost};
-use crate::raft::{LogId, Types, Vote};
+use crate::raft::{Entry, LogId, Types, Vote};
 
 /// What one request to a follower carries at most, unless a single entry is larger.
 const REQUEST_BYTES: u64 = 1 << 20;
@@ -110,15 +110,12 @@ impl Store {
         _ = self.queue.send(Submission { records, durable: Box::new(durable) });
     }
 
-    fn read(&self, range: impl RangeBounds<u64>, mut budget_bytes: u64) -> Vec<EntryOf<Types>> {
-        let contents = self.contents.lock();
-        let from_start = contents.entries.range((range.start_bound(), Bound::Unbounded));
-        let entries = from_start.take_while(|(index, entry)| {
-            let fits = budget_bytes > 0;
-            budget_bytes = budget_bytes.saturating_sub(entry.weight_bytes());
-            fits && range.contains(index)
-        });
-        entries.map(|(_, entry)| entry.clone().into()).collect()
+    /// As many as one message carries. There are none if this log lacks that entry.
+    pub fn entries_after(&self, id: LogId) -> Vec<Entry> {
+        let contents = self.contents();
+        let has_it = contents.entries.get(&id.index).is_some_and(|entry| entry.id == id)
+            || contents.head.purged == Some(id);
+        if has_it { contents.read(id.index + 1.., REQUEST_BYTES) } else { Vec::new() }
     }
 }
 
@@ -127,7 +124,7 @@ impl RaftLogReader<Types> for Store {
         &mut self,
         range: R,
     ) -> io::Result<Vec<EntryOf<Types>>> {
-        Ok(self.read(range, u64::MAX))
+        Ok(self.contents().read(range, u64::MAX))
     }
 
     async fn limited_get_log_entries(
@@ -135,7 +132,7 @@ impl RaftLogReader<Types> for Store {
         start: u64,
         end: u64,
     ) -> io::Result<Vec<EntryOf<Types>>> {
-        Ok(self.read(start..end, REQUEST_BYTES))
+        Ok(self.contents().read(start..end, REQUEST_BYTES))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Bug, Failures};
 
+pub const BALLAST_BYTES: u64 = 80_000;
+const BALLAST_FILES: u64 = 8;
+
 /// What a leader proposes: its term's entry with this number, counting from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Numbered {
@@ -36,6 +39,8 @@ pub struct History {
     pub acknowledged: u64,
     pub reads: u64,
     pub restores: u64,
+    /// Whether snapshots are padded to [`BALLAST_BYTES`].
+    pub has_ballast: bool,
 }
 
 impl History {
@@ -58,11 +63,13 @@ pub struct Chain {
     history: Arc<Mutex<History>>,
     failures: Failures,
     bug: Option<Bug>,
+    /// Whether an entry has been applied since the last restore, or the last term's beginning.
+    is_in_term: bool,
 }
 
 impl Chain {
     pub fn new(history: Arc<Mutex<History>>, failures: Failures, bug: Option<Bug>) -> Self {
-        Self { state: Arc::default(), history, failures, bug }
+        Self { state: Arc::default(), history, failures, bug, is_in_term: false }
     }
 
     pub fn applied(&self) -> Index {
@@ -72,6 +79,7 @@ impl Chain {
 
 impl Machine for Chain {
     fn restore(&mut self, snapshot: Option<&Path>) -> io::Result<()> {
+        self.is_in_term = false;
         let bytes = snapshot.map(|folder| fs::read(folder.join("state"))).transpose()?;
         let state = bytes.map_or(Ok(State::default()), |bytes| postcard::from_bytes(&bytes));
         let mut history = self.history.lock();
@@ -85,6 +93,10 @@ impl Machine for Chain {
         Ok(())
     }
 
+    fn begin_term(&mut self) {
+        self.is_in_term = false;
+    }
+
     fn apply(&mut self, index: Index, entry: Bytes) -> io::Result<()> {
         let (last, _padding) =
             postcard::take_from_bytes::<Numbered>(&entry).map_err(io::Error::other)?;
@@ -92,6 +104,9 @@ impl Machine for Chain {
         let follows = Numbered { number: state.last.number + 1, ..state.last };
         if last != follows && (last.number != 0 || last.term <= state.last.term) {
             self.failures.report(format!("{last:?} came after {:?}", state.last));
+        }
+        if std::mem::replace(&mut self.is_in_term, true) && last.term != state.last.term {
+            self.failures.report(format!("the machine wasn't told that {last:?} begins a term"));
         }
         let mut history = self.history.lock();
         if let Some((skipped, _)) =
@@ -111,7 +126,12 @@ impl Machine for Chain {
     fn snapshot(&mut self) -> io::Result<SnapshotWriter> {
         let (captured, live) = (*self.state.lock(), self.state.clone());
         let is_late = self.bug == Some(Bug::SnapshotCapturedLate);
+        let files = if self.history.lock().has_ballast { BALLAST_FILES } else { 0 };
         Ok(Box::new(move |folder| {
+            for number in 0..files {
+                let ballast = [0; (BALLAST_BYTES / BALLAST_FILES) as usize];
+                fs::write(folder.join(format!("{}-{number}", captured.index)), ballast)?;
+            }
             let state = if is_late { *live.lock() } else { captured };
             fs::write(
                 folder.join("state"),

@@ -6,6 +6,7 @@
 
 mod history;
 pub mod rejoining;
+pub mod room;
 pub mod stage;
 pub mod stalls;
 pub mod votes;

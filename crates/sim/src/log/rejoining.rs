@@ -10,9 +10,6 @@ pub const STORIES: &[Story] = &[
     ("full_holders", 3, Stage::fill_the_holder_of_the_floor),
 ];
 
-/// An open bug, apart from the stories that pass.
-pub const FULL_HOLDER: &[Story] = &[("synced_holders", 3, Stage::fill_the_only_synced_copy)];
-
 impl Stage {
     /// The leader counts the forgotten copy, and one that it makes later. Both holders then die.
     fn forget_an_entry(&mut self, leader: &str) -> Result<(), String> {
@@ -108,31 +105,6 @@ impl Stage {
         self.until(|_, _| true)?;
         self.world.disk(&full).state().is_full = false;
         Ok(())
-    }
-
-    /// Only a full disk has synced the last entry. The two others must go on.
-    fn fill_the_only_synced_copy(&mut self, leader: &str) -> Result<(), String> {
-        let mut others = self.others_than(leader);
-        let [full, behind] = [(); 2].map(|()| self.draw(&mut others));
-        self.kill(&behind);
-        // The leader sends entries that it never writes.
-        self.world.disk(leader).state().is_stalled = true;
-        self.wait(100, 150)?;
-        self.kill(leader);
-        self.wait(20, 30)?;
-        self.world.disk(&full).state().is_full = true;
-        self.world.disk(leader).state().is_stalled = false;
-        [leader, &behind].into_iter().for_each(|name| self.world.start(name));
-        let while_full = self.until(|_, _| true);
-        // Any other failure must not pass for the open bug.
-        self.world.disk(&full).state().is_full = false;
-        match while_full {
-            Err(why) if why.starts_with("the log didn't come back") => {
-                self.until_all_have_more()?;
-                Err(format!("the log waits for room on one disk: {why}"))
-            }
-            other => other,
-        }
     }
 
     fn restart_on_a_bad_disk(&mut self, name: &str) -> Result<(), String> {

@@ -1,10 +1,40 @@
-//! A candidate campaigns again and again, and only its requests for pre-votes ever arrive.
+//! Campaigns that go unseen, or that come on the heels of another.
 
 use super::stage::{Stage, Story};
+use crate::RECOVERY_MS;
 
 pub const STORIES: &[Story] = &[("unseen_campaigns", 5, Stage::campaign_unseen)];
 
+pub const ELECTIONS: &[Story] = &[("elections", 5, Stage::restart_followers_with_one_gone)];
+
 impl Stage {
+    /// Each restart raises the term, after which all campaign at once. One more term must do.
+    fn restart_followers_with_one_gone(&mut self, leader: &str) -> Result<(), String> {
+        let mut live = self.others_than(leader);
+        self.kill(&self.draw(&mut live));
+        live.push(leader.into());
+        for _ in 0..20 {
+            let leader = self.run.logs.leader().ok_or("there is no leader")?;
+            let elected_in = self.term_of(&leader) + 3;
+            let mut followers = live.iter().filter(|it| **it != leader).cloned().collect();
+            let restarted = self.draw(&mut followers);
+            self.kill(&restarted);
+            self.world.start(&restarted);
+            for _ in 0..RECOVERY_MS {
+                if self.term_of(&leader) < elected_in {
+                    self.wait(1, 1)?;
+                }
+            }
+            self.wait(50, 50)?;
+            if let Some(name) = live.iter().find(|name| self.term_of(name) > elected_in) {
+                return Err(format!("{name} has passed term {elected_in} within 50 ms"));
+            }
+            self.until(|_, _| true)?;
+            self.wait(200, 300)?;
+        }
+        Ok(())
+    }
+
     /// A restarted node counts on it that no candidate is more than one term ahead of a quorum.
     fn campaign_unseen(&mut self, leader: &str) -> Result<(), String> {
         let mut others = self.others_than(leader);

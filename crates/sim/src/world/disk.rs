@@ -20,6 +20,8 @@ const SECTOR_BYTES: u64 = 64;
 #[derive(Default)]
 pub struct State {
     pub is_full: bool,
+    /// The most that its snapshots can take together.
+    pub snapshot_room_bytes: Option<u64>,
     /// The writing thread hangs until this is cleared.
     pub is_stalled: bool,
     /// The most that a job on the writing thread takes.
@@ -67,9 +69,17 @@ impl Disk {
         if self.is_blown() { Err(io::Error::other("the power has failed")) } else { Ok(()) }
     }
 
-    pub fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn has_room_for(&self, path: &Path, bytes: usize) -> bool {
+        let (snapshots, state) = (self.folder.join("log/snapshots"), self.state());
+        let size = |file: &PathBuf| fs::metadata(file).map_or(0, |it| it.len());
+        let used = || files_under(&snapshots).iter().map(size).sum::<u64>();
+        let room = state.snapshot_room_bytes.filter(|_| path.starts_with(&snapshots));
+        !state.is_full && room.is_none_or(|room| used() + bytes as u64 <= room)
+    }
+
+    pub fn write(&self, path: &Path, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.burn_fuse()?;
-        let is_full = self.state().is_full;
+        let is_full = !self.has_room_for(path, bytes.len());
         let bytes = if is_full { &bytes[..bytes.len() / 2] } else { bytes };
         file.write_all_at(bytes, offset)?;
         let written =

@@ -77,8 +77,8 @@ impl Host for SimulatedHost {
         _ = self.lanes[lane as usize].send(job);
     }
 
-    fn write(&self, _: &Path, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.environment.disk.write(file, offset, bytes)
+    fn write(&self, path: &Path, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.environment.disk.write(path, file, offset, bytes)
     }
 
     fn sync(&self, path: &Path, file: &File) -> io::Result<()> {
