@@ -13,5 +13,6 @@
 - **Tests.** `upkeep/old_attempts.rs` of the command, `shelves.rs` of the ledger, and those in `gate/src/memory.rs`.
 - **Cost.** Ledger format 3, and a new kind of entry. About 25 bytes of history for each shelved attempt. Up to 64 MiB of memory for each of four shelves on each log node, which reads
   their keys at its start. Past some 50 million retained attempts, the reads for false positives slow the gate, and hold up reports while they last. That wasn't measured.
+  A retry reads all its switch's later changes, one at a time, so an old one takes longer.
   What an earlier release has forgotten stays forgotten.
 - **A turned-down change whose verdict retention has dropped** is refused while its attempt is still known. Its history is gone by then, and a refusal also says that it isn't recorded.

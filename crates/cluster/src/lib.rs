@@ -16,6 +16,7 @@ mod parts;
 pub mod reads;
 mod replica;
 mod touched;
+mod undoings;
 mod undone_edits;
 mod unmodelled;
 

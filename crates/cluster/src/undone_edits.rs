@@ -3,7 +3,7 @@
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{Edit, Name, Network, Position, Scope, SwitchId};
 
-use crate::lookups::undoing_of;
+use crate::undoings::undoing_of;
 
 /// How the steps up to `through` have undone the one at `position`, in a user's words.
 pub fn undoing(
