@@ -49,20 +49,24 @@ fn none_missed(trace: &Trace, settings: Settings) -> Log {
 
 /// `mid` drops two prefixes, which come by way of `x` and of `y`. Both are stale, and `y` catches up at 0.5 s.
 fn two_stale(x_back_ms: u64) -> Trace {
+    two_stale_for(["10.0.0.0/16", "10.1.0.0/16", "10.0.0.0/15"], x_back_ms)
+}
+
+fn two_stale_for([by_x, by_y, both]: [&str; 3], x_back_ms: u64) -> Trace {
     let elsewhere = || route("default", "192.0.2.0/24", r#""deny""#);
     trace(
         &[
-            ("in", to("10.0.0.0/16", "x")),
-            ("in", to("10.1.0.0/16", "y")),
-            ("x", to("10.0.0.0/16", "mid")),
-            ("y", to("10.1.0.0/16", "mid")),
-            ("mid", to("10.0.0.0/15", "out")),
-            ("out", route("default", "10.0.0.0/15", r#""deliver""#)),
+            ("in", to(by_x, "x")),
+            ("in", to(by_y, "y")),
+            ("x", to(by_x, "mid")),
+            ("y", to(by_y, "mid")),
+            ("mid", to(both, "out")),
+            ("out", route("default", both, r#""deliver""#)),
         ],
         &[
             ("x", elsewhere(), 100, x_back_ms),
             ("y", elsewhere(), 110, 500),
-            ("mid", route("default", "10.0.0.0/15", r#""discard""#), 200, 201),
+            ("mid", route("default", both, r#""discard""#), 200, 201),
         ],
     )
 }
@@ -84,6 +88,33 @@ fn in_a_wave_the_other_witness_is_sought_after_six_seconds_or_as_the_window_ends
     let found_ms =
         |rewind_s| none_missed(&trace, Settings::new(1000, 50, rewind_s)).notices[0].1 / 1000;
     assert!(found_ms(60) < 6500 && found_ms(1) < 2500);
+}
+
+#[test]
+#[should_panic = "it is overdue"]
+fn known_issue_in_a_wave_the_other_witness_of_a_wide_change_is_due_in_a_second_too() {
+    let prefixes = ["10.0.0.0/8", "11.0.0.0/8", "10.0.0.0/7"];
+    let trace = Trace { is_busy: true, ..two_stale_for(prefixes, 9000) };
+    let log = none_missed(&trace, Settings::default());
+    assert!(log.notices[0].1 < 1_500_000, "it is overdue, at {} µs", log.notices[0].1);
+}
+
+/// `y` starts a look at 0.5 s, and `x` catches up at 0.9 s. From 0.3 s no verdict is stored.
+#[test]
+fn a_look_does_not_wait_for_the_verdicts_of_steps_that_it_says_nothing_of() {
+    let elsewhere = || route("default", "192.0.2.0/24", r#""deny""#);
+    let trace = dropped(&[("x", elsewhere(), 100, 900), ("y", elsewhere(), 110, 500)], 200);
+    for is_busy in [false, true] {
+        let trace = Trace { is_busy, unstored_us: 300_000..2_000_000, ..trace.clone() };
+        let log = none_missed(&trace, Settings::default());
+        assert!(trace.longest_delay_us(&log, 1000) <= 1_000_000, "{:?}", log.notices);
+    }
+}
+
+#[test]
+fn but_no_line_comes_before_its_own_steps_verdict_is_stored() {
+    let trace = Trace { unstored_us: 0..2_000_000, ..rewritten(900) };
+    assert!(none_missed(&trace, Settings::default()).notices.iter().all(|it| it.1 >= 2_000_000));
 }
 
 /// For 200 ms `mid` drops what `x` rewrites, and then the rewrite goes.
@@ -219,6 +250,18 @@ fn an_alarm_stays_one_if_stamps_end_before_it_is_judged() {
 fn nor_is_a_fault_missed_while_the_shards_are_away() {
     let trace = |seed: u64| Trace {
         away_us: seed % 5 * 60_000..300_000 + seed % 7 * 100_000,
+        is_busy: !seed.is_multiple_of(3),
+        ..crate::random::trace(seed, if seed % 4 < 2 { 3000 } else { 700 }, 1000)
+    };
+    let counts = crate::random::run_traces(crate::random::seeds(150), 1000, trace);
+    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
+    assert!(counts.late > 0 && counts.withdrawn > 0);
+}
+
+#[test]
+fn nor_while_verdicts_are_slow_to_be_stored() {
+    let trace = |seed: u64| Trace {
+        unstored_us: seed % 5 * 60_000..300_000 + seed % 7 * 70_000,
         is_busy: !seed.is_multiple_of(3),
         ..crate::random::trace(seed, if seed % 4 < 2 { 3000 } else { 700 }, 1000)
     };

@@ -13,6 +13,8 @@ use rayon::prelude::*;
 
 use crate::service::{Log, Placed, Trace};
 
+const UNSURE_CYCLES: [u64; 4] = [7320346, 7322151, 23002701, 23009179];
+
 /// Changes come `gap_us` apart on average, and clocks are up to `error_us` off.
 pub fn trace(seed: u64, gap_us: u64, error_us: i64) -> Trace {
     let case = random_case(
@@ -145,7 +147,7 @@ pub struct Counts {
     pub late: usize,
     pub withdrawn: usize,
     pub phantoms: Vec<u64>,
-    /// Late findings that no true state had, but that stood in an order which gives the same reports.
+    /// Those of the phantoms that are late findings, and stood in an order which gives the same reports.
     /// Those with an unsure cycle aren't counted.
     within_clock_error: usize,
     /// Such findings that say that their cycle is unsure.
@@ -181,6 +183,8 @@ pub fn run_traces(
         let trace = trace(seed);
         let log = trace.run(Settings::new(error_us, 50, 60));
         check_answers(&trace, &log, seed);
+        let delay_us = trace.longest_delay_us(&log, error_us);
+        assert!(delay_us <= 1_000_000, "seed {seed}: a late finding is overdue, at {delay_us} µs");
         let mut by_clocks = trace.clone();
         by_clocks
             .changes
@@ -211,7 +215,8 @@ pub fn run_traces(
         counts.withdrawn += log.notices.iter().filter(|it| !it.0.withdrawn.is_empty()).count();
         counts.within_clock_error += excused[0];
         counts.unsure_cycles += excused[1];
-        counts.phantoms.extend(tally.phantoms.iter().map(|_| seed));
+        let phantoms = tally.phantoms.len() + excused[0] + excused[1];
+        counts.phantoms.extend(std::iter::repeat_n(seed, phantoms));
         counts.missed.extend(std::iter::repeat_n(seed, missed));
         counts.truly_missed.extend(tally.missed.iter().map(|_| seed));
         counts.unchecked += log.crowded;
@@ -286,9 +291,17 @@ fn nor_in_crowds_of_broad_changes_on_a_small_network() {
 
 #[test]
 fn a_passing_cycle_that_another_order_lacks_is_shown_only_as_unsure() {
-    let counts = run([7320346, 7322151, 23002701, 23009179], 700, 1000);
-    assert_eq!((counts.phantoms, counts.missed, counts.truly_missed), (vec![], vec![], vec![]));
-    assert!(counts.within_clock_error == 0 && counts.unsure_cycles > 0);
+    let counts = run(UNSURE_CYCLES, 700, 1000);
+    assert_eq!((counts.missed, counts.truly_missed), (vec![], vec![]));
+    assert!(counts.phantoms.len() == counts.unsure_cycles && counts.unsure_cycles > 0);
+}
+
+/// The same reports fit an order in which the loop lasted, and then it must be a late finding.
+#[test]
+#[should_panic = "never existed"]
+fn known_issue_no_late_finding_shows_a_cycle_that_never_existed() {
+    let phantoms = run(UNSURE_CYCLES, 700, 1000).phantoms;
+    assert!(phantoms.is_empty(), "these seeds show a cycle that never existed: {phantoms:?}");
 }
 
 /// Two changes 0.5 ms apart, the first at `a` and the second at `b`, whose clocks swap them.

@@ -1,6 +1,6 @@
 //! The sequencer, the reviewer and some shards, joined by queues, on a simulated clock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -44,6 +44,8 @@ pub struct Trace {
     pub short_handed_us: Range<u64>,
     /// In this time the shards judge and answer nothing.
     pub away_us: Range<u64>,
+    /// In this time no more verdicts are stored, as behind a step that takes long to judge.
+    pub unstored_us: Range<u64>,
     /// These switches report no progress, and send each change as a request of its own.
     pub without_progress: Vec<SwitchId>,
     /// As in a wave, no search is taken to be cheap, and every step to have very many after it.
@@ -120,6 +122,7 @@ struct Service<'a> {
     shards: Vec<(Engine, History)>,
     /// How many steps the shards have seen.
     fed: usize,
+    stored: Position,
     /// The newest goes first, as when another replica takes it.
     rewinding: Vec<Rewinding>,
     unanswered: VecDeque<Action>,
@@ -183,6 +186,7 @@ impl<'a> Service<'a> {
             reviewer,
             shards: shards.collect(),
             fed,
+            stored: Position(fed as u64),
             unanswered: VecDeque::new(),
             rewinding: Vec::new(),
         }
@@ -236,9 +240,14 @@ impl<'a> Service<'a> {
         let is_short_handed = self.trace.short_handed_us.contains(&now_us.wrapping_sub(START_US));
         self.reviewer.limit_depth(is_short_handed.then_some(0), &self.sequencer);
         (0..SLICES_PER_TICK).for_each(|_| self.go_on_rewinding());
-        while let Some(action) = self.unanswered.pop_front_if(|_| !is_away).or_else(|| {
-            self.reviewer.poll(&mut self.sequencer, &self.trace.network, Position(self.fed as u64))
-        }) {
+        if !self.trace.unstored_us.contains(&now_us.wrapping_sub(START_US)) {
+            self.stored = Position(self.fed as u64);
+        }
+        while let Some(action) = self
+            .unanswered
+            .pop_front_if(|_| !is_away)
+            .or_else(|| self.reviewer.poll(&mut self.sequencer, &self.trace.network, self.stored))
+        {
             match action {
                 Action::Ask { .. } if is_away => self.unanswered.push_back(action),
                 Action::Ask { id, review, .. }
@@ -333,7 +342,11 @@ impl Trace {
         unsent.iter().for_each(|&change| lanes[change.switch.index()].push_back(change));
         let mut end_us =
             START_US + unsent.back().and_then(|change| change.at_us).unwrap_or(0) + 1_200_000;
-        let ends_us = self.silences_us.iter().map(|it| it.1.end).chain([self.away_us.end]);
+        let ends_us = self
+            .silences_us
+            .iter()
+            .map(|it| it.1.end)
+            .chain([self.away_us.end, self.unstored_us.end]);
         end_us = ends_us.fold(end_us, |end_us, it| end_us.max(START_US + it + 1_200_000));
         let sign_off_us = self.sign_off_us.map_or(u64::MAX - MARK_EVERY_US, |it| START_US + it);
         if self.sign_off_us.is_some() {
@@ -477,6 +490,25 @@ impl Trace {
             })
         });
         counts
+    }
+
+    /// The longest time from the last report that a late finding may need, or from the end of an
+    /// outage, until that finding.
+    pub fn longest_delay_us(&self, log: &Log, clock_error_us: u64) -> u64 {
+        let mut told = BTreeSet::new();
+        let late = log.notices.iter().filter(|it| it.0.late && !it.0.audit);
+        let delays = late.filter_map(|(notice, told_us)| {
+            let id = (self.network.switch_id(&notice.switch)?, notice.seq);
+            let is_news = notice.violations.iter().filter(|it| told.insert((id, it.topic())));
+            (is_news.count() > 0).then_some(())?;
+            // Its cut may hold a change 2e later, and it has to outlast the next 4e.
+            let (_, true_us) = self.changes.iter().find(|it| (it.0.switch, it.0.seq) == id)?;
+            let needed = self.changes.iter().filter(|it| it.1 <= true_us + 8 * clock_error_us);
+            let failovers = self.failovers_us.iter().copied().filter(|it| it <= told_us);
+            let outages = failovers.chain([self.away_us.end, self.short_handed_us.end]);
+            Some(told_us.saturating_sub(needed.filter_map(|it| it.0.at_us).chain(outages).max()?))
+        });
+        delays.max().unwrap_or(0)
     }
 
     pub fn tally(&self, log: &Log, clock_error_us: u64) -> Tally {

@@ -41,7 +41,24 @@ pub(super) struct Pass {
     /// The first position and the earliest time that it is about.
     pub needs: (Position, u64),
     began_us: u64,
+    /// When its reply was first seen.
+    replied_us: Option<u64>,
     pub reply: Option<Vec<Found>>,
+}
+
+impl Pass {
+    /// Whether it has its reply, and each step that it speaks of has its verdict. To wait for any
+    /// other step would keep the lane from the next pass.
+    fn is_done(&self, unruled: Position) -> bool {
+        let (Task::Rewind { again: asked, .. } | Task::Audit { touched: asked, .. }) =
+            &self.review.task
+        else {
+            unreachable!("a weighing is no pass")
+        };
+        self.reply.as_ref().is_some_and(|found| {
+            found.iter().map(|it| &it.position).chain(asked).all(|&it| it < unruled)
+        })
+    }
 }
 
 impl Reviewer {
@@ -67,7 +84,15 @@ impl Reviewer {
             let since_us = needs.1.saturating_sub(review.look_ahead_us());
             review.told = self.cases.alarms.since(self.timeline.first_at(since_us));
             let id = self.ask(review.clone(), Footprint::Everything);
-            self.passes.push(Pass { lane, id, review, needs, began_us, reply: None });
+            self.passes.push(Pass {
+                lane,
+                id,
+                review,
+                needs,
+                began_us,
+                replied_us: None,
+                reply: None,
+            });
         }
     }
 
@@ -194,14 +219,23 @@ impl Reviewer {
     }
 
     pub(super) fn finish_pass<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
-        let is_done = |pass: &mut Pass| pass.reply.is_some() && pass.review.through < unruled;
-        let Some(Pass { lane, review, needs: (origin, _), began_us, reply: Some(found), .. }) =
-            self.passes.extract_if(.., is_done).next()
+        for pass in self.passes.iter_mut().filter(|it| it.reply.is_some()) {
+            pass.replied_us.get_or_insert(sequencer.steady_us());
+        }
+        let Some(Pass {
+            lane,
+            review,
+            needs: (origin, _),
+            began_us,
+            replied_us: Some(replied_us),
+            reply: Some(found),
+            ..
+        }) = self.passes.extract_if(.., |it| it.is_done(unruled)).next()
         else {
             return;
         };
         if lane == Lane::Main {
-            self.pace.handle_rewind(began_us, sequencer.steady_us());
+            self.pace.handle_rewind(began_us, replied_us);
         }
         let through = review.through;
         match review.task {
@@ -257,7 +291,7 @@ impl Reviewer {
                 self.give_up(&Vec::from_iter(unchecked), origin, sequencer);
             }
             Task::Audit { touched, at, .. } => {
-                self.next_audit_us = began_us + (sequencer.steady_us() - began_us) * AUDIT_SHARE;
+                self.next_audit_us = began_us + (replied_us - began_us) * AUDIT_SHARE;
                 self.finish_audit(&touched, at, origin, found);
             }
             Task::Weigh(_) => unreachable!("a weighing is no pass"),

@@ -227,12 +227,14 @@ impl<'a> Rig<'a> {
             let oracle =
                 self.rechecker.as_mut().expect("timed waves keep it").before_wave()?.clone();
             let told = (&notices[..], &heard, reviewed_after);
+            let begins_s = report.outage.iter().map(|it| it.at_s);
+            let begins_s = begins_s.chain(trouble_s.iter().map(|span| span.start));
             checked.add_timed(
                 oracle,
                 &events,
                 &answers,
                 told,
-                (args.wave.clock_error_us, report.outage.is_some() || trouble_s.is_some()),
+                (args.wave.clock_error_us, begins_s.reduce(f64::min)),
                 trouble_s.map(|span| span.end),
             );
         }

@@ -32,7 +32,7 @@ pub struct Timed {
     pub late_median_ms: u64,
     pub late_longest_ms: u64,
     /// Those that came over a second after the last report that they need. They are wrong answers,
-    /// unless a node was taken out.
+    /// unless an outage had begun by then.
     pub overdue: usize,
     /// From the last answer until no late report or suspicion was under review.
     pub reviewed_after_ms: u64,
@@ -48,13 +48,14 @@ pub struct Timed {
 
 impl Checked {
     /// `oracle` holds the state before the wave, and `reviewed_after` counts from the last answer.
+    /// `outage_s` is when a node was taken out or trouble began.
     pub fn add_timed(
         &mut self,
         oracle: Oracle,
         events: &[Event],
         answers: &[Answer],
         (notices, heard, reviewed_after): (&[Notice], &Heard, Duration),
-        (clock_error_us, had_outage): (u64, bool),
+        (clock_error_us, outage_s): (u64, Option<f64>),
         trouble_end_s: Option<f64>,
     ) {
         let _spinner = progress::spinner("looking for phantoms and misses");
@@ -102,14 +103,14 @@ impl Checked {
                 notice.violations.iter().filter(|it| told.insert((index, it.kind))).count() > 0;
             // Its cut may hold a change 2e later, and it has to outlast the next 4e.
             let until_us = own.installed_us + 8 * clock_error_us;
-            let needed_us =
-                || last_needed_us(oracle.clone(), (events, &released_us), (own, notice), until_us);
-            if is_news
-                && delay_ms(it) > Some(DUE_US / 1000)
-                && logged_us(notice) > needed_us() + DUE_US
-            {
+            if !is_news || delay_ms(it) <= Some(DUE_US / 1000) {
+                continue;
+            }
+            let due_us = DUE_US
+                + last_needed_us(oracle.clone(), (events, &released_us), (own, notice), until_us);
+            if logged_us(notice) > due_us {
                 timed.overdue += 1;
-                if !had_outage {
+                if outage_s.is_none_or(|it| (due_us as f64) < it * 1e6) {
                     self.wrong.add(&network, own, &answers[index], "its late finding was overdue");
                 }
             }
