@@ -16,10 +16,12 @@ const DELIVER: &str = r#""deliver""#;
 /// If `is_joined`, the edit's own step does that too. Returns whether the loop is reported, and whether it is called unchecked.
 fn told(edit: Edit, action: &str, is_joined: bool) -> (bool, bool) {
     let network = std::sync::Arc::new(parse_network(NETWORK.as_bytes()).unwrap());
+    let mut edited = hopcheck_model::Network::clone(&network);
+    edited.apply(&edit).unwrap();
     let route = |switch: &str, action: &str| {
         let op = format!(r#"{{"op": "set_route", "dst": "10.0.0.0/8", "action": {action}}}"#);
         let line = format!(r#"{{"switch": "{switch}", "seq": 1, "ops": [{op}]}}"#);
-        Step::from(parse_change(&network, line.as_bytes()).unwrap())
+        Step::from(parse_change(&edited, line.as_bytes()).unwrap())
     };
     let mut engine = Engine::new(network.clone(), Scope::everything());
     engine.finish_load();
@@ -47,7 +49,11 @@ fn told(edit: Edit, action: &str, is_joined: bool) -> (bool, bool) {
     let (through, (unsure, told)) = (Position(3), Default::default());
     let review =
         Review { through, unsure, gaps: Vec::new(), near_us: 2000, blur_us: 50_000, told, task };
-    let found = history.review(&mut engine, &review);
+    let mut found = history.review(&mut engine, &review);
+    // The last step may have a fault of its own, or a close change behind the edit's.
+    found.retain(|it| {
+        it.position == Position(1) || !is_joined && [ACROSS, DELIVER].contains(&action)
+    });
     (
         found.iter().any(|it| !it.judgement.violations.is_empty()),
         found.iter().any(|it| it.is_crowded),
@@ -75,8 +81,18 @@ fn one_that_outlasts_it_is() {
 }
 
 #[test]
-fn where_the_next_change_is_part_of_the_edit_the_step_is_called_unchecked() {
+fn the_next_change_may_be_part_of_the_edit() {
     for edit in edits() {
-        assert_eq!(told(edit, DELIVER, true), (false, true));
+        assert_eq!(told(edit.clone(), DELIVER, true), (false, false));
+        assert_eq!(told(edit, ACROSS, true), (true, false));
     }
+}
+
+#[test]
+fn or_may_need_the_vrf_that_it_adds() {
+    let [_, edit] = edits();
+    let leak = r#"{"lookup": "blue"}"#;
+    assert_eq!(told(edit.clone(), leak, false), (false, false));
+    let marks = r#"{"set": {"src": "192.0.2.1"}, "ports": ["p"]}"#;
+    assert_eq!(told(edit, marks, false), (true, false));
 }

@@ -32,15 +32,6 @@ impl Window<'_> {
         if is_by_stale_switch(own, own.stamp.at_us, self.review) {
             return Err(Reason::Stale);
         }
-        let may_end_it = |past: &Past| {
-            past.stamp.at_us <= until_us
-                && !past.step.changes.is_empty()
-                && reach::overlap(&past.reach, &own.reach)
-        };
-        if self.out_of_reach.iter().any(may_end_it) {
-            self.is_crowded = true;
-            return Err(Reason::Clock);
-        }
         let (mut movers, mut may_have_lasted) =
             (self.movers(cut, witness, Among::ItsHeader), false);
         let (was_crowded, mut unsure) = (self.is_crowded, None);
@@ -146,7 +137,9 @@ impl Window<'_> {
                 continue;
             }
             let lacking = || movers.iter().copied().filter(|&index| !cut[index]);
-            if lacking().all(|index| steps[index].stamp.at_us > until_us) {
+            // No clock says when an edit was made, so a way may go without it.
+            let can_wait = |it: &Past| it.stamp.at_us > until_us || it.step.changes.is_empty();
+            if lacking().all(|index| can_wait(steps[index])) {
                 self.go_before(start);
                 let Some(witness) = self.engine.witness_of(own, &mut new, &standing) else {
                     continue;

@@ -5,7 +5,7 @@ mod lasting;
 mod rivals;
 
 use hopcheck_engine::{Detour, Engine};
-use hopcheck_model::{Edit, Network, Scope, Step, Violation};
+use hopcheck_model::{Network, Scope, Step, Violation};
 use hopcheck_order::review::{Review, Swap};
 
 use crate::budget::Budget;
@@ -24,14 +24,15 @@ pub(crate) struct Window<'a> {
     scope: &'a Scope,
     /// The whole replay, in time order.
     all: &'a [Past],
-    /// Those of it that a cut around `steps[own]` may hold or lack. Edits and new intents aren't
-    /// among them: every cut has the network and the intents that the step had.
+    /// Those of it that a cut around `steps[own]` may hold or lack. Earlier edits and new
+    /// intents aren't among them, and later ones never come before the step. So it is judged on the
+    /// network and the intents that it had, but they can change while its findings stand.
     steps: Vec<&'a Past>,
     own: usize,
-    /// Whether some close steps are left out, since they can't be moved without an edit.
+    /// For each of them, how many of the first it can't come before, because of an edit.
+    barriers: Vec<usize>,
+    /// Whether earlier steps are left out, since they can't be taken back without an edit.
     is_cut_short: bool,
-    /// The later ones of those.
-    out_of_reach: &'a [Past],
     applied: Cut,
     /// Where the engine was, and is put back.
     home: Cut,
@@ -62,20 +63,30 @@ impl<'a> Window<'a> {
         let later = &all[own + 1..][..all[own + 1..].iter().take_while(is_close).count()];
         let network = engine.network();
         let can_pass = |past: &&Past| !is_global(&past.step) || past.step.changes.is_empty();
-        let gains_vrf =
-            later.iter().flat_map(|it| &it.step.edits).any(|it| matches!(it, Edit::AddVrf { .. }));
-        let can_apply = |past: &&Past| !gains_vrf || !may_need_a_new_vrf(&past.step, network);
         let before = earlier.iter().rev().take_while(can_pass).count();
-        let after = later.iter().take_while(can_pass).take_while(can_apply).count();
         // A switch that the network lacks bears on nothing.
         let counts = |past: &&Past| {
             !is_global(&past.step)
                 && past.step.changes.iter().all(|it| network.has_switch(it.switch))
         };
         let mut steps: Vec<_> = all[own - before..own].iter().filter(counts).collect();
-        let (span, own_step) = (&all[own - before..=own + after], &all[own]);
+        let (span, own_step) = (&all[own - before..=own + later.len()], &all[own]);
         let own = steps.len();
-        steps.extend([own_step].into_iter().chain(later[..after].iter().filter(counts)));
+        steps.push(own_step);
+        let (mut barriers, mut edited) = (vec![0; steps.len()], 0);
+        for past in later {
+            if is_global(&past.step) {
+                barriers.push(steps.len());
+                edited = steps.len() + 1;
+            } else if counts(&past) && !names_a_missing_vrf(&past.step, network) {
+                barriers.push(0);
+            } else if edited > 0 || counts(&past) {
+                barriers.push(edited);
+            } else {
+                continue;
+            }
+            steps.push(past);
+        }
         let detour = begin_detour(engine, span, scope);
         let home: Cut = (0..steps.len()).map(|index| index <= own).collect();
         Self {
@@ -85,8 +96,8 @@ impl<'a> Window<'a> {
             all,
             steps,
             own,
-            is_cut_short: before < earlier.len() || after < later.len(),
-            out_of_reach: &later[after..],
+            barriers,
+            is_cut_short: before < earlier.len(),
             applied: home.clone(),
             home,
             detour,
@@ -136,8 +147,10 @@ impl<'a> Window<'a> {
     }
 
     fn must_precede(&self, earlier: usize, later: usize) -> bool {
+        let is_barred = earlier < self.barriers[later];
         let (earlier, later) = (self.steps[earlier], self.steps[later]);
-        earlier.stamp.at_us + self.review.near_us < later.stamp.at_us
+        is_barred
+            || earlier.stamp.at_us + self.review.near_us < later.stamp.at_us
             || follows(&later.step, &earlier.step)
     }
 
@@ -176,10 +189,11 @@ impl Drop for Window<'_> {
     }
 }
 
-fn may_need_a_new_vrf(step: &Step, network: &Network) -> bool {
+fn names_a_missing_vrf(step: &Step, network: &Network) -> bool {
     step.ops().any(|(_, op)| {
-        let vrf = reach::of_op(op).and_then(|matching| matching.vrf);
-        op.rewrite().is_some() || vrf.is_some_and(|vrf| !network.has_vrf(vrf))
+        let own = reach::of_op(op).and_then(|matching| matching.vrf);
+        let targets = op.targets().into_iter().filter_map(|it| it.0.vrf);
+        targets.chain(own).any(|vrf| !network.has_vrf(vrf))
     })
 }
 

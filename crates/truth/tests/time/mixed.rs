@@ -45,7 +45,7 @@ fn mixed(seed: u64) -> Mixed {
         let from_us = rng.random_range(1..=end_us + 1);
         switches.iter().for_each(|&it| cut_off(&mut trace, it, from_us..from_us + 300_000));
     }
-    trace.edits = edits(&trace, end_us, &mut rng);
+    trace.edits = edits(&trace, end_us + 100_000, &mut rng);
     let (lost, gap_us) = if seed % 11 < 5 { lose(&mut trace, &mut rng) } else { (vec![], 0..0) };
     Mixed { trace, lost, gap_us }
 }
@@ -60,14 +60,14 @@ fn cut_off(trace: &mut Trace, switch: SwitchId, times_us: Range<u64>) {
 }
 
 /// Links, edge ports and the intents go, and come back.
-fn edits(trace: &Trace, end_us: u64, rng: &mut ChaCha8Rng) -> Vec<(Step, u64)> {
+pub fn edits(trace: &Trace, until_us: u64, rng: &mut ChaCha8Rng) -> Vec<(Step, u64)> {
     let mut network = Network::clone(&trace.network);
     let links = network.links().map(|it| Edit::RemoveLink(it.map(|(id, port)| (id, port.clone()))));
     let ports = network.switches().flat_map(|(id, switch)| {
         switch.edge_ports().map(move |port| Edit::RemoveEdgePort(id, port.clone()))
     });
     let (mut possible, mut has_intents) = (Vec::from_iter(links.chain(ports)), true);
-    let mut times_us = Vec::from_iter((0..6).map(|_| rng.random_range(0..end_us + 100_000)));
+    let mut times_us = Vec::from_iter((0..6).map(|_| rng.random_range(0..until_us)));
     times_us.sort_unstable();
     let step = |at_us| {
         if possible.is_empty() || !trace.intents.is_empty() && rng.random_bool(0.4) {
