@@ -12,9 +12,8 @@
 
 **Cost.** Audits take up to a twentieth of the time. One may show an older fault under a harmless change, and `watch` then exits with 1.
 
-**Left.** A fault that has ended by then is still missed. For crowds, finding it is as hard as satisfiability. Moving edits among close changes wasn't tried.
-Nor was a higher limit on rewritten prefixes: by reading, nearly all of an overlay's addresses are rewritten, so an exact list would spare nothing.
+**Left.** A fault that has ended by then is still missed. For crowds, finding it is as hard as satisfiability. [Edits](edit-hides-close-fault.md) and [many rewrites](many-rewrites-unchecked.md) have files of their own.
 
 **Tried and undone.** Showing a loop with an unsure cycle only as suspected, and not as a late finding. In the trace with seed 23002701 that loop is real and lasts, so it
 was then in no late finding, which the contract forbids. The same reports fit an order in which it never existed, so no answer suits both, and the contract
-allows a late finding that is real up to the clock error.
+allows a late finding that is real up to the clock error. The random traces excuse no phantom, and the seeds that have this one are expected to fail, in `crates/truth/tests/time/random.rs`.

@@ -14,7 +14,7 @@ use crate::gather::Ties;
 use crate::inert::Stirred;
 use crate::leads::Leads;
 use crate::reach::{self, Reach};
-use crate::rewrites::is_rewrite;
+use crate::rewrites::Rewriting;
 
 /// The last so many records stay decoded once a rewind has read them, since the next few will too.
 const RECENT_RECORDS: usize = 1 << 16;
@@ -107,7 +107,7 @@ pub struct History {
     pub(crate) stirred: Stirred,
     pub(crate) leads: Leads,
     /// The records that add or remove a rewrite.
-    rewriting: VecDeque<Position>,
+    pub(crate) rewriting: VecDeque<Rewriting>,
     scratch: Vec<u8>,
 }
 
@@ -160,7 +160,7 @@ impl History {
     /// Forgets the steps before `floor`.
     pub fn trim(&mut self, floor: Position) {
         self.records.drain(..self.records.partition_point(|record| record.position < floor));
-        self.rewriting.drain(..self.rewriting.partition_point(|&it| it < floor));
+        self.rewriting.drain(..self.rewriting.partition_point(|it| it.position < floor));
         self.alarms.extract_if(..floor, |_, _| true).for_each(drop);
         self.stirred.extract_if(..floor, |_, _| true).for_each(drop);
         self.leads.extract_if(..floor, |_, _| true).for_each(drop);
@@ -177,10 +177,6 @@ impl History {
     pub(crate) fn since(&self, time_us: u64, review: &Review) -> impl Iterator<Item = &Record> {
         let time_us = time_us.saturating_sub(review.near_us + review.blur_us);
         self.records.range(self.records.partition_point(|record| record.frontier_us < time_us)..)
-    }
-
-    pub(crate) fn rewriting(&self) -> impl Iterator<Item = &Record> {
-        self.rewriting.iter().filter_map(|&position| self.get(position))
     }
 
     pub(crate) fn between(&self, positions: Range<Position>) -> impl Iterator<Item = &Record> {
@@ -241,9 +237,7 @@ impl History {
         }
         let frontier_us =
             self.records.back().map_or(0, |last| last.frontier_us).max(stamp.frontier_us());
-        if step.ops().chain(undo.ops()).any(|it| is_rewrite(it.1)) {
-            self.rewriting.push_back(position);
-        }
+        self.rewriting.extend(Rewriting::new(position, step, &undo));
         self.records.push_back(Record {
             position,
             stamp,

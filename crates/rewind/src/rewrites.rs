@@ -5,13 +5,35 @@
 //! rewrite acts on or leads to. So each step that touches one of those is taken to touch all rewritten headers.
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{KeyRange, Op, Scope, Target};
+use hopcheck_model::{KeyRange, Op, Position, Scope, Step, Target};
 
 use crate::history::{History, Record};
 use crate::reach;
 
-/// With more prefixes than this, every address is taken to be rewritten.
-const MOST_PREFIXES: usize = 2048;
+/// With more prefixes than this, every address is taken to be rewritten. Each review sorts them.
+const MOST_PREFIXES: usize = 1 << 16;
+/// With more ranges than this, the addresses in the narrowest gaps between them are.
+const MOST_RANGES: usize = 2048;
+
+/// What the rewrites that one step adds or removes act on, and lead to.
+#[derive(Debug)]
+pub(crate) struct Rewriting {
+    pub position: Position,
+    sources: Box<[Target]>,
+    targets: Box<[Target]>,
+}
+
+impl Rewriting {
+    /// `None` if there are none.
+    pub fn new(position: Position, step: &Step, undo: &Step) -> Option<Self> {
+        let ops =
+            || step.ops().chain(undo.ops()).map(|it| it.1).filter(|op| op.rewrite().is_some());
+        ops().next()?;
+        let sources = ops().filter_map(reach::of_op).flat_map(|it| Target::around(&it)).collect();
+        let targets = ops().flat_map(Op::targets).map(|it| it.0).collect();
+        Some(Self { position, sources, targets })
+    }
+}
 
 /// It covers every version of the tables that the history has.
 #[derive(Default)]
@@ -25,30 +47,21 @@ pub(crate) struct Rewritten {
 impl Rewritten {
     pub fn new(history: &History, engine: &Engine) -> Self {
         let (sources, targets) = engine.rewritten();
-        let mut sources: Vec<Target> = sources.take(MOST_PREFIXES + 1).collect();
-        let mut targets: Vec<Target> = targets.take(MOST_PREFIXES + 1).collect();
-        for past in history.rewriting().take(MOST_PREFIXES + 1 - sources.len()).map(Record::unpack)
-        {
-            for (_, op) in past.step.ops().chain(past.undo.ops()).filter(|it| is_rewrite(it.1)) {
-                sources.extend(reach::of_op(op).iter().flat_map(Target::around));
-                targets.extend(op.targets().into_iter().map(|it| it.0));
-            }
-        }
+        let past = || history.rewriting.iter();
+        let sources = sources.chain(past().flat_map(|it| it.sources.iter().copied()));
+        let targets = targets.chain(past().flat_map(|it| it.targets.iter().copied()));
+        let sources = Vec::from_iter(sources.take(MOST_PREFIXES + 1));
+        let targets = Vec::from_iter(targets.take(MOST_PREFIXES + 1));
         if sources.len().max(targets.len()) > MOST_PREFIXES {
             return Self { sources: engine.scope().clone(), passed: Scope::everything() };
         }
         let slots = engine.network().vrf_slots();
-        let ranges = |it: &Target| {
-            let dst = it.dst;
-            it.vrfs(slots).map(move |vrf| KeyRange::of(vrf, dst))
-        };
+        let ranges = |it: Target| it.vrfs(slots).map(move |vrf| KeyRange::of(vrf, it.dst));
+        let sources = with_few_ranges(sources.into_iter().flat_map(ranges).collect());
+        let passed = targets.into_iter().flat_map(ranges).chain(sources.ranges().iter().copied());
         Self {
-            sources: sources
-                .iter()
-                .flat_map(ranges)
-                .flat_map(|it| engine.scope().within(it))
-                .collect(),
-            passed: sources.iter().chain(&targets).flat_map(ranges).collect(),
+            sources: reach::intersection(engine.scope(), &sources),
+            passed: with_few_ranges(passed.collect()),
         }
     }
 
@@ -71,6 +84,21 @@ impl Rewritten {
     }
 }
 
-pub(crate) fn is_rewrite(op: &Op) -> bool {
-    op.rewrite().is_some()
+/// The scope, with its narrowest gaps closed until it has no more than [`MOST_RANGES`].
+fn with_few_ranges(scope: Scope) -> Scope {
+    let ranges = scope.ranges();
+    if ranges.len() <= MOST_RANGES {
+        return scope;
+    }
+    let width = |&at: &usize| {
+        let (from, to) = (ranges[at - 1].last, ranges[at].first);
+        match (from.vrf, from.family) == (to.vrf, to.family) {
+            true => to.dst - from.dst,
+            false => u128::MAX,
+        }
+    };
+    let mut gaps = Vec::from_iter(1..ranges.len());
+    let (closed, ..) = gaps.select_nth_unstable_by_key(ranges.len() - MOST_RANGES, width);
+    let joined = closed.iter().map(|&at| KeyRange { first: ranges[at - 1].first, ..ranges[at] });
+    joined.chain(ranges.iter().copied()).collect()
 }

@@ -1,5 +1,7 @@
 //! Many changes to one header within the clock error, and a fault that is new in few of their orders.
 
+use std::net::Ipv4Addr;
+
 use hopcheck_model::json::{parse_base_line, parse_change, parse_intent, parse_network};
 use hopcheck_model::{Kind, Notice};
 use hopcheck_order::Settings;
@@ -84,6 +86,29 @@ fn nor_do_they_beside_a_rewrite_or_an_intent_for_other_addresses() {
     let intent = r#"{"id": "dark", "must": "not_reach", "match": {"dst": "198.51.100.0/24"}}"#;
     trace.intents = [parse_intent(&trace.network, intent.as_bytes()).unwrap()].into();
     assert_eq!(told(&trace), (true, false));
+}
+
+/// `in` translates so many addresses, no two of them neighbours.
+fn with_rewrites(mut trace: Trace, first: [u8; 4], count: u32) -> Trace {
+    let address = |it| Ipv4Addr::from(u32::from_be_bytes(first) + 2 * it);
+    let ops = Vec::from_iter((0..count).map(|it| {
+        let action = format!(r#"{{"set": {{"dst": "{}"}}}}"#, address(it + (1 << 18)));
+        format!(r#"{{"op": "set_route", "dst": "{}", "action": {action}}}"#, address(it))
+    }));
+    let line = format!(r#"{{"switch": "in", "ops": [{}]}}"#, ops.join(","));
+    trace.base.push(parse_base_line(&trace.network, line.as_bytes()).unwrap());
+    trace
+}
+
+#[test]
+fn nor_beside_thousands_of_rewrites() {
+    assert_eq!(told(&with_rewrites(crowd(3, 40, true), [100, 64, 0, 0], 3000)), (true, false));
+}
+
+#[test]
+#[should_panic = "left: (false, true)"]
+fn known_issue_nor_should_they_on_addresses_that_are_rewritten() {
+    assert_eq!(told(&with_rewrites(crowd(3, 40, true), [10, 64, 0, 0], 1)), (true, false));
 }
 
 #[test]
