@@ -85,25 +85,35 @@ fn steps_left_to_a_replica_are_judged_whatever_becomes_of_it() {
         |world, _| world.replace_leader(),
     ];
     for (seed, upset) in (10..).zip(upsets) {
-        let (mut world, mut ring) = start(seed, &THREE[..2], Some(1));
-        stream_until(&mut world, &mut ring, "settled", |it| it.redundant && it.position.0 > 100);
-        let partner = world.leader.status().shards[0].replicas[1].verifier.to_string();
-        world.verifiers.get_mut(&*partner).unwrap().paused = true;
-        let first = world.sent.len();
-        (0..300).for_each(|_| world.submit(ring.change()));
-        let answered = |world: &World| -> Vec<bool> {
-            world.sent[first..].iter().map(|(_, answers)| !answers.is_empty()).collect()
-        };
-        world.run_until("some are answered", |world| answered(world).contains(&true));
-        let from_last_answered = answered(&world).into_iter().rev().skip_while(|&it| !it);
-        let overtaken = from_last_answered.filter(|&it| !it).count();
-        assert!(overtaken > 10, "only {overtaken} slow steps were overtaken");
-        upset(&mut world, &partner);
-        // Well under the time in which a replica is rebuilt or given up on.
-        (0..30).for_each(|_| world.tick());
-        assert!(world.is_answered());
-        ring.check(&mut world);
+        // The leader deals alike whichever replica is paused, so one of the two is the burst's judge.
+        let overtaken = [0, 1].map(|paused| burst_with_a_paused_replica(seed, paused, upset));
+        assert!(
+            overtaken.iter().any(|&it| it > 10),
+            "only {overtaken:?} slow steps were overtaken"
+        );
     }
+}
+
+/// Returns how many steps were still unanswered at the upset, though later ones had their answers.
+fn burst_with_a_paused_replica(seed: u64, paused: usize, upset: fn(&mut World, &str)) -> usize {
+    let (mut world, mut ring) = start(seed, &THREE[..2], Some(1));
+    stream_until(&mut world, &mut ring, "settled", |it| it.redundant && it.position.0 > 100);
+    let partner = world.leader.status().shards[0].replicas[paused].verifier.to_string();
+    world.verifiers.get_mut(&*partner).unwrap().paused = true;
+    let first = world.sent.len();
+    (0..300).for_each(|_| world.submit(ring.change()));
+    let answered = |world: &World| -> Vec<bool> {
+        world.sent[first..].iter().map(|(_, answers)| !answers.is_empty()).collect()
+    };
+    world.run_until("some are answered", |world| answered(world).contains(&true));
+    let from_last_answered = answered(&world).into_iter().rev().skip_while(|&it| !it);
+    let overtaken = from_last_answered.filter(|&it| !it).count();
+    upset(&mut world, &partner);
+    // Well under the time in which a replica is rebuilt or given up on.
+    (0..30).for_each(|_| world.tick());
+    assert!(world.is_answered());
+    ring.check(&mut world);
+    overtaken
 }
 
 #[test]
