@@ -124,14 +124,13 @@ impl Plane {
             Edit::AddVrf { .. } | Edit::RemoveVrf(_) => Vec::new(),
         };
         let network = Arc::make_mut(&mut self.networks.after);
+        let vrfs = network.vrf_slots();
         network.apply(edit).expect("a step's edits are checked before it gets a position");
         self.tables.resize_with(network.switch_slots(), Default::default);
         self.filters.resize_with(network.switch_slots(), Default::default);
         self.configs.before.resize_with(network.switch_slots(), Config::default);
         self.configs.after.resize_with(network.switch_slots(), Config::default);
-        if let Edit::AddVrf { id, .. } = edit {
-            (0..=id.0).for_each(|vrf| self.routes.add_vrf(VrfId(vrf)));
-        }
+        (vrfs..network.vrf_slots()).for_each(|vrf| self.routes.add_vrf(VrfId(vrf as u32)));
         self.delta.refiltered.extend(&touched);
         self.delta.replugged.extend(touched);
         self.delta.edited = true;
